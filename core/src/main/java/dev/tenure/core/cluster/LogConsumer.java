@@ -1,0 +1,20 @@
+package dev.tenure.core.cluster;
+
+import dev.tenure.core.model.IncarnationId;
+import dev.tenure.core.model.ObjectKey;
+import java.util.List;
+
+/** Moves the records of closed logs into objects. Both methods retry until they succeed. */
+public interface LogConsumer {
+  /**
+   * Runs {@code onDone} once no head of {@code objectKeys} both names {@code incarnation} and lacks
+   * a record of its tail.
+   */
+  void drainObjects(IncarnationId incarnation, List<ObjectKey> objectKeys, Runnable onDone);
+
+  /**
+   * Delivers records that were found beyond a closed end (R11), in log order. Deliveries repeat and
+   * overlap, so the object deduplicates them by position.
+   */
+  void deliverSalvage(ObjectKey objectKey, List<byte[]> records, Runnable onDone);
+}

@@ -1,0 +1,45 @@
+package dev.tenure.core.cluster;
+
+import dev.tenure.core.model.IncarnationId;
+import dev.tenure.core.model.ObjectKey;
+
+/**
+ * The log of this node's current incarnation, as its objects use it. The records that are appended
+ * in one loop iteration share one offset. Progress is reported through {@link
+ * ClusterListener#handleLogProgress}.
+ */
+public interface ReplicatedLog {
+  int MAX_RECORD_BYTES = 16 << 20;
+
+  IncarnationId getIncarnation();
+
+  /**
+   * Appends a record, which starts with its position as two varints, and returns its offset. The
+   * record is copied. Once the incarnation has ended, it never commits.
+   */
+  long append(ObjectKey objectKey, byte[] record);
+
+  /** Every offset below the result is committed (R1). */
+  long getCommittedEnd();
+
+  /** Every offset below the result has been given out by {@link #append}. */
+  long getAppendedEnd();
+
+  /** Returns the id of a read barrier that starts after this call (R2). Ids are positive. */
+  long startBarrier();
+
+  /** Every barrier with an id up to the result has succeeded. */
+  long getCompletedBarrier();
+
+  /** Whether the lease has expired or ended. No handler starts and no output leaves then (R3). */
+  boolean isPaused();
+
+  /** Whether new writes may start. If not, they wait in bounded queues or are refused. */
+  boolean hasCapacity();
+
+  /** Objects with a record below the result should checkpoint, to keep the log short. */
+  long getCheckpointTarget();
+
+  /** Reports that every record below {@code offset} is in a head whose CAS is confirmed. */
+  void advanceFloor(long offset);
+}

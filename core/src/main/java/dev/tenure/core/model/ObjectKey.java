@@ -1,0 +1,39 @@
+package dev.tenure.core.model;
+
+import dev.tenure.api.ObjectId;
+import dev.tenure.wire.ByteReader;
+import dev.tenure.wire.ByteWriter;
+import java.nio.charset.StandardCharsets;
+import java.security.MessageDigest;
+import java.security.NoSuchAlgorithmException;
+import java.util.HexFormat;
+
+/** The first 128 bits of the SHA-256 of {@code TYPE/NAME}. Logs and bucket keys hold no names. */
+public record ObjectKey(long high, long low) {
+  public static ObjectKey of(ObjectId objectId) {
+    try {
+      byte[] text = objectId.toString().getBytes(StandardCharsets.UTF_8);
+      return read(new ByteReader(MessageDigest.getInstance("SHA-256").digest(text)));
+    } catch (NoSuchAlgorithmException e) {
+      throw new IllegalStateException("every Java platform provides SHA-256", e);
+    }
+  }
+
+  /** Parses the 32 hexadecimal digits of {@link #toString}. */
+  public static ObjectKey parse(String text) {
+    return read(new ByteReader(HexFormat.of().parseHex(text)));
+  }
+
+  public static ObjectKey read(ByteReader reader) {
+    return new ObjectKey(reader.readLong(), reader.readLong());
+  }
+
+  public void write(ByteWriter writer) {
+    writer.writeLong(high).writeLong(low);
+  }
+
+  @Override
+  public String toString() {
+    return HexFormat.of().toHexDigits(high) + HexFormat.of().toHexDigits(low);
+  }
+}

@@ -1,0 +1,54 @@
+package dev.tenure.core.port;
+
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * An S3 bucket below the cluster's key prefix. Each call is exactly one attempt, and always
+ * completes: after about 1.5 s without progress it reports {@link Failure}.
+ */
+public interface Bucket {
+  void get(String key, Consumer<GetResult> callback);
+
+  /** Reads up to {@code length} bytes from {@code offset}. */
+  void getRange(String key, long offset, int length, Consumer<GetResult> callback);
+
+  /** Writes if the key has {@code expectedEtag}, or, if that is null, if the key is absent. */
+  void putConditionally(
+      String key, @Nullable String expectedEtag, byte[] body, Consumer<PutResult> callback);
+
+  /** Lists one page, in key order. {@code startAfter} is empty for the first page. */
+  void list(String prefix, String startAfter, Consumer<ListResult> callback);
+
+  void delete(String key, Consumer<DeleteResult> callback);
+
+  sealed interface GetResult {}
+
+  sealed interface PutResult {}
+
+  sealed interface ListResult {}
+
+  sealed interface DeleteResult {}
+
+  record Found(byte[] body, String etag) implements GetResult {}
+
+  /** NoSuchKey only. A 403 or a missing bucket is a {@link Failure}. */
+  record Absent() implements GetResult {}
+
+  record Stored(String etag) implements PutResult {}
+
+  /** A 404, 409 or 412. It does not prove that another writer exists. */
+  record Rejected(int status) implements PutResult {}
+
+  record Entry(String key, long size, long modifiedMillis) {}
+
+  /** If {@code truncated}, {@code entries} is not empty and further keys follow its last one. */
+  record Page(List<Entry> entries, boolean truncated) implements ListResult {}
+
+  record Deleted() implements DeleteResult {}
+
+  /** Any other result; {@code status} is 0 without a response. A write may still be applied. */
+  record Failure(int status, String reason)
+      implements GetResult, PutResult, ListResult, DeleteResult {}
+}

@@ -1,0 +1,53 @@
+package dev.tenure.core.port;
+
+import java.util.List;
+import java.util.function.Consumer;
+
+/**
+ * One flat directory. Operations run and complete in submission order.
+ *
+ * <p>After a power loss, a write that has not completed may be absent, present, or present in any
+ * subset of its 512-byte sectors.
+ */
+public interface Disk {
+  /** The alignment of the offset and length of every {@link #writeAndSync}. */
+  int BLOCK_BYTES = 4096;
+
+  void listFiles(Consumer<Result<List<String>>> callback);
+
+  /** Syncs a file and reads all of it, so that the content survives a later power loss. */
+  void readFile(String name, Consumer<Result<byte[]>> callback);
+
+  /** Creates or replaces a file atomically, and syncs the file and the directory. */
+  void writeFile(String name, byte[] content, Consumer<Result<Done>> callback);
+
+  /**
+   * Creates a file of {@code size} zero bytes atomically, and syncs the file and the directory.
+   * This operation alone is not ordered with the others, and does not delay them.
+   */
+  void allocateFile(String name, int size, Consumer<Result<Done>> callback);
+
+  /**
+   * Writes the first {@code length} bytes of {@code content} into an allocated file, and syncs
+   * them. The caller does not modify {@code content} until the callback runs.
+   */
+  void writeAndSync(
+      String name, long offset, byte[] content, int length, Consumer<Result<Done>> callback);
+
+  /** Deletes a file if it exists. It may reappear after a power loss. */
+  void deleteFile(String name, Consumer<Result<Done>> callback);
+
+  sealed interface Result<T> {}
+
+  record Success<T>(T value) implements Result<T> {}
+
+  record Failure<T>(Cause cause, String reason) implements Result<T> {}
+
+  enum Cause {
+    NOT_FOUND,
+    FULL,
+    IO_ERROR
+  }
+
+  record Done() {}
+}

@@ -1,0 +1,7 @@
+package dev.tenure.core.port;
+
+/** Counts notable protocol events, for metrics and for the simulation's coverage report. */
+public interface EventRecorder {
+  /** Counts one occurrence. {@code eventName} is a snake_case constant. */
+  void recordEvent(String eventName);
+}

@@ -1,0 +1,36 @@
+package dev.tenure.core.port;
+
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+
+/**
+ * The node's clock and event loop.
+ *
+ * <p>Thread: one loop thread owns all state in the core, calls every port, and runs every callback
+ * that a port is given. A port never runs a callback inside the call that registers it. An
+ * exception that escapes to the loop stops the node.
+ */
+public interface Scheduler {
+  long getMonotonicNanos();
+
+  /** Returns the wall clock, which may jump. It stamps records and triggers alarms. */
+  long getWallMillis();
+
+  Cancellable schedule(long delayNanos, Runnable task);
+
+  /**
+   * Runs {@code task} after the events that are ready now and the turns that they submit, before
+   * the loop waits again. This is how output is batched without a delay. Tasks run in order, and
+   * include those that a deferred task adds.
+   */
+  void defer(Runnable task);
+
+  /** Runs CPU-heavy {@code work} on immutable input off the loop, then {@code onResult} on it. */
+  <T> void runInBackground(Supplier<T> work, Consumer<T> onResult);
+
+  /**
+   * Runs application code. {@link Turn#run} may block or spin without delaying the loop or other
+   * turns by more than a few milliseconds. The caller submits one turn per object at a time.
+   */
+  void submitTurn(Turn turn);
+}

@@ -1,0 +1,123 @@
+package dev.tenure.wire;
+
+import dev.tenure.api.Position;
+import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
+import java.util.UUID;
+
+/**
+ * Encodes values into a growing array. Fixed-width integers are big-endian, varints are unsigned
+ * LEB128, and byte strings and UTF-8 strings have a varint length prefix.
+ */
+public final class ByteWriter {
+  private byte[] buffer;
+  private int size;
+
+  public ByteWriter() {
+    this(64);
+  }
+
+  public ByteWriter(int initialCapacity) {
+    buffer = new byte[initialCapacity];
+  }
+
+  public ByteWriter writeByte(int value) {
+    reserve(1);
+    buffer[size++] = (byte) value;
+    return this;
+  }
+
+  public ByteWriter writeBoolean(boolean value) {
+    return writeByte(value ? 1 : 0);
+  }
+
+  public ByteWriter writeInt(int value) {
+    reserve(Integer.BYTES);
+    setInt(size, value);
+    size += Integer.BYTES;
+    return this;
+  }
+
+  /** Overwrites four bytes that were written earlier, such as a length or a checksum. */
+  public void setInt(int index, int value) {
+    ByteReader.INT_VIEW.set(buffer, index, value);
+  }
+
+  public ByteWriter writeLong(long value) {
+    reserve(Long.BYTES);
+    ByteReader.LONG_VIEW.set(buffer, size, value);
+    size += Long.BYTES;
+    return this;
+  }
+
+  public ByteWriter writeVarint(long value) {
+    if (value < 0) {
+      throw new IllegalArgumentException("varint must be >= 0: value=" + value);
+    }
+    reserve(getVarintSize(value));
+    long remaining = value;
+    while (remaining >= 0x80) {
+      buffer[size++] = (byte) (remaining | 0x80);
+      remaining >>>= 7;
+    }
+    buffer[size++] = (byte) remaining;
+    return this;
+  }
+
+  public static int getVarintSize(long value) {
+    return (70 - Long.numberOfLeadingZeros(value | 1)) / 7;
+  }
+
+  /** Writes {@code bytes} without a length prefix. */
+  public ByteWriter writeRaw(byte[] bytes) {
+    return writeRaw(bytes, 0, bytes.length);
+  }
+
+  public ByteWriter writeRaw(byte[] bytes, int offset, int length) {
+    reserve(length);
+    System.arraycopy(bytes, offset, buffer, size, length);
+    size += length;
+    return this;
+  }
+
+  public ByteWriter writeBytes(byte[] bytes) {
+    return writeVarint(bytes.length).writeRaw(bytes);
+  }
+
+  public ByteWriter writeString(String text) {
+    return writeBytes(text.getBytes(StandardCharsets.UTF_8));
+  }
+
+  public ByteWriter writeUuid(UUID id) {
+    return writeLong(id.getMostSignificantBits()).writeLong(id.getLeastSignificantBits());
+  }
+
+  public ByteWriter writePosition(Position position) {
+    return writeVarint(position.epoch()).writeVarint(position.sequence());
+  }
+
+  public int size() {
+    return size;
+  }
+
+  /** Discards the bytes from index {@code newSize} on, and keeps the capacity. */
+  public void truncate(int newSize) {
+    size = newSize;
+  }
+
+  /** Returns the backing array, valid for {@link #size} bytes until the next write. */
+  public byte[] getBuffer() {
+    return buffer;
+  }
+
+  public byte[] toByteArray() {
+    return Arrays.copyOf(buffer, size);
+  }
+
+  private void reserve(int byteCount) {
+    if (byteCount > buffer.length - size) {
+      int doubled = (int) Math.min(Integer.MAX_VALUE - 8, buffer.length * 2L);
+      buffer = Arrays.copyOf(buffer, Math.max(Math.addExact(size, byteCount), doubled));
+    }
+  }
+}
