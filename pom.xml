@@ -189,7 +189,7 @@
         <configuration>
           <java>
             <googleJavaFormat>
-              <version>1.37.0</version>
+              <version>1.35.0</version>
             </googleJavaFormat>
           </java>
         </configuration>
