@@ -1,0 +1,25 @@
+package dev.tenure.core;
+
+import dev.tenure.core.bucket.BucketClient;
+import dev.tenure.core.cluster.Cluster;
+import dev.tenure.core.peer.Messenger;
+import dev.tenure.core.port.Disk;
+import dev.tenure.core.port.EventRecorder;
+import dev.tenure.core.port.Scheduler;
+import java.util.random.RandomGenerator;
+
+/**
+ * What the layers above the cluster share.
+ *
+ * @param objectBucket for requests that a client waits for; slow ones are hedged
+ * @param backgroundBucket for checkpoints, drains and deletions
+ */
+public record NodeContext(
+    Scheduler scheduler,
+    RandomGenerator random,
+    EventRecorder events,
+    Messenger messenger,
+    Cluster cluster,
+    BucketClient objectBucket,
+    BucketClient backgroundBucket,
+    Disk imageDisk) {}

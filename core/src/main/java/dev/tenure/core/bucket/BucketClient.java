@@ -1,0 +1,290 @@
+package dev.tenure.core.bucket;
+
+import dev.tenure.core.port.Bucket;
+import dev.tenure.core.port.Bucket.Entry;
+import dev.tenure.core.port.Bucket.Failure;
+import dev.tenure.core.port.Bucket.Found;
+import dev.tenure.core.port.Bucket.Page;
+import dev.tenure.core.port.Cancellable;
+import dev.tenure.core.port.Scheduler;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Repeats bucket operations until they are answered or cancelled, with jittered backoff, a bound on
+ * concurrency, and optionally a second attempt beside one that is slow. Writes go through {@link
+ * ConditionalWriter}.
+ *
+ * <p>Thread: the loop.
+ */
+public final class BucketClient {
+  private static final Logger LOGGER = LoggerFactory.getLogger(BucketClient.class);
+  private static final long MIN_BACKOFF_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
+  private static final long MAX_BACKOFF_NANOS = TimeUnit.MILLISECONDS.toNanos(600);
+  private static final long LOG_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(10);
+
+  /** About the 95th percentile of a small request to S3. */
+  private static final long READ_HEDGE_NANOS = TimeUnit.MILLISECONDS.toNanos(80);
+
+  static final long NO_HEDGE = -1;
+
+  /** Whether a slow attempt is worth a second request. */
+  public enum Urgency {
+    HEDGED,
+    BACKGROUND
+  }
+
+  /** One try at an operation. It calls exactly one method of its {@link AttemptListener}. */
+  interface Attempt<T> {
+    void start(Bucket bucket, AttemptListener<T> listener);
+  }
+
+  interface AttemptListener<T> {
+    void succeed(T result);
+
+    /** The bucket is failing or throttling. */
+    void fail(Failure failure);
+
+    /** The bucket works, but the attempt settled nothing. */
+    void retry();
+  }
+
+  private final Bucket bucket;
+  private final Scheduler scheduler;
+  private final RandomGenerator random;
+  private final RequestLimiter limiter;
+  private final Urgency urgency;
+  private int consecutiveFailureCount;
+  private @Nullable Failure lastFailure;
+  private long lastLogNanos;
+
+  public BucketClient(
+      Bucket bucket,
+      Scheduler scheduler,
+      RandomGenerator random,
+      int maxConcurrency,
+      Urgency urgency) {
+    this.bucket = bucket;
+    this.scheduler = scheduler;
+    this.random = random;
+    this.limiter = new RequestLimiter(scheduler, maxConcurrency);
+    this.urgency = urgency;
+    this.lastLogNanos = scheduler.getMonotonicNanos() - LOG_INTERVAL_NANOS;
+  }
+
+  public Cancellable get(String key, Consumer<Optional<Found>> callback) {
+    return run(
+        key,
+        READ_HEDGE_NANOS,
+        (target, listener) -> target.get(key, result -> completeGet(result, listener)),
+        callback);
+  }
+
+  public Cancellable getRange(
+      String key, long offset, int length, Consumer<Optional<Found>> callback) {
+    return run(
+        key,
+        READ_HEDGE_NANOS,
+        (target, listener) ->
+            target.getRange(key, offset, length, result -> completeGet(result, listener)),
+        callback);
+  }
+
+  private static void completeGet(
+      Bucket.GetResult result, AttemptListener<Optional<Found>> listener) {
+    switch (result) {
+      case Found found -> listener.succeed(Optional.of(found));
+      case Bucket.Absent _ -> listener.succeed(Optional.empty());
+      case Failure failure -> listener.fail(failure);
+    }
+  }
+
+  public Cancellable listPage(String prefix, String startAfter, Consumer<Page> callback) {
+    return run(
+        prefix,
+        NO_HEDGE,
+        (target, listener) ->
+            target.list(
+                prefix,
+                startAfter,
+                result -> {
+                  switch (result) {
+                    case Page page -> listener.succeed(page);
+                    case Failure failure -> listener.fail(failure);
+                  }
+                }),
+        callback);
+  }
+
+  /** Lists every page. The pages are not one snapshot of the bucket. */
+  public Cancellable listAll(String prefix, Consumer<List<Entry>> callback) {
+    var listing = new Listing(prefix, callback);
+    listing.requestPage("");
+    return listing;
+  }
+
+  public Cancellable delete(String key, Runnable onDeleted) {
+    return this.<Bucket.Deleted>run(
+        key,
+        NO_HEDGE,
+        (target, listener) ->
+            target.delete(
+                key,
+                result -> {
+                  switch (result) {
+                    case Bucket.Deleted deleted -> listener.succeed(deleted);
+                    case Failure failure -> listener.fail(failure);
+                  }
+                }),
+        _ -> onDeleted.run());
+  }
+
+  /** Returns the number of attempts that failed since the last one that was answered. */
+  public int getConsecutiveFailureCount() {
+    return consecutiveFailureCount;
+  }
+
+  public @Nullable Failure getLastFailure() {
+    return lastFailure;
+  }
+
+  /** Returns the number of attempts that wait for the concurrency bound. */
+  public int getWaitingCount() {
+    return limiter.getWaitingCount();
+  }
+
+  <T> Cancellable run(String key, long hedgeNanos, Attempt<T> attempt, Consumer<T> callback) {
+    var operation =
+        new Operation<>(key, urgency == Urgency.HEDGED ? hedgeNanos : NO_HEDGE, attempt, callback);
+    operation.submitAttempt();
+    return operation;
+  }
+
+  private final class Listing implements Cancellable {
+    private final String prefix;
+    private final Consumer<List<Entry>> callback;
+    private final List<Entry> entries = new ArrayList<>();
+    private Cancellable request = Cancellable.NONE;
+
+    Listing(String prefix, Consumer<List<Entry>> callback) {
+      this.prefix = prefix;
+      this.callback = callback;
+    }
+
+    void requestPage(String startAfter) {
+      request =
+          listPage(
+              prefix,
+              startAfter,
+              page -> {
+                entries.addAll(page.entries());
+                if (page.truncated()) {
+                  requestPage(entries.getLast().key());
+                } else {
+                  callback.accept(entries);
+                }
+              });
+    }
+
+    @Override
+    public void cancel() {
+      request.cancel();
+    }
+  }
+
+  /** Has at most two attempts in flight, and one timer: for the hedge or for the backoff. */
+  private final class Operation<T> implements Cancellable, AttemptListener<T> {
+    private final String key;
+    private final long hedgeNanos;
+    private final Attempt<T> attempt;
+    private final Consumer<T> callback;
+    private Cancellable timer = Cancellable.NONE;
+    private int inFlightCount;
+    private long backoffNanos = MIN_BACKOFF_NANOS;
+    private boolean done;
+
+    Operation(String key, long hedgeNanos, Attempt<T> attempt, Consumer<T> callback) {
+      this.key = key;
+      this.hedgeNanos = hedgeNanos;
+      this.attempt = attempt;
+      this.callback = callback;
+    }
+
+    void submitAttempt() {
+      inFlightCount++;
+      limiter.acquire(this::startAttempt);
+    }
+
+    private void startAttempt() {
+      if (done) {
+        limiter.release();
+        return;
+      }
+      if (hedgeNanos != NO_HEDGE && inFlightCount == 1) {
+        timer = scheduler.schedule(hedgeNanos, this::submitHedge);
+      }
+      attempt.start(bucket, this);
+    }
+
+    private void submitHedge() {
+      if (limiter.hasRoom()) {
+        submitAttempt();
+      }
+    }
+
+    @Override
+    public void succeed(T result) {
+      consecutiveFailureCount = 0;
+      limiter.recordSuccess();
+      limiter.release();
+      if (!done) {
+        cancel();
+        callback.accept(result);
+      }
+    }
+
+    @Override
+    public void fail(Failure failure) {
+      consecutiveFailureCount++;
+      lastFailure = failure;
+      limiter.recordFailure();
+      long nowNanos = scheduler.getMonotonicNanos();
+      if (consecutiveFailureCount >= 3 && nowNanos - lastLogNanos >= LOG_INTERVAL_NANOS) {
+        lastLogNanos = nowNanos;
+        LOGGER.warn(
+            "bucket requests fail and are retried: key={}, status={}, reason={}",
+            key,
+            failure.status(),
+            failure.reason());
+      }
+      retry();
+    }
+
+    @Override
+    public void retry() {
+      inFlightCount--;
+      limiter.release();
+      // A hedged operation does not wait for its other attempt, which may hang until its timeout.
+      if (!done) {
+        timer.cancel();
+        timer =
+            scheduler.schedule(
+                random.nextLong(backoffNanos / 2, backoffNanos), this::submitAttempt);
+        backoffNanos = Math.min(MAX_BACKOFF_NANOS, backoffNanos * 2);
+      }
+    }
+
+    @Override
+    public void cancel() {
+      done = true;
+      timer.cancel();
+    }
+  }
+}

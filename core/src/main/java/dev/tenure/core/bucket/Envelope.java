@@ -1,0 +1,96 @@
+package dev.tenure.core.bucket;
+
+import com.github.luben.zstd.Zstd;
+import com.github.luben.zstd.ZstdException;
+import dev.tenure.wire.ByteReader;
+import dev.tenure.wire.ByteWriter;
+import dev.tenure.wire.MalformedDataException;
+import java.nio.charset.StandardCharsets;
+import java.util.zip.CRC32C;
+
+/**
+ * The wrapper of a stored binary format: a 4-byte magic, a version byte, the content length as a
+ * varint, the content as one zstd frame, and a CRC32C of all that. It may be used on any thread.
+ *
+ * @param formatName names the format in error messages
+ * @param magic four ASCII characters
+ * @param version the version that is written, and the highest that is read
+ * @param maxContentBytes bounds what {@link #unwrap} allocates
+ */
+public record Envelope(String formatName, String magic, int version, int maxContentBytes) {
+  private static final int COMPRESSION_LEVEL = 1;
+
+  public byte[] wrap(ByteWriter content) {
+    if (content.size() > maxContentBytes) {
+      throw new IllegalArgumentException(
+          "%s content has %d bytes, limit is %d"
+              .formatted(formatName, content.size(), maxContentBytes));
+    }
+    var compressed = new byte[(int) Zstd.compressBound(content.size())];
+    int compressedSize =
+        (int)
+            Zstd.compressByteArray(
+                compressed,
+                0,
+                compressed.length,
+                content.getBuffer(),
+                0,
+                content.size(),
+                COMPRESSION_LEVEL);
+    var writer = new ByteWriter(compressedSize + 16);
+    writer.writeRaw(magic.getBytes(StandardCharsets.US_ASCII)).writeByte(version);
+    writer.writeVarint(content.size()).writeRaw(compressed, 0, compressedSize);
+    return writer.writeInt(computeChecksum(writer.getBuffer(), 0, writer.size())).toByteArray();
+  }
+
+  /** Returns the content, or throws a {@link MalformedDataException} that names {@code key}. */
+  public ByteReader unwrap(String key, byte[] stored) {
+    try {
+      return readContent(stored);
+    } catch (MalformedDataException | ZstdException e) {
+      throw new MalformedDataException(
+          "cannot read %s %s: %s".formatted(formatName, key, e.getMessage()), e);
+    }
+  }
+
+  private ByteReader readContent(byte[] stored) {
+    var trailer = new ByteReader(stored);
+    var reader = trailer.readSlice(Math.max(0, stored.length - Integer.BYTES));
+    if (trailer.readInt() != computeChecksum(stored, 0, reader.getRemaining())) {
+      throw new MalformedDataException("checksum mismatch in " + stored.length + " bytes");
+    }
+    if (!new String(reader.readRaw(4), StandardCharsets.US_ASCII).equals(magic)) {
+      throw new MalformedDataException("expected magic " + magic);
+    }
+    checkVersion(reader.readByte(), version);
+    long contentSize = reader.readVarint();
+    if (contentSize > maxContentBytes) {
+      throw new MalformedDataException(
+          "content has %d bytes, limit is %d".formatted(contentSize, maxContentBytes));
+    }
+    var content = new byte[(int) contentSize];
+    long decompressedSize =
+        Zstd.decompressByteArray(
+            content, 0, content.length, stored, reader.getIndex(), reader.getRemaining());
+    if (decompressedSize != contentSize) {
+      throw new MalformedDataException(
+          "expected %d content bytes, got %d".formatted(contentSize, decompressedSize));
+    }
+    return new ByteReader(content);
+  }
+
+  /** Refuses a format version that this release cannot read. */
+  public static void checkVersion(long storedVersion, int supportedVersion) {
+    if (storedVersion < 1 || storedVersion > supportedVersion) {
+      throw new MalformedDataException(
+          "format version is %d, but this release reads versions up to %d"
+              .formatted(storedVersion, supportedVersion));
+    }
+  }
+
+  public static int computeChecksum(byte[] bytes, int offset, int length) {
+    var checksum = new CRC32C();
+    checksum.update(bytes, offset, length);
+    return (int) checksum.getValue();
+  }
+}

@@ -1,0 +1,49 @@
+package dev.tenure.core.bucket;
+
+import dev.tenure.wire.MalformedDataException;
+import tools.jackson.core.JacksonException;
+import tools.jackson.databind.DeserializationFeature;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.json.JsonMapper;
+import tools.jackson.databind.node.ObjectNode;
+
+/**
+ * Stores a record as {@code {"formatVersion": N, "checksum": CRC32C, "value": {...}}}, for small
+ * documents that an operator may read. The checksum covers the compact form of the value.
+ */
+public final class Json {
+  public static final JsonMapper MAPPER =
+      JsonMapper.builder()
+          .enable(DeserializationFeature.FAIL_ON_MISSING_CREATOR_PROPERTIES)
+          .build();
+
+  private Json() {}
+
+  public static byte[] encode(int formatVersion, Object value) {
+    JsonNode valueNode = MAPPER.valueToTree(value);
+    ObjectNode document = MAPPER.createObjectNode().put("formatVersion", formatVersion);
+    document.put("checksum", computeChecksum(valueNode)).set("value", valueNode);
+    return MAPPER.writeValueAsBytes(document);
+  }
+
+  /** Returns the value, or throws a {@link MalformedDataException} that names {@code key}. */
+  public static <T> T decode(String key, byte[] stored, int formatVersion, Class<T> type) {
+    try {
+      JsonNode document = MAPPER.readTree(stored);
+      Envelope.checkVersion(document.required("formatVersion").asLong(), formatVersion);
+      JsonNode valueNode = document.required("value");
+      if (!valueNode.isObject()
+          || document.required("checksum").asLong() != computeChecksum(valueNode)) {
+        throw new MalformedDataException("checksum mismatch");
+      }
+      return MAPPER.treeToValue(valueNode, type);
+    } catch (JacksonException | MalformedDataException e) {
+      throw new MalformedDataException("cannot read %s: %s".formatted(key, e.getMessage()), e);
+    }
+  }
+
+  private static long computeChecksum(JsonNode valueNode) {
+    byte[] bytes = MAPPER.writeValueAsBytes(valueNode);
+    return Integer.toUnsignedLong(Envelope.computeChecksum(bytes, 0, bytes.length));
+  }
+}

@@ -1,0 +1,141 @@
+package dev.tenure.core.cluster;
+
+import dev.tenure.core.bucket.BucketClient;
+import dev.tenure.core.bucket.ConditionalWriter;
+import dev.tenure.core.bucket.Json;
+import dev.tenure.core.model.RandomIds;
+import dev.tenure.core.port.Bucket;
+import dev.tenure.core.port.Disk;
+import dev.tenure.core.port.Scheduler;
+import dev.tenure.wire.MalformedDataException;
+import java.util.UUID;
+import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/** Ties a data directory to one cluster, and names it for recoveries (R8). */
+public record DiskIdentity(UUID clusterId, UUID diskId) {
+  public static final String CLUSTER_KEY = "cluster.json";
+  private static final String FILE_NAME = "disk.json";
+  private static final int FORMAT_VERSION = 1;
+
+  public sealed interface Result {}
+
+  public record Loaded(DiskIdentity identity) implements Result {}
+
+  /** The node must not start. */
+  public record Refused(String reason) implements Result {}
+
+  private record ClusterDocument(UUID clusterId) {}
+
+  /**
+   * Reads the identity of {@code journalDisk}, or gives an empty disk one. It creates the cluster
+   * in an empty bucket, and waits for as long as the bucket is unavailable.
+   */
+  public static void load(
+      Disk journalDisk,
+      Bucket bucket,
+      Scheduler scheduler,
+      RandomGenerator random,
+      Consumer<Result> callback) {
+    var client = new BucketClient(bucket, scheduler, random, 2, BucketClient.Urgency.HEDGED);
+    new Loader(journalDisk, client, random, callback).readDisk();
+  }
+
+  private record Loader(
+      Disk disk, BucketClient bucket, RandomGenerator random, Consumer<Result> callback) {
+
+    void readDisk() {
+      disk.readFile(
+          FILE_NAME,
+          result -> {
+            switch (result) {
+              case Disk.Success(byte[] stored) ->
+                  decode(FILE_NAME, stored, DiskIdentity.class, this::readCluster);
+              case Disk.Failure<byte[]> failure when failure.cause() == Disk.Cause.NOT_FOUND ->
+                  readCluster(null);
+              case Disk.Failure<byte[]> failure ->
+                  refuse("cannot read " + FILE_NAME + ": " + failure.reason());
+            }
+          });
+    }
+
+    private void readCluster(@Nullable DiskIdentity stored) {
+      bucket.get(
+          CLUSTER_KEY,
+          found -> {
+            if (found.isPresent()) {
+              joinCluster(stored, found.get().body());
+            } else if (stored == null) {
+              createCluster();
+            } else {
+              refuse(
+                  "the data directory belongs to cluster %s, but the bucket has no %s"
+                      .formatted(stored.clusterId(), CLUSTER_KEY));
+            }
+          });
+    }
+
+    private void createCluster() {
+      byte[] body = Json.encode(FORMAT_VERSION, new ClusterDocument(RandomIds.createId(random)));
+      new ConditionalWriter(bucket)
+          .write(
+              CLUSTER_KEY,
+              null,
+              body,
+              outcome ->
+                  joinCluster(
+                      null,
+                      switch (outcome) {
+                        case ConditionalWriter.Applied _ -> body;
+                        case ConditionalWriter.Superseded(var current) -> current.body();
+                      }));
+    }
+
+    private void joinCluster(@Nullable DiskIdentity stored, byte[] clusterBody) {
+      decode(
+          CLUSTER_KEY,
+          clusterBody,
+          ClusterDocument.class,
+          cluster -> {
+            if (stored == null) {
+              writeDisk(new DiskIdentity(cluster.clusterId(), RandomIds.createId(random)));
+            } else if (stored.clusterId().equals(cluster.clusterId())) {
+              callback.accept(new Loaded(stored));
+            } else {
+              refuse(
+                  "the data directory belongs to cluster %s, but the bucket holds cluster %s"
+                      .formatted(stored.clusterId(), cluster.clusterId()));
+            }
+          });
+    }
+
+    private void writeDisk(DiskIdentity identity) {
+      disk.writeFile(
+          FILE_NAME,
+          Json.encode(FORMAT_VERSION, identity),
+          result -> {
+            switch (result) {
+              case Disk.Success<Disk.Done> _ -> callback.accept(new Loaded(identity));
+              case Disk.Failure<Disk.Done> failure ->
+                  refuse("cannot write " + FILE_NAME + ": " + failure.reason());
+            }
+          });
+    }
+
+    private <T> void decode(String name, byte[] stored, Class<T> type, Consumer<T> onDecoded) {
+      T value;
+      try {
+        value = Json.decode(name, stored, FORMAT_VERSION, type);
+      } catch (MalformedDataException e) {
+        refuse(String.valueOf(e.getMessage()));
+        return;
+      }
+      onDecoded.accept(value);
+    }
+
+    private void refuse(String reason) {
+      callback.accept(new Refused(reason));
+    }
+  }
+}

@@ -1,0 +1,168 @@
+package dev.tenure.core.peer;
+
+import dev.tenure.core.model.Peer;
+import dev.tenure.core.port.Cancellable;
+import dev.tenure.core.port.PeerNetwork;
+import dev.tenure.core.port.PeerNetwork.Lane;
+import dev.tenure.core.port.Scheduler;
+import dev.tenure.wire.ByteReader;
+import dev.tenure.wire.ByteWriter;
+import java.util.ArrayList;
+import java.util.EnumMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+
+/**
+ * One-way messages and calls between the services of two nodes, or of this node alone. Delivery is
+ * as in {@link PeerNetwork}: ordered on each lane, and lossy. A handler may keep its reader,
+ * because a frame's array is never reused.
+ *
+ * <p>Thread: the loop.
+ */
+public final class Messenger {
+  private static final Service[] SERVICES = Service.values();
+  private static final Kind[] KINDS = Kind.values();
+
+  private enum Kind {
+    MESSAGE,
+    REQUEST,
+    REPLY
+  }
+
+  public interface MessageHandler {
+    void handleMessage(Peer sender, ByteReader message);
+  }
+
+  public interface CallHandler {
+    /** Calls {@code reply} at most once, at any later time. */
+    void handleCall(Peer sender, ByteReader request, Consumer<ByteWriter> reply);
+  }
+
+  private record PendingCall(
+      Peer peer, Lane lane, Cancellable timeout, Consumer<Optional<ByteReader>> callback) {}
+
+  private final Peer localPeer;
+  private final PeerNetwork network;
+  private final Scheduler scheduler;
+  private final Map<Service, MessageHandler> messageHandlers = new EnumMap<>(Service.class);
+  private final Map<Service, CallHandler> callHandlers = new EnumMap<>(Service.class);
+  private final Map<Long, PendingCall> pendingCalls = new LinkedHashMap<>();
+  private final List<BiConsumer<Peer, Lane>> connectionLossListeners = new ArrayList<>();
+  private long nextCallId = 1;
+
+  public Messenger(Peer localPeer, PeerNetwork network, Scheduler scheduler) {
+    this.localPeer = localPeer;
+    this.network = network;
+    this.scheduler = scheduler;
+  }
+
+  public void register(Service service, MessageHandler handler) {
+    messageHandlers.put(service, handler);
+  }
+
+  public void registerCall(Service service, CallHandler handler) {
+    callHandlers.put(service, handler);
+  }
+
+  public void addConnectionLossListener(BiConsumer<Peer, Lane> listener) {
+    connectionLossListeners.add(listener);
+  }
+
+  /** Sends a copy of {@code message}, so the caller may reuse the writer. */
+  public void send(Peer peer, Lane lane, Service service, ByteWriter message) {
+    sendFrame(peer, lane, encodeFrame(service, Kind.MESSAGE, 0, message));
+  }
+
+  /** Sends one copy of {@code message} to all {@code peers}. */
+  public void multicast(Iterable<Peer> peers, Lane lane, Service service, ByteWriter message) {
+    byte[] frame = encodeFrame(service, Kind.MESSAGE, 0, message);
+    for (Peer peer : peers) {
+      sendFrame(peer, lane, frame);
+    }
+  }
+
+  /**
+   * Sends a request once. The result is empty after {@code timeoutNanos} or a lost connection; the
+   * request may have been handled even then.
+   */
+  public void call(
+      Peer peer,
+      Lane lane,
+      Service service,
+      ByteWriter request,
+      long timeoutNanos,
+      Consumer<Optional<ByteReader>> callback) {
+    long callId = nextCallId++;
+    Cancellable timeout =
+        scheduler.schedule(timeoutNanos, () -> completeCall(callId, Optional.empty()));
+    pendingCalls.put(callId, new PendingCall(peer, lane, timeout, callback));
+    sendFrame(peer, lane, encodeFrame(service, Kind.REQUEST, callId, request));
+  }
+
+  /** Dispatches a frame. A message for a service that has not started yet is dropped. */
+  public void handleFrame(Peer sender, Lane lane, byte[] frame) {
+    var reader = new ByteReader(frame);
+    Service service = reader.readEnum(SERVICES);
+    Kind kind = reader.readEnum(KINDS);
+    long callId = reader.readVarint();
+    switch (kind) {
+      case MESSAGE -> {
+        MessageHandler handler = messageHandlers.get(service);
+        if (handler != null) {
+          handler.handleMessage(sender, reader);
+        }
+      }
+      case REQUEST -> {
+        CallHandler handler = callHandlers.get(service);
+        if (handler != null) {
+          handler.handleCall(
+              sender,
+              reader,
+              reply -> sendFrame(sender, lane, encodeFrame(service, Kind.REPLY, callId, reply)));
+        }
+      }
+      case REPLY -> completeCall(callId, Optional.of(reader));
+    }
+  }
+
+  public void handleConnectionLost(Peer peer, Lane lane) {
+    List<Long> failedCallIds =
+        pendingCalls.entrySet().stream()
+            .filter(call -> call.getValue().lane() == lane && call.getValue().peer().equals(peer))
+            .map(Map.Entry::getKey)
+            .toList();
+    failedCallIds.forEach(callId -> completeCall(callId, Optional.empty()));
+    connectionLossListeners.forEach(listener -> listener.accept(peer, lane));
+  }
+
+  private void completeCall(long callId, Optional<ByteReader> result) {
+    PendingCall call = pendingCalls.remove(callId);
+    if (call != null) {
+      call.timeout().cancel();
+      call.callback().accept(result);
+    }
+  }
+
+  private void sendFrame(Peer peer, Lane lane, byte[] frame) {
+    if (peer.processId().equals(localPeer.processId())) {
+      scheduler.defer(() -> handleFrame(localPeer, lane, frame));
+    } else {
+      network.send(peer, lane, frame);
+    }
+  }
+
+  private static byte[] encodeFrame(Service service, Kind kind, long callId, ByteWriter body) {
+    var frame = new ByteWriter(2 + ByteWriter.getVarintSize(callId) + body.size());
+    frame.writeByte(getTag(service)).writeByte(getTag(kind)).writeVarint(callId);
+    return frame.writeRaw(body.getBuffer(), 0, body.size()).getBuffer();
+  }
+
+  @SuppressWarnings("EnumOrdinal") // The ordinals are the wire format.
+  private static int getTag(Enum<?> constant) {
+    return constant.ordinal();
+  }
+}
