@@ -1,0 +1,45 @@
+package dev.tenure.wire;
+
+import dev.tenure.api.Position;
+import java.util.List;
+
+/** A tenure.v1 frame from client to server. docs/client-protocol.md is the specification. */
+public sealed interface ClientFrame {
+  /** The WebSocket subprotocol. */
+  String SUBPROTOCOL = "tenure.v1";
+
+  /**
+   * The first frame of a connection.
+   *
+   * @param token empty if there is none, or if the upgrade request carried it
+   * @param lastPosition the highest position that the client has seen, or {@link Position#START}
+   * @param confirmedThrough the client has the answers to all of its Sends up to this number
+   * @param resendAgeMillis time since the oldest unanswered Send was first sent; 0 if none was
+   */
+  record Hello(
+      String clientId,
+      String token,
+      Position lastPosition,
+      long confirmedThrough,
+      long resendAgeMillis,
+      List<Mirror> mirrors)
+      implements ClientFrame {}
+
+  /** Part of a Hello: the client holds all keys under {@code prefix} as of {@code position}. */
+  record Mirror(String prefix, Position position) {}
+
+  /** A write. The numbers of one client id start at 1 and have no gaps. */
+  record Send(long number, long confirmedThrough, byte[] payload) implements ClientFrame {}
+
+  /** A read-only call, which is not logged and may be repeated. */
+  record Query(long id, byte[] payload) implements ClientFrame {}
+
+  /** Relayed to other connections without the log; only the latest per channel matters. */
+  record Ephemeral(String channel, byte[] payload) implements ClientFrame {}
+
+  /** Replaces the connection's token before it expires. */
+  record Refresh(String token) implements ClientFrame {}
+
+  /** Answered by the gateway with a Pong. */
+  record Ping(long id) implements ClientFrame {}
+}

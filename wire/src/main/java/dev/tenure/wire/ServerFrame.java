@@ -1,0 +1,55 @@
+package dev.tenure.wire;
+
+import dev.tenure.api.Position;
+import java.util.List;
+
+/** A tenure.v1 frame from server to client. docs/client-protocol.md is the specification. */
+public sealed interface ServerFrame {
+  /** The connection is attached to the object. Repeated after each change of owner. */
+  record Welcome(long connectionId, Position position, String ownerName, String ownerUrl)
+      implements ServerFrame {}
+
+  /** Send {@code number} is applied and durable at {@code position}. */
+  record Confirm(long number, Position position, byte[] reply) implements ServerFrame {}
+
+  /** The handler threw or refused: Send {@code number} is consumed and changed no key. */
+  record Reject(long number, Position position, String code, String message)
+      implements ServerFrame {}
+
+  /** Send {@code fromNumber} and all later ones were not run, and must be sent again. */
+  record Retry(long fromNumber, long retryAfterMillis, String code) implements ServerFrame {}
+
+  /** The result of a Query, which saw all writes through {@code position}. */
+  record Answer(long id, Position position, byte[] reply) implements ServerFrame {}
+
+  record QueryError(long id, HostError error) implements ServerFrame {}
+
+  /** One piece of all entries under {@code prefix}; the pieces together replace the mirror. */
+  record State(String prefix, Position position, boolean first, boolean last, List<Entry> entries)
+      implements ServerFrame {}
+
+  /** Part of a State. */
+  record Entry(String key, byte[] value) {}
+
+  /** The operations of one write on the keys that the connection subscribes to. */
+  record Change(Position position, List<ChangeOperation> operations) implements ServerFrame {}
+
+  /** The mirror of {@code prefix} is complete through {@code position}, and live from now on. */
+  record Synced(String prefix, Position position) implements ServerFrame {}
+
+  /** A message that the application sent or broadcast through the output gate. */
+  record Message(byte[] payload) implements ServerFrame {}
+
+  record EphemeralFrom(long connectionId, String channel, byte[] payload) implements ServerFrame {}
+
+  record Presence(long connectionId, boolean joined, String principal, byte[] info)
+      implements ServerFrame {}
+
+  /** The client's last position is not in the history. The socket closes next. */
+  record Diverged(Position survivingPosition) implements ServerFrame {}
+
+  record Pong(long id) implements ServerFrame {}
+
+  /** The reason for which the socket closes next. */
+  record Close(HostError error) implements ServerFrame {}
+}
