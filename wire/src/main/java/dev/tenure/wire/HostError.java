@@ -9,7 +9,6 @@ package dev.tenure.wire;
 public record HostError(String code, Outcome outcome, String message, long retryAfterMillis) {
   private static final long DEFAULT_RETRY_AFTER_MILLIS = 100;
   private static final int APPLICATION_ERROR_STATUS = 400;
-  private static final Outcome[] OUTCOMES = Outcome.values();
 
   /** Creates an error with the outcome of {@code code} and, if retryable, the default delay. */
   public static HostError of(ErrorCode code, String message) {
@@ -22,13 +21,16 @@ public record HostError(String code, Outcome outcome, String message, long retry
 
   public static HostError readFrom(ByteReader reader) {
     return new HostError(
-        reader.readString(), reader.readEnum(OUTCOMES), reader.readString(), reader.readVarint());
+        reader.readString(),
+        reader.readBoolean() ? Outcome.UNKNOWN : Outcome.REFUSED,
+        reader.readString(),
+        reader.readVarint());
   }
 
   public void writeTo(ByteWriter writer) {
     writer
         .writeString(code)
-        .writeByte(outcome.ordinal())
+        .writeBoolean(outcome == Outcome.UNKNOWN)
         .writeString(message)
         .writeVarint(retryAfterMillis);
   }
