@@ -1,0 +1,61 @@
+package dev.tenure.node.s3;
+
+import java.net.URI;
+import java.time.Duration;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Where the bucket is and how to authenticate. A null region or access key is resolved from the
+ * environment, as {@link AwsIdentity} describes.
+ *
+ * @param endpoint an S3-compatible server, addressed in path style; null for Amazon S3
+ * @param instanceCredentials whether the container and instance metadata services may be contacted
+ * @param progressTimeout how long a request may transfer nothing before it fails
+ */
+public record S3Config(
+    BucketUrl url,
+    @Nullable URI endpoint,
+    @Nullable String region,
+    @Nullable String accessKeyId,
+    @Nullable String secretAccessKey,
+    @Nullable String profile,
+    boolean instanceCredentials,
+    Duration progressTimeout) {
+  public static final Duration DEFAULT_PROGRESS_TIMEOUT = Duration.ofMillis(1500);
+
+  public S3Config {
+    if (endpoint != null
+        && (endpoint.getHost() == null
+            || !("http".equals(endpoint.getScheme()) || "https".equals(endpoint.getScheme())))) {
+      throw new IllegalArgumentException(
+          "--endpoint must be an http:// or https:// URL, got '" + endpoint + "'");
+    }
+    if ((accessKeyId == null) != (secretAccessKey == null)) {
+      throw new IllegalArgumentException(
+          "--access-key-id and --secret-access-key must be given together");
+    }
+    if (!progressTimeout.isPositive()) {
+      throw new IllegalArgumentException("progressTimeout must be > 0, got " + progressTimeout);
+    }
+  }
+
+  /** Returns a configuration that reads nothing from the environment. */
+  public static S3Config createWithKey(
+      String url, URI endpoint, String accessKeyId, String secretAccessKey) {
+    return new S3Config(
+        BucketUrl.parse(url),
+        endpoint,
+        "us-east-1",
+        accessKeyId,
+        secretAccessKey,
+        null,
+        false,
+        DEFAULT_PROGRESS_TIMEOUT);
+  }
+
+  /** Omits the secret, so that a configuration can be logged. */
+  @Override
+  public String toString() {
+    return endpoint == null ? url.toString() : url + " at " + endpoint;
+  }
+}

@@ -1,0 +1,205 @@
+package dev.tenure.node.s3;
+
+import dev.tenure.core.port.Bucket.Absent;
+import dev.tenure.core.port.Bucket.DeleteResult;
+import dev.tenure.core.port.Bucket.Deleted;
+import dev.tenure.core.port.Bucket.Entry;
+import dev.tenure.core.port.Bucket.Failure;
+import dev.tenure.core.port.Bucket.Found;
+import dev.tenure.core.port.Bucket.GetResult;
+import dev.tenure.core.port.Bucket.ListResult;
+import dev.tenure.core.port.Bucket.Page;
+import dev.tenure.core.port.Bucket.PutResult;
+import dev.tenure.core.port.Bucket.Rejected;
+import dev.tenure.core.port.Bucket.Stored;
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+import software.amazon.awssdk.awscore.exception.AwsServiceException;
+import software.amazon.awssdk.core.ResponseInputStream;
+import software.amazon.awssdk.core.sync.RequestBody;
+import software.amazon.awssdk.services.s3.S3Client;
+import software.amazon.awssdk.services.s3.model.GetObjectRequest;
+import software.amazon.awssdk.services.s3.model.GetObjectResponse;
+import software.amazon.awssdk.services.s3.model.ListObjectsV2Request;
+import software.amazon.awssdk.services.s3.model.ListObjectsV2Response;
+import software.amazon.awssdk.services.s3.model.PutObjectRequest;
+import software.amazon.awssdk.services.s3.model.S3Object;
+
+/**
+ * Translates between the bucket port and blocking SDK calls. A response that is not an expected
+ * result throws, and {@link #toFailure} describes it.
+ *
+ * <p>Thread: any worker of an {@link S3Bucket}; there is no mutable state.
+ */
+record S3Requests(S3Client client, BucketUrl url) {
+  private static final int MAX_BODY_BYTES = Integer.MAX_VALUE - 8;
+  private static final int MAX_EMPTY_PAGES = 1000;
+
+  GetResult get(String key, Attempt attempt) throws IOException {
+    return getObject(createGet(key).build(), attempt);
+  }
+
+  GetResult getRange(String key, long offset, int length, Attempt attempt) throws IOException {
+    // HTTP cannot express an empty range, so one byte is requested and discarded.
+    String range = "bytes=" + offset + "-" + (offset + Math.max(length, 1) - 1);
+    try {
+      GetResult result = getObject(createGet(key).range(range).build(), attempt);
+      return length == 0 && result instanceof Found found
+          ? new Found(new byte[0], found.etag())
+          : result;
+    } catch (AwsServiceException e) {
+      if (e.statusCode() == 416) {
+        return new Found(new byte[0], "");
+      }
+      throw e;
+    }
+  }
+
+  private GetObjectRequest.Builder createGet(String key) {
+    return GetObjectRequest.builder().bucket(url.bucketName()).key(url.keyPrefix() + key);
+  }
+
+  private GetResult getObject(GetObjectRequest request, Attempt attempt) throws IOException {
+    try (ResponseInputStream<GetObjectResponse> stream = client.getObject(request)) {
+      GetObjectResponse response = stream.response();
+      Long length = response.contentLength();
+      if (length == null || length > MAX_BODY_BYTES || response.eTag() == null) {
+        stream.abort();
+        return new Failure(
+            200, "unusable response: Content-Length=" + length + ", ETag=" + response.eTag());
+      }
+      if (request.range() != null && response.contentRange() == null) {
+        stream.abort();
+        return new Failure(200, "the store ignored Range: " + request.range());
+      }
+      return new Found(readFully(stream, length.intValue(), attempt), response.eTag());
+    } catch (AwsServiceException e) {
+      if (isNoSuchKey(e)) {
+        return new Absent();
+      }
+      throw e;
+    }
+  }
+
+  private static byte[] readFully(InputStream stream, int length, Attempt attempt)
+      throws IOException {
+    byte[] body = new byte[length];
+    for (int index = 0; index < length; ) {
+      attempt.recordProgress();
+      int byteCount = stream.read(body, index, length - index);
+      if (byteCount < 0) {
+        throw new IOException("response body ended after " + index + " of " + length + " bytes");
+      }
+      index += byteCount;
+    }
+    return body;
+  }
+
+  PutResult put(String key, @Nullable String expectedEtag, byte[] body, Attempt attempt) {
+    PutObjectRequest request =
+        PutObjectRequest.builder()
+            .bucket(url.bucketName())
+            .key(url.keyPrefix() + key)
+            .ifMatch(expectedEtag)
+            .ifNoneMatch(expectedEtag == null ? "*" : null)
+            .build();
+    RequestBody content =
+        RequestBody.fromContentProvider(
+            () -> openUpload(body, attempt), body.length, "application/octet-stream");
+    try {
+      String etag = client.putObject(request, content).eTag();
+      return etag == null ? new Failure(200, "response has no ETag") : new Stored(etag);
+    } catch (AwsServiceException e) {
+      if (e.statusCode() == 409 || e.statusCode() == 412 || isNoSuchKey(e)) {
+        return new Rejected(e.statusCode());
+      }
+      throw e;
+    }
+  }
+
+  private static InputStream openUpload(byte[] body, Attempt attempt) {
+    return new ByteArrayInputStream(body) {
+      @Override
+      public synchronized int read(byte[] target, int offset, int length) {
+        attempt.recordProgress();
+        return super.read(target, offset, length);
+      }
+    };
+  }
+
+  ListResult list(String prefix, String startAfter) {
+    String fullPrefix = url.keyPrefix() + prefix;
+    String previousKey = startAfter.isEmpty() ? "" : url.keyPrefix() + startAfter;
+    ListObjectsV2Request.Builder request =
+        ListObjectsV2Request.builder()
+            .bucket(url.bucketName())
+            .prefix(fullPrefix)
+            .startAfter(previousKey.isEmpty() ? null : previousKey);
+    // S3 may return a truncated page without keys; only its token continues after it.
+    for (int pageCount = 0; pageCount < MAX_EMPTY_PAGES; pageCount++) {
+      ListObjectsV2Response response = client.listObjectsV2(request.build());
+      if (response.isTruncated() == null) {
+        return new Failure(200, "listing has no IsTruncated element");
+      }
+      if (!response.isTruncated() || !response.contents().isEmpty()) {
+        return toPage(response, fullPrefix, previousKey);
+      }
+      request.continuationToken(response.nextContinuationToken());
+    }
+    return new Failure(200, "listing returned " + MAX_EMPTY_PAGES + " empty pages in a row");
+  }
+
+  private ListResult toPage(ListObjectsV2Response response, String fullPrefix, String startAfter) {
+    List<Entry> entries = new ArrayList<>(response.contents().size());
+    String previousKey = startAfter;
+    for (S3Object object : response.contents()) {
+      // Paging by the last key would skip or repeat keys of an unordered listing.
+      if (!object.key().startsWith(fullPrefix) || object.key().compareTo(previousKey) <= 0) {
+        return new Failure(
+            200,
+            "listing of '%s' is not in key order: '%s' follows '%s'"
+                .formatted(fullPrefix, object.key(), previousKey));
+      }
+      previousKey = object.key();
+      entries.add(
+          new Entry(
+              object.key().substring(url.keyPrefix().length()),
+              object.size(),
+              object.lastModified().toEpochMilli()));
+    }
+    return new Page(entries, response.isTruncated());
+  }
+
+  DeleteResult delete(String key) {
+    try {
+      client.deleteObject(request -> request.bucket(url.bucketName()).key(url.keyPrefix() + key));
+    } catch (AwsServiceException e) {
+      if (!isNoSuchKey(e)) {
+        throw e;
+      }
+    }
+    return new Deleted();
+  }
+
+  private static boolean isNoSuchKey(AwsServiceException e) {
+    return e.statusCode() == 404
+        && e.awsErrorDetails() != null
+        && "NoSuchKey".equals(e.awsErrorDetails().errorCode());
+  }
+
+  static Failure toFailure(Exception exception) {
+    if (exception instanceof AwsServiceException e && e.awsErrorDetails() != null) {
+      return new Failure(
+          e.statusCode(),
+          Objects.toString(e.awsErrorDetails().errorCode(), "HTTP " + e.statusCode())
+              + ": "
+              + Objects.toString(e.awsErrorDetails().errorMessage(), "no message"));
+    }
+    return new Failure(0, Objects.toString(exception.getMessage(), exception.toString()));
+  }
+}

@@ -1,0 +1,124 @@
+package dev.tenure.node.s3;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
+import software.amazon.awssdk.awscore.defaultsmode.DefaultsMode;
+import software.amazon.awssdk.awscore.retry.AwsRetryStrategy;
+import software.amazon.awssdk.core.checksums.RequestChecksumCalculation;
+import software.amazon.awssdk.core.checksums.ResponseChecksumValidation;
+import software.amazon.awssdk.core.client.config.SdkAdvancedClientOption;
+import software.amazon.awssdk.http.SdkHttpClient;
+import software.amazon.awssdk.http.apache5.Apache5HttpClient;
+import software.amazon.awssdk.services.s3.S3Client;
+import software.amazon.awssdk.services.s3.S3ClientBuilder;
+
+/**
+ * Opens connection pools to one bucket, and enforces their progress timeouts.
+ *
+ * <p>Thread: safe for any thread. One watchdog thread serves all pools.
+ */
+public final class S3Store implements AutoCloseable {
+  private static final long WATCHDOG_PERIOD_MILLIS = 100;
+
+  /** Shorter than the roughly 20 s after which Amazon S3 closes an idle connection. */
+  private static final Duration CONNECTION_IDLE_TIMEOUT = Duration.ofSeconds(15);
+
+  /** Bounds how long a pool keeps using addresses that DNS no longer returns. */
+  private static final Duration CONNECTION_LIFETIME = Duration.ofMinutes(5);
+
+  private final S3Config config;
+  private final String clientName;
+  private final AwsIdentity identity;
+  private final List<S3Bucket> buckets = new CopyOnWriteArrayList<>();
+  private final List<SdkHttpClient> httpClients = new CopyOnWriteArrayList<>();
+  private final ScheduledExecutorService watchdog;
+
+  /**
+   * Selects credentials and region. {@code clientName}, such as the node's name, is sent in the
+   * User-Agent header, for access logs and the emulator's node filter.
+   *
+   * @throws IllegalArgumentException if there are no credentials or there is no region
+   */
+  public S3Store(S3Config config, String clientName) {
+    this.config = config;
+    this.clientName = clientName.replaceAll("[^\\w.-]", "_");
+    identity = AwsIdentity.resolve(config);
+    watchdog =
+        Executors.newSingleThreadScheduledExecutor(
+            Thread.ofPlatform().name("s3-watchdog").daemon().factory());
+    var _ =
+        watchdog.scheduleWithFixedDelay(
+            () -> buckets.forEach(S3Bucket::expireOverdueAttempts),
+            WATCHDOG_PERIOD_MILLIS,
+            WATCHDOG_PERIOD_MILLIS,
+            TimeUnit.MILLISECONDS);
+  }
+
+  /**
+   * Opens a pool and returns at once; the SDK loads in the background. {@code maxConnections} must
+   * cover the caller's calls in flight. {@code callbackExecutor} must queue its tasks.
+   */
+  public S3Bucket openBucket(String poolName, int maxConnections, Executor callbackExecutor) {
+    var bucket =
+        new S3Bucket(
+            poolName,
+            maxConnections,
+            () -> new S3Requests(createClient(maxConnections), config.url()),
+            config.progressTimeout(),
+            callbackExecutor);
+    buckets.add(bucket);
+    return bucket;
+  }
+
+  private S3Client createClient(int maxConnections) {
+    SdkHttpClient httpClient =
+        Apache5HttpClient.builder()
+            .maxConnections(maxConnections)
+            .connectionTimeout(config.progressTimeout())
+            .connectionMaxIdleTime(CONNECTION_IDLE_TIMEOUT)
+            .connectionTimeToLive(CONNECTION_LIFETIME)
+            .expectContinueEnabled(false)
+            .tcpKeepAlive(true)
+            .build();
+    httpClients.add(httpClient);
+    S3ClientBuilder builder =
+        S3Client.builder()
+            .httpClient(new AbortingHttpClient(httpClient))
+            .credentialsProvider(identity.credentials())
+            .region(identity.region())
+            // The mode AUTO, which a profile can select, queries the instance metadata service.
+            .defaultsMode(DefaultsMode.STANDARD)
+            // Stored objects carry their own checksums, and several stores refuse the SDK's.
+            .requestChecksumCalculation(RequestChecksumCalculation.WHEN_REQUIRED)
+            .responseChecksumValidation(ResponseChecksumValidation.WHEN_REQUIRED)
+            .serviceConfiguration(
+                s3 ->
+                    s3.chunkedEncodingEnabled(false)
+                        .expectContinueEnabled(false)
+                        .pathStyleAccessEnabled(config.endpoint() != null))
+            .overrideConfiguration(
+                override ->
+                    override
+                        // A hidden retry can turn a write that succeeded into a 412 (R4).
+                        .retryStrategy(AwsRetryStrategy.doNotRetry())
+                        .putAdvancedOption(
+                            SdkAdvancedClientOption.USER_AGENT_SUFFIX, "tenure/" + clientName));
+    if (config.endpoint() != null) {
+      builder.endpointOverride(config.endpoint());
+    }
+    return builder.build();
+  }
+
+  /** Fails the calls in flight and closes every pool. */
+  @Override
+  public void close() {
+    watchdog.shutdownNow();
+    buckets.forEach(S3Bucket::close);
+    httpClients.forEach(SdkHttpClient::close);
+  }
+}
