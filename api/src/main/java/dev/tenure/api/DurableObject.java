@@ -1,0 +1,78 @@
+package dev.tenure.api;
+
+/**
+ * The handlers of one object. They run one at a time, so an implementation needs no locks.
+ *
+ * <p>Each handler call is one transaction. Its output leaves the node only when every write that it
+ * could have seen is durable. If it throws, its writes and its output are rolled back and the
+ * instance is discarded. Fields are therefore only a cache of the {@link Storage}.
+ */
+public interface DurableObject {
+  /**
+   * Converts the storage from {@code fromVersion} to {@link ObjectType#schemaVersion}. It runs
+   * before every other handler, and not for an object that has never been written.
+   */
+  default void onMigrate(int fromVersion) {}
+
+  /** Runs on each new instance, after {@link #onMigrate} and before the other handlers. */
+  default void onActivate() {}
+
+  /** Runs before an orderly release, and not after a crash. It can only read. */
+  default void onDeactivate() {}
+
+  /** Answers an HTTP request. */
+  default Response onRequest(Request request) {
+    return Response.text(404, "This object does not serve HTTP requests.");
+  }
+
+  /** Accepts a WebSocket. Throwing refuses it. */
+  default void onOpen(Connection connection) {}
+
+  /**
+   * Runs in place of {@link #onOpen} when an open socket meets a new activation of the object. The
+   * connection has its tags, attachment, presence and subscriptions again.
+   */
+  default void onResume(Connection connection) {}
+
+  /** Handles a message. Over {@code tenure.v1}, a resent message does not run again. */
+  default void onMessage(Connection connection, Message message) {
+    throw new RefusedException("unsupported", "this object does not accept messages");
+  }
+
+  /** Answers a {@code tenure.v1} query. It can only read, and may run more than once. */
+  default byte[] onQuery(Connection connection, byte[] payload) {
+    throw new RefusedException("unsupported", "this object does not accept queries");
+  }
+
+  /** Runs after a socket has closed, unless the socket and the owner were lost together. */
+  default void onClose(Connection connection) {}
+
+  /** Handles an alarm, which this transaction removes. If it throws, it is retried. */
+  default void onAlarm(Alarm alarm) {}
+
+  /** Answers another object's {@link ObjectContext#call}. */
+  default byte[] onCall(ObjectId caller, byte[] payload) {
+    throw new RefusedException("unsupported", "this object does not accept calls");
+  }
+
+  /**
+   * Applies a message from another object's {@link ObjectContext#send}, once and in order. Throwing
+   * {@link RefusedException} drops the message; after any other exception it is retried.
+   */
+  default void onDelivery(ObjectId sender, byte[] payload) {
+    throw new RefusedException("unsupported", "this object does not accept deliveries");
+  }
+
+  /** Applies the result of a task, once. If it throws, it is retried. */
+  default void onTaskResult(TaskResult result) {}
+
+  /**
+   * Receives, once, writes that were found after their loss had been declared. Whatever it does,
+   * they also stay in the bucket for the operator.
+   */
+  default void onSalvage(Salvage salvage) {
+    if (salvage.isObjectUnchanged()) {
+      salvage.reapply();
+    }
+  }
+}

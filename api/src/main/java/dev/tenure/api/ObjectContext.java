@@ -1,0 +1,84 @@
+package dev.tenure.api;
+
+import java.time.Instant;
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * An object's access to its host. Use it only inside a handler or the constructor, on the thread
+ * that runs them. Every change and output belongs to the current transaction.
+ */
+public interface ObjectContext {
+  ObjectId getId();
+
+  Storage getStorage();
+
+  Environment getEnvironment();
+
+  /** Returns the position of the last write before the current transaction. */
+  Position getPosition();
+
+  /** Returns the time that the current transaction is recorded with. It never runs backwards. */
+  Instant getTime();
+
+  /** Returns who caused the current transaction. */
+  Principal getPrincipal();
+
+  /** Returns the open connections, oldest first. */
+  List<Connection> getConnections();
+
+  /** Returns the open connections that have {@code tag}, oldest first. */
+  List<Connection> getConnections(String tag);
+
+  /** Sends a binary message to every connection. */
+  void broadcast(byte[] payload);
+
+  /** Sends a binary message to every connection that has {@code tag}. */
+  void broadcastToTag(String tag, byte[] payload);
+
+  /** Sends a binary message to every connection but {@code excluded}. */
+  void broadcastExcept(Connection excluded, byte[] payload);
+
+  /** Sets or replaces an alarm. It fires at {@code time} or later, even if the object is idle. */
+  void setAlarm(String name, Instant time);
+
+  Optional<Instant> getAlarm(String name);
+
+  void deleteAlarm(String name);
+
+  /**
+   * Commits a message to the outbox with this transaction. {@link DurableObject#onDelivery} of
+   * {@code target} applies it once, after the earlier messages of this object to that target.
+   */
+  void send(ObjectId target, byte[] payload);
+
+  /**
+   * Runs {@link DurableObject#onCall} of {@code target} at most once, after this transaction has
+   * committed. Other handlers of this object run while the call is in progress.
+   */
+  Pending<byte[]> call(ObjectId target, byte[] payload);
+
+  /**
+   * Commits a task with this transaction. The type's {@link TaskRunner} runs it at least once, and
+   * {@link DurableObject#onTaskResult} receives the result.
+   *
+   * @return the task's id, which is unique in this object
+   */
+  long startTask(String name, byte[] payload);
+
+  History getHistory();
+
+  /**
+   * Fills this object's storage with the current keys and values of {@code source}, entirely or not
+   * at all. It fails with the code {@code not_empty} if this object then has keys.
+   *
+   * @return the position of {@code source} that was copied
+   */
+  Pending<Position> copyFrom(ObjectId source);
+
+  /**
+   * Deletes this object when the transaction commits: its storage, alarms, outbox and history. Its
+   * connections close, and a later request finds an empty object.
+   */
+  void deleteObject();
+}

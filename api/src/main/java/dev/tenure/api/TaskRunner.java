@@ -1,0 +1,16 @@
+package dev.tenure.api;
+
+/**
+ * Runs a type's tasks, off the handlers and after the commit that started them. It may block.
+ *
+ * <p>One instance serves all tasks concurrently. Its constructor takes an {@link Environment} or
+ * nothing.
+ */
+@FunctionalInterface
+public interface TaskRunner {
+  /**
+   * Runs {@code task} and returns its result. An exception causes a retry with backoff, except that
+   * {@link RefusedException} fails the task.
+   */
+  byte[] run(Task task) throws Exception;
+}

@@ -1,0 +1,124 @@
+package dev.tenure.node.app;
+
+import dev.tenure.api.Environment;
+import dev.tenure.api.ObjectType;
+import dev.tenure.core.actor.Application;
+import java.io.IOException;
+import java.io.InputStream;
+import java.lang.classfile.Attributes;
+import java.lang.classfile.ClassFile;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.zip.CRC32C;
+import java.util.zip.ZipEntry;
+import java.util.zip.ZipFile;
+
+/**
+ * An application jar: its object types and its static pages.
+ *
+ * <p>Invariant: the jar is read whole at load time, so that a rebuild cannot change the code of a
+ * running node. Thread: immutable.
+ */
+public final class ApplicationJar {
+  private static final String PAGE_DIRECTORY = "public/";
+  private static final String CLASS_SUFFIX = ".class";
+
+  private final Map<String, byte[]> entries;
+  private final Application application;
+
+  private ApplicationJar(Map<String, byte[]> entries, Application application) {
+    this.entries = entries;
+    this.application = application;
+  }
+
+  /** Loads {@code jarPath}. The message of the exception names the jar and the cause. */
+  public static ApplicationJar load(Path jarPath, Environment environment) throws IOException {
+    if (!Files.isRegularFile(jarPath)) {
+      throw new IOException("application jar does not exist: " + jarPath);
+    }
+    try {
+      Map<String, byte[]> entries = readEntries(jarPath);
+      Class<?>[] objectClasses = loadObjectClasses(entries);
+      return new ApplicationJar(
+          entries, Application.fromClasses(computeVersion(entries), environment, objectClasses));
+    } catch (IOException | IllegalArgumentException e) {
+      throw new IOException("cannot load application " + jarPath + ": " + e.getMessage(), e);
+    } catch (ClassNotFoundException | LinkageError e) {
+      throw new IOException(
+          "cannot load application %s: %s (the jar must include its dependencies)"
+              .formatted(jarPath, e),
+          e);
+    }
+  }
+
+  public Application getApplication() {
+    return application;
+  }
+
+  /**
+   * Returns the file of the jar's {@code public/} directory for a decoded URL path, or its {@code
+   * index.html} if the path ends with a slash.
+   */
+  public Optional<StaticPage> findPage(String urlPath) {
+    String name = PAGE_DIRECTORY + (urlPath.startsWith("/") ? urlPath.substring(1) : urlPath);
+    String fileName = name.endsWith("/") ? name + "index.html" : name;
+    return Optional.ofNullable(entries.get(fileName)).map(body -> StaticPage.of(fileName, body));
+  }
+
+  private static Map<String, byte[]> readEntries(Path jarPath) throws IOException {
+    var entries = new HashMap<String, byte[]>();
+    try (var zip = new ZipFile(jarPath.toFile())) {
+      for (ZipEntry entry : Collections.list(zip.entries())) {
+        if (!entry.isDirectory()) {
+          try (InputStream input = zip.getInputStream(entry)) {
+            entries.put(entry.getName(), input.readAllBytes());
+          }
+        }
+      }
+    }
+    return entries;
+  }
+
+  private static Class<?>[] loadObjectClasses(Map<String, byte[]> entries)
+      throws ClassNotFoundException {
+    var loader = new ApplicationClassLoader(entries);
+    List<Class<?>> objectClasses = new ArrayList<>();
+    for (var entry : new TreeMap<>(entries).entrySet()) {
+      String name = entry.getKey();
+      if (name.endsWith(CLASS_SUFFIX)
+          && !name.startsWith("META-INF/")
+          && hasObjectType(entry.getValue())) {
+        String binaryName = name.substring(0, name.length() - CLASS_SUFFIX.length());
+        objectClasses.add(loader.loadClass(binaryName.replace('/', '.')));
+      }
+    }
+    if (objectClasses.isEmpty()) {
+      throw new IllegalArgumentException("no class has the annotation @ObjectType");
+    }
+    return objectClasses.toArray(Class<?>[]::new);
+  }
+
+  /** Reads the class file instead of loading it: a library's optional dependency may be absent. */
+  private static boolean hasObjectType(byte[] classBytes) {
+    return ClassFile.of()
+        .parse(classBytes)
+        .findAttribute(Attributes.runtimeVisibleAnnotations())
+        .stream()
+        .flatMap(attribute -> attribute.annotations().stream())
+        .anyMatch(
+            annotation -> annotation.className().equalsString(ObjectType.class.descriptorString()));
+  }
+
+  private static String computeVersion(Map<String, byte[]> entries) {
+    var checksum = new CRC32C();
+    new TreeMap<>(entries).values().forEach(checksum::update);
+    return "%08x".formatted(checksum.getValue());
+  }
+}
