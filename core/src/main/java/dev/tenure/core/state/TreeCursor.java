@@ -1,0 +1,129 @@
+package dev.tenure.core.state;
+
+import dev.tenure.api.Position;
+import java.util.Iterator;
+import java.util.NoSuchElementException;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Visits a key range of a {@link Tree}. The tree may change between calls of {@link #advance}: the
+ * cursor then continues after the key that it returned last.
+ */
+final class TreeCursor {
+  private final Tree tree;
+  private final byte[] startKey;
+  private final byte @Nullable [] endKey;
+  private final int step;
+  private TreeNode leaf;
+  private int index;
+  private byte[] key;
+  private boolean hasStarted;
+  private int modificationCount;
+
+  /** {@code startKey} is inclusive; {@code endKey} is exclusive, or null for no bound. */
+  TreeCursor(Tree tree, byte[] startKey, byte @Nullable [] endKey, boolean isDescending) {
+    this.tree = tree;
+    this.startKey = startKey;
+    this.endKey = endKey;
+    this.step = isDescending ? -1 : 1;
+    this.leaf = tree.getRoot();
+    this.key = startKey;
+  }
+
+  /** Moves to the next entry. After a false result the cursor is not used again. */
+  boolean advance() {
+    boolean isFound;
+    if (!hasStarted) {
+      hasStarted = true;
+      isFound = seek(tree.getRoot(), step > 0 ? startKey : endKey, step > 0);
+    } else if (modificationCount == tree.getModificationCount() && isInLeaf(index + step)) {
+      index += step;
+      isFound = true;
+    } else {
+      isFound = seek(tree.getRoot(), key, false);
+    }
+    modificationCount = tree.getModificationCount();
+    if (!isFound || isBeyondRange()) {
+      return false;
+    }
+    key = leaf.getKey(index);
+    return true;
+  }
+
+  byte[] getKey() {
+    return key;
+  }
+
+  Object getValue() {
+    return leaf.getSlot(index);
+  }
+
+  byte[] getBytes() {
+    return StoredValue.toBytes(getValue());
+  }
+
+  Position getPosition() {
+    return leaf.getPosition(index);
+  }
+
+  <T> Iterator<T> toIterator(Function<TreeCursor, T> converter) {
+    return new Iterator<>() {
+      private @Nullable T nextItem;
+      private boolean isExhausted;
+
+      @Override
+      public boolean hasNext() {
+        if (nextItem == null && !isExhausted) {
+          isExhausted = !advance();
+          nextItem = isExhausted ? null : converter.apply(TreeCursor.this);
+        }
+        return nextItem != null;
+      }
+
+      @Override
+      public T next() {
+        T item = hasNext() ? nextItem : null;
+        if (item == null) {
+          throw new NoSuchElementException();
+        }
+        nextItem = null;
+        return item;
+      }
+    };
+  }
+
+  private boolean isBeyondRange() {
+    return step > 0
+        ? endKey != null && leaf.compareKey(index, endKey) >= 0
+        : leaf.compareKey(index, startKey) < 0;
+  }
+
+  private boolean isInLeaf(int candidateIndex) {
+    return candidateIndex >= 0 && candidateIndex < leaf.size;
+  }
+
+  /** Finds the first entry past {@code bound} in the cursor's direction; null is no bound. */
+  private boolean seek(TreeNode node, byte @Nullable [] bound, boolean isInclusive) {
+    int outerIndex = step > 0 ? 0 : node.size - 1;
+    if (node.isLeaf) {
+      leaf = node;
+      index = bound == null ? outerIndex : getIndexPast(node.findKey(bound), isInclusive);
+      return isInLeaf(index);
+    }
+    int childIndex = bound == null ? outerIndex : node.findChild(bound);
+    if (seek(node.getChild(childIndex), bound, isInclusive)) {
+      return true;
+    }
+    childIndex += step;
+    return childIndex >= 0 && childIndex < node.size && seek(node.getChild(childIndex), null, true);
+  }
+
+  private int getIndexPast(int searchResult, boolean isInclusive) {
+    if (searchResult >= 0) {
+      return isInclusive ? searchResult : searchResult + step;
+    }
+    int insertionIndex = -searchResult - 1;
+    return step > 0 ? insertionIndex : insertionIndex - 1;
+  }
+}
