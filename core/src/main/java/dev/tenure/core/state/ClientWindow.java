@@ -64,7 +64,10 @@ public final class ClientWindow extends StoredValue {
 
   /** Adds the next message. If {@code number} is not consecutive, the window restarts at it. */
   ClientWindow add(
-      Operation.ClientMessage message, StoredOutcome outcome, long newPeriod, Object writerLineage) {
+      Operation.ClientMessage message,
+      StoredOutcome outcome,
+      long newPeriod,
+      Object writerLineage) {
     long number = message.number();
     long unconfirmedCount = number == lastNumber + 1 ? lastNumber - message.confirmedThrough() : 0;
     int retainedCount = Math.clamp(unconfirmedCount, 0, end - start);
