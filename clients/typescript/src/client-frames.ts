@@ -1,0 +1,63 @@
+import { ByteWriter, getVarintSize } from './bytes.js';
+import type { Position } from './position.js';
+
+export interface MirrorPosition {
+  readonly prefix: string;
+  readonly position: Position;
+}
+
+export type ClientFrame =
+  | {
+      type: 'hello';
+      clientId: string;
+      token: string;
+      lastPosition: Position;
+      confirmedThrough: number;
+      resendAgeMillis: number;
+      mirrors: readonly MirrorPosition[];
+    }
+  | { type: 'send'; number: number; confirmedThrough: number; payload: Uint8Array }
+  | { type: 'query'; id: number; payload: Uint8Array }
+  | { type: 'ephemeral'; channel: string; payload: Uint8Array }
+  | { type: 'refresh'; token: string }
+  | { type: 'ping'; id: number };
+
+const TYPE_CODES = { hello: 1, send: 2, query: 3, ephemeral: 4, refresh: 5, ping: 6 };
+
+/** Appends `frame` with its header to `writer`. */
+export function writeClientFrame(writer: ByteWriter, frame: ClientFrame): void {
+  writer.writeByte(TYPE_CODES[frame.type]);
+  const body = frame.type === 'send' ? writer : new ByteWriter();
+  switch (frame.type) {
+    case 'send': {
+      // The length is computed in advance, which saves a buffer and a copy for every write.
+      const { number, confirmedThrough, payload } = frame;
+      const fieldBytes =
+        getVarintSize(number) + getVarintSize(confirmedThrough) + getVarintSize(payload.length);
+      writer.writeVarint(fieldBytes + payload.length);
+      writer.writeVarint(number).writeVarint(confirmedThrough).writeBytes(payload);
+      return;
+    }
+    case 'hello':
+      body.writeString(frame.clientId).writeString(frame.token).writePosition(frame.lastPosition);
+      body.writeVarint(frame.confirmedThrough).writeVarint(frame.resendAgeMillis);
+      body.writeVarint(frame.mirrors.length);
+      for (const mirror of frame.mirrors) {
+        body.writeString(mirror.prefix).writePosition(mirror.position);
+      }
+      break;
+    case 'query':
+      body.writeVarint(frame.id).writeBytes(frame.payload);
+      break;
+    case 'ephemeral':
+      body.writeString(frame.channel).writeBytes(frame.payload);
+      break;
+    case 'refresh':
+      body.writeString(frame.token);
+      break;
+    case 'ping':
+      body.writeVarint(frame.id);
+      break;
+  }
+  writer.writeBytes(body.getBytes());
+}

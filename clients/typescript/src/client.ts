@@ -1,0 +1,310 @@
+import { copyPayload, encodeText, type Payload } from './bytes.js';
+import { Connector } from './connector.js';
+import { Emitter } from './emitter.js';
+import { TenureError } from './errors.js';
+import type { ClientEvents, Owner, Participant, Status } from './events.js';
+import { checkSize, LIMITS } from './limits.js';
+import { MirrorState, type Mirror } from './mirror.js';
+import type { ClientOptions } from './options.js';
+import { QueryTable } from './query-table.js';
+import { formatPosition, START_POSITION, type Position } from './position.js';
+import type { FrameOfType, ServerFrame } from './server-frames.js';
+import type { FrameSocket } from './socket.js';
+import { WriteQueue, type Result } from './write-queue.js';
+
+/**
+ * A `tenure.v1` session with one object. It connects at once, and reconnects until `close` or an
+ * error that no retry can fix.
+ *
+ * Invariant: writes are applied once, in the order of the `send` calls, over any number of
+ * sockets and owners. Requests are sent only after a Welcome, so a write that never had one is
+ * known to be refused.
+ */
+export class TenureClient extends Emitter<ClientEvents> {
+  readonly #connector: Connector;
+  readonly #writes: WriteQueue;
+  readonly #queries: QueryTable;
+  readonly #mirrors = new Map<string, MirrorState>();
+  readonly #participants = new Map<number, Participant>();
+  readonly #unsentEphemerals = new Map<string, Uint8Array>();
+  readonly #closeController = new AbortController();
+  #socket: FrameSocket | undefined;
+  #welcome: FrameOfType<'welcome'> | undefined;
+  #position = START_POSITION;
+  #isFlushScheduled = false;
+  /** Set while the server has asked for a pause before the next write or query. */
+  #pauseTimer: ReturnType<typeof setTimeout> | undefined;
+
+  constructor(options: ClientOptions) {
+    super();
+    this.#writes = new WriteQueue(options.maxPendingBytes ?? 64 * 1024 * 1024);
+    this.#queries = new QueryTable(options.queryTimeoutMillis ?? 30_000);
+    this.#connector = new Connector(options, {
+      onOpen: (socket, token) => this.#sendHello(socket, token),
+      onFrames: (frames, socket) => this.#handleFrames(frames, socket),
+      onDisconnect: (error) => this.#handleDisconnect(error),
+    });
+  }
+
+  get status(): Status {
+    if (this.#closeController.signal.aborted) {
+      return 'closed';
+    }
+    return this.#welcome === undefined ? 'connecting' : 'connected';
+  }
+
+  /** The highest position that this client has seen. */
+  get position(): Position {
+    return this.#position;
+  }
+
+  /** Undefined while not connected. */
+  get owner(): Owner | undefined {
+    return this.#welcome && { name: this.#welcome.ownerName, url: this.#welcome.ownerUrl };
+  }
+
+  /** This client's id in presence and ephemeral events. Undefined while not connected. */
+  get connectionId(): number | undefined {
+    return this.#welcome?.connectionId;
+  }
+
+  get participants(): ReadonlyMap<number, Participant> {
+    return this.#participants;
+  }
+
+  get pendingWriteCount(): number {
+    return this.#writes.size;
+  }
+
+  /**
+   * Queues a write, also while offline. Resolves when it is durable, and rejects with a
+   * {@link TenureError}. Do not wait between writes: they are pipelined.
+   */
+  send(payload: Payload): Promise<Result> {
+    return this.#enqueueRequest(this.#writes, payload);
+  }
+
+  /** Runs a read-only handler, which sees every write that was confirmed before this call. */
+  query(payload: Payload): Promise<Result> {
+    return this.#enqueueRequest(this.#queries, payload);
+  }
+
+  /** Sends `payload` to the other connections without storing it. It is dropped while offline. */
+  sendEphemeral(channel: string, payload: Payload): void {
+    const bytes = copyPayload(payload);
+    checkSize('channel', encodeText(channel).length, LIMITS.maxChannelBytes);
+    checkSize('ephemeral payload', bytes.length, LIMITS.maxEphemeralBytes);
+    if (this.status === 'connected') {
+      this.#unsentEphemerals.set(channel, bytes);
+      this.#scheduleFlush();
+    }
+  }
+
+  /** Returns the mirror of `prefix`. It fills if the object subscribes to exactly that prefix. */
+  getMirror(prefix: string): Mirror {
+    return this.#getMirrorState(prefix);
+  }
+
+  /** Disconnects for good, and fails pending requests with the code `client_closed`. */
+  close(): void {
+    this.#terminate(new TenureError('client_closed', 'refused', 'the client is closed'));
+  }
+
+  #enqueueRequest(queue: WriteQueue | QueryTable, payload: Payload): Promise<Result> {
+    try {
+      this.#closeController.signal.throwIfAborted();
+      const bytes = copyPayload(payload);
+      checkSize('payload', bytes.length, LIMITS.maxMessageBytes);
+      this.#scheduleFlush();
+      return queue.add(bytes);
+    } catch (error) {
+      return Promise.reject(error instanceof Error ? error : new Error(String(error)));
+    }
+  }
+
+  #scheduleFlush(): void {
+    if (!this.#isFlushScheduled) {
+      this.#isFlushScheduled = true;
+      void Promise.resolve().then(() => this.#flush());
+    }
+  }
+
+  #flush(): void {
+    this.#isFlushScheduled = false;
+    const socket = this.#socket;
+    if (socket === undefined || this.#welcome === undefined) {
+      return;
+    }
+    if (this.#pauseTimer === undefined) {
+      const nowMillis = Date.now();
+      for (let frame; (frame = this.#writes.takeNextFrame(nowMillis));) {
+        socket.writeFrame(frame);
+      }
+      this.#queries.takeFrames().forEach((frame) => socket.writeFrame(frame));
+    }
+    this.#unsentEphemerals.forEach((payload, channel) =>
+      socket.writeFrame({ type: 'ephemeral', channel, payload }),
+    );
+    this.#unsentEphemerals.clear();
+    socket.flush();
+  }
+
+  #pauseRequests(delayMillis: number): void {
+    this.#pauseTimer ??= setTimeout(
+      () => {
+        this.#pauseTimer = undefined;
+        this.#flush();
+      },
+      delayMillis * (1 + Math.random()),
+    );
+  }
+
+  #sendHello(socket: FrameSocket, token: string): void {
+    this.#socket = socket;
+    const mirrors = [...this.#mirrors.values()].flatMap(({ prefix, position }) =>
+      position === undefined ? [] : [{ prefix, position }],
+    );
+    const resumeState = this.#writes.getResumeState();
+    socket.writeFrame({
+      type: 'hello',
+      token,
+      lastPosition: this.#position,
+      mirrors,
+      ...resumeState,
+    });
+    socket.flush();
+  }
+
+  #handleFrames(frames: ServerFrame[], socket: FrameSocket): void {
+    for (const frame of frames) {
+      // A frame or a listener may have ended the connection.
+      if (socket !== this.#socket) {
+        return;
+      }
+      if ('position' in frame && frame.position.sequence > this.#position.sequence) {
+        this.#position = frame.position;
+      }
+      this.#handleFrame(frame);
+    }
+    this.#scheduleFlush();
+  }
+
+  #handleFrame(frame: ServerFrame): void {
+    switch (frame.type) {
+      case 'confirm':
+      case 'reject':
+        if (!this.#writes.applyAnswer(frame)) {
+          const message = `the server answered write ${frame.number} out of order`;
+          this.#connector.reconnect(new TenureError('protocol_error', 'unknown', message, 1));
+        }
+        return;
+      case 'change':
+        return this.#mirrors.forEach((mirror) => mirror.applyChange(frame));
+      case 'state':
+        return this.#getMirrorState(frame.prefix).applyState(frame);
+      case 'synced':
+        return this.#getMirrorState(frame.prefix).markSynced(frame.position);
+      case 'ephemeral':
+        return this.emit('ephemeral', frame);
+      case 'message':
+        return this.emit('message', frame.payload);
+      case 'presence':
+        return this.#updatePresence(frame, frame.joined);
+      case 'retry':
+        this.#writes.rewind(frame.fromNumber);
+        return this.#pauseRequests(frame.retryAfterMillis);
+      case 'answer':
+      case 'queryError':
+        this.#queries.applyAnswer(frame);
+        if (frame.type === 'queryError' && frame.error.retryAfterMillis > 0) {
+          this.#pauseRequests(frame.error.retryAfterMillis);
+        }
+        return;
+      case 'welcome':
+        return this.#handleWelcome(frame);
+      case 'diverged':
+        return this.#handleDivergence(frame.survivingPosition);
+      case 'close':
+        return this.#handleClose(frame.error);
+      case 'pong':
+        return;
+    }
+  }
+
+  #handleWelcome(frame: FrameOfType<'welcome'>): void {
+    const wasConnected = this.#welcome !== undefined;
+    this.#welcome = frame;
+    // The new owner announces every participant again.
+    this.#clearPresence();
+    if (!wasConnected) {
+      this.emit('status', { status: this.status });
+    }
+    this.emit('owner', { name: frame.ownerName, url: frame.ownerUrl });
+  }
+
+  #handleDivergence(survivingPosition: Position): void {
+    const lastPosition = this.#position;
+    const message = `writes after position ${formatPosition(survivingPosition)} were lost`;
+    const error = new TenureError('history_diverged', 'unknown', message);
+    this.#position = START_POSITION;
+    this.#writes.failAll(error);
+    this.#connector.reconnect(error);
+    this.#mirrors.forEach((mirror) => mirror.clear());
+    this.emit('diverged', { survivingPosition, lastPosition });
+  }
+
+  #handleClose(error: TenureError): void {
+    if (error.code === 'deduplication_expired') {
+      this.#writes.failAll(error);
+    } else if (error.retryAfterMillis === 0) {
+      this.#terminate(error);
+      return;
+    }
+    this.#connector.reconnect(error);
+  }
+
+  #handleDisconnect(error: TenureError): void {
+    this.#socket = this.#welcome = undefined;
+    clearTimeout(this.#pauseTimer);
+    this.#pauseTimer = undefined;
+    this.#writes.rewind();
+    this.#queries.rewind();
+    this.#unsentEphemerals.clear();
+    this.#mirrors.forEach((mirror) => (mirror.isSynced = false));
+    this.#clearPresence();
+    this.emit('status', { status: this.status, error });
+  }
+
+  #terminate(error: TenureError): void {
+    if (this.status !== 'closed') {
+      this.#closeController.abort(error.withOutcome('refused'));
+      this.#connector.stop();
+      this.#writes.failAll(error);
+      this.#queries.failAll(error);
+      this.#handleDisconnect(error);
+    }
+  }
+
+  #updatePresence({ connectionId, principal, info }: Participant, joined: boolean): void {
+    const participant = { connectionId, principal, info: info.slice() };
+    if (joined) {
+      this.#participants.set(connectionId, participant);
+    } else {
+      this.#participants.delete(connectionId);
+    }
+    this.emit('presence', { participant, joined });
+  }
+
+  #clearPresence(): void {
+    this.#participants.forEach((participant) => this.#updatePresence(participant, false));
+  }
+
+  #getMirrorState(prefix: string): MirrorState {
+    let mirror = this.#mirrors.get(prefix);
+    if (mirror === undefined) {
+      mirror = new MirrorState(prefix, this.#closeController.signal);
+      this.#mirrors.set(prefix, mirror);
+    }
+    return mirror;
+  }
+}

@@ -1,0 +1,34 @@
+import type { TenureError } from './errors.js';
+import type { Position } from './position.js';
+
+/** `connecting` covers the first attempt and every later one; `closed` is final. */
+export type Status = 'connecting' | 'connected' | 'closed';
+
+export interface Owner {
+  readonly name: string;
+  /** Empty if the owner advertises no client URL. */
+  readonly url: string;
+}
+
+/** A connection that announced itself to the object's other connections. */
+export interface Participant {
+  readonly connectionId: number;
+  readonly principal: string;
+  readonly info: Uint8Array;
+}
+
+export interface ClientEvents {
+  /** `error` says why the last connection ended. Emitted again after each failed attempt. */
+  status: { status: Status; error?: TenureError };
+  /** The connection is attached to this owner: after each connect, and after each failover. */
+  owner: Owner;
+  /** The object sent or broadcast a message, after committing all writes that it could see. */
+  message: Uint8Array;
+  ephemeral: { connectionId: number; channel: string; payload: Uint8Array };
+  presence: { participant: Participant; joined: boolean };
+  /**
+   * Writes that this client saw, up to `lastPosition`, were lost after `survivingPosition`. The
+   * client has failed its pending writes and emptied its mirrors, and reconnects.
+   */
+  diverged: { survivingPosition: Position; lastPosition: Position };
+}

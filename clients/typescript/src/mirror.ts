@@ -1,0 +1,164 @@
+import { Emitter } from './emitter.js';
+import type { Position } from './position.js';
+import type { FrameOfType, Operation } from './server-frames.js';
+
+export interface MirrorEvents {
+  /** The whole content was replaced: on the first connect, a resynchronization or a divergence. */
+  reset: undefined;
+  /** One committed write changed these keys. */
+  change: { position: Position; keys: readonly string[] };
+  /** The mirror has caught up, and follows the object from now on. */
+  synced: Position;
+}
+
+/** A local copy of an object's committed entries under one prefix. It stays readable offline. */
+export interface Mirror extends Emitter<MirrorEvents> {
+  readonly prefix: string;
+  /** Full keys, in no particular order. Callers must not modify the values. */
+  readonly entries: ReadonlyMap<string, Uint8Array>;
+  /** The position through which `entries` is complete; undefined before the first state. */
+  readonly position: Position | undefined;
+  readonly isSynced: boolean;
+  /** Resolves when `isSynced` is true, and rejects if the client closes first. */
+  waitUntilSynced(): Promise<void>;
+}
+
+/**
+ * Applies subscription frames. Invariant: `entries` is the object's state under `prefix` at
+ * `position`, so a state that arrives in pieces becomes visible only with its last piece.
+ */
+export class MirrorState extends Emitter<MirrorEvents> implements Mirror {
+  entries = new Map<string, Uint8Array>();
+  position: Position | undefined;
+  isSynced = false;
+  #incomingEntries = new Map<string, Uint8Array>();
+  readonly #closeSignal: AbortSignal;
+
+  constructor(
+    readonly prefix: string,
+    closeSignal: AbortSignal,
+  ) {
+    super();
+    this.#closeSignal = closeSignal;
+  }
+
+  async waitUntilSynced(): Promise<void> {
+    const signal = this.#closeSignal;
+    signal.throwIfAborted();
+    if (!this.isSynced) {
+      await new Promise<void>((resolve) => {
+        const finish = () => {
+          removeListener();
+          signal.removeEventListener('abort', finish);
+          resolve();
+        };
+        const removeListener = this.on('synced', finish);
+        signal.addEventListener('abort', finish);
+      });
+      signal.throwIfAborted();
+    }
+  }
+
+  applyState(frame: FrameOfType<'state'>): void {
+    this.isSynced = false;
+    if (frame.first) {
+      this.#incomingEntries = new Map();
+    }
+    for (const [key, value] of frame.entries) {
+      // A copy, because a view would keep the whole WebSocket message in memory.
+      this.#incomingEntries.set(key, value.slice());
+    }
+    if (frame.last) {
+      this.#replaceEntries(this.#incomingEntries, frame.position);
+    }
+  }
+
+  applyChange({ position, operations }: FrameOfType<'change'>): void {
+    // A connection's changes cover all of its prefixes, so another mirror's catch-up can repeat
+    // writes that this one has, or skip writes that it lacks.
+    if (this.position === undefined || position.sequence <= this.position.sequence) {
+      return;
+    }
+    const keys: string[] = [];
+    for (const operation of operations) {
+      this.#applyOperation(operation, keys);
+    }
+    if (keys.length > 0 || this.isSynced) {
+      this.position = position;
+    }
+    if (keys.length > 0) {
+      this.emit('change', { position, keys });
+    }
+  }
+
+  markSynced(position: Position): void {
+    this.position = position;
+    this.isSynced = true;
+    this.emit('synced', position);
+  }
+
+  /** Discards the content, after the history that it came from was lost. */
+  clear(): void {
+    this.#replaceEntries(new Map(), undefined);
+  }
+
+  #replaceEntries(entries: Map<string, Uint8Array>, position: Position | undefined): void {
+    this.entries = entries;
+    this.position = position;
+    this.#incomingEntries = new Map();
+    this.emit('reset', undefined);
+  }
+
+  #applyOperation(operation: Operation, changedKeys: string[]): void {
+    if (operation.type === 'deleteRange') {
+      const { fromKey, toKey } = operation;
+      for (const key of this.entries.keys()) {
+        if (compareKeys(key, fromKey) >= 0 && (toKey === '' || compareKeys(key, toKey) < 0)) {
+          this.entries.delete(key);
+          changedKeys.push(key);
+        }
+      }
+      return;
+    }
+    const { key } = operation;
+    if (!key.startsWith(this.prefix)) {
+      return;
+    }
+    changedKeys.push(key);
+    if (operation.type === 'put') {
+      this.entries.set(key, operation.value.slice());
+    } else if (operation.type === 'append') {
+      this.entries.set(key, appendBytes(this.entries.get(key), operation.suffix));
+    } else {
+      this.entries.delete(key);
+    }
+  }
+}
+
+/** Appends in amortized constant time. `value` must start at index 0 of a buffer that it owns. */
+function appendBytes(value: Uint8Array | undefined, suffix: Uint8Array): Uint8Array {
+  if (value === undefined) {
+    return suffix.slice();
+  }
+  const length = value.length + suffix.length;
+  const hasCapacity = length <= value.buffer.byteLength;
+  const appended = new Uint8Array(
+    hasCapacity ? value.buffer : new ArrayBuffer(length * 2),
+    0,
+    length,
+  );
+  if (!hasCapacity) {
+    appended.set(value);
+  }
+  appended.set(suffix, value.length);
+  return appended;
+}
+
+/** Orders keys as the host does, by code point. The `<` operator orders by UTF-16 code unit. */
+export function compareKeys(left: string, right: string): number {
+  let index = 0;
+  while (index < left.length && left.charCodeAt(index) === right.charCodeAt(index)) {
+    index++;
+  }
+  return (left.codePointAt(index) ?? -1) - (right.codePointAt(index) ?? -1);
+}

@@ -1,0 +1,143 @@
+import type { ClientFrame } from './client-frames.js';
+import { RejectedError, TenureError } from './errors.js';
+import { LIMITS } from './limits.js';
+import type { Position } from './position.js';
+import type { FrameOfType } from './server-frames.js';
+
+/** The answer to a write or a query. */
+export interface Result {
+  /** For a write, its own position. For a query, the last write that it could see. */
+  readonly position: Position;
+  readonly reply: Uint8Array;
+}
+
+interface PendingWrite {
+  readonly payload: Uint8Array;
+  readonly resolve: (result: Result) => void;
+  readonly reject: (error: TenureError) => void;
+  /** Wall-clock time, which unlike the monotonic clock advances while the machine sleeps. */
+  firstSentAtMillis: number | undefined;
+}
+
+/** Bounds the socket's send buffer, and the amount that a reconnect sends twice. */
+const MAX_BYTES_IN_FLIGHT = 8 * 1024 * 1024;
+/** An estimate of a pending write's memory beyond its payload, so that empty ones count too. */
+const WRITE_OVERHEAD_BYTES = 256;
+
+/**
+ * The unanswered writes of one client id, in order.
+ *
+ * Invariant (R16): the queue holds the numbers `confirmedThrough + 1` to `lastNumber` without
+ * gaps, and a number always carries the same payload. A single write therefore cannot be
+ * cancelled; `failAll` abandons all of them together with the client id.
+ */
+export class WriteQueue {
+  #clientId = createClientId();
+  readonly #writes = new Map<number, PendingWrite>();
+  #confirmedThrough = 0;
+  #sentThrough = 0;
+  #queuedBytes = 0;
+  #bytesInFlight = 0;
+  readonly #maxQueuedBytes: number;
+
+  constructor(maxQueuedBytes: number) {
+    this.#maxQueuedBytes = maxQueuedBytes;
+  }
+
+  get size(): number {
+    return this.#writes.size;
+  }
+
+  /** Takes ownership of `payload`. Throws `queue_full` without consuming a number. */
+  add(payload: Uint8Array): Promise<Result> {
+    const queuedBytes = this.#queuedBytes + payload.length + WRITE_OVERHEAD_BYTES;
+    if (queuedBytes > this.#maxQueuedBytes) {
+      const message = `${this.size} pending writes fill maxPendingBytes=${this.#maxQueuedBytes}`;
+      throw new TenureError('queue_full', 'refused', message, 100);
+    }
+    this.#queuedBytes = queuedBytes;
+    return new Promise((resolve, reject) => {
+      const number = this.#confirmedThrough + this.#writes.size + 1;
+      this.#writes.set(number, { payload, resolve, reject, firstSentAtMillis: undefined });
+    });
+  }
+
+  /** Returns the fields of a Hello that let the owner deduplicate this queue. */
+  getResumeState(): { clientId: string; confirmedThrough: number; resendAgeMillis: number } {
+    const sentAtMillis = this.#writes.get(this.#confirmedThrough + 1)?.firstSentAtMillis;
+    return {
+      clientId: this.#clientId,
+      confirmedThrough: this.#confirmedThrough,
+      resendAgeMillis: sentAtMillis === undefined ? 0 : Math.max(1, Date.now() - sentAtMillis),
+    };
+  }
+
+  /** Returns the next Send, or undefined if all are sent or the window is full. */
+  takeNextFrame(nowMillis: number): ClientFrame | undefined {
+    const number = this.#sentThrough + 1;
+    const write = this.#writes.get(number);
+    if (
+      write === undefined ||
+      number - this.#confirmedThrough > LIMITS.maxUnconfirmedSends ||
+      this.#bytesInFlight >= MAX_BYTES_IN_FLIGHT
+    ) {
+      return undefined;
+    }
+    this.#sentThrough = number;
+    this.#bytesInFlight += write.payload.length;
+    write.firstSentAtMillis ??= nowMillis;
+    const { payload } = write;
+    return { type: 'send', number, confirmedThrough: this.#confirmedThrough, payload };
+  }
+
+  /** Marks the unanswered writes from `fromNumber` on as not yet sent. */
+  rewind(fromNumber = 0): void {
+    while (this.#sentThrough >= fromNumber && this.#sentThrough > this.#confirmedThrough) {
+      this.#bytesInFlight -= this.#writes.get(this.#sentThrough--)?.payload.length ?? 0;
+    }
+  }
+
+  /** Settles the oldest write. Returns false if `frame` skips a number. */
+  applyAnswer(frame: FrameOfType<'confirm' | 'reject'>): boolean {
+    if (frame.number <= this.#confirmedThrough) {
+      return true;
+    }
+    const write = this.#writes.get(frame.number);
+    if (write === undefined || frame.number !== this.#confirmedThrough + 1) {
+      return false;
+    }
+    this.#writes.delete(frame.number);
+    this.#confirmedThrough = frame.number;
+    this.#queuedBytes -= write.payload.length + WRITE_OVERHEAD_BYTES;
+    if (frame.number <= this.#sentThrough) {
+      this.#bytesInFlight -= write.payload.length;
+    } else {
+      this.#sentThrough = frame.number;
+    }
+    if (frame.type === 'confirm') {
+      write.resolve({ position: frame.position, reply: frame.reply });
+    } else {
+      write.reject(new RejectedError(frame.code, frame.message, frame.position));
+    }
+    return true;
+  }
+
+  /** Fails every write, as `unknown` if it was ever sent, and starts over with a new client id. */
+  failAll(cause: TenureError): void {
+    const refused = cause.withOutcome('refused');
+    const unknown = cause.withOutcome('unknown');
+    for (const write of this.#writes.values()) {
+      write.reject(write.firstSentAtMillis === undefined ? refused : unknown);
+    }
+    this.#writes.clear();
+    this.#clientId = createClientId();
+    this.#confirmedThrough = this.#sentThrough = this.#queuedBytes = this.#bytesInFlight = 0;
+  }
+}
+
+/** Returns 128 random bits. `crypto.randomUUID` is missing on pages served without TLS. */
+function createClientId(): string {
+  return Array.from(crypto.getRandomValues(new Uint8Array(16)), (byte) =>
+    byte.toString(16).padStart(2, '0'),
+  ).join('');
+}

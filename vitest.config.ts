@@ -1,0 +1,16 @@
+import { defineConfig } from 'vitest/config';
+
+export default defineConfig({
+  resolve: {
+    alias: { '@tenure/client': `${import.meta.dirname}/clients/typescript/src/index.ts` },
+  },
+  test: {
+    include: ['{clients,examples,e2e}/**/*.test.ts'],
+    exclude: ['**/node_modules', '**/target', '**/dist'],
+    // The end-to-end tests each start a cluster of JVMs.
+    fileParallelism: false,
+    testTimeout: 120_000,
+    hookTimeout: 180_000,
+    expect: { poll: { timeout: 60_000 } },
+  },
+});
