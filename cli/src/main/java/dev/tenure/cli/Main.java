@@ -1,0 +1,76 @@
+package dev.tenure.cli;
+
+import dev.tenure.node.config.OperatorException;
+import dev.tenure.node.config.OptionTypes;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.UncheckedIOException;
+import java.util.Objects;
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.IVersionProvider;
+import picocli.CommandLine.ParameterException;
+import picocli.CommandLine.ParseResult;
+import picocli.CommandLine.ScopeType;
+import picocli.CommandLine.UnmatchedArgumentException;
+
+/** The {@code tenure} command. Exit codes: 0 success, 1 failure, 2 invalid arguments. */
+@Command(
+    name = "tenure",
+    description = "Hosts durable objects on your own machines and one S3 bucket.",
+    mixinStandardHelpOptions = true,
+    scope = ScopeType.INHERIT,
+    sortOptions = false,
+    usageHelpWidth = 100,
+    versionProvider = Main.VersionProvider.class,
+    subcommands = {
+      CommandLine.HelpCommand.class,
+    })
+public final class Main {
+  private Main() {}
+
+  public static void main(String[] arguments) {
+    System.exit(createCommandLine().execute(arguments));
+  }
+
+  public static CommandLine createCommandLine() {
+    return OptionTypes.registerConverters(new CommandLine(new Main()))
+        .setOverwrittenOptionsAllowed(true)
+        .setCaseInsensitiveEnumValuesAllowed(true)
+        .setExpandAtFiles(false)
+        .setParameterExceptionHandler(Main::reportInvalidArguments)
+        .setExecutionExceptionHandler(Main::reportFailure);
+  }
+
+  private static int reportInvalidArguments(ParameterException error, String[] arguments) {
+    CommandLine command = error.getCommandLine();
+    String commandName = command.getCommandSpec().qualifiedName();
+    PrintWriter errorOutput = command.getErr();
+    errorOutput.println(commandName + ": " + error.getMessage());
+    UnmatchedArgumentException.printSuggestions(error, errorOutput);
+    errorOutput.printf("Run '%s --help' for the allowed arguments.%n", commandName);
+    return CommandLine.ExitCode.USAGE;
+  }
+
+  private static int reportFailure(Exception error, CommandLine command, ParseResult parseResult)
+      throws Exception {
+    String message =
+        switch (error) {
+          case OperatorException _, IllegalArgumentException _ -> error.getMessage();
+          case IOException _ -> error.toString();
+          case UncheckedIOException _ -> String.valueOf(error.getCause());
+          default -> throw error;
+        };
+    command.getErr().println(command.getCommandSpec().qualifiedName() + ": " + message);
+    return CommandLine.ExitCode.SOFTWARE;
+  }
+
+  /** Reads the version from the jar's manifest. */
+  static final class VersionProvider implements IVersionProvider {
+    @Override
+    public String[] getVersion() {
+      String version = Main.class.getPackage().getImplementationVersion();
+      return new String[] {"tenure " + Objects.requireNonNullElse(version, "(unpackaged)")};
+    }
+  }
+}

@@ -1,0 +1,230 @@
+package dev.tenure.node.loop;
+
+import dev.tenure.core.port.Cancellable;
+import dev.tenure.core.port.Scheduler;
+import dev.tenure.core.port.Turn;
+import io.netty.channel.EventLoop;
+import io.netty.util.concurrent.FastThreadLocalThread;
+import io.netty.util.concurrent.ScheduledFuture;
+import io.netty.util.internal.ThreadExecutorMap;
+import java.util.ArrayDeque;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The loop that runs the core. One iteration handles socket events, tasks from other threads and
+ * timers, then turns, then deferred tasks, then flushes.
+ *
+ * <p>Invariant: one thread owns the loop at a time. Turns run only at the top level of an
+ * iteration, so that the loop can move to another thread while one of them blocks.
+ *
+ * <p>Thread: {@link #execute}, {@link #startOperation}, {@link #close} and the clocks are safe on
+ * any thread. Everything else is called on the loop.
+ */
+public final class CoreLoop implements Scheduler, Executor, AutoCloseable {
+  /** EX_SOFTWARE of sysexits.h. */
+  private static final int FATAL_EXIT_CODE = 70;
+
+  private static final int MAX_DEFERRED_TASKS_PER_ITERATION = 100_000;
+  private static final long MAX_DELAY_NANOS = Long.MAX_VALUE / 4;
+  private static final long CLOSE_TIMEOUT_SECONDS = 5;
+
+  private final Queue<Runnable> deferredTasks = new ArrayDeque<>();
+  private final Queue<Runnable> flushTasks = new ArrayDeque<>();
+  private final String name;
+  private final Consumer<Throwable> onFatalError;
+  private final TransferableEventLoop eventLoop;
+  private final TurnRunner turnRunner;
+  private final ExecutorService backgroundPool;
+  private @Nullable Thread owner;
+  private long iterationTotal;
+
+  /**
+   * The counters of the loop.
+   *
+   * @param offLoopTurnCount turns that run on another thread now
+   * @param detachedTurnTotal turns that overran on the loop thread
+   */
+  public record Status(long iterationTotal, int offLoopTurnCount, long detachedTurnTotal) {}
+
+  private CoreLoop(String name, Consumer<Throwable> onFatalError) {
+    this.name = name;
+    this.onFatalError = onFatalError;
+    eventLoop = new TransferableEventLoop(this::hasWork);
+    turnRunner = new TurnRunner(name, eventLoop, this::startOwnerThread, this::fail);
+    backgroundPool =
+        Executors.newFixedThreadPool(
+            Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 2, 8),
+            Thread.ofPlatform().name(name + "-background-", 1).daemon().factory());
+  }
+
+  /** Starts a loop on a daemon thread. An exception that reaches it halts the process. */
+  public static CoreLoop start(String name) {
+    return start(name, CoreLoop::haltProcess);
+  }
+
+  /** Starts a loop that reports an exception to {@code onFatalError} and then terminates. */
+  public static CoreLoop start(String name, Consumer<Throwable> onFatalError) {
+    var loop = new CoreLoop(name, onFatalError);
+    loop.startOwnerThread();
+    loop.turnRunner.start();
+    return loop;
+  }
+
+  private static void haltProcess(Throwable error) {
+    try {
+      LoggerFactory.getLogger(CoreLoop.class).error("Halting after an internal error", error);
+    } finally {
+      Runtime.getRuntime().halt(FATAL_EXIT_CODE);
+    }
+  }
+
+  private void startOwnerThread() {
+    Thread previousOwner = owner;
+    Thread thread = new FastThreadLocalThread(() -> runAsOwner(previousOwner), name);
+    thread.setDaemon(true);
+    owner = thread;
+    eventLoop.setOwner(thread);
+    thread.start();
+  }
+
+  private void runAsOwner(@Nullable Thread previousOwner) {
+    // Netty's allocator keeps per-thread buffers only for threads that are mapped to a loop.
+    ThreadExecutorMap.setCurrentExecutor(eventLoop);
+    try {
+      if (previousOwner == null) {
+        eventLoop.initialize();
+      } else {
+        previousOwner.setName(name + "-detached-turn");
+        turnRunner.detachRunningTurn(previousOwner);
+      }
+      while (!eventLoop.isShuttingDown()) {
+        eventLoop.poll();
+        if (turnRunner.hasTurns() && !turnRunner.runTurns()) {
+          return;
+        }
+        runTasks(deferredTasks, MAX_DEFERRED_TASKS_PER_ITERATION);
+        runTasks(flushTasks, flushTasks.size());
+        iterationTotal++;
+      }
+    } catch (Throwable e) {
+      fail(e);
+    }
+    if (eventLoop.inEventLoop()) {
+      turnRunner.stop();
+      eventLoop.terminate();
+      backgroundPool.shutdownNow();
+    }
+  }
+
+  private static void runTasks(Queue<Runnable> tasks, int maxCount) {
+    Runnable task;
+    for (int count = 0; count < maxCount && (task = tasks.poll()) != null; count++) {
+      task.run();
+    }
+  }
+
+  private boolean hasWork() {
+    return turnRunner.hasTurns() || !deferredTasks.isEmpty() || !flushTasks.isEmpty();
+  }
+
+  /** Reports an exception from the core that a caller, such as a Netty pipeline, would swallow. */
+  public void fail(Throwable error) {
+    onFatalError.accept(error);
+    eventLoop.shutdown();
+  }
+
+  /** Queues {@code task} for the loop without a lock, and wakes the loop only if it is waiting. */
+  @Override
+  public void execute(Runnable task) {
+    eventLoop.execute(task);
+  }
+
+  /** Starts a callback-style {@code operation} on the loop, and returns its future result. */
+  public <T> CompletableFuture<T> startOperation(Consumer<Consumer<T>> operation) {
+    var result = new CompletableFuture<T>();
+    execute(() -> operation.accept(result::complete));
+    return result;
+  }
+
+  /** Returns the Netty view of this loop, for channels that the loop thread serves itself. */
+  public EventLoop getEventLoop() {
+    return eventLoop;
+  }
+
+  @Override
+  public long getMonotonicNanos() {
+    return System.nanoTime();
+  }
+
+  @Override
+  public long getWallMillis() {
+    return System.currentTimeMillis();
+  }
+
+  @Override
+  public Cancellable schedule(long delayNanos, Runnable task) {
+    ScheduledFuture<?> timer =
+        eventLoop.schedule(
+            () -> runGuarded(task),
+            Math.clamp(delayNanos, 1, MAX_DELAY_NANOS),
+            TimeUnit.NANOSECONDS);
+    return () -> timer.cancel(false);
+  }
+
+  private void runGuarded(Runnable task) {
+    try {
+      task.run();
+    } catch (Throwable e) {
+      fail(e);
+    }
+  }
+
+  @Override
+  public void defer(Runnable task) {
+    deferredTasks.add(task);
+  }
+
+  /** Runs {@code task} at the end of this iteration, after all deferred tasks. */
+  public void deferFlush(Runnable task) {
+    flushTasks.add(task);
+  }
+
+  @Override
+  public <T> void runInBackground(Supplier<T> work, Consumer<T> onResult) {
+    backgroundPool.execute(
+        () ->
+            runGuarded(
+                () -> {
+                  T result = work.get();
+                  execute(() -> onResult.accept(result));
+                }));
+  }
+
+  @Override
+  public void submitTurn(Turn turn) {
+    turnRunner.submitTurn(turn);
+  }
+
+  public Status getStatus() {
+    return new Status(
+        iterationTotal, turnRunner.getOffLoopTurnCount(), turnRunner.getDetachedTurnTotal());
+  }
+
+  /** Terminates the loop after the tasks that are already queued, and closes its channels. */
+  @Override
+  public void close() {
+    eventLoop.shutdown();
+    if (!eventLoop.inEventLoop()) {
+      eventLoop.terminationFuture().awaitUninterruptibly(CLOSE_TIMEOUT_SECONDS, TimeUnit.SECONDS);
+    }
+  }
+}
