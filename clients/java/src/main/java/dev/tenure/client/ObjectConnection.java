@@ -1,0 +1,214 @@
+package dev.tenure.client;
+
+import dev.tenure.api.Position;
+import dev.tenure.client.protocol.CallResult;
+import dev.tenure.client.protocol.ClientSession;
+import dev.tenure.client.protocol.Mirror;
+import dev.tenure.client.transport.SessionDriver;
+import dev.tenure.client.transport.TransportOptions;
+import dev.tenure.wire.ClientFrame;
+import dev.tenure.wire.ClientFrameValidator;
+import dev.tenure.wire.ErrorCode;
+import dev.tenure.wire.HostError;
+import dev.tenure.wire.Outcome;
+import io.netty.channel.EventLoop;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+
+/**
+ * A connection to one object that outlives sockets, nodes and owners.
+ *
+ * <p>Invariant: writes are applied once each, in the order of the {@link #send} calls.
+ *
+ * <p>Thread: any thread may call it. Futures complete on the connection's I/O thread, so their
+ * dependent actions must not block.
+ */
+public final class ObjectConnection implements AutoCloseable {
+  /** Approximates the heap that a pending call takes beyond its payload. */
+  private static final int CALL_OVERHEAD_BYTES = 192;
+
+  private record MirrorRead(
+      String prefix, long minimumSequence, CompletableFuture<MirrorSnapshot> result) {}
+
+  private final EventLoop eventLoop;
+  private final SessionDriver driver;
+  private final ClientSession session;
+  private final long maxPendingBytes;
+  private final Consumer<ObjectConnection> onClosed;
+  private final AtomicLong pendingBytes = new AtomicLong();
+  private final Map<String, byte[]> latestEphemerals = new ConcurrentHashMap<>();
+  private final List<MirrorRead> mirrorReads = new ArrayList<>();
+
+  ObjectConnection(
+      EventLoop eventLoop,
+      TransportOptions options,
+      String requestTarget,
+      ObjectListener listener,
+      long maxPendingBytes,
+      Consumer<ObjectConnection> onClosed) {
+    this.eventLoop = eventLoop;
+    this.maxPendingBytes = maxPendingBytes;
+    this.onClosed = onClosed;
+    var adapter = new ListenerAdapter(listener, this::completeMirrorReads);
+    this.driver = new SessionDriver(eventLoop, options, requestTarget, adapter, true);
+    this.session = driver.getSession();
+  }
+
+  /**
+   * Sends a write without waiting for earlier ones. While offline it is queued, and the future
+   * waits. Cancelling the future does not withdraw the write.
+   *
+   * @return completes when the write is durable, or fails with a {@link TenureException}
+   */
+  public CompletableFuture<Reply> send(byte[] payload) {
+    return submitCall(payload, session::send);
+  }
+
+  /** Calls a read-only handler, which sees every write that was confirmed before this call. */
+  public CompletableFuture<Reply> query(byte[] payload) {
+    return submitCall(payload, session::query);
+  }
+
+  /** Relays {@code payload} to the other connections, unless a later one replaces it first. */
+  public void sendEphemeral(String channel, byte[] payload) {
+    requireValid(new ClientFrame.Ephemeral(channel, payload));
+    if (latestEphemerals.put(channel, payload.clone()) == null) {
+      execute(
+          () -> {
+            byte[] latest = latestEphemerals.remove(channel);
+            if (latest != null) {
+              session.sendEphemeral(channel, latest);
+            }
+          });
+    }
+  }
+
+  /** Extends the current socket's authorization. New sockets use the client's token supplier. */
+  public void refreshToken(String token) {
+    var frame = new ClientFrame.Refresh(token);
+    requireValid(frame);
+    execute(() -> session.sendControlFrame(frame));
+  }
+
+  /** Returns a copy of the local mirror of {@code prefix}, as soon as there is one. */
+  public CompletableFuture<MirrorSnapshot> readMirror(String prefix) {
+    return readMirror(prefix, Position.START);
+  }
+
+  /**
+   * Returns a copy of the local mirror once it includes {@code minimumPosition}, which must be that
+   * of a write to a subscribed key. The value arrays are shared, and must not be modified.
+   */
+  public CompletableFuture<MirrorSnapshot> readMirror(String prefix, Position minimumPosition) {
+    var read = new MirrorRead(prefix, minimumPosition.sequence(), new CompletableFuture<>());
+    Runnable task =
+        () -> {
+          mirrorReads.add(read);
+          completeMirrorReads();
+        };
+    if (!execute(task)) {
+      read.result().completeExceptionally(createClosedException());
+    }
+    return read.result();
+  }
+
+  /** Closes the socket. Pending writes that were already sent fail with an unknown outcome. */
+  @Override
+  public void close() {
+    onClosed.accept(this);
+    execute(
+        () -> {
+          driver.close();
+          completeMirrorReads();
+        });
+  }
+
+  void start() {
+    execute(driver::start);
+  }
+
+  private CompletableFuture<Reply> submitCall(
+      byte[] payload, BiConsumer<byte[], Consumer<CallResult>> call) {
+    long callBytes = (long) payload.length + CALL_OVERHEAD_BYTES;
+    if (pendingBytes.addAndGet(callBytes) > maxPendingBytes) {
+      pendingBytes.addAndGet(-callBytes);
+      String message =
+          "a payload of %d bytes would exceed maxPendingBytes=%d"
+              .formatted(payload.length, maxPendingBytes);
+      return CompletableFuture.failedFuture(
+          TenureException.fromFailure(HostError.of(ErrorCode.OVERLOADED, message)));
+    }
+    var future = new CompletableFuture<Reply>();
+    byte[] copy = payload.clone();
+    Consumer<CallResult> callback =
+        result -> {
+          pendingBytes.addAndGet(-callBytes);
+          completeFuture(future, result);
+        };
+    if (!execute(() -> call.accept(copy, callback))) {
+      pendingBytes.addAndGet(-callBytes);
+      future.completeExceptionally(createClosedException());
+    }
+    return future;
+  }
+
+  private static void completeFuture(CompletableFuture<Reply> future, CallResult result) {
+    switch (result) {
+      case CallResult.Success(Position position, byte[] reply) ->
+          future.complete(new Reply(position, reply));
+      case CallResult.Rejected(Position _, HostError error) ->
+          future.completeExceptionally(new TenureException.Rejected(error));
+      case CallResult.Failed(HostError error) ->
+          future.completeExceptionally(TenureException.fromFailure(error));
+    }
+  }
+
+  private void completeMirrorReads() {
+    if (!mirrorReads.isEmpty()) {
+      mirrorReads.removeIf(this::tryCompleteMirrorRead);
+    }
+  }
+
+  private boolean tryCompleteMirrorRead(MirrorRead read) {
+    Mirror mirror = session.findMirror(read.prefix());
+    HostError error = session.getTerminalError();
+    if (mirror != null && mirror.getPosition().sequence() >= read.minimumSequence()) {
+      read.result()
+          .complete(new MirrorSnapshot(mirror.getPosition(), new TreeMap<>(mirror.getEntries())));
+    } else if (error != null) {
+      read.result()
+          .completeExceptionally(TenureException.fromFailure(error.withOutcome(Outcome.REFUSED)));
+    }
+    return read.result().isDone();
+  }
+
+  /** Returns false if the client's threads have stopped. */
+  private boolean execute(Runnable task) {
+    try {
+      eventLoop.execute(task);
+      return true;
+    } catch (RejectedExecutionException e) {
+      return false;
+    }
+  }
+
+  private static TenureException createClosedException() {
+    return TenureException.fromFailure(
+        HostError.of(ErrorCode.SHUTTING_DOWN, "the client is closed").withOutcome(Outcome.REFUSED));
+  }
+
+  private static void requireValid(ClientFrame frame) {
+    HostError error = ClientFrameValidator.findViolation(frame);
+    if (error != null) {
+      throw new IllegalArgumentException(error.message());
+    }
+  }
+}

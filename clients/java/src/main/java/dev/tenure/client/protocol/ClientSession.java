@@ -1,0 +1,368 @@
+package dev.tenure.client.protocol;
+
+import dev.tenure.api.Position;
+import dev.tenure.wire.ClientFrame;
+import dev.tenure.wire.ClientFrameValidator;
+import dev.tenure.wire.ErrorCode;
+import dev.tenure.wire.HostError;
+import dev.tenure.wire.Limits;
+import dev.tenure.wire.Outcome;
+import dev.tenure.wire.ServerFrame;
+import java.util.ArrayDeque;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The client side of tenure.v1 for one object, across any number of sockets. It does no I/O and
+ * reads no clock, so the same class runs over Netty and in a simulation.
+ *
+ * <p>Invariant: each call gets exactly one result, and accepted writes get theirs in the order of
+ * the calls. A write keeps its client id and number over all resends, so it is applied once (P6).
+ *
+ * <p>Thread: any single thread. The caller bounds the number of pending calls.
+ */
+public final class ClientSession {
+  private record PendingQuery(ClientFrame.Query frame, Consumer<CallResult> callback) {}
+
+  private final SessionTransport transport;
+  private final SessionListener listener;
+  private final MirrorSet mirrors;
+  private final Map<Long, PendingQuery> queries = new LinkedHashMap<>(4);
+  private final Map<String, ClientFrame> latestEphemerals = new LinkedHashMap<>(4);
+  private final ArrayDeque<ClientFrame> controlFrames = new ArrayDeque<>(4);
+
+  private WriteQueue writes = new WriteQueue();
+  private String clientId;
+  private Position lastPosition = Position.START;
+  private ClientFrame.@Nullable Hello pendingHello;
+  private @Nullable HostError terminalError;
+  private long nextQueryId = 1;
+  private long socketGeneration;
+  private long sentThroughBeforeSocket;
+  private boolean connected;
+  private boolean welcomed;
+  private boolean writesPaused;
+
+  /**
+   * Creates a disconnected session.
+   *
+   * @param retainsValues false to track only the mirrors' positions, not their entries
+   */
+  public ClientSession(
+      SessionTransport transport, SessionListener listener, boolean retainsValues) {
+    this.transport = transport;
+    this.listener = listener;
+    this.mirrors = new MirrorSet(retainsValues);
+    this.clientId = transport.createClientId();
+  }
+
+  /** Queues a write, also while disconnected. {@code payload} must not be modified afterwards. */
+  public void send(byte[] payload, Consumer<CallResult> callback) {
+    if (admitCall(payload, callback)) {
+      writes.add(payload, callback);
+      requestFlush();
+    }
+  }
+
+  /** Queues a read-only call. It sees every write that was confirmed before this call. */
+  public void query(byte[] payload, Consumer<CallResult> callback) {
+    if (admitCall(payload, callback)) {
+      var frame = new ClientFrame.Query(nextQueryId++, payload);
+      queries.put(frame.id(), new PendingQuery(frame, callback));
+      sendControlFrame(frame);
+    }
+  }
+
+  /** Replaces any unsent message of {@code channel}. Does nothing while disconnected. */
+  public void sendEphemeral(String channel, byte[] payload) {
+    if (connected) {
+      latestEphemerals.put(channel, new ClientFrame.Ephemeral(channel, payload));
+      requestFlush();
+    }
+  }
+
+  /** Sends a Ping or a Refresh on the current socket. Does nothing while disconnected. */
+  public void sendControlFrame(ClientFrame frame) {
+    if (connected) {
+      controlFrames.add(frame);
+      requestFlush();
+    }
+  }
+
+  /** Ends the session, and fails its pending calls with {@code error}. */
+  public void close(HostError error) {
+    close(error, writes.getSentThrough());
+  }
+
+  /** Reports that a socket has opened. */
+  public void handleConnected(String token) {
+    resetSocketState();
+    connected = true;
+    pendingHello =
+        new ClientFrame.Hello(
+            clientId,
+            token,
+            lastPosition,
+            writes.getConfirmedThrough(),
+            writes.getResendAgeMillis(transport.getTimeMillis()),
+            mirrors.listPositions());
+    queries.values().forEach(query -> controlFrames.add(query.frame()));
+    requestFlush();
+  }
+
+  /** Reports that the socket was lost. The transport reconnects by itself. */
+  public void handleDisconnected(String reason) {
+    boolean wasConnected = connected;
+    resetSocketState();
+    if (wasConnected) {
+      listener.onDisconnected(reason);
+    }
+  }
+
+  /** Reports a refusal that no retry can fix, in a Close frame or in the HTTP upgrade. */
+  public void handleRefusal(HostError error) {
+    // A refusal of the Hello means that nothing sent on this socket was run.
+    boolean socketRefused = !welcomed && error.outcome() == Outcome.REFUSED;
+    close(error, socketRefused ? sentThroughBeforeSocket : writes.getSentThrough());
+    listener.onFailed(error);
+  }
+
+  /** Reports a frame that could not be decoded or was not expected. */
+  public void handleProtocolViolation(String description) {
+    listener.onProtocolViolation(description);
+    reconnect(0, description);
+  }
+
+  /** Returns the next frame to write to the socket, or null. */
+  public @Nullable ClientFrame pollFrame() {
+    if (!connected) {
+      return null;
+    }
+    ClientFrame frame = pendingHello;
+    pendingHello = null;
+    if (frame == null) {
+      frame = controlFrames.poll();
+    }
+    if (frame == null && !writesPaused) {
+      frame = writes.pollSend(transport);
+    }
+    if (frame == null && !latestEphemerals.isEmpty()) {
+      frame = latestEphemerals.remove(latestEphemerals.keySet().iterator().next());
+    }
+    return frame;
+  }
+
+  /** Processes a frame of the current socket. */
+  public void handleFrame(ServerFrame frame) {
+    switch (frame) {
+      case ServerFrame.Confirm(long number, Position position, byte[] reply) ->
+          completeWrite(number, position, new CallResult.Success(position, reply));
+      case ServerFrame.Change change -> {
+        observePosition(change.position());
+        mirrors.applyChange(change);
+      }
+      case ServerFrame.EphemeralFrom _,
+          ServerFrame.Message _,
+          ServerFrame.Presence _,
+          ServerFrame.Pong _ -> {}
+      case ServerFrame.Reject(long number, Position position, String code, String message) ->
+          completeWrite(
+              number,
+              position,
+              new CallResult.Rejected(position, new HostError(code, Outcome.REFUSED, message, 0)));
+      case ServerFrame.Welcome welcome -> {
+        welcomed = true;
+        observePosition(welcome.position());
+        mirrors.restartSubscriptions();
+      }
+      case ServerFrame.Retry retry -> pauseWrites(retry);
+      case ServerFrame.Answer(long id, Position position, byte[] reply) -> {
+        observePosition(position);
+        completeQuery(id, new CallResult.Success(position, reply));
+      }
+      case ServerFrame.QueryError(long id, HostError error) -> handleQueryError(id, error);
+      case ServerFrame.State piece -> {
+        observePosition(piece.position());
+        if (!mirrors.applyState(piece)) {
+          handleProtocolViolation("State without a first piece: prefix=" + piece.prefix());
+        }
+      }
+      case ServerFrame.Synced synced -> {
+        observePosition(synced.position());
+        if (!mirrors.applySynced(synced)) {
+          handleProtocolViolation("Synced without a State: prefix=" + synced.prefix());
+        }
+      }
+      case ServerFrame.Diverged(Position survivingPosition) -> handleDiverged(survivingPosition);
+      case ServerFrame.Close(HostError error) -> handleClose(error);
+    }
+    listener.onFrame(frame);
+  }
+
+  /** Returns the mirror of {@code prefix}, or null until its first State is complete. */
+  public @Nullable Mirror findMirror(String prefix) {
+    return mirrors.find(prefix);
+  }
+
+  /** Returns the highest position that this client has seen. */
+  public Position getLastPosition() {
+    return lastPosition;
+  }
+
+  /** Returns why the session has ended, or null if it has not. */
+  public @Nullable HostError getTerminalError() {
+    return terminalError;
+  }
+
+  public int getPendingCallCount() {
+    return writes.size() + queries.size();
+  }
+
+  /** Returns whether the current socket is attached to the object. */
+  public boolean isAttached() {
+    return welcomed;
+  }
+
+  private boolean admitCall(byte[] payload, Consumer<CallResult> callback) {
+    HostError error = terminalError;
+    if (error == null && payload.length > Limits.MAX_MESSAGE_BYTES) {
+      error = ClientFrameValidator.findViolation(new ClientFrame.Query(0, payload));
+    }
+    if (error != null) {
+      callback.accept(new CallResult.Failed(error.withOutcome(Outcome.REFUSED)));
+    }
+    return error == null;
+  }
+
+  private void completeWrite(long number, Position position, CallResult result) {
+    long expectedNumber = writes.getConfirmedThrough() + 1;
+    if (number < expectedNumber) {
+      return;
+    }
+    if (number > expectedNumber || number > writes.getSentThrough()) {
+      handleProtocolViolation(
+          "answer out of order: number=%d, expectedNumber=%d, sentThrough=%d"
+              .formatted(number, expectedNumber, writes.getSentThrough()));
+      return;
+    }
+    observePosition(position);
+    writes.completeNext(result);
+    if (writes.hasWaitingWrites()) {
+      requestFlush();
+    }
+  }
+
+  private void pauseWrites(ServerFrame.Retry retry) {
+    writes.rewindTo(retry.fromNumber());
+    if (!writesPaused) {
+      writesPaused = true;
+      scheduleOnSocket(
+          retry.retryAfterMillis(),
+          () -> {
+            writesPaused = false;
+            requestFlush();
+          });
+    }
+  }
+
+  private void completeQuery(long id, CallResult result) {
+    PendingQuery query = queries.remove(id);
+    if (query != null) {
+      query.callback().accept(result);
+    }
+  }
+
+  private void handleQueryError(long id, HostError error) {
+    PendingQuery query = queries.get(id);
+    if (query != null && error.isRetryable()) {
+      scheduleOnSocket(error.retryAfterMillis(), () -> sendControlFrame(query.frame()));
+    } else {
+      completeQuery(id, new CallResult.Failed(error));
+    }
+  }
+
+  private void handleDiverged(Position survivingPosition) {
+    String message =
+        "position %s is not in the object's history, which continues from %s"
+            .formatted(lastPosition, survivingPosition);
+    lastPosition = Position.START;
+    mirrors.clear();
+    replaceClientId(HostError.of(ErrorCode.HISTORY_DIVERGED, message));
+    listener.onDiverged(survivingPosition);
+  }
+
+  private void handleClose(HostError error) {
+    if (error.hasCode(ErrorCode.DEDUPLICATION_EXPIRED)) {
+      replaceClientId(error);
+    } else if (error.isRetryable()) {
+      reconnect(error.retryAfterMillis(), error.code() + ": " + error.message());
+    } else {
+      handleRefusal(error);
+    }
+  }
+
+  /** Abandons all pending writes. Unsent ones fail too, as they may depend on the earlier ones. */
+  private void replaceClientId(HostError error) {
+    WriteQueue abandoned = writes;
+    writes = new WriteQueue();
+    clientId = transport.createClientId();
+    reconnect(0, error.message());
+    abandoned.failAll(error, abandoned.getSentThrough());
+  }
+
+  private void reconnect(long minimumDelayMillis, String reason) {
+    transport.reconnect(minimumDelayMillis);
+    handleDisconnected(reason);
+  }
+
+  private void close(HostError error, long uncertainThrough) {
+    if (terminalError != null) {
+      return;
+    }
+    terminalError = error;
+    transport.disconnect();
+    resetSocketState();
+    writes.failAll(error, uncertainThrough);
+    var failure = new CallResult.Failed(error.withOutcome(Outcome.REFUSED));
+    List.copyOf(queries.keySet()).forEach(id -> completeQuery(id, failure));
+  }
+
+  private void resetSocketState() {
+    socketGeneration++;
+    connected = false;
+    welcomed = false;
+    writesPaused = false;
+    pendingHello = null;
+    controlFrames.clear();
+    latestEphemerals.clear();
+    mirrors.restartSubscriptions();
+    writes.rewindTo(0);
+    sentThroughBeforeSocket = writes.getSentThrough();
+  }
+
+  private void scheduleOnSocket(long delayMillis, Runnable task) {
+    long generation = socketGeneration;
+    transport.schedule(
+        delayMillis,
+        () -> {
+          if (generation == socketGeneration) {
+            task.run();
+          }
+        });
+  }
+
+  private void observePosition(Position position) {
+    if (position.sequence() > lastPosition.sequence()) {
+      lastPosition = position;
+    }
+  }
+
+  private void requestFlush() {
+    if (connected) {
+      transport.requestFlush();
+    }
+  }
+}

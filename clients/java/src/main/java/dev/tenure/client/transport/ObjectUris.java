@@ -1,0 +1,39 @@
+package dev.tenure.client.transport;
+
+import dev.tenure.api.ObjectId;
+import java.net.URI;
+import java.net.URLEncoder;
+import java.nio.charset.StandardCharsets;
+import java.util.List;
+
+/** Builds the URIs of objects. */
+public final class ObjectUris {
+  private static final List<String> SCHEMES = List.of("http", "https", "ws", "wss");
+
+  private ObjectUris() {}
+
+  /** Throws {@link IllegalArgumentException} unless {@code nodeUrl} can address a node. */
+  public static URI checkNodeUrl(URI nodeUrl) {
+    if (nodeUrl.getHost() == null
+        || nodeUrl.getScheme() == null
+        || !SCHEMES.contains(nodeUrl.getScheme())
+        || nodeUrl.getRawQuery() != null) {
+      throw new IllegalArgumentException(
+          "expected a node URL as SCHEME://HOST[:PORT] with a scheme in %s, got: %s"
+              .formatted(SCHEMES, nodeUrl));
+    }
+    return nodeUrl;
+  }
+
+  /** Returns {@code /objects/TYPE/NAME} with the name percent-encoded. */
+  public static String buildPath(ObjectId objectId) {
+    String name = URLEncoder.encode(objectId.name(), StandardCharsets.UTF_8).replace("+", "%20");
+    return "/objects/" + objectId.type() + "/" + name;
+  }
+
+  /** Appends {@code requestTarget}, an encoded path and query, to the node's URL. */
+  static URI buildWebSocketUri(URI nodeUrl, String requestTarget) {
+    String base = nodeUrl.toString().replaceFirst("^http", "ws").replaceFirst("/+$", "");
+    return URI.create(base + requestTarget);
+  }
+}

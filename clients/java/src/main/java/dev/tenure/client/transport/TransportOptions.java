@@ -1,0 +1,30 @@
+package dev.tenure.client.transport;
+
+import io.netty.handler.ssl.SslContext;
+import java.net.URI;
+import java.time.Duration;
+import java.util.List;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * How a {@link SessionDriver} reaches the cluster.
+ *
+ * @param nodeUrls read before each connection attempt, so the list may change; never empty
+ * @param tokenSupplier called on the event loop for each new socket; returns "" for no token
+ * @param silenceTimeout how long a node may send nothing, not even a Pong, while a call is pending
+ * @param sslContext for https and wss URLs; null for the JDK's trust store
+ */
+public record TransportOptions(
+    Supplier<List<URI>> nodeUrls,
+    Supplier<String> tokenSupplier,
+    Duration silenceTimeout,
+    @Nullable SslContext sslContext) {
+  public static final Duration DEFAULT_SILENCE_TIMEOUT = Duration.ofMillis(1500);
+
+  public TransportOptions {
+    if (silenceTimeout.toMillis() < 100) {
+      throw new IllegalArgumentException("silenceTimeout must be >= 100 ms: " + silenceTimeout);
+    }
+  }
+}

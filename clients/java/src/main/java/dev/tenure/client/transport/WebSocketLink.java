@@ -1,0 +1,195 @@
+package dev.tenure.client.transport;
+
+import dev.tenure.wire.ClientFrame;
+import dev.tenure.wire.Limits;
+import io.netty.bootstrap.Bootstrap;
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.ChannelInitializer;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.ChannelPipeline;
+import io.netty.channel.EventLoop;
+import io.netty.channel.socket.nio.NioSocketChannel;
+import io.netty.handler.codec.http.HttpClientCodec;
+import io.netty.handler.codec.http.HttpObjectAggregator;
+import io.netty.handler.codec.http.websocketx.BinaryWebSocketFrame;
+import io.netty.handler.codec.http.websocketx.WebSocketClientHandshakeException;
+import io.netty.handler.codec.http.websocketx.WebSocketClientProtocolConfig;
+import io.netty.handler.codec.http.websocketx.WebSocketClientProtocolHandler;
+import io.netty.handler.codec.http.websocketx.WebSocketClientProtocolHandler.ClientHandshakeStateEvent;
+import io.netty.handler.codec.http.websocketx.WebSocketFrameAggregator;
+import io.netty.handler.ssl.SslContext;
+import io.netty.handler.ssl.SslContextBuilder;
+import io.netty.util.ReferenceCountUtil;
+import java.net.URI;
+import javax.net.ssl.SSLException;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One WebSocket, from the connection attempt to its end.
+ *
+ * <p>Invariant: the handler gets no event after {@link Handler#onLost} or {@link #close}.
+ *
+ * <p>Thread: the event loop.
+ */
+@SuppressWarnings("FutureReturnValueIgnored") // Failures of writes and closes end the channel.
+final class WebSocketLink extends ChannelInboundHandlerAdapter {
+  private static final int MAX_UPGRADE_RESPONSE_BYTES = 64 * 1024;
+  private static final int NO_STATUS = 0;
+
+  interface Handler {
+    void onOpened();
+
+    /** Any bytes arrived, possibly part of a large message. */
+    void onBytesReceived();
+
+    /** {@code message} is valid until the method returns. */
+    void onMessage(ByteBuf message);
+
+    void onWritable();
+
+    /** {@code httpStatus} is that of a refused upgrade, or 0. */
+    void onLost(String reason, int httpStatus);
+  }
+
+  private final URI uri;
+  private final Handler handler;
+  private @Nullable Channel channel;
+  private boolean opened;
+  private boolean closed;
+
+  WebSocketLink(URI uri, Handler handler) {
+    this.uri = uri;
+    this.handler = handler;
+  }
+
+  void connect(EventLoop eventLoop, @Nullable SslContext sslContext) {
+    boolean secure = uri.getScheme().equals("wss");
+    int port = uri.getPort() >= 0 ? uri.getPort() : secure ? 443 : 80;
+    ChannelFuture connection =
+        new Bootstrap()
+            .group(eventLoop)
+            .channel(NioSocketChannel.class)
+            .option(ChannelOption.TCP_NODELAY, true)
+            .handler(
+                new ChannelInitializer<>() {
+                  @Override
+                  protected void initChannel(Channel newChannel) throws SSLException {
+                    buildPipeline(newChannel.pipeline());
+                    if (secure) {
+                      SslContext context =
+                          sslContext != null ? sslContext : SslContextBuilder.forClient().build();
+                      newChannel
+                          .pipeline()
+                          .addFirst(context.newHandler(newChannel.alloc(), uri.getHost(), port));
+                    }
+                  }
+                })
+            .connect(uri.getHost(), port);
+    channel = connection.channel();
+    connection.addListener(
+        result -> {
+          if (!result.isSuccess()) {
+            reportLoss(String.valueOf(result.cause()), NO_STATUS);
+          }
+        });
+  }
+
+  boolean isWritable() {
+    return opened && !closed && channel != null && channel.isWritable();
+  }
+
+  void writeMessage(byte[] bytes, int length) {
+    if (channel != null) {
+      ByteBuf content = channel.alloc().ioBuffer(length).writeBytes(bytes, 0, length);
+      channel.writeAndFlush(new BinaryWebSocketFrame(content), channel.voidPromise());
+    }
+  }
+
+  void close() {
+    closed = true;
+    if (channel != null && channel.isRegistered()) {
+      channel.close();
+    }
+  }
+
+  @Override
+  public void channelRead(ChannelHandlerContext context, Object message) {
+    try {
+      if (!closed && message instanceof BinaryWebSocketFrame frame) {
+        handler.onMessage(frame.content());
+      }
+    } finally {
+      ReferenceCountUtil.release(message);
+    }
+  }
+
+  @Override
+  public void userEventTriggered(ChannelHandlerContext context, Object event) {
+    if (!closed && event instanceof ClientHandshakeStateEvent state) {
+      if (state == ClientHandshakeStateEvent.HANDSHAKE_COMPLETE) {
+        opened = true;
+        handler.onOpened();
+      }
+    }
+  }
+
+  @Override
+  public void channelWritabilityChanged(ChannelHandlerContext context) {
+    if (isWritable()) {
+      handler.onWritable();
+    }
+  }
+
+  @Override
+  public void channelInactive(ChannelHandlerContext context) {
+    reportLoss("the node closed the connection", NO_STATUS);
+  }
+
+  @Override
+  public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+    int httpStatus =
+        cause instanceof WebSocketClientHandshakeException refusal && refusal.response() != null
+            ? refusal.response().status().code()
+            : NO_STATUS;
+    reportLoss(cause.toString(), httpStatus);
+  }
+
+  private void reportLoss(String reason, int httpStatus) {
+    if (!closed) {
+      close();
+      handler.onLost(uri.getHost() + ":" + uri.getPort() + ": " + reason, httpStatus);
+    }
+  }
+
+  private void buildPipeline(ChannelPipeline pipeline) {
+    var config =
+        WebSocketClientProtocolConfig.newBuilder()
+            .webSocketUri(uri)
+            .subprotocol(ClientFrame.SUBPROTOCOL)
+            .generateOriginHeader(false)
+            .withUTF8Validator(false)
+            .forceCloseTimeoutMillis(1000)
+            .handshakeTimeoutMillis(Integer.MAX_VALUE)
+            .maxFramePayloadLength(Limits.MAX_SERVER_WEBSOCKET_MESSAGE_BYTES)
+            .build();
+    pipeline.addLast(
+        new ChannelInboundHandlerAdapter() {
+          @Override
+          public void channelRead(ChannelHandlerContext context, Object message) {
+            if (!closed) {
+              handler.onBytesReceived();
+            }
+            context.fireChannelRead(message);
+          }
+        },
+        new HttpClientCodec(),
+        new HttpObjectAggregator(MAX_UPGRADE_RESPONSE_BYTES),
+        new WebSocketClientProtocolHandler(config),
+        new WebSocketFrameAggregator(Limits.MAX_SERVER_WEBSOCKET_MESSAGE_BYTES),
+        this);
+  }
+}
