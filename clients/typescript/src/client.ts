@@ -198,21 +198,36 @@ export class TenureClient extends Emitter<ClientEvents> {
           this.#connector.reconnect(new TenureError('protocol_error', 'unknown', message, 1));
         }
         return;
-      case 'change':
-        return this.#mirrors.forEach((mirror) => mirror.applyChange(frame));
-      case 'state':
-        return this.#getMirrorState(frame.prefix).applyState(frame);
-      case 'synced':
-        return this.#getMirrorState(frame.prefix).markSynced(frame.position);
-      case 'ephemeral':
-        return this.emit('ephemeral', frame);
-      case 'message':
-        return this.emit('message', frame.payload);
-      case 'presence':
-        return this.#updatePresence(frame, frame.joined);
+      case 'change': {
+        this.#mirrors.forEach((mirror) => mirror.applyChange(frame));
+        return;
+      }
+      case 'state': {
+        this.#getMirrorState(frame.prefix).applyState(frame);
+        return;
+      }
+      case 'synced': {
+        this.#getMirrorState(frame.prefix).markSynced(frame.position);
+        return;
+      }
+      case 'ephemeral': {
+        this.emit('ephemeral', frame);
+        return;
+      }
+      case 'message': {
+        this.emit('message', frame.payload);
+        return;
+      }
+      case 'presence': {
+        this.#updatePresence(frame, frame.joined);
+        return;
+      }
       case 'retry':
         this.#writes.rewind(frame.fromNumber);
-        return this.#pauseRequests(frame.retryAfterMillis);
+        {
+          this.#pauseRequests(frame.retryAfterMillis);
+          return;
+        }
       case 'answer':
       case 'queryError':
         this.#queries.applyAnswer(frame);
@@ -220,12 +235,18 @@ export class TenureClient extends Emitter<ClientEvents> {
           this.#pauseRequests(frame.error.retryAfterMillis);
         }
         return;
-      case 'welcome':
-        return this.#handleWelcome(frame);
-      case 'diverged':
-        return this.#handleDivergence(frame.survivingPosition);
-      case 'close':
-        return this.#handleClose(frame.error);
+      case 'welcome': {
+        this.#handleWelcome(frame);
+        return;
+      }
+      case 'diverged': {
+        this.#handleDivergence(frame.survivingPosition);
+        return;
+      }
+      case 'close': {
+        this.#handleClose(frame.error);
+        return;
+      }
       case 'pong':
         return;
     }

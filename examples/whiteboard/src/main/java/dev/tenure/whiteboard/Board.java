@@ -3,6 +3,7 @@ package dev.tenure.whiteboard;
 import dev.tenure.api.Codec;
 import dev.tenure.api.Connection;
 import dev.tenure.api.DurableObject;
+import dev.tenure.api.Environment;
 import dev.tenure.api.Message;
 import dev.tenure.api.ObjectContext;
 import dev.tenure.api.ObjectType;
@@ -76,6 +77,9 @@ public final class Board implements DurableObject {
     if (segments.equals(List.of("shapes"))) {
       return handleShapeListRequest(request);
     }
+    if (segments.equals(List.of("nodes"))) {
+      return listNodeUrls();
+    }
     boolean hasId = segments.size() == 2 && !segments.get(1).isEmpty();
     return switch (hasId ? segments.get(0) : "") {
       case "shapes" -> handleShapeRequest(request, SHAPE_PREFIX + segments.get(1));
@@ -136,6 +140,17 @@ public final class Board implements DurableObject {
     }
     // The JSON codec writes byte arrays in base64.
     return Response.json(200, context.getEnvironment().getJsonCodec(Map.class).encode(shapes));
+  }
+
+  /** Lists the URLs that the page may use when its own node fails. */
+  private Response listNodeUrls() {
+    Environment environment = context.getEnvironment();
+    String[] urls =
+        environment
+            .getSetting("tenure.node-urls")
+            .map(list -> list.split(","))
+            .orElse(new String[0]);
+    return Response.json(200, environment.getJsonCodec(String[].class).encode(urls));
   }
 
   private long readCounter(String id) {

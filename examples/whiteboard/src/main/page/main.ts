@@ -1,0 +1,91 @@
+// The page's address is /?board=NAME&name=DISPLAY_NAME#token=TOKEN, and every part is optional.
+// The token is in the fragment, which browsers do not send to servers or their access logs.
+import { formatPosition, TenureClient } from '@tenure/client';
+import { BoardEditor } from './board-editor.js';
+import { BoardHttp } from './board-http.js';
+import { describeError, getElement, setText, showNotice } from './dom.js';
+import { HistorySlider } from './history-slider.js';
+import { showParticipants } from './participants.js';
+import { installTools } from './tools.js';
+
+/** Reads the role only to disable the tools. The board enforces it. */
+function isViewerToken(token: string): boolean {
+  try {
+    const claims = atob((token.split('.')[1] ?? '').replaceAll('-', '+').replaceAll('_', '/'));
+    return (JSON.parse(claims) as { role?: unknown }).role === 'viewer';
+  } catch {
+    return false;
+  }
+}
+
+function describeStatus(client: TenureClient, isViewer: boolean): [state: string, text: string] {
+  const pendingCount = client.pendingWriteCount;
+  switch (client.status) {
+    case 'closed':
+      return ['closed', 'Disconnected'];
+    case 'connecting':
+      return ['connecting', pendingCount > 0 ? `Offline, ${pendingCount} pending` : 'Connecting'];
+    case 'connected':
+      return pendingCount > 0
+        ? ['pending', `${pendingCount} pending`]
+        : ['saved', isViewer ? 'View only' : 'All edits confirmed'];
+  }
+}
+
+async function startPage(): Promise<void> {
+  const parameters = new URLSearchParams(location.search);
+  const boardName = parameters.get('board') ?? 'demo';
+  const displayName = parameters.get('name') ?? `Guest ${Math.floor(100 + Math.random() * 900)}`;
+  const token = new URLSearchParams(location.hash.slice(1)).get('token') ?? '';
+  const isViewer = isViewerToken(token);
+  const toolbar = getElement('#toolbar', HTMLFieldSetElement);
+  toolbar.disabled = isViewer;
+  setText('#board-name', boardName);
+  document.title = `${boardName} – Tenure whiteboard`;
+
+  const http = new BoardHttp(boardName, token);
+  const urls = await http.discoverNodes();
+  const client = new TenureClient({
+    urls,
+    type: 'board',
+    name: boardName,
+    token,
+    parameters: { displayName },
+  });
+  const history = new HistorySlider(http, (isPast) => (toolbar.disabled = isViewer || isPast));
+
+  const renderStatus = (latencyMillis?: number) => {
+    const [state, text] = describeStatus(client, isViewer);
+    getElement('#status', HTMLElement).dataset.state = state;
+    setText('#status', text);
+    setText('#owner', client.owner?.name ?? 'none');
+    setText('#position', formatPosition(client.position));
+    history.setLastSequence(client.position.sequence);
+    if (latencyMillis !== undefined) {
+      setText('#latency', `${latencyMillis.toFixed(latencyMillis < 10 ? 1 : 0)} ms`);
+    }
+  };
+  client.getMirror('shape/').on('change', () => renderStatus());
+  client.getMirror('counter/').on('change', () => renderStatus());
+  client.on('owner', () => renderStatus());
+  client.on('status', ({ status, error }) => {
+    renderStatus();
+    if (status === 'closed') {
+      showNotice(`The board refused the connection: ${describeError(error)}`, true);
+    }
+  });
+  client.on('diverged', ({ survivingPosition }) => {
+    history.showLiveBoard();
+    showNotice(`The edits after position ${formatPosition(survivingPosition)} were lost.`, true);
+  });
+  addEventListener('beforeunload', (event) => {
+    if (client.pendingWriteCount > 0) {
+      event.preventDefault();
+    }
+  });
+
+  installTools(new BoardEditor(client, renderStatus));
+  showParticipants(client);
+}
+
+startPage().catch((error: unknown) => showNotice(describeError(error), true));

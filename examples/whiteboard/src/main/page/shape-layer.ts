@@ -1,0 +1,73 @@
+import { createSvgElement } from './dom.js';
+import { decodeShape, type Point, type Shape } from './shapes.js';
+
+/** Shows a set of shapes in one SVG group. Every element has its shape's id in `data-id`. */
+export class ShapeLayer {
+  readonly #group: SVGGElement;
+  readonly #elements = new Map<string, SVGElement>();
+
+  constructor(group: SVGGElement) {
+    this.#group = group;
+  }
+
+  getElement(id: string): SVGElement | undefined {
+    return this.#elements.get(id);
+  }
+
+  /** Adds or replaces a shape, or removes it if `bytes` is undefined. */
+  setShape(id: string, bytes: Uint8Array | undefined): void {
+    const previous = this.#elements.get(id);
+    const shape = bytes && decodeShape(bytes);
+    if (shape === undefined) {
+      previous?.remove();
+      this.#elements.delete(id);
+      return;
+    }
+    const element = renderShape(shape);
+    element.dataset.id = id;
+    this.#elements.set(id, element);
+    if (previous === undefined) {
+      this.#group.append(element);
+    } else {
+      previous.replaceWith(element);
+    }
+  }
+
+  replaceShapes(shapes: (readonly [id: string, bytes: Uint8Array])[]): void {
+    this.#group.replaceChildren();
+    this.#elements.clear();
+    for (const [id, bytes] of shapes.toSorted(([left], [right]) => (left < right ? -1 : 1))) {
+      this.setShape(id, bytes);
+    }
+  }
+}
+
+function renderShape(shape: Shape): SVGElement {
+  if (shape.kind === 'stroke') {
+    return createSvgElement('path', {
+      class: 'stroke',
+      d: createPathData(shape.points),
+      stroke: shape.color,
+      'stroke-width': shape.width,
+    });
+  }
+  const text = document.createElement('p');
+  text.textContent = shape.text;
+  const voteButton = document.createElement('button');
+  voteButton.title = 'Vote for this note';
+  const card = document.createElement('div');
+  card.append(text, voteButton);
+  const { x, y } = shape.origin;
+  const note = createSvgElement('foreignObject', { class: 'note', x, y, width: 260, height: 170 });
+  note.append(card);
+  return note;
+}
+
+/** Smooths the stroke with quadratic curves through the midpoints of its segments. */
+function createPathData(points: readonly Point[]): string {
+  const segments = points.map(({ x, y }, index) => {
+    const next = points[index + 1] ?? { x, y };
+    return `${index === 0 ? `M${x} ${y}` : ''}Q${x} ${y} ${(x + next.x) / 2} ${(y + next.y) / 2}`;
+  });
+  return segments.join('');
+}
