@@ -1,0 +1,147 @@
+package dev.tenure.core.history;
+
+import static dev.tenure.core.history.HistoryResult.chain;
+
+import dev.tenure.core.history.HistoryResult.Success;
+import dev.tenure.core.model.ObjectKey;
+import dev.tenure.core.port.Bucket;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Deletes blobs that no head will ever refer to again. It depends on no clock and on no ownership:
+ * see the invariant of {@link BlobId}.
+ *
+ * <p>Thread: the event loop.
+ */
+public final class HistoryCollector {
+  private static final int MAX_CONCURRENT_DELETES = 16;
+
+  /** What a collection deleted. */
+  public record Collected(long blobCount, long byteCount) {}
+
+  private final HistoryStore store;
+  private final HistoryReader reader;
+
+  public HistoryCollector(HistoryStore store) {
+    this.store = store;
+    this.reader = new HistoryReader(store);
+  }
+
+  /**
+   * Lists the object's blobs, and deletes those that {@code head} does not reach and that were
+   * uploaded for an earlier revision. {@code head} is any head that the bucket has held.
+   */
+  public void collectGarbage(
+      ObjectKey objectKey, Head head, Consumer<HistoryResult<Collected>> callback) {
+    findReachableBlobs(
+        objectKey,
+        head.manifest(),
+        chain(
+            callback,
+            reachable ->
+                store
+                    .getBucket()
+                    .listAll(
+                        HistoryKeys.getBlobPrefix(objectKey),
+                        entries -> deleteUnreachable(entries, head, reachable, callback))));
+  }
+
+  /** Deletes the snapshot that a confirmed CAS from {@code before} to {@code after} dropped. */
+  public void deleteSupersededSnapshot(ObjectKey objectKey, Manifest before, Manifest after) {
+    SnapshotRef snapshot = before.snapshot();
+    if (snapshot != null
+        && !snapshot.equals(before.permanentSnapshot())
+        && !snapshot.equals(after.snapshot())) {
+      deleteKeys(
+          IntStream.range(0, snapshot.partCount())
+              .mapToObj(partIndex -> HistoryKeys.getPartKey(objectKey, snapshot.id(), partIndex))
+              .toList(),
+          () -> {});
+    }
+  }
+
+  /**
+   * Finds the latest permanent snapshot that is not later than {@code timeMillis}, if cutting the
+   * history there removes anything.
+   */
+  public void findRetentionCut(
+      History history, long timeMillis, Consumer<HistoryResult<Optional<SnapshotRef>>> callback) {
+    Manifest manifest = history.manifest();
+    if (Objects.equals(manifest.permanentSnapshot(), manifest.cut())
+        || timeMillis < manifest.getStart().timeMillis()) {
+      callback.accept(new Success<>(Optional.empty()));
+      return;
+    }
+    reader.findPrefix(
+        history,
+        new HistoryPoint.AtTime(timeMillis),
+        chain(
+            callback,
+            prefix ->
+                callback.accept(
+                    new Success<>(
+                        Optional.ofNullable(prefix.base())
+                            .filter(base -> !base.equals(manifest.cut()))))));
+  }
+
+  private void findReachableBlobs(
+      ObjectKey objectKey, Manifest manifest, Consumer<HistoryResult<Set<BlobId>>> callback) {
+    var reachable = new HashSet<BlobId>();
+    Consumer<@Nullable SnapshotRef> addSnapshot =
+        snapshot -> {
+          if (snapshot != null && snapshot.mark().sequence() >= manifest.getStart().sequence()) {
+            reachable.add(snapshot.id());
+          }
+        };
+    addSnapshot.accept(manifest.cut());
+    addSnapshot.accept(manifest.snapshot());
+    addSnapshot.accept(manifest.permanentSnapshot());
+    reader.listChunks(
+        objectKey,
+        manifest.index(),
+        entries -> {
+          List<IndexEntry> retained =
+              entries.stream()
+                  .filter(entry -> entry.last().sequence() > manifest.getStart().sequence())
+                  .toList();
+          for (IndexEntry entry : retained) {
+            reachable.add(entry.id());
+            addSnapshot.accept(entry.base());
+          }
+          return retained;
+        },
+        chain(callback, _ -> callback.accept(new Success<>(reachable))));
+  }
+
+  private void deleteUnreachable(
+      List<Bucket.Entry> entries,
+      Head head,
+      Set<BlobId> reachable,
+      Consumer<HistoryResult<Collected>> callback) {
+    List<Bucket.Entry> garbage =
+        entries.stream()
+            .filter(
+                entry ->
+                    HistoryKeys.parseBlobKey(entry.key())
+                        .filter(id -> id.baseRevision() < head.revision())
+                        .filter(id -> !reachable.contains(id))
+                        .isPresent())
+            .toList();
+    var collected =
+        new Collected(garbage.size(), garbage.stream().mapToLong(Bucket.Entry::size).sum());
+    deleteKeys(
+        garbage.stream().map(Bucket.Entry::key).toList(),
+        () -> callback.accept(new Success<>(collected)));
+  }
+
+  private void deleteKeys(List<String> keys, Runnable onDeleted) {
+    Parallel.forEach(keys, MAX_CONCURRENT_DELETES, store.getBucket()::delete, onDeleted);
+  }
+}

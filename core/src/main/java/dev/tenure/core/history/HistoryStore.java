@@ -1,0 +1,165 @@
+package dev.tenure.core.history;
+
+import dev.tenure.core.bucket.BucketClient;
+import dev.tenure.core.bucket.ConditionalWriter;
+import dev.tenure.core.bucket.ConditionalWriter.Applied;
+import dev.tenure.core.bucket.ConditionalWriter.Superseded;
+import dev.tenure.core.history.HistoryResult.Cause;
+import dev.tenure.core.history.HistoryResult.Failure;
+import dev.tenure.core.history.HistoryResult.Success;
+import dev.tenure.core.model.InvariantViolationException;
+import dev.tenure.core.model.ObjectKey;
+import dev.tenure.core.model.RandomIds;
+import dev.tenure.core.port.Bucket.Found;
+import dev.tenure.core.port.Scheduler;
+import dev.tenure.core.state.SnapshotPart;
+import dev.tenure.wire.MalformedDataException;
+import java.util.List;
+import java.util.UUID;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import java.util.random.RandomGenerator;
+
+/**
+ * Reads and writes single heads and blobs. Encoding and decoding run off the loop.
+ *
+ * <p>Thread: the event loop.
+ */
+public final class HistoryStore {
+  /** The outcome of a head CAS. */
+  public sealed interface WriteResult {}
+
+  public record Written(StoredHead stored) implements WriteResult {}
+
+  /** Another writer replaced the head, possibly after our write was applied (R4). */
+  public record Replaced(HistoryResult<StoredHead> current) implements WriteResult {}
+
+  private final BucketClient bucket;
+  private final ConditionalWriter writer;
+  private final Scheduler scheduler;
+  private final RandomGenerator random;
+
+  public HistoryStore(BucketClient bucket, Scheduler scheduler, RandomGenerator random) {
+    this.bucket = bucket;
+    this.writer = new ConditionalWriter(bucket);
+    this.scheduler = scheduler;
+    this.random = random;
+  }
+
+  /** Reads a head; a missing key gives {@link StoredHead#ABSENT}. */
+  public void readHead(ObjectKey objectKey, Consumer<HistoryResult<StoredHead>> callback) {
+    bucket.get(
+        HistoryKeys.getHeadKey(objectKey),
+        found -> {
+          if (found.isPresent()) {
+            decodeHead(objectKey, found.get(), callback);
+          } else {
+            callback.accept(new Success<>(StoredHead.ABSENT));
+          }
+        });
+  }
+
+  /** Replaces {@code expected} with its next revision. The caller has one CAS per key at a time. */
+  public void writeHead(
+      ObjectKey objectKey, StoredHead expected, Head head, Consumer<WriteResult> callback) {
+    if (head.revision() != expected.head().revision() + 1) {
+      throw new InvariantViolationException(
+          "head revision must rise by one: objectKey=%s, oldRevision=%d, newRevision=%d"
+              .formatted(objectKey, expected.head().revision(), head.revision()));
+    }
+    UUID writerId = RandomIds.createId(random);
+    Consumer<ConditionalWriter.Outcome> onOutcome =
+        outcome -> {
+          switch (outcome) {
+            case Applied(String etag) -> callback.accept(new Written(new StoredHead(head, etag)));
+            case Superseded(Found found) ->
+                decodeHead(objectKey, found, current -> callback.accept(new Replaced(current)));
+          }
+        };
+    scheduler.runInBackground(
+        () -> head.encode(objectKey, writerId),
+        body -> writer.write(HistoryKeys.getHeadKey(objectKey), expected.etag(), body, onOutcome));
+  }
+
+  /** Runs {@code work} off the loop, and reports malformed data as a failure. */
+  public <T> void compute(Supplier<T> work, Consumer<HistoryResult<T>> callback) {
+    scheduler.<HistoryResult<T>>runInBackground(
+        () -> {
+          try {
+            return new Success<>(work.get());
+          } catch (MalformedDataException e) {
+            return new Failure<>(Cause.DAMAGED, String.valueOf(e.getMessage()));
+          }
+        },
+        callback);
+  }
+
+  BucketClient getBucket() {
+    return bucket;
+  }
+
+  Scheduler getScheduler() {
+    return scheduler;
+  }
+
+  BlobId createBlobId(long baseRevision) {
+    return new BlobId(baseRevision, random.nextLong());
+  }
+
+  void readChunk(
+      ObjectKey objectKey, IndexEntry entry, Consumer<HistoryResult<RecordRun>> callback) {
+    readBlob(
+        HistoryKeys.getEntryKey(objectKey, entry),
+        stored -> BlobCodec.decodeChunk(objectKey, entry, stored),
+        callback);
+  }
+
+  void readPage(
+      ObjectKey objectKey, IndexEntry entry, Consumer<HistoryResult<List<IndexEntry>>> callback) {
+    readBlob(
+        HistoryKeys.getEntryKey(objectKey, entry),
+        stored -> BlobCodec.decodePage(objectKey, entry, stored),
+        callback);
+  }
+
+  void readPart(
+      ObjectKey objectKey,
+      BlobId id,
+      int partIndex,
+      Consumer<HistoryResult<SnapshotPart>> callback) {
+    readBlob(
+        HistoryKeys.getPartKey(objectKey, id, partIndex),
+        stored -> BlobCodec.decodePart(objectKey, id, partIndex, stored),
+        callback);
+  }
+
+  void createBlob(String key, Supplier<byte[]> encoder, Runnable onCreated) {
+    Consumer<ConditionalWriter.Outcome> onOutcome =
+        outcome -> {
+          if (outcome instanceof Superseded) {
+            throw new InvariantViolationException("history key has other content: key=" + key);
+          }
+          onCreated.run();
+        };
+    scheduler.runInBackground(encoder, body -> writer.write(key, null, body, onOutcome));
+  }
+
+  private <T> void readBlob(
+      String key, Function<byte[], T> decoder, Consumer<HistoryResult<T>> callback) {
+    bucket.get(
+        key,
+        found -> {
+          if (found.isPresent()) {
+            compute(() -> decoder.apply(found.get().body()), callback);
+          } else {
+            callback.accept(new Failure<>(Cause.DAMAGED, "bucket object " + key + " is missing"));
+          }
+        });
+  }
+
+  private void decodeHead(
+      ObjectKey objectKey, Found found, Consumer<HistoryResult<StoredHead>> callback) {
+    compute(() -> new StoredHead(Head.decode(objectKey, found.body()), found.etag()), callback);
+  }
+}

@@ -1,0 +1,21 @@
+package dev.tenure.core.history;
+
+import dev.tenure.api.Position;
+import dev.tenure.core.model.IncarnationId;
+import dev.tenure.wire.ByteReader;
+import dev.tenure.wire.ByteWriter;
+
+/**
+ * Declares that writes of {@code epoch} after {@code survivingPosition} may have been acknowledged
+ * and then lost, because the log of {@code incarnation} closed without a quorum (R10).
+ */
+public record LossEntry(IncarnationId incarnation, long epoch, Position survivingPosition) {
+  void write(ByteWriter writer) {
+    writer.writeUuid(incarnation.value()).writeVarint(epoch).writePosition(survivingPosition);
+  }
+
+  static LossEntry read(ByteReader reader) {
+    return new LossEntry(
+        new IncarnationId(reader.readUuid()), reader.readVarint(), reader.readPosition());
+  }
+}

@@ -1,0 +1,99 @@
+package dev.tenure.core.history;
+
+import dev.tenure.wire.ByteReader;
+import dev.tenure.wire.ByteWriter;
+import dev.tenure.wire.MalformedDataException;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The part of a head that describes the history.
+ *
+ * <p>Invariant: {@code index} and then {@code inline} hold every record after {@code cut}, without
+ * a hole. Levels in {@code index} never ascend, and each level has a bounded number of entries, so
+ * the size is logarithmic in the length of the history.
+ *
+ * @param cut the snapshot at which retention cut the history; null if it is complete
+ * @param snapshot the latest snapshot. Unless it is permanent, the next one supersedes it.
+ * @param permanentSnapshot the latest snapshot that is kept for reading old states
+ */
+public record Manifest(
+    @Nullable SnapshotRef cut,
+    List<IndexEntry> index,
+    @Nullable SnapshotRef snapshot,
+    @Nullable SnapshotRef permanentSnapshot,
+    RecordRun inline,
+    EpochTable epochs) {
+  public static final Manifest EMPTY =
+      new Manifest(
+          null, List.of(), null, null, RecordRun.createEmpty(Mark.START), EpochTable.EMPTY);
+
+  public Mark getLast() {
+    return inline.last();
+  }
+
+  /** Returns the mark after which records are available. */
+  public Mark getStart() {
+    return SnapshotRef.getMark(cut);
+  }
+
+  /** Returns an upper estimate of the bytes of the records after {@code sequence}. */
+  public long estimateBytesAfter(long sequence) {
+    long byteCount = inline.last().sequence() > sequence ? inline.length() : 0;
+    for (IndexEntry entry : index) {
+      byteCount += entry.last().sequence() > sequence ? entry.byteCount() : 0;
+    }
+    return byteCount;
+  }
+
+  /** Whether a checkpoint that adds {@code addedBytes} of records should store a snapshot. */
+  public boolean isSnapshotDue(long addedBytes, HistoryConfig config) {
+    long sequence = SnapshotRef.getMark(snapshot).sequence();
+    long snapshotBytes = snapshot == null ? 0 : snapshot.byteCount();
+    long recordBytes = estimateBytesAfter(sequence) + addedBytes;
+    return recordBytes >= Math.max(config.minSnapshotIntervalBytes(), snapshotBytes)
+        || countEntriesAfter(sequence)
+            >= config.maxChunkCount() + snapshotBytes / config.chunkBytes();
+  }
+
+  long countEntriesAfter(long sequence) {
+    return index.stream().filter(entry -> entry.last().sequence() > sequence).count();
+  }
+
+  /** Returns the manifest without the records up to {@code newCut}, a permanent snapshot. */
+  public Manifest cutAt(SnapshotRef newCut) {
+    List<IndexEntry> remaining =
+        index.stream().filter(entry -> entry.last().sequence() > newCut.mark().sequence()).toList();
+    return new Manifest(newCut, remaining, snapshot, permanentSnapshot, inline, epochs);
+  }
+
+  void write(ByteWriter writer) {
+    Fields.writeOptional(writer, cut, SnapshotRef::write);
+    Fields.writeList(writer, index, IndexEntry::write);
+    Fields.writeOptional(writer, snapshot, SnapshotRef::write);
+    Fields.writeOptional(writer, permanentSnapshot, SnapshotRef::write);
+    inline.write(writer);
+    epochs.write(writer);
+  }
+
+  static Manifest read(ByteReader reader) {
+    var manifest =
+        new Manifest(
+            Fields.readOptional(reader, SnapshotRef::read),
+            IndexEntry.readContiguous(reader),
+            Fields.readOptional(reader, SnapshotRef::read),
+            Fields.readOptional(reader, SnapshotRef::read),
+            RecordRun.read(reader),
+            EpochTable.read(reader));
+    Mark indexEnd = manifest.getStart();
+    if (!manifest.index.isEmpty()) {
+      indexEnd = manifest.index.getLast().last();
+      long firstSequence = manifest.index.getFirst().previous().sequence() + 1;
+      if (firstSequence > manifest.getStart().sequence() + 1) {
+        throw new MalformedDataException("history has a hole before sequence " + firstSequence);
+      }
+    }
+    manifest.inline.previous().checkEquals(indexEnd, "start of the inline records");
+    return manifest;
+  }
+}
