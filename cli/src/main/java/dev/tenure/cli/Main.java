@@ -1,5 +1,6 @@
 package dev.tenure.cli;
 
+import dev.tenure.cli.emulator.EmulatorCommand;
 import dev.tenure.node.config.OperatorException;
 import dev.tenure.node.config.OptionTypes;
 import java.io.IOException;
@@ -24,6 +25,7 @@ import picocli.CommandLine.UnmatchedArgumentException;
     usageHelpWidth = 100,
     versionProvider = Main.VersionProvider.class,
     subcommands = {
+      EmulatorCommand.class,
       CommandLine.HelpCommand.class,
     })
 public final class Main {

@@ -7,8 +7,7 @@ import java.util.HexFormat;
  *
  * @param blobId the file that holds the body, or {@link #INLINE} if its log record does
  */
-public record ObjectVersion(
-    int size, long modifiedMillis, long md5High, long md5Low, long blobId) {
+public record ObjectVersion(int size, long modifiedMillis, long md5High, long md5Low, long blobId) {
   static final long INLINE = 0;
 
   /** Returns the quoted MD5 of the body, which is what S3 returns for a single-part upload. */
