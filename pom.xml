@@ -21,6 +21,9 @@
     <module>node</module>
     <module>clients/java</module>
     <module>examples/whiteboard</module>
+    <module>examples/chat</module>
+    <module>examples/counter</module>
+    <module>examples/yjs</module>
     <module>simulation</module>
     <module>harness</module>
     <module>cli</module>

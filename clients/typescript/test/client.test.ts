@@ -1,0 +1,239 @@
+import { expect, onTestFinished, test } from 'vitest';
+import {
+  decodeText,
+  LIMITS,
+  RejectedError,
+  TenureClient,
+  type ClientOptions,
+} from '../src/index.js';
+import { ScriptedServer, waitUntil } from './scripted-server.js';
+
+const [WELCOME, CONFIRM, REJECT, RETRY, ANSWER, QUERY_ERROR, STATE] = [65, 66, 67, 68, 69, 70, 71];
+const [SYNCED, PRESENCE, DIVERGED, CLOSE] = [73, 76, 77, 79];
+
+function createPosition(sequence: number) {
+  return { epoch: 1, sequence };
+}
+
+async function startServer() {
+  const server = new ScriptedServer();
+  onTestFinished(() => server.stop());
+  return { server, url: await server.start() };
+}
+
+async function startClient(options: Partial<ClientOptions> = {}, otherUrls: string[] = []) {
+  const { server, url } = await startServer();
+  const client = new TenureClient({
+    urls: [url, ...otherUrls],
+    type: 'board',
+    name: 'a',
+    ...options,
+  });
+  onTestFinished(() => client.close());
+  return { server, client };
+}
+
+async function welcomeClient(server: ScriptedServer) {
+  const connection = await server.acceptConnection();
+  connection.sendFrame(WELCOME, 7, createPosition(0), 'node-1', '');
+  return connection;
+}
+
+test('pipelines offline writes and settles each with its own answer', async () => {
+  const { server, client } = await startClient();
+  const answers = Promise.allSettled([client.send('a'), client.send('b')]);
+  const connection = await welcomeClient(server);
+  await waitUntil(() => connection.sends.length === 2);
+
+  connection.sendFrame(CONFIRM, 1, createPosition(2 ** 40), '');
+  connection.sendFrame(CONFIRM, 1, createPosition(2 ** 40), '');
+  connection.sendFrame(99, 'a frame of a newer revision');
+  connection.sendFrame(REJECT, 2, createPosition(2 ** 40 + 1), 'invalid', 'no');
+
+  expect(await answers).toMatchObject([
+    { value: { position: createPosition(2 ** 40) } },
+    { reason: new RejectedError('invalid', 'no', createPosition(2 ** 40 + 1)) },
+  ]);
+});
+
+test('resends unconfirmed writes in order, unchanged, to the next URL', async () => {
+  const second = await startServer();
+  const { server, client } = await startClient({}, [second.url]);
+  const reusedBuffer = Uint8Array.of(98);
+  const first = client.send('a');
+  const rest = Promise.all([client.send(reusedBuffer), client.send('c')]);
+  reusedBuffer[0] = 120;
+  const lost = await welcomeClient(server);
+  await waitUntil(() => lost.sends.length === 3);
+  lost.sendFrame(CONFIRM, 1, createPosition(1), '');
+  await first;
+  server.stop();
+
+  const connection = await welcomeClient(second.server);
+  await waitUntil(() => connection.sends.length === 2);
+  expect(connection.hellos[0]).toMatchObject({
+    clientId: lost.hellos[0]?.clientId,
+    confirmedThrough: 1,
+    lastPosition: createPosition(1),
+  });
+  expect(connection.hellos[0]?.resendAgeMillis).toBeGreaterThan(0);
+  expect(connection.sends).toEqual([
+    { number: 2, confirmedThrough: 1, text: 'b' },
+    { number: 3, confirmedThrough: 1, text: 'c' },
+  ]);
+  connection.sendFrame(CONFIRM, 2, createPosition(2), 'x');
+  connection.sendFrame(CONFIRM, 3, createPosition(3), 'y');
+  expect((await rest).map(({ reply }) => decodeText(reply))).toEqual(['x', 'y']);
+});
+
+test('leaves a node that is silent', async () => {
+  const second = await startServer();
+  const { server, client } = await startClient({ livenessTimeoutMillis: 500 }, [second.url]);
+  const errorCodes: unknown[] = [];
+  client.on('status', ({ error }) => errorCodes.push(error?.code));
+  await welcomeClient(server);
+  await second.server.acceptConnection();
+  expect(errorCodes).toContain('connection_timeout');
+});
+
+test('keeps to the window, and resends from the number in a Retry', async () => {
+  const { server, client } = await startClient();
+  const windowSize = LIMITS.maxUnconfirmedSends;
+  void Promise.allSettled(Array.from({ length: windowSize + 10 }, () => client.send('')));
+  const connection = await welcomeClient(server);
+  await waitUntil(() => connection.sends.length === windowSize);
+
+  connection.sendFrame(RETRY, windowSize, 50, 'overloaded');
+  connection.sendFrame(CONFIRM, 1, createPosition(1), '');
+  await waitUntil(() => connection.sends.length === windowSize + 2);
+  expect(connection.sends.slice(windowSize).map(({ number }) => number)).toEqual([
+    windowSize,
+    windowSize + 1,
+  ]);
+});
+
+test('refuses oversized writes and a full queue without consuming a number', async () => {
+  const { server, client } = await startClient({ maxPendingBytes: 1000 });
+  await expect(client.send(new Uint8Array(LIMITS.maxMessageBytes + 1))).rejects.toMatchObject({
+    code: 'too_large',
+    outcome: 'refused',
+  });
+  await expect(client.send(new Uint8Array(1000))).rejects.toMatchObject({ code: 'queue_full' });
+  void client.send('a').catch(() => undefined);
+  const connection = await welcomeClient(server);
+  await waitUntil(() => connection.sends[0]?.number === 1);
+});
+
+test('on divergence fails writes, empties mirrors and takes a new client id', async () => {
+  const { server, client } = await startClient();
+  const events: unknown[] = [];
+  client.on('diverged', (event) => events.push(event));
+  const sent = client.send('a');
+  const before = await welcomeClient(server);
+  before.sendFrame(STATE, 'k/', createPosition(9), 1, 1, 1, 'k/1', 'v');
+  before.sendFrame(SYNCED, 'k/', createPosition(9));
+  await client.getMirror('k/').waitUntilSynced();
+  await waitUntil(() => before.sends.length === 1);
+  before.socket.terminate();
+
+  const diverging = await server.acceptConnection();
+  expect(diverging.hellos[0]?.mirrors).toEqual([['k/', createPosition(9)]]);
+  const answers = Promise.allSettled([sent, client.send('never sent')]);
+  diverging.sendFrame(DIVERGED, createPosition(4));
+
+  expect(await answers).toMatchObject([
+    { reason: { code: 'history_diverged', outcome: 'unknown' } },
+    { reason: { code: 'history_diverged', outcome: 'refused' } },
+  ]);
+  expect(events).toEqual([
+    { survivingPosition: createPosition(4), lastPosition: createPosition(9) },
+  ]);
+  expect(client.getMirror('k/').entries.size).toBe(0);
+  const [hello] = (await server.acceptConnection()).hellos;
+  expect(hello).toMatchObject({ lastPosition: { sequence: 0 }, confirmedThrough: 0, mirrors: [] });
+  expect(hello?.clientId).not.toBe(before.hellos[0]?.clientId);
+});
+
+test('does not resend a write whose deduplication state has expired', async () => {
+  const { server, client } = await startClient();
+  const answer = client.send('a');
+  const before = await welcomeClient(server);
+  await waitUntil(() => before.sends.length === 1);
+  before.sendFrame(CLOSE, 'deduplication_expired', 1, 'too old', 0);
+  await expect(answer).rejects.toMatchObject({ code: 'deduplication_expired', outcome: 'unknown' });
+  const [hello] = (await server.acceptConnection()).hellos;
+  expect(hello?.clientId).not.toBe(before.hellos[0]?.clientId);
+});
+
+test('closes for good on an error that is not retryable', async () => {
+  const { server, client } = await startClient();
+  const answers = Promise.allSettled([
+    client.send('a'),
+    client.query('q'),
+    client.getMirror('').waitUntilSynced(),
+  ]);
+  (await server.acceptConnection()).sendFrame(CLOSE, 'unauthorized', 0, 'bad token', 0);
+  const failure = { reason: { code: 'unauthorized', outcome: 'refused' } };
+  expect(await answers).toMatchObject([failure, failure, failure]);
+  expect(client.status).toBe('closed');
+  await expect(client.send('b')).rejects.toMatchObject(failure.reason);
+});
+
+test('repeats a query after a retryable error and after a malformed message', async () => {
+  const { server, client } = await startClient();
+  const answer = client.query('q');
+  const first = await welcomeClient(server);
+  await waitUntil(() => first.queries.length === 1);
+  first.sendFrame(QUERY_ERROR, 1, 'overloaded', 0, 'busy', 1);
+  await waitUntil(() => first.queries.length === 2);
+  first.socket.send(Uint8Array.of(ANSWER, 100));
+  const second = await welcomeClient(server);
+  await waitUntil(() => second.queries.length === 1);
+  second.sendFrame(ANSWER, 1, createPosition(1), 'found');
+  expect(decodeText((await answer).reply)).toBe('found');
+});
+
+test('fails a query at its deadline', async () => {
+  const { client } = await startClient({ queryTimeoutMillis: 1 });
+  await expect(client.query('q')).rejects.toMatchObject({ code: 'deadline_exceeded' });
+});
+
+test('retries a failing token provider, and refreshes a token before it expires', async () => {
+  let callCount = 0;
+  const { server } = await startClient({
+    token: () => {
+      if (++callCount === 1) {
+        throw new Error('login service is down');
+      }
+      return { token: `token-${callCount}`, expiresInMillis: 10 };
+    },
+  });
+  const connection = await welcomeClient(server);
+  await waitUntil(() => connection.refreshedTokens.length > 0);
+  expect([connection.hellos[0]?.token, connection.refreshedTokens[0]]).toEqual([
+    'token-2',
+    'token-3',
+  ]);
+});
+
+test('coalesces ephemeral messages, and forgets participants when disconnected', async () => {
+  const { server, client } = await startClient();
+  const connection = await welcomeClient(server);
+  connection.sendFrame(PRESENCE, 8, 1, 'editor', 'info');
+  await waitUntil(() => client.participants.get(8)?.principal === 'editor');
+  client.sendEphemeral('cursor', 'old');
+  client.sendEphemeral('cursor', 'new');
+  await waitUntil(() => connection.ephemerals.length > 0);
+  expect(connection.ephemerals).toEqual([['cursor', 'new']]);
+  server.stop();
+  await waitUntil(() => client.participants.size === 0);
+});
+
+test('encodes the name in the URL, and refuses options that cannot form one', async () => {
+  const { server } = await startClient({ name: 'a/b é?', parameters: { x: '1&2' } });
+  expect((await server.acceptConnection()).path).toBe('/objects/board/a%2Fb%20%C3%A9%3F?x=1%262');
+  const valid = { urls: ['http://127.0.0.1:1'], type: 'board', name: 'a' };
+  expect(() => new TenureClient({ ...valid, urls: ['localhost:1'] })).toThrow('must start with');
+  expect(() => new TenureClient({ ...valid, name: '..' })).toThrow('name must not be');
+  expect(() => new TenureClient({ ...valid, type: 'A/b' })).toThrow('type must match');
+});

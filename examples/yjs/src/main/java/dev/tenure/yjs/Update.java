@@ -1,0 +1,80 @@
+package dev.tenure.yjs;
+
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * A Yjs update in format 1, parsed as far as a relay needs: which clocks of which clients it
+ * inserts, and which it deletes. The content of the structs stays opaque.
+ */
+record Update(List<Run> runs, List<Deletion> deletions) {
+  /** Encoded structs of one client that cover {@code startClock} up to {@code endClock}. */
+  record Run(long client, long startClock, long endClock, long structCount, byte[] structs) {}
+
+  record Deletion(long client, long startClock, long endClock) {}
+
+  /** Marks a gap between the structs of one client. */
+  private static final int SKIP_INFO = 10;
+
+  static Update decode(byte[] bytes) {
+    var decoder = new Decoder(bytes);
+    var runs = new ArrayList<Run>();
+    for (long clientCount = decoder.readVarint(); clientCount > 0; clientCount--) {
+      readClientRuns(decoder, runs);
+    }
+    var deletions = new ArrayList<Deletion>();
+    for (long clientCount = decoder.readVarint(); clientCount > 0; clientCount--) {
+      long client = decoder.readVarint();
+      for (long rangeCount = decoder.readVarint(); rangeCount > 0; rangeCount--) {
+        long clock = decoder.readVarint();
+        deletions.add(new Deletion(client, clock, clock + decoder.readVarint()));
+      }
+    }
+    return new Update(runs, deletions);
+  }
+
+  /** Encodes this update. Yjs reads at most one run per client from it. */
+  byte[] encode() {
+    var encoder = new Encoder().writeVarint(runs.size());
+    for (Run run : runs) {
+      encoder.writeVarint(run.structCount()).writeVarint(run.client());
+      encoder.writeVarint(run.startClock()).writeRaw(run.structs());
+    }
+    encoder.writeVarint(deletions.size());
+    for (Deletion deletion : deletions) {
+      encoder.writeVarint(deletion.client()).writeVarint(1).writeVarint(deletion.startClock());
+      encoder.writeVarint(deletion.endClock() - deletion.startClock());
+    }
+    return encoder.toByteArray();
+  }
+
+  private static void readClientRuns(Decoder decoder, List<Run> runs) {
+    long remainingCount = decoder.readVarint();
+    long client = decoder.readVarint();
+    long clock = decoder.readVarint();
+    while (remainingCount > 0) {
+      int startIndex = decoder.getIndex();
+      int endIndex = startIndex;
+      long startClock = clock;
+      long structCount = 0;
+      long gapLength = 0;
+      while (remainingCount > 0) {
+        remainingCount--;
+        int info = decoder.readByte();
+        if (info == SKIP_INFO) {
+          gapLength = decoder.readVarint();
+          break;
+        }
+        clock = Math.addExact(clock, Structs.skipStruct(decoder, info));
+        structCount++;
+        endIndex = decoder.getIndex();
+      }
+      if (clock > startClock) {
+        runs.add(
+            new Run(
+                client, startClock, clock, structCount, decoder.copyRange(startIndex, endIndex)));
+      }
+      clock = Math.addExact(clock, gapLength);
+    }
+  }
+}
