@@ -1,0 +1,45 @@
+package dev.tenure.simulation.port;
+
+import org.jspecify.annotations.Nullable;
+
+/** The faults of the requests from one node to the bucket. Rates are probabilities per request. */
+public final class BucketFaults {
+  public enum Outage {
+    NONE,
+    /** Every request gets a 503. */
+    ERROR,
+    /** No request is answered. */
+    HANG,
+    /** Every connection is reset. */
+    RESET,
+    /** Writes and deletions fail; reads work. */
+    WRITES
+  }
+
+  public Outage outage = Outage.NONE;
+
+  /** Whether latencies are those of S3, instead of about a millisecond. */
+  public boolean hasS3Latency;
+
+  public double spurious409Rate;
+  public double spurious412Rate;
+  public double appliedThenFailedRate;
+  public double delayedApplyRate;
+  public double slowDownRate;
+
+  /** Every write of a key with this prefix gets a 409. */
+  public @Nullable String conflictingPrefix;
+
+  public int maxPageSize = 1000;
+
+  /** Ends every fault. Latency and page size are properties of the store, and stay. */
+  public void clear() {
+    outage = Outage.NONE;
+    spurious409Rate = 0;
+    spurious412Rate = 0;
+    appliedThenFailedRate = 0;
+    delayedApplyRate = 0;
+    slowDownRate = 0;
+    conflictingPrefix = null;
+  }
+}

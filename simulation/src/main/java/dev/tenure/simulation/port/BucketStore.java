@@ -1,0 +1,104 @@
+package dev.tenure.simulation.port;
+
+import dev.tenure.core.port.Bucket;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/** The content of the bucket, with the semantics of S3 and no faults. */
+public final class BucketStore {
+  /** Sees every change just after it is applied. */
+  public interface Observer {
+    /** {@code previousBody} is null for a new key, and {@code body} is null for a deletion. */
+    void handleChange(String key, byte @Nullable [] previousBody, byte @Nullable [] body);
+  }
+
+  private record StoredObject(byte[] body, String etag, long modifiedMillis) {}
+
+  private final World world;
+  private final TreeMap<String, StoredObject> objects = new TreeMap<>();
+  private final List<Observer> observers = new ArrayList<>();
+
+  public BucketStore(World world) {
+    this.world = world;
+  }
+
+  public void addObserver(Observer observer) {
+    observers.add(observer);
+  }
+
+  public byte @Nullable [] findBody(String key) {
+    StoredObject object = objects.get(key);
+    return object == null ? null : object.body();
+  }
+
+  public byte[] getBody(String key) {
+    return Objects.requireNonNull(findBody(key), key);
+  }
+
+  public List<String> listKeys(String prefix) {
+    return List.copyOf(objects.subMap(prefix, prefix + Character.MAX_VALUE).keySet());
+  }
+
+  Bucket.GetResult get(String key, long offset, int length) {
+    StoredObject object = objects.get(key);
+    if (object == null) {
+      return new Bucket.Absent();
+    }
+    byte[] body = object.body();
+    if (offset > 0 && offset >= body.length) {
+      return new Bucket.Failure(416, "InvalidRange");
+    }
+    int end = (int) Math.min(body.length, offset + length);
+    return new Bucket.Found(Arrays.copyOfRange(body, (int) offset, end), object.etag());
+  }
+
+  Bucket.PutResult put(String key, @Nullable String expectedEtag, byte[] body) {
+    StoredObject current = objects.get(key);
+    if (!Objects.equals(expectedEtag, current == null ? null : current.etag())) {
+      return new Bucket.Rejected(current == null ? 404 : 412);
+    }
+    var stored = new StoredObject(body, computeEtag(body), world.getWallMillis());
+    objects.put(key, stored);
+    world.addToDigest(body);
+    observers.forEach(
+        each -> each.handleChange(key, current == null ? null : current.body(), body));
+    return new Bucket.Stored(stored.etag());
+  }
+
+  Bucket.Page list(String prefix, String startAfter, int maxPageSize) {
+    boolean startsAtPrefix = startAfter.compareTo(prefix) < 0;
+    var entries = new ArrayList<Bucket.Entry>();
+    for (var entry :
+        objects.tailMap(startsAtPrefix ? prefix : startAfter, startsAtPrefix).entrySet()) {
+      if (!entry.getKey().startsWith(prefix)) {
+        break;
+      } else if (entries.size() == maxPageSize) {
+        return new Bucket.Page(entries, true);
+      }
+      StoredObject object = entry.getValue();
+      entries.add(new Bucket.Entry(entry.getKey(), object.body().length, object.modifiedMillis()));
+    }
+    return new Bucket.Page(entries, false);
+  }
+
+  Bucket.Deleted delete(String key) {
+    StoredObject removed = objects.remove(key);
+    if (removed != null) {
+      observers.forEach(observer -> observer.handleChange(key, removed.body(), null));
+    }
+    return new Bucket.Deleted();
+  }
+
+  /** As in S3, equal bodies have equal ETags. This is 64-bit FNV-1a. */
+  private static String computeEtag(byte[] body) {
+    long hash = 0xcbf29ce484222325L;
+    for (byte value : body) {
+      hash = (hash ^ (value & 0xff)) * 0x100000001b3L;
+    }
+    return Long.toHexString(hash);
+  }
+}

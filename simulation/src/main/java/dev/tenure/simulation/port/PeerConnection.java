@@ -1,0 +1,131 @@
+package dev.tenure.simulation.port;
+
+import dev.tenure.core.port.Cancellable;
+import dev.tenure.core.port.PeerNetwork.Lane;
+import dev.tenure.simulation.port.SimulatedNetwork.Reachability;
+import java.util.ArrayDeque;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Carries frames in one direction, in order. As with TCP, a silent target holds them back until the
+ * link returns or the connection times out.
+ */
+final class PeerConnection {
+  private enum State {
+    CONNECTING,
+    AUTHORIZING,
+    OPEN,
+    CLOSED
+  }
+
+  private record InFlightFrame(byte[] bytes, long arrivalNanos) {}
+
+  private final World world;
+  private final SimulatedNetwork network;
+  private final NetworkEndpoint source;
+  private final NetworkEndpoint target;
+  private final Lane lane;
+  private final ArrayDeque<InFlightFrame> frames = new ArrayDeque<>();
+  private State state = State.CONNECTING;
+  private boolean isDeliveryScheduled;
+  private @Nullable Cancellable stallTimeout;
+
+  PeerConnection(
+      World world,
+      SimulatedNetwork network,
+      NetworkEndpoint source,
+      NetworkEndpoint target,
+      Lane lane) {
+    this.world = world;
+    this.network = network;
+    this.source = source;
+    this.target = target;
+    this.lane = lane;
+  }
+
+  void send(byte[] frame) {
+    frames.add(new InFlightFrame(frame, world.getNowNanos() + network.drawLatencyNanos()));
+    scheduleDelivery();
+  }
+
+  void refresh() {
+    if (network.getReachability(source, target) == Reachability.REFUSED) {
+      world.schedule(network.drawLatencyNanos(), () -> close(false));
+    } else {
+      scheduleDelivery();
+    }
+  }
+
+  /** Drops the frames in flight. The source always learns of it. */
+  void close(boolean notifiesTarget) {
+    if (state == State.CLOSED) {
+      return;
+    }
+    world.trace(source.process, () -> "connection to %s on %s closed".formatted(target.peer, lane));
+    if (notifiesTarget && state == State.OPEN && !network.isBlocked(source, target)) {
+      target.notifyListener(0, listener -> listener.handleConnectionLost(source.peer, lane));
+    }
+    state = State.CLOSED;
+    frames.clear();
+    source.removeConnection(target.peer, lane);
+    source.notifyListener(0, listener -> listener.handleConnectionLost(target.peer, lane));
+  }
+
+  private void scheduleDelivery() {
+    if (!isDeliveryScheduled && !frames.isEmpty()) {
+      isDeliveryScheduled = true;
+      world.schedule(frames.element().arrivalNanos() - world.getNowNanos(), this::deliver);
+    }
+  }
+
+  private void deliver() {
+    isDeliveryScheduled = false;
+    if (frames.isEmpty()) {
+      return;
+    }
+    Reachability reachability = network.getReachability(source, target);
+    if (reachability == Reachability.SILENT) {
+      startStallTimeout();
+    } else if (reachability == Reachability.REFUSED || world.drawChance(network.resetRate)) {
+      close(world.drawChance(0.5));
+    } else if (state == State.CONNECTING) {
+      authorize();
+    } else if (state == State.OPEN) {
+      cancelStallTimeout();
+      byte[] frame = frames.remove().bytes();
+      target.notifyListener(0, listener -> listener.handleFrame(source.peer, lane, frame));
+      scheduleDelivery();
+    }
+  }
+
+  private void authorize() {
+    state = State.AUTHORIZING;
+    startStallTimeout();
+    target.notifyListener(
+        network.drawLatencyNanos(),
+        listener -> listener.authorizePeer(source.peer, this::handleDecision));
+  }
+
+  private void handleDecision(boolean isAuthorized) {
+    if (!isAuthorized) {
+      world.countEvent(target.process, "simulated_peer_rejected");
+      close(false);
+    } else if (state == State.AUTHORIZING) {
+      state = State.OPEN;
+      scheduleDelivery();
+    }
+  }
+
+  private void startStallTimeout() {
+    if (stallTimeout == null) {
+      stallTimeout = world.schedule(world.drawNanos(2_000, 10_000), () -> close(false));
+    }
+  }
+
+  private void cancelStallTimeout() {
+    if (stallTimeout != null) {
+      stallTimeout.cancel();
+      stallTimeout = null;
+    }
+  }
+}

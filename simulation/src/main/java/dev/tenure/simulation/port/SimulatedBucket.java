@@ -1,0 +1,175 @@
+package dev.tenure.simulation.port;
+
+import dev.tenure.core.port.Bucket;
+import dev.tenure.simulation.port.BucketFaults.Outage;
+import java.time.Duration;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One process's connection to the {@link BucketStore}. A request is evaluated between its start and
+ * its response, and is evaluated even if its process ends meanwhile.
+ */
+public final class SimulatedBucket implements Bucket {
+  private static final long TIMEOUT_NANOS = Duration.ofMillis(1500).toNanos();
+  private static final Failure TIMEOUT = new Failure(0, "timeout");
+
+  private final World world;
+  private final BucketStore store;
+  private final SimulatedProcess process;
+  private final BucketFaults faults;
+  private final TrafficCounts traffic;
+
+  public SimulatedBucket(
+      World world,
+      BucketStore store,
+      SimulatedProcess process,
+      BucketFaults faults,
+      TrafficCounts traffic) {
+    this.world = world;
+    this.store = store;
+    this.process = process;
+    this.faults = faults;
+    this.traffic = traffic;
+  }
+
+  @Override
+  public void get(String key, Consumer<GetResult> callback) {
+    getRange(key, 0, Integer.MAX_VALUE, callback);
+  }
+
+  @Override
+  public void getRange(String key, long offset, int length, Consumer<GetResult> callback) {
+    new Request<>("GET", key, callback, callback::accept)
+        .read(() -> store.get(key, offset, length));
+  }
+
+  @Override
+  public void list(String prefix, String startAfter, Consumer<ListResult> callback) {
+    new Request<>("LIST", prefix, callback, callback::accept)
+        .read(() -> store.list(prefix, startAfter, faults.maxPageSize));
+  }
+
+  @Override
+  public void delete(String key, Consumer<DeleteResult> callback) {
+    var request = new Request<>("DELETE", key, callback, callback::accept);
+    request.start(() -> request.write(() -> store.delete(key), request::failAmbiguously));
+  }
+
+  @Override
+  public void putConditionally(
+      String key, @Nullable String expectedEtag, byte[] body, Consumer<PutResult> callback) {
+    var request = new Request<>("PUT", key, callback, callback::accept);
+    Runnable rejectWith412 = () -> request.respond(new Rejected(412));
+    request.start(
+        () -> {
+          String conflictingPrefix = faults.conflictingPrefix;
+          if (world.drawChance(faults.spurious409Rate)
+              || (conflictingPrefix != null && key.startsWith(conflictingPrefix))) {
+            request.respond(new Rejected(409));
+          } else if (world.drawChance(faults.spurious412Rate)) {
+            rejectWith412.run();
+          } else {
+            request.write(
+                () -> store.put(key, expectedEtag, body),
+                world.drawChance(0.33) ? rejectWith412 : request::failAmbiguously);
+          }
+        });
+  }
+
+  private final class Request<T> {
+    private final String method;
+    private final String key;
+    private final Consumer<T> onResult;
+    private final Consumer<Failure> onFailure;
+    private final boolean isWrite;
+
+    Request(String method, String key, Consumer<T> onResult, Consumer<Failure> onFailure) {
+      this.method = method;
+      this.key = key;
+      this.onResult = onResult;
+      this.onFailure = onFailure;
+      this.isWrite = method.equals("PUT") || method.equals("DELETE");
+    }
+
+    void read(Supplier<T> operation) {
+      start(() -> respond(operation.get()));
+    }
+
+    /** Runs {@code onArrival} when the request reaches a store that is up. */
+    void start(Runnable onArrival) {
+      if (!process.isAlive()) {
+        return;
+      }
+      world.schedule(
+          drawOneWayNanos(),
+          () -> {
+            if (faults.outage == Outage.HANG) {
+              fail(TIMEOUT);
+            } else if (faults.outage == Outage.RESET) {
+              fail(new Failure(0, "connection reset"));
+            } else if (faults.outage == Outage.ERROR
+                || (faults.outage == Outage.WRITES && isWrite)) {
+              fail(new Failure(503, "ServiceUnavailable"));
+            } else if (world.drawChance(faults.slowDownRate)) {
+              fail(new Failure(503, "SlowDown"));
+            } else {
+              onArrival.run();
+            }
+          });
+      traffic.countBucketRequest(method, key);
+    }
+
+    void write(Supplier<T> operation, Runnable reportFalseFailure) {
+      if (world.drawChance(faults.delayedApplyRate)) {
+        fail(TIMEOUT);
+        world.schedule(world.drawNanos(300, 30_000), () -> traceResult("late", operation.get()));
+      } else if (world.drawChance(faults.appliedThenFailedRate)) {
+        traceResult("unreported", operation.get());
+        reportFalseFailure.run();
+      } else {
+        respond(operation.get());
+      }
+    }
+
+    void failAmbiguously() {
+      fail(world.drawChance(0.5) ? TIMEOUT : new Failure(500, "InternalError"));
+    }
+
+    void respond(T result) {
+      traceResult("->", result);
+      process.post(drawOneWayNanos(), () -> onResult.accept(result));
+    }
+
+    private void fail(Failure failure) {
+      traceResult("->", failure);
+      long delayNanos = failure.equals(TIMEOUT) ? TIMEOUT_NANOS : drawOneWayNanos();
+      process.post(delayNanos, () -> onFailure.accept(failure));
+    }
+
+    private void traceResult(String label, @Nullable Object result) {
+      world.trace(
+          process,
+          () ->
+              "%s %s %s %s"
+                  .formatted(
+                      method,
+                      key,
+                      label,
+                      switch (result) {
+                        case Found found -> "Found[etag=" + found.etag() + "]";
+                        case Page page -> page.entries().size() + " keys";
+                        case null, default -> result;
+                      }));
+    }
+
+    private long drawOneWayNanos() {
+      if (!faults.hasS3Latency) {
+        return world.drawNanos(0.2, 2);
+      }
+      double medianMillis = isWrite ? 20 : 12;
+      return world.drawNanos(medianMillis / 2, medianMillis * (world.drawChance(0.05) ? 12 : 2));
+    }
+  }
+}
