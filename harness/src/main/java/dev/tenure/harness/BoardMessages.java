@@ -1,0 +1,42 @@
+package dev.tenure.harness;
+
+import java.nio.charset.StandardCharsets;
+
+/** The whiteboard's payloads over tenure.v1: an operation byte, the id with its length, a body. */
+public final class BoardMessages {
+  public static final String TYPE = "board";
+  public static final String SHAPE_PREFIX = "shape/";
+  public static final String COUNTER_PREFIX = "counter/";
+  public static final String CURSOR_CHANNEL = "cursor";
+  public static final String WITHOUT_SUBSCRIPTION = "?subscribe=false";
+
+  public static final byte PUT_SHAPE = 1;
+  public static final byte APPEND_TO_SHAPE = 2;
+  public static final byte DELETE_SHAPE = 3;
+  public static final byte INCREMENT_COUNTER = 4;
+  public static final byte GET_SHAPE = 5;
+  public static final byte GET_COUNTER = 6;
+  public static final int HEADER_BYTES = 2;
+
+  private BoardMessages() {}
+
+  public static byte[] encode(byte operation, String id) {
+    return encode(operation, id, new byte[0]);
+  }
+
+  public static byte[] encode(byte operation, String id, byte[] body) {
+    byte[] idBytes = id.getBytes(StandardCharsets.UTF_8);
+    byte[] payload = allocate(operation, idBytes.length, body.length);
+    System.arraycopy(idBytes, 0, payload, HEADER_BYTES, idBytes.length);
+    System.arraycopy(body, 0, payload, HEADER_BYTES + idBytes.length, body.length);
+    return payload;
+  }
+
+  /** Returns a payload with its header set, in which the caller fills in the id and the body. */
+  public static byte[] allocate(byte operation, int idLength, int bodyLength) {
+    byte[] payload = new byte[HEADER_BYTES + idLength + bodyLength];
+    payload[0] = operation;
+    payload[1] = (byte) idLength;
+    return payload;
+  }
+}

@@ -1,0 +1,118 @@
+package dev.tenure.harness.cluster;
+
+import java.net.URI;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The settings of a {@link LocalCluster}. The defaults suit functional tests on a small machine.
+ */
+public final class ClusterOptions {
+  public static final String ACCESS_KEY_ID = "tenure-test";
+  public static final String SECRET_ACCESS_KEY = "tenure-test-secret";
+
+  /** A small heap, few threads and only the quick compiler, for a fast start. */
+  public static final String SMALL_JAVA_OPTIONS =
+      "-Xmx768m -XX:+UseG1GC -XX:TieredStopAtLevel=1 -XX:ActiveProcessorCount=2";
+
+  private final Installation installation = Installation.locate();
+  private final Path directory;
+  private final List<String> nodeArguments = new ArrayList<>();
+  private int nodeCount = 3;
+  private Path applicationJar = installation.getWhiteboardJar();
+  private String nodeJavaOptions = SMALL_JAVA_OPTIONS;
+  private String toolJavaOptions = SMALL_JAVA_OPTIONS;
+  private @Nullable URI upstream;
+  private boolean separateGroupIds;
+
+  /** {@code directory} receives the bucket, the disks and the logs. */
+  public ClusterOptions(Path directory) {
+    this.directory = directory.toAbsolutePath();
+  }
+
+  /** With 0, only the emulator starts. */
+  public ClusterOptions setNodeCount(int count) {
+    nodeCount = count;
+    return this;
+  }
+
+  public ClusterOptions addNodeArguments(String... arguments) {
+    nodeArguments.addAll(List.of(arguments));
+    return this;
+  }
+
+  public ClusterOptions setApplicationJar(Path jar) {
+    applicationJar = jar;
+    return this;
+  }
+
+  public ClusterOptions setNodeJavaOptions(String javaOptions) {
+    nodeJavaOptions = javaOptions;
+    return this;
+  }
+
+  /** Sets the JVM options of the emulator and of one-off commands. */
+  public ClusterOptions setToolJavaOptions(String javaOptions) {
+    toolJavaOptions = javaOptions;
+    return this;
+  }
+
+  /** Puts the emulator in front of an S3 server that has a bucket "tenure" and the test keys. */
+  public ClusterOptions setUpstream(@Nullable URI url) {
+    upstream = url;
+    return this;
+  }
+
+  /** Runs each node under its own group id, by which a firewall tells them apart. Needs root. */
+  public ClusterOptions setSeparateGroupIds(boolean enabled) {
+    separateGroupIds = enabled;
+    return this;
+  }
+
+  public Path getDirectory() {
+    return directory;
+  }
+
+  int getNodeCount() {
+    return nodeCount;
+  }
+
+  List<String> getNodeArguments() {
+    return nodeArguments;
+  }
+
+  Path getApplicationJar() {
+    return applicationJar;
+  }
+
+  String getNodeJavaOptions() {
+    return nodeJavaOptions;
+  }
+
+  @Nullable URI getUpstream() {
+    return upstream;
+  }
+
+  boolean hasSeparateGroupIds() {
+    return separateGroupIds;
+  }
+
+  /** Prepares {@code tenure ARGUMENTS} with test credentials and none of the caller's settings. */
+  ProcessBuilder createProcessBuilder(List<String> arguments) {
+    var command = new ArrayList<>(List.of(installation.getLauncher().toString()));
+    command.addAll(arguments);
+    var builder = new ProcessBuilder(command);
+    Map<String, String> environment = builder.environment();
+    environment.keySet().removeIf(name -> name.startsWith("AWS_") || name.startsWith("TENURE_"));
+    environment.put("JAVA_HOME", System.getProperty("java.home"));
+    environment.put("AWS_ACCESS_KEY_ID", ACCESS_KEY_ID);
+    environment.put("AWS_SECRET_ACCESS_KEY", SECRET_ACCESS_KEY);
+    environment.put("AWS_REGION", "us-east-1");
+    environment.put("AWS_EC2_METADATA_DISABLED", "true");
+    environment.put("TENURE_JAVA_OPTS", toolJavaOptions);
+    return builder;
+  }
+}
