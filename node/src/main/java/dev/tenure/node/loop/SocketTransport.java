@@ -1,5 +1,8 @@
 package dev.tenure.node.loop;
 
+import dev.tenure.node.config.OperatorException;
+import io.netty.bootstrap.ServerBootstrap;
+import io.netty.channel.ChannelFuture;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.IoHandlerFactory;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
@@ -13,6 +16,7 @@ import io.netty.channel.socket.SocketChannel;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.channel.socket.nio.NioSocketChannel;
 import io.netty.util.concurrent.DefaultThreadFactory;
+import java.net.InetSocketAddress;
 
 /** Selects Netty's transport: epoll where it is available, and NIO elsewhere. */
 public final class SocketTransport {
@@ -34,5 +38,18 @@ public final class SocketTransport {
 
   public static Class<? extends ServerSocketChannel> getServerChannelClass() {
     return Epoll.isAvailable() ? EpollServerSocketChannel.class : NioServerSocketChannel.class;
+  }
+
+  /** Binds {@code bootstrap} with this transport, and returns the port number. */
+  public static int bindServer(ServerBootstrap bootstrap, InetSocketAddress address) {
+    ChannelFuture binding =
+        bootstrap.channel(getServerChannelClass()).bind(address).awaitUninterruptibly();
+    if (!binding.isSuccess()) {
+      throw new OperatorException(
+          "cannot listen on %s:%d: %s"
+              .formatted(address.getHostString(), address.getPort(), binding.cause()),
+          binding.cause());
+    }
+    return ((InetSocketAddress) binding.channel().localAddress()).getPort();
   }
 }

@@ -1,0 +1,207 @@
+package dev.tenure.node.disk;
+
+import dev.tenure.core.port.Disk;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.Callable;
+import java.util.concurrent.Executor;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.function.Consumer;
+import java.util.function.LongConsumer;
+import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The {@link Disk} port on one directory.
+ *
+ * <p>Invariant: a file appears under its name only when its content is synced, and an operation
+ * succeeds only after its syncs have. A failed sync is reported and never retried.
+ *
+ * <p>Thread: called on the loop, where the callbacks run. One thread runs the ordered operations,
+ * and another allocates files. The callers bound the operations in flight.
+ */
+public final class FileDisk implements Disk, AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(FileDisk.class);
+  private static final Done DONE = new Done();
+
+  private final Path directory;
+  private final SyncMode syncMode;
+  private final Executor loop;
+  private final LongConsumer syncNanosRecorder;
+  private final BlockWriter blockWriter;
+  private final ExecutorService orderedThread;
+  private final ExecutorService allocationThread;
+
+  private interface FileAction {
+    void run() throws IOException;
+  }
+
+  /**
+   * Opens an existing, locked directory, and deletes the temporary files of an earlier process.
+   *
+   * @param syncNanosRecorder receives the duration of each {@link #writeAndSync}, on a disk thread
+   */
+  public FileDisk(Path directory, SyncMode syncMode, Executor loop, LongConsumer syncNanosRecorder)
+      throws IOException {
+    this.directory = directory;
+    this.loop = loop;
+    this.syncNanosRecorder = syncNanosRecorder;
+    for (String name : listNames()) {
+      if (isTemporary(name)) {
+        Files.delete(directory.resolve(name));
+      }
+    }
+    // An earlier process may have ended between a rename and the sync of the directory.
+    FileOperations.syncPath(directory);
+    this.syncMode = selectSyncMode(directory, syncMode);
+    blockWriter = new BlockWriter(this.syncMode);
+    orderedThread = createThread("tenure-disk-" + directory.getFileName());
+    allocationThread = createThread("tenure-allocate-" + directory.getFileName());
+  }
+
+  private static SyncMode selectSyncMode(Path directory, SyncMode requested) {
+    Path probePath = directory.resolve("direct-io" + FileOperations.TEMPORARY_SUFFIX);
+    if (requested == SyncMode.DIRECT && !BlockWriter.supportsDirectIo(probePath)) {
+      LOG.info("Direct I/O is not available in {}; using fdatasync", directory);
+      return SyncMode.BUFFERED;
+    }
+    return requested;
+  }
+
+  private static ExecutorService createThread(String name) {
+    return Executors.newSingleThreadExecutor(Thread.ofPlatform().name(name).daemon().factory());
+  }
+
+  @Override
+  public void listFiles(Consumer<Result<List<String>>> callback) {
+    submitOperation(
+        orderedThread,
+        () -> listNames().stream().filter(name -> !isTemporary(name)).toList(),
+        callback);
+  }
+
+  @Override
+  public void readFile(String name, Consumer<Result<byte[]>> callback) {
+    submitOperation(
+        orderedThread, () -> FileOperations.syncAndRead(directory.resolve(name)), callback);
+  }
+
+  @Override
+  public void writeFile(String name, byte[] content, Consumer<Result<Done>> callback) {
+    Path path = directory.resolve(name);
+    submitAction(
+        orderedThread,
+        () -> {
+          blockWriter.releaseFile(path);
+          FileOperations.replaceFile(path, content);
+        },
+        callback);
+  }
+
+  @Override
+  public void allocateFile(String name, int size, Consumer<Result<Done>> callback) {
+    Path path = directory.resolve(name);
+    submitAction(
+        allocationThread,
+        () -> {
+          FileOperations.replaceFile(
+              path, temporary -> BlockWriter.createZeroFilled(temporary, size, syncMode));
+          submitAction(orderedThread, () -> blockWriter.releaseFile(path), _ -> {});
+        },
+        callback);
+  }
+
+  @Override
+  public void writeAndSync(
+      String name, long offset, byte[] content, int length, Consumer<Result<Done>> callback) {
+    if (offset % BLOCK_BYTES != 0 || length % BLOCK_BYTES != 0 || length > content.length) {
+      throw new IllegalArgumentException(
+          "write is not aligned or exceeds its array: offset=%d, length=%d, content.length=%d"
+              .formatted(offset, length, content.length));
+    }
+    submitAction(
+        orderedThread,
+        () -> {
+          long startNanos = System.nanoTime();
+          blockWriter.writeAndSync(directory.resolve(name), offset, content, length);
+          syncNanosRecorder.accept(System.nanoTime() - startNanos);
+        },
+        callback);
+  }
+
+  @Override
+  public void deleteFile(String name, Consumer<Result<Done>> callback) {
+    Path path = directory.resolve(name);
+    submitAction(
+        orderedThread,
+        () -> {
+          blockWriter.releaseFile(path);
+          Files.deleteIfExists(path);
+        },
+        callback);
+  }
+
+  private List<String> listNames() throws IOException {
+    try (Stream<Path> paths = Files.list(directory)) {
+      return paths.map(path -> String.valueOf(path.getFileName())).sorted().toList();
+    } catch (UncheckedIOException e) {
+      throw new IOException("cannot list " + directory, e);
+    }
+  }
+
+  private static boolean isTemporary(String name) {
+    return name.endsWith(FileOperations.TEMPORARY_SUFFIX);
+  }
+
+  private void submitAction(Executor thread, FileAction action, Consumer<Result<Done>> callback) {
+    submitOperation(
+        thread,
+        () -> {
+          action.run();
+          return DONE;
+        },
+        callback);
+  }
+
+  private <T> void submitOperation(
+      Executor thread, Callable<T> operation, Consumer<Result<T>> callback) {
+    thread.execute(
+        () -> {
+          Result<T> result = runOperation(operation);
+          loop.execute(() -> callback.accept(result));
+        });
+  }
+
+  private static <T> Result<T> runOperation(Callable<T> operation) {
+    try {
+      return new Success<>(operation.call());
+    } catch (Exception e) {
+      return new Failure<>(classifyFailure(e), e.toString());
+    }
+  }
+
+  /** The JDK reports ENOSPC and EDQUOT only as text. */
+  private static Cause classifyFailure(Exception error) {
+    if (error instanceof NoSuchFileException) {
+      return Cause.NOT_FOUND;
+    }
+    String message = String.valueOf(error.getMessage());
+    return message.contains("No space left") || message.contains("quota exceeded")
+        ? Cause.FULL
+        : Cause.IO_ERROR;
+  }
+
+  /** Waits for the submitted operations. */
+  @Override
+  public void close() throws IOException {
+    allocationThread.close();
+    orderedThread.close();
+    blockWriter.close();
+  }
+}

@@ -1,0 +1,91 @@
+package dev.tenure.node.disk;
+
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.OpenOption;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
+import java.util.Objects;
+import java.util.Set;
+
+/** Blocking file operations that survive a power loss once they return. */
+public final class FileOperations {
+  static final String TEMPORARY_SUFFIX = ".tmp";
+  static final Set<OpenOption> CREATE_OPTIONS =
+      Set.of(
+          StandardOpenOption.CREATE,
+          StandardOpenOption.TRUNCATE_EXISTING,
+          StandardOpenOption.WRITE);
+
+  /** The JDK copies each heap buffer into a native one of the same size, and caches that. */
+  private static final int MAX_TRANSFER_BYTES = 1 << 20;
+
+  interface FileCreator {
+    void createAndSync(Path path) throws IOException;
+  }
+
+  private FileOperations() {}
+
+  /** Creates or replaces {@code path} atomically. */
+  public static void replaceFile(Path path, byte[] content) throws IOException {
+    replaceFile(
+        path,
+        temporary -> {
+          try (var file = FileChannel.open(temporary, CREATE_OPTIONS)) {
+            for (int index = 0; index < content.length; index += MAX_TRANSFER_BYTES) {
+              int length = Math.min(MAX_TRANSFER_BYTES, content.length - index);
+              writeFully(file, ByteBuffer.wrap(content, index, length).slice(), index);
+            }
+            file.force(true);
+          }
+        });
+  }
+
+  static void replaceFile(Path path, FileCreator creator) throws IOException {
+    Path temporary = path.resolveSibling(path.getFileName() + TEMPORARY_SUFFIX);
+    try {
+      creator.createAndSync(temporary);
+      Files.move(temporary, path, StandardCopyOption.ATOMIC_MOVE);
+    } catch (IOException e) {
+      temporary.toFile().delete();
+      throw e;
+    }
+    syncPath(Objects.requireNonNull(path.toAbsolutePath().getParent()));
+  }
+
+  /** Syncs a file, which an earlier process may have left in the page cache, and reads it. */
+  static byte[] syncAndRead(Path path) throws IOException {
+    try (var file = FileChannel.open(path, StandardOpenOption.READ)) {
+      file.force(true);
+      if (file.size() > Integer.MAX_VALUE - Long.BYTES) {
+        throw new IOException(path + " is too large: size=" + file.size());
+      }
+      var content = new byte[(int) file.size()];
+      for (int index = 0; index < content.length; ) {
+        int length = Math.min(MAX_TRANSFER_BYTES, content.length - index);
+        int readBytes = file.read(ByteBuffer.wrap(content, index, length));
+        if (readBytes < 0) {
+          throw new IOException(path + " was truncated while being read: offset=" + index);
+        }
+        index += readBytes;
+      }
+      return content;
+    }
+  }
+
+  static void syncPath(Path path) throws IOException {
+    try (var file = FileChannel.open(path, StandardOpenOption.READ)) {
+      file.force(true);
+    }
+  }
+
+  /** Writes {@code content}, whose position is 0, at {@code offset}. */
+  static void writeFully(FileChannel file, ByteBuffer content, long offset) throws IOException {
+    while (content.hasRemaining()) {
+      file.write(content, offset + content.position());
+    }
+  }
+}

@@ -1,0 +1,138 @@
+package dev.tenure.node.transport;
+
+import dev.tenure.core.model.Peer;
+import io.netty.channel.Channel;
+import io.netty.channel.EventLoop;
+import io.netty.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Sends heartbeats to one peer over a connection of its own, and records the replies.
+ *
+ * <p>Thread: the heartbeat thread, so that a busy loop at either end is not taken for a failure.
+ * {@link #start}, {@link #stop} and the getters are called on the loop.
+ */
+final class HeartbeatExchange {
+  private static final long INTERVAL_MILLIS = 100;
+
+  /** A silent connection is replaced, because TCP would back off for longer than a partition. */
+  private static final int MAX_UNANSWERED_COUNT = 20;
+
+  /** A dying process may still accept a connection, so the first few retries have no delay. */
+  private static final int IMMEDIATE_RETRY_COUNT = 3;
+
+  private final Peer peer;
+  private final EventLoop eventLoop;
+  private final PeerConnector connector;
+  private final Runnable onRefused;
+  private volatile long lastReplyNanos = System.nanoTime();
+  private volatile boolean replied;
+  private volatile boolean refused;
+  private @Nullable Future<?> ticker;
+  private @Nullable Channel channel;
+  private boolean connecting;
+  private boolean stopped;
+  private int unansweredCount;
+  private int failureCount;
+
+  HeartbeatExchange(Peer peer, EventLoop eventLoop, PeerConnector connector, Runnable onRefused) {
+    this.peer = peer;
+    this.eventLoop = eventLoop;
+    this.connector = connector;
+    this.onRefused = onRefused;
+  }
+
+  void start() {
+    eventLoop.execute(
+        () ->
+            ticker =
+                eventLoop.scheduleWithFixedDelay(
+                    this::handleTick, 0, INTERVAL_MILLIS, TimeUnit.MILLISECONDS));
+  }
+
+  void stop() {
+    eventLoop.execute(
+        () -> {
+          stopped = true;
+          if (ticker != null) {
+            ticker.cancel(false);
+          }
+          if (channel != null) {
+            PeerChannels.abortChannel(channel);
+          }
+        });
+  }
+
+  long getSilenceNanos() {
+    long replyNanos = lastReplyNanos;
+    return System.nanoTime() - replyNanos;
+  }
+
+  boolean hasReplied() {
+    return replied;
+  }
+
+  boolean isRefused() {
+    return refused;
+  }
+
+  private void handleTick() {
+    if (channel == null) {
+      connect();
+    } else if (unansweredCount++ >= MAX_UNANSWERED_COUNT) {
+      PeerChannels.abortChannel(channel);
+    } else {
+      var _ = channel.writeAndFlush(PeerChannels.EMPTY_FRAME);
+    }
+  }
+
+  private void connect() {
+    if (!connecting && !stopped && !eventLoop.isShuttingDown()) {
+      connecting = true;
+      connector.connect(peer, Purpose.HEARTBEAT, eventLoop, this::handleConnectResult);
+    }
+  }
+
+  private void handleConnectResult(PeerConnector.Result result) {
+    connecting = false;
+    switch (result) {
+      case PeerConnector.Connected(Channel connected) when stopped ->
+          PeerChannels.abortChannel(connected);
+      case PeerConnector.Connected(Channel connected) -> {
+        channel = connected;
+        refused = false;
+        recordReply();
+        PeerChannels.addFrameHandler(
+            connected,
+            (_, _) -> {
+              failureCount = 0;
+              recordReply();
+            });
+        var _ = connected.closeFuture().addListener(_ -> retryAfterFailure());
+      }
+      case PeerConnector.Failed failure -> {
+        boolean wasRefused = refused;
+        refused = failure.refused();
+        if (failure.refused() && !wasRefused) {
+          onRefused.run();
+        }
+        retryAfterFailure();
+      }
+    }
+  }
+
+  private void recordReply() {
+    unansweredCount = 0;
+    lastReplyNanos = System.nanoTime();
+    replied = true;
+  }
+
+  private void retryAfterFailure() {
+    channel = null;
+    if (failureCount < IMMEDIATE_RETRY_COUNT) {
+      failureCount++;
+      connect();
+    }
+  }
+}

@@ -1,0 +1,123 @@
+package dev.tenure.node.transport;
+
+import dev.tenure.core.model.Peer;
+import dev.tenure.core.port.PeerNetwork;
+import dev.tenure.core.port.PeerNetwork.Lane;
+import dev.tenure.node.loop.CoreLoop;
+import io.netty.channel.Channel;
+import java.util.HashMap;
+import java.util.Map;
+
+/**
+ * Delivers the frames of authorized incoming connections to the core.
+ *
+ * <p>Invariant: for each sender and lane, only the newest connection delivers, so that frames stay
+ * in order across a reconnect.
+ *
+ * <p>Thread: the loop, except where a method says otherwise.
+ */
+final class InboundLinks {
+  /** A channel on another thread stops reading while the loop has this much of it to handle. */
+  private static final long MAX_UNDELIVERED_BYTES = 8 << 20;
+
+  private final CoreLoop loop;
+  private final PeerNetwork.Listener listener;
+  private final Map<OutboundLink.Key, Link> links = new HashMap<>();
+  private long receivedByteTotal;
+
+  InboundLinks(CoreLoop loop, PeerNetwork.Listener listener) {
+    this.loop = loop;
+    this.listener = listener;
+  }
+
+  /** Runs on the channel's event loop. */
+  void adoptChannel(Channel channel, Hello hello, Lane lane) {
+    var link = new Link(channel, hello, lane);
+    boolean isOnLoop = channel.eventLoop().equals(loop.getEventLoop());
+    if (isOnLoop) {
+      link.replacePrevious();
+      PeerChannels.addFrameHandler(channel, (_, frame) -> link.deliverFrame(frame));
+    } else {
+      loop.execute(link::replacePrevious);
+      PeerChannels.addFrameHandler(channel, (_, frame) -> link.forwardFrame(frame));
+    }
+    var _ = channel.closeFuture().addListener(_ -> loop.execute(link::close));
+  }
+
+  int getLinkCount() {
+    return links.size();
+  }
+
+  long getReceivedByteTotal() {
+    return receivedByteTotal;
+  }
+
+  private final class Link {
+    private final Channel channel;
+    private final long connectionNumber;
+    private final Peer sender;
+    private final Lane lane;
+    private final OutboundLink.Key key;
+    private boolean current;
+
+    /** Owned by the channel's event loop. */
+    private long undeliveredBytes;
+
+    Link(Channel channel, Hello hello, Lane lane) {
+      this.channel = channel;
+      this.lane = lane;
+      connectionNumber = hello.connectionNumber();
+      sender = hello.sender();
+      key = new OutboundLink.Key(sender, lane);
+    }
+
+    void replacePrevious() {
+      Link previous = links.get(key);
+      if (previous != null && previous.connectionNumber > connectionNumber) {
+        close();
+        return;
+      }
+      if (previous != null) {
+        previous.close();
+      }
+      links.put(key, this);
+      current = true;
+    }
+
+    void close() {
+      PeerChannels.abortChannel(channel);
+      if (current) {
+        current = false;
+        links.remove(key);
+        listener.handleConnectionLost(sender, lane);
+      }
+    }
+
+    /** Runs on the channel's event loop. */
+    void forwardFrame(byte[] frame) {
+      addUndeliveredBytes(frame.length);
+      loop.execute(
+          () -> {
+            deliverFrame(frame);
+            channel.eventLoop().execute(() -> addUndeliveredBytes(-frame.length));
+          });
+    }
+
+    private void addUndeliveredBytes(int byteCount) {
+      undeliveredBytes += byteCount;
+      channel.config().setAutoRead(undeliveredBytes < MAX_UNDELIVERED_BYTES);
+    }
+
+    void deliverFrame(byte[] frame) {
+      if (!current) {
+        return;
+      }
+      receivedByteTotal += frame.length;
+      try {
+        listener.handleFrame(sender, lane, frame);
+      } catch (Throwable e) {
+        loop.fail(e);
+      }
+    }
+  }
+}

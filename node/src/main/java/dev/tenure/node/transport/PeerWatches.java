@@ -1,0 +1,78 @@
+package dev.tenure.node.transport;
+
+import dev.tenure.core.model.Peer;
+import dev.tenure.core.port.PeerNetwork;
+import io.netty.channel.EventLoop;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.Executor;
+
+/**
+ * Shares one {@link HeartbeatExchange} among the watches of a peer.
+ *
+ * <p>Invariant: an exchange runs exactly while it has a watch.
+ *
+ * <p>Thread: the loop.
+ */
+final class PeerWatches {
+  private final Executor loop;
+  private final EventLoop heartbeatLoop;
+  private final PeerNetwork.Listener listener;
+  private final Map<Peer, SharedExchange> exchanges = new HashMap<>();
+
+  private record SharedExchange(HeartbeatExchange exchange, Set<PeerNetwork.Watch> watches) {}
+
+  PeerWatches(Executor loop, EventLoop heartbeatLoop, PeerNetwork.Listener listener) {
+    this.loop = loop;
+    this.heartbeatLoop = heartbeatLoop;
+    this.listener = listener;
+  }
+
+  PeerNetwork.Watch addWatch(Peer peer, PeerConnector connector) {
+    SharedExchange shared = exchanges.computeIfAbsent(peer, _ -> startExchange(peer, connector));
+    var watch =
+        new PeerNetwork.Watch() {
+          @Override
+          public long getSilenceNanos() {
+            return shared.exchange().getSilenceNanos();
+          }
+
+          @Override
+          public boolean hasReplied() {
+            return shared.exchange().hasReplied();
+          }
+
+          @Override
+          public boolean isRefused() {
+            return shared.exchange().isRefused();
+          }
+
+          @Override
+          public void cancel() {
+            if (shared.watches().remove(this) && shared.watches().isEmpty()) {
+              exchanges.remove(peer);
+              shared.exchange().stop();
+            }
+          }
+        };
+    shared.watches().add(watch);
+    return watch;
+  }
+
+  private SharedExchange startExchange(Peer peer, PeerConnector connector) {
+    var exchange =
+        new HeartbeatExchange(
+            peer, heartbeatLoop, connector, () -> loop.execute(() -> reportRefusal(peer)));
+    exchange.start();
+    return new SharedExchange(exchange, new HashSet<>());
+  }
+
+  private void reportRefusal(Peer peer) {
+    SharedExchange shared = exchanges.get(peer);
+    if (shared != null && shared.exchange().isRefused()) {
+      listener.handleConnectionRefused(peer);
+    }
+  }
+}

@@ -1,0 +1,35 @@
+package dev.tenure.node.transport;
+
+import dev.tenure.core.port.PeerNetwork.Lane;
+import java.net.ProtocolException;
+
+/** What a peer connection carries, which selects the thread that serves it at both ends. */
+enum Purpose {
+  REPLICATION(1),
+  FORWARDING(2),
+  BULK(3),
+  HEARTBEAT(4);
+
+  final int code;
+
+  Purpose(int code) {
+    this.code = code;
+  }
+
+  static Purpose fromCode(int code) throws ProtocolException {
+    for (Purpose purpose : values()) {
+      if (purpose.code == code) {
+        return purpose;
+      }
+    }
+    throw new ProtocolException("unknown connection purpose: code=" + code);
+  }
+
+  static Purpose fromLane(Lane lane) {
+    return valueOf(lane.name());
+  }
+
+  Lane toLane() {
+    return Lane.valueOf(name());
+  }
+}

@@ -1,0 +1,106 @@
+package dev.tenure.node.disk;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.tenure.core.port.Disk;
+import dev.tenure.node.config.OperatorException;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Random;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+class FileDiskTest {
+  private static final int BLOCK = Disk.BLOCK_BYTES;
+
+  @TempDir Path directory;
+
+  @ParameterizedTest
+  @EnumSource(SyncMode.class)
+  void writesBlocksIntoAZeroFilledFile(SyncMode mode) throws IOException {
+    int length = (5 << 20) + BLOCK;
+    var content = new byte[length + 100];
+    new Random(1).nextBytes(content);
+    var expected = new byte[length + 3 * BLOCK];
+    System.arraycopy(content, 0, expected, BLOCK, length);
+
+    try (FileDisk disk = openDisk(mode)) {
+      runAction(done -> disk.allocateFile("a", expected.length, done));
+      runAction(done -> disk.writeAndSync("a", BLOCK, content, length, done));
+
+      assertThat(readFile(disk, "a")).isEqualTo(expected);
+    }
+  }
+
+  @ParameterizedTest
+  @EnumSource(SyncMode.class)
+  void writesIntoTheNewFileAfterANameIsReused(SyncMode mode) throws IOException {
+    var content = new byte[BLOCK];
+    try (FileDisk disk = openDisk(mode)) {
+      for (byte generation = 1; generation <= 2; generation++) {
+        content[0] = generation;
+        runAction(done -> disk.allocateFile("a", BLOCK, done));
+        runAction(done -> disk.writeAndSync("a", 0, content, BLOCK, done));
+
+        assertThat(readFile(disk, "a")).isEqualTo(content);
+      }
+    }
+  }
+
+  @Test
+  void runsOperationsInOrderAndRemovesIncompleteFiles() throws IOException {
+    Files.write(directory.resolve("incomplete.tmp"), new byte[1]);
+    try (FileDisk disk = openDisk(SyncMode.DIRECT)) {
+      disk.writeFile("a", new byte[] {1}, _ -> {});
+      disk.writeFile("b", new byte[] {2}, _ -> {});
+      disk.writeFile("a", new byte[] {3}, _ -> {});
+      disk.deleteFile("b", _ -> {});
+
+      assertThat(waitForResult(disk::listFiles)).isEqualTo(new Disk.Success<>(List.of("a")));
+      assertThat(readFile(disk, "a")).containsExactly(3);
+      assertThat(FileDiskTest.<byte[]>waitForResult(done -> disk.readFile("b", done)))
+          .isInstanceOfSatisfying(
+              Disk.Failure.class,
+              failure -> assertThat(failure.cause()).isEqualTo(Disk.Cause.NOT_FOUND));
+      assertThat(directory.resolve("incomplete.tmp")).doesNotExist();
+    }
+  }
+
+  @Test
+  void locksTheDataDirectoryUntilItIsClosed() {
+    Path path = directory.resolve("new/data");
+    try (DataDirectory first = DataDirectory.open(path)) {
+      assertThat(first.getJournalPath()).isDirectory();
+      assertThatThrownBy(() -> DataDirectory.open(path))
+          .isInstanceOf(OperatorException.class)
+          .hasMessageContaining("in use by another process");
+    }
+    DataDirectory.open(path).close();
+  }
+
+  private FileDisk openDisk(SyncMode mode) throws IOException {
+    return new FileDisk(directory, mode, Runnable::run, _ -> {});
+  }
+
+  private static byte[] readFile(Disk disk, String name) {
+    Disk.Result<byte[]> result = waitForResult(done -> disk.readFile(name, done));
+    return ((Disk.Success<byte[]>) result).value();
+  }
+
+  private static void runAction(Consumer<Consumer<Disk.Result<Disk.Done>>> action) {
+    assertThat(waitForResult(action)).isInstanceOf(Disk.Success.class);
+  }
+
+  private static <T> Disk.Result<T> waitForResult(Consumer<Consumer<Disk.Result<T>>> operation) {
+    var result = new CompletableFuture<Disk.Result<T>>();
+    operation.accept(result::complete);
+    return result.join();
+  }
+}
