@@ -1,0 +1,22 @@
+package dev.tenure.core.routing;
+
+import dev.tenure.core.endpoint.PlainMessage;
+
+/**
+ * A client's WebSocket, as routing writes to it. No method calls back into routing, and none is
+ * called after {@link #close} or {@link ClientSession#handleClosed}.
+ *
+ * <p>Thread: the loop.
+ */
+public interface ClientSocket {
+  /** Queues a {@code tenure.v1} frame, which other sockets may share. */
+  void sendFrame(EncodedFrame frame);
+
+  void sendPlainMessage(PlainMessage message);
+
+  /** Asks the socket to stop or to resume reading. Input that is already on its way is accepted. */
+  void setReading(boolean isReading);
+
+  /** Closes the socket after the queued output, with a WebSocket status code. */
+  void close(int statusCode, String reason);
+}

@@ -1,0 +1,205 @@
+package dev.tenure.core.routing;
+
+import dev.tenure.api.Position;
+import dev.tenure.core.endpoint.PlainMessage;
+import dev.tenure.wire.ClientFrame;
+import dev.tenure.wire.ClientFrame.Hello;
+import dev.tenure.wire.ClientFrame.Query;
+import dev.tenure.wire.ClientFrame.Send;
+import dev.tenure.wire.ErrorCode;
+import dev.tenure.wire.HostError;
+import dev.tenure.wire.Limits;
+import dev.tenure.wire.ServerFrame;
+import dev.tenure.wire.ServerFrameCodec;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.Iterator;
+import java.util.List;
+
+/**
+ * A {@code tenure.v1} socket, which outlives its owners.
+ *
+ * <p>Invariant: every accepted Send is held until its Confirm, Reject or Retry has been delivered,
+ * and each attachment receives the held Sends first and in order. The object's deduplication makes
+ * that safe (R16).
+ *
+ * <p>Thread: the loop.
+ */
+final class FramedSession extends GatewaySession {
+  private static final int MAX_UNANSWERED_QUERIES = 256;
+  private static final long NO_RETRY = Long.MAX_VALUE;
+
+  private final Deque<Send> sends = new ArrayDeque<>(2);
+  private final Deque<Query> queries = new ArrayDeque<>(1);
+  private final String clientId;
+  private final MirrorTracker mirrors;
+  private Position lastPosition;
+  private long confirmedThrough;
+
+  /** The age that the client reported for its resends, until the first answer to a Send. */
+  private long initialResendAgeMillis;
+
+  private long unconfirmedSinceNanos;
+
+  /** After a Retry, later Sends that were already on their way are dropped until this one. */
+  private long retryFromNumber = NO_RETRY;
+
+  FramedSession(
+      RoutingContext context, Router.SessionRequest request, Hello hello, ClientSocket socket) {
+    super(context, request, socket);
+    clientId = hello.clientId();
+    mirrors = new MirrorTracker(hello.mirrors());
+    lastPosition = hello.lastPosition();
+    confirmedThrough = hello.confirmedThrough();
+    initialResendAgeMillis = Math.min(hello.resendAgeMillis(), Long.MAX_VALUE / 2);
+  }
+
+  @Override
+  public void handleFrame(ClientFrame frame) {
+    if (isFinished()) {
+      return;
+    }
+    switch (frame) {
+      case Send send -> handleSend(send);
+      case ClientFrame.Ephemeral _ -> forwardIfAttached(frame);
+      case Query query -> handleQuery(query);
+      case ClientFrame.Ping(long id) -> sendGatewayFrame(new ServerFrame.Pong(id));
+      case Hello _, ClientFrame.Refresh _ ->
+          fail(
+              HostError.of(
+                  ErrorCode.PROTOCOL_ERROR, "unexpected " + frame.getClass().getSimpleName()));
+    }
+  }
+
+  @Override
+  public void handlePlainMessage(PlainMessage message) {
+    fail(HostError.of(ErrorCode.PROTOCOL_ERROR, "tenure.v1 messages must hold binary frames"));
+  }
+
+  private void handleSend(Send send) {
+    if (send.number() > retryFromNumber) {
+      return;
+    }
+    retryFromNumber = NO_RETRY;
+    if (context.inputBudget.isExhausted()) {
+      context.events.recordEvent("gateway_overloaded");
+      releaseRefused(send.number());
+      HostError error = InputBudget.EXHAUSTED;
+      sendGatewayFrame(
+          new ServerFrame.Retry(send.number(), error.retryAfterMillis(), error.code()));
+      return;
+    }
+    if (sends.isEmpty()) {
+      unconfirmedSinceNanos = context.scheduler.getMonotonicNanos();
+    }
+    confirmedThrough = Math.max(confirmedThrough, send.confirmedThrough());
+    sends.addLast(send);
+    addHeldBytes(InputBudget.getCost(send.payload()));
+    forwardIfAttached(send);
+  }
+
+  private void handleQuery(Query query) {
+    if (context.inputBudget.isExhausted()) {
+      context.events.recordEvent("gateway_overloaded");
+      sendGatewayFrame(new ServerFrame.QueryError(query.id(), InputBudget.EXHAUSTED));
+      return;
+    }
+    queries.addLast(query);
+    addHeldBytes(InputBudget.getCost(query.payload()));
+    forwardIfAttached(query);
+  }
+
+  private void forwardIfAttached(ClientFrame frame) {
+    Upstream upstream = getUpstream();
+    if (upstream != null) {
+      upstream.forwardFrame(frame);
+    }
+  }
+
+  @Override
+  void deliverFrame(EncodedFrame frame) {
+    super.deliverFrame(frame);
+    if (frame.position().sequence() > lastPosition.sequence()) {
+      lastPosition = frame.position();
+    }
+    switch (frame.type()) {
+      case ServerFrameCodec.CHANGE -> mirrors.handleChange(frame.position());
+      case ServerFrameCodec.CONFIRM, ServerFrameCodec.REJECT -> releaseAnswered(frame.number());
+      case ServerFrameCodec.RETRY -> releaseRefused(frame.number());
+      case ServerFrameCodec.ANSWER, ServerFrameCodec.QUERY_ERROR -> releaseQuery(frame.number());
+      case ServerFrameCodec.STATE -> mirrors.handleState(frame.prefix());
+      case ServerFrameCodec.SYNCED -> mirrors.handleSynced(frame.prefix(), frame.position());
+      case ServerFrameCodec.WELCOME -> resetRetryDelay();
+      case ServerFrameCodec.DIVERGED ->
+          close(CloseCodes.NORMAL, ErrorCode.HISTORY_DIVERGED.getCode());
+      default -> {}
+    }
+  }
+
+  private void releaseAnswered(long number) {
+    initialResendAgeMillis = 0;
+    while (!sends.isEmpty() && sends.getFirst().number() <= number) {
+      addHeldBytes(-InputBudget.getCost(sends.removeFirst().payload()));
+    }
+  }
+
+  private void releaseRefused(long fromNumber) {
+    retryFromNumber = Math.min(retryFromNumber, fromNumber);
+    while (!sends.isEmpty() && sends.getLast().number() >= fromNumber) {
+      addHeldBytes(-InputBudget.getCost(sends.removeLast().payload()));
+    }
+  }
+
+  private void releaseQuery(long id) {
+    for (Iterator<Query> iterator = queries.iterator(); iterator.hasNext(); ) {
+      Query query = iterator.next();
+      if (query.id() == id) {
+        iterator.remove();
+        addHeldBytes(-InputBudget.getCost(query.payload()));
+        return;
+      }
+    }
+  }
+
+  @Override
+  Hello createHello() {
+    long resendAgeMillis = initialResendAgeMillis;
+    if (!sends.isEmpty()) {
+      resendAgeMillis +=
+          (context.scheduler.getMonotonicNanos() - unconfirmedSinceNanos) / 1_000_000;
+    }
+    return new Hello(
+        clientId, "", lastPosition, confirmedThrough, resendAgeMillis, mirrors.suspendMirrors());
+  }
+
+  @Override
+  void forwardHeldInput(Upstream target) {
+    // A local object can answer with Retry inside the call, which removes the later Sends.
+    for (Send send : List.copyOf(sends)) {
+      if (send.number() < retryFromNumber) {
+        target.forwardFrame(send);
+      }
+    }
+    List.copyOf(queries).forEach(target::forwardFrame);
+  }
+
+  @Override
+  void handleOwnerChanged() {
+    context.events.recordEvent("session_reattached");
+    retry();
+  }
+
+  @Override
+  boolean isInputWindowFull() {
+    return sends.size() > Limits.MAX_UNCONFIRMED_SENDS || queries.size() >= MAX_UNANSWERED_QUERIES;
+  }
+
+  @Override
+  public void fail(HostError error) {
+    // An earlier owner may have applied the held Sends, whatever the current one says.
+    sendGatewayFrame(
+        new ServerFrame.Close(
+            sends.isEmpty() ? error : error.withOutcome(dev.tenure.wire.Outcome.UNKNOWN)));
+    super.fail(error);
+  }
+}

@@ -1,0 +1,15 @@
+package dev.tenure.core.routing;
+
+/**
+ * The messages on a link from gateway to owner. Each starts with its ordinal and the id of a
+ * session or an invocation, so constants are only appended.
+ */
+enum GatewayMessage {
+  ATTACH,
+  FRAME,
+  PLAIN,
+  PRINCIPAL,
+  WRITTEN,
+  CLOSE,
+  INVOKE
+}

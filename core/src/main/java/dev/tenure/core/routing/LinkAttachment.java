@@ -1,0 +1,72 @@
+package dev.tenure.core.routing;
+
+import dev.tenure.api.Principal;
+import dev.tenure.core.endpoint.PlainMessage;
+import dev.tenure.wire.ClientFrame;
+import dev.tenure.wire.ClientFrameCodec;
+
+/**
+ * A gateway's end of an attachment to an object behind an {@link OutboundLink}. Thread: the loop.
+ */
+final class LinkAttachment implements Upstream {
+  final GatewaySession session;
+  private final OutboundLink link;
+  private final LinkStream stream;
+  private final long id;
+  private boolean isAttached;
+
+  LinkAttachment(OutboundLink link, long id, GatewaySession session) {
+    this.link = link;
+    this.stream = link.getStream();
+    this.id = id;
+    this.session = session;
+  }
+
+  void handleAttached() {
+    if (session.isFinished()) {
+      forwardClose();
+      return;
+    }
+    isAttached = true;
+    session.bindUpstream(this);
+    session.resumeInput();
+  }
+
+  void handleLinkEnded() {
+    forwardClose();
+    session.resetRetryDelay();
+    if (isAttached) {
+      session.handleDetached();
+    } else {
+      session.retry();
+    }
+  }
+
+  @Override
+  public void forwardFrame(ClientFrame frame) {
+    if (!(frame instanceof ClientFrame.Ephemeral && stream.isCongested())) {
+      ClientFrameCodec.writeFrame(stream.beginMessage(GatewayMessage.FRAME, id), frame);
+    }
+  }
+
+  @Override
+  public void forwardPlainMessage(PlainMessage message) {
+    LinkCodec.writePlainMessage(stream.beginMessage(GatewayMessage.PLAIN, id), message);
+  }
+
+  @Override
+  public void forwardPrincipal(Principal principal) {
+    LinkCodec.writePrincipal(stream.beginMessage(GatewayMessage.PRINCIPAL, id), principal);
+  }
+
+  @Override
+  public void forwardWrittenTotal(long byteTotal) {
+    stream.beginMessage(GatewayMessage.WRITTEN, id).writeVarint(byteTotal);
+  }
+
+  @Override
+  public void forwardClose() {
+    link.removeAttachment(id);
+    stream.beginMessage(GatewayMessage.CLOSE, id);
+  }
+}

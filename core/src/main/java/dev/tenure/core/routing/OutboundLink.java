@@ -1,0 +1,254 @@
+package dev.tenure.core.routing;
+
+import dev.tenure.core.endpoint.Outcome;
+import dev.tenure.core.endpoint.PlainMessage;
+import dev.tenure.core.model.Member;
+import dev.tenure.wire.ByteReader;
+import dev.tenure.wire.ByteWriter;
+import dev.tenure.wire.HostError;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.function.Predicate;
+import org.agrona.collections.Long2ObjectHashMap;
+
+/**
+ * A gateway's end of its link to one incarnation, shared by all sessions and invocations that it
+ * forwards there.
+ *
+ * <p>Invariant: work is either held, and has certainly not run, or sent and registered under an id
+ * that is never reused on this link. When the link ends, all of it is handed back.
+ *
+ * <p>Thread: the loop.
+ */
+final class OutboundLink {
+  private static final OwnerMessage[] MESSAGES = OwnerMessage.values();
+  private static final int IDLE_TIMEOUT_TICKS = 300;
+
+  /** A member that shuts down cleanly still answers what it received before its lease closed. */
+  private static final int LINGER_TICKS = 3;
+
+  private final RoutingContext context;
+  private final Member owner;
+  private final LinkStream stream;
+  private final OwnerMonitor monitor;
+  private final Deque<RoutedWork> held = new ArrayDeque<>();
+  private final Long2ObjectHashMap<LinkAttachment> attachments = new Long2ObjectHashMap<>();
+  private final Long2ObjectHashMap<RoutedInvocation> invocations = new Long2ObjectHashMap<>();
+  private final Long2ObjectHashMap<ByteWriter> partialBodies = new Long2ObjectHashMap<>();
+  private long nextId = 1;
+  private int idleTicks;
+  private int revokedTicks;
+  private boolean isRevoked;
+
+  OutboundLink(RoutingContext context, Member owner, LinkStream stream) {
+    this.context = context;
+    this.owner = owner;
+    this.stream = stream;
+    monitor = new OwnerMonitor(context, owner, stream);
+  }
+
+  Member getOwner() {
+    return owner;
+  }
+
+  LinkStream getStream() {
+    return stream;
+  }
+
+  OwnerMonitor getMonitor() {
+    return monitor;
+  }
+
+  void submit(RoutedWork work) {
+    idleTicks = 0;
+    if (held.isEmpty() && monitor.isResponding()) {
+      work.forward(this);
+    } else {
+      held.addLast(work);
+    }
+  }
+
+  void sendAttachment(GatewaySession session) {
+    long id = nextId++;
+    attachments.put(id, new LinkAttachment(this, id, session));
+    ByteWriter writer = stream.beginMessage(GatewayMessage.ATTACH, id);
+    LinkCodec.writeTarget(writer, session.objectId, session.getHints());
+    LinkCodec.writeAttachment(writer, session.createAttachment());
+  }
+
+  void removeAttachment(long id) {
+    attachments.remove(id);
+  }
+
+  void sendInvocation(RoutedInvocation routed) {
+    long id = nextId++;
+    invocations.put(id, routed);
+    ByteWriter writer = stream.beginMessage(GatewayMessage.INVOKE, id);
+    LinkCodec.writeTarget(writer, routed.objectId, routed.getHints());
+    LinkCodec.writeInvocation(writer, routed.invocation);
+  }
+
+  void handlePacket(LinkHeader header, ByteReader body) {
+    stream.setOwnerId(header.ownerId());
+    monitor.handlePacket(header);
+    if (stream.acceptPacket(header, body)) {
+      handleMessages(body);
+    }
+    while (!held.isEmpty() && monitor.isResponding()) {
+      RoutedWork work = held.removeFirst();
+      if (!work.isFinished()) {
+        work.forward(this);
+      }
+    }
+  }
+
+  private void handleMessages(ByteReader reader) {
+    Object output = null;
+    while (reader.hasRemaining()) {
+      OwnerMessage message = reader.readEnum(MESSAGES);
+      long id = reader.readVarint();
+      switch (message) {
+        case FRAME -> deliverOutput(id, output = EncodedFrame.read(reader));
+        case PLAIN -> deliverOutput(id, output = LinkCodec.readPlainMessage(reader));
+        case REPEAT -> deliverOutput(id, Objects.requireNonNull(output));
+        case OUTCOME -> handleOutcome(id, LinkCodec.readOutcome(reader));
+        case BODY_PART -> handleBodyPart(id, reader);
+        case REDIRECT -> {
+          Member member = Member.read(reader);
+          removeUnstarted(id).ifPresent(work -> work.handleRedirect(member));
+        }
+        case LOOKUP_FAILED -> {
+          HostError error = HostError.readFrom(reader);
+          removeUnstarted(id).ifPresent(work -> work.handleLookupFailure(error));
+        }
+        case ATTACHED -> findAttachment(id).ifPresent(LinkAttachment::handleAttached);
+        case PLAIN_ACKNOWLEDGED ->
+            findSession(id).ifPresent(GatewaySession::acknowledgePlainMessage);
+        case SAVE_STATE -> {
+          byte[] state = reader.readBytes();
+          findSession(id).ifPresent(session -> session.saveState(state));
+        }
+        case DETACH -> removeSession(id).ifPresent(GatewaySession::handleDetached);
+        case FAIL -> {
+          HostError error = HostError.readFrom(reader);
+          removeSession(id).ifPresent(session -> session.fail(error));
+        }
+        case CLOSE -> {
+          int statusCode = reader.readInt();
+          String reason = reader.readString();
+          removeSession(id).ifPresent(session -> session.close(statusCode, reason));
+        }
+      }
+    }
+  }
+
+  private void deliverOutput(long id, Object output) {
+    LinkAttachment attachment = attachments.get(id);
+    if (attachment == null) {
+      return;
+    }
+    if (output instanceof EncodedFrame frame) {
+      attachment.session.deliverFrame(frame);
+    } else {
+      attachment.session.deliverPlainMessage((PlainMessage) output);
+    }
+  }
+
+  private void handleBodyPart(long id, ByteReader reader) {
+    int bodyLength = reader.readInt();
+    int partLength = reader.readLength();
+    int partIndex = reader.skip(partLength);
+    partialBodies
+        .computeIfAbsent(id, (long _) -> new ByteWriter(bodyLength))
+        .writeRaw(reader.getBuffer(), partIndex, partLength);
+  }
+
+  private void handleOutcome(long id, Outcome outcome) {
+    ByteWriter body = partialBodies.remove(id);
+    RoutedInvocation routed = invocations.remove(id);
+    if (routed != null) {
+      routed.handleOutcome(
+          body != null && outcome instanceof Outcome.Answered answered
+              ? LinkCodec.replaceBody(answered, body.getBuffer())
+              : outcome);
+    }
+  }
+
+  private Optional<LinkAttachment> findAttachment(long id) {
+    return Optional.ofNullable(attachments.get(id));
+  }
+
+  private Optional<GatewaySession> findSession(long id) {
+    return findAttachment(id).map(attachment -> attachment.session);
+  }
+
+  private Optional<GatewaySession> removeSession(long id) {
+    return Optional.ofNullable(attachments.remove(id)).map(attachment -> attachment.session);
+  }
+
+  private Optional<? extends RoutedWork> removeUnstarted(long id) {
+    RoutedInvocation routed = invocations.remove(id);
+    if (routed == null) {
+      return removeSession(id);
+    }
+    routed.markNotRun();
+    return Optional.of(routed);
+  }
+
+  /** Advances the timers, and returns whether the link should be closed. */
+  boolean handleTick() {
+    if (isRevoked) {
+      stream.handleTick(false);
+      return invocations.isEmpty() || ++revokedTicks > LINGER_TICKS;
+    }
+    monitor.handleTick();
+    held.removeIf(RoutedWork::isFinished);
+    if (monitor.isAtUnreachableStep()) {
+      // The member may be only a placement target, and the next lookup avoids it.
+      returnHeldWork();
+    }
+    if (++idleTicks % IDLE_TIMEOUT_TICKS == 0) {
+      invocations.values().removeIf(RoutedWork::isFinished);
+      if (held.isEmpty() && attachments.isEmpty() && invocations.isEmpty()) {
+        return true;
+      }
+    }
+    return monitor.getSilentTicks() >= LinkTable.SILENCE_TIMEOUT_TICKS;
+  }
+
+  /** Hands back all work except invocations that cannot be repeated, which may yet be answered. */
+  void handleRevoked() {
+    isRevoked = true;
+    returnSessions();
+    interruptInvocations(routed -> routed.invocation.isRepeatable());
+  }
+
+  void close() {
+    stream.close();
+    returnSessions();
+    interruptInvocations(_ -> true);
+  }
+
+  private void returnHeldWork() {
+    for (RoutedWork work; (work = held.pollFirst()) != null; ) {
+      work.resetRetryDelay();
+      work.retry();
+    }
+  }
+
+  private void returnSessions() {
+    returnHeldWork();
+    List.copyOf(attachments.values()).forEach(LinkAttachment::handleLinkEnded);
+  }
+
+  private void interruptInvocations(Predicate<RoutedInvocation> filter) {
+    for (long id : List.copyOf(invocations.keySet())) {
+      if (filter.test(Objects.requireNonNull(invocations.get(id)))) {
+        handleOutcome(id, new Outcome.Interrupted());
+      }
+    }
+  }
+}

@@ -1,0 +1,130 @@
+package dev.tenure.core.routing;
+
+import dev.tenure.api.Principal;
+import dev.tenure.core.endpoint.ObjectEndpoint;
+import dev.tenure.core.endpoint.PlainMessage;
+import dev.tenure.core.endpoint.SessionAttachment;
+import dev.tenure.core.endpoint.SessionInput;
+import dev.tenure.core.endpoint.SessionOutput;
+import dev.tenure.wire.ClientFrame;
+import dev.tenure.wire.ServerFrame;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One attachment of a socket, on the node that owns the object. It passes input to the object, and
+ * measures how much output the socket has yet to write.
+ *
+ * <p>Invariant: once either side has ended the attachment, nothing passes in either direction.
+ *
+ * <p>Thread: the loop.
+ */
+abstract sealed class OwnerSession implements SessionOutput, Upstream
+    permits LocalSession, RemoteSession {
+  /** Exceeds what a socket leaves unreported, so a session that is held back is always resumed. */
+  private static final int GUARANTEED_WINDOW_BYTES = 2 * ClientSession.MAX_UNREPORTED_BYTES;
+
+  private final RoutingContext context;
+  private final int windowBytes;
+  private @Nullable SessionInput input;
+  private long sentTotal;
+  private long writtenTotal;
+  private boolean isHeldBack;
+  private boolean hasEnded;
+
+  OwnerSession(RoutingContext context) {
+    this.context = context;
+    windowBytes = context.config.sessionWindowBytes();
+  }
+
+  abstract void transmitFrame(EncodedFrame frame);
+
+  abstract void transmitPlainMessage(PlainMessage message);
+
+  /** Whether the way to the gateway is congested by the output of any session. */
+  abstract boolean isCongested();
+
+  final void attach(ObjectEndpoint endpoint, SessionAttachment attachment) {
+    SessionInput attached = endpoint.attachSession(attachment, this);
+    input = hasEnded ? null : attached;
+  }
+
+  final boolean hasEnded() {
+    return hasEnded;
+  }
+
+  /** Ends the attachment, and returns false if it had already ended. */
+  boolean tryEnd() {
+    boolean wasOpen = !hasEnded;
+    hasEnded = true;
+    input = null;
+    return wasOpen;
+  }
+
+  @Override
+  public final void sendFrame(ServerFrame frame) {
+    if (!hasEnded) {
+      EncodedFrame encoded = context.frameEncoder.encode(frame);
+      sentTotal += encoded.length();
+      transmitFrame(encoded);
+    }
+  }
+
+  @Override
+  public final void sendPlainMessage(PlainMessage message) {
+    if (!hasEnded) {
+      sentTotal += message.payload().length;
+      transmitPlainMessage(message);
+    }
+  }
+
+  @Override
+  public final boolean isWritable() {
+    boolean isWritable = isWithinWindow(windowBytes);
+    isHeldBack |= !isWritable;
+    return isWritable;
+  }
+
+  private boolean isWithinWindow(int maxBytes) {
+    long unwrittenBytes = sentTotal - writtenTotal;
+    return unwrittenBytes < maxBytes
+        && (unwrittenBytes < GUARANTEED_WINDOW_BYTES || !isCongested());
+  }
+
+  @Override
+  public final void forwardWrittenTotal(long byteTotal) {
+    writtenTotal = Math.max(writtenTotal, byteTotal);
+    if (isHeldBack && input != null && isWithinWindow(windowBytes / 2)) {
+      isHeldBack = false;
+      input.handleWritable();
+    }
+  }
+
+  @Override
+  public final void forwardFrame(ClientFrame frame) {
+    if (input != null) {
+      input.handleFrame(frame);
+    }
+  }
+
+  @Override
+  public final void forwardPlainMessage(PlainMessage message) {
+    if (input != null) {
+      input.handlePlainMessage(message);
+    }
+  }
+
+  @Override
+  public final void forwardPrincipal(Principal principal) {
+    if (input != null) {
+      input.handlePrincipalRefreshed(principal);
+    }
+  }
+
+  @Override
+  public final void forwardClose() {
+    SessionInput attached = input;
+    if (tryEnd() && attached != null) {
+      attached.handleClosed();
+    }
+  }
+}

@@ -1,0 +1,71 @@
+package dev.tenure.core.routing;
+
+import dev.tenure.core.endpoint.PlainMessage;
+import dev.tenure.wire.ClientFrame;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A WebSocket that carries the application's own messages. They have no deduplication, so each is
+ * forwarded at most once, and the socket closes with 1012 when its owner changes.
+ *
+ * <p>Thread: the loop.
+ */
+final class PlainSession extends GatewaySession {
+  private static final int MAX_UNACKNOWLEDGED_MESSAGES = 256;
+
+  private final Deque<PlainMessage> unacknowledged = new ArrayDeque<>(2);
+
+  PlainSession(RoutingContext context, Router.SessionRequest request, ClientSocket socket) {
+    super(context, request, socket);
+  }
+
+  @Override
+  public void handleFrame(ClientFrame frame) {
+    throw new IllegalStateException("a plain WebSocket has no tenure.v1 frames");
+  }
+
+  @Override
+  public void handlePlainMessage(PlainMessage message) {
+    if (isFinished()) {
+      return;
+    }
+    unacknowledged.addLast(message);
+    addHeldBytes(InputBudget.getCost(message.payload()));
+    Upstream upstream = getUpstream();
+    if (upstream != null) {
+      upstream.forwardPlainMessage(message);
+    }
+  }
+
+  @Override
+  void acknowledgePlainMessage() {
+    PlainMessage message = unacknowledged.pollFirst();
+    if (message != null) {
+      addHeldBytes(-InputBudget.getCost(message.payload()));
+    }
+  }
+
+  @Override
+  ClientFrame.@Nullable Hello createHello() {
+    return null;
+  }
+
+  @Override
+  void forwardHeldInput(Upstream target) {
+    List.copyOf(unacknowledged).forEach(target::forwardPlainMessage);
+  }
+
+  @Override
+  void handleOwnerChanged() {
+    close(CloseCodes.SERVICE_RESTART, "the object's owner changed");
+  }
+
+  @Override
+  boolean isInputWindowFull() {
+    return unacknowledged.size()
+        >= (context.inputBudget.isExhausted() ? 1 : MAX_UNACKNOWLEDGED_MESSAGES);
+  }
+}

@@ -1,0 +1,132 @@
+package dev.tenure.core.routing;
+
+import dev.tenure.api.ObjectId;
+import dev.tenure.api.Position;
+import dev.tenure.core.endpoint.Invocation;
+import dev.tenure.core.endpoint.ObjectEndpoint;
+import dev.tenure.core.endpoint.Outcome;
+import dev.tenure.core.model.Peer;
+import dev.tenure.wire.ErrorCode;
+import dev.tenure.wire.HostError;
+
+/**
+ * One HTTP request or call, from its arrival at the gateway to its single outcome.
+ *
+ * <p>Invariant: an attempt follows another only if the earlier one is known not to have run, or the
+ * invocation is repeatable. An error says "refused" only if no attempt can have written, or can
+ * still write.
+ *
+ * <p>Thread: the loop.
+ */
+final class RoutedInvocation extends RoutedWork {
+  final Invocation invocation;
+  final long deadlineNanos;
+  private final InvocationTable table;
+  private final Router.OutcomeCallback callback;
+  private String ownerName = "";
+  private boolean isAttemptOutstanding;
+  private boolean wasInterrupted;
+  private boolean isFinished;
+
+  RoutedInvocation(
+      RoutingContext context,
+      InvocationTable table,
+      ObjectId objectId,
+      Invocation invocation,
+      Router.OutcomeCallback callback) {
+    super(context, objectId);
+    this.table = table;
+    this.invocation = invocation;
+    this.callback = callback;
+    deadlineNanos =
+        context.scheduler.getMonotonicNanos() + context.config.requestTimeout().toNanos();
+  }
+
+  @Override
+  boolean isFinished() {
+    return isFinished;
+  }
+
+  @Override
+  void runLocally(ObjectEndpoint endpoint) {
+    if (context.isPaused()) {
+      // Waiting here keeps the outcome known if the pause outlasts the deadline or the lease.
+      retry();
+      return;
+    }
+    beginAttempt(context.cluster.getLocalPeer());
+    endpoint.invoke(invocation, this::handleOutcome);
+  }
+
+  @Override
+  void forward(OutboundLink link) {
+    beginAttempt(link.getOwner().peer());
+    link.sendInvocation(this);
+  }
+
+  private void beginAttempt(Peer owner) {
+    ownerName = owner.name();
+    isAttemptOutstanding = true;
+  }
+
+  /** The member that received the attempt has answered that it does not run the object. */
+  void markNotRun() {
+    isAttemptOutstanding = false;
+  }
+
+  void handleOutcome(Outcome outcome) {
+    if (isFinished) {
+      return;
+    }
+    isAttemptOutstanding = false;
+    switch (outcome) {
+      case Outcome.Final result -> finish(result);
+      case Outcome.NotRun _ -> retry();
+      case Outcome.Interrupted _ -> {
+        wasInterrupted = true;
+        context.events.recordEvent("invocation_interrupted");
+        if (invocation.isRepeatable()) {
+          retry();
+        } else {
+          fail(
+              HostError.of(
+                  ErrorCode.OUTCOME_UNKNOWN,
+                  "the owner of " + objectId + " changed while the request was in progress"));
+        }
+      }
+    }
+  }
+
+  void handleDeadline() {
+    context.events.recordEvent("invocation_deadline_exceeded");
+    String message =
+        "%s did not answer within %d ms"
+            .formatted(objectId, context.config.requestTimeout().toMillis());
+    fail(
+        HostError.of(
+            isAttemptOutstanding ? ErrorCode.DEADLINE_EXCEEDED : ErrorCode.UNAVAILABLE, message));
+  }
+
+  @Override
+  boolean isRetriedHere(HostError error) {
+    return super.isRetriedHere(error) && !error.hasCode(ErrorCode.OVERLOADED);
+  }
+
+  @Override
+  void fail(HostError error) {
+    ownerName = "";
+    finish(new Outcome.Failed(error, null));
+  }
+
+  private void finish(Outcome.Final outcome) {
+    isFinished = true;
+    table.remove(this);
+    boolean mayHaveWritten =
+        wasInterrupted && !(invocation instanceof Invocation.Http http && http.isReadOnly());
+    callback.handleOutcome(
+        mayHaveWritten && outcome instanceof Outcome.Failed(HostError error, Position position)
+            ? new Outcome.Failed(error.withOutcome(dev.tenure.wire.Outcome.UNKNOWN), position)
+            : outcome,
+        ownerName);
+  }
+}

@@ -1,0 +1,123 @@
+package dev.tenure.core.routing;
+
+import dev.tenure.api.ObjectId;
+import dev.tenure.core.activation.ObjectDirectory.Hints;
+import dev.tenure.core.endpoint.ObjectEndpoint;
+import dev.tenure.core.model.Member;
+import dev.tenure.wire.ErrorCode;
+import dev.tenure.wire.HostError;
+
+/**
+ * Finds the owner for a session or an invocation: a resident object, the cached owner or the
+ * directory's answer, and then the redirects from there. A search that takes too many hops or fails
+ * temporarily starts again after a growing delay, so that differing views cannot cause a loop.
+ *
+ * <p>Invariant: at most one lookup, timer or attempt is outstanding.
+ *
+ * <p>Thread: the loop.
+ */
+abstract sealed class RoutedWork implements EndpointDirectory.Callback
+    permits GatewaySession, RoutedInvocation {
+  private static final int MAX_HOP_COUNT = 6;
+  private static final long MIN_RETRY_DELAY_NANOS = 5_000_000;
+  private static final int MAX_RETRY_DOUBLINGS = 7;
+
+  final RoutingContext context;
+  final ObjectId objectId;
+  private int hopCount;
+  private int retryCount;
+
+  RoutedWork(RoutingContext context, ObjectId objectId) {
+    this.context = context;
+    this.objectId = objectId;
+  }
+
+  abstract boolean isFinished();
+
+  abstract void runLocally(ObjectEndpoint endpoint);
+
+  /** Sends the work over {@code link}, whose owner is responding. */
+  abstract void forward(OutboundLink link);
+
+  /** Ends the work with {@code error}, without another attempt. */
+  abstract void fail(HostError error);
+
+  /** Whether a retryable lookup failure is retried here instead of by the client. */
+  boolean isRetriedHere(HostError error) {
+    return error.isRetryable() && !error.hasCode(ErrorCode.QUARANTINED);
+  }
+
+  final void findOwner() {
+    if (isFinished()) {
+      return;
+    }
+    ObjectEndpoint resident = context.directory.findResident(objectId);
+    if (resident != null) {
+      runLocally(resident);
+      return;
+    }
+    Member cachedOwner = context.owners.findOwner(objectId);
+    if (cachedOwner == null) {
+      hopCount = 0;
+      context.directory.locate(objectId, getHints(), this);
+    } else {
+      hopCount = 1;
+      context.links.submit(cachedOwner, this);
+    }
+  }
+
+  final Hints getHints() {
+    return new Hints(hopCount, context.links.getUnreachable());
+  }
+
+  @Override
+  public final void handleLocal(ObjectEndpoint endpoint) {
+    context.owners.removeOwner(objectId);
+    if (!isFinished()) {
+      runLocally(endpoint);
+    }
+  }
+
+  @Override
+  public final void handleRedirect(Member member) {
+    if (isFinished()) {
+      return;
+    }
+    hopCount++;
+    if (hopCount > MAX_HOP_COUNT || context.owners.isRevoked(member)) {
+      context.events.recordEvent("routing_redirect_rejected");
+      retry();
+    } else if (context.isLocal(member)) {
+      context.directory.locate(objectId, getHints(), this);
+    } else {
+      context.owners.putOwner(objectId, member);
+      context.links.submit(member, this);
+    }
+  }
+
+  @Override
+  public final void handleLookupFailure(HostError error) {
+    if (isRetriedHere(error)) {
+      retry();
+    } else if (!isFinished()) {
+      fail(error.withOutcome(dev.tenure.wire.Outcome.REFUSED));
+    }
+  }
+
+  /** Searches again, and never inside this call. Only the first retry has no delay. */
+  final void retry() {
+    context.owners.removeOwner(objectId);
+    if (retryCount == 0) {
+      context.scheduler.defer(this::findOwner);
+    } else {
+      long delayNanos = MIN_RETRY_DELAY_NANOS << Math.min(retryCount - 1, MAX_RETRY_DOUBLINGS);
+      context.scheduler.schedule(
+          context.random.nextLong(delayNanos / 2, delayNanos), this::findOwner);
+    }
+    retryCount++;
+  }
+
+  final void resetRetryDelay() {
+    retryCount = 0;
+  }
+}

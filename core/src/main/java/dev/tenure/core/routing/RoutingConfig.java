@@ -1,0 +1,32 @@
+package dev.tenure.core.routing;
+
+import java.time.Duration;
+
+/**
+ * The timeouts and bounds of routing.
+ *
+ * @param publicUrl where clients reach this node, announced in Welcome; may be empty
+ * @param requestTimeout the deadline of an HTTP request or a call, including all of its attempts
+ * @param tickInterval the unit of every link timer, see {@link OwnerMonitor}
+ * @param maxInputBytes for all client input that this gateway holds until it is answered
+ * @param sessionWindowBytes the output to one socket that may be unwritten while it is writable
+ * @param linkWindowBytes the unacknowledged bytes in flight in one direction of a link
+ */
+public record RoutingConfig(
+    String publicUrl,
+    Duration requestTimeout,
+    Duration tickInterval,
+    long maxInputBytes,
+    int sessionWindowBytes,
+    int linkWindowBytes) {
+
+  public static RoutingConfig createDefault() {
+    return new RoutingConfig(
+        "", Duration.ofSeconds(30), Duration.ofMillis(100), 128L << 20, 2 << 20, 4 << 20);
+  }
+
+  public RoutingConfig withPublicUrl(String url) {
+    return new RoutingConfig(
+        url, requestTimeout, tickInterval, maxInputBytes, sessionWindowBytes, linkWindowBytes);
+  }
+}

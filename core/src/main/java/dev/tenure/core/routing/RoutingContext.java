@@ -1,0 +1,55 @@
+package dev.tenure.core.routing;
+
+import dev.tenure.core.NodeContext;
+import dev.tenure.core.cluster.Cluster;
+import dev.tenure.core.cluster.ReplicatedLog;
+import dev.tenure.core.model.Member;
+import dev.tenure.core.port.EventRecorder;
+import dev.tenure.core.port.Scheduler;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What the classes of this package share on one node.
+ *
+ * <p>Thread: the loop.
+ */
+final class RoutingContext {
+  final Scheduler scheduler;
+  final RandomGenerator random;
+  final EventRecorder events;
+  final Cluster cluster;
+  final RoutingConfig config;
+  final EndpointDirectory<?> directory;
+  final FrameEncoder frameEncoder;
+  final InputBudget inputBudget;
+  final OwnerCache owners = new OwnerCache();
+  final LinkTable links;
+  int sessionCount;
+  private @Nullable ReplicatedLog log;
+
+  RoutingContext(NodeContext node, RoutingConfig config, EndpointDirectory<?> directory) {
+    this.scheduler = node.scheduler();
+    this.random = node.random();
+    this.events = node.events();
+    this.cluster = node.cluster();
+    this.config = config;
+    this.directory = directory;
+    frameEncoder = new FrameEncoder(cluster.getLocalPeer().name(), config.publicUrl());
+    inputBudget = new InputBudget(config.maxInputBytes());
+    links = new LinkTable(this, node.messenger());
+  }
+
+  void setLog(ReplicatedLog log) {
+    this.log = log;
+  }
+
+  /** Whether this node's lease has expired or ended, so that its objects run nothing (R3). */
+  boolean isPaused() {
+    return log == null || log.isPaused();
+  }
+
+  boolean isLocal(Member member) {
+    return member.peer().processId().equals(cluster.getLocalPeer().processId());
+  }
+}
