@@ -30,7 +30,6 @@ final class OutboundLink {
   /** A member that shuts down cleanly still answers what it received before its lease closed. */
   private static final int LINGER_TICKS = 3;
 
-  private final RoutingContext context;
   private final Member owner;
   private final LinkStream stream;
   private final OwnerMonitor monitor;
@@ -44,7 +43,6 @@ final class OutboundLink {
   private boolean isRevoked;
 
   OutboundLink(RoutingContext context, Member owner, LinkStream stream) {
-    this.context = context;
     this.owner = owner;
     this.stream = stream;
     monitor = new OwnerMonitor(context, owner, stream);
@@ -111,8 +109,14 @@ final class OutboundLink {
       OwnerMessage message = reader.readEnum(MESSAGES);
       long id = reader.readVarint();
       switch (message) {
-        case FRAME -> deliverOutput(id, output = EncodedFrame.read(reader));
-        case PLAIN -> deliverOutput(id, output = LinkCodec.readPlainMessage(reader));
+        case FRAME -> {
+          output = EncodedFrame.read(reader);
+          deliverOutput(id, output);
+        }
+        case PLAIN -> {
+          output = LinkCodec.readPlainMessage(reader);
+          deliverOutput(id, output);
+        }
         case REPEAT -> deliverOutput(id, Objects.requireNonNull(output));
         case OUTCOME -> handleOutcome(id, LinkCodec.readOutcome(reader));
         case BODY_PART -> handleBodyPart(id, reader);
