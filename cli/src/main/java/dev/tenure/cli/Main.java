@@ -1,6 +1,8 @@
 package dev.tenure.cli;
 
 import dev.tenure.cli.emulator.EmulatorCommand;
+import dev.tenure.harness.bench.BenchCommand;
+import dev.tenure.harness.bench.BenchMergeCommand;
 import dev.tenure.node.config.OperatorException;
 import dev.tenure.node.config.OptionTypes;
 import java.io.IOException;
@@ -26,6 +28,8 @@ import picocli.CommandLine.UnmatchedArgumentException;
     versionProvider = Main.VersionProvider.class,
     subcommands = {
       EmulatorCommand.class,
+      BenchCommand.class,
+      BenchMergeCommand.class,
       CommandLine.HelpCommand.class,
     })
 public final class Main {

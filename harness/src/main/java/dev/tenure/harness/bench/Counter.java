@@ -1,0 +1,34 @@
+package dev.tenure.harness.bench;
+
+/** The events that a run counts, with their names in the report. */
+enum Counter {
+  /** All confirmations, also those of the set-up and the warm-up. */
+  CONFIRMED_WRITES("confirmedWrites"),
+  /** Confirmations that arrived during the measurement. */
+  MEASURED_WRITES("measuredWrites"),
+  /** Wrong answers, and checks that could not finish. */
+  VIOLATIONS("violations"),
+  /** Writes that failed or got no answer. */
+  FAILED_WRITES("failedWrites"),
+  /** Scheduled writes that were not sent, because too many were unconfirmed. */
+  SKIPPED_WRITES("skippedWrites"),
+  RETRIES("retries"),
+  DISCONNECTS("disconnects"),
+  EPOCH_CHANGES("epochChanges"),
+  /** Subscriptions that received the whole state again instead of the changes. */
+  RESYNCHRONIZATIONS("resynchronizations"),
+  CHANGES_SEEN("changesSeen"),
+  CURSORS_SEEN("cursorsSeen"),
+  /** States that were compared with the confirmed writes. */
+  STATES_CHECKED("statesChecked");
+
+  private final String reportName;
+
+  Counter(String reportName) {
+    this.reportName = reportName;
+  }
+
+  String getReportName() {
+    return reportName;
+  }
+}

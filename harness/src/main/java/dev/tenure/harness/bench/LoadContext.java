@@ -1,0 +1,118 @@
+package dev.tenure.harness.bench;
+
+import dev.tenure.client.transport.TransportOptions;
+import io.netty.channel.ManualIoEventLoop;
+import io.netty.channel.nio.NioIoHandler;
+import java.util.LinkedHashSet;
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.concurrent.ThreadLocalRandom;
+import org.HdrHistogram.Histogram;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The state that all sockets of one generator thread share: event loop, random source, measurement
+ * window and statistics.
+ *
+ * <p>Thread: that generator thread.
+ */
+final class LoadContext {
+  private static final long NANOS_PER_SECOND = 1_000_000_000;
+
+  /** The scheduled time of a write that prepares a board, and is never measured. */
+  static final long UNSCHEDULED = Long.MIN_VALUE;
+
+  final ManualIoEventLoop eventLoop = new ManualIoEventLoop(null, NioIoHandler.newFactory());
+  final LoadStatistics statistics = new LoadStatistics();
+  final Set<Participant> openParticipants = new LinkedHashSet<>();
+  final TransportOptions transportOptions;
+  final SplittableRandom random;
+
+  /** Unanswered writes of this thread. */
+  int pendingWriteCount;
+
+  /** Rises with every answer, so that a wait can tell slow progress from none. */
+  long progressCount;
+
+  private final Histogram confirmLatencies = statistics.getHistogram(LoadStatistics.CONFIRM);
+  private final Histogram seenLatencies = statistics.getHistogram(LoadStatistics.SEEN);
+  private final Histogram sendLags = statistics.getHistogram(LoadStatistics.SEND_LAG);
+
+  // Not from the seed: a second run on the same boards must not repeat the ids of the first.
+  private long nextShapeId = ThreadLocalRandom.current().nextLong(ShapePayloads.ID_LIMIT / 2);
+  private long measurementStartNanos = Long.MAX_VALUE;
+  private long measurementEndNanos = Long.MAX_VALUE;
+
+  LoadContext(TransportOptions transportOptions, SplittableRandom random) {
+    this.transportOptions = transportOptions;
+    this.random = random;
+  }
+
+  long createShapeId() {
+    return nextShapeId++;
+  }
+
+  /** Returns a value from a log-normal distribution, limited to the given range. */
+  int drawLogNormal(double median, double sigma, int minimum, int maximum) {
+    return Math.clamp((long) (median * Math.exp(sigma * random.nextGaussian())), minimum, maximum);
+  }
+
+  void setMeasurementWindow(long startNanos, long endNanos) {
+    measurementStartNanos = startNanos;
+    measurementEndNanos = endNanos;
+  }
+
+  void recordSendLag(long scheduledNanos, long nowNanos) {
+    if (isMeasured(scheduledNanos)) {
+      sendLags.recordValue(toMicros(nowNanos - scheduledNanos));
+    }
+  }
+
+  /** Records a confirmation or a failure. A failure's latency counts, so it hides no stall. */
+  void recordAnswer(
+      long scheduledNanos, boolean confirmed, @Nullable Histogram ownerLatencies, Board board) {
+    long nowNanos = System.nanoTime();
+    statistics.increment(confirmed ? Counter.CONFIRMED_WRITES : Counter.FAILED_WRITES);
+    if (confirmed && isMeasured(nowNanos)) {
+      statistics.increment(Counter.MEASURED_WRITES);
+    }
+    if (isMeasured(scheduledNanos)) {
+      long latencyMicros = toMicros(nowNanos - scheduledNanos);
+      long offsetNanos = scheduledNanos - measurementStartNanos;
+      confirmLatencies.recordValue(latencyMicros);
+      if (ownerLatencies != null) {
+        ownerLatencies.recordValue(latencyMicros);
+      }
+      statistics
+          .getLatenciesOfSecond((int) (offsetNanos / NANOS_PER_SECOND))
+          .recordValue(latencyMicros);
+      if (latencyMicros > statistics.slowestWrite.latencyMicros()) {
+        statistics.slowestWrite =
+            new LoadStatistics.SlowestWrite(
+                latencyMicros, offsetNanos / 1_000_000, board.getName());
+      }
+    }
+  }
+
+  void recordSeen(long scheduledNanos) {
+    if (isMeasured(scheduledNanos)) {
+      seenLatencies.recordValue(toMicros(System.nanoTime() - scheduledNanos));
+    }
+  }
+
+  void recordBoardOpened(long startNanos) {
+    if (isMeasured(startNanos)) {
+      statistics
+          .getHistogram(LoadStatistics.OPEN)
+          .recordValue(toMicros(System.nanoTime() - startNanos));
+    }
+  }
+
+  private boolean isMeasured(long nanos) {
+    return nanos >= measurementStartNanos && nanos < measurementEndNanos;
+  }
+
+  private static long toMicros(long nanos) {
+    return Math.max(0, nanos / 1000);
+  }
+}

@@ -1,0 +1,154 @@
+package dev.tenure.harness.bench;
+
+import java.time.Duration;
+import java.util.concurrent.ThreadLocalRandom;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.ITypeConverter;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.TypeConversionException;
+
+/** The options that describe a load, shared by the benchmark commands. */
+public final class LoadOptions {
+  /** The whiteboard profile has this many live boards for each 2,500 writes/s. */
+  static final int WHITEBOARD_UNIT_BOARDS = 667;
+
+  private static final int WHITEBOARD_UNIT_RATE = 2500;
+  private static final int SIMPLE_BOARDS = 1000;
+  private static final int CLOSED_LOOP = 0;
+  private static final int PROCESSOR_COUNT = Runtime.getRuntime().availableProcessors();
+
+  enum Profile {
+    SIMPLE,
+    WHITEBOARD
+  }
+
+  enum Pacing {
+    SPIN,
+    SLEEP
+  }
+
+  @Option(names = "--profile", description = "simple (default) or whiteboard.")
+  Profile profile = Profile.SIMPLE;
+
+  @Option(
+      names = "--rate",
+      paramLabel = "N|max",
+      converter = RateConverter.class,
+      description = "Writes per second in an open loop (default 2500), or max for a closed loop.")
+  int rate = WHITEBOARD_UNIT_RATE;
+
+  @Option(names = "--warm-up", description = "Load before the measurement. Default: 3s.")
+  Duration warmUp = Duration.ofSeconds(3);
+
+  @Option(names = "--seed", description = "Selects the traffic. Board names are new in every run.")
+  long seed = ThreadLocalRandom.current().nextLong(1L << 40);
+
+  @Option(
+      names = "--boards",
+      description = "Live boards. Default: 1000 (simple), 667 per 2500 writes/s (whiteboard).")
+  @Nullable Integer boardCount;
+
+  @Option(
+      names = "--board-prefix",
+      description = "Use the existing boards PREFIX + index. Needs --board-range.")
+  @Nullable String boardPrefix;
+
+  @Option(
+      names = "--board-range",
+      paramLabel = "FROM:TO",
+      description = "Indexes from FROM to below TO. Give each process its own range.")
+  @Nullable String boardRange;
+
+  @Option(names = "--in-flight", description = "Unconfirmed writes at --rate max. Default: 8192.")
+  int inFlightCount = 8192;
+
+  @Option(names = "--threads", description = "Generator threads. Default: derived from the rate.")
+  @Nullable Integer threadCount;
+
+  @Option(
+      names = "--pacing",
+      description =
+          "spin: exact, one busy core a thread (default from 8 cores); sleep: up to 1 ms late.")
+  Pacing pacing = PROCESSOR_COUNT >= 8 ? Pacing.SPIN : Pacing.SLEEP;
+
+  @Option(names = "--hot-editors", description = "Adds one hot board with this many editors.")
+  int hotEditorCount;
+
+  @Option(names = "--hot-viewers", description = "Subscribers of the hot board that do not write.")
+  int hotViewerCount;
+
+  @Option(names = "--hot-rate", description = "The hot board's writes/s. Default: 30 an editor.")
+  @Nullable Integer hotRate;
+
+  @Option(names = "--hot-threads", description = "Generator threads for the hot board. Default: 4.")
+  int hotThreadCount = 4;
+
+  @Option(
+      names = "--timeout",
+      description = "Longest wait without progress before and after the load. Default: 60s.")
+  Duration timeout = Duration.ofSeconds(60);
+
+  @Option(names = "--skip-read-back", description = "Do not read the boards back at the end.")
+  boolean skipReadBack;
+
+  @Option(names = "--token", description = "The token that every connection presents.")
+  String token = "";
+
+  /** Throws {@link IllegalArgumentException} for values that no run can use. */
+  public void validate() {
+    requireAtLeast("--boards", getBoardCount(), 1);
+    requireAtLeast("--threads", getThreadCount(), 1);
+    requireAtLeast("--in-flight", inFlightCount, 1);
+    requireAtLeast("--hot-threads", hotThreadCount, 1);
+    requireAtLeast("--hot-viewers", hotViewerCount, 0);
+    requireAtLeast("--hot-editors", hotEditorCount, hotViewerCount > 0 || hotRate != null ? 1 : 0);
+    requireAtLeast("--hot-rate", getHotRate(), hotEditorCount > 0 ? 1 : 0);
+    if ((boardPrefix == null) != (boardRange == null)) {
+      throw new IllegalArgumentException("--board-prefix and --board-range need each other");
+    }
+  }
+
+  boolean isClosedLoop() {
+    return rate == CLOSED_LOOP;
+  }
+
+  int getBoardCount() {
+    if (boardCount != null) {
+      return boardCount;
+    }
+    if (profile == Profile.SIMPLE) {
+      return SIMPLE_BOARDS;
+    }
+    return isClosedLoop()
+        ? WHITEBOARD_UNIT_BOARDS
+        : (int) Math.ceilDiv((long) rate * WHITEBOARD_UNIT_BOARDS, WHITEBOARD_UNIT_RATE);
+  }
+
+  int getThreadCount() {
+    int writesPerThread = profile == Profile.SIMPLE ? 25_000 : 4000;
+    int neededCount = isClosedLoop() ? 8 : Math.ceilDiv(rate, writesPerThread);
+    int defaultCount = Math.min(neededCount, Math.max(1, PROCESSOR_COUNT / 4));
+    return Math.min(threadCount != null ? threadCount : defaultCount, getBoardCount());
+  }
+
+  int getHotRate() {
+    return hotRate != null ? hotRate : hotEditorCount * Drawing.WRITES_PER_SECOND;
+  }
+
+  private static void requireAtLeast(String option, int value, int minimum) {
+    if (value < minimum) {
+      throw new IllegalArgumentException(
+          "%s must be at least %d, got %d".formatted(option, minimum, value));
+    }
+  }
+
+  static final class RateConverter implements ITypeConverter<Integer> {
+    @Override
+    public Integer convert(String text) {
+      if (!text.matches("max|[1-9][0-9]{0,7}")) {
+        throw new TypeConversionException("'" + text + "' is neither max nor 1 to 99999999");
+      }
+      return text.equals("max") ? CLOSED_LOOP : Integer.parseInt(text);
+    }
+  }
+}

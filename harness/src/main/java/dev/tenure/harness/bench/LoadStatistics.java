@@ -1,0 +1,106 @@
+package dev.tenure.harness.bench;
+
+import java.util.ArrayList;
+import java.util.EnumMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import org.HdrHistogram.Histogram;
+
+/**
+ * What one generator thread measured, or the sum of several. Histograms hold microseconds.
+ *
+ * <p>Thread: one at a time.
+ */
+public final class LoadStatistics {
+  static final String CONFIRM = "confirm";
+  static final String SEEN = "seen";
+  static final String OPEN = "open";
+  static final String SEND_LAG = "sendLag";
+
+  /** The prefix of the histogram of the boards that one node owned first. */
+  static final String OWNER_PREFIX = "owner/";
+
+  private static final int MAX_DESCRIPTIONS = 20;
+
+  /** The measured write with the highest latency. */
+  record SlowestWrite(long latencyMicros, long scheduledMillis, String board) {}
+
+  final Map<Counter, long[]> counters = new EnumMap<>(Counter.class);
+  final Map<String, Histogram> histograms = new TreeMap<>();
+
+  /** By the second of the measurement in which the write was scheduled. */
+  final List<Histogram> latenciesBySecond = new ArrayList<>();
+
+  final List<String> violationDescriptions = new ArrayList<>();
+  SlowestWrite slowestWrite = new SlowestWrite(0, 0, "");
+
+  LoadStatistics() {
+    for (Counter counter : Counter.values()) {
+      counters.put(counter, new long[1]);
+    }
+  }
+
+  /** Returns the confirmation latencies of all boards that {@code ownerName} did not own first. */
+  public Histogram getLatenciesWithoutOwner(String ownerName) {
+    var sum = new Histogram(3);
+    histograms.forEach(
+        (name, histogram) -> {
+          if (name.startsWith(OWNER_PREFIX) && !name.equals(OWNER_PREFIX + ownerName)) {
+            sum.add(histogram);
+          }
+        });
+    return sum;
+  }
+
+  Histogram getHistogram(String name) {
+    return histograms.computeIfAbsent(name, _ -> new Histogram(3));
+  }
+
+  Histogram getLatenciesOfSecond(int second) {
+    while (latenciesBySecond.size() <= second) {
+      latenciesBySecond.add(new Histogram(2));
+    }
+    return latenciesBySecond.get(second);
+  }
+
+  void increment(Counter counter) {
+    add(counter, 1);
+  }
+
+  void add(Counter counter, long amount) {
+    getCell(counter)[0] += amount;
+  }
+
+  long getCount(Counter counter) {
+    return getCell(counter)[0];
+  }
+
+  void recordViolation(String description) {
+    increment(Counter.VIOLATIONS);
+    addDescription(description);
+  }
+
+  void addAll(LoadStatistics other) {
+    other.counters.forEach((counter, cell) -> add(counter, cell[0]));
+    other.histograms.forEach((name, histogram) -> getHistogram(name).add(histogram));
+    for (int second = 0; second < other.latenciesBySecond.size(); second++) {
+      getLatenciesOfSecond(second).add(other.latenciesBySecond.get(second));
+    }
+    other.violationDescriptions.forEach(this::addDescription);
+    if (other.slowestWrite.latencyMicros() > slowestWrite.latencyMicros()) {
+      slowestWrite = other.slowestWrite;
+    }
+  }
+
+  private long[] getCell(Counter counter) {
+    return Objects.requireNonNull(counters.get(counter));
+  }
+
+  private void addDescription(String description) {
+    if (violationDescriptions.size() < MAX_DESCRIPTIONS) {
+      violationDescriptions.add(description);
+    }
+  }
+}

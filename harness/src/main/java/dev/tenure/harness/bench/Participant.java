@@ -1,0 +1,264 @@
+package dev.tenure.harness.bench;
+
+import dev.tenure.api.ObjectId;
+import dev.tenure.api.Position;
+import dev.tenure.client.protocol.CallResult;
+import dev.tenure.client.protocol.SessionListener;
+import dev.tenure.client.transport.ObjectUris;
+import dev.tenure.client.transport.SessionDriver;
+import dev.tenure.harness.BoardMessages;
+import dev.tenure.wire.ChangeOperation;
+import dev.tenure.wire.HostError;
+import dev.tenure.wire.ServerFrame;
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.function.Consumer;
+import org.HdrHistogram.Histogram;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One simulated user: a socket to one board, on the production client's session.
+ *
+ * <p>Thread: its generator thread. Others read its totals only after a phase barrier.
+ */
+final class Participant implements SessionListener {
+  /** A shape that this participant may still move or delete, with its share of the digest. */
+  record OwnShape(long id, long hash) {}
+
+  private record PendingWrite(long scheduledNanos, byte operation, long bodyHash) {}
+
+  private final LoadContext context;
+  private final Board board;
+  private final boolean subscribes;
+  private final SessionDriver driver;
+  private final AnswerChecker checker = new AnswerChecker(this::reportViolation);
+  private final ArrayDeque<PendingWrite> pendingWrites = new ArrayDeque<>();
+  private final Consumer<CallResult> resultHandler = this::handleResult;
+  private final long authorId;
+  private @Nullable Runnable onReady;
+  private @Nullable Histogram ownerLatencies;
+  private @Nullable OwnShape lastShape;
+  private long digestChange;
+  private long sentCount;
+  private boolean failed;
+  private boolean writable = true;
+
+  /** {@code onReady} runs once: when attached and, if subscribed, synced; or on failure. */
+  Participant(LoadContext context, Board board, boolean subscribes, Runnable onReady) {
+    this.context = context;
+    this.board = board;
+    this.subscribes = subscribes;
+    this.onReady = onReady;
+    this.authorId = context.createShapeId();
+    String target =
+        ObjectUris.buildPath(new ObjectId(BoardMessages.TYPE, board.getName()))
+            + (subscribes ? "" : BoardMessages.WITHOUT_SUBSCRIPTION);
+    this.driver =
+        new SessionDriver(context.eventLoop, context.transportOptions, target, this, false);
+    context.openParticipants.add(this);
+    driver.start();
+  }
+
+  byte[] createPayload(byte operation, long shapeId, int bodyLength, long scheduledNanos) {
+    return ShapePayloads.create(
+        operation, shapeId, bodyLength, scheduledNanos, authorId, context.random);
+  }
+
+  /** Puts a shape with a new id and body, and returns it. */
+  OwnShape putNewShape(int bodyLength, long scheduledNanos) {
+    long shapeId = context.createShapeId();
+    byte[] payload = createPayload(BoardMessages.PUT_SHAPE, shapeId, bodyLength, scheduledNanos);
+    long hash = send(payload, shapeId, scheduledNanos);
+    changeDigest(hash);
+    return new OwnShape(shapeId, hash);
+  }
+
+  /** Sends a write and returns the hash of its body. The caller updates the digest. */
+  long send(byte[] payload, long shapeId, long scheduledNanos) {
+    long bodyHash =
+        Digests.hashShape(
+            shapeId,
+            Digests.computeChecksum(payload, ShapePayloads.BODY_INDEX),
+            payload.length - ShapePayloads.BODY_INDEX);
+    pendingWrites.add(new PendingWrite(scheduledNanos, payload[0], bodyHash));
+    sentCount++;
+    context.pendingWriteCount++;
+    driver.getSession().send(payload, resultHandler);
+    return bodyHash;
+  }
+
+  void sendCursor() {
+    byte[] coordinates = new byte[16];
+    context.random.nextBytes(coordinates);
+    driver.getSession().sendEphemeral(BoardMessages.CURSOR_CHANNEL, coordinates);
+  }
+
+  /** Adds the effect of a sent write to the board's expected state. */
+  void changeDigest(long difference) {
+    digestChange += difference;
+  }
+
+  @Nullable OwnShape takeLastShape() {
+    OwnShape shape = lastShape;
+    lastShape = null;
+    return shape;
+  }
+
+  void setLastShape(OwnShape shape) {
+    lastShape = shape;
+  }
+
+  void stopWriting() {
+    writable = false;
+  }
+
+  boolean isWritable() {
+    return writable;
+  }
+
+  void close() {
+    context.openParticipants.remove(this);
+    driver.close();
+  }
+
+  Board getBoard() {
+    return board;
+  }
+
+  AnswerChecker getChecker() {
+    return checker;
+  }
+
+  long getDigestChange() {
+    return digestChange;
+  }
+
+  long getSentCount() {
+    return sentCount;
+  }
+
+  boolean hasPendingWrites() {
+    return !pendingWrites.isEmpty();
+  }
+
+  boolean isSubscribed() {
+    return subscribes;
+  }
+
+  boolean isReady() {
+    return onReady == null;
+  }
+
+  /** Returns whether a write or the connection failed, so that the board's state is not known. */
+  boolean hasFailed() {
+    return failed;
+  }
+
+  boolean belongsTo(LoadContext otherContext) {
+    return context.equals(otherContext);
+  }
+
+  void reportViolation(String description) {
+    context.statistics.recordViolation(board.getName() + ": " + description);
+  }
+
+  @Override
+  public void onFrame(ServerFrame frame) {
+    switch (frame) {
+      case ServerFrame.Confirm _ -> context.progressCount++;
+      case ServerFrame.Change change -> handleChange(change);
+      case ServerFrame.EphemeralFrom _ -> context.statistics.increment(Counter.CURSORS_SEEN);
+      case ServerFrame.Retry _ -> context.statistics.increment(Counter.RETRIES);
+      case ServerFrame.Welcome welcome -> {
+        if (ownerLatencies == null) {
+          ownerLatencies =
+              context.statistics.getHistogram(LoadStatistics.OWNER_PREFIX + welcome.ownerName());
+        }
+        if (!subscribes) {
+          reportReady();
+        }
+      }
+      case ServerFrame.State piece when piece.prefix().equals(BoardMessages.SHAPE_PREFIX) -> {
+        context.progressCount++;
+        checker.addState(piece);
+        if (piece.last() && checker.isResynchronized()) {
+          context.statistics.increment(Counter.RESYNCHRONIZATIONS);
+        }
+      }
+      case ServerFrame.Synced synced when synced.prefix().equals(BoardMessages.SHAPE_PREFIX) ->
+          reportReady();
+      default -> {}
+    }
+  }
+
+  @Override
+  public void onDisconnected(String reason) {
+    context.statistics.increment(Counter.DISCONNECTS);
+  }
+
+  @Override
+  public void onDiverged(Position survivingPosition) {
+    failed = true;
+    reportViolation("writes after " + survivingPosition + " were seen and then lost");
+  }
+
+  @Override
+  public void onProtocolViolation(String description) {
+    reportViolation(description);
+  }
+
+  @Override
+  public void onFailed(HostError error) {
+    failed = true;
+    reportViolation("the connection was refused: " + error.code() + ": " + error.message());
+    reportReady();
+  }
+
+  private void handleChange(ServerFrame.Change change) {
+    context.progressCount++;
+    context.statistics.increment(Counter.CHANGES_SEEN);
+    checker.addChange(change);
+    List<ChangeOperation> operations = change.operations();
+    byte[] body =
+        switch (operations.isEmpty() ? null : operations.getFirst()) {
+          case ChangeOperation.Put put -> put.value();
+          case ChangeOperation.Append append -> append.suffix();
+          case null, default -> null;
+        };
+    if (body != null
+        && body.length >= ShapePayloads.MIN_BODY_BYTES
+        && ShapePayloads.readAuthorId(body) != authorId) {
+      context.recordSeen(ShapePayloads.readScheduledNanos(body));
+    }
+  }
+
+  private void handleResult(CallResult result) {
+    PendingWrite write = pendingWrites.remove();
+    context.pendingWriteCount--;
+    switch (result) {
+      case CallResult.Success(Position position, byte[] _) -> {
+        long previousEpoch = checker.getLastConfirmed().epoch();
+        if (previousEpoch != 0 && previousEpoch != position.epoch()) {
+          context.statistics.increment(Counter.EPOCH_CHANGES);
+        }
+        checker.addConfirmation(position, write.operation(), write.bodyHash());
+      }
+      case CallResult.Rejected(Position _, HostError error) -> {
+        failed = true;
+        reportViolation("a valid write was rejected: " + error.code() + ": " + error.message());
+      }
+      case CallResult.Failed _ -> failed = true;
+    }
+    context.recordAnswer(
+        write.scheduledNanos(), result instanceof CallResult.Success, ownerLatencies, board);
+  }
+
+  private void reportReady() {
+    Runnable callback = onReady;
+    onReady = null;
+    if (callback != null) {
+      context.progressCount++;
+      callback.run();
+    }
+  }
+}

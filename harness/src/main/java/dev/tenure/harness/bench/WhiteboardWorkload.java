@@ -1,0 +1,207 @@
+package dev.tenure.harness.bench;
+
+import dev.tenure.harness.bench.Participant.OwnShape;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The whiteboard profile: mostly idle boards of very different sizes, with strokes, moves,
+ * deletions, pastes, full reads and cursors, and boards that open and close in bursts.
+ */
+final class WhiteboardWorkload implements Workload {
+  private static final double OPENINGS_PER_BOARD_SECOND = 0.5 / LoadOptions.WHITEBOARD_UNIT_BOARDS;
+  private static final int BURST_FACTOR = 10;
+  private static final int BURST_PERIOD_SECONDS = 30;
+  private static final int BURST_START_SECOND = 6;
+  private static final int BURST_SECONDS = 2;
+  private static final int MAX_PREPARED_BOARDS = 200;
+  private static final int MAX_PARTICIPANTS = 48;
+  private static final int MAX_CONCURRENT_READS = 64;
+  private static final int PREPARED_SHAPE_BYTES = 4096;
+
+  /** Beyond one cursor message from the author of each write. */
+  private static final double OTHER_CURSORS_PER_WRITE = 1.4;
+
+  private final LoadContext context;
+  private final SplittableRandom random;
+  private final BoardSource boardSource;
+  private final int boardCount;
+  private final Duration loadDuration;
+  private final @Nullable Drawing[] drawings;
+  private final List<Board> boards = new ArrayList<>();
+  private final List<Board> liveBoards = new ArrayList<>();
+  private final List<Board> closingBoards = new ArrayList<>();
+  private final ArrayDeque<Board> storedBoards = new ArrayDeque<>();
+  private int drawingIndex;
+  private int runningReadCount;
+  private double dueCursorCount;
+  private double dueOpeningCount;
+  private long lastMaintenanceNanos;
+
+  WhiteboardWorkload(
+      LoadContext context,
+      BoardSource boardSource,
+      int boardCount,
+      int drawingCount,
+      Duration loadDuration) {
+    this.context = context;
+    this.random = context.random;
+    this.boardSource = boardSource;
+    this.boardCount = boardCount;
+    this.loadDuration = loadDuration;
+    this.drawings = new Drawing[drawingCount];
+    this.dueOpeningCount = random.nextDouble();
+  }
+
+  @Override
+  public void addSetUpTasks(TaskQueue tasks) {
+    if (!boardSource.hasExistingBoards()) {
+      double openingCount = 2 * OPENINGS_PER_BOARD_SECOND * boardCount * loadDuration.toSeconds();
+      for (int count = 0; count < Math.min(openingCount, MAX_PREPARED_BOARDS); count++) {
+        tasks.add(this::prepareStoredBoard);
+      }
+    }
+    for (int count = 0; count < boardCount; count++) {
+      tasks.add(onFinished -> openBoard(register(boardSource.takeBoard()), onFinished));
+    }
+  }
+
+  @Override
+  public void sendWrite(long scheduledNanos) {
+    drawingIndex = (drawingIndex + 1) % drawings.length;
+    Drawing drawing = drawings[drawingIndex];
+    boolean authorPresent = drawing != null && drawing.getAuthor().isWritable();
+    Participant author;
+    if (drawing != null && authorPresent && !drawing.isFinished()) {
+      author = drawing.getAuthor();
+      drawing.sendNextWrite(scheduledNanos);
+    } else {
+      // A user who draws tends to go on, so most boards are idle for long periods.
+      author =
+          drawing != null && authorPresent && random.nextInt(10) > 0
+              ? drawing.getAuthor()
+              : drawParticipant();
+      startAction(author, scheduledNanos);
+    }
+    author.sendCursor();
+    for (dueCursorCount += OTHER_CURSORS_PER_WRITE; dueCursorCount >= 1; dueCursorCount--) {
+      drawParticipant().sendCursor();
+    }
+  }
+
+  @Override
+  public void maintainBoards(long elapsedNanos) {
+    Board.closeQuiescentBoards(context, closingBoards, storedBoards::add);
+    long second = elapsedNanos / 1_000_000_000;
+    boolean burst =
+        Math.floorMod(second - BURST_START_SECOND, BURST_PERIOD_SECONDS) < BURST_SECONDS;
+    double openingsPerSecond = OPENINGS_PER_BOARD_SECOND * boardCount * (burst ? BURST_FACTOR : 1);
+    dueOpeningCount += openingsPerSecond * (double) (elapsedNanos - lastMaintenanceNanos) / 1e9;
+    lastMaintenanceNanos = elapsedNanos;
+    for (; dueOpeningCount >= 1; dueOpeningCount--) {
+      openBoard(takeStoredBoard(), this::closeRandomBoard);
+    }
+  }
+
+  @Override
+  public List<Board> getBoards() {
+    return boards;
+  }
+
+  private void startAction(Participant author, long scheduledNanos) {
+    double choice = random.nextDouble();
+    if (choice < 0.003) {
+      startFullRead(author.getBoard());
+    }
+    OwnShape lastShape = choice >= 0.8 ? author.takeLastShape() : null;
+    if (choice >= 0.003 && choice < 0.005) {
+      int pasteBytes = (int) Math.pow(10, random.nextDouble(4, 6));
+      author.setLastShape(author.putNewShape(pasteBytes, scheduledNanos));
+    } else if (lastShape != null && choice >= 0.92) {
+      author.changeDigest(-lastShape.hash());
+      author.send(ShapePayloads.createDeletion(lastShape.id()), lastShape.id(), scheduledNanos);
+    } else {
+      var drawing = new Drawing(context, author, lastShape == null, lastShape);
+      drawings[drawingIndex] = drawing;
+      drawing.sendNextWrite(scheduledNanos);
+    }
+  }
+
+  private void startFullRead(Board board) {
+    if (runningReadCount < MAX_CONCURRENT_READS) {
+      runningReadCount++;
+      board.read(context, () -> runningReadCount--);
+    }
+  }
+
+  /** A board of n participants is as active as 1 + n / 4 people: in a crowd, most only watch. */
+  private Participant drawParticipant() {
+    while (true) {
+      List<Participant> participants =
+          liveBoards.get(random.nextInt(liveBoards.size())).getParticipants();
+      if (random.nextInt(1 + MAX_PARTICIPANTS / 4) <= participants.size() / 4) {
+        return participants.get(random.nextInt(participants.size()));
+      }
+    }
+  }
+
+  /** The mean is 2.1. */
+  private int drawParticipantCount() {
+    int percentile = random.nextInt(100);
+    if (percentile < 87) {
+      return percentile < 62 ? 1 : 2;
+    }
+    if (percentile < 99) {
+      return percentile < 96 ? random.nextInt(3, 6) : random.nextInt(6, 13);
+    }
+    return random.nextInt(24, MAX_PARTICIPANTS + 1);
+  }
+
+  private void openBoard(Board board, Runnable onOpened) {
+    board.open(
+        context,
+        drawParticipantCount(),
+        () -> {
+          liveBoards.add(board);
+          onOpened.run();
+        });
+  }
+
+  private void closeRandomBoard() {
+    int index = random.nextInt(liveBoards.size());
+    Board board = liveBoards.set(index, liveBoards.getLast());
+    liveBoards.removeLast();
+    board.getParticipants().forEach(Participant::stopWriting);
+    closingBoards.add(board);
+  }
+
+  private Board takeStoredBoard() {
+    Board existing = boardSource.takeExistingBoard();
+    if (existing != null) {
+      return register(existing);
+    }
+    return storedBoards.isEmpty()
+        ? register(boardSource.createFreshBoard())
+        : storedBoards.remove();
+  }
+
+  /** Fills a board that the load opens later. Sizes range from empty to 30 MB. */
+  private void prepareStoredBoard(Runnable onFinished) {
+    Board board = register(boardSource.createFreshBoard());
+    Participant writer = board.addParticipant(context, false, onFinished);
+    int stateBytes = context.drawLogNormal(30_000, 2.2, 0, 30_000_000);
+    for (int count = stateBytes / PREPARED_SHAPE_BYTES; count > 0; count--) {
+      writer.putNewShape(PREPARED_SHAPE_BYTES, LoadContext.UNSCHEDULED);
+    }
+    closingBoards.add(board);
+  }
+
+  private Board register(Board board) {
+    boards.add(board);
+    return board;
+  }
+}

@@ -1,0 +1,147 @@
+package dev.tenure.harness;
+
+import dev.tenure.wire.ByteWriter;
+import dev.tenure.wire.ClientFrame;
+import dev.tenure.wire.ClientFrameCodec;
+import dev.tenure.wire.Limits;
+import dev.tenure.wire.ServerFrame;
+import dev.tenure.wire.ServerFrameCodec;
+import io.netty.bootstrap.ServerBootstrap;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInitializer;
+import io.netty.channel.EventLoopGroup;
+import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.SimpleChannelInboundHandler;
+import io.netty.channel.nio.NioIoHandler;
+import io.netty.channel.socket.nio.NioServerSocketChannel;
+import io.netty.handler.codec.http.HttpObjectAggregator;
+import io.netty.handler.codec.http.HttpServerCodec;
+import io.netty.handler.codec.http.websocketx.BinaryWebSocketFrame;
+import io.netty.handler.codec.http.websocketx.WebSocketServerProtocolConfig;
+import io.netty.handler.codec.http.websocketx.WebSocketServerProtocolHandler;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.URI;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+
+/** Serves {@link FakeBoard}s over tenure.v1 on a free loopback port. */
+public final class FakeBoardServer implements AutoCloseable {
+  private final Map<String, FakeBoard> boards = new ConcurrentHashMap<>();
+  private final FakeBoard.Defect defect;
+  private final EventLoopGroup group;
+  private final Channel listener;
+
+  public FakeBoardServer(FakeBoard.Defect defect, int threadCount) {
+    this.defect = defect;
+    this.group = new MultiThreadIoEventLoopGroup(threadCount, NioIoHandler.newFactory());
+    var config =
+        WebSocketServerProtocolConfig.newBuilder()
+            .websocketPath("/objects")
+            .checkStartsWith(true)
+            .subprotocols(ClientFrame.SUBPROTOCOL)
+            .maxFramePayloadLength(Limits.MAX_CLIENT_WEBSOCKET_MESSAGE_BYTES)
+            .build();
+    this.listener =
+        new ServerBootstrap()
+            .group(group)
+            .channel(NioServerSocketChannel.class)
+            .childHandler(
+                new ChannelInitializer<>() {
+                  @Override
+                  protected void initChannel(Channel channel) {
+                    channel
+                        .pipeline()
+                        .addLast(
+                            new HttpServerCodec(),
+                            new HttpObjectAggregator(8192),
+                            new WebSocketServerProtocolHandler(config),
+                            new Session(channel));
+                  }
+                })
+            .bind(InetAddress.getLoopbackAddress(), 0)
+            .syncUninterruptibly()
+            .channel();
+  }
+
+  /** Prints the URL of a server that only confirms, to measure the generator's own limits. */
+  public static void main(String[] arguments) {
+    var server =
+        new FakeBoardServer(FakeBoard.Defect.DISCARDS_STATE, Integer.parseInt(arguments[0]));
+    System.out.println(server.getUrl());
+  }
+
+  public URI getUrl() {
+    return URI.create(
+        "http://127.0.0.1:" + ((InetSocketAddress) listener.localAddress()).getPort());
+  }
+
+  @Override
+  public void close() {
+    group.shutdownGracefully(0, 1, TimeUnit.SECONDS).syncUninterruptibly();
+  }
+
+  private final class Session extends SimpleChannelInboundHandler<BinaryWebSocketFrame>
+      implements Consumer<ServerFrame> {
+    private final Channel channel;
+    private final ByteWriter output = new ByteWriter();
+    private FakeBoard board;
+    private String clientId;
+    private boolean subscribes;
+
+    Session(Channel channel) {
+      this.channel = channel;
+    }
+
+    @Override
+    public synchronized void accept(ServerFrame frame) {
+      if (output.size() == 0) {
+        channel.eventLoop().execute(this::flush);
+      }
+      ServerFrameCodec.writeFrame(output, frame);
+    }
+
+    @Override
+    public void userEventTriggered(ChannelHandlerContext context, Object event) {
+      if (event instanceof WebSocketServerProtocolHandler.HandshakeComplete handshake) {
+        URI uri = URI.create(handshake.requestUri());
+        board = boards.computeIfAbsent(uri.getPath(), _ -> new FakeBoard(defect));
+        subscribes = uri.getQuery() == null;
+      }
+    }
+
+    @Override
+    protected void channelRead0(ChannelHandlerContext context, BinaryWebSocketFrame message) {
+      for (ClientFrame frame :
+          ClientFrameCodec.decodeAll(ByteBufUtil.getBytes(message.content()))) {
+        switch (frame) {
+          case ClientFrame.Send send -> board.handleSend(clientId, send, this);
+          case ClientFrame.Ping ping -> accept(new ServerFrame.Pong(ping.id()));
+          case ClientFrame.Hello hello -> {
+            clientId = hello.clientId();
+            board.attach(this, subscribes);
+          }
+          default -> {}
+        }
+      }
+    }
+
+    @Override
+    public void channelInactive(ChannelHandlerContext context) {
+      if (board != null) {
+        board.detach(this);
+      }
+    }
+
+    @SuppressWarnings("FutureReturnValueIgnored")
+    private synchronized void flush() {
+      channel.writeAndFlush(new BinaryWebSocketFrame(Unpooled.wrappedBuffer(output.toByteArray())));
+      output.truncate(0);
+    }
+  }
+}
