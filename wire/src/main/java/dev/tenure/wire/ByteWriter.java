@@ -31,6 +31,12 @@ public final class ByteWriter {
     return writeByte(value ? 1 : 0);
   }
 
+  /** Writes the ordinal in one byte, so the constants of such an enum are only ever appended. */
+  @SuppressWarnings("EnumOrdinal")
+  public ByteWriter writeEnum(Enum<?> constant) {
+    return writeByte(constant.ordinal());
+  }
+
   public ByteWriter writeInt(int value) {
     reserve(Integer.BYTES);
     setInt(size, value);

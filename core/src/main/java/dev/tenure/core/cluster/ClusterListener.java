@@ -17,4 +17,7 @@ public interface ClusterListener {
   default void handleLeaseRevoked(IncarnationId incarnation) {}
 
   default void handleMembersChanged() {}
+
+  /** The journal found the disk full, so caches on it should be evicted. */
+  default void handleDiskFull() {}
 }

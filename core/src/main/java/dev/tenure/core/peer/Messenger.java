@@ -157,12 +157,7 @@ public final class Messenger {
 
   private static byte[] encodeFrame(Service service, Kind kind, long callId, ByteWriter body) {
     var frame = new ByteWriter(2 + ByteWriter.getVarintSize(callId) + body.size());
-    frame.writeByte(getTag(service)).writeByte(getTag(kind)).writeVarint(callId);
+    frame.writeEnum(service).writeEnum(kind).writeVarint(callId);
     return frame.writeRaw(body.getBuffer(), 0, body.size()).getBuffer();
-  }
-
-  @SuppressWarnings("EnumOrdinal") // The ordinals are the wire format.
-  private static int getTag(Enum<?> constant) {
-    return constant.ordinal();
   }
 }

@@ -1,0 +1,295 @@
+package dev.tenure.core;
+
+import dev.tenure.api.Position;
+import dev.tenure.core.cluster.Cluster;
+import dev.tenure.core.cluster.ClusterContext;
+import dev.tenure.core.cluster.ClusterListener;
+import dev.tenure.core.cluster.LogConsumer;
+import dev.tenure.core.journal.CopyStore;
+import dev.tenure.core.lease.Lease;
+import dev.tenure.core.lease.LeaseDirectory;
+import dev.tenure.core.membership.FailureDetector;
+import dev.tenure.core.membership.Membership;
+import dev.tenure.core.model.IncarnationId;
+import dev.tenure.core.model.Member;
+import dev.tenure.core.model.ObjectKey;
+import dev.tenure.core.model.Peer;
+import dev.tenure.core.model.RandomIds;
+import dev.tenure.core.port.Disk;
+import dev.tenure.core.port.PeerNetwork;
+import dev.tenure.core.recovery.RecoveryContext;
+import dev.tenure.core.recovery.RecoveryCoordinator;
+import dev.tenure.core.replication.Follower;
+import dev.tenure.core.replication.OwnerLog;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The cluster layer of one process: it loads the journal, runs one incarnation after another, and
+ * leaves the cluster cleanly. Its roles as a follower and a recoverer outlast each incarnation.
+ *
+ * <p>Thread: the loop.
+ */
+final class ClusterNode implements Cluster, PeerNetwork.Listener, OwnerLog.Listener {
+  private static final Logger LOGGER = LoggerFactory.getLogger(ClusterNode.class);
+  private static final int TICKS_PER_GARBAGE_COLLECTION = 10;
+
+  /** The parts that need the journal's content. */
+  private record Roles(CopyStore copies, Follower follower, RecoveryCoordinator recovery) {}
+
+  private final ClusterContext context;
+  private final LeaseDirectory leases;
+  private final Membership membership;
+  private final FailureDetector detector;
+  private final List<ClusterListener> listeners = new ArrayList<>();
+  private @Nullable LogConsumer consumer;
+  private @Nullable Roles roles;
+  private @Nullable OwnerLog log;
+  private @Nullable IncarnationId lastIncarnation;
+  private @Nullable Runnable onLeft;
+  private boolean serving;
+  private boolean leaving;
+  private long tickCount;
+
+  ClusterNode(ClusterContext context, PeerNetwork network) {
+    this.context = context;
+    this.leases = new LeaseDirectory(context);
+    this.detector = new FailureDetector(context, network);
+    this.membership = new Membership(context, leases, this::handleMembersChanged);
+    leases.addStateListener(this::handleLeaseState);
+  }
+
+  void start(Disk journalDisk, Runnable onLoaded) {
+    CopyStore.load(
+        context,
+        journalDisk,
+        () -> listeners.forEach(ClusterListener::handleDiskFull),
+        copies -> {
+          var recoveryContext =
+              new RecoveryContext(
+                  context,
+                  leases,
+                  membership,
+                  detector,
+                  copies,
+                  () -> log == null ? 0 : log.getLease().getBucketWorkingNanos());
+          roles =
+              new Roles(
+                  copies,
+                  new Follower(context, copies),
+                  new RecoveryCoordinator(recoveryContext, Objects.requireNonNull(consumer)));
+          onLoaded.run();
+          startIncarnation();
+          tick();
+        });
+  }
+
+  /** Starts to leave the ensembles of other nodes. This node's own log continues. */
+  void beginLeaving() {
+    leaving = true;
+    if (roles != null) {
+      roles.follower().leaveEnsembles();
+      roles.recovery().beginLeaving();
+    }
+  }
+
+  /** Closes and drains the own log, which holds no object any more, once no log needs this disk. */
+  void completeLeaving(Runnable onDone) {
+    onLeft = onDone;
+  }
+
+  boolean isServing() {
+    return serving && !leaving && !isIsolated();
+  }
+
+  ClusterStatus getStatus() {
+    return new ClusterStatus(
+        log == null ? null : log.getStatus(),
+        getMembers().size(),
+        roles == null ? 0 : roles.copies().getCopies().size(),
+        roles == null ? List.of() : roles.recovery().getRecoveries(),
+        isIsolated(),
+        leaving,
+        roles != null && roles.copies().isDiskFailing(),
+        roles != null && log == null && !roles.recovery().isDiskNeeded());
+  }
+
+  @Override
+  public Peer getLocalPeer() {
+    return context.localPeer();
+  }
+
+  @Override
+  public void addListener(ClusterListener listener) {
+    listeners.add(listener);
+  }
+
+  @Override
+  public void setLogConsumer(LogConsumer logConsumer) {
+    consumer = logConsumer;
+  }
+
+  @Override
+  public List<Member> getMembers() {
+    return membership.getActiveMembers();
+  }
+
+  @Override
+  public boolean isIsolated() {
+    return roles != null && roles.recovery().isIsolated();
+  }
+
+  @Override
+  public void resolveIncarnation(IncarnationId incarnation, Consumer<Resolution> callback) {
+    if (roles == null) {
+      context
+          .scheduler()
+          .schedule(ClusterContext.TICK_NANOS, () -> resolveIncarnation(incarnation, callback));
+    } else {
+      roles.recovery().resolveIncarnation(incarnation, callback);
+    }
+  }
+
+  @Override
+  public void reportUnreachable(Member member) {
+    if (roles != null) {
+      roles.recovery().reportUnreachable(member);
+    }
+  }
+
+  @Override
+  public void fetchTail(
+      IncarnationId incarnation, ObjectKey key, Position after, Consumer<List<byte[]>> callback) {
+    getRoles().recovery().fetchTail(incarnation, key, after, callback);
+  }
+
+  @Override
+  public void authorizePeer(Peer peer, Consumer<Boolean> onDecision) {
+    membership.authorizePeer(peer, onDecision);
+  }
+
+  @Override
+  public void handleFrame(Peer sender, PeerNetwork.Lane lane, byte[] frame) {
+    context.messenger().handleFrame(sender, lane, frame);
+  }
+
+  @Override
+  public void handleConnectionLost(Peer peer, PeerNetwork.Lane lane) {
+    context.messenger().handleConnectionLost(peer, lane);
+  }
+
+  @Override
+  public void handleConnectionRefused(Peer peer) {
+    if (roles != null) {
+      roles.recovery().handleConnectionRefused(peer);
+    }
+  }
+
+  @Override
+  public void handleLeaseCreated() {
+    OwnerLog created = Objects.requireNonNull(log);
+    membership.join(
+        new Member(created.getIncarnation(), context.localPeer()),
+        () -> {
+          if (created.equals(log)) {
+            LOGGER.info("incarnation started: incarnation={}", created.getIncarnation());
+            serving = true;
+            listeners.forEach(listener -> listener.handleIncarnationStarted(created));
+          }
+        });
+  }
+
+  @Override
+  public void handleLogProgress() {
+    if (serving) {
+      for (ClusterListener listener : listeners) {
+        listener.handleLogProgress();
+      }
+    }
+  }
+
+  @Override
+  public void handleFenced(String cause) {
+    if (log == null) {
+      return;
+    }
+    LOGGER.warn("fenced: incarnation={}, cause={}", log.getIncarnation(), cause);
+    context.events().recordEvent("incarnation_fenced");
+    endIncarnation(log);
+    if (onLeft == null) {
+      startIncarnation();
+    }
+  }
+
+  private Roles getRoles() {
+    return Objects.requireNonNull(roles, "the journal is not loaded");
+  }
+
+  private void startIncarnation() {
+    var incarnation = new IncarnationId(RandomIds.createId(context.random()));
+    getRoles().recovery().setLocalIncarnation(incarnation);
+    log =
+        new OwnerLog(context, incarnation, getRoles().copies(), leases, membership, detector, this);
+    log.start();
+  }
+
+  private void endIncarnation(OwnerLog ended) {
+    ended.stop();
+    log = null;
+    lastIncarnation = ended.getIncarnation();
+    getRoles().copies().seal(ended.getIncarnation());
+    getRoles().recovery().setLocalIncarnation(null);
+    if (serving) {
+      serving = false;
+      listeners.forEach(ClusterListener::handleIncarnationEnded);
+    }
+  }
+
+  private void handleLeaseState(Lease lease) {
+    if (log != null && log.getIncarnation().equals(lease.incarnation())) {
+      handleFenced("the lease is " + lease.state());
+    }
+    listeners.forEach(listener -> listener.handleLeaseRevoked(lease.incarnation()));
+  }
+
+  private void handleMembersChanged() {
+    detector.handleMembersChanged(getMembers());
+    listeners.forEach(ClusterListener::handleMembersChanged);
+  }
+
+  private void tick() {
+    context.scheduler().schedule(ClusterContext.TICK_NANOS, this::tick);
+    Roles loaded = getRoles();
+    detector.tick();
+    if (log != null) {
+      log.tick();
+    }
+    loaded.recovery().tick();
+    if (++tickCount % TICKS_PER_GARBAGE_COLLECTION == 0) {
+      loaded.copies().collectGarbage();
+      loaded.follower().forgetDroppedCopies();
+    }
+    if (onLeft != null) {
+      advanceLeaving(loaded, onLeft);
+    }
+  }
+
+  private void advanceLeaving(Roles loaded, Runnable onDone) {
+    beginLeaving();
+    if (log != null) {
+      log.emptyLog();
+      if (log.isEmpty() && serving && !loaded.recovery().isDiskNeeded()) {
+        endIncarnation(log);
+      }
+    } else if (!loaded.recovery().isDiskNeeded()
+        && (lastIncarnation == null || loaded.recovery().isRemoved(lastIncarnation))) {
+      onLeft = null;
+      onDone.run();
+    }
+  }
+}

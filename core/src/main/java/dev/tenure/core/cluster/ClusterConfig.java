@@ -1,0 +1,52 @@
+package dev.tenure.core.cluster;
+
+import java.time.Duration;
+
+/**
+ * The settings of leases, logs and recovery.
+ *
+ * @param suspicionTimeout the silence after which a peer counts as lost (R5)
+ * @param targetLogBytes objects checkpoint so that the log above the floor stays below this
+ * @param targetLogAge the same for the age of the oldest record above the floor
+ * @param maxLogBytes writes stop while the log above the floor exceeds this. A node keeps its own
+ *     log and about two others in memory.
+ */
+public record ClusterConfig(
+    String applicationVersion,
+    Duration leaseDuration,
+    Duration recoveryGrace,
+    Duration suspicionTimeout,
+    Duration segmentInterval,
+    int maxSegmentBytes,
+    long targetLogBytes,
+    Duration targetLogAge,
+    long maxLogBytes,
+    int journalFileBytes) {
+
+  public static ClusterConfig createDefault() {
+    return create("", Duration.ofSeconds(30), Duration.ofMinutes(10), 1L << 30);
+  }
+
+  public static ClusterConfig create(
+      String applicationVersion, Duration leaseDuration, Duration recoveryGrace, long maxLogBytes) {
+    return new ClusterConfig(
+        applicationVersion,
+        leaseDuration,
+        recoveryGrace,
+        Duration.ofSeconds(1),
+        Duration.ofSeconds(1),
+        16 << 20,
+        Math.min(256L << 20, maxLogBytes / 4),
+        Duration.ofMinutes(10),
+        maxLogBytes,
+        32 << 20);
+  }
+
+  public long getLeaseNanos() {
+    return leaseDuration.toNanos();
+  }
+
+  public long getRenewalIntervalNanos() {
+    return leaseDuration.toNanos() / 10;
+  }
+}

@@ -1,0 +1,38 @@
+package dev.tenure.core.cluster;
+
+import dev.tenure.core.bucket.BucketClient;
+import dev.tenure.core.model.Peer;
+import dev.tenure.core.peer.Messenger;
+import dev.tenure.core.port.EventRecorder;
+import dev.tenure.core.port.Scheduler;
+import java.util.random.RandomGenerator;
+
+/**
+ * What the protocols of the cluster layer share.
+ *
+ * @param ownLeaseBucket for this node's lease alone, so that nothing queues before a renewal
+ * @param leaseBucket for other nodes' leases and for {@code members/}
+ * @param segmentBucket for this node's segments
+ * @param recoveryBucket for the segments of other incarnations
+ * @param cleanupBucket for deletions
+ */
+public record ClusterContext(
+    ClusterConfig config,
+    Peer localPeer,
+    Scheduler scheduler,
+    RandomGenerator random,
+    EventRecorder events,
+    Messenger messenger,
+    BucketClient ownLeaseBucket,
+    BucketClient leaseBucket,
+    BucketClient segmentBucket,
+    BucketClient recoveryBucket,
+    BucketClient cleanupBucket) {
+
+  /** The period of the timer that drives timeouts and retransmissions. */
+  public static final long TICK_NANOS = 100_000_000;
+
+  public long getNowNanos() {
+    return scheduler.getMonotonicNanos();
+  }
+}

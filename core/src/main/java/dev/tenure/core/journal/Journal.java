@@ -1,0 +1,243 @@
+package dev.tenure.core.journal;
+
+import dev.tenure.core.cluster.ClusterContext;
+import dev.tenure.core.journal.JournalFormat.Item;
+import dev.tenure.core.journal.JournalFormat.Kind;
+import dev.tenure.core.log.EntryRun;
+import dev.tenure.core.log.EntryWindow;
+import dev.tenure.core.port.Disk;
+import dev.tenure.wire.ByteWriter;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.SequencedSet;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Syncs the unsynced entries of all copies in one write, and starts the next when it completes.
+ *
+ * <p>Invariants: the first frame of each file holds a marker for every copy, so older files are
+ * needed only for their entries. After a failed write the file is abandoned and the entries are
+ * written again from memory, so nothing depends on its unsynced part. Thread: the loop.
+ */
+final class Journal {
+  private static final Logger LOGGER = LoggerFactory.getLogger(Journal.class);
+  private static final int MAX_WRITE_BYTES = 4 << 20;
+  private static final long RETRY_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+  private static final byte[] PADDING = new byte[Disk.BLOCK_BYTES];
+
+  private record CopyItem(LogCopy copy, Item item) {}
+
+  private final ClusterContext context;
+  private final Disk disk;
+  private final JournalFiles files;
+  private final Supplier<List<LogCopy>> allCopies;
+  private final Runnable onDiskFull;
+  private final Runnable deferredWrite = this::runDeferredWrite;
+  private final SequencedSet<LogCopy> dirtyCopies = new LinkedHashSet<>();
+
+  /** Starts with the part of the last block that is already synced, which a write repeats. */
+  private final ByteWriter buffer = new ByteWriter(16 * Disk.BLOCK_BYTES);
+
+  private JournalFiles.@Nullable Spare current;
+  private String currentName = "";
+  private long currentSinceNanos;
+  private int filePosition;
+  private boolean writeDeferred;
+  private boolean writing;
+  private boolean backingOff;
+  private boolean failing;
+
+  Journal(
+      ClusterContext context,
+      Disk disk,
+      JournalLoader.Content content,
+      Supplier<List<LogCopy>> allCopies,
+      Runnable onDiskFull) {
+    this.context = context;
+    this.disk = disk;
+    this.allCopies = allCopies;
+    this.onDiskFull = onDiskFull;
+    this.files = new JournalFiles(context, disk, content, this::startWrite, this::handleFailure);
+  }
+
+  static int alignUp(int byteCount) {
+    return Math.ceilDiv(byteCount, Disk.BLOCK_BYTES) * Disk.BLOCK_BYTES;
+  }
+
+  void markDirty(LogCopy copy) {
+    dirtyCopies.add(copy);
+    if (!writeDeferred && !writing) {
+      writeDeferred = true;
+      context.scheduler().defer(deferredWrite);
+    }
+  }
+
+  boolean isFailing() {
+    return failing;
+  }
+
+  /** Deletes obsolete files, and leaves an old file so that its entries can be deleted in time. */
+  void collectGarbage() {
+    files.deleteObsoleteFiles();
+    if (!writing
+        && current != null
+        && current.file().hasEntries()
+        && context.getNowNanos() - currentSinceNanos > context.config().targetLogAge().toNanos()) {
+      retireCurrentFile();
+      allCopies.get().stream().findAny().ifPresent(this::markDirty);
+    }
+  }
+
+  private void runDeferredWrite() {
+    writeDeferred = false;
+    startWrite();
+  }
+
+  private void startWrite() {
+    dirtyCopies.removeIf(LogCopy::isDropped);
+    if (writing || backingOff || dirtyCopies.isEmpty()) {
+      return;
+    }
+    var items = new ArrayList<CopyItem>();
+    int frameBytes = JournalFormat.HEADER_BYTES + 1 + collectDirtyItems(items);
+    if (current != null && filePosition + frameBytes > current.size()) {
+      retireCurrentFile();
+    }
+    if (current == null) {
+      List<LogCopy> copies = allCopies.get();
+      items.addAll(0, copies.stream().map(Journal::createMarker).toList());
+      current = files.takeSpare(frameBytes + copies.size() * JournalFormat.ITEM_BYTES);
+      if (current == null) {
+        return;
+      }
+      currentName = current.file().getName();
+      currentSinceNanos = context.getNowNanos();
+      files.allocateSpare(0);
+    }
+    writeItems(current.file(), items);
+  }
+
+  /** Returns an upper bound of the items' size. */
+  private int collectDirtyItems(List<CopyItem> items) {
+    int maxBytes = Math.min(MAX_WRITE_BYTES, context.config().journalFileBytes() / 2);
+    int byteCount = 0;
+    for (LogCopy copy : dirtyCopies) {
+      if (byteCount >= maxBytes) {
+        break;
+      }
+      if (!copy.isMarkerSynced()) {
+        items.add(createMarker(copy));
+      }
+      EntryWindow entries = copy.getEntries();
+      EntryRun run =
+          entries.getRun(
+              Math.max(copy.getSyncedEnd(), entries.getStartOffset()), maxBytes - byteCount);
+      items.add(createItem(copy, Kind.ENTRIES, run));
+      byteCount += run.getWeight() + 2 * JournalFormat.ITEM_BYTES;
+    }
+    return byteCount;
+  }
+
+  private static CopyItem createMarker(LogCopy copy) {
+    Kind kind = copy.isDamaged() ? Kind.DAMAGED_MARKER : Kind.MARKER;
+    return createItem(copy, kind, new EntryRun(copy.getSyncedEnd(), List.of()));
+  }
+
+  private static CopyItem createItem(LogCopy copy, Kind kind, EntryRun run) {
+    return new CopyItem(
+        copy, new Item(kind, copy.getIncarnation(), copy.getCopyId(), copy.getCommitMark(), run));
+  }
+
+  private void writeItems(JournalFile file, List<CopyItem> copyItems) {
+    var items = new ArrayList<Item>(copyItems.size());
+    for (CopyItem copyItem : copyItems) {
+      items.add(copyItem.item());
+    }
+    int blockPosition = filePosition - buffer.size();
+    JournalFormat.writeFrame(buffer, file.getSalt(), items);
+    int dataBytes = buffer.size();
+    buffer.writeRaw(PADDING, 0, alignUp(dataBytes) - dataBytes);
+    writing = true;
+    disk.writeAndSync(
+        currentName,
+        blockPosition,
+        buffer.getBuffer(),
+        buffer.size(),
+        result -> {
+          writing = false;
+          if (result instanceof Disk.Failure<?> failure) {
+            retireCurrentFile();
+            handleFailure(failure);
+          } else {
+            filePosition = blockPosition + dataBytes;
+            completeWrite(file, copyItems, dataBytes);
+          }
+        });
+  }
+
+  private void completeWrite(JournalFile file, List<CopyItem> copyItems, int dataBytes) {
+    failing = false;
+    files.setMarkerFile(file);
+    int partialBytes = dataBytes % Disk.BLOCK_BYTES;
+    byte[] bytes = buffer.getBuffer();
+    System.arraycopy(bytes, dataBytes - partialBytes, bytes, 0, partialBytes);
+    buffer.truncate(partialBytes);
+    for (CopyItem copyItem : copyItems) {
+      if (copyItem.item().kind() == Kind.ENTRIES) {
+        LogCopy copy = copyItem.copy();
+        EntryRun run = copyItem.item().run();
+        if (!run.entries().isEmpty()) {
+          file.recordEntries(copy, run.getEndOffset());
+        }
+        // A copy with entries left goes to the back, so that one busy log cannot starve another.
+        dirtyCopies.remove(copy);
+        if (run.getEndOffset() < copy.getEntries().getEndOffset()) {
+          dirtyCopies.add(copy);
+        }
+        copy.recordSync(run.getEndOffset());
+      }
+    }
+    if (!dirtyCopies.isEmpty()) {
+      markDirty(dirtyCopies.getFirst());
+    }
+  }
+
+  private void retireCurrentFile() {
+    if (current != null) {
+      files.retire(current.file());
+    }
+    current = null;
+    filePosition = 0;
+    buffer.truncate(0);
+  }
+
+  private void handleFailure(Disk.Failure<?> failure) {
+    if (!failing) {
+      LOGGER.error(
+          "the journal cannot be written, other disks acknowledge meanwhile: cause={}, reason={}",
+          failure.cause(),
+          failure.reason());
+    }
+    failing = true;
+    context.events().recordEvent("journal_write_failed");
+    if (failure.cause() == Disk.Cause.FULL) {
+      onDiskFull.run();
+    }
+    if (!backingOff && current == null) {
+      backingOff = true;
+      context
+          .scheduler()
+          .schedule(
+              RETRY_NANOS,
+              () -> {
+                backingOff = false;
+                startWrite();
+              });
+    }
+  }
+}

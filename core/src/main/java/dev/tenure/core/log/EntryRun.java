@@ -1,0 +1,46 @@
+package dev.tenure.core.log;
+
+import dev.tenure.wire.ByteReader;
+import dev.tenure.wire.ByteWriter;
+import dev.tenure.wire.MalformedDataException;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Entries at consecutive offsets, in the one encoding of appends, journals and segments. */
+public record EntryRun(long startOffset, List<LogEntry> entries) {
+  private static final long MAX_OFFSET = 1L << 62;
+
+  public long getEndOffset() {
+    return startOffset + entries.size();
+  }
+
+  /** Returns an upper bound of the encoded size. */
+  public int getWeight() {
+    int weight = 16;
+    for (LogEntry entry : entries) {
+      weight += entry.getWeight();
+    }
+    return weight;
+  }
+
+  public void write(ByteWriter writer) {
+    writer.writeVarint(startOffset).writeVarint(entries.size());
+    for (LogEntry entry : entries) {
+      writer.writeVarint(entry.length()).writeRaw(entry.buffer(), entry.start(), entry.length());
+    }
+  }
+
+  public static EntryRun read(ByteReader reader) {
+    long startOffset = reader.readVarint();
+    if (startOffset > MAX_OFFSET) {
+      throw new MalformedDataException("log offset is out of range: " + startOffset);
+    }
+    int entryCount = reader.readLength();
+    var entries = new ArrayList<LogEntry>(entryCount);
+    for (int index = 0; index < entryCount; index++) {
+      int length = reader.readLength();
+      entries.add(new LogEntry(reader.getBuffer(), reader.skip(length), length));
+    }
+    return new EntryRun(startOffset, entries);
+  }
+}

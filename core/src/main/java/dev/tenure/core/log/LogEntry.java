@@ -1,0 +1,28 @@
+package dev.tenure.core.log;
+
+import dev.tenure.core.model.ObjectKey;
+import dev.tenure.wire.ByteReader;
+import dev.tenure.wire.ByteWriter;
+
+/**
+ * The content of one offset: a batch of records, each preceded by its object key and its length. It
+ * is an immutable slice of a frame or a file, so that followers store it without a copy.
+ */
+public record LogEntry(byte[] buffer, int start, int length) {
+  /** Accounts for the objects and the frame header that a retained entry keeps on the heap. */
+  private static final int OVERHEAD_BYTES = 80;
+
+  public static void writeRecord(ByteWriter batch, ObjectKey objectKey, byte[] record) {
+    objectKey.write(batch);
+    batch.writeBytes(record);
+  }
+
+  public ByteReader createReader() {
+    return new ByteReader(buffer, start, length);
+  }
+
+  /** Returns the memory that the entry takes, which also bounds its encoded size. */
+  public int getWeight() {
+    return length + OVERHEAD_BYTES;
+  }
+}

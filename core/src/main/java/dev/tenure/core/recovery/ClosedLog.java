@@ -1,0 +1,118 @@
+package dev.tenure.core.recovery;
+
+import dev.tenure.core.cluster.ClusterContext;
+import dev.tenure.core.lease.Lease;
+import dev.tenure.core.log.EntryWindow;
+import dev.tenure.core.log.LogEntry;
+import dev.tenure.core.log.LogPoint;
+import dev.tenure.core.log.RecordIndex;
+import dev.tenure.core.port.Cancellable;
+import dev.tenure.core.segment.Segment;
+import dev.tenure.core.segment.SegmentScan;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The records of a closed log, indexed by object. It starts from this disk's copies and fills what
+ * they lack from segments.
+ *
+ * <p>Invariant: an index covers exactly the floor through the closed end, or is empty because the
+ * log is drained. Thread: the loop.
+ */
+final class ClosedLog {
+  private static final Logger LOGGER = LoggerFactory.getLogger(ClosedLog.class);
+
+  private final RecoveryContext context;
+  private final ClusterContext cluster;
+  private final Lease lease;
+  private final EntryWindow entries;
+  private final List<Consumer<RecordIndex>> waiters = new ArrayList<>();
+  private Cancellable pending = Cancellable.NONE;
+  private @Nullable RecordIndex index;
+
+  ClosedLog(RecoveryContext context, Lease closed) {
+    this.context = context;
+    this.cluster = context.cluster();
+    this.lease = closed;
+    this.entries = context.copies().mergeEntries(closed.incarnation(), closed.floor().offset());
+  }
+
+  /** Runs {@code callback} once the log is loaded, which may be at once. */
+  void getIndex(Consumer<RecordIndex> callback) {
+    if (index == null) {
+      waiters.add(callback);
+    } else {
+      callback.accept(index);
+    }
+  }
+
+  void handleDrained() {
+    pending.cancel();
+    publishIndex(new RecordIndex(List.of()));
+  }
+
+  void load() {
+    long gapOffset = entries.findGap(lease.floor().offset());
+    if (index != null) {
+      return;
+    }
+    if (gapOffset >= lease.getClosure().endOffset()) {
+      int entryCount = (int) (lease.getClosure().endOffset() - lease.floor().offset());
+      List<LogEntry> covered =
+          entries
+              .getRun(lease.floor().offset(), Integer.MAX_VALUE)
+              .entries()
+              .subList(0, entryCount);
+      cluster.scheduler().runInBackground(() -> new RecordIndex(covered), this::publishIndex);
+      return;
+    }
+    cluster.events().recordEvent("tail_filled_from_segments");
+    LogPoint start = gapOffset >= lease.uploaded().offset() ? lease.uploaded() : lease.floor();
+    pending =
+        SegmentScan.start(
+            cluster.recoveryBucket(),
+            cluster.scheduler(),
+            lease.incarnation(),
+            start,
+            this::mergeSegment,
+            this::handleScanEnd);
+  }
+
+  private boolean mergeSegment(Segment segment) {
+    entries.merge(segment.run());
+    return entries.findGap(segment.run().getEndOffset()) < lease.getClosure().endOffset();
+  }
+
+  private void handleScanEnd(SegmentScan.End end) {
+    if (entries.findGap(lease.floor().offset()) >= lease.getClosure().endOffset()) {
+      load();
+      return;
+    }
+    // Either a drain has deleted the segments, which this read reports, or the bucket is damaged.
+    context
+        .leases()
+        .readAgain(
+            lease.incarnation(),
+            current -> {
+              if (current.lease().state() != Lease.State.DRAINED) {
+                LOGGER.error("cannot load closed log {}: {}", lease.incarnation(), end);
+                cluster.events().recordEvent("segment_damaged");
+                pending =
+                    cluster.scheduler().schedule(cluster.config().getLeaseNanos(), this::load);
+              }
+            });
+  }
+
+  private void publishIndex(RecordIndex loaded) {
+    if (index == null) {
+      index = loaded;
+      List<Consumer<RecordIndex>> callbacks = List.copyOf(waiters);
+      waiters.clear();
+      callbacks.forEach(callback -> callback.accept(loaded));
+    }
+  }
+}

@@ -1,0 +1,401 @@
+package dev.tenure.core.replication;
+
+import dev.tenure.core.cluster.ClusterContext;
+import dev.tenure.core.cluster.ReplicatedLog;
+import dev.tenure.core.journal.CopyStore;
+import dev.tenure.core.journal.LogCopy;
+import dev.tenure.core.lease.Lease;
+import dev.tenure.core.lease.LeaseDirectory;
+import dev.tenure.core.lease.OwnLease;
+import dev.tenure.core.lease.StoredLease;
+import dev.tenure.core.log.EntryRun;
+import dev.tenure.core.log.EntryWindow;
+import dev.tenure.core.log.LogEntry;
+import dev.tenure.core.membership.FailureDetector;
+import dev.tenure.core.membership.Membership;
+import dev.tenure.core.model.IncarnationId;
+import dev.tenure.core.model.InvariantViolationException;
+import dev.tenure.core.model.ObjectKey;
+import dev.tenure.core.model.Peer;
+import dev.tenure.core.peer.Service;
+import dev.tenure.core.port.PeerNetwork.Lane;
+import dev.tenure.wire.ByteReader;
+import dev.tenure.wire.ByteWriter;
+import java.util.List;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The writer of one incarnation's log. It batches records, sends them to the journal, the followers
+ * and the bucket, and decides commits (R1) and barriers (R2).
+ *
+ * <p>Invariant: after {@link #stop}, which precedes any seal of its own copy, nothing commits and
+ * no barrier completes. Thread: the loop.
+ */
+public final class OwnerLog implements ReplicatedLog, OwnLease.Holder, SegmentUploader.Listener {
+  private static final Logger LOGGER = LoggerFactory.getLogger(OwnerLog.class);
+  private static final int MAX_BATCH_BYTES = 256 << 10;
+
+  public interface Listener {
+    void handleLeaseCreated();
+
+    void handleLogProgress();
+
+    /** The lease has been revoked; {@code cause} says how that was learned. */
+    void handleFenced(String cause);
+  }
+
+  private final ClusterContext context;
+  private final IncarnationId incarnation;
+  private final CopyStore copies;
+  private final LeaseDirectory leases;
+  private final Listener listener;
+  private final LogCopy localCopy;
+  private final EntryWindow entries;
+  private final OwnLease lease;
+  private final SegmentUploader uploader;
+  private final Ensemble ensemble = new Ensemble();
+  private final EnsemblePlanner planner;
+  private final ByteWriter batch = new ByteWriter(4096);
+  private final ByteWriter message = new ByteWriter(4096);
+  private final Runnable deferredFlush = this::flush;
+  private long committedEnd;
+  private long checkpointedEnd;
+  private long checkpointTarget;
+  private long requestedBarrier;
+  private long startedBarrier;
+  private long completedBarrier;
+  private long previousTickEnd;
+  private long previousTickBarrier;
+  private boolean quorumStalled;
+  private boolean barrierStalled;
+  private boolean readingLease;
+  private boolean flushDeferred;
+  private boolean reportedPaused;
+  private boolean emptying;
+  private boolean stopped;
+
+  public OwnerLog(
+      ClusterContext context,
+      IncarnationId incarnation,
+      CopyStore copies,
+      LeaseDirectory leases,
+      Membership membership,
+      FailureDetector detector,
+      Listener listener) {
+    this.context = context;
+    this.incarnation = incarnation;
+    this.copies = copies;
+    this.leases = leases;
+    this.listener = listener;
+    this.localCopy = copies.openCopy(incarnation, EnsemblePlanner.LOCAL_COPY_ID, 0);
+    this.entries = localCopy.getEntries();
+    this.lease = new OwnLease(context, incarnation, this);
+    this.uploader = new SegmentUploader(context, incarnation, entries, this);
+    var local = new Replica.Local(context.localPeer(), localCopy);
+    this.planner = new EnsemblePlanner(context, membership, detector, ensemble, local);
+  }
+
+  public void start() {
+    localCopy.setSyncListener(this::updateProgress);
+    context.messenger().register(Service.APPEND_ACK, this::handleAck);
+    lease.renew();
+  }
+
+  public void stop() {
+    stopped = true;
+    lease.stop();
+    uploader.stop();
+    ensemble.close();
+  }
+
+  @Override
+  public IncarnationId getIncarnation() {
+    return incarnation;
+  }
+
+  @Override
+  public long append(ObjectKey objectKey, byte[] record) {
+    if (record.length > MAX_RECORD_BYTES) {
+      throw new InvariantViolationException(
+          "record of object %s has %d bytes, limit is %d"
+              .formatted(objectKey, record.length, MAX_RECORD_BYTES));
+    }
+    if (batch.size() + record.length > MAX_BATCH_BYTES) {
+      closeBatch();
+    }
+    if (!stopped) {
+      LogEntry.writeRecord(batch, objectKey, record);
+      deferFlush();
+    }
+    return entries.getEndOffset();
+  }
+
+  @Override
+  public long getCommittedEnd() {
+    return committedEnd;
+  }
+
+  @Override
+  public long getAppendedEnd() {
+
+    return entries.getEndOffset() + (batch.size() > 0 ? 1 : 0);
+  }
+
+  @Override
+  public long startBarrier() {
+    requestedBarrier = startedBarrier + 1;
+    deferFlush();
+    return requestedBarrier;
+  }
+
+  @Override
+  public long getCompletedBarrier() {
+    return completedBarrier;
+  }
+
+  @Override
+  public boolean isPaused() {
+    return stopped || lease.isExpired();
+  }
+
+  @Override
+  public boolean hasCapacity() {
+    return entries.getWeight() < context.config().maxLogBytes();
+  }
+
+  @Override
+  public long getCheckpointTarget() {
+    return checkpointTarget;
+  }
+
+  @Override
+  public void advanceFloor(long offset) {
+    checkpointedEnd = Math.max(checkpointedEnd, Math.min(offset, entries.getEndOffset()));
+  }
+
+  public OwnLease getLease() {
+    return lease;
+  }
+
+  /** Hurries the floor to the end, after the last object has been released. */
+  public void emptyLog() {
+    emptying = true;
+  }
+
+  public boolean isEmpty() {
+    return entries.getStartOffset() == getAppendedEnd();
+  }
+
+  public LogStatus getStatus() {
+    return new LogStatus(
+        incarnation,
+        isPaused(),
+        ensemble.getCurrent().stream().map(replica -> replica.getPeer().name()).toList(),
+        entries.getStartOffset(),
+        uploader.getUploaded().offset(),
+        committedEnd,
+        getAppendedEnd(),
+        entries.getWeight(),
+        uploader.getUnuploadedBytes());
+  }
+
+  public void tick() {
+    quorumStalled = ensemble.getQuorumEnd() < previousTickEnd;
+    barrierStalled = ensemble.getQuorumBarrier() < previousTickBarrier;
+    ensemble.getRemotes().forEach(remote -> remote.tick(previousTickEnd));
+    previousTickEnd = entries.getEndOffset();
+    previousTickBarrier = startedBarrier;
+    checkpointTarget = uploader.updateCheckpointTarget();
+    // Publishing a floor early frees memory; stores limit a key to about one write a second.
+    boolean needsSpace = emptying || entries.getWeight() > context.config().maxLogBytes() / 2;
+    if (needsSpace && uploader.updateFloor(checkpointedEnd).offset() > entries.getStartOffset()) {
+      lease.renewIfOlderThan(emptying ? 0 : context.config().getRenewalIntervalNanos() / 3);
+    }
+    planEnsemble();
+    reportPauseChange();
+  }
+
+  /** Reconsiders the followers. No change starts that an unavailable bucket could not complete. */
+  public void planEnsemble() {
+    if (!stopped
+        && (ensemble.getPhase() != Ensemble.Phase.STABLE
+            || !lease.isWriteSlowerThan(10 * ClusterContext.TICK_NANOS))) {
+      planner.planChange(uploader.getUploaded().offset(), entries.getEndOffset());
+    }
+    updateProgress();
+  }
+
+  @Override
+  public OwnLease.Content createContent() {
+    return new OwnLease.Content(
+        ensemble.createLeaseEnsemble(),
+        planner.getSettledCopyId(),
+        uploader.updateFloor(checkpointedEnd),
+        uploader.getUploaded());
+  }
+
+  @Override
+  public void handlePublished(StoredLease stored) {
+    leases.observe(stored);
+    if (stopped) {
+      return;
+    }
+    leases.announce(stored, ensemble.getRemotes().stream().map(Replica::getPeer).toList());
+    if (ensemble.handleLeasePublished()) {
+      context.events().recordEvent("ensemble_changed");
+      LOGGER.info(
+          "ensemble changed: incarnation={}, members={}", incarnation, getStatus().ensemble());
+    }
+    entries.trimBelow(stored.lease().floor().offset());
+    uploader.deleteSegmentsBelow(stored.lease().floor());
+    if (stored.lease().counter() == 1) {
+      listener.handleLeaseCreated();
+    }
+    updateProgress();
+    reportPauseChange();
+    listener.handleLogProgress();
+  }
+
+  @Override
+  public void handleSuperseded() {
+    listener.handleFenced("another node wrote the lease");
+  }
+
+  @Override
+  public void handleUploaded() {
+    localCopy.advanceUploaded(uploader.getUploaded());
+    if (uploader.getUploaded().offset() > committedEnd) {
+      context.events().recordEvent("committed_by_bucket");
+    }
+    updateProgress();
+  }
+
+  @Override
+  public void handleFenced() {
+    listener.handleFenced("a recoverer's segment is in the next slot");
+  }
+
+  private void deferFlush() {
+    if (!flushDeferred) {
+      flushDeferred = true;
+      context.scheduler().defer(deferredFlush);
+    }
+  }
+
+  private void flush() {
+    flushDeferred = false;
+    closeBatch();
+    startedBarrier = requestedBarrier;
+    updateProgress();
+  }
+
+  private void closeBatch() {
+    if (batch.size() > 0 && !stopped) {
+      var entry = new LogEntry(batch.toByteArray(), 0, batch.size());
+      batch.truncate(0);
+      entries.append(entry);
+      uploader.recordAppend(entry.getWeight());
+      copies.syncCopy(localCopy);
+    }
+  }
+
+  private void handleAck(Peer sender, ByteReader reader) {
+    AppendAck ack = AppendAck.read(reader);
+    if (stopped || !ack.incarnation().equals(incarnation)) {
+      return;
+    }
+    if (ack.status() == AppendAck.Status.SEALED) {
+      listener.handleFenced("the copy on " + sender + " is sealed");
+      return;
+    }
+    for (RemoteReplica remote : ensemble.getRemotes()) {
+      if (remote.getPeer().processId().equals(sender.processId())) {
+        remote.handleAck(ack);
+      }
+    }
+    updateProgress();
+  }
+
+  /** Applies every rule that a new entry, sync, acknowledgement or upload can trigger. */
+  private void updateProgress() {
+    if (stopped) {
+      return;
+    }
+    long uploadedEnd = uploader.getUploaded().offset();
+    long newCommittedEnd = Math.max(committedEnd, Math.max(uploadedEnd, ensemble.getQuorumEnd()));
+    long newBarrier =
+        Math.max(completedBarrier, Math.min(startedBarrier, ensemble.getQuorumBarrier()));
+    boolean progressed = newCommittedEnd > committedEnd || newBarrier > completedBarrier;
+    committedEnd = newCommittedEnd;
+    completedBarrier = newBarrier;
+    localCopy.advanceCommitMark(committedEnd);
+    if (ensemble.advanceChange(committedEnd, uploadedEnd)) {
+      context.events().recordEvent("joint_ensemble");
+      lease.renew();
+    }
+    sendAppends();
+    boolean needsBucket = !ensemble.hasQuorumSize();
+    uploader.uploadIfDue(needsBucket || quorumStalled || emptying);
+    if (completedBarrier < startedBarrier && (needsBucket || barrierStalled)) {
+      confirmBarrierByLease();
+    }
+    if (progressed) {
+      listener.handleLogProgress();
+    }
+  }
+
+  private void sendAppends() {
+    long nowNanos = context.getNowNanos();
+    List<RemoteReplica> remotes = ensemble.getRemotes();
+    for (RemoteReplica remote : remotes) {
+      EntryRun run;
+      while ((run = remote.takeNextRun(entries, startedBarrier, nowNanos)) != null) {
+        message.truncate(0);
+        new Append(
+                incarnation,
+                remote.isOpened() ? 0 : remote.getCopyId(),
+                committedEnd,
+                entries.getStartOffset(),
+                uploader.getUploaded(),
+                startedBarrier,
+                run)
+            .write(message);
+        context.messenger().send(remote.getPeer(), Lane.REPLICATION, Service.APPEND, message);
+      }
+    }
+  }
+
+  private void confirmBarrierByLease() {
+    if (readingLease) {
+      return;
+    }
+    readingLease = true;
+    long barrier = startedBarrier;
+    leases.readAgain(
+        incarnation,
+        stored -> {
+          readingLease = false;
+          if (!stopped && stored.lease().state() == Lease.State.ACTIVE) {
+            context.events().recordEvent("barrier_by_lease");
+            completedBarrier = Math.max(completedBarrier, barrier);
+            updateProgress();
+            listener.handleLogProgress();
+          }
+        });
+  }
+
+  private void reportPauseChange() {
+    if (stopped || !lease.isCreated() || isPaused() == reportedPaused) {
+      return;
+    }
+    reportedPaused = !reportedPaused;
+    context.events().recordEvent(reportedPaused ? "lease_expired" : "lease_resumed");
+    LOGGER.warn(
+        reportedPaused
+            ? "paused: incarnation={}, cause=no renewal succeeded within the lease duration"
+            : "resumed with the same epochs: incarnation={}",
+        incarnation);
+    listener.handleLogProgress();
+  }
+}

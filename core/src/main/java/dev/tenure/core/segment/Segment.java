@@ -1,0 +1,75 @@
+package dev.tenure.core.segment;
+
+import dev.tenure.core.bucket.Envelope;
+import dev.tenure.core.log.EntryRun;
+import dev.tenure.core.log.LogPoint;
+import dev.tenure.core.model.IncarnationId;
+import dev.tenure.core.model.Verdict;
+import dev.tenure.wire.ByteReader;
+import dev.tenure.wire.ByteWriter;
+import dev.tenure.wire.MalformedDataException;
+import java.util.List;
+import java.util.Locale;
+
+/** A run of one log in the bucket. It starts at the offset where the previous slot ends. */
+public record Segment(IncarnationId incarnation, long slot, Kind kind, EntryRun run) {
+  private static final Envelope ENVELOPE = new Envelope("segment", "TNSG", 1, 64 << 20);
+
+  /** Every kind but {@link #DATA} fences the owner, so its key is never deleted (R9). */
+  public enum Kind {
+    /** Written by the owner. */
+    DATA,
+    /** Written by a recoverer that has more entries than fit in one segment. */
+    RECOVERED,
+    FINAL_COMPLETE,
+    FINAL_POSSIBLE_LOSS;
+
+    public static Kind getFinalKind(Verdict verdict) {
+      return verdict == Verdict.COMPLETE ? FINAL_COMPLETE : FINAL_POSSIBLE_LOSS;
+    }
+
+    public boolean isFinal() {
+      return this == FINAL_COMPLETE || this == FINAL_POSSIBLE_LOSS;
+    }
+  }
+
+  public static String getPrefix(IncarnationId incarnation) {
+    return "logs/" + incarnation + "/";
+  }
+
+  public static String getKey(IncarnationId incarnation, long slot) {
+    return getPrefix(incarnation) + String.format(Locale.ROOT, "%012d", slot);
+  }
+
+  public LogPoint getEndPoint() {
+    return new LogPoint(run.getEndOffset(), slot + 1);
+  }
+
+  /** Returns this segment with the same end offset and no entries. */
+  public Segment removeEntries() {
+    return new Segment(incarnation, slot, kind, new EntryRun(run.getEndOffset(), List.of()));
+  }
+
+  public byte[] encode() {
+    var writer = new ByteWriter(run.getWeight() + 32);
+    run.write(writer.writeUuid(incarnation.value()).writeVarint(slot).writeEnum(kind));
+    return ENVELOPE.wrap(writer);
+  }
+
+  /** Throws a {@link MalformedDataException} that names {@code key} if the bytes are damaged. */
+  public static Segment decode(String key, byte[] stored) {
+    ByteReader reader = ENVELOPE.unwrap(key, stored);
+    try {
+      var segment =
+          new Segment(
+              new IncarnationId(reader.readUuid()),
+              reader.readVarint(),
+              reader.readEnum(Kind.values()),
+              EntryRun.read(reader));
+      reader.expectEnd();
+      return segment;
+    } catch (MalformedDataException e) {
+      throw new MalformedDataException("cannot read segment " + key + ": " + e.getMessage(), e);
+    }
+  }
+}

@@ -1,0 +1,142 @@
+package dev.tenure.core.segment;
+
+import dev.tenure.core.bucket.BucketClient;
+import dev.tenure.core.log.LogPoint;
+import dev.tenure.core.model.IncarnationId;
+import dev.tenure.core.port.Bucket.Found;
+import dev.tenure.core.port.Cancellable;
+import dev.tenure.core.port.Scheduler;
+import dev.tenure.wire.MalformedDataException;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+
+/**
+ * Reads a log's slots upward, several at a time, and delivers them in order. It probes keys and
+ * never uses a listing, which could miss a slot.
+ */
+public final class SegmentScan implements Cancellable {
+  private static final int MIN_WINDOW = 4;
+  private static final int MAX_WINDOW = 24;
+
+  public sealed interface End {}
+
+  /** The visitor returned false, or a final segment was delivered. */
+  public record Stopped() implements End {}
+
+  public record FreeSlot() implements End, SlotContent {}
+
+  public record Damaged(String reason) implements End, SlotContent {}
+
+  private sealed interface SlotContent {}
+
+  private record Decoded(Segment segment) implements SlotContent {}
+
+  private final BucketClient bucket;
+  private final Scheduler scheduler;
+  private final IncarnationId incarnation;
+  private final Predicate<Segment> visitor;
+  private final Consumer<End> onEnd;
+  private final Map<Long, SlotContent> contentBySlot = new HashMap<>();
+  private LogPoint next;
+  private long nextRequestedSlot;
+  private int window = MIN_WINDOW;
+  private boolean done;
+
+  private SegmentScan(
+      BucketClient bucket,
+      Scheduler scheduler,
+      IncarnationId incarnation,
+      LogPoint start,
+      Predicate<Segment> visitor,
+      Consumer<End> onEnd) {
+    this.bucket = bucket;
+    this.scheduler = scheduler;
+    this.incarnation = incarnation;
+    this.visitor = visitor;
+    this.onEnd = onEnd;
+    this.next = start;
+    this.nextRequestedSlot = start.slot();
+  }
+
+  /** A segment that was emptied after the drain is delivered as such, with no entries. */
+  public static Cancellable start(
+      BucketClient bucket,
+      Scheduler scheduler,
+      IncarnationId incarnation,
+      LogPoint start,
+      Predicate<Segment> visitor,
+      Consumer<End> onEnd) {
+    var scan = new SegmentScan(bucket, scheduler, incarnation, start, visitor, onEnd);
+    scan.requestSlots();
+    return scan;
+  }
+
+  @Override
+  public void cancel() {
+    done = true;
+  }
+
+  private void requestSlots() {
+    while (!done && nextRequestedSlot < next.slot() + window) {
+      long slot = nextRequestedSlot++;
+      bucket.get(
+          Segment.getKey(incarnation, slot),
+          found ->
+              scheduler.runInBackground(
+                  () -> decodeSlot(slot, found), content -> handleSlot(slot, content)));
+    }
+  }
+
+  private SlotContent decodeSlot(long slot, Optional<Found> found) {
+    if (found.isEmpty()) {
+      return new FreeSlot();
+    }
+    String key = Segment.getKey(incarnation, slot);
+    try {
+      Segment segment = Segment.decode(key, found.get().body());
+      return segment.slot() == slot && segment.incarnation().equals(incarnation)
+          ? new Decoded(segment)
+          : new Damaged(key + " holds " + Segment.getKey(segment.incarnation(), segment.slot()));
+    } catch (MalformedDataException e) {
+      return new Damaged(String.valueOf(e.getMessage()));
+    }
+  }
+
+  private void handleSlot(long slot, SlotContent content) {
+    contentBySlot.put(slot, content);
+    while (!done && contentBySlot.containsKey(next.slot())) {
+      switch (contentBySlot.remove(next.slot())) {
+        case FreeSlot freeSlot -> finish(freeSlot);
+        case Damaged damaged -> finish(damaged);
+        case Decoded(Segment segment) -> deliver(segment);
+      }
+    }
+    requestSlots();
+  }
+
+  private void deliver(Segment segment) {
+    if (segment.run().startOffset() != next.offset() && !segment.run().entries().isEmpty()) {
+      finish(
+          new Damaged(
+              "segment %s starts at offset %d, expected %d"
+                  .formatted(
+                      Segment.getKey(incarnation, segment.slot()),
+                      segment.run().startOffset(),
+                      next.offset())));
+      return;
+    }
+    next = segment.getEndPoint();
+    window = Math.min(MAX_WINDOW, window + 1);
+    if (!visitor.test(segment) || segment.kind().isFinal()) {
+      finish(new Stopped());
+    }
+  }
+
+  private void finish(End end) {
+    done = true;
+    onEnd.accept(end);
+  }
+}
