@@ -79,7 +79,9 @@ public final class RecoveryCoordinator {
   }
 
   public boolean isRemoved(IncarnationId incarnation) {
-    return track(incarnation).isDrainDone();
+    TrackedLog log = track(incarnation);
+    log.keepTracking(2 * ClusterContext.TICK_NANOS);
+    return log.isDrainDone();
   }
 
   public List<RecoveryStatus> getRecoveries() {
@@ -214,13 +216,16 @@ public final class RecoveryCoordinator {
     IncarnationId incarnation = lease.incarnation();
     if (!context.copies().getCopies(incarnation).isEmpty()) {
       context.copies().seal(incarnation);
+      track(incarnation);
     }
     if (lease.state() == Lease.State.DRAINED) {
       tails.handleDrained(incarnation);
     }
-    TrackedLog log = track(incarnation);
-    // The writer of the lease announces it first.
-    cluster.scheduler().defer(log::advance);
+    TrackedLog log = logs.get(incarnation);
+    if (log != null) {
+      // The writer of the lease announces it first.
+      cluster.scheduler().defer(log::advance);
+    }
   }
 
   private TrackedLog trackMember(Member member) {

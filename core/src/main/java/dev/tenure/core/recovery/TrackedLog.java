@@ -96,7 +96,10 @@ final class TrackedLog {
   }
 
   boolean isDrainDone() {
-    return drain == Step.DONE;
+    Observation known = context.leases().find(incarnation);
+    return known != null
+        && known.getLease().state() == Lease.State.DRAINED
+        && drain != Step.RUNNING;
   }
 
   /** Whether discarding this disk could lose a write of the log, or delay its recovery. */

@@ -30,7 +30,7 @@ public final class SegmentScan implements Cancellable {
 
   public record Damaged(String reason) implements End, SlotContent {}
 
-  private sealed interface SlotContent {}
+  sealed interface SlotContent {}
 
   private record Decoded(Segment segment) implements SlotContent {}
 
