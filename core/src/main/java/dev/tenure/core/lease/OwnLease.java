@@ -102,7 +102,11 @@ public final class OwnLease {
   }
 
   public boolean isExpired() {
-    return context.getNowNanos() - expiryNanos >= 0;
+    return getRemainingNanos() == 0;
+  }
+
+  public long getRemainingNanos() {
+    return Math.max(0, expiryNanos - context.getNowNanos());
   }
 
   /** Returns for how long this node's lease writes have succeeded without an interruption. */

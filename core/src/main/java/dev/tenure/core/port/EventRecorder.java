@@ -4,4 +4,7 @@ package dev.tenure.core.port;
 public interface EventRecorder {
   /** Counts one occurrence. {@code eventName} is a snake_case constant. */
   void recordEvent(String eventName);
+
+  /** Reports the time from the end of a batch of records to its commit. */
+  default void recordCommitLatency(long nanos) {}
 }

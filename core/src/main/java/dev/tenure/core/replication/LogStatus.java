@@ -13,6 +13,7 @@ import java.util.List;
 public record LogStatus(
     IncarnationId incarnation,
     boolean paused,
+    long leaseRemainingMillis,
     List<String> ensemble,
     long floorOffset,
     long uploadedEnd,

@@ -22,6 +22,7 @@ import dev.tenure.core.port.PeerNetwork.Lane;
 import dev.tenure.wire.ByteReader;
 import dev.tenure.wire.ByteWriter;
 import java.util.List;
+import org.agrona.collections.LongArrayQueue;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -59,6 +60,10 @@ public final class OwnerLog implements ReplicatedLog, OwnLease.Holder, SegmentUp
   private final ByteWriter batch = new ByteWriter(4096);
   private final ByteWriter message = new ByteWriter(4096);
   private final Runnable deferredFlush = this::flush;
+
+  /** When each uncommitted entry was appended. */
+  private final LongArrayQueue appendNanos = new LongArrayQueue();
+
   private long committedEnd;
   private long checkpointedEnd;
   private long checkpointTarget;
@@ -191,6 +196,7 @@ public final class OwnerLog implements ReplicatedLog, OwnLease.Holder, SegmentUp
     return new LogStatus(
         incarnation,
         isPaused(),
+        lease.getRemainingNanos() / 1_000_000,
         ensemble.getCurrent().stream().map(replica -> replica.getPeer().name()).toList(),
         entries.getStartOffset(),
         uploader.getUploaded().offset(),
@@ -295,6 +301,7 @@ public final class OwnerLog implements ReplicatedLog, OwnLease.Holder, SegmentUp
       var entry = new LogEntry(batch.toByteArray(), 0, batch.size());
       batch.truncate(0);
       entries.append(entry);
+      appendNanos.addLong(context.getNowNanos());
       uploader.recordAppend(entry.getWeight());
       copies.syncCopy(localCopy);
     }
@@ -327,7 +334,9 @@ public final class OwnerLog implements ReplicatedLog, OwnLease.Holder, SegmentUp
     long newBarrier =
         Math.max(completedBarrier, Math.min(startedBarrier, ensemble.getQuorumBarrier()));
     boolean progressed = newCommittedEnd > committedEnd || newBarrier > completedBarrier;
-    committedEnd = newCommittedEnd;
+    for (; committedEnd < newCommittedEnd; committedEnd++) {
+      context.events().recordCommitLatency(context.getNowNanos() - appendNanos.pollLong());
+    }
     completedBarrier = newBarrier;
     localCopy.advanceCommitMark(committedEnd);
     if (ensemble.advanceChange(committedEnd, uploadedEnd)) {
