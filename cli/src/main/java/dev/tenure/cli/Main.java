@@ -1,5 +1,6 @@
 package dev.tenure.cli;
 
+import dev.tenure.cli.doctor.DoctorCommand;
 import dev.tenure.cli.emulator.EmulatorCommand;
 import dev.tenure.harness.bench.BenchCommand;
 import dev.tenure.harness.bench.BenchMergeCommand;
@@ -30,6 +31,7 @@ import picocli.CommandLine.UnmatchedArgumentException;
       EmulatorCommand.class,
       BenchCommand.class,
       BenchMergeCommand.class,
+      DoctorCommand.class,
       CommandLine.HelpCommand.class,
     })
 public final class Main {

@@ -1,0 +1,90 @@
+package dev.tenure.node.probe;
+
+import dev.tenure.node.config.OperatorException;
+import dev.tenure.node.probe.CheckResult.Status;
+import dev.tenure.node.s3.BlockingBucket;
+import dev.tenure.node.s3.S3Store;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The checks that a node passes before it writes to the bucket. They run beside the rest of its
+ * start-up. A store that gives no conclusive answer is neither accepted nor refused: the node
+ * waits, as it would for its first lease.
+ */
+public final class StartupProbe implements AutoCloseable {
+  private static final Logger LOGGER = LoggerFactory.getLogger(StartupProbe.class);
+  private static final int WRITER_COUNT = 4;
+  private static final int SYNC_COUNT = 3;
+  private static final Duration REPORT_INTERVAL = Duration.ofSeconds(15);
+
+  private final CompletableFuture<Optional<CheckResult>> failure = new CompletableFuture<>();
+  private volatile boolean closed;
+
+  private StartupProbe() {}
+
+  /** Starts the checks and returns at once. {@code dataDirectory} must exist. */
+  public static StartupProbe start(S3Store store, Path dataDirectory) {
+    var bucket = new BlockingBucket(store, "probe", StoreProbe.getConnectionCount(WRITER_COUNT));
+    var storeProbe = new StoreProbe(bucket, WRITER_COUNT, 1, REPORT_INTERVAL);
+    var probe = new StartupProbe();
+    Thread.ofPlatform()
+        .name("startup-probe")
+        .daemon()
+        .uncaughtExceptionHandler((_, error) -> probe.failure.completeExceptionally(error))
+        .start(() -> probe.run(storeProbe, dataDirectory));
+    return probe;
+  }
+
+  private void run(StoreProbe storeProbe, Path dataDirectory) {
+    List<CheckResult> results = List.of(DiskProbe.check(dataDirectory, SYNC_COUNT));
+    logWarning(results.getFirst());
+    while (findStatus(results, Status.FAIL).isEmpty() && !closed) {
+      results = storeProbe.runRequiredChecks();
+      if (results.stream().allMatch(CheckResult::isAcceptable)) {
+        break;
+      }
+      findStatus(results, Status.UNKNOWN)
+          .ifPresent(result -> LOGGER.warn("waiting for the bucket: {}", result.detail()));
+    }
+    failure.complete(findStatus(results, Status.FAIL));
+    CheckResult deletion = storeProbe.deleteKeys();
+    if (!closed) {
+      logWarning(deletion);
+    }
+  }
+
+  private static Optional<CheckResult> findStatus(List<CheckResult> results, Status status) {
+    return results.stream().filter(result -> result.status() == status).findFirst();
+  }
+
+  private static void logWarning(CheckResult result) {
+    if (result.status() != Status.PASS) {
+      LOGGER.warn("start-up check '{}': {}", result.check(), result.detail());
+    }
+  }
+
+  /**
+   * Blocks for as long as the bucket is unavailable.
+   *
+   * @throws OperatorException if the store or the disk is unfit, or if the probe was closed
+   */
+  public void waitUntilPassed() {
+    Optional<CheckResult> result = failure.join();
+    if (result.isPresent()) {
+      throw new OperatorException(
+          "start-up check '%s' failed: %s".formatted(result.get().check(), result.get().detail()));
+    }
+  }
+
+  @Override
+  public void close() {
+    failure.complete(Optional.of(new CheckResult("store", Status.UNKNOWN, "the node is stopping")));
+    closed = true;
+  }
+}

@@ -1,0 +1,156 @@
+package dev.tenure.node.s3;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tenure.core.port.Bucket.Absent;
+import dev.tenure.core.port.Bucket.Entry;
+import dev.tenure.core.port.Bucket.Failure;
+import dev.tenure.core.port.Bucket.Found;
+import dev.tenure.core.port.Bucket.Page;
+import dev.tenure.core.port.Bucket.Rejected;
+import dev.tenure.core.port.Bucket.Stored;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.net.URI;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Each emulator fault, as the bucket port reports it. */
+@Timeout(60)
+final class S3BucketFaultTest {
+  private static final byte[] BODY = {1, 2, 3, 4};
+
+  private EmulatedStore store;
+  private BlockingBucket bucket;
+
+  @BeforeEach
+  void startStore(@TempDir Path directory) throws IOException {
+    store = new EmulatedStore(directory);
+    bucket = new BlockingBucket(store.getStore(), "test", 1);
+  }
+
+  @AfterEach
+  void stopStore() throws IOException {
+    store.close();
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          {'outage': 'error'}                        | 503
+          {'outage': 'writes'}                       | 503
+          {'outage': 'reset'}                        | 0
+          {'outage': 'hang'}                         | 0
+          {'slowDownRate': 1}                        | 503
+          {'accessDenied': true}                     | 403
+          {'outage': 'error', 'nodes': ['node-1']}   | 503
+          """)
+  void reportsAFailureAfterOneAttemptAndRecovers(String faults, int expectedStatus) {
+    store.setFaults(faults);
+    assertThat(((Failure) bucket.put("key", null, BODY)).status()).isEqualTo(expectedStatus);
+    assertThat(store.getRequestCount()).isOne();
+    store.setFaults("{}");
+    assertThat(bucket.put("key", null, BODY)).isInstanceOf(Stored.class);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          {'spurious409Rate': 1}         | 409
+          {'spurious412Rate': 1}         | 412
+          {'conflictRuns': {'rate': 1}}  | 409
+          """)
+  void reportsASpuriousRejection(String faults, int expectedStatus) {
+    store.setFaults(faults);
+    assertThat(bucket.put("key", null, BODY)).isEqualTo(new Rejected(expectedStatus));
+    assertThat(bucket.get("key")).isEqualTo(new Absent());
+  }
+
+  @Test
+  void doesNotRepeatAReadOnAConnectionThatWasReset() {
+    bucket.get("key");
+    store.setFaults("{'outage': 'reset'}");
+    assertThat(bucket.get("key")).isInstanceOf(Failure.class);
+    assertThat(store.getRequestCount()).isEqualTo(2);
+  }
+
+  @Test
+  void neverReportsADeniedReadAsAbsent() {
+    store.setFaults("{'accessDenied': true}");
+    assertThat(bucket.get("key")).isInstanceOf(Failure.class);
+  }
+
+  @Test
+  void appliesAWriteThatFailed() {
+    store.setFaults("{'appliedThenFailedRate': 1, 'seed': 1}");
+    for (int index = 0; index < 4; index++) {
+      assertThat(bucket.put("key" + index, null, BODY)).isNotInstanceOf(Stored.class);
+      assertThat(((Found) bucket.get("key" + index)).body()).isEqualTo(BODY);
+    }
+  }
+
+  @Test
+  void appliesAWriteThatTimedOut() {
+    store.setFaults("{'delayedApplyRate': 1, 'delayedApplyMillis': 2000}");
+    assertThat(((Failure) bucket.put("key", null, BODY)).reason()).contains("no progress");
+    store.setFaults("{'latencyMillis': 20}");
+    while (!(bucket.get("key") instanceof Found found)) {
+      Thread.onSpinWait();
+    }
+    assertThat(found.body()).isEqualTo(BODY);
+  }
+
+  @Test
+  void reportsAnIncompleteOrUnrangedBodyAsAFailure() {
+    bucket.put("key", null, BODY);
+    store.setFaults("{'truncatedBodyRate': 1}");
+    assertThat(bucket.get("key")).isInstanceOf(Failure.class);
+    assertThat(bucket.list("", "")).isInstanceOf(Failure.class);
+    store.setFaults("{'ignoreRange': true}");
+    assertThat(bucket.getRange("key", 1, 2)).isInstanceOf(Failure.class);
+  }
+
+  @Test
+  void listsEveryKeyThroughShortAndEmptyPages() {
+    List<String> expectedKeys = List.of("a", "b", "c", "d", "e", "f", "g");
+    expectedKeys.forEach(key -> bucket.put(key, null, BODY));
+    store.setFaults("{'maxListKeys': 2, 'emptyListPageRate': 0.7, 'seed': 1}");
+    List<String> keys = new ArrayList<>();
+    for (boolean truncated = true; truncated; ) {
+      var page = (Page) bucket.list("", keys.isEmpty() ? "" : keys.getLast());
+      assertThat(page.entries()).hasSizeBetween(1, 2);
+      page.entries().stream().map(Entry::key).forEach(keys::add);
+      truncated = page.truncated();
+    }
+    assertThat(keys).isEqualTo(expectedKeys);
+  }
+
+  @Test
+  void abortsAnUploadThatTheServerDoesNotRead() throws IOException {
+    try (var server = new ServerSocket(0, 1, InetAddress.getByName("127.0.0.1"));
+        var stalledStore =
+            new S3Store(
+                S3Config.createWithKey(
+                    "s3://bucket",
+                    URI.create("http://127.0.0.1:" + server.getLocalPort()),
+                    "a",
+                    "b"),
+                "test")) {
+      var result = new BlockingBucket(stalledStore, "test", 1).put("key", null, new byte[16 << 20]);
+      assertThat(((Failure) result).reason()).contains("no progress");
+    }
+  }
+}
