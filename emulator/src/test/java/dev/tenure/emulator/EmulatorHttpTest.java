@@ -3,6 +3,7 @@ package dev.tenure.emulator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.URI;
 import java.net.http.HttpClient;
@@ -18,7 +19,8 @@ import tools.jackson.databind.json.JsonMapper;
 
 /** The control endpoints, and the parts of S3 that other tools use but Tenure does not. */
 final class EmulatorHttpTest {
-  private static final InetSocketAddress FREE_PORT = new InetSocketAddress("127.0.0.1", 0);
+  private static final InetSocketAddress FREE_PORT =
+      new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
 
   private final HttpClient client =
       HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();

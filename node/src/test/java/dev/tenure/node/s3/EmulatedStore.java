@@ -2,6 +2,7 @@ package dev.tenure.node.s3;
 
 import dev.tenure.emulator.Emulator;
 import java.io.IOException;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import tools.jackson.databind.json.JsonMapper;
@@ -12,7 +13,9 @@ public final class EmulatedStore implements AutoCloseable {
   private final S3Store store;
 
   public EmulatedStore(Path directory) throws IOException {
-    emulator = Emulator.startWithDirectory(new InetSocketAddress("127.0.0.1", 0), directory);
+    emulator =
+        Emulator.startWithDirectory(
+            new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), directory);
     store =
         new S3Store(
             S3Config.createWithKey("s3://bucket/test", emulator.getEndpoint(), "id", "secret"),

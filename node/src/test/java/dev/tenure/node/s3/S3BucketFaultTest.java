@@ -140,7 +140,7 @@ final class S3BucketFaultTest {
 
   @Test
   void abortsAnUploadThatTheServerDoesNotRead() throws IOException {
-    try (var server = new ServerSocket(0, 1, InetAddress.getByName("127.0.0.1"));
+    try (var server = new ServerSocket(0, 1, InetAddress.getLoopbackAddress());
         var stalledStore =
             new S3Store(
                 S3Config.createWithKey(
