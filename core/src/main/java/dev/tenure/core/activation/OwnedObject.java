@@ -33,7 +33,13 @@ public interface OwnedObject {
   /** Returns the state. It is not available between a hibernation and {@link #loadState}. */
   ObjectState getState();
 
-  /** Reloads the state after {@link ResidentObject#tryHibernate}. On failure the object stops. */
+  /** Replaces the state with an equal one, after a turn that may still touch it was abandoned. */
+  void replaceState(ObjectState state);
+
+  /** Returns how many owners in a row, lately, ended without releasing the object. */
+  int getRecentTakeoverCount();
+
+  /** Reloads the state after {@link ResidentObject#tryHibernate}. On failure it is aborted. */
   void loadState(Runnable onLoaded);
 
   /** Returns the position of the last write, or {@link Position#START} before the first. */

@@ -5,34 +5,34 @@ import dev.tenure.api.Position;
 import dev.tenure.core.bucket.Envelope;
 import dev.tenure.core.model.IncarnationId;
 import dev.tenure.core.model.ObjectKey;
+import dev.tenure.core.model.Verdict;
 import dev.tenure.wire.ByteReader;
 import dev.tenure.wire.ByteWriter;
-import java.util.ArrayList;
-import java.util.List;
+import dev.tenure.wire.MalformedDataException;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
 /**
- * An object's claim and manifest. Every change raises {@code revision} by one.
+ * An object's claim and manifest. Every CAS raises {@code revision} by one, through {@link
+ * #advance} or {@link #createTombstone}; the other methods amend that next revision.
  *
  * @param id null for a tombstone, and for {@link #ABSENT}
- * @param owner null once released
- * @param deletedEpoch the epoch of the last deletion; no write up to it is in the history
  * @param schemaVersion the highest schema version of any write
  */
 public record Head(
-    long revision,
-    @Nullable ObjectId id,
-    @Nullable IncarnationId owner,
-    long epoch,
-    long deletedEpoch,
-    int schemaVersion,
-    List<LossEntry> losses,
-    Manifest manifest) {
+    long revision, @Nullable ObjectId id, Claim claim, int schemaVersion, Manifest manifest) {
   /** Stands for the head of an object that was never activated. */
-  public static final Head ABSENT = new Head(0, null, null, 0, 0, 0, List.of(), Manifest.EMPTY);
+  public static final Head ABSENT = new Head(0, null, Claim.NONE, 0, Manifest.EMPTY);
 
   private static final Envelope ENVELOPE = new Envelope("head", "TNHD", 1, 64 << 20);
+
+  public @Nullable IncarnationId owner() {
+    return claim.owner();
+  }
+
+  public long epoch() {
+    return claim.epoch();
+  }
 
   public Position getLastPosition() {
     return manifest.getLast().position();
@@ -40,63 +40,75 @@ public record Head(
 
   /** Returns the next revision, which holds {@code newManifest} and has the same claim. */
   public Head advance(Manifest newManifest, int addedSchemaVersion) {
-    int newSchemaVersion = Math.max(schemaVersion, addedSchemaVersion);
     return new Head(
-        revision + 1, id, owner, epoch, deletedEpoch, newSchemaVersion, losses, newManifest);
-  }
-
-  /** Returns this revision with a new epoch; an import has no {@code newOwner}. */
-  public Head withNewEpoch(ObjectId objectId, @Nullable IncarnationId newOwner) {
-    return new Head(
-        revision, objectId, newOwner, epoch + 1, deletedEpoch, schemaVersion, losses, manifest);
-  }
-
-  public Head withoutOwner() {
-    return new Head(revision, id, null, epoch, deletedEpoch, schemaVersion, losses, manifest);
-  }
-
-  /** Returns this revision with a loss entry for the end of its epoch (R10). */
-  public Head withLoss(IncarnationId incarnation, int maxLossCount) {
-    var all = new ArrayList<>(losses);
-    all.add(new LossEntry(incarnation, epoch, getLastPosition()));
-    var latest = List.copyOf(all.subList(Math.max(0, all.size() - maxLossCount), all.size()));
-    return new Head(revision, id, owner, epoch, deletedEpoch, schemaVersion, latest, manifest);
+        revision + 1, id, claim, Math.max(schemaVersion, addedSchemaVersion), newManifest);
   }
 
   /** Returns the next revision, which keeps only the epoch. */
   public Head createTombstone() {
-    return new Head(revision + 1, null, null, epoch, epoch, 0, List.of(), Manifest.EMPTY);
+    return new Head(revision + 1, null, claim.delete(), 0, Manifest.EMPTY);
+  }
+
+  /** Starts a new epoch. An import has no {@code newOwner}. */
+  public Head withNewEpoch(ObjectId objectId, @Nullable IncarnationId newOwner) {
+    return new Head(revision, objectId, claim.raiseEpoch(newOwner), schemaVersion, manifest);
+  }
+
+  public Head withoutOwner() {
+    return withClaim(claim.release());
+  }
+
+  /** Removes an owner whose log has closed, and declares a possible loss if there is one (R10). */
+  public Head withoutClosedOwner(Verdict verdict, long nowMillis, int maxLossCount) {
+    Claim ended =
+        verdict == Verdict.POSSIBLE_LOSS ? claim.addLoss(getLastPosition(), maxLossCount) : claim;
+    return withClaim(ended.takeOver(nowMillis));
   }
 
   /** Encodes the head. With the revision, {@code writerId} makes the body unique (R4). */
   public byte[] encode(ObjectKey objectKey, UUID writerId) {
     var writer = new ByteWriter(256 + manifest.inline().length());
     objectKey.write(writer);
-    writer.writeUuid(writerId).writeVarint(revision);
-    Fields.writeOptional(writer, id, Fields::writeObjectId);
-    Fields.writeOptional(writer, owner, (value, target) -> target.writeUuid(value.value()));
-    writer.writeVarint(epoch).writeVarint(deletedEpoch).writeVarint(schemaVersion);
-    Fields.writeList(writer, losses, LossEntry::write);
-    manifest.write(writer);
+    write(writer.writeUuid(writerId));
     return ENVELOPE.wrap(writer);
   }
 
   /** Decodes a head, or throws a {@link MalformedDataException} that names its key. */
   public static Head decode(ObjectKey objectKey, byte[] stored) {
     return BlobCodec.decode(
-        ENVELOPE, HistoryKeys.getHeadKey(objectKey), objectKey, stored, Head::read);
+        ENVELOPE,
+        HistoryKeys.getHeadKey(objectKey),
+        objectKey,
+        stored,
+        reader -> {
+          reader.readUuid();
+          return read(reader);
+        });
   }
 
-  private static Head read(ByteReader reader) {
-    reader.readUuid();
-    return new Head(
-        reader.readVarint(),
-        Fields.readOptional(reader, Fields::readObjectId),
-        Fields.readOptional(reader, source -> new IncarnationId(source.readUuid())),
-        reader.readVarint(),
-        reader.readVarint(),
-        Fields.readCount(reader),
-        Fields.readList(reader, LossEntry::read),
-        Manifest.read(reader));
+  /** Writes the fields without the envelope of the stored form. */
+  public void write(ByteWriter writer) {
+    Fields.writeOptional(writer.writeVarint(revision), id, Fields::writeObjectId);
+    claim.write(writer);
+    manifest.write(writer.writeVarint(schemaVersion));
+  }
+
+  public static Head read(ByteReader reader) {
+    var head =
+        new Head(
+            reader.readVarint(),
+            Fields.readOptional(reader, Fields::readObjectId),
+            Claim.read(reader),
+            Fields.readCount(reader),
+            Manifest.read(reader));
+    if (head.getLastPosition().epoch() > head.epoch()) {
+      throw new MalformedDataException(
+          "write %s is beyond epoch %d".formatted(head.getLastPosition(), head.epoch()));
+    }
+    return head;
+  }
+
+  private Head withClaim(Claim newClaim) {
+    return new Head(revision, id, newClaim, schemaVersion, manifest);
   }
 }

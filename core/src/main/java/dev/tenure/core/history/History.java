@@ -32,6 +32,28 @@ public record History(ObjectKey objectKey, Manifest manifest, List<RecordRun> re
     return manifest.epochs().findSurvivingPosition(position, checkpointedSequence);
   }
 
+  /** Whether the epoch table shows that {@code position} is in the history. */
+  public boolean isKnownToContain(Position position) {
+    return position.equals(findSurvivingPosition(position));
+  }
+
+  /**
+   * Whether a state at {@code position} may be rolled forward (R13), and is worth it: it is not
+   * older than the latest snapshot, or the records after it are fewer bytes than a restore reads.
+   */
+  public boolean isUsefulBase(Position position) {
+    return isKnownToContain(position)
+        && position.sequence() >= manifest.getStart().sequence()
+        && estimateBytesAfter(position.sequence()) <= estimateRestoreBytes();
+  }
+
+  /** Returns the size of the latest snapshot and the records after it. */
+  public long estimateRestoreBytes() {
+    SnapshotRef snapshot = manifest.snapshot();
+    long snapshotBytes = snapshot == null ? 0 : snapshot.byteCount();
+    return snapshotBytes + estimateBytesAfter(SnapshotRef.getMark(snapshot).sequence());
+  }
+
   /** Returns an upper estimate of the bytes of the records after {@code sequence}. */
   public long estimateBytesAfter(long sequence) {
     long byteCount = manifest.estimateBytesAfter(sequence);

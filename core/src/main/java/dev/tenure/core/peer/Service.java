@@ -16,5 +16,7 @@ public enum Service {
   PLACEMENT,
   HANDOVER,
   ACTOR,
-  ADMIN
+  ADMIN,
+  OBJECT_COMMAND,
+  IMAGE_REMOVAL
 }

@@ -1,0 +1,237 @@
+package dev.tenure.core.activation;
+
+import dev.tenure.api.ObjectId;
+import dev.tenure.api.Position;
+import dev.tenure.core.history.Head;
+import dev.tenure.core.history.History;
+import dev.tenure.core.history.HistoryCollector;
+import dev.tenure.core.history.HistoryConfig;
+import dev.tenure.core.history.HistoryResult;
+import dev.tenure.core.history.HistoryResult.Success;
+import dev.tenure.core.history.HistoryStore;
+import dev.tenure.core.history.Manifest;
+import dev.tenure.core.history.ManifestWriter;
+import dev.tenure.core.history.Pending;
+import dev.tenure.core.history.RecordBuffer;
+import dev.tenure.core.history.RecordRun;
+import dev.tenure.core.history.SnapshotRef;
+import dev.tenure.core.history.StoredHead;
+import dev.tenure.core.model.InvariantViolationException;
+import dev.tenure.core.model.ObjectKey;
+import dev.tenure.core.state.StateSnapshot;
+import dev.tenure.core.state.WriteRecord;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Holds an owned object's head and the records that follow it, and moves those records into the
+ * head. The caller runs one checkpoint at a time.
+ *
+ * <p>Invariant (R13): a head is written only after every logged record in it is committed.
+ *
+ * <p>Thread: the event loop.
+ */
+final class Checkpointer {
+  private static final Logger LOGGER = LoggerFactory.getLogger(Checkpointer.class);
+  private static final long NO_OFFSET = Long.MAX_VALUE;
+
+  /**
+   * What one checkpoint does beyond adding the records.
+   *
+   * @param snapshot if not null, the state after the last record, to be stored
+   * @param wakeUpMillis the time of the wake-up entry to write first, or {@link
+   *     ResidentObject#NO_WAKE_UP}
+   */
+  record Request(
+      HistoryStore store,
+      @Nullable StateSnapshot snapshot,
+      int inlineBytes,
+      long wakeUpMillis,
+      boolean isRelease) {}
+
+  private final Ownership<?> ownership;
+  private final ObjectId objectId;
+  private final ObjectKey objectKey;
+  private final HistoryConfig config;
+  private StoredHead stored;
+  private RecordBuffer buffer;
+  private long firstBufferedOffset = NO_OFFSET;
+  private List<RecordRun> uploadingRuns = List.of();
+  private long firstUploadingOffset = NO_OFFSET;
+  private long lastOffset = -1;
+  private int schemaVersion;
+
+  Checkpointer(Ownership<?> ownership, ObjectId objectId, ObjectKey objectKey, StoredHead stored) {
+    this.ownership = ownership;
+    this.objectId = objectId;
+    this.objectKey = objectKey;
+    this.config = ownership.getHost().config().history();
+    this.stored = stored;
+    this.buffer = new RecordBuffer(stored.head().manifest().getLast(), config.chunkBytes());
+    this.schemaVersion = stored.head().schemaVersion();
+  }
+
+  /** Logs and retains a record, and returns its offset. */
+  long append(WriteRecord record) {
+    byte[] encoded = record.encode();
+    retain(record, encoded);
+    lastOffset = ownership.getLog().append(objectKey, encoded);
+    firstBufferedOffset = Math.min(firstBufferedOffset, lastOffset);
+    return lastOffset;
+  }
+
+  /** Retains a record without logging it. Only the release that follows makes it durable. */
+  void retain(WriteRecord record, byte[] encoded) {
+    if (record.position().epoch() != stored.head().epoch()) {
+      throw new InvariantViolationException(
+          "record is not of the claimed epoch: id=%s, epoch=%d, position=%s"
+              .formatted(objectId, stored.head().epoch(), record.position()));
+    }
+    buffer.add(record, encoded);
+    schemaVersion = Math.max(schemaVersion, record.schemaVersion());
+  }
+
+  StoredHead getStoredHead() {
+    return stored;
+  }
+
+  History getHistory() {
+    var runs = new ArrayList<>(uploadingRuns);
+    runs.addAll(buffer.getRuns());
+    return new History(objectKey, stored.head().manifest(), runs);
+  }
+
+  Position getLastPosition() {
+    return buffer.getLastPosition();
+  }
+
+  int getSchemaVersion() {
+    return schemaVersion;
+  }
+
+  /** Returns the bytes of the records that no checkpoint has started on. */
+  long getBufferedBytes() {
+    return buffer.getByteCount();
+  }
+
+  /** Returns the offset of the first record that no confirmed head holds, or the maximum long. */
+  long getFirstUncheckpointedOffset() {
+    return Math.min(firstUploadingOffset, firstBufferedOffset);
+  }
+
+  boolean isCommitted() {
+    return lastOffset < ownership.getLog().getCommittedEnd();
+  }
+
+  /** Whether the next checkpoint would store blobs beside the head. */
+  boolean needsUploads() {
+    long pendingBytes = stored.head().manifest().inline().length() + buffer.getByteCount();
+    return pendingBytes > config.inlineBytes() || isSnapshotDue();
+  }
+
+  boolean isSnapshotDue() {
+    return stored.head().manifest().isSnapshotDue(buffer.getByteCount(), config);
+  }
+
+  /** Checkpoints every record so far. The result is false if another writer has the head. */
+  void writeCheckpoint(Request request, Consumer<Boolean> callback) {
+    uploadingRuns = buffer.getRuns();
+    firstUploadingOffset = firstBufferedOffset;
+    buffer = new RecordBuffer(buffer.getLast(), config.chunkBytes());
+    firstBufferedOffset = NO_OFFSET;
+    int coveredSchemaVersion = schemaVersion;
+    Consumer<Manifest> writeHead =
+        manifest -> {
+          Head head = stored.head().advance(manifest, coveredSchemaVersion);
+          replaceHead(request.store(), request.isRelease() ? head.withoutOwner() : head, callback);
+        };
+    ownership.waitForCommit(lastOffset, () -> upload(request, writeHead));
+  }
+
+  /** Replaces the head with a tombstone. The result is false if another writer has the head. */
+  void writeTombstone(Consumer<Boolean> callback) {
+    HistoryStore store = ownership.getHost().urgentStore();
+    ownership.waitForCommit(
+        lastOffset, () -> replaceHead(store, stored.head().createTombstone(), callback));
+  }
+
+  private void upload(Request request, Consumer<Manifest> callback) {
+    HostContext<?> host = ownership.getHost();
+    var uploaded = new Pending<Manifest>();
+    new ManifestWriter(request.store(), config, objectKey, stored.head())
+        .append(uploadingRuns, request.snapshot(), request.inlineBytes(), uploaded::complete);
+    Runnable next = () -> uploaded.await(manifest -> applyRetention(request, manifest, callback));
+    if (request.wakeUpMillis() == ResidentObject.NO_WAKE_UP) {
+      next.run();
+    } else {
+      host.factory().writeWakeUp(objectId, request.wakeUpMillis(), next);
+    }
+  }
+
+  /** Cuts the history when a snapshot is stored, which bounds the lookups by the bytes written. */
+  private void applyRetention(Request request, Manifest manifest, Consumer<Manifest> callback) {
+    HostContext<?> host = ownership.getHost();
+    Duration retention = host.config().retention();
+    if (retention == null || request.snapshot() == null) {
+      callback.accept(manifest);
+      return;
+    }
+    new HistoryCollector(request.store())
+        .findRetentionCut(
+            new History(objectKey, manifest),
+            host.scheduler().getWallMillis() - retention.toMillis(),
+            result ->
+                callback.accept(
+                    result instanceof Success<Optional<SnapshotRef>>(Optional<SnapshotRef> cut)
+                        ? cut.map(manifest::cutAt).orElse(manifest)
+                        : manifest));
+  }
+
+  private void replaceHead(HistoryStore store, Head head, Consumer<Boolean> callback) {
+    if (ownership.isEnded()) {
+      return;
+    }
+    store.writeHead(
+        objectKey,
+        stored,
+        head,
+        result -> {
+          if (result instanceof HistoryStore.Written(StoredHead written)) {
+            Manifest before = stored.head().manifest();
+            stored = written;
+            uploadingRuns = List.of();
+            firstUploadingOffset = NO_OFFSET;
+            deleteDroppedBlobs(before, head);
+          }
+          callback.accept(result instanceof HistoryStore.Written);
+        });
+  }
+
+  private void deleteDroppedBlobs(Manifest before, Head head) {
+    if (head.id() == null) {
+      return;
+    }
+    var collector = new HistoryCollector(ownership.getHost().backgroundStore());
+    if (Objects.equals(before.cut(), head.manifest().cut())) {
+      collector.deleteSupersededSnapshot(objectKey, before, head.manifest());
+      return;
+    }
+    ownership.getHost().recordEvent("history_cut");
+    collector.collectGarbage(
+        objectKey,
+        head,
+        result -> {
+          if (result instanceof HistoryResult.Failure<?> failure) {
+            LOGGER.warn(
+                "cannot delete the expired history of {}: {}", objectKey, failure.message());
+          }
+        });
+  }
+}

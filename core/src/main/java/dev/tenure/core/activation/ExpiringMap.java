@@ -1,0 +1,48 @@
+package dev.tenure.core.activation;
+
+import dev.tenure.core.port.Cancellable;
+import dev.tenure.core.port.Scheduler;
+import java.time.Duration;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A map whose entries expire a fixed time after they were put.
+ *
+ * <p>Thread: the event loop.
+ */
+final class ExpiringMap<K, V> {
+  private record Item<V>(V value, Cancellable expiry) {}
+
+  private final Scheduler scheduler;
+  private final long lifetimeNanos;
+  private final Map<K, Item<V>> items = new LinkedHashMap<>();
+
+  ExpiringMap(Scheduler scheduler, Duration lifetime) {
+    this.scheduler = scheduler;
+    this.lifetimeNanos = lifetime.toNanos();
+  }
+
+  void put(K key, V value) {
+    remove(key);
+    items.put(key, new Item<>(value, scheduler.schedule(lifetimeNanos, () -> items.remove(key))));
+  }
+
+  @Nullable V get(K key) {
+    Item<V> item = items.get(key);
+    return item == null ? null : item.value();
+  }
+
+  void remove(K key) {
+    Item<V> item = items.remove(key);
+    if (item != null) {
+      item.expiry().cancel();
+    }
+  }
+
+  Stream<V> streamValues() {
+    return items.values().stream().map(Item::value);
+  }
+}

@@ -1,0 +1,93 @@
+package dev.tenure.core.activation;
+
+import dev.tenure.api.ObjectId;
+import dev.tenure.core.activation.HandoverMessage.Offer;
+import dev.tenure.core.history.HistoryResult;
+import dev.tenure.core.state.SnapshotPart;
+import dev.tenure.core.state.StateSnapshot;
+import dev.tenure.wire.MalformedDataException;
+import java.time.Duration;
+import java.util.List;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The target's side of {@link HandoverSender}. It holds a received state until the release arrives.
+ * The state may include uncommitted writes, so activation uses it only if the head contains its
+ * position.
+ *
+ * <p>Thread: the event loop.
+ */
+final class HandoverReceiver<R extends ResidentObject> {
+  private record Incoming(Offer offer, TreeMap<Integer, SnapshotPart> parts) {}
+
+  private final Ownership<R> ownership;
+  private final HostContext<R> host;
+  private final Locator<R> locator;
+  private final ExpiringMap<ObjectId, Incoming> incoming;
+
+  /** Accepted load that the moving averages of the objects do not show yet. */
+  private final ExpiringMap<ObjectId, Long> recentLoads;
+
+  HandoverReceiver(Ownership<R> ownership, Locator<R> locator) {
+    this.ownership = ownership;
+    this.host = ownership.getHost();
+    this.locator = locator;
+    this.incoming = new ExpiringMap<>(host.scheduler(), Duration.ofSeconds(20));
+    this.recentLoads = new ExpiringMap<>(host.scheduler(), Duration.ofSeconds(10));
+  }
+
+  void handleMessage(HandoverMessage message, double localLoad, Consumer<Boolean> reply) {
+    switch (message) {
+      case Offer offer -> reply.accept(acceptOffer(offer, localLoad));
+      case HandoverMessage.Part part -> storePart(part, reply);
+      case HandoverMessage.Released released -> {
+        Incoming received = incoming.get(released.id());
+        incoming.remove(released.id());
+        locator.adopt(released.id(), released.head(), received == null ? null : assemble(received));
+        reply.accept(true);
+      }
+    }
+  }
+
+  private boolean acceptOffer(Offer offer, double localLoad) {
+    long incomingBytes = incoming.streamValues().mapToLong(item -> item.offer().stateBytes()).sum();
+    long addedLoad = offer.load() + recentLoads.streamValues().mapToLong(Long::longValue).sum();
+    int localVersion = host.factory().getSchemaVersions().getOrDefault(offer.id().type(), -1);
+    if (localVersion < offer.schemaVersion()
+        || !ownership.canAccept(incomingBytes + offer.stateBytes())
+        || (offer.isForBalance() && localLoad + addedLoad > host.placement().getMeanLoad() + 1)) {
+      return false;
+    }
+    incoming.put(offer.id(), new Incoming(offer, new TreeMap<>()));
+    recentLoads.put(offer.id(), offer.load());
+    return true;
+  }
+
+  private void storePart(HandoverMessage.Part part, Consumer<Boolean> reply) {
+    host.urgentStore()
+        .compute(
+            () -> SnapshotPart.decode(part.encoded()),
+            result -> {
+              Incoming received = incoming.get(part.id());
+              if (received != null
+                  && result instanceof HistoryResult.Success<SnapshotPart>(SnapshotPart decoded)) {
+                received.parts().put(part.index(), decoded);
+                incoming.put(part.id(), received);
+                reply.accept(true);
+              } else {
+                reply.accept(false);
+              }
+            });
+  }
+
+  private @Nullable StateSnapshot assemble(Incoming received) {
+    try {
+      return StateSnapshot.assemble(List.copyOf(received.parts().values()));
+    } catch (MalformedDataException _) {
+      host.recordEvent("handover_state_incomplete");
+      return null;
+    }
+  }
+}

@@ -1,0 +1,46 @@
+package dev.tenure.core.activation;
+
+import dev.tenure.core.NodeContext;
+import dev.tenure.core.cluster.Cluster;
+import dev.tenure.core.history.HistoryStore;
+import dev.tenure.core.placement.Placement;
+import dev.tenure.core.port.Scheduler;
+
+/**
+ * What the classes of this package share across incarnations.
+ *
+ * @param urgentStore for operations that a client waits for
+ */
+record HostContext<R extends ResidentObject>(
+    NodeContext node,
+    ActivationConfig config,
+    ResidentFactory<R> factory,
+    HistoryStore urgentStore,
+    HistoryStore backgroundStore,
+    ImageCache images,
+    Placement placement) {
+
+  static <R extends ResidentObject> HostContext<R> create(
+      NodeContext node, ActivationConfig config, ResidentFactory<R> factory) {
+    return new HostContext<>(
+        node,
+        config,
+        factory,
+        new HistoryStore(node.objectBucket(), node.scheduler(), node.random()),
+        new HistoryStore(node.backgroundBucket(), node.scheduler(), node.random()),
+        new ImageCache(node, config.imageCapacityBytes()),
+        new Placement(node, config.placement(), factory.getSchemaVersions()));
+  }
+
+  Scheduler scheduler() {
+    return node.scheduler();
+  }
+
+  Cluster cluster() {
+    return node.cluster();
+  }
+
+  void recordEvent(String eventName) {
+    node.events().recordEvent(eventName);
+  }
+}

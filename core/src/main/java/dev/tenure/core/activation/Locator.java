@@ -1,0 +1,259 @@
+package dev.tenure.core.activation;
+
+import dev.tenure.api.ObjectId;
+import dev.tenure.core.history.StoredHead;
+import dev.tenure.core.model.Member;
+import dev.tenure.core.model.ObjectKey;
+import dev.tenure.core.placement.Placement;
+import dev.tenure.core.port.Cancellable;
+import dev.tenure.core.state.StateSnapshot;
+import dev.tenure.wire.ErrorCode;
+import dev.tenure.wire.HostError;
+import java.time.Duration;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The {@link ObjectDirectory} of one incarnation. It queues the requests for an object that is
+ * activating or being released, and decides whether an unowned object is claimed here.
+ *
+ * <p>Thread: the event loop.
+ */
+final class Locator<R extends ResidentObject> implements ObjectDirectory<R> {
+  private static final int MAX_WAITER_COUNT = 100_000;
+  private static final int MAX_LOOKUP_COUNT = 20_000;
+
+  /** From this hop on, a node claims what it can host, so that differing views cannot loop. */
+  private static final int FINAL_HOP = 2;
+
+  static final int MAX_HOP = 8;
+
+  private final Ownership<R> ownership;
+  private final HostContext<R> host;
+  private final Map<ObjectId, Lookup> lookups = new LinkedHashMap<>();
+
+  /** Recent answers that repeat: a damaged object's error, or the target of a handover. */
+  private final ExpiringMap<ObjectId, Location<R>> recentAnswers;
+
+  private int waiterCount;
+
+  Locator(Ownership<R> ownership) {
+    this.ownership = ownership;
+    this.host = ownership.getHost();
+    this.recentAnswers = new ExpiringMap<>(host.scheduler(), Duration.ofSeconds(1));
+  }
+
+  @Override
+  public @Nullable R findResident(ObjectId objectId) {
+    ClaimedObject<R> object = ownership.findObject(objectId);
+    return object != null && object.isRunning() ? object.getResident() : null;
+  }
+
+  @Override
+  public void locate(ObjectId objectId, Hints hints, Consumer<Location<R>> callback) {
+    R resident = findResident(objectId);
+    if (resident != null) {
+      callback.accept(new Local<>(resident));
+      return;
+    }
+    Lookup lookup = lookups.get(objectId);
+    if (ownership.isEnded()) {
+      callback.accept(createFailure(ErrorCode.UNAVAILABLE, "the node has lost its lease"));
+    } else if (waiterCount >= MAX_WAITER_COUNT
+        || (lookup == null && lookups.size() >= MAX_LOOKUP_COUNT)) {
+      host.recordEvent("activation_refused");
+      callback.accept(createFailure(ErrorCode.OVERLOADED, "too many requests wait for activation"));
+    } else if (lookup != null) {
+      lookup.addWaiter(hints, callback);
+    } else {
+      lookup = new Lookup(objectId);
+      lookup.addWaiter(hints, callback);
+      lookup.start(null, null);
+    }
+  }
+
+  /** Claims an object that its previous owner has just released for this node. */
+  void adopt(ObjectId objectId, @Nullable StoredHead head, @Nullable StateSnapshot state) {
+    if (ownership.findObject(objectId) == null && !lookups.containsKey(objectId)) {
+      recentAnswers.remove(objectId);
+      var lookup = new Lookup(objectId);
+      lookup.hints = new Hints(FINAL_HOP, List.of());
+      lookup.start(head, state);
+    }
+  }
+
+  /** Sends requests to {@code target} while it claims the object, instead of claiming it back. */
+  void redirect(ObjectId objectId, Member target) {
+    recentAnswers.put(objectId, new Remote<>(target, false));
+  }
+
+  boolean hasClaimsInProgress() {
+    return lookups.values().stream()
+        .anyMatch(lookup -> lookup.activation != null && lookup.activation.isClaiming());
+  }
+
+  int getLookupCount() {
+    return lookups.size();
+  }
+
+  void failLookups() {
+    List.copyOf(lookups.values())
+        .forEach(
+            lookup ->
+                lookup.complete(
+                    createFailure(ErrorCode.UNAVAILABLE, "the node has lost its lease")));
+  }
+
+  static <R> Failed<R> createFailure(ErrorCode code, String message) {
+    return new Failed<>(HostError.of(code, message));
+  }
+
+  private final class Waiter {
+    final Hints hints;
+    final Consumer<Location<R>> callback;
+    Cancellable timeout = Cancellable.NONE;
+
+    Waiter(Hints hints, Consumer<Location<R>> callback) {
+      this.hints = hints;
+      this.callback = callback;
+    }
+  }
+
+  /** The requests for one object that is not running here, and the work that answers them. */
+  private final class Lookup {
+    private final ObjectId id;
+    private final ObjectKey key;
+    private final Set<Waiter> waiters = new LinkedHashSet<>();
+    private Hints hints = Hints.NONE;
+    private @Nullable Activation<R> activation;
+
+    Lookup(ObjectId id) {
+      this.id = id;
+      this.key = ObjectKey.of(id);
+      lookups.put(id, this);
+    }
+
+    void addWaiter(Hints waiterHints, Consumer<Location<R>> callback) {
+      if (waiterHints.hopCount() >= hints.hopCount()) {
+        hints = waiterHints;
+      }
+      var waiter = new Waiter(waiterHints, callback);
+      waiters.add(waiter);
+      waiterCount++;
+      waiter.timeout =
+          host.scheduler().schedule(host.config().locateTimeout().toNanos(), () -> expire(waiter));
+    }
+
+    void start(@Nullable StoredHead knownHead, @Nullable StateSnapshot knownState) {
+      if (ownership.isEnded()) {
+        return;
+      }
+      ClaimedObject<R> stopping = ownership.findObject(id);
+      if (stopping != null) {
+        stopping.awaitEnding(_ -> start(null, null));
+        return;
+      }
+      Location<R> answer = findAnswerWithoutHead();
+      if (answer != null) {
+        complete(answer);
+        return;
+      }
+      activation = new Activation<>(ownership, id, key, this::place, this::handleActivation);
+      activation.start(knownHead, knownState);
+    }
+
+    private @Nullable Location<R> findAnswerWithoutHead() {
+      Location<R> recent = recentAnswers.get(id);
+      if (recent instanceof Remote<R>(Member target, boolean _)) {
+        // A request that comes back has been to the target already.
+        boolean isUseful = hints.hopCount() <= FINAL_HOP && !isUnreachable(target);
+        return isUseful ? recent : null;
+      }
+      if (recent != null || hints.hopCount() > 0) {
+        return recent;
+      }
+      return place(0, 0).filter(location -> location instanceof Remote<R>).orElse(null);
+    }
+
+    private Optional<Location<R>> place(int schemaVersion, long restoreBytes) {
+      int localVersion = host.factory().getSchemaVersions().getOrDefault(id.type(), -1);
+      boolean canHost = localVersion >= schemaVersion && ownership.canAccept(restoreBytes);
+      if (canHost && hints.hopCount() >= FINAL_HOP) {
+        return Optional.empty();
+      }
+      Placement placement = host.placement();
+      Member target =
+          placement.chooseTarget(
+              key,
+              id.type(),
+              schemaVersion,
+              member -> placement.isOnLocalDisk(member) ? !canHost : isUnreachable(member));
+      if (canHost && (target == null || placement.isOnLocalDisk(target))) {
+        return Optional.empty();
+      }
+      if (target != null && hints.hopCount() < MAX_HOP) {
+        return Optional.of(new Remote<>(target, false));
+      }
+      return Optional.of(explainRefusal(localVersion, schemaVersion));
+    }
+
+    private Failed<R> explainRefusal(int localVersion, int schemaVersion) {
+      if (localVersion < 0) {
+        return createFailure(ErrorCode.UNKNOWN_TYPE, "no node serves type " + id.type());
+      }
+      if (localVersion < schemaVersion) {
+        return createFailure(
+            ErrorCode.UNAVAILABLE,
+            "object %s has schema version %d, and no node runs code that is as new; this one has %d"
+                .formatted(id, schemaVersion, localVersion));
+      }
+      if (ownership.isDraining() || host.cluster().isIsolated()) {
+        return createFailure(ErrorCode.UNAVAILABLE, "no reachable node accepts objects");
+      }
+      host.recordEvent("activation_refused");
+      return createFailure(ErrorCode.OVERLOADED, "no node has the memory to activate " + id);
+    }
+
+    private boolean isUnreachable(Member member) {
+      return hints.unreachable().contains(member.incarnation());
+    }
+
+    private void handleActivation(Location<R> location) {
+      if (location instanceof Failed<R>(HostError error) && error.hasCode(ErrorCode.CORRUPT_DATA)) {
+        recentAnswers.put(id, location);
+      }
+      complete(location);
+    }
+
+    void complete(Location<R> location) {
+      lookups.remove(id, this);
+      List<Waiter> answered = List.copyOf(waiters);
+      waiters.clear();
+      waiterCount -= answered.size();
+      for (Waiter waiter : answered) {
+        waiter.timeout.cancel();
+        if (location instanceof Local<R>) {
+          // An earlier waiter may have stopped the object already.
+          locate(id, waiter.hints, waiter.callback);
+        } else {
+          waiter.callback.accept(location);
+        }
+      }
+    }
+
+    private void expire(Waiter waiter) {
+      waiters.remove(waiter);
+      waiterCount--;
+      waiter.callback.accept(
+          createFailure(
+              ErrorCode.UNAVAILABLE,
+              "object " + id + " waits for the bucket or for the recovery of its last owner"));
+    }
+  }
+}

@@ -1,0 +1,97 @@
+package dev.tenure.core.activation;
+
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * The periodic decisions about one incarnation's objects: checkpoints, idle releases, memory
+ * pressure and the floor.
+ *
+ * <p>Thread: the event loop.
+ */
+final class Maintenance<R extends ResidentObject> {
+  private static final double HIGH_MEMORY_SHARE = 0.8;
+  private static final double LOW_MEMORY_SHARE = 0.7;
+  private static final long MIN_EVICTION_IDLE_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+  private final Ownership<R> ownership;
+  private final HostContext<R> host;
+  private long lastOutageNanos;
+
+  Maintenance(Ownership<R> ownership) {
+    this.ownership = ownership;
+    this.host = ownership.getHost();
+    this.lastOutageNanos = host.scheduler().getMonotonicNanos();
+  }
+
+  void maintainObjects() {
+    ownership.measureObjects();
+    List<ClaimedObject<R>> objects = ownership.listObjects();
+    long checkpointTarget = ownership.getLog().getCheckpointTarget();
+    boolean mayRelease = isIdleReleaseAllowed();
+    boolean isIsolated = host.cluster().isIsolated();
+    for (ClaimedObject<R> object : objects) {
+      if (!object.isRunning()) {
+        continue;
+      }
+      if (isIsolated) {
+        object.requestRelease(_ -> host.cluster().isIsolated());
+      } else if (mayRelease && isIdle(object.getResident())) {
+        object.requestRelease(resident -> isIdle(resident) && isIdleReleaseAllowed());
+      } else if (object.getFirstUncheckpointedOffset() < checkpointTarget
+          || object.getBufferedBytes() >= host.config().checkpointBytes()) {
+        object.requestCheckpoint();
+      }
+    }
+    if (ownership.getMemoryBytes() > host.config().memoryLimitBytes() * HIGH_MEMORY_SHARE) {
+      evictIdleObjects(objects);
+    }
+  }
+
+  /**
+   * A release during a bucket outage would make the object unavailable until the outage ends, and
+   * the time of an outage is not idleness.
+   */
+  private boolean isIdleReleaseAllowed() {
+    long nowNanos = host.scheduler().getMonotonicNanos();
+    if (ownership.getLog().isPaused()) {
+      lastOutageNanos = nowNanos;
+    }
+    return nowNanos - lastOutageNanos >= host.config().idleTimeout().toNanos()
+        && host.node().backgroundBucket().getConsecutiveFailureCount() == 0;
+  }
+
+  private boolean isIdle(R resident) {
+    return resident.getConnectionCount() == 0
+        && resident.getIdleNanos() >= host.config().idleTimeout().toNanos();
+  }
+
+  /** Frees memory, longest idle first. An object with connections keeps its claim. */
+  private void evictIdleObjects(List<ClaimedObject<R>> objects) {
+    double excessBytes =
+        ownership.getMemoryBytes() - host.config().memoryLimitBytes() * LOW_MEMORY_SHARE;
+    record Candidate<R extends ResidentObject>(ClaimedObject<R> object, long idleNanos) {}
+    var candidates = new ArrayList<Candidate<R>>();
+    for (ClaimedObject<R> object : objects) {
+      if (!object.isRunning()) {
+        excessBytes -= object.getMemoryBytes();
+      } else if (object.getResident().getIdleNanos() >= MIN_EVICTION_IDLE_NANOS) {
+        candidates.add(new Candidate<>(object, object.getResident().getIdleNanos()));
+      }
+    }
+    candidates.sort(Comparator.comparingLong(candidate -> -candidate.idleNanos()));
+    for (int index = 0; index < candidates.size() && excessBytes > 0; index++) {
+      ClaimedObject<R> object = candidates.get(index).object();
+      long byteCount = object.getMemoryBytes();
+      if (object.getResident().getConnectionCount() == 0) {
+        object.requestRelease(resident -> resident.getIdleNanos() >= MIN_EVICTION_IDLE_NANOS);
+        excessBytes -= byteCount;
+      } else if (object.tryHibernate()) {
+        object.requestCheckpoint();
+        excessBytes -= byteCount;
+      }
+    }
+  }
+}

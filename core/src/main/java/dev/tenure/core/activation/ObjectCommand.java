@@ -1,0 +1,68 @@
+package dev.tenure.core.activation;
+
+import dev.tenure.api.Position;
+import dev.tenure.core.history.Fields;
+import dev.tenure.core.history.HistoryPoint;
+import dev.tenure.wire.ByteReader;
+import dev.tenure.wire.ByteWriter;
+import dev.tenure.wire.HostError;
+import dev.tenure.wire.MalformedDataException;
+import java.util.List;
+
+/** An operation that the host itself runs on an object's owner. */
+public sealed interface ObjectCommand {
+  /** Appends the state at {@code point} as new writes. */
+  record Restore(HistoryPoint point) implements ObjectCommand {}
+
+  record Delete() implements ObjectCommand {}
+
+  /** Passes encoded salvaged records to the application (R11). */
+  record DeliverSalvage(List<byte[]> records) implements ObjectCommand {}
+
+  /** Repeats the key operations of encoded records as new writes, whatever was written since. */
+  record ApplyRecords(List<byte[]> records) implements ObjectCommand {}
+
+  sealed interface Result {}
+
+  /** {@code position} is the end of the object's history after the command. */
+  record Done(Position position) implements Result {}
+
+  record Failed(HostError error) implements Result {}
+
+  default void write(ByteWriter writer) {
+    switch (this) {
+      case Restore(HistoryPoint.AtPosition(Position position)) ->
+          writer.writeByte(0).writePosition(position);
+      case Restore(HistoryPoint.AtTime(long timeMillis)) ->
+          writer.writeByte(1).writeLong(timeMillis);
+      case Delete _ -> writer.writeByte(2);
+      case DeliverSalvage(List<byte[]> records) -> writeRecords(writer.writeByte(3), records);
+      case ApplyRecords(List<byte[]> records) -> writeRecords(writer.writeByte(4), records);
+    }
+  }
+
+  static ObjectCommand read(ByteReader reader) {
+    int tag = reader.readByte();
+    return switch (tag) {
+      case 0 -> new Restore(new HistoryPoint.AtPosition(reader.readPosition()));
+      case 1 -> new Restore(new HistoryPoint.AtTime(reader.readLong()));
+      case 2 -> new Delete();
+      case 3 -> new DeliverSalvage(Fields.readList(reader, ByteReader::readBytes));
+      case 4 -> new ApplyRecords(Fields.readList(reader, ByteReader::readBytes));
+      default -> throw new MalformedDataException("unknown object command tag " + tag);
+    };
+  }
+
+  /** Returns how many of {@code records} fit in one command; at least one if there is any. */
+  static int countFittingRecords(List<byte[]> records) {
+    int count = 0;
+    for (long byteCount = 0; count < records.size() && byteCount < 8 << 20; count++) {
+      byteCount += records.get(count).length + Integer.BYTES;
+    }
+    return count;
+  }
+
+  private static void writeRecords(ByteWriter writer, List<byte[]> records) {
+    Fields.writeList(writer, records, (record, target) -> target.writeBytes(record));
+  }
+}

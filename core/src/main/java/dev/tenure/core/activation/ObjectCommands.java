@@ -1,0 +1,282 @@
+package dev.tenure.core.activation;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.tenure.api.ObjectId;
+import dev.tenure.api.Position;
+import dev.tenure.core.activation.ObjectCommand.Done;
+import dev.tenure.core.activation.ObjectCommand.Failed;
+import dev.tenure.core.activation.ObjectCommand.Result;
+import dev.tenure.core.activation.ObjectDirectory.Hints;
+import dev.tenure.core.history.Fields;
+import dev.tenure.core.history.Head;
+import dev.tenure.core.history.History;
+import dev.tenure.core.history.HistoryPoint;
+import dev.tenure.core.history.HistoryResult;
+import dev.tenure.core.history.HistoryResult.Failure;
+import dev.tenure.core.history.HistoryResult.Success;
+import dev.tenure.core.history.HistoryStore;
+import dev.tenure.core.history.Pending;
+import dev.tenure.core.history.StoredHead;
+import dev.tenure.core.model.IncarnationId;
+import dev.tenure.core.model.Member;
+import dev.tenure.core.model.ObjectKey;
+import dev.tenure.core.peer.Service;
+import dev.tenure.core.port.Cancellable;
+import dev.tenure.core.port.PeerNetwork;
+import dev.tenure.core.state.WriteRecord;
+import dev.tenure.wire.ByteReader;
+import dev.tenure.wire.ByteWriter;
+import dev.tenure.wire.ErrorCode;
+import dev.tenure.wire.HostError;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Takes an {@link ObjectCommand} to the object's owner and runs it there. A command is sent once: a
+ * lost reply gives the outcome "unknown".
+ *
+ * <p>Thread: the event loop.
+ */
+final class ObjectCommands<R extends ResidentObject> {
+  private static final long TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(60);
+
+  private final HostContext<R> host;
+  private final ObjectDirectory<R> directory;
+  private final Function<ObjectId, @Nullable ClaimedObject<R>> objectFinder;
+
+  /** Members that did not answer a command, which the next ones avoid as placement targets. */
+  private final ExpiringMap<IncarnationId, IncarnationId> unreachable;
+
+  ObjectCommands(
+      HostContext<R> host,
+      ObjectDirectory<R> directory,
+      Function<ObjectId, @Nullable ClaimedObject<R>> objectFinder) {
+    this.host = host;
+    this.directory = directory;
+    this.objectFinder = objectFinder;
+    this.unreachable = new ExpiringMap<>(host.scheduler(), Duration.ofSeconds(30));
+  }
+
+  void registerHandler() {
+    host.node()
+        .messenger()
+        .registerCall(
+            Service.OBJECT_COMMAND,
+            (_, request, reply) ->
+                route(
+                    Fields.readObjectId(request),
+                    Fields.readCount(request),
+                    ObjectCommand.read(request),
+                    result -> reply.accept(encodeResult(result))));
+  }
+
+  /** Reads the head first, so that a command never creates an object. */
+  void execute(ObjectId id, ObjectCommand command, Consumer<Result> callback) {
+    var outcome = new Pending<Result>();
+    Cancellable timeout =
+        host.scheduler().schedule(TIMEOUT_NANOS, () -> outcome.complete(createUnknown(id)));
+    outcome.await(
+        result -> {
+          timeout.cancel();
+          callback.accept(result);
+        });
+    host.urgentStore()
+        .readHead(ObjectKey.of(id), result -> handleHead(id, command, result, outcome::complete));
+  }
+
+  private void handleHead(
+      ObjectId id,
+      ObjectCommand command,
+      HistoryResult<StoredHead> result,
+      Consumer<Result> callback) {
+    switch (result) {
+      case Failure<StoredHead> failure -> callback.accept(toResult(failure));
+      case Success<StoredHead>(StoredHead stored) when stored.head().id() == null ->
+          callback.accept(
+              new Failed(HostError.of(ErrorCode.NOT_FOUND, "object " + id + " does not exist")));
+      case Success<StoredHead>(StoredHead stored)
+          when command instanceof ObjectCommand.Delete && stored.head().owner() == null ->
+          deleteUnowned(id, stored, callback);
+      case Success<StoredHead> _ -> route(id, 1, command, callback);
+    }
+  }
+
+  /** Needs no activation, so it also deletes an object that is damaged or of a retired type. */
+  private void deleteUnowned(ObjectId id, StoredHead stored, Consumer<Result> callback) {
+    ObjectKey key = ObjectKey.of(id);
+    host.urgentStore()
+        .writeHead(
+            key,
+            stored,
+            stored.head().createTombstone(),
+            result -> {
+              if (result instanceof HistoryStore.Replaced(HistoryResult<StoredHead> current)
+                  && !isDeletedSince(current, stored.head())) {
+                handleHead(id, new ObjectCommand.Delete(), current, callback);
+              } else {
+                ObjectEraser.eraseRemains(
+                    host, key, () -> callback.accept(new Done(Position.START)));
+              }
+            });
+  }
+
+  private static boolean isDeletedSince(HistoryResult<StoredHead> current, Head earlier) {
+    return current instanceof Success<StoredHead>(StoredHead stored)
+        && stored.head().claim().deletedEpoch() >= earlier.epoch();
+  }
+
+  private void route(ObjectId id, int hopCount, ObjectCommand command, Consumer<Result> callback) {
+    directory.locate(
+        id,
+        new Hints(hopCount, unreachable.streamValues().toList()),
+        location -> {
+          switch (location) {
+            case ObjectDirectory.Local<R> _ ->
+                run(requireNonNull(objectFinder.apply(id)), command, callback);
+            case ObjectDirectory.Failed<R>(HostError error) -> callback.accept(new Failed(error));
+            case ObjectDirectory.Remote<R> _ when hopCount >= Locator.MAX_HOP ->
+                callback.accept(createMoved(id));
+            case ObjectDirectory.Remote<R> remote ->
+                forward(remote.member(), id, hopCount + 1, command, callback);
+          }
+        });
+  }
+
+  private void forward(
+      Member member, ObjectId id, int hopCount, ObjectCommand command, Consumer<Result> callback) {
+    var request = new ByteWriter();
+    Fields.writeObjectId(id, request);
+    command.write(request.writeVarint(hopCount));
+    host.node()
+        .messenger()
+        .call(
+            member.peer(),
+            PeerNetwork.Lane.BULK,
+            Service.OBJECT_COMMAND,
+            request,
+            TIMEOUT_NANOS,
+            reply -> {
+              if (reply.isEmpty()) {
+                unreachable.put(member.incarnation(), member.incarnation());
+                host.cluster().reportUnreachable(member);
+              }
+              callback.accept(
+                  reply.map(ObjectCommands::decodeResult).orElseGet(() -> createUnknown(id)));
+            });
+  }
+
+  private void run(ClaimedObject<R> object, ObjectCommand command, Consumer<Result> callback) {
+    switch (command) {
+      case ObjectCommand.Restore(HistoryPoint point) ->
+          object.readState(
+              point,
+              withValue(
+                  callback,
+                  old -> edit(object, StateEdit.createRestore(old.state().snapshot()), callback)));
+      case ObjectCommand.Delete _ -> {
+        object.delete();
+        reportEnding(object, callback);
+      }
+      case ObjectCommand.ApplyRecords(List<byte[]> records) ->
+          decodeRecords(
+              records,
+              callback,
+              decoded -> edit(object, StateEdit.createReplay(decoded), callback));
+      case ObjectCommand.DeliverSalvage(List<byte[]> records) ->
+          decodeRecords(records, callback, decoded -> deliverSalvage(object, decoded, callback));
+    }
+  }
+
+  private void edit(ClaimedObject<R> object, StateEdit edit, Consumer<Result> callback) {
+    if (object.isRunning()) {
+      object.releaseWithEdit(edit, withValue(callback, _ -> reportEnding(object, callback)));
+    } else {
+      callback.accept(createMoved(object.getId()));
+    }
+  }
+
+  private void deliverSalvage(
+      ClaimedObject<R> object, List<WriteRecord> records, Consumer<Result> callback) {
+    History history = object.getHistory();
+    List<WriteRecord> missing =
+        records.stream()
+            .filter(record -> record.position().epoch() > object.getClaim().deletedEpoch())
+            .filter(record -> !history.isKnownToContain(record.position()))
+            .toList();
+    var outcome = new Pending<Result>();
+    outcome.await(callback);
+    Runnable onDelivered = () -> outcome.complete(new Done(object.getLastPosition()));
+    if (missing.isEmpty()) {
+      onDelivered.run();
+    } else if (object.isRunning()) {
+      object.awaitEnding(_ -> outcome.complete(createUnknown(object.getId())));
+      object.getResident().deliverSalvage(missing, onDelivered);
+    } else {
+      outcome.complete(createMoved(object.getId()));
+    }
+  }
+
+  private void reportEnding(ClaimedObject<R> object, Consumer<Result> callback) {
+    object.awaitEnding(
+        ending ->
+            callback.accept(
+                ending
+                    .lastHead()
+                    .<Result>map(stored -> new Done(stored.head().getLastPosition()))
+                    .orElseGet(() -> createUnknown(object.getId()))));
+  }
+
+  private void decodeRecords(
+      List<byte[]> records, Consumer<Result> onFailure, Consumer<List<WriteRecord>> next) {
+    host.urgentStore()
+        .compute(
+            () -> records.stream().map(WriteRecord::decode).toList(), withValue(onFailure, next));
+  }
+
+  private static <T> Consumer<HistoryResult<T>> withValue(
+      Consumer<Result> onFailure, Consumer<T> next) {
+    return result -> {
+      switch (result) {
+        case Success<T>(T value) -> next.accept(value);
+        case Failure<T> failure -> onFailure.accept(toResult(failure));
+      }
+    };
+  }
+
+  private static Result toResult(Failure<?> failure) {
+    boolean isDamaged = failure.cause() == HistoryResult.Cause.DAMAGED;
+    return new Failed(
+        HostError.of(isDamaged ? ErrorCode.CORRUPT_DATA : ErrorCode.NOT_FOUND, failure.message()));
+  }
+
+  private static Result createMoved(ObjectId id) {
+    return new Failed(
+        HostError.of(ErrorCode.UNAVAILABLE, "object " + id + " is changing its owner"));
+  }
+
+  private static Result createUnknown(ObjectId id) {
+    return new Failed(
+        HostError.of(
+            ErrorCode.OUTCOME_UNKNOWN, "the owner of " + id + " did not confirm the command"));
+  }
+
+  private static ByteWriter encodeResult(Result result) {
+    var writer = new ByteWriter().writeBoolean(result instanceof Done);
+    switch (result) {
+      case Done(Position position) -> writer.writePosition(position);
+      case Failed(HostError error) -> error.writeTo(writer);
+    }
+    return writer;
+  }
+
+  private static Result decodeResult(ByteReader reader) {
+    return reader.readBoolean()
+        ? new Done(reader.readPosition())
+        : new Failed(HostError.readFrom(reader));
+  }
+}

@@ -1,0 +1,259 @@
+package dev.tenure.core.activation;
+
+import dev.tenure.api.ObjectId;
+import dev.tenure.core.NodeContext;
+import dev.tenure.core.cluster.ClusterListener;
+import dev.tenure.core.cluster.LogConsumer;
+import dev.tenure.core.cluster.ReplicatedLog;
+import dev.tenure.core.model.IncarnationId;
+import dev.tenure.core.model.Member;
+import dev.tenure.core.model.ObjectKey;
+import dev.tenure.core.peer.Service;
+import dev.tenure.core.placement.ObjectLoad;
+import dev.tenure.core.placement.Placement;
+import dev.tenure.wire.ByteReader;
+import dev.tenure.wire.ByteWriter;
+import dev.tenure.wire.ErrorCode;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The activation layer of a node: it claims, checkpoints, moves and releases objects. All state of
+ * an incarnation is replaced as a whole when the next one starts.
+ *
+ * <p>Thread: the event loop.
+ */
+public final class ObjectHost<R extends ResidentObject>
+    implements ObjectDirectory<R>, ClusterListener, LogConsumer {
+  private static final int BUSIEST_OBJECT_COUNT = 10;
+
+  /** A resident object's recent request rate and size. */
+  public record BusyObject(String object, double requestsPerSecond, long stateBytes) {}
+
+  /**
+   * The layer's gauges.
+   *
+   * @param activatingCount objects that requests are waiting for
+   * @param uncheckpointedBytes records that no checkpoint has started on
+   * @param load in the units of placement, where an idle, small object counts 1
+   */
+  public record Status(
+      int residentCount,
+      int activatingCount,
+      long memoryBytes,
+      long memoryLimitBytes,
+      long uncheckpointedBytes,
+      long imageBytes,
+      double load,
+      boolean isDraining,
+      List<BusyObject> busiestObjects) {}
+
+  private record Incarnation<R extends ResidentObject>(
+      Ownership<R> ownership,
+      Locator<R> locator,
+      Maintenance<R> maintenance,
+      ObjectMover<R> mover,
+      HandoverReceiver<R> receiver) {}
+
+  private final HostContext<R> host;
+  private final LogDrainer drainer;
+  private final ObjectCommands<R> commands;
+  private final List<Runnable> releaseCallbacks = new ArrayList<>();
+  private @Nullable Incarnation<R> current;
+  private boolean isDraining;
+
+  public ObjectHost(NodeContext node, ActivationConfig config, ResidentFactory<R> factory) {
+    host = HostContext.create(node, config, factory);
+    drainer = new LogDrainer(host);
+    commands = new ObjectCommands<>(host, this, this::findObject);
+  }
+
+  /** Registers with the cluster. It is called before the cluster starts its first incarnation. */
+  public void start() {
+    host.cluster().addListener(this);
+    host.cluster().setLogConsumer(this);
+    host.node()
+        .messenger()
+        .registerCall(Service.HANDOVER, (_, request, reply) -> handleHandover(request, reply));
+    commands.registerHandler();
+    ObjectEraser.registerHandler(host);
+    host.images().loadIndex();
+  }
+
+  @Override
+  public @Nullable R findResident(ObjectId objectId) {
+    return current == null ? null : current.locator().findResident(objectId);
+  }
+
+  @Override
+  public void locate(ObjectId objectId, Hints hints, Consumer<Location<R>> callback) {
+    if (current != null) {
+      current.locator().locate(objectId, hints, callback);
+      return;
+    }
+    Placement placement = host.placement();
+    Member target =
+        placement.chooseTarget(
+            ObjectKey.of(objectId),
+            objectId.type(),
+            0,
+            member ->
+                placement.isOnLocalDisk(member)
+                    || hints.unreachable().contains(member.incarnation()));
+    callback.accept(
+        target == null || hints.hopCount() >= Locator.MAX_HOP
+            ? Locator.createFailure(ErrorCode.UNAVAILABLE, "the node has no lease")
+            : new Remote<>(target, false));
+  }
+
+  /** Runs an operator's command on the object's owner, wherever that is. */
+  public void execute(
+      ObjectId objectId, ObjectCommand command, Consumer<ObjectCommand.Result> callback) {
+    commands.execute(objectId, command, callback);
+  }
+
+  /**
+   * Stops accepting objects for good, and hands over or releases the resident ones. {@code onDone}
+   * runs when no head names this incarnation, or when the incarnation ends.
+   */
+  public void releaseAll(Runnable onDone) {
+    isDraining = true;
+    releaseCallbacks.add(onDone);
+    if (current != null) {
+      current.ownership().startDraining();
+      current.mover().reportLoad();
+    }
+    continueDrain();
+  }
+
+  /** Deletes all images, to make room on a full disk. */
+  public void evictImages() {
+    host.images().evictAll();
+  }
+
+  public Status getStatus() {
+    List<ClaimedObject<R>> objects =
+        current == null ? List.of() : current.ownership().listObjects();
+    return new Status(
+        objects.size(),
+        current == null ? 0 : current.locator().getLookupCount(),
+        current == null ? 0 : current.ownership().getMemoryBytes(),
+        host.config().memoryLimitBytes(),
+        objects.stream().mapToLong(ClaimedObject::getBufferedBytes).sum(),
+        host.images().getStoredBytes(),
+        current == null ? 0 : current.mover().getLocalLoad(),
+        isDraining,
+        objects.stream()
+            .map(ClaimedObject::getLoad)
+            .filter(load -> load.requestsPerSecond() >= 0.1)
+            .sorted(Comparator.comparingDouble(ObjectLoad::requestsPerSecond).reversed())
+            .limit(BUSIEST_OBJECT_COUNT)
+            .map(
+                load ->
+                    new BusyObject(
+                        load.id().toString(), load.requestsPerSecond(), load.stateBytes()))
+            .toList());
+  }
+
+  @Override
+  public void handleIncarnationStarted(ReplicatedLog log) {
+    var ownership = new Ownership<>(host, log);
+    var locator = new Locator<>(ownership);
+    var incarnation =
+        new Incarnation<>(
+            ownership,
+            locator,
+            new Maintenance<>(ownership),
+            new ObjectMover<>(ownership, locator),
+            new HandoverReceiver<>(ownership, locator));
+    current = incarnation;
+    if (isDraining) {
+      ownership.startDraining();
+    }
+    repeat(
+        ownership,
+        host.config().maintenanceInterval(),
+        () -> {
+          incarnation.maintenance().maintainObjects();
+          host.images().evictExpired();
+          continueDrain();
+        });
+    repeat(ownership, host.config().placement().reportInterval(), incarnation.mover()::balanceLoad);
+  }
+
+  @Override
+  public void handleLogProgress() {
+    if (current != null) {
+      current.ownership().handleLogProgress();
+    }
+  }
+
+  @Override
+  public void handleIncarnationEnded() {
+    Incarnation<R> ended = current;
+    current = null;
+    if (ended != null) {
+      ended.ownership().end();
+      ended.locator().failLookups();
+    }
+    continueDrain();
+  }
+
+  @Override
+  public void drainObjects(IncarnationId incarnation, List<ObjectKey> objectKeys, Runnable onDone) {
+    drainer.drainObjects(incarnation, objectKeys, onDone);
+  }
+
+  @Override
+  public void deliverSalvage(ObjectKey objectKey, List<byte[]> records, Runnable onDone) {
+    new SalvageDelivery(host, commands, objectKey, records, onDone).start();
+  }
+
+  private @Nullable ClaimedObject<R> findObject(ObjectId objectId) {
+    return current == null ? null : current.ownership().findObject(objectId);
+  }
+
+  private void continueDrain() {
+    if (releaseCallbacks.isEmpty()) {
+      return;
+    }
+    Incarnation<R> incarnation = current;
+    if (incarnation != null) {
+      incarnation.mover().drainObjects();
+      if (incarnation.ownership().getObjectCount() > 0
+          || incarnation.locator().hasClaimsInProgress()) {
+        return;
+      }
+      incarnation.ownership().measureObjects();
+    }
+    List<Runnable> callbacks = List.copyOf(releaseCallbacks);
+    releaseCallbacks.clear();
+    callbacks.forEach(Runnable::run);
+  }
+
+  private void handleHandover(ByteReader request, Consumer<ByteWriter> reply) {
+    Consumer<Boolean> onAnswer = answer -> reply.accept(new ByteWriter(1).writeBoolean(answer));
+    if (current == null) {
+      onAnswer.accept(false);
+    } else {
+      double localLoad = current.mover().getLocalLoad();
+      current.receiver().handleMessage(HandoverMessage.decode(request), localLoad, onAnswer);
+    }
+  }
+
+  private void repeat(Ownership<R> ownership, Duration interval, Runnable task) {
+    host.scheduler()
+        .schedule(
+            interval.toNanos(),
+            () -> {
+              if (!ownership.isEnded()) {
+                task.run();
+                repeat(ownership, interval, task);
+              }
+            });
+  }
+}

@@ -1,0 +1,128 @@
+package dev.tenure.core.activation;
+
+import dev.tenure.core.model.IncarnationId;
+import dev.tenure.core.model.Member;
+import dev.tenure.core.placement.ObjectLoad;
+import dev.tenure.core.placement.Placement;
+import dev.tenure.core.placement.Rebalancer;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * Reports one incarnation's load, and moves its objects away: some for balance, or all in a drain.
+ *
+ * <p>Thread: the event loop.
+ */
+final class ObjectMover<R extends ResidentObject> {
+  private static final int MAX_CONCURRENT_DRAINS = 64;
+
+  /** An object that was used this recently is worth a claim on another node. */
+  private static final long ACTIVE_NANOS = TimeUnit.SECONDS.toNanos(5);
+
+  private final Ownership<R> ownership;
+  private final HostContext<R> host;
+  private final HandoverSender<R> sender;
+  private final Rebalancer rebalancer;
+  private final TaskLimiter drainLimiter = new TaskLimiter(MAX_CONCURRENT_DRAINS);
+  private final Set<ClaimedObject<R>> movingObjects = new HashSet<>();
+
+  /** Members that declined or did not answer, which the other objects of a drain then skip. */
+  private final ExpiringMap<IncarnationId, Boolean> decliningMembers;
+
+  private double localLoad;
+
+  ObjectMover(Ownership<R> ownership, Locator<R> locator) {
+    this.ownership = ownership;
+    this.host = ownership.getHost();
+    this.sender = new HandoverSender<>(host, locator);
+    this.rebalancer =
+        new Rebalancer(host.config().placement(), host.cluster().getLocalPeer().zone());
+    this.decliningMembers = new ExpiringMap<>(host.scheduler(), Duration.ofSeconds(5));
+  }
+
+  double getLocalLoad() {
+    return localLoad;
+  }
+
+  /** Measures and reports the load, and starts the moves for balance. */
+  void balanceLoad() {
+    long nowNanos = host.scheduler().getMonotonicNanos();
+    var loads = new ArrayList<ObjectLoad>();
+    for (ClaimedObject<R> object : ownership.listObjects()) {
+      object.measureLoad(nowNanos);
+      loads.add(object.getLoad());
+    }
+    localLoad = loads.stream().mapToDouble(ObjectLoad::getLoad).sum();
+    reportLoad();
+    List<Rebalancer.Move> moves = rebalancer.planMoves(loads, host.placement().listCandidates());
+    if (!movingObjects.isEmpty()
+        || ownership.getLog().isPaused()
+        || host.node().objectBucket().getConsecutiveFailureCount() > 0) {
+      return;
+    }
+    for (Rebalancer.Move move : moves) {
+      ClaimedObject<R> object = ownership.findObject(move.object().id());
+      if (object != null && object.isRunning() && movingObjects.add(object)) {
+        sender.handOver(object, move.target(), true, _ -> movingObjects.remove(object));
+      }
+    }
+  }
+
+  void reportLoad() {
+    host.placement()
+        .reportLoad(
+            ownership.getLog().getIncarnation(), ownership.canAccept(0), Math.round(localLoad));
+  }
+
+  /** Starts to move or release every object that is not leaving yet. */
+  void drainObjects() {
+    for (ClaimedObject<R> object : ownership.listObjects()) {
+      if (object.isRunning() && movingObjects.add(object)) {
+        drainLimiter.submit(
+            onEnded -> {
+              object.awaitEnding(
+                  _ -> {
+                    movingObjects.remove(object);
+                    onEnded.run();
+                  });
+              drainObject(object, 2);
+            });
+      }
+    }
+  }
+
+  private void drainObject(ClaimedObject<R> object, int remainingOfferCount) {
+    if (!object.isRunning()) {
+      return;
+    }
+    R resident = object.getResident();
+    Placement placement = host.placement();
+    Member target =
+        placement.chooseTarget(
+            object.getKey(),
+            object.getId().type(),
+            object.getSchemaVersion(),
+            member ->
+                placement.isOnLocalDisk(member)
+                    || decliningMembers.get(member.incarnation()) != null);
+    boolean isActive = resident.getConnectionCount() > 0 || resident.getIdleNanos() < ACTIVE_NANOS;
+    if (target == null || !isActive || remainingOfferCount == 0) {
+      object.release();
+      return;
+    }
+    sender.handOver(
+        object,
+        target,
+        false,
+        hasLeft -> {
+          if (!hasLeft) {
+            decliningMembers.put(target.incarnation(), true);
+            drainObject(object, remainingOfferCount - 1);
+          }
+        });
+  }
+}

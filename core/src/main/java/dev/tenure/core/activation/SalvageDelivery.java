@@ -1,0 +1,80 @@
+package dev.tenure.core.activation;
+
+import dev.tenure.api.ObjectId;
+import dev.tenure.core.history.HistoryResult;
+import dev.tenure.core.history.HistoryResult.Success;
+import dev.tenure.core.history.StoredHead;
+import dev.tenure.core.model.ObjectKey;
+import dev.tenure.wire.HostError;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Delivers one object's salvaged records to its owner, batch by batch, until every batch is
+ * confirmed or the object turns out to be deleted (R11).
+ *
+ * <p>Thread: the event loop.
+ */
+final class SalvageDelivery {
+  private static final Logger LOGGER = LoggerFactory.getLogger(SalvageDelivery.class);
+  private static final long RETRY_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+  private final HostContext<?> host;
+  private final ObjectCommands<?> commands;
+  private final ObjectKey objectKey;
+  private final Runnable onDone;
+  private List<byte[]> remainingRecords;
+
+  SalvageDelivery(
+      HostContext<?> host,
+      ObjectCommands<?> commands,
+      ObjectKey objectKey,
+      List<byte[]> records,
+      Runnable onDone) {
+    this.host = host;
+    this.commands = commands;
+    this.objectKey = objectKey;
+    this.remainingRecords = records;
+    this.onDone = onDone;
+  }
+
+  void start() {
+    host.backgroundStore()
+        .readHead(
+            objectKey,
+            result -> {
+              switch (result) {
+                case Success<StoredHead>(StoredHead stored) -> deliverBatch(stored.head().id());
+                case HistoryResult.Failure<StoredHead> failure -> retryLater(failure.message());
+              }
+            });
+  }
+
+  private void deliverBatch(@Nullable ObjectId id) {
+    if (id == null || remainingRecords.isEmpty()) {
+      onDone.run();
+      return;
+    }
+    int count = ObjectCommand.countFittingRecords(remainingRecords);
+    commands.execute(
+        id,
+        new ObjectCommand.DeliverSalvage(remainingRecords.subList(0, count)),
+        result -> {
+          switch (result) {
+            case ObjectCommand.Done _ -> {
+              remainingRecords = remainingRecords.subList(count, remainingRecords.size());
+              deliverBatch(id);
+            }
+            case ObjectCommand.Failed(HostError error) -> retryLater(error.message());
+          }
+        });
+  }
+
+  private void retryLater(String reason) {
+    LOGGER.info("salvage is not delivered yet: objectKey={}, reason={}", objectKey, reason);
+    host.scheduler().schedule(RETRY_NANOS, this::start);
+  }
+}

@@ -1,0 +1,64 @@
+package dev.tenure.core.activation;
+
+import dev.tenure.api.Position;
+import dev.tenure.core.history.HostWrites;
+import dev.tenure.core.state.Operation.Delete;
+import dev.tenure.core.state.Operation.KeyOperation;
+import dev.tenure.core.state.Operation.Put;
+import dev.tenure.core.state.StateSnapshot;
+import dev.tenure.core.state.WriteRecord;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+
+/**
+ * A change that an operator makes to a stopped object. Its records enter the history in the CAS
+ * that releases the object, so the change is atomic whatever its size.
+ *
+ * <p>Thread: any.
+ */
+interface StateEdit {
+  /** Returns the records that follow {@code current}, at least one, in {@code epoch}. */
+  List<WriteRecord> createRecords(StateSnapshot current, long epoch, long timeMillis);
+
+  /** Makes the application's keys and the schema version those of {@code target}. */
+  static StateEdit createRestore(StateSnapshot target) {
+    return (current, epoch, timeMillis) -> {
+      var operations = new ArrayList<KeyOperation>();
+      current
+          .scanPrefix("")
+          .forEachRemaining(
+              entry -> {
+                if (target.getValueLength(entry.key()) < 0) {
+                  operations.add(new Delete(entry.key()));
+                }
+              });
+      target
+          .scanPrefix("")
+          .forEachRemaining(
+              entry -> {
+                if (!Arrays.equals(entry.value(), current.getValue(entry.key()))) {
+                  operations.add(new Put(entry.key(), entry.value()));
+                }
+              });
+      var first = new Position(epoch, current.getPosition().sequence() + 1);
+      return HostWrites.createRecords(
+          first, timeMillis, "tenure:restore", target.getSchemaVersion(), operations);
+    };
+  }
+
+  /** Repeats the changes of {@code records} to the application's keys. */
+  static StateEdit createReplay(List<WriteRecord> records) {
+    return (current, epoch, timeMillis) -> {
+      List<KeyOperation> operations =
+          records.stream()
+              .flatMap(record -> record.operations().stream())
+              .filter(KeyOperation.class::isInstance)
+              .map(KeyOperation.class::cast)
+              .toList();
+      var first = new Position(epoch, current.getPosition().sequence() + 1);
+      return HostWrites.createRecords(
+          first, timeMillis, "tenure:salvage", current.getSchemaVersion(), operations);
+    };
+  }
+}

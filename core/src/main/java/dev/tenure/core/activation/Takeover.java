@@ -1,0 +1,62 @@
+package dev.tenure.core.activation;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.tenure.api.Position;
+import dev.tenure.core.history.Head;
+import dev.tenure.core.history.HistoryConfig;
+import dev.tenure.core.history.HistoryResult;
+import dev.tenure.core.history.HistoryStore;
+import dev.tenure.core.history.ManifestWriter;
+import dev.tenure.core.history.Pending;
+import dev.tenure.core.history.Tail;
+import dev.tenure.core.model.ObjectKey;
+import dev.tenure.core.model.Verdict;
+import java.util.function.Consumer;
+
+/**
+ * The steps that a claim and a drain share when a head names a closed incarnation (R12).
+ *
+ * <p>Thread: the event loop.
+ */
+record Takeover(HostContext<?> host, HistoryStore store, ObjectKey objectKey, Head head) {
+  /**
+   * Fetches the tail. It fails if the tail does not continue the head, which also happens when the
+   * head is stale, because the owner checkpointed and raised its floor after the head was read.
+   */
+  void fetchTail(Consumer<HistoryResult<Tail>> callback) {
+    var after = new Position(head.epoch(), head.getLastPosition().sequence());
+    int chunkBytes = host.config().history().chunkBytes();
+    host.cluster()
+        .fetchTail(
+            requireNonNull(head.owner()),
+            objectKey,
+            after,
+            records -> store.compute(() -> Tail.decode(head, records, chunkBytes), callback));
+  }
+
+  /** Uploads what the next head needs, and returns that head: with the tail and with no owner. */
+  void prepareHead(Tail tail, Verdict verdict, int inlineBytes, Consumer<Head> callback) {
+    HistoryConfig config = host.config().history();
+    long nowMillis = host.scheduler().getWallMillis();
+    var nextHead = new Pending<Head>();
+    new ManifestWriter(store, config, objectKey, head)
+        .append(
+            tail.runs(),
+            null,
+            inlineBytes,
+            manifest ->
+                nextHead.complete(
+                    head.advance(manifest, tail.schemaVersion())
+                        .withoutClosedOwner(verdict, nowMillis, config.maxEpochCount())));
+    if (verdict == Verdict.POSSIBLE_LOSS) {
+      host.recordEvent("loss_entry_prepared");
+    }
+    if (tail.needsWakeUp()) {
+      host.factory()
+          .writeWakeUp(requireNonNull(head.id()), nowMillis, () -> nextHead.await(callback));
+    } else {
+      nextHead.await(callback);
+    }
+  }
+}

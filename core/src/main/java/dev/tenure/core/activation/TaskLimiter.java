@@ -1,0 +1,43 @@
+package dev.tenure.core.activation;
+
+import java.util.ArrayDeque;
+import java.util.function.Consumer;
+
+/**
+ * Starts asynchronous tasks in order, a bounded number at a time. Its callers queue a bounded
+ * number of tasks per object.
+ *
+ * <p>Thread: the event loop.
+ */
+final class TaskLimiter {
+  private final ArrayDeque<Consumer<Runnable>> waitingTasks = new ArrayDeque<>(0);
+  private int freeCount;
+  private boolean starting;
+
+  TaskLimiter(int maxConcurrency) {
+    freeCount = maxConcurrency;
+  }
+
+  /** Starts {@code task} when there is room. The task runs its argument once, when it ends. */
+  void submit(Consumer<Runnable> task) {
+    waitingTasks.add(task);
+    startTasks();
+  }
+
+  private void startTasks() {
+    if (starting) {
+      return;
+    }
+    starting = true;
+    while (freeCount > 0 && !waitingTasks.isEmpty()) {
+      freeCount--;
+      waitingTasks.remove().accept(this::endTask);
+    }
+    starting = false;
+  }
+
+  private void endTask() {
+    freeCount++;
+    startTasks();
+  }
+}

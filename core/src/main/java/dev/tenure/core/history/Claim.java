@@ -1,0 +1,65 @@
+package dev.tenure.core.history;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.tenure.api.Position;
+import dev.tenure.core.model.IncarnationId;
+import dev.tenure.wire.ByteReader;
+import dev.tenure.wire.ByteWriter;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The part of a head that says who owns the object, and how earlier owners ended.
+ *
+ * @param owner null once released
+ * @param deletedEpoch the epoch of the last deletion; no write up to it is in the history
+ */
+public record Claim(
+    @Nullable IncarnationId owner,
+    long epoch,
+    long deletedEpoch,
+    List<LossEntry> losses,
+    Takeovers takeovers) {
+  static final Claim NONE = new Claim(null, 0, 0, List.of(), Takeovers.NONE);
+
+  void write(ByteWriter writer) {
+    Fields.writeOptional(writer, owner, (value, target) -> target.writeUuid(value.value()));
+    writer.writeVarint(epoch).writeVarint(deletedEpoch);
+    Fields.writeList(writer, losses, LossEntry::write);
+    writer.writeVarint(takeovers.count()).writeVarint(takeovers.lastMillis());
+  }
+
+  static Claim read(ByteReader reader) {
+    return new Claim(
+        Fields.readOptional(reader, source -> new IncarnationId(source.readUuid())),
+        reader.readVarint(),
+        reader.readVarint(),
+        Fields.readList(reader, LossEntry::read),
+        new Takeovers(Fields.readCount(reader), reader.readVarint()));
+  }
+
+  Claim raiseEpoch(@Nullable IncarnationId newOwner) {
+    return new Claim(newOwner, epoch + 1, deletedEpoch, losses, takeovers);
+  }
+
+  Claim release() {
+    return new Claim(null, epoch, deletedEpoch, losses, takeovers);
+  }
+
+  Claim takeOver(long nowMillis) {
+    return new Claim(null, epoch, deletedEpoch, losses, takeovers.add(nowMillis));
+  }
+
+  Claim addLoss(Position survivingPosition, int maxLossCount) {
+    var all = new ArrayList<>(losses);
+    all.add(new LossEntry(requireNonNull(owner), epoch, survivingPosition));
+    var latest = List.copyOf(all.subList(Math.max(0, all.size() - maxLossCount), all.size()));
+    return new Claim(owner, epoch, deletedEpoch, latest, takeovers);
+  }
+
+  Claim delete() {
+    return new Claim(null, epoch, epoch, List.of(), Takeovers.NONE);
+  }
+}

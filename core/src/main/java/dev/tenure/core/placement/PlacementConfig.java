@@ -1,0 +1,26 @@
+package dev.tenure.core.placement;
+
+import java.time.Duration;
+
+/**
+ * Tunes placement. Load is in the units of {@link ObjectLoad}.
+ *
+ * @param reportInterval how often a node measures its load, reports it and considers a move
+ * @param loadTolerance the share by which a node's load may differ from the mean
+ * @param loadSlack a difference in load that is tolerated in addition
+ * @param minImbalanceIntervals an imbalance counts after it has lasted this many intervals
+ * @param minResidency an object is not moved for balance before it has been resident this long
+ * @param maxMovesPerInterval bounds the rate of a node's moves; 0 turns rebalancing off
+ */
+public record PlacementConfig(
+    Duration reportInterval,
+    double loadTolerance,
+    long loadSlack,
+    int minImbalanceIntervals,
+    Duration minResidency,
+    int maxMovesPerInterval) {
+
+  public static PlacementConfig createDefault() {
+    return new PlacementConfig(Duration.ofSeconds(1), 0.25, 16, 5, Duration.ofSeconds(30), 4);
+  }
+}

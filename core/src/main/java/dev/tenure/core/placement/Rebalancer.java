@@ -1,0 +1,98 @@
+package dev.tenure.core.placement;
+
+import dev.tenure.core.model.Member;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+
+/**
+ * Plans the moves that even out load, from this node's side.
+ *
+ * <p>Invariant: a move leaves its target at or below the mean and its source above the target.
+ * Every move therefore lowers the sum of squared loads, so a steady load cannot oscillate. The
+ * heaviest object never moves: a hot object's neighbours leave instead.
+ *
+ * <p>Thread: the event loop.
+ */
+public final class Rebalancer {
+  /** Another node that accepts objects, with its last reported load. */
+  public record Candidate(Member member, double load, Map<String, Integer> schemaVersions) {}
+
+  public record Move(ObjectLoad object, Member target) {}
+
+  private final PlacementConfig config;
+  private final String zone;
+  private int imbalancedIntervalCount;
+
+  public Rebalancer(PlacementConfig config, String zone) {
+    this.config = config;
+    this.zone = zone;
+  }
+
+  /** Returns this interval's moves. It is called once per interval. */
+  public List<Move> planMoves(List<ObjectLoad> objects, List<Candidate> candidates) {
+    double localLoad = objects.stream().mapToDouble(ObjectLoad::getLoad).sum();
+    double peerLoad = candidates.stream().mapToDouble(Candidate::load).sum();
+    double meanLoad = (localLoad + peerLoad) / (candidates.size() + 1);
+    double lowestLoad = candidates.stream().mapToDouble(Candidate::load).min().orElse(meanLoad);
+    double tolerance = meanLoad * config.loadTolerance() + config.loadSlack();
+    // Once moves have started they continue to half the tolerance, so that noise cannot restart
+    // them.
+    if (imbalancedIntervalCount >= config.minImbalanceIntervals()) {
+      tolerance /= 2;
+    }
+    boolean isImbalanced =
+        localLoad > meanLoad + tolerance
+            || (localLoad > meanLoad && lowestLoad < meanLoad - tolerance);
+    imbalancedIntervalCount = isImbalanced ? imbalancedIntervalCount + 1 : 0;
+    if (!isImbalanced || imbalancedIntervalCount < config.minImbalanceIntervals()) {
+      return List.of();
+    }
+    return selectMoves(objects, candidates, localLoad - meanLoad, meanLoad);
+  }
+
+  private List<Move> selectMoves(
+      List<ObjectLoad> objects, List<Candidate> candidates, double excessLoad, double meanLoad) {
+    // Moving within a zone keeps the state transfer off the links between zones.
+    var targets = new ArrayList<>(candidates);
+    Comparator<Candidate> preference =
+        Comparator.comparing((Candidate target) -> !target.member().peer().zone().equals(zone))
+            .thenComparingDouble(Candidate::load);
+    List<ObjectLoad> movable =
+        objects.stream()
+            .sorted(Comparator.comparingDouble(ObjectLoad::getLoad).reversed())
+            .skip(1)
+            .filter(object -> object.residentNanos() >= config.minResidency().toNanos())
+            .toList();
+    var moves = new ArrayList<Move>();
+    double remainingLoad = excessLoad;
+    for (int index = 0;
+        index < movable.size() && moves.size() < config.maxMovesPerInterval();
+        index++) {
+      ObjectLoad object = movable.get(index);
+      // Half of the object's load suffices, or an excess below one object would stay on every node.
+      if (object.getLoad() / 2 > remainingLoad) {
+        continue;
+      }
+      Optional<Candidate> chosen =
+          targets.stream().filter(target -> hasRoom(target, object, meanLoad)).min(preference);
+      if (chosen.isPresent()) {
+        Candidate target = chosen.get();
+        double newLoad = target.load() + object.getLoad();
+        targets.set(
+            targets.indexOf(target),
+            new Candidate(target.member(), newLoad, target.schemaVersions()));
+        remainingLoad -= object.getLoad();
+        moves.add(new Move(object, target.member()));
+      }
+    }
+    return moves;
+  }
+
+  private static boolean hasRoom(Candidate target, ObjectLoad object, double meanLoad) {
+    return target.load() + object.getLoad() <= meanLoad
+        && target.schemaVersions().getOrDefault(object.id().type(), -1) >= object.schemaVersion();
+  }
+}
