@@ -1,21 +1,29 @@
 package dev.tenure.node.s3;
 
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import software.amazon.awssdk.http.AbortableInputStream;
 import software.amazon.awssdk.http.ExecutableHttpRequest;
 import software.amazon.awssdk.http.HttpExecuteRequest;
+import software.amazon.awssdk.http.HttpExecuteResponse;
 import software.amazon.awssdk.http.SdkHttpClient;
+import software.amazon.awssdk.http.SdkHttpMethod;
 
 /**
- * Hands each HTTP request to the calling thread's {@link Attempt}, so that a timeout can close its
- * connection. Socket timeouts are not enough, because a blocking write has none.
+ * Closes the connections that the SDK would keep: that of a request whose {@link Attempt} timed
+ * out, since a blocking socket write has no timeout, and that of a refused upload.
  */
 record AbortingHttpClient(SdkHttpClient delegate) implements SdkHttpClient {
   static final ScopedValue<Attempt> CURRENT_ATTEMPT = ScopedValue.newInstance();
+  private static final int MAX_ERROR_BYTES = 64 << 10;
 
   @Override
   public ExecutableHttpRequest prepareRequest(HttpExecuteRequest request) {
     ExecutableHttpRequest executable = delegate.prepareRequest(request);
     CURRENT_ATTEMPT.get().attachRequest(executable);
-    return executable;
+    return request.httpRequest().method() == SdkHttpMethod.PUT
+        ? new Upload(executable)
+        : executable;
   }
 
   @Override
@@ -26,5 +34,43 @@ record AbortingHttpClient(SdkHttpClient delegate) implements SdkHttpClient {
   @Override
   public void close() {
     delegate.close();
+  }
+
+  /**
+   * MinIO closes a connection after refusing an upload on it, without announcing that. Reusing it
+   * would fail the read that follows every rejected write (R4), and so never resolve the write.
+   */
+  private record Upload(ExecutableHttpRequest delegate) implements ExecutableHttpRequest {
+    @Override
+    public HttpExecuteResponse call() throws IOException {
+      HttpExecuteResponse response = delegate.call();
+      if (response.httpResponse().isSuccessful() || response.responseBody().isEmpty()) {
+        return response;
+      }
+      // Reading the end of the stream would return the connection to the pool.
+      long length =
+          response
+              .httpResponse()
+              .firstMatchingHeader("Content-Length")
+              .map(Long::parseLong)
+              .orElse(Long.MAX_VALUE);
+      AbortableInputStream stream = response.responseBody().get();
+      byte[] body = new byte[(int) Math.min(length, MAX_ERROR_BYTES)];
+      int byteCount;
+      try {
+        byteCount = stream.readNBytes(body, 0, body.length);
+      } finally {
+        stream.abort();
+      }
+      return HttpExecuteResponse.builder()
+          .response(response.httpResponse())
+          .responseBody(AbortableInputStream.create(new ByteArrayInputStream(body, 0, byteCount)))
+          .build();
+    }
+
+    @Override
+    public void abort() {
+      delegate.abort();
+    }
   }
 }

@@ -53,6 +53,11 @@ public record S3Config(
         DEFAULT_PROGRESS_TIMEOUT);
   }
 
+  public S3Config withProgressTimeout(Duration timeout) {
+    return new S3Config(
+        url, endpoint, region, accessKeyId, secretAccessKey, profile, instanceCredentials, timeout);
+  }
+
   /** Omits the secret, so that a configuration can be logged. */
   @Override
   public String toString() {
