@@ -70,7 +70,9 @@ abstract class BucketContract {
     assertThat(bucket.get("create")).isEqualTo(new Absent());
     String etag = put("create", null, "first");
     assertThat(bucket.put("create", null, new byte[1])).isEqualTo(new Rejected(412));
-    assertThat(bucket.get("create")).usingRecursiveComparison().isEqualTo(createFound("first", etag));
+    assertThat(bucket.get("create"))
+        .usingRecursiveComparison()
+        .isEqualTo(createFound("first", etag));
   }
 
   @Test

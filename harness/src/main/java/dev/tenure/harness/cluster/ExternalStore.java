@@ -89,15 +89,24 @@ public final class ExternalStore extends ServerProcess implements AutoCloseable 
         .environment()
         .putAll(
             Map.of(
-                "HOME", directory.toString(),
-                "PATH", "/usr/bin:/bin",
-                "MINIO_ROOT_USER", ClusterOptions.ACCESS_KEY_ID,
-                "MINIO_ROOT_PASSWORD", ClusterOptions.SECRET_ACCESS_KEY,
-                "MINIO_BROWSER", "off",
-                "MINIO_UPDATE", "off",
-                "MINIO_CALLHOME_ENABLE", "off",
-                "AWS_ACCESS_KEY_ID", ClusterOptions.ACCESS_KEY_ID,
-                "AWS_SECRET_ACCESS_KEY", ClusterOptions.SECRET_ACCESS_KEY));
+                "HOME",
+                directory.toString(),
+                "PATH",
+                "/usr/bin:/bin",
+                "MINIO_ROOT_USER",
+                ClusterOptions.ACCESS_KEY_ID,
+                "MINIO_ROOT_PASSWORD",
+                ClusterOptions.SECRET_ACCESS_KEY,
+                "MINIO_BROWSER",
+                "off",
+                "MINIO_UPDATE",
+                "off",
+                "MINIO_CALLHOME_ENABLE",
+                "off",
+                "AWS_ACCESS_KEY_ID",
+                ClusterOptions.ACCESS_KEY_ID,
+                "AWS_SECRET_ACCESS_KEY",
+                ClusterOptions.SECRET_ACCESS_KEY));
     return builder;
   }
 
