@@ -11,6 +11,15 @@ package dev.tenure.api;
 public interface AccessRule {
   Decision authorize(AccessRequest request);
 
+  /**
+   * Whether {@link #authorize} may wait, for example for another service. If not, it runs on the
+   * socket's own thread, which saves two thread switches per request; it must then return within
+   * microseconds.
+   */
+  default boolean mayBlock() {
+    return true;
+  }
+
   static Decision allow(Principal principal) {
     return new Allowed(principal);
   }

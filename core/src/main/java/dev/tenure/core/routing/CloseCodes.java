@@ -14,6 +14,10 @@ public final class CloseCodes {
 
   private CloseCodes() {}
 
+  public static String getReason(HostError error) {
+    return error.code() + ": " + error.message();
+  }
+
   public static int getStatusCode(HostError error) {
     if (error.hasCode(ErrorCode.SHUTTING_DOWN)) {
       return SERVICE_RESTART;

@@ -172,7 +172,7 @@ abstract sealed class GatewaySession extends RoutedWork implements ClientSession
 
   @Override
   public void fail(HostError error) {
-    close(CloseCodes.getStatusCode(error), error.code() + ": " + error.message());
+    close(CloseCodes.getStatusCode(error), CloseCodes.getReason(error));
   }
 
   final void close(int statusCode, String reason) {

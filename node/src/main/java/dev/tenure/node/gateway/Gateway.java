@@ -1,0 +1,173 @@
+package dev.tenure.node.gateway;
+
+import dev.tenure.core.routing.Router;
+import dev.tenure.node.app.ApplicationJar;
+import dev.tenure.node.loop.CoreLoop;
+import dev.tenure.node.loop.SocketTransport;
+import io.netty.bootstrap.ServerBootstrap;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelInitializer;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.EventLoopGroup;
+import io.netty.handler.ssl.SslContext;
+import io.netty.handler.ssl.SslContextBuilder;
+import io.netty.util.concurrent.EventExecutor;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The client port: HTTP and WebSockets for objects, the application's pages, and health checks.
+ *
+ * <p>Thread: its methods are called on any thread other than the core loop. Each connection belongs
+ * to one {@link IoWorker}.
+ */
+public final class Gateway implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(Gateway.class);
+  private static final int ACCEPT_BACKLOG = 4096;
+  private static final long CLOSE_TIMEOUT_SECONDS = 10;
+
+  /** Connections over the limit that are kept long enough to be told so. */
+  private static final int MAX_EXCESS_CONNECTIONS = 256;
+
+  /**
+   * The gauges and counters of the client port.
+   *
+   * @param errorTotal host errors that were sent as a problem document, or that closed a socket
+   * @param slowReaderTotal connections that were dropped because they did not read their output
+   */
+  public record Status(
+      int connectionCount,
+      long unwrittenOutputBytes,
+      long requestTotal,
+      long errorTotal,
+      long slowReaderTotal) {}
+
+  private final GatewayContext context;
+  private final @Nullable SslContext sslContext;
+  private final EventLoopGroup group;
+  private final Map<EventExecutor, IoWorker> workers = new HashMap<>();
+  private final Channel listener;
+
+  private Gateway(GatewayConfig config, ApplicationJar jar, CoreLoop loop) throws IOException {
+    sslContext = config.tls() == null ? null : loadSslContext(config.tls());
+    context = new GatewayContext(config, jar, loop);
+    group =
+        config.threadCount() == 0
+            ? loop.getEventLoop()
+            : SocketTransport.createEventLoopGroup("gateway", config.threadCount());
+    group.forEach(executor -> workers.put(executor, new IoWorker(context, executor)));
+    ChannelFuture bound =
+        new ServerBootstrap()
+            .group(group)
+            .channel(SocketTransport.getServerChannelClass())
+            .option(ChannelOption.SO_REUSEADDR, true)
+            .option(ChannelOption.SO_BACKLOG, ACCEPT_BACKLOG)
+            .childOption(ChannelOption.TCP_NODELAY, true)
+            .childHandler(
+                new ChannelInitializer<>() {
+                  @Override
+                  protected void initChannel(Channel channel) {
+                    acceptConnection(channel);
+                  }
+                })
+            .bind(config.listen())
+            .awaitUninterruptibly();
+    if (!bound.isSuccess()) {
+      stopThreads();
+      throw new IOException(
+          "cannot listen for clients on %s: %s"
+              .formatted(config.listen(), bound.cause().getMessage()),
+          bound.cause());
+    }
+    listener = bound.channel();
+  }
+
+  /** Opens the port. Until {@link #start}, it refuses requests to objects as unavailable. */
+  public static Gateway bind(GatewayConfig config, ApplicationJar jar, CoreLoop loop)
+      throws IOException {
+    return new Gateway(config, jar, loop);
+  }
+
+  private static SslContext loadSslContext(GatewayConfig.Tls tls) throws IOException {
+    try {
+      return SslContextBuilder.forServer(tls.certificate().toFile(), tls.key().toFile()).build();
+    } catch (IOException | IllegalArgumentException e) {
+      throw new IOException(
+          "cannot load the TLS certificate %s and key %s: %s"
+              .formatted(tls.certificate(), tls.key(), e.getMessage()),
+          e);
+    }
+  }
+
+  private void acceptConnection(Channel channel) {
+    int excessCount = context.connectionCount.get() + 1 - context.config.maxConnections();
+    if (excessCount > MAX_EXCESS_CONNECTIONS) {
+      var _ = channel.close();
+      return;
+    }
+    if (sslContext != null) {
+      channel.pipeline().addLast(sslContext.newHandler(channel.alloc()));
+    }
+    IoWorker worker = Objects.requireNonNull(workers.get(channel.eventLoop()));
+    HttpHandler.install(new ClientConnection(context, worker, channel), excessCount > 0);
+  }
+
+  /** Starts serving objects. {@code isReady} answers {@code /ready}, and runs on the core loop. */
+  public void start(Router router, BooleanSupplier isReady) {
+    context.setRouter(router);
+    context.setReadiness(isReady);
+  }
+
+  /** Makes {@code /ready} answer 503 from now on, while clients are still served. */
+  public void markNotReady() {
+    context.setReadiness(() -> false);
+  }
+
+  public int getPort() {
+    return ((InetSocketAddress) listener.localAddress()).getPort();
+  }
+
+  public Status getStatus() {
+    return new Status(
+        context.connectionCount.get(),
+        context.unwrittenOutputBytes.get(),
+        context.requestTotal.sum(),
+        context.errorTotal.sum(),
+        context.slowReaderTotal.sum());
+  }
+
+  /**
+   * Stops accepting, tells WebSocket clients to reconnect elsewhere, and waits for the HTTP
+   * requests in progress. The core loop must still be running.
+   */
+  @Override
+  public void close() {
+    markNotReady();
+    listener.close().awaitUninterruptibly(CLOSE_TIMEOUT_SECONDS, TimeUnit.SECONDS);
+    CompletableFuture.allOf(
+            workers.values().stream().map(IoWorker::shutDown).toArray(CompletableFuture<?>[]::new))
+        .completeOnTimeout(null, CLOSE_TIMEOUT_SECONDS, TimeUnit.SECONDS)
+        .join();
+    if (context.connectionCount.get() > 0) {
+      LOG.warn("Closing {} client connections that did not finish", context.connectionCount);
+    }
+    stopThreads();
+  }
+
+  private void stopThreads() {
+    context.authorizer.close();
+    if (context.config.threadCount() > 0) {
+      group.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly();
+    }
+  }
+}

@@ -1,0 +1,43 @@
+package dev.tenure.node.gateway;
+
+import java.net.InetSocketAddress;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The settings of the client port.
+ *
+ * @param threadCount threads for socket I/O; with 0 the core loop serves the sockets itself
+ * @param allowedOrigins browser origins such as {@code https://app.example}, or {@code *}
+ * @param requestReadTimeout for receiving one whole HTTP request or WebSocket message, or a Hello
+ * @param slowReaderTimeout for a client that reads none of its pending output
+ */
+public record GatewayConfig(
+    InetSocketAddress listen,
+    int threadCount,
+    List<String> allowedOrigins,
+    @Nullable Tls tls,
+    int maxConnections,
+    Duration requestReadTimeout,
+    Duration slowReaderTimeout) {
+
+  /** PEM files: the certificate chain, and its PKCS#8 private key. */
+  public record Tls(Path certificate, Path key) {}
+
+  public static GatewayConfig createDefault(InetSocketAddress listen) {
+    return new GatewayConfig(
+        listen,
+        Math.clamp(Runtime.getRuntime().availableProcessors() / 4, 1, 4),
+        List.of(),
+        null,
+        100_000,
+        Duration.ofSeconds(30),
+        Duration.ofSeconds(60));
+  }
+
+  boolean isLoopback() {
+    return !listen.isUnresolved() && listen.getAddress().isLoopbackAddress();
+  }
+}

@@ -1,0 +1,169 @@
+package dev.tenure.node.gateway;
+
+import dev.tenure.api.Principal;
+import dev.tenure.core.endpoint.Invocation;
+import dev.tenure.core.endpoint.Outcome;
+import dev.tenure.core.routing.Router;
+import dev.tenure.node.app.StaticPage;
+import dev.tenure.wire.ErrorCode;
+import dev.tenure.wire.HostError;
+import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpHeaderValues;
+import io.netty.handler.codec.http.HttpMethod;
+import io.netty.handler.codec.http.HttpRequest;
+import io.netty.handler.codec.http.HttpResponseStatus;
+import java.util.Optional;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Answers one complete HTTP request: a health check, a static page, a request to an object, or a
+ * WebSocket upgrade.
+ *
+ * <p>Thread: the connection's I/O thread, except inside the tasks that are handed to the core loop.
+ */
+final class HttpExchange {
+  private static final HostError NOT_READY =
+      HostError.of(ErrorCode.UNAVAILABLE, "the node is not ready");
+
+  private final ClientConnection connection;
+  private final GatewayContext context;
+  private final IoWorker worker;
+  private final HttpHandler handler;
+  private final HttpRequest request;
+  private final byte[] body;
+  private @Nullable String allowedOrigin;
+
+  HttpExchange(ClientConnection connection, HttpHandler handler, HttpRequest request, byte[] body) {
+    this.connection = connection;
+    this.context = connection.context;
+    this.worker = connection.worker;
+    this.handler = handler;
+    this.request = request;
+    this.body = body;
+  }
+
+  void start() {
+    try {
+      RequestTarget target = RequestTarget.parse(request.uri());
+      if (target.isObjectPath()) {
+        serveObject(target);
+      } else {
+        serveNodePath(target.decodePath());
+      }
+    } catch (RequestRejectedException e) {
+      sendProblem(e.getError());
+    }
+  }
+
+  private void serveNodePath(String path) throws RequestRejectedException {
+    boolean isHealthCheck = path.equals("/ready") || path.equals("/live");
+    Optional<StaticPage> page = isHealthCheck ? Optional.empty() : context.jar.findPage(path);
+    if (!isHealthCheck && page.isEmpty()) {
+      throw new RequestRejectedException(
+          ErrorCode.NOT_FOUND, "no such page; objects are at /objects/TYPE/NAME");
+    }
+    if (!request.method().equals(HttpMethod.GET) && !request.method().equals(HttpMethod.HEAD)) {
+      HttpReply reply =
+          HttpReply.createProblem(
+              HostError.of(ErrorCode.METHOD_NOT_ALLOWED, "this path takes GET and HEAD only"));
+      reply.headers().add(HttpHeaderNames.ALLOW, "GET, HEAD");
+      sendReply(reply);
+    } else if (page.isPresent()) {
+      HttpReply reply =
+          HttpReply.create(HttpResponseStatus.OK, page.get().contentType(), page.get().body());
+      reply.headers().add(HttpHeaderNames.CACHE_CONTROL, HttpHeaderValues.NO_CACHE);
+      sendReply(reply);
+    } else {
+      checkHealth(path.equals("/live"));
+    }
+  }
+
+  /** Both checks pass through the core loop, so a loop that is stuck fails them by timeout. */
+  private void checkHealth(boolean isLivenessCheck) {
+    worker.toCore.add(
+        () ->
+            worker.fromCore.add(
+                this::sendReply,
+                isLivenessCheck || context.isReady()
+                    ? HttpReply.createText("ok\n")
+                    : HttpReply.createProblem(NOT_READY)));
+  }
+
+  private void serveObject(RequestTarget target) throws RequestRejectedException {
+    allowedOrigin = context.origins.checkOrigin(request.headers());
+    if (OriginPolicy.isPreflight(request)) {
+      sendReply(OriginPolicy.createPreflightReply(request.headers()));
+      return;
+    }
+    ObjectRequest objectRequest = ObjectRequest.parse(request, target);
+    if (!context.hasRouter()) {
+      sendProblem(NOT_READY);
+    } else if (!WebSocketUpgrade.isRequested(request)) {
+      authorize(objectRequest, false, principal -> submitRequest(objectRequest, principal));
+    } else {
+      var upgrade = new WebSocketUpgrade(connection, request, objectRequest);
+      if (upgrade.isFramed()) {
+        // A browser can neither set headers nor see a refusal, so the Hello is authorized instead.
+        completeUpgrade(upgrade, null);
+      } else {
+        authorize(objectRequest, true, principal -> completeUpgrade(upgrade, principal));
+      }
+    }
+  }
+
+  private void authorize(
+      ObjectRequest objectRequest, boolean isWebSocket, Consumer<Principal> onAdmitted) {
+    context.authorizer.authorize(
+        objectRequest,
+        "",
+        isWebSocket,
+        connection.channel.eventLoop(),
+        result -> {
+          switch (result) {
+            case Authorizer.Admitted(Principal principal) -> onAdmitted.accept(principal);
+            case Authorizer.Rejected(HostError error) -> sendProblem(error);
+          }
+        });
+  }
+
+  private void completeUpgrade(WebSocketUpgrade upgrade, @Nullable Principal principal) {
+    if (!handler.isKeepAlive()) {
+      sendProblem(HostError.of(ErrorCode.UNAVAILABLE, "the connection is closing"));
+    } else if (connection.channel.isActive()) {
+      upgrade.complete(handler, principal);
+    }
+  }
+
+  private void submitRequest(ObjectRequest objectRequest, Principal principal) {
+    Invocation.Http invocation = objectRequest.createInvocation(principal, body);
+    Router.OutcomeCallback callback =
+        (outcome, ownerName) -> worker.fromCore.add(() -> sendOutcome(outcome, ownerName));
+    worker.toCore.add(
+        () -> context.getRouter().submitRequest(objectRequest.objectId(), invocation, callback));
+  }
+
+  private void sendOutcome(Outcome.Final outcome, String ownerName) {
+    if (!(outcome instanceof Outcome.Answered)) {
+      context.errorTotal.increment();
+    }
+    try {
+      sendReply(HttpReply.createFromOutcome(outcome, ownerName));
+    } catch (RuntimeException e) {
+      // This runs in a batch with other clients' output, which must not be lost.
+      connection.closeAfterException(e);
+    }
+  }
+
+  private void sendProblem(HostError error) {
+    context.errorTotal.increment();
+    sendReply(HttpReply.createProblem(error));
+  }
+
+  private void sendReply(HttpReply reply) {
+    if (allowedOrigin != null) {
+      OriginPolicy.addCorsHeaders(reply.headers(), allowedOrigin);
+    }
+    handler.sendReply(reply);
+  }
+}

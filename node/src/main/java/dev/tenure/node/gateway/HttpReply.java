@@ -1,0 +1,121 @@
+package dev.tenure.node.gateway;
+
+import dev.tenure.api.Position;
+import dev.tenure.core.endpoint.Outcome;
+import dev.tenure.wire.ErrorCode;
+import dev.tenure.wire.HostError;
+import io.netty.handler.codec.http.DefaultHttpHeaders;
+import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpHeaders;
+import io.netty.handler.codec.http.HttpResponseStatus;
+import io.netty.util.AsciiString;
+import java.nio.charset.StandardCharsets;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.json.JsonMapper;
+import tools.jackson.databind.node.ObjectNode;
+
+/** An HTTP response whose headers may still be added to. */
+record HttpReply(HttpResponseStatus status, HttpHeaders headers, byte[] body) {
+  private static final AsciiString POSITION = AsciiString.cached("Tenure-Position");
+  private static final AsciiString OWNER = AsciiString.cached("Tenure-Owner");
+  private static final AsciiString CONTENT_TYPE_OPTIONS =
+      AsciiString.cached("x-content-type-options");
+  private static final AsciiString NO_SNIFF = AsciiString.cached("nosniff");
+
+  /** An object cannot set these: they frame the message, or are the host's own statements. */
+  private static final Set<String> RESERVED_HEADERS =
+      Set.of(
+          "connection",
+          "content-length",
+          "keep-alive",
+          "tenure-owner",
+          "tenure-position",
+          "trailer",
+          "transfer-encoding",
+          "upgrade");
+
+  static HttpReply create(HttpResponseStatus status, byte[] body) {
+    // Without nosniff, a browser could render bytes that a user stored as a page of this origin.
+    return new HttpReply(
+        status, new DefaultHttpHeaders().add(CONTENT_TYPE_OPTIONS, NO_SNIFF), body);
+  }
+
+  static HttpReply create(HttpResponseStatus status, String contentType, byte[] body) {
+    HttpReply reply = create(status, body);
+    reply.headers.add(HttpHeaderNames.CONTENT_TYPE, contentType);
+    return reply;
+  }
+
+  static HttpReply createText(String text) {
+    return create(
+        HttpResponseStatus.OK, "text/plain; charset=utf-8", text.getBytes(StandardCharsets.UTF_8));
+  }
+
+  static HttpReply createFromOutcome(Outcome.Final outcome, String ownerName) {
+    HttpReply reply =
+        switch (outcome) {
+          case Outcome.Answered answered -> createAnswer(answered).addPosition(answered.position());
+          case Outcome.Failed failed ->
+              createProblem(failed.error()).addPosition(failed.position());
+          case Outcome.Diverged(Position surviving) ->
+              createProblem(
+                      HostError.of(
+                          ErrorCode.HISTORY_DIVERGED,
+                          "the write in Tenure-Last-Position is not in the object's history"),
+                      surviving)
+                  .addPosition(surviving);
+        };
+    if (!ownerName.isEmpty()) {
+      reply.headers.add(OWNER, ownerName);
+    }
+    return reply;
+  }
+
+  private static HttpReply createAnswer(Outcome.Answered answered) {
+    HttpReply reply = create(HttpResponseStatus.valueOf(answered.status()), answered.body());
+    for (Map.Entry<String, String> header : answered.headers()) {
+      if (!RESERVED_HEADERS.contains(header.getKey().toLowerCase(Locale.ROOT))) {
+        reply.headers.add(header.getKey(), header.getValue().strip());
+      }
+    }
+    return reply;
+  }
+
+  static HttpReply createProblem(HostError error) {
+    return createProblem(error, null);
+  }
+
+  private static HttpReply createProblem(HostError error, @Nullable Position survivingPosition) {
+    var status = HttpResponseStatus.valueOf(error.getHttpStatus());
+    ObjectNode problem =
+        JsonMapper.shared()
+            .createObjectNode()
+            .put("title", status.reasonPhrase())
+            .put("status", status.code())
+            .put("code", error.code())
+            .put("outcome", error.outcome().getWireName())
+            .put("detail", error.message());
+    if (survivingPosition != null) {
+      problem.put("survivingPosition", survivingPosition.toString());
+    }
+    HttpReply reply =
+        create(status, "application/problem+json", JsonMapper.shared().writeValueAsBytes(problem));
+    if (error.isRetryable()) {
+      reply.headers.add(HttpHeaderNames.RETRY_AFTER, Math.ceilDiv(error.retryAfterMillis(), 1000));
+    }
+    if (status.equals(HttpResponseStatus.UNAUTHORIZED)) {
+      reply.headers.add(HttpHeaderNames.WWW_AUTHENTICATE, "Bearer");
+    }
+    return reply;
+  }
+
+  private HttpReply addPosition(@Nullable Position position) {
+    if (position != null) {
+      headers.add(POSITION, position.toString());
+    }
+    return this;
+  }
+}

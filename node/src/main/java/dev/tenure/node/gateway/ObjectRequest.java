@@ -1,0 +1,106 @@
+package dev.tenure.node.gateway;
+
+import dev.tenure.api.AccessRequest;
+import dev.tenure.api.ObjectId;
+import dev.tenure.api.Position;
+import dev.tenure.api.Principal;
+import dev.tenure.api.Request;
+import dev.tenure.core.endpoint.Invocation;
+import dev.tenure.wire.ErrorCode;
+import dev.tenure.wire.Limits;
+import io.netty.handler.codec.http.HttpRequest;
+import io.netty.util.AsciiString;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The head of an HTTP request or WebSocket upgrade that is addressed to an object. It is immutable.
+ *
+ * @param headers with lower-case names
+ */
+record ObjectRequest(
+    ObjectId objectId,
+    String method,
+    String path,
+    String query,
+    List<Map.Entry<String, String>> headers,
+    @Nullable String idempotencyKey,
+    @Nullable Position lastPosition) {
+  private static final AsciiString IDEMPOTENCY_KEY = AsciiString.cached("idempotency-key");
+  private static final AsciiString LAST_POSITION = AsciiString.cached("tenure-last-position");
+  private static final String BEARER_PREFIX = "Bearer ";
+
+  static ObjectRequest parse(HttpRequest request, RequestTarget target)
+      throws RequestRejectedException {
+    ObjectId objectId = target.parseObjectId();
+    var headers = new ArrayList<Map.Entry<String, String>>(request.headers().size());
+    for (var iterator = request.headers().iteratorCharSequence(); iterator.hasNext(); ) {
+      Map.Entry<CharSequence, CharSequence> header = iterator.next();
+      headers.add(
+          Map.entry(
+              header.getKey().toString().toLowerCase(Locale.ROOT), header.getValue().toString()));
+    }
+    return new ObjectRequest(
+        objectId,
+        request.method().name(),
+        target.getPathInObject(),
+        target.query(),
+        headers,
+        parseIdempotencyKey(request.headers().get(IDEMPOTENCY_KEY)),
+        parseLastPosition(request.headers().get(LAST_POSITION)));
+  }
+
+  private static @Nullable String parseIdempotencyKey(@Nullable String key)
+      throws RequestRejectedException {
+    // Netty decodes one character per byte.
+    if (key != null && (key.isEmpty() || key.length() > Limits.MAX_IDEMPOTENCY_KEY_BYTES)) {
+      throw new RequestRejectedException(
+          ErrorCode.BAD_REQUEST,
+          "Idempotency-Key must have 1 to %d bytes, got %d"
+              .formatted(Limits.MAX_IDEMPOTENCY_KEY_BYTES, key.length()));
+    }
+    return key;
+  }
+
+  private static @Nullable Position parseLastPosition(@Nullable String text)
+      throws RequestRejectedException {
+    try {
+      return text == null ? null : Position.parse(text);
+    } catch (IllegalArgumentException e) {
+      throw new RequestRejectedException(
+          ErrorCode.BAD_REQUEST, "invalid Tenure-Last-Position: " + e.getMessage());
+    }
+  }
+
+  Invocation.Http createInvocation(Principal principal, byte[] body) {
+    return new Invocation.Http(
+        principal, method, path, query, headers, body, idempotencyKey, lastPosition);
+  }
+
+  /**
+   * Creates the question for an access rule. An empty {@code frameToken} falls back to the
+   * Authorization header, and then to the query. Throws {@link RefusedException} for a bad query.
+   */
+  AccessRequest createAccessRequest(String frameToken, boolean isWebSocket) {
+    var joinedHeaders = new HashMap<String, String>();
+    for (Map.Entry<String, String> header : headers) {
+      joinedHeaders.merge(header.getKey(), header.getValue(), (left, right) -> left + ", " + right);
+    }
+    var request = new Request(method, path, query, joinedHeaders, new byte[0]);
+    String token = frameToken.isEmpty() ? findToken(request) : frameToken;
+    return new AccessRequest(objectId, request, token, isWebSocket, Instant.now());
+  }
+
+  private static String findToken(Request request) {
+    String authorization = request.getHeader("authorization").orElse("");
+    if (authorization.regionMatches(true, 0, BEARER_PREFIX, 0, BEARER_PREFIX.length())) {
+      return authorization.substring(BEARER_PREFIX.length()).strip();
+    }
+    return request.query().isEmpty() ? "" : request.getQueryParameter("token").orElse("");
+  }
+}

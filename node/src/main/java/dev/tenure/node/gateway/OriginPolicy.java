@@ -1,0 +1,90 @@
+package dev.tenure.node.gateway;
+
+import dev.tenure.wire.ErrorCode;
+import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpHeaders;
+import io.netty.handler.codec.http.HttpMethod;
+import io.netty.handler.codec.http.HttpRequest;
+import io.netty.handler.codec.http.HttpResponseStatus;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Locale;
+import java.util.Set;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Decides which web pages may reach objects. A browser sends cookies and reaches private addresses
+ * on behalf of any page, so a request with an Origin header needs an origin that is configured, or
+ * that belongs to this node. It is immutable.
+ */
+final class OriginPolicy {
+  private static final Pattern ORIGIN = Pattern.compile("[a-z][a-z0-9+.-]*://[^/\\s*]+");
+  private static final Pattern LOOPBACK_ORIGIN =
+      Pattern.compile("https?://(localhost|127(\\.[0-9]{1,3}){3}|\\[::1])(:[0-9]{1,5})?");
+  private static final String ANY_ORIGIN = "*";
+  private static final int PREFLIGHT_MAX_AGE_SECONDS = 600;
+
+  private final Set<String> allowedOrigins = new HashSet<>();
+  private final boolean isLoopback;
+
+  OriginPolicy(List<String> origins, boolean isLoopback) {
+    this.isLoopback = isLoopback;
+    for (String origin : origins) {
+      String normalized = origin.toLowerCase(Locale.ROOT);
+      if (!normalized.equals(ANY_ORIGIN) && !ORIGIN.matcher(normalized).matches()) {
+        throw new IllegalArgumentException(
+            "an allowed origin must be SCHEME://HOST[:PORT] without a path, or *; got " + origin);
+      }
+      allowedOrigins.add(normalized);
+    }
+  }
+
+  /** Returns the request's allowed origin, or null if it has none and so is not from a page. */
+  @Nullable String checkOrigin(HttpHeaders headers) throws RequestRejectedException {
+    String origin = headers.get(HttpHeaderNames.ORIGIN);
+    if (origin == null
+        || isAllowed(origin.toLowerCase(Locale.ROOT), headers.get(HttpHeaderNames.HOST, ""))) {
+      return origin;
+    }
+    throw new RequestRejectedException(
+        ErrorCode.FORBIDDEN, "origin " + origin + " is not allowed; see --allowed-origin");
+  }
+
+  private boolean isAllowed(String origin, String host) {
+    if (allowedOrigins.contains(origin) || allowedOrigins.contains(ANY_ORIGIN)) {
+      return true;
+    }
+    // On loopback, a matching Host proves nothing: any site can point its name at 127.0.0.1.
+    return isLoopback
+        ? LOOPBACK_ORIGIN.matcher(origin).matches()
+        : origin.equalsIgnoreCase("https://" + host) || origin.equalsIgnoreCase("http://" + host);
+  }
+
+  static boolean isPreflight(HttpRequest request) {
+    return request.method().equals(HttpMethod.OPTIONS)
+        && request.headers().contains(HttpHeaderNames.ORIGIN)
+        && request.headers().contains(HttpHeaderNames.ACCESS_CONTROL_REQUEST_METHOD);
+  }
+
+  static HttpReply createPreflightReply(HttpHeaders requestHeaders) {
+    HttpReply reply = HttpReply.create(HttpResponseStatus.NO_CONTENT, new byte[0]);
+    reply
+        .headers()
+        .set(
+            HttpHeaderNames.ACCESS_CONTROL_ALLOW_METHODS,
+            requestHeaders.get(HttpHeaderNames.ACCESS_CONTROL_REQUEST_METHOD))
+        .set(
+            HttpHeaderNames.ACCESS_CONTROL_ALLOW_HEADERS,
+            requestHeaders.getAll(HttpHeaderNames.ACCESS_CONTROL_REQUEST_HEADERS))
+        .setInt(HttpHeaderNames.ACCESS_CONTROL_MAX_AGE, PREFLIGHT_MAX_AGE_SECONDS);
+    return reply;
+  }
+
+  static void addCorsHeaders(HttpHeaders responseHeaders, String allowedOrigin) {
+    responseHeaders
+        .set(HttpHeaderNames.ACCESS_CONTROL_ALLOW_ORIGIN, allowedOrigin)
+        .set(HttpHeaderNames.ACCESS_CONTROL_EXPOSE_HEADERS, "*")
+        .add(HttpHeaderNames.VARY, HttpHeaderNames.ORIGIN);
+  }
+}

@@ -1,0 +1,104 @@
+package dev.tenure.node.gateway;
+
+import dev.tenure.api.Principal;
+import dev.tenure.core.endpoint.PlainMessage;
+import dev.tenure.core.routing.ClientSession;
+import dev.tenure.core.routing.ClientSocket;
+import dev.tenure.core.routing.EncodedFrame;
+import dev.tenure.core.routing.Router;
+import dev.tenure.wire.ClientFrame;
+import dev.tenure.wire.HostError;
+import java.util.Objects;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Joins a WebSocket on an I/O thread to its session on the core loop. Calls in each direction keep
+ * their order.
+ *
+ * <p>Thread: the {@link ClientSocket} methods and {@link #session} belong to the core loop, and the
+ * rest to the I/O thread.
+ */
+final class SessionBridge implements ClientSocket {
+  private final ClientConnection connection;
+  private final BatchChannel toCore;
+  private final BatchChannel fromCore;
+  private final WebSocketWriter writer;
+  private final Consumer<EncodedFrame> frameWriter;
+  private final Consumer<ClientFrame> frameHandler = this::handleFrame;
+  private @Nullable ClientSession session;
+
+  SessionBridge(ClientConnection connection) {
+    this.connection = connection;
+    toCore = connection.worker.toCore;
+    fromCore = connection.worker.fromCore;
+    writer = new WebSocketWriter(connection, this::reportWritten);
+    frameWriter = writer::sendFrame;
+  }
+
+  WebSocketWriter getWriter() {
+    return writer;
+  }
+
+  void openSession(Router.SessionRequest request) {
+    toCore.add(() -> session = connection.context.getRouter().openSession(request, this));
+  }
+
+  void forwardFrame(ClientFrame frame) {
+    toCore.add(frameHandler, frame);
+  }
+
+  void forwardPlainMessage(PlainMessage message) {
+    callSession(target -> target.handlePlainMessage(message));
+  }
+
+  void forwardPrincipal(Principal principal) {
+    callSession(target -> target.refreshPrincipal(principal));
+  }
+
+  void failSession(HostError error) {
+    callSession(target -> target.fail(error));
+  }
+
+  void reportClosed() {
+    callSession(ClientSession::handleClosed);
+  }
+
+  private void reportWritten(long byteCount) {
+    callSession(target -> target.handleBytesWritten(byteCount));
+  }
+
+  private void callSession(Consumer<ClientSession> call) {
+    toCore.add(
+        () -> {
+          if (session != null) {
+            call.accept(session);
+          }
+        });
+  }
+
+  private void handleFrame(ClientFrame frame) {
+    Objects.requireNonNull(session).handleFrame(frame);
+  }
+
+  @Override
+  public void sendFrame(EncodedFrame frame) {
+    fromCore.add(frameWriter, frame);
+  }
+
+  @Override
+  public void sendPlainMessage(PlainMessage message) {
+    fromCore.add(writer::sendPlainMessage, message);
+  }
+
+  @Override
+  public void setReading(boolean isReading) {
+    fromCore.add(
+        () -> connection.setPaused(ClientConnection.PauseReason.SESSION_WINDOW_FULL, !isReading));
+  }
+
+  @Override
+  public void close(int statusCode, String reason) {
+    fromCore.add(() -> writer.close(statusCode, reason));
+  }
+}

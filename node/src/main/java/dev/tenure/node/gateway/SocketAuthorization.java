@@ -1,0 +1,113 @@
+package dev.tenure.node.gateway;
+
+import dev.tenure.api.Principal;
+import dev.tenure.core.routing.Router;
+import dev.tenure.wire.ClientFrame;
+import dev.tenure.wire.ErrorCode;
+import dev.tenure.wire.HostError;
+import io.netty.util.concurrent.Future;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Keeps one WebSocket authorized: it closes the socket when its principal expires, unless a Refresh
+ * has replaced it. At most one check runs at a time, and only the latest Refresh waits for it.
+ *
+ * <p>Thread: the connection's I/O thread.
+ */
+final class SocketAuthorization {
+  private static final Duration MAX_EXPIRY_DELAY = Duration.ofDays(36_500);
+
+  private final ClientConnection connection;
+  private final ObjectRequest request;
+  private final Consumer<HostError> onFailure;
+  private String principalName = "";
+  private @Nullable Future<?> expiryTimer;
+  private @Nullable String waitingToken;
+  private boolean isChecking;
+
+  SocketAuthorization(
+      ClientConnection connection, ObjectRequest request, Consumer<HostError> onFailure) {
+    this.connection = connection;
+    this.request = request;
+    this.onFailure = onFailure;
+  }
+
+  void authorize(String token, Consumer<Principal> onAdmitted) {
+    isChecking = true;
+    connection.context.authorizer.authorize(
+        request,
+        token,
+        true,
+        connection.channel.eventLoop(),
+        result -> {
+          isChecking = false;
+          switch (result) {
+            case Authorizer.Admitted(Principal principal) -> onAdmitted.accept(principal);
+            case Authorizer.Rejected(HostError error) -> onFailure.accept(error);
+          }
+        });
+  }
+
+  void refresh(String token, Consumer<Principal> onRefreshed) {
+    if (isChecking) {
+      waitingToken = token;
+      return;
+    }
+    authorize(
+        token,
+        principal -> {
+          // The name scopes deduplication, so it cannot change under unconfirmed Sends.
+          if (!principal.name().equals(principalName)) {
+            onFailure.accept(
+                HostError.of(ErrorCode.FORBIDDEN, "the refreshed token names another principal"));
+            return;
+          }
+          setPrincipal(principal);
+          onRefreshed.accept(principal);
+          String nextToken = waitingToken;
+          waitingToken = null;
+          if (nextToken != null) {
+            refresh(nextToken, onRefreshed);
+          }
+        });
+  }
+
+  void setPrincipal(Principal principal) {
+    principalName = principal.name();
+    cancel();
+    Instant expiresAt = principal.expiresAt();
+    Instant now = Instant.now();
+    if (expiresAt != null
+        && expiresAt.isBefore(now.plus(MAX_EXPIRY_DELAY))
+        && connection.channel.isActive()) {
+      expiryTimer =
+          connection
+              .channel
+              .eventLoop()
+              .schedule(
+                  () ->
+                      onFailure.accept(
+                          HostError.of(
+                              ErrorCode.TOKEN_EXPIRED, "the token expired at " + expiresAt)),
+                  Duration.between(now, expiresAt).toMillis(),
+                  TimeUnit.MILLISECONDS);
+    }
+  }
+
+  Router.SessionRequest createSessionRequest(
+      Principal principal, ClientFrame.@Nullable Hello hello) {
+    return new Router.SessionRequest(
+        request.objectId(), principal, request.path(), request.query(), hello);
+  }
+
+  void cancel() {
+    if (expiryTimer != null) {
+      expiryTimer.cancel(false);
+      expiryTimer = null;
+    }
+  }
+}

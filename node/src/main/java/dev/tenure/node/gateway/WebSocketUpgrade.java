@@ -1,0 +1,116 @@
+package dev.tenure.node.gateway;
+
+import dev.tenure.api.Principal;
+import dev.tenure.wire.ClientFrame;
+import dev.tenure.wire.ErrorCode;
+import dev.tenure.wire.Limits;
+import io.netty.handler.codec.http.DefaultFullHttpRequest;
+import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpHeaderValues;
+import io.netty.handler.codec.http.HttpHeaders;
+import io.netty.handler.codec.http.HttpMethod;
+import io.netty.handler.codec.http.HttpRequest;
+import io.netty.handler.codec.http.websocketx.Utf8FrameValidator;
+import io.netty.handler.codec.http.websocketx.WebSocketDecoderConfig;
+import io.netty.handler.codec.http.websocketx.WebSocketFrameAggregator;
+import io.netty.handler.codec.http.websocketx.WebSocketServerHandshaker13;
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** A validated WebSocket handshake. Thread: the connection's I/O thread. */
+final class WebSocketUpgrade {
+  private static final String RESERVED_SUBPROTOCOL_PREFIX = "tenure.";
+  private static final String WEBSOCKET_VERSION = "13";
+
+  private final ClientConnection connection;
+  private final HttpRequest request;
+  private final ObjectRequest objectRequest;
+  private final @Nullable String subprotocol;
+
+  WebSocketUpgrade(ClientConnection connection, HttpRequest request, ObjectRequest objectRequest)
+      throws RequestRejectedException {
+    this.connection = connection;
+    this.request = request;
+    this.objectRequest = objectRequest;
+    HttpHeaders headers = request.headers();
+    if (!request.method().equals(HttpMethod.GET)
+        || !headers.containsValue(HttpHeaderNames.CONNECTION, HttpHeaderValues.UPGRADE, true)
+        || !headers.contains(HttpHeaderNames.SEC_WEBSOCKET_VERSION, WEBSOCKET_VERSION, false)
+        || !headers.contains(HttpHeaderNames.SEC_WEBSOCKET_KEY)) {
+      throw new RequestRejectedException(
+          ErrorCode.BAD_REQUEST,
+          "a WebSocket upgrade needs GET, Connection: Upgrade, Sec-WebSocket-Key"
+              + " and Sec-WebSocket-Version: 13");
+    }
+    subprotocol = selectSubprotocol(headers);
+  }
+
+  static boolean isRequested(HttpRequest request) {
+    return request.headers().contains(HttpHeaderNames.UPGRADE, HttpHeaderValues.WEBSOCKET, true);
+  }
+
+  /**
+   * Selects tenure.v1, or else the first offer: a browser fails a socket that has none selected.
+   */
+  private static @Nullable String selectSubprotocol(HttpHeaders headers)
+      throws RequestRejectedException {
+    List<String> offers =
+        headers.getAll(HttpHeaderNames.SEC_WEBSOCKET_PROTOCOL).stream()
+            .flatMap(value -> Arrays.stream(value.split(",", -1)))
+            .map(String::strip)
+            .filter(offer -> !offer.isEmpty())
+            .toList();
+    if (offers.contains(ClientFrame.SUBPROTOCOL)) {
+      return ClientFrame.SUBPROTOCOL;
+    }
+    if (offers.stream().anyMatch(offer -> offer.startsWith(RESERVED_SUBPROTOCOL_PREFIX))) {
+      throw new RequestRejectedException(
+          ErrorCode.BAD_REQUEST,
+          "this node speaks %s, but the client offers %s"
+              .formatted(ClientFrame.SUBPROTOCOL, offers));
+    }
+    return offers.isEmpty() ? null : offers.getFirst();
+  }
+
+  boolean isFramed() {
+    return ClientFrame.SUBPROTOCOL.equals(subprotocol);
+  }
+
+  /** Switches the connection to WebSocket. {@code principal} is null if a Hello will supply it. */
+  void complete(HttpHandler httpHandler, @Nullable Principal principal) {
+    int maxMessageBytes =
+        isFramed() ? Limits.MAX_CLIENT_WEBSOCKET_MESSAGE_BYTES : Limits.MAX_MESSAGE_BYTES;
+    var handler = new WebSocketHandler(connection, objectRequest, isFramed(), maxMessageBytes);
+    connection.setProtocol(handler);
+    connection
+        .channel
+        .pipeline()
+        .remove(httpHandler)
+        .addLast(
+            new Utf8FrameValidator(false), new WebSocketFrameAggregator(maxMessageBytes), handler);
+
+    var handshake =
+        new DefaultFullHttpRequest(request.protocolVersion(), request.method(), request.uri());
+    handshake.headers().set(request.headers()).remove(HttpHeaderNames.SEC_WEBSOCKET_PROTOCOL);
+    if (subprotocol != null) {
+      handshake.headers().set(HttpHeaderNames.SEC_WEBSOCKET_PROTOCOL, subprotocol);
+    }
+    WebSocketDecoderConfig decoderConfig =
+        WebSocketDecoderConfig.newBuilder()
+            .maxFramePayloadLength(maxMessageBytes)
+            .closeOnProtocolViolation(false)
+            .build();
+    var _ =
+        new WebSocketServerHandshaker13(request.uri(), subprotocol, decoderConfig)
+            .handshake(connection.channel, handshake)
+            .addListener(
+                written -> {
+                  if (!written.isSuccess()) {
+                    connection.closeAfterException(written.cause());
+                  } else if (principal != null) {
+                    handler.openSession(principal, null);
+                  }
+                });
+  }
+}
