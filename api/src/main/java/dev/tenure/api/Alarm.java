@@ -5,6 +5,6 @@ import java.time.Instant;
 /**
  * An alarm that is due.
  *
- * @param attempt counts from 1, and restarts when the object is activated
+ * @param attempt counts from 1
  */
 public record Alarm(String name, Instant time, int attempt) {}

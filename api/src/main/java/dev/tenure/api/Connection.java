@@ -13,7 +13,7 @@ public interface Connection {
 
   Principal getPrincipal();
 
-  /** Returns the request that opened the socket. It has its headers only inside {@code onOpen}. */
+  /** Returns the request that opened the socket. Only the access rule sees its headers. */
   Request getRequest();
 
   /** Whether the socket carries the application's own frames instead of {@code tenure.v1}. */

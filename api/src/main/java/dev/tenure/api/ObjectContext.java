@@ -18,7 +18,7 @@ public interface ObjectContext {
   /** Returns the position of the last write before the current transaction. */
   Position getPosition();
 
-  /** Returns the time that the current transaction is recorded with. It never runs backwards. */
+  /** Returns the time that the current transaction is recorded with. */
   Instant getTime();
 
   /** Returns who caused the current transaction. */
@@ -77,8 +77,14 @@ public interface ObjectContext {
   Pending<Position> copyFrom(ObjectId source);
 
   /**
-   * Deletes this object when the transaction commits: its storage, alarms, outbox and history. Its
-   * connections close, and a later request finds an empty object.
+   * Makes {@link DurableObject#onMigrate} run again, in a new transaction, after the current call. A
+   * migration that is too large for one transaction keeps its progress in the storage.
+   */
+  void continueMigration();
+
+  /**
+   * Deletes this object when the transaction commits: no further handler runs, and once its outbox
+ * is empty its storage, alarms and history are erased. Its connections close, and a later request finds an empty object.
    */
   void deleteObject();
 }

@@ -20,10 +20,10 @@ public interface StorageView {
     return list(KeyRange.withPrefix(prefix));
   }
 
-  /** Iterates lazily in ascending order. An iterator does not see writes after its creation. */
+  /** Iterates lazily in ascending order. The handler may write while it iterates. */
   Iterable<Entry> list(KeyRange range);
 
-  /** Iterates lazily in descending order. An iterator does not see writes after its creation. */
+  /** Iterates lazily in descending order. The handler may write while it iterates. */
   Iterable<Entry> listDescending(KeyRange range);
 
   long getKeyCount();

@@ -1,0 +1,270 @@
+/**
+ * One resident object: it admits requests and sockets into the mailbox, and stops in order.
+ *
+ * <p>Invariant: once it stops, every invocation gets an outcome and every session is detached, after
+ * the output that was already at the gate. Thread: the loop.
+ */
+public final class Actor implements ResidentObject, ObjectEndpoint {
+  private static final int MAX_OPERATION_COUNT = 1024;
+  private static final int MAX_HISTORY_READ_COUNT = 2;
+
+  private final ActorHost host;
+  private final OwnedObject owned;
+  private final ObjectDefinition definition;
+  private final Mailbox mailbox;
+  private final TurnRunner runner;
+  private final OutputGate gate;
+  private final SessionTable sessions;
+  private final Outbox outbox;
+  private final WakeUpTimer wakeUpTimer;
+  private final Set<Exchange> exchanges = new LinkedHashSet<>();
+  private @Nullable ConcurrencyLimiter historyLimiter;
+  private @Nullable PinnedSnapshots pinnedSnapshots;
+  private @Nullable StopReason stopReason;
+  private int operationCount;
+  private long requestCount;
+
+  Actor(ActorHost host, OwnedObject owned, ObjectDefinition definition) {
+    this.host = host;
+    this.owned = owned;
+    this.definition = definition;
+    this.mailbox = new Mailbox(host);
+    this.gate = new OutputGate(this);
+    this.sessions = new SessionTable(this);
+    this.outbox = new Outbox(this);
+    this.wakeUpTimer = new WakeUpTimer(this);
+    this.runner = new TurnRunner(this, host, mailbox);
+  }
+
+  void start() {
+    runner.start();
+    outbox.load(owned.getState());
+    wakeUpTimer.refresh(owned.getState());
+  }
+
+  @Override
+  public SessionInput attachSession(SessionAttachment attachment, SessionOutput output) {
+    requestCount++;
+    return sessions.attach(attachment, output);
+  }
+
+  @Override
+  public void invoke(Invocation invocation, Consumer<Outcome> callback) {
+    if (isStopping()) {
+      callback.accept(new Outcome.NotRun());
+      return;
+    }
+    var exchange = new Exchange(exchanges, callback);
+    switch (invocation) {
+      case Invocation.Http http -> checkLastPosition(new HttpWork(exchange, http, false));
+      case Invocation.Call call -> {
+        try {
+          admit(CallHandler.decode(exchange, call), exchange);
+        } catch (MalformedDataException | IllegalArgumentException e) {
+          var error = HostError.of(ErrorCode.PROTOCOL_ERROR, "invalid call: " + e.getMessage());
+          exchange.finish(new Outcome.Failed(error, null));
+        }
+      }
+    }
+  }
+
+  @Override
+  public void captureSnapshot(Consumer<StateSnapshot> callback) {
+    runner.runBetweenTurns(() -> callback.accept(owned.getState().snapshot()));
+  }
+
+  @Override
+  public void stop(StopReason reason, Runnable onStopped) {
+    stopWork(reason);
+    runner.runBetweenTurns(
+        () -> {
+          mailbox.cancelAll();
+          runner.dropRuntime(reason == StopReason.RELEASED);
+          gate.runWhenEmpty(this::endClients);
+          onStopped.run();
+        });
+  }
+
+  @Override
+  public void abort() {
+    stopWork(stopReason == null ? StopReason.RELEASED : stopReason);
+    runner.abort();
+    gate.discard();
+    mailbox.cancelAll();
+    endClients();
+  }
+
+  @Override
+  public boolean tryHibernate() {
+    if (isStopping() || hasPendingWork() || !outbox.isEmpty()) {
+      return false;
+    }
+    runner.hibernate();
+    return true;
+  }
+
+  @Override
+  public long getIdleNanos() {
+    return hasPendingWork() ? 0 : runner.getNanosSinceLastTurn();
+  }
+
+  @Override
+  public int getConnectionCount() {
+    return sessions.getCount();
+  }
+
+  @Override
+  public long getRequestCount() {
+    return requestCount;
+  }
+
+  @Override
+  public long getNextWakeUpMillis() {
+    return wakeUpTimer.getNextWakeUpMillis();
+  }
+
+  @Override
+  public void deliverSalvage(List<WriteRecord> records, Runnable onDone) {
+    SalvageDelivery.start(this, records, onDone);
+  }
+
+  /** Queues a client's work, or returns false if the mailbox is full. */
+  boolean offer(Work work) {
+    requestCount++;
+    if (!mailbox.hasCapacity()) {
+      host.recordEvent("mailbox_full");
+      return false;
+    }
+    enqueue(work);
+    return true;
+  }
+
+  /** Queues work whose amount is bounded by its source. */
+  void enqueue(Work work) {
+    if (isStopping()) {
+      work.cancel();
+    } else {
+      mailbox.add(work);
+      runner.requestTurn();
+    }
+  }
+
+  /** Counts an operation of a handler until {@link #finishOperation}; false means too many. */
+  boolean startOperation() {
+    return ++operationCount <= MAX_OPERATION_COUNT;
+  }
+
+  void finishOperation(Work continuation) {
+    operationCount--;
+    enqueue(continuation);
+  }
+
+  HostError createOverloadError() {
+    return HostError.of(ErrorCode.OVERLOADED, "the mailbox of " + owned.getId() + " is full");
+  }
+
+  boolean isStopping() {
+    return stopReason != null;
+  }
+
+  ActorHost getHost() {
+    return host;
+  }
+
+  OwnedObject getOwned() {
+    return owned;
+  }
+
+  ObjectDefinition getDefinition() {
+    return definition;
+  }
+
+  TurnRunner getRunner() {
+    return runner;
+  }
+
+  OutputGate getGate() {
+    return gate;
+  }
+
+  SessionTable getSessions() {
+    return sessions;
+  }
+
+  Outbox getOutbox() {
+    return outbox;
+  }
+
+  WakeUpTimer getWakeUpTimer() {
+    return wakeUpTimer;
+  }
+
+  ConcurrencyLimiter getHistoryLimiter() {
+    if (historyLimiter == null) {
+      historyLimiter = new ConcurrencyLimiter(MAX_HISTORY_READ_COUNT);
+    }
+    return historyLimiter;
+  }
+
+  PinnedSnapshots getPinnedSnapshots() {
+    if (pinnedSnapshots == null) {
+      pinnedSnapshots = new PinnedSnapshots(host.getScheduler());
+    }
+    return pinnedSnapshots;
+  }
+
+  /** R15. A stale owner does not know newer positions, so a divergence passes the gate too. */
+  private void checkLastPosition(HttpWork work) {
+    Position lastPosition = work.http().lastPosition();
+    Exchange exchange = work.exchange();
+    if (lastPosition == null || lastPosition.sequence() == 0) {
+      admit(work, exchange);
+      return;
+    }
+    owned.findSurvivingPosition(
+        lastPosition,
+        result -> {
+          switch (result) {
+            case HistoryResult.Success<Position>(Position surviving) -> {
+              if (isStopping() || surviving.equals(lastPosition)) {
+                admit(work, exchange);
+              } else {
+                host.recordEvent("client_diverged");
+                gate.submit(List.of(_ -> exchange.finish(new Outcome.Diverged(surviving))));
+              }
+            }
+            case HistoryResult.Failure<Position> failure ->
+                exchange.finish(new Outcome.Failed(OwnHistory.toError(failure), null));
+          }
+        });
+  }
+
+  private void admit(Work work, Exchange exchange) {
+    if (!offer(work)) {
+      exchange.finish(new Outcome.Failed(createOverloadError(), null));
+    }
+  }
+
+  private boolean hasPendingWork() {
+    return runner.isBusy()
+        || !mailbox.isEmpty()
+        || !gate.isEmpty()
+        || !exchanges.isEmpty()
+        || operationCount > 0
+        || outbox.isBusy();
+  }
+
+  private void stopWork(StopReason reason) {
+    stopReason = reason;
+    wakeUpTimer.stop();
+    outbox.stop();
+    if (historyLimiter != null) {
+      historyLimiter.clear();
+    }
+  }
+
+  private void endClients() {
+    List.copyOf(exchanges).forEach(exchange -> exchange.finish(new Outcome.Interrupted()));
+    sessions.endAll(stopReason == StopReason.DELETED);
+  }
+}

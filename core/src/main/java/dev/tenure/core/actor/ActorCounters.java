@@ -1,0 +1,8 @@
+/** The sums over all actors of a node. Thread: the loop. */
+final class ActorCounters {
+  long mailboxBytes;
+  int abandonedHandlerCount;
+  long turnTotal;
+  long writeTotal;
+  long handlerFailureTotal;
+}

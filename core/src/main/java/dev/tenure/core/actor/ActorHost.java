@@ -1,0 +1,193 @@
+/**
+ * The application layer of a node: it creates the actors, starts their turns, and opens their
+ * output gates as the log advances.
+ *
+ * <p>Invariant (R3): no turn starts and no gate opens while the log is paused. Thread: the loop.
+ */
+public final class ActorHost implements ResidentFactory<Actor>, ClusterListener {
+  private static final int MAX_RUNNING_TASK_COUNT = 128;
+
+  private final NodeContext context;
+  private final ActorConfig config;
+  private final Application application;
+  private final WakeUpIndex wakeUpIndex;
+  private final ConcurrencyLimiter taskLimiter = new ConcurrencyLimiter(MAX_RUNNING_TASK_COUNT);
+  private final ActorCounters counters = new ActorCounters();
+  private final ArrayDeque<TurnRunner> readyRunners = new ArrayDeque<>();
+  private final ArrayDeque<OutputGate.Batch> commitQueue = new ArrayDeque<>();
+  private final ArrayDeque<OutputGate.Batch> barrierQueue = new ArrayDeque<>();
+  private final Runnable startTurnsTask = this::startTurns;
+  private @Nullable ObjectCaller caller;
+  private @Nullable ReplicatedLog log;
+  private boolean isStartDeferred;
+
+  /**
+   * The gauges and counters of all resident objects.
+   *
+   * @param gatedTurnCount turns whose output waits for a commit or a barrier
+   * @param abandonedHandlerCount handlers that ignored their timeout and still hold a thread
+   */
+  public record Status(
+      long mailboxBytes,
+      int gatedTurnCount,
+      int abandonedHandlerCount,
+      long turnTotal,
+      long writeTotal,
+      long handlerFailureTotal) {}
+
+  /** Registers with the cluster, so it is created before the cluster starts. */
+  public ActorHost(NodeContext context, ActorConfig config, Application application) {
+    this.context = context;
+    this.config = config;
+    this.application = application;
+    this.wakeUpIndex = new WakeUpIndex(context, this);
+    context.cluster().addListener(this);
+  }
+
+  /** Starts to scan the wake-up index. It precedes the first activation. */
+  public void start(ObjectCaller objectCaller) {
+    caller = objectCaller;
+    wakeUpIndex.start();
+  }
+
+  /** Stops waking objects up. Resident objects are stopped by their release. */
+  public void stop() {
+    wakeUpIndex.stop();
+  }
+
+  public Status getStatus() {
+    return new Status(
+        counters.mailboxBytes,
+        commitQueue.size() + barrierQueue.size(),
+        counters.abandonedHandlerCount,
+        counters.turnTotal,
+        counters.writeTotal,
+        counters.handlerFailureTotal);
+  }
+
+  @Override
+  public Map<String, Integer> getSchemaVersions() {
+    return application.getSchemaVersions();
+  }
+
+  @Override
+  public Actor createResident(OwnedObject object) {
+    ObjectDefinition definition =
+        application
+            .findDefinition(object.getId().type())
+            .orElseThrow(
+                () -> new InvariantViolationException("no code for claimed " + object.getId()));
+    var actor = new Actor(this, object, definition);
+    actor.start();
+    return actor;
+  }
+
+  @Override
+  public void writeWakeUp(ObjectId objectId, long timeMillis, Runnable onDone) {
+    wakeUpIndex.addEntry(objectId, timeMillis, onDone);
+  }
+
+  @Override
+  public void handleIncarnationStarted(ReplicatedLog newLog) {
+    log = newLog;
+  }
+
+  @Override
+  public void handleIncarnationEnded() {
+    log = null;
+    commitQueue.clear();
+    barrierQueue.clear();
+    readyRunners.clear();
+  }
+
+  @Override
+  public void handleLogProgress() {
+    ReplicatedLog current = log;
+    if (current == null || current.isPaused()) {
+      return;
+    }
+    openGates(commitQueue, current.getCommittedEnd() - 1);
+    openGates(barrierQueue, current.getCompletedBarrier());
+    deferStart();
+  }
+
+  /** Starts a turn of {@code runner} once this loop iteration has filled its mailbox. */
+  void requestTurn(TurnRunner runner) {
+    readyRunners.add(runner);
+    deferStart();
+  }
+
+  /** Offsets and barrier ids only rise, so each queue is in the order in which it opens. */
+  void addToGateQueue(OutputGate.Batch batch) {
+    (batch.waitsForBarrier() ? barrierQueue : commitQueue).add(batch);
+  }
+
+  /** Calls an object, and passes on the body of its answer or the error. */
+  void callObject(
+      ObjectId target, Invocation.Call call, Consumer<byte[]> onAnswer, Consumer<HostError> onError) {
+    Objects.requireNonNull(caller, "the host has not started")
+        .callObject(
+            target,
+            call,
+            outcome -> {
+              switch (outcome) {
+                case Outcome.Answered answered -> onAnswer.accept(answered.body());
+                case Outcome.Failed failed -> onError.accept(failed.error());
+                case Outcome.Diverged _ ->
+                    throw new InvariantViolationException("a call has no position: " + target);
+              }
+            });
+  }
+
+  /** Whether this node has a lease under which it may act. */
+  boolean isActive() {
+    return log != null && !log.isPaused();
+  }
+
+  Scheduler getScheduler() {
+    return context.scheduler();
+  }
+
+  void recordEvent(String eventName) {
+    context.events().recordEvent(eventName);
+  }
+
+  ActorConfig getConfig() {
+    return config;
+  }
+
+  Application getApplication() {
+    return application;
+  }
+
+  ActorCounters getCounters() {
+    return counters;
+  }
+
+  ConcurrencyLimiter getTaskLimiter() {
+    return taskLimiter;
+  }
+
+  private static void openGates(ArrayDeque<OutputGate.Batch> queue, long reachedThreshold) {
+    while (!queue.isEmpty() && queue.element().getThreshold() <= reachedThreshold) {
+      queue.remove().open();
+    }
+  }
+
+  private void deferStart() {
+    if (!isStartDeferred && !readyRunners.isEmpty()) {
+      isStartDeferred = true;
+      context.scheduler().defer(startTurnsTask);
+    }
+  }
+
+  private void startTurns() {
+    isStartDeferred = false;
+    if (log != null && !log.isPaused() && log.hasCapacity()) {
+      long timeMillis = context.scheduler().getWallMillis();
+      while (!readyRunners.isEmpty()) {
+        readyRunners.remove().startTurn(timeMillis);
+      }
+    }
+  }
+}

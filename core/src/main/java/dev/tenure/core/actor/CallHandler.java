@@ -1,0 +1,35 @@
+/** The receiving end of a call from another object or from the host, which has one answer. */
+interface CallHandler extends Work {
+  Exchange exchange();
+
+  default void answer(ObjectRuntime runtime, byte[] body) {
+    exchange().emitOutcome(runtime, Exchange.createAnswer(body, runtime.getPosition()));
+  }
+
+  @Override
+  default void refuse(ObjectRuntime runtime, Refusal refusal) {
+    exchange().emitOutcome(runtime, new Outcome.Failed(refusal.error(), runtime.getPosition()));
+  }
+
+  @Override
+  default void cancel() {
+    exchange().finish(new Outcome.NotRun());
+  }
+
+  /** Decodes a call, or throws {@link MalformedDataException}. */
+  static CallHandler decode(Exchange exchange, Invocation.Call call) {
+    var reader = new ByteReader(call.body());
+    return switch (call.operation()) {
+      case CallWork.OPERATION -> CallWork.read(exchange, reader);
+      case DeliveryWork.OPERATION -> DeliveryWork.read(exchange, reader);
+      case CopySource.OPERATION -> CopySource.read(exchange, reader);
+      case WakeUpWork.OPERATION -> new WakeUpWork(exchange);
+      default -> throw new MalformedDataException("unknown call operation: " + call.operation());
+    };
+  }
+
+  /** Returns the principal of the transactions that {@code caller} causes in other objects. */
+  static Principal createPrincipal(ObjectId caller) {
+    return Principal.named("object:" + caller);
+  }
+}

@@ -1,0 +1,51 @@
+/**
+ * A call between objects. One that a read-only handler makes is read-only at its target too, so
+ * that it can be repeated like the request that caused it.
+ */
+record CallWork(Exchange exchange, ObjectId caller, boolean isReadOnly, byte[] payload)
+    implements CallHandler {
+  static final String OPERATION = "call";
+
+  static Pending<byte[]> startCall(ObjectRuntime runtime, ObjectId target, byte[] payload) {
+    HandlerTransaction transaction = runtime.getTransaction();
+    var writer = new ByteWriter().writeString(runtime.getObjectId().toString());
+    writer.writeBoolean(transaction.isReadOnly()).writeBytes(payload);
+    var call = new Invocation.Call(OPERATION, writer.toByteArray(), transaction.isReadOnly());
+    transaction.recordCall();
+    return PendingResult.start(
+        runtime,
+        payload.length,
+        (actor, result) ->
+            actor.getHost().callObject(
+                target, call, body -> result.succeed(actor, body), error -> result.fail(actor, error)));
+  }
+
+  static CallWork read(Exchange exchange, ByteReader reader) {
+    return new CallWork(
+        exchange, ObjectId.parse(reader.readString()), reader.readBoolean(), reader.readBytes());
+  }
+
+  @Override
+  public void run(ObjectRuntime runtime) {
+    var replies = new byte[1][];
+    Refusal refusal =
+        runtime.invokeAndCommit(
+            "onCall",
+            CallHandler.createPrincipal(caller),
+            isReadOnly,
+            object -> {
+              byte[] reply = object.onCall(caller, payload);
+              replies[0] = Bytes.copyWithin("the reply", reply, Limits.MAX_MESSAGE_BYTES);
+            });
+    if (refusal == null) {
+      answer(runtime, replies[0]);
+    } else {
+      refuse(runtime, refusal);
+    }
+  }
+
+  @Override
+  public byte[] getPayload() {
+    return payload;
+  }
+}

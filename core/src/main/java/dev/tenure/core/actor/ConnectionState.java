@@ -1,0 +1,71 @@
+/**
+ * What an application has set on a connection. The gateway keeps it for the next owner.
+ *
+ * @param revision rises with every change, to order two states of one connection
+ */
+record ConnectionState(
+    long revision,
+    List<String> tags,
+    List<String> prefixes,
+    byte[] attachment,
+    byte @Nullable [] presence,
+    boolean isEphemeralAllowed) {
+  static final ConnectionState INITIAL =
+      new ConnectionState(0, List.of(), List.of(), Bytes.EMPTY, null, true);
+
+  private static final int FORMAT_VERSION = 1;
+
+  ConnectionState withTags(List<String> value) {
+    return new ConnectionState(revision + 1, value, prefixes, attachment, presence, isEphemeralAllowed);
+  }
+
+  ConnectionState withPrefixes(List<String> value) {
+    return new ConnectionState(revision + 1, tags, value, attachment, presence, isEphemeralAllowed);
+  }
+
+  ConnectionState withAttachment(byte[] value) {
+    return new ConnectionState(revision + 1, tags, prefixes, value, presence, isEphemeralAllowed);
+  }
+
+  ConnectionState withPresence(byte[] value) {
+    return new ConnectionState(revision + 1, tags, prefixes, attachment, value, isEphemeralAllowed);
+  }
+
+  ConnectionState withEphemeralAllowed(boolean value) {
+    return new ConnectionState(revision + 1, tags, prefixes, attachment, presence, value);
+  }
+
+  byte[] encode() {
+    var writer = new ByteWriter().writeByte(FORMAT_VERSION).writeVarint(revision);
+    writeStrings(writer, tags);
+    writeStrings(writer, prefixes);
+    writer.writeBytes(attachment).writeBoolean(presence != null);
+    if (presence != null) {
+      writer.writeBytes(presence);
+    }
+    return writer.writeBoolean(isEphemeralAllowed).toByteArray();
+  }
+
+  static ConnectionState decode(byte[] encoded) {
+    var reader = new ByteReader(encoded);
+    Envelope.checkVersion(reader.readByte(), FORMAT_VERSION);
+    return new ConnectionState(
+        reader.readVarint(),
+        readStrings(reader),
+        readStrings(reader),
+        reader.readBytes(),
+        reader.readBoolean() ? reader.readBytes() : null,
+        reader.readBoolean());
+  }
+
+  private static void writeStrings(ByteWriter writer, List<String> strings) {
+    writer.writeVarint(strings.size());
+    strings.forEach(writer::writeString);
+  }
+
+  private static List<String> readStrings(ByteReader reader) {
+    var strings = new String[reader.readLength()];
+    Arrays.setAll(strings, _ -> reader.readString());
+    return List.of(strings);
+  }
+}

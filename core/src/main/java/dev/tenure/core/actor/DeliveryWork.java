@@ -1,0 +1,86 @@
+/**
+ * Applies one sender's outbox messages from {@code index} on, each in its own transaction.
+ *
+ * <p>Invariant: a message's record also stores its order, and a message that is not after the stored
+ * order is skipped. The answer counts the messages that the sender may remove.
+ */
+record DeliveryWork(Exchange exchange, ObjectId sender, List<Item> items, int index)
+    implements CallHandler {
+  static final String OPERATION = "deliver";
+
+  private static final Logger LOGGER = LoggerFactory.getLogger(DeliveryWork.class);
+  private static final Comparator<Position> ORDER =
+      Comparator.comparingLong(Position::epoch).thenComparingLong(Position::sequence);
+
+  record Item(Position order, byte[] payload) {}
+
+  static Invocation.Call createCall(ObjectId sender, List<OutboxEntry.Delivery> batch) {
+    var writer = new ByteWriter().writeString(sender.toString());
+    batch.forEach(delivery -> writer.writePosition(delivery.order()).writeBytes(delivery.payload()));
+    return new Invocation.Call(OPERATION, writer.toByteArray(), true);
+  }
+
+  static DeliveryWork read(Exchange exchange, ByteReader reader) {
+    ObjectId sender = ObjectId.parse(reader.readString());
+    var items = new ArrayList<Item>();
+    do {
+      items.add(new Item(reader.readPosition(), reader.readBytes()));
+    } while (reader.hasRemaining());
+    return new DeliveryWork(exchange, sender, items, 0);
+  }
+
+  static int decodeAppliedCount(byte[] answer) {
+    return (int) new ByteReader(answer).readVarint();
+  }
+
+  /** Whether {@code state} already holds the inbox entry {@code put}, or a later one. */
+  static boolean isApplied(StateView state, Operation.SystemPut put) {
+    byte[] stored = state.getSystemValue(put.key());
+    return stored != null
+        && ORDER.compare(new ByteReader(stored).readPosition(), new ByteReader(put.value()).readPosition()) >= 0;
+  }
+
+  @Override
+  public void run(ObjectRuntime runtime) {
+    Item item = items.get(index);
+    var inboxEntry =
+        new Operation.SystemPut(
+            SystemKeys.INBOX_PREFIX + sender, new ByteWriter().writePosition(item.order()).toByteArray());
+    if (!isApplied(runtime.getState(), inboxEntry)) {
+      HandlerTransaction transaction = runtime.begin(CallHandler.createPrincipal(sender), false);
+      Refusal refusal = runtime.invoke("onDelivery", object -> object.onDelivery(sender, item.payload()));
+      if (refusal != null && !refusal.isDeliberate()) {
+        refuse(runtime, refusal);
+        return;
+      }
+      if (refusal != null) {
+        LOGGER.info("{} refused a message from {}: {}", runtime.getObjectId(), sender, refusal.error().code());
+      }
+      transaction.applyUnchecked(inboxEntry);
+      transaction.commit();
+    }
+    if (index + 1 < items.size()) {
+      runtime.getOutput().setFollowUp(new DeliveryWork(exchange, sender, items, index + 1));
+    } else {
+      answerCount(runtime, items.size());
+    }
+  }
+
+  @Override
+  public void refuse(ObjectRuntime runtime, Refusal refusal) {
+    if (index == 0) {
+      CallHandler.super.refuse(runtime, refusal);
+    } else {
+      answerCount(runtime, index);
+    }
+  }
+
+  @Override
+  public byte[] getPayload() {
+    return items.get(index).payload();
+  }
+
+  private void answerCount(ObjectRuntime runtime, int count) {
+    answer(runtime, new ByteWriter().writeVarint(count).toByteArray());
+  }
+}

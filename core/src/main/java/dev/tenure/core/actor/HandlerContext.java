@@ -1,0 +1,179 @@
+/**
+ * The {@link ObjectContext} of one runtime. Each call becomes a part of the current transaction.
+ *
+ * <p>Thread: a turn.
+ */
+final class HandlerContext implements ObjectContext {
+  private final ObjectRuntime runtime;
+  private final Environment environment;
+  private final Storage storage;
+
+  HandlerContext(ObjectRuntime runtime, Environment environment) {
+    this.runtime = runtime;
+    this.environment = environment;
+    this.storage = new TransactionalStorage(runtime);
+  }
+
+  @Override
+  public ObjectId getId() {
+    return runtime.getObjectId();
+  }
+
+  @Override
+  public Storage getStorage() {
+    return storage;
+  }
+
+  @Override
+  public Environment getEnvironment() {
+    return environment;
+  }
+
+  @Override
+  public Position getPosition() {
+    return getState().getPosition();
+  }
+
+  @Override
+  public Instant getTime() {
+    return Instant.ofEpochMilli(runtime.getOutput().getTimeMillis());
+  }
+
+  @Override
+  public Principal getPrincipal() {
+    return runtime.getTransaction().getPrincipal();
+  }
+
+  @Override
+  public List<Connection> getConnections() {
+    return findConnections(_ -> true);
+  }
+
+  @Override
+  public List<Connection> getConnections(String tag) {
+    return findConnections(connection -> connection.getTags().contains(tag));
+  }
+
+  @Override
+  public void broadcast(byte[] payload) {
+    broadcast(payload, _ -> true);
+  }
+
+  @Override
+  public void broadcastToTag(String tag, byte[] payload) {
+    Objects.requireNonNull(tag, "tag");
+    broadcast(payload, session -> session.getState().tags().contains(tag));
+  }
+
+  @Override
+  public void broadcastExcept(Connection excluded, byte[] payload) {
+    long excludedId = excluded.getId();
+    broadcast(payload, session -> session.getId() != excludedId);
+  }
+
+  @Override
+  public void setAlarm(String name, Instant time) {
+    int nameBytes = Bytes.checkKey("the alarm's name", name);
+    long timeMillis = Math.clamp(time.toEpochMilli(), 0, WakeUpIndex.MAX_TIME_MILLIS);
+    if (getState().getAlarm(name) == null) {
+      checkHostTables();
+    }
+    runtime.getTransaction().apply(new Operation.SetAlarm(name, timeMillis, Bytes.EMPTY), nameBytes);
+  }
+
+  @Override
+  public Optional<Instant> getAlarm(String name) {
+    return Optional.ofNullable(getState().getAlarm(name))
+        .map(alarm -> Instant.ofEpochMilli(alarm.timeMillis()));
+  }
+
+  @Override
+  public void deleteAlarm(String name) {
+    if (getState().getAlarm(name) != null) {
+      int nameBytes = Bytes.checkKey("the alarm's name", name);
+      runtime.getTransaction().apply(new Operation.DeleteAlarm(name), nameBytes);
+    }
+  }
+
+  @Override
+  public void send(ObjectId target, byte[] payload) {
+    long id = getState().getNextOutboxId();
+    var order = new Position(runtime.getEpoch(), id);
+    addToOutbox(new OutboxEntry.Delivery(id, target, order, checkMessage(payload)));
+  }
+
+  @Override
+  public long startTask(String name, byte[] payload) {
+    if (runtime.getDefinition().taskRunner() == null) {
+      throw new IllegalStateException(
+          "type " + getId().type() + " has no task runner: set @ObjectType(tasks = ...)");
+    }
+    Bytes.checkKey("the task's name", name);
+    long id = getState().getNextOutboxId();
+    addToOutbox(new OutboxEntry.OutsideTask(id, name, checkMessage(payload)));
+    return id;
+  }
+
+  @Override
+  public Pending<byte[]> call(ObjectId target, byte[] payload) {
+    return CallWork.startCall(runtime, Objects.requireNonNull(target), checkMessage(payload));
+  }
+
+  @Override
+  public History getHistory() {
+    return new OwnHistory(runtime);
+  }
+
+  @Override
+  public Pending<Position> copyFrom(ObjectId source) {
+    return ObjectCopy.start(runtime, source);
+  }
+
+  @Override
+  public void continueMigration() {
+    runtime.getTransaction().continueMigration();
+  }
+
+  @Override
+  public void deleteObject() {
+    runtime.getTransaction().deleteObject();
+  }
+
+  private ObjectState getState() {
+    runtime.getTransaction().checkStateIntact();
+    return runtime.getState();
+  }
+
+  private List<Connection> findConnections(Predicate<HostedConnection> filter) {
+    runtime.getTransaction().checkStateIntact();
+    return runtime.getConnections().values().stream()
+        .filter(connection -> !connection.isClosed() && filter.test(connection))
+        .map(Connection.class::cast)
+        .toList();
+  }
+
+  private void broadcast(byte[] payload, Predicate<Session> filter) {
+    byte[] copy = checkMessage(payload).clone();
+    runtime.getTransaction().addOutput(actor -> actor.getSessions().broadcast(copy, filter), copy.length);
+  }
+
+  private void addToOutbox(OutboxEntry entry) {
+    checkHostTables();
+    byte[] encoded = entry.encode();
+    runtime.getTransaction().apply(new Operation.AddOutboxEntry(entry.id(), encoded), encoded.length);
+  }
+
+  private void checkHostTables() {
+    if (runtime.hasFullHostTables()) {
+      throw Bytes.createRefusal(
+          ErrorCode.LIMIT_EXCEEDED,
+          "alarms, outbox and deduplication state exceed their limit of %d bytes"
+              .formatted(runtime.getConfig().maxObjectStateBytes()));
+    }
+  }
+
+  private static byte[] checkMessage(byte[] payload) {
+    Bytes.checkSize("the message", payload.length, Limits.MAX_MESSAGE_BYTES);
+    return payload;
+  }
+}

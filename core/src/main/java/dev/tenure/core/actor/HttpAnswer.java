@@ -1,0 +1,56 @@
+/** A response or a refusal, in the forms in which it is stored for deduplication and sent. */
+sealed interface HttpAnswer {
+  int RESPONSE_TAG = 0;
+  int REFUSAL_TAG = 1;
+
+  record Responded(Response response) implements HttpAnswer {}
+
+  record Refused(Refusal refusal) implements HttpAnswer {}
+
+  default byte[] encode() {
+    var writer = new ByteWriter();
+    switch (this) {
+      case Responded(Response response) -> {
+        writer.writeByte(RESPONSE_TAG).writeVarint(response.status());
+        writer.writeVarint(response.headers().size());
+        response.headers().forEach((name, value) -> writer.writeString(name).writeString(value));
+        writer.writeBytes(response.body());
+      }
+      case Refused(Refusal refusal) -> refusal.writeTo(writer.writeByte(REFUSAL_TAG));
+    }
+    return writer.toByteArray();
+  }
+
+  static HttpAnswer decode(byte[] encoded) {
+    var reader = new ByteReader(encoded);
+    if (reader.readByte() == REFUSAL_TAG) {
+      return new Refused(Refusal.readFrom(reader));
+    }
+    int status = (int) reader.readVarint();
+    var headers = new LinkedHashMap<String, String>();
+    for (int count = reader.readLength(); count > 0; count--) {
+      headers.put(reader.readString(), reader.readString());
+    }
+    return new Responded(new Response(status, headers, reader.readBytes()));
+  }
+
+  /** A host error carries no status, so a refusal with a status of its own becomes a response. */
+  default Outcome toOutcome(Position position) {
+    return switch (this) {
+      case Responded(Response response) ->
+          new Outcome.Answered(
+              response.status(), List.copyOf(response.headers().entrySet()), response.body(), position);
+      case Refused(Refusal refusal) when refusal.status() == refusal.error().getHttpStatus() ->
+          new Outcome.Failed(refusal.error(), position);
+      case Refused(Refusal refusal) -> new Responded(createProblem(refusal)).toOutcome(position);
+    };
+  }
+
+  private static Response createProblem(Refusal refusal) {
+    var problem = Json.MAPPER.createObjectNode().put("status", refusal.status());
+    problem.put("code", refusal.error().code()).put("detail", refusal.error().message());
+    problem.put("outcome", refusal.error().outcome().getWireName());
+    return Response.of(
+        refusal.status(), "application/problem+json", Json.MAPPER.writeValueAsBytes(problem));
+  }
+}

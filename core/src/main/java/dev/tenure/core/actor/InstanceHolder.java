@@ -1,0 +1,77 @@
+/**
+ * Creates, migrates, activates and discards an object's application instance.
+ *
+ * <p>Invariant: an activated instance sees storage of its own schema version that holds no partial
+ * copy. Thread: a turn.
+ */
+final class InstanceHolder {
+  private final ObjectRuntime runtime;
+  private final ObjectContext context;
+  private @Nullable DurableObject instance;
+  private boolean isActivated;
+
+  InstanceHolder(ObjectRuntime runtime, ObjectContext context) {
+    this.runtime = runtime;
+    this.context = context;
+  }
+
+  boolean isActivated() {
+    return isActivated;
+  }
+
+  /** Whether {@code candidate} has not been discarded. */
+  boolean isCurrent(@Nullable DurableObject candidate) {
+    return isActivated && instance == candidate;
+  }
+
+  @Nullable DurableObject getInstance() {
+    return instance;
+  }
+
+  /** Runs the constructor if necessary, so it is called only inside a transaction. */
+  DurableObject getOrCreateInstance() {
+    if (instance == null) {
+      instance = runtime.getDefinition().factory().apply(context);
+    }
+    return instance;
+  }
+
+  void discard() {
+    instance = null;
+    isActivated = false;
+  }
+
+  /** Runs the next transaction of the activation, and returns why it failed, if it did. */
+  @Nullable Refusal advanceActivation() {
+    ObjectState state = runtime.getState();
+    if (state.getSystemValue(SystemKeys.COPY) != null) {
+      runtime.commitOperations(
+          new Operation.DeleteRange("", null), new Operation.SystemDelete(SystemKeys.COPY));
+      return null;
+    }
+    int fromVersion =
+        (int) SystemKeys.getNumber(state, SystemKeys.MIGRATION, state.getSchemaVersion());
+    if (fromVersion != 0 && fromVersion < runtime.getDefinition().schemaVersion()) {
+      return migrate(fromVersion);
+    }
+    Refusal refusal =
+        runtime.invokeAndCommit("onActivate", Principal.SYSTEM, false, DurableObject::onActivate);
+    isActivated = refusal == null;
+    return refusal;
+  }
+
+  /** Even a partial migration has the new version, which keeps older code away from it. */
+  private @Nullable Refusal migrate(int fromVersion) {
+    HandlerTransaction transaction = runtime.begin(Principal.SYSTEM, false);
+    transaction.startMigration();
+    Refusal refusal = runtime.invoke("onMigrate", object -> object.onMigrate(fromVersion));
+    if (refusal == null) {
+      transaction.applyUnchecked(
+          transaction.continuesMigration()
+              ? SystemKeys.putNumber(SystemKeys.MIGRATION, fromVersion)
+              : new Operation.SystemDelete(SystemKeys.MIGRATION));
+    }
+    transaction.commit();
+    return refusal;
+  }
+}

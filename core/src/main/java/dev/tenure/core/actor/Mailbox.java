@@ -1,0 +1,78 @@
+/**
+ * The work that waits for an object's turns, with its bounds.
+ *
+ * <p>Thread: the loop.
+ */
+final class Mailbox {
+  private static final int ITEM_OVERHEAD_BYTES = 128;
+
+  private final ActorConfig config;
+  private final ActorCounters counters;
+  private ArrayDeque<Work> items = new ArrayDeque<>(2);
+  private long byteCount;
+  private boolean hasGrown;
+
+  Mailbox(ActorHost host) {
+    this.config = host.getConfig();
+    this.counters = host.getCounters();
+  }
+
+  /**
+   * When the node's mailboxes are full, an empty one still takes an item, so that a few blocked
+   * objects cannot shut out the others.
+   */
+  boolean hasCapacity() {
+    long nodeLimit = config.maxNodeMailboxBytes() * (items.isEmpty() ? 2 : 1);
+    return items.size() < config.maxMailboxCount()
+        && byteCount < config.maxMailboxBytes()
+        && counters.mailboxBytes < nodeLimit;
+  }
+
+  void add(Work work) {
+    items.add(work);
+    account(work, 1);
+  }
+
+  /** Puts {@code work} in front of all other items. */
+  void addFirst(Work work) {
+    items.addFirst(work);
+    account(work, 1);
+  }
+
+  /** Puts {@code batch} from {@code startIndex} on in front of all other items. */
+  void putBack(Work[] batch, int startIndex) {
+    for (int index = batch.length - 1; index >= startIndex; index--) {
+      addFirst(batch[index]);
+    }
+  }
+
+  Work[] take(int maxCount) {
+    hasGrown |= items.size() > maxCount;
+    var batch = new Work[Math.min(maxCount, items.size())];
+    for (int index = 0; index < batch.length; index++) {
+      batch[index] = items.remove();
+      account(batch[index], -1);
+    }
+    if (hasGrown && items.isEmpty()) {
+      hasGrown = false;
+      items = new ArrayDeque<>(2);
+    }
+    return batch;
+  }
+
+  boolean isEmpty() {
+    return items.isEmpty();
+  }
+
+  void cancelAll() {
+    for (Work work : take(Integer.MAX_VALUE)) {
+      work.cancel();
+    }
+  }
+
+  private void account(Work work, int sign) {
+    long difference = sign * ((long) work.getPayload().length + ITEM_OVERHEAD_BYTES);
+    byteCount += difference;
+    counters.mailboxBytes += difference;
+  }
+}

@@ -1,0 +1,121 @@
+/**
+ * Fetches another object's storage, and then writes it in consecutive records.
+ *
+ * <p>Invariant: no handler sees a part of a copy. The pieces run back to back, and a marker is in
+ * the state until the last, so an activation that finds it clears the storage.
+ *
+ * <p>Thread: the loop fetches; turns write.
+ */
+final class ObjectCopy {
+  private final Actor actor;
+  private final ObjectId source;
+  private final Principal principal;
+  private final PendingResult<Position> result;
+  private final List<CopySource.Piece> pieces = new ArrayList<>();
+  private long byteCount;
+
+  private ObjectCopy(
+      Actor actor, ObjectId source, Principal principal, PendingResult<Position> result) {
+    this.actor = actor;
+    this.source = source;
+    this.principal = principal;
+    this.result = result;
+  }
+
+  static Pending<Position> start(ObjectRuntime runtime, ObjectId source) {
+    runtime.getTransaction().checkWritable();
+    if (!source.type().equals(runtime.getObjectId().type())) {
+      throw new IllegalArgumentException(
+          "cannot copy %s into %s: the types differ".formatted(source, runtime.getObjectId()));
+    }
+    Principal principal = runtime.getTransaction().getPrincipal();
+    return PendingResult.start(
+        runtime,
+        0,
+        (actor, result) -> new ObjectCopy(actor, source, principal, result).fetchPiece(null, ""));
+  }
+
+  private void fetchPiece(@Nullable Position position, String startKey) {
+    actor.getHost().callObject(
+        source,
+        CopySource.createCall(position, startKey),
+        this::decodePiece,
+        error -> result.fail(actor, error.withOutcome(dev.tenure.wire.Outcome.REFUSED)));
+  }
+
+  private void decodePiece(byte[] encoded) {
+    byteCount += encoded.length;
+    if (byteCount > actor.getHost().getConfig().maxObjectStateBytes()) {
+      String message = source + " is larger than the limit of an object's state";
+      result.fail(actor, HostError.of(ErrorCode.LIMIT_EXCEEDED, message));
+    } else if (!actor.isStopping()) {
+      actor.getHost().getScheduler().runInBackground(() -> CopySource.Piece.decode(encoded), this::addPiece);
+    }
+  }
+
+  private void addPiece(CopySource.Piece piece) {
+    pieces.add(piece);
+    if (piece.isLast()) {
+      actor.finishOperation(new WritePiece(List.copyOf(pieces), 0, principal, result));
+    } else {
+      fetchPiece(piece.position(), piece.puts().getLast().key() + '\0');
+    }
+  }
+
+  private record WritePiece(
+      List<CopySource.Piece> pieces, int index, Principal principal, PendingResult<Position> result)
+      implements Work {
+    @Override
+    public void run(ObjectRuntime runtime) {
+      CopySource.Piece piece = pieces.get(index);
+      HostError error = index == 0 ? findConflict(runtime, piece) : null;
+      if (error != null) {
+        runtime.getOutput().setFollowUp(result.createFailure(error));
+        return;
+      }
+      HandlerTransaction transaction = runtime.begin(principal, false);
+      long byteCount = 0;
+      for (Operation.Put put : piece.puts()) {
+        transaction.applyUnchecked(put);
+        byteCount += put.value().length + put.key().length();
+      }
+      transaction.applyUnchecked(
+          piece.isLast()
+              ? new Operation.SystemDelete(SystemKeys.COPY)
+              : new Operation.SystemPut(SystemKeys.COPY, Bytes.EMPTY));
+      transaction.commit();
+      runtime.getOutput().addBytes(byteCount);
+      if (piece.isLast()) {
+        result.createSuccess(piece.position()).run(runtime);
+        // The instance may cache the storage as empty.
+        runtime.getInstanceHolder().discard();
+      } else {
+        runtime.getOutput().setFollowUp(new WritePiece(pieces, index + 1, principal, result));
+      }
+    }
+
+    @Override
+    public boolean runsHandler() {
+      return index == 0;
+    }
+
+    @Override
+    public void refuse(ObjectRuntime runtime, Refusal refusal) {
+      result.createFailure(refusal.error()).refuse(runtime, refusal);
+    }
+
+    private static @Nullable HostError findConflict(ObjectRuntime runtime, CopySource.Piece piece) {
+      if (runtime.getState().getEntryCount() > 0) {
+        return HostError.of(ErrorCode.NOT_EMPTY, runtime.getObjectId() + " already has keys");
+      }
+      int schemaVersion = runtime.getDefinition().schemaVersion();
+      if (piece.schemaVersion() != 0 && piece.schemaVersion() != schemaVersion) {
+        return HostError.of(
+            ErrorCode.UNAVAILABLE,
+            "the source has schema version %d, and the code of %s has %d"
+                .formatted(piece.schemaVersion(), runtime.getObjectId(), schemaVersion));
+      }
+      return null;
+    }
+  }
+}

@@ -1,0 +1,149 @@
+/**
+ * Delivers an object's committed outbox entries, and starts its tasks.
+ *
+ * <p>Invariant: a target has one batch in flight, which starts at its oldest unacknowledged message.
+ * With the receiver's record of the last message that it applied, that gives once and in order,
+ * also when two epochs of the sender overlap.
+ *
+ * <p>Thread: the loop.
+ */
+final class Outbox {
+  private static final Logger LOGGER = LoggerFactory.getLogger(Outbox.class);
+  private static final int MAX_CALL_COUNT = 32;
+  private static final int MAX_RUNNING_TASK_COUNT = 16;
+  private static final int MAX_BATCH_BYTES = 1 << 20;
+  private static final int FAILURES_BEFORE_WARNING = 5;
+
+  private final Actor actor;
+  private final Map<ObjectId, ArrayDeque<OutboxEntry.Delivery>> queues = new LinkedHashMap<>(2);
+  private final ConcurrencyLimiter callLimiter = new ConcurrencyLimiter(MAX_CALL_COUNT);
+  private final ConcurrencyLimiter taskLimiter = new ConcurrencyLimiter(MAX_RUNNING_TASK_COUNT);
+  private int callCount;
+  private int taskCount;
+
+  Outbox(Actor actor) {
+    this.actor = actor;
+  }
+
+  /** Takes the entries of a newly activated state, which holds committed writes only. */
+  void load(StateView state) {
+    state.scanOutbox(0).forEachRemaining(this::add);
+  }
+
+  void handleCommitted(WriteRecord record) {
+    List<Operation> operations = record.operations();
+    for (int index = 0; index < operations.size(); index++) {
+      if (operations.get(index) instanceof Operation.AddOutboxEntry entry && !actor.isStopping()) {
+        add(entry);
+      }
+    }
+  }
+
+  void stop() {
+    callLimiter.clear();
+    taskLimiter.clear();
+  }
+
+  boolean isEmpty() {
+    return queues.isEmpty() && taskCount == 0;
+  }
+
+  /** A target that is backing off does not keep the object resident; the index wakes it again. */
+  boolean isBusy() {
+    return callCount > 0 || taskCount > 0;
+  }
+
+  ConcurrencyLimiter getTaskLimiter() {
+    return taskLimiter;
+  }
+
+  void handleTaskRemoved() {
+    taskCount--;
+  }
+
+  private void add(Operation.AddOutboxEntry stored) {
+    Scheduler scheduler = actor.getHost().getScheduler();
+    switch (OutboxEntry.decode(stored)) {
+      case OutboxEntry.OutsideTask task -> {
+        taskCount++;
+        scheduler.defer(() -> TaskAttempt.start(actor, task, 1));
+      }
+      case OutboxEntry.Delivery delivery -> {
+        var queue = queues.computeIfAbsent(delivery.target(), _ -> new ArrayDeque<>(2));
+        queue.add(delivery);
+        if (queue.size() == 1) {
+          scheduler.defer(() -> deliver(delivery.target(), queue, 0));
+        }
+      }
+    }
+  }
+
+  private void deliver(ObjectId target, ArrayDeque<OutboxEntry.Delivery> queue, int failureCount) {
+    if (actor.isStopping()) {
+      return;
+    }
+    callCount++;
+    callLimiter.submit(
+        onDone ->
+            actor.getHost().callObject(
+                target,
+                DeliveryWork.createCall(actor.getOwned().getId(), selectBatch(queue)),
+                body -> {
+                  callCount--;
+                  onDone.run();
+                  acknowledge(target, queue, DeliveryWork.decodeAppliedCount(body));
+                },
+                error -> {
+                  callCount--;
+                  onDone.run();
+                  retry(target, queue, failureCount + 1, error);
+                }));
+  }
+
+  private static List<OutboxEntry.Delivery> selectBatch(ArrayDeque<OutboxEntry.Delivery> queue) {
+    var batch = new ArrayList<OutboxEntry.Delivery>();
+    long byteCount = 0;
+    for (OutboxEntry.Delivery delivery : queue) {
+      byteCount += delivery.payload().length;
+      if (batch.size() == TurnRunner.MAX_ITEMS_PER_TURN || (byteCount > MAX_BATCH_BYTES && !batch.isEmpty())) {
+        break;
+      }
+      batch.add(delivery);
+    }
+    return batch;
+  }
+
+  private void acknowledge(ObjectId target, ArrayDeque<OutboxEntry.Delivery> queue, int count) {
+    var removals = new Operation[count];
+    Arrays.setAll(removals, _ -> new Operation.RemoveOutboxEntry(queue.remove().id()));
+    actor.enqueue(new Removal(removals));
+    if (queue.isEmpty()) {
+      queues.remove(target);
+    } else {
+      deliver(target, queue, 0);
+    }
+  }
+
+  private void retry(
+      ObjectId target, ArrayDeque<OutboxEntry.Delivery> queue, int failureCount, HostError error) {
+    ActorHost host = actor.getHost();
+    host.recordEvent("delivery_retried");
+    if (failureCount == FAILURES_BEFORE_WARNING) {
+      LOGGER.warn("cannot deliver from {} to {}: {}", actor.getOwned().getId(), target, error.message());
+    }
+    long delayNanos = host.getConfig().getRetryDelay(failureCount).toNanos();
+    host.getScheduler().schedule(delayNanos, () -> deliver(target, queue, failureCount));
+  }
+
+  private record Removal(Operation[] operations) implements Work {
+    @Override
+    public void run(ObjectRuntime runtime) {
+      runtime.commitOperations(operations);
+    }
+
+    @Override
+    public boolean runsHandler() {
+      return false;
+    }
+  }
+}

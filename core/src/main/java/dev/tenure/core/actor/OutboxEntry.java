@@ -1,0 +1,38 @@
+/** What an object's outbox holds. The enclosing record or snapshot has the version and checksum. */
+sealed interface OutboxEntry {
+  int DELIVERY_TAG = 1;
+  int TASK_TAG = 2;
+
+  long id();
+
+  /**
+   * A message for another object.
+   *
+   * @param order the sender's epoch and entry id. Ids restart after a deletion or a declared loss,
+   *     and epochs do not, so the pair always rises.
+   */
+  record Delivery(long id, ObjectId target, Position order, byte[] payload) implements OutboxEntry {}
+
+  record OutsideTask(long id, String name, byte[] payload) implements OutboxEntry {}
+
+  default byte[] encode() {
+    var writer = new ByteWriter();
+    switch (this) {
+      case Delivery delivery -> {
+        writer.writeByte(DELIVERY_TAG).writeString(delivery.target().toString());
+        writer.writePosition(delivery.order()).writeBytes(delivery.payload());
+      }
+      case OutsideTask task ->
+          writer.writeByte(TASK_TAG).writeString(task.name()).writeBytes(task.payload());
+    }
+    return writer.toByteArray();
+  }
+
+  static OutboxEntry decode(Operation.AddOutboxEntry stored) {
+    var reader = new ByteReader(stored.payload());
+    return reader.readByte() == DELIVERY_TAG
+        ? new Delivery(
+            stored.id(), ObjectId.parse(reader.readString()), reader.readPosition(), reader.readBytes())
+        : new OutsideTask(stored.id(), reader.readString(), reader.readBytes());
+  }
+}

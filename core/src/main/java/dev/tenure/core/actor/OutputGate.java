@@ -1,0 +1,101 @@
+/**
+ * Holds an object's output until it may leave (R2).
+ *
+ * <p>Invariant: batches are released in the order of their turns, so each also waits for every
+ * earlier write. A batch with a record waits for its commit, which proves, as a barrier would, that
+ * the log was not sealed when its requests arrived. Any other batch waits for a barrier.
+ *
+ * <p>Thread: the loop.
+ */
+final class OutputGate {
+  private static final long NO_OFFSET = -1;
+
+  private final Actor actor;
+  private final ArrayDeque<Batch> batches = new ArrayDeque<>(2);
+  private long requiredOffset = NO_OFFSET;
+  private @Nullable Runnable onEmpty;
+
+  /** The effects of one turn. {@code threshold} is a log offset or a barrier id. */
+  final class Batch {
+    private final List<Effect> effects;
+    private final boolean waitsForBarrier;
+    private final long threshold;
+    private boolean isOpen;
+
+    private Batch(List<Effect> effects, boolean waitsForBarrier, long threshold) {
+      this.effects = effects;
+      this.waitsForBarrier = waitsForBarrier;
+      this.threshold = threshold;
+    }
+
+    boolean waitsForBarrier() {
+      return waitsForBarrier;
+    }
+
+    long getThreshold() {
+      return threshold;
+    }
+
+    void open() {
+      isOpen = true;
+      releaseOpenBatches();
+    }
+  }
+
+  OutputGate(Actor actor) {
+    this.actor = actor;
+  }
+
+  /** Appends the records among {@code effects}, and queues all of them. */
+  void submit(List<Effect> effects) {
+    if (effects.isEmpty()) {
+      return;
+    }
+    requiredOffset = NO_OFFSET;
+    for (int index = 0; index < effects.size(); index++) {
+      effects.get(index).prepare(actor);
+    }
+    Batch batch =
+        requiredOffset == NO_OFFSET
+            ? new Batch(effects, true, actor.getOwned().getLog().startBarrier())
+            : new Batch(effects, false, requiredOffset);
+    batches.add(batch);
+    actor.getHost().addToGateQueue(batch);
+  }
+
+  /** Makes the batch that is being submitted wait for {@code offset}. */
+  void requireCommit(long offset) {
+    requiredOffset = offset;
+    actor.getHost().getCounters().writeTotal++;
+  }
+
+  boolean isEmpty() {
+    return batches.isEmpty();
+  }
+
+  void runWhenEmpty(Runnable task) {
+    onEmpty = task;
+    releaseOpenBatches();
+  }
+
+  void discard() {
+    batches.clear();
+    onEmpty = null;
+  }
+
+  /** An effect may stop the object, so its batch stays queued until all of them have run. */
+  private void releaseOpenBatches() {
+    for (Batch batch = batches.peek(); batch != null && batch.isOpen; batch = batches.peek()) {
+      batch.isOpen = false;
+      for (int index = 0; index < batch.effects.size(); index++) {
+        batch.effects.get(index).release(actor);
+      }
+      batches.poll();
+    }
+    Runnable task = onEmpty;
+    if (task != null && batches.isEmpty()) {
+      onEmpty = null;
+      task.run();
+    }
+  }
+}

@@ -1,0 +1,110 @@
+/** An object's reads of its own history. They start on the loop, after the transaction. */
+record OwnHistory(ObjectRuntime runtime) implements History {
+  private static final int MAX_PAGE_BYTES = 4 << 20;
+  private static final int TYPICAL_RECORD_BYTES = 512;
+
+  @Override
+  public Pending<List<Write>> readWrites(long afterSequence, int maxCount) {
+    if (afterSequence < 0 || maxCount < 1) {
+      throw new IllegalArgumentException(
+          "expected afterSequence >= 0 and maxCount >= 1: afterSequence=%d, maxCount=%d"
+              .formatted(afterSequence, maxCount));
+    }
+    long maxBytes = Math.min(MAX_PAGE_BYTES, (long) maxCount * TYPICAL_RECORD_BYTES);
+    return OwnHistory.<List<WriteRecord>, List<Write>>read(
+        runtime,
+        (owned, callback) -> {
+          if (afterSequence >= owned.getLastPosition().sequence()) {
+            callback.accept(new HistoryResult.Success<>(List.of()));
+          } else {
+            owned.readRecords(afterSequence, maxBytes, callback);
+          }
+        },
+        records -> Optional.of(records.stream().limit(maxCount).map(OwnHistory::toWrite).toList()));
+  }
+
+  @Override
+  public Pending<State> readStateAt(Position position) {
+    return readState(
+        new HistoryPoint.AtPosition(position),
+        found -> found.equals(position) || position.sequence() == 0);
+  }
+
+  @Override
+  public Pending<State> readStateAtSequence(long sequence) {
+    var bound = new Position(runtime.getEpoch(), sequence);
+    return readState(new HistoryPoint.AtPosition(bound), found -> found.sequence() == sequence);
+  }
+
+  @Override
+  public Pending<State> readStateAt(Instant time) {
+    return readState(new HistoryPoint.AtTime(time.toEpochMilli()), _ -> true);
+  }
+
+  static Write toWrite(WriteRecord record) {
+    var changes = new ArrayList<Write.Change>();
+    for (Operation operation : record.operations()) {
+      if (operation instanceof Operation.KeyOperation keyOperation) {
+        changes.add(
+            switch (keyOperation) {
+              case Operation.Put put -> new Write.Put(put.key(), put.value().clone());
+              case Operation.Append append -> new Write.Append(append.key(), append.suffix().clone());
+              case Operation.Delete delete -> new Write.Delete(delete.key());
+              case Operation.DeleteRange range ->
+                  new Write.DeleteRange(new KeyRange(range.startKey(), range.endKey()));
+            });
+      }
+    }
+    Instant time = Instant.ofEpochMilli(record.timeMillis());
+    return new Write(record.position(), time, record.principal(), record.schemaVersion(), changes);
+  }
+
+  static HostError toError(HistoryResult.Failure<?> failure) {
+    boolean isDamaged = failure.cause() == HistoryResult.Cause.DAMAGED;
+    return HostError.of(isDamaged ? ErrorCode.CORRUPT_DATA : ErrorCode.NOT_FOUND, failure.message());
+  }
+
+  private Pending<State> readState(HistoryPoint point, Predicate<Position> isRequested) {
+    return OwnHistory.<RestoredState, State>read(
+        runtime,
+        (owned, callback) -> owned.readState(point, callback),
+        restored ->
+            Optional.of(new State(restored.position(), new StorageReader(restored::state)))
+                .filter(state -> isRequested.test(state.position())));
+  }
+
+  private static <S, T> Pending<T> read(
+      ObjectRuntime runtime,
+      BiConsumer<OwnedObject, Consumer<HistoryResult<S>>> source,
+      Function<S, Optional<T>> converter) {
+    return PendingResult.start(
+        runtime,
+        0,
+        (actor, result) ->
+            actor.getHistoryLimiter().submit(
+                onDone ->
+                    source.accept(
+                        actor.getOwned(),
+                        outcome -> {
+                          complete(actor, result, outcome, converter);
+                          onDone.run();
+                        })));
+  }
+
+  private static <S, T> void complete(
+      Actor actor,
+      PendingResult<T> result,
+      HistoryResult<S> outcome,
+      Function<S, Optional<T>> converter) {
+    String message = "the position is not in the history of " + actor.getOwned().getId();
+    switch (outcome) {
+      case HistoryResult.Success<S>(S value) ->
+          converter
+              .apply(value)
+              .ifPresentOrElse(
+                  converted -> result.succeed(actor, converted),
+                  () -> result.fail(actor, HostError.of(ErrorCode.NOT_FOUND, message)));
+      case HistoryResult.Failure<S> failure -> result.fail(actor, toError(failure));
+    }
+  }
+}

@@ -1,0 +1,148 @@
+/**
+ * Shows one epoch's salvaged records to {@code onSalvage}, and applies them again if it asks.
+ *
+ * <p>Invariant: the last operation of each record that this writes is the mark of what has been
+ * delivered, so a repeated delivery skips it.
+ *
+ * @param checkedSequence no write up to it has changed a key since the loss, or {@link #CHANGED}
+ */
+record SalvageWork(
+    List<WriteRecord> records, long survivingSequence, long checkedSequence, Runnable onDone)
+    implements Work {
+  static final long CHANGED = -1;
+
+  private static final Logger LOGGER = LoggerFactory.getLogger(SalvageWork.class);
+
+  @Override
+  public void run(ObjectRuntime runtime) {
+    ObjectState state = runtime.getState();
+    String markKey = getMarkKey(records.getFirst());
+    long deliveredSequence = SystemKeys.getNumber(state, markKey, survivingSequence);
+    List<WriteRecord> fresh =
+        records.stream().filter(record -> record.position().sequence() > deliveredSequence).toList();
+    if (fresh.isEmpty()) {
+      runtime.emit(_ -> onDone.run());
+      return;
+    }
+    String keptKey = markKey + "/kept";
+    int schemaVersion = runtime.getDefinition().schemaVersion();
+    var salvage =
+        new Delivered(
+            fresh,
+            runtime.getLastKeyWriteSequence() <= checkedSequence
+                && fresh.getFirst().position().sequence() == deliveredSequence + 1
+                && state.getSystemValue(keptKey) == null
+                && fresh.stream().allMatch(record -> record.schemaVersion() == schemaVersion));
+    HandlerTransaction transaction = runtime.begin(Principal.SYSTEM, false);
+    Refusal refusal = runtime.invoke("onSalvage", object -> object.onSalvage(salvage));
+    boolean reapplies = refusal == null && salvage.isReapplyRequested;
+    LOGGER.warn(
+        "salvaged writes delivered: object={}, count={}, reapplied={}",
+        runtime.getObjectId(),
+        fresh.size(),
+        reapplies);
+    if (reapplies) {
+      transaction.commit();
+      new Reapply(fresh, 0, onDone).run(runtime);
+    } else {
+      transaction.applyUnchecked(new Operation.SystemPut(keptKey, Bytes.EMPTY));
+      transaction.applyUnchecked(createMark(fresh.getLast()));
+      transaction.commit();
+      runtime.emit(_ -> onDone.run());
+    }
+  }
+
+  /** The records stay in the bucket, so an object that cannot run does not hold up the node. */
+  @Override
+  public void refuse(ObjectRuntime runtime, Refusal refusal) {
+    LOGGER.warn("salvaged writes are kept for the operator: {}", refusal.error().message());
+    runtime.emit(_ -> onDone.run());
+  }
+
+  private static String getMarkKey(WriteRecord record) {
+    return SystemKeys.SALVAGE_PREFIX + record.position().epoch();
+  }
+
+  private static Operation createMark(WriteRecord record) {
+    return SystemKeys.putNumber(getMarkKey(record), record.position().sequence());
+  }
+
+  private static final class Delivered implements Salvage {
+    private final List<WriteRecord> records;
+    private final boolean isObjectUnchanged;
+    private boolean isReapplyRequested;
+
+    Delivered(List<WriteRecord> records, boolean isObjectUnchanged) {
+      this.records = records;
+      this.isObjectUnchanged = isObjectUnchanged;
+    }
+
+    @Override
+    public List<Write> getWrites() {
+      return records.stream().map(OwnHistory::toWrite).toList();
+    }
+
+    @Override
+    public boolean isObjectUnchanged() {
+      return isObjectUnchanged;
+    }
+
+    @Override
+    public void reapply() {
+      isReapplyRequested = true;
+    }
+  }
+
+  /** Writes one record again, unless its client has resent it in the meantime (R16). */
+  private record Reapply(List<WriteRecord> records, int index, Runnable onDone) implements Work {
+    @Override
+    public void run(ObjectRuntime runtime) {
+      WriteRecord record = records.get(index);
+      ObjectState state = runtime.getState();
+      HandlerTransaction transaction = runtime.begin(Principal.named(record.principal()), false);
+      if (record.operations().stream().noneMatch(operation -> isResent(state, record, operation))) {
+        record.operations().forEach(operation -> reapply(state, transaction, operation));
+      }
+      transaction.applyUnchecked(createMark(record));
+      transaction.commit();
+      runtime.getOutput().addBytes(record.encode().length);
+      // The instance may cache keys that have just changed under it.
+      runtime.getInstanceHolder().discard();
+      if (index + 1 < records.size()) {
+        runtime.getOutput().setFollowUp(new Reapply(records, index + 1, onDone));
+      } else {
+        runtime.emit(_ -> onDone.run());
+      }
+    }
+
+    @Override
+    public boolean runsHandler() {
+      return false;
+    }
+
+    private static boolean isResent(StateView state, WriteRecord record, Operation operation) {
+      return switch (operation) {
+        case Operation.ClientMessage message -> {
+          ClientWindow window = state.getClient(record.principal(), message.clientId());
+          yield window != null && window.getLastNumber() >= message.number();
+        }
+        case Operation.IdempotentRequest request ->
+            state.getIdempotentResponse(record.principal(), request.key()) != null;
+        case Operation.SystemPut put when put.key().startsWith(SystemKeys.INBOX_PREFIX) ->
+            DeliveryWork.isApplied(state, put);
+        default -> false;
+      };
+    }
+
+    /** Outbox ids have been given out again since the loss, and the other markers were transient. */
+    private static void reapply(StateView state, HandlerTransaction transaction, Operation operation) {
+      switch (operation) {
+        case Operation.AddOutboxEntry entry ->
+            transaction.applyUnchecked(new Operation.AddOutboxEntry(state.getNextOutboxId(), entry.payload()));
+        case Operation.SystemPut put when !put.key().startsWith(SystemKeys.INBOX_PREFIX) -> {}
+        case Operation.RemoveOutboxEntry _, Operation.SystemDelete _ -> {}
+        default -> transaction.applyUnchecked(operation);
+      }
+    }
+  }
+}

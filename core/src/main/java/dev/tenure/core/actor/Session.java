@@ -1,0 +1,222 @@
+/**
+ * The owner's end of one attached socket.
+ *
+ * <p>Invariant: {@code state} is what has passed the output gate. The frames that arrive before the
+ * client's positions are checked (R15) are held, so that none of a diverged client runs.
+ *
+ * <p>Thread: the loop. Turns read the attachment and the principal.
+ */
+final class Session implements SessionInput {
+  private static final long RETRY_AFTER_MILLIS = 50;
+  private static final int MAX_HELD_FRAME_COUNT = 2 * Limits.MAX_UNCONFIRMED_SENDS;
+
+  private final Actor actor;
+  private final long id;
+  private final String path;
+  private final String query;
+  private final @Nullable String clientId;
+  private final SessionOutput output;
+  private final SessionBacklog backlog;
+  private volatile Principal principal;
+  private ConnectionState state = ConnectionState.INITIAL;
+  private List<ClientFrame.Mirror> mirrors = List.of();
+  private @Nullable List<Runnable> heldInput = new ArrayList<>(0);
+  private boolean isAccepted;
+  private boolean isEnded;
+
+  /** After a Retry, the Sends above this number are dropped until it arrives again. */
+  private long resendNumber = Long.MAX_VALUE;
+
+  Session(Actor actor, SessionAttachment attachment, SessionOutput output) {
+    this.actor = actor;
+    this.id = attachment.connectionId();
+    this.path = attachment.path();
+    this.query = attachment.query();
+    this.clientId = attachment.hello() == null ? null : attachment.hello().clientId();
+    this.principal = attachment.principal();
+    this.output = output;
+    this.backlog = new SessionBacklog(actor, this, output);
+  }
+
+  @Override
+  public void handleFrame(ClientFrame frame) {
+    if (heldInput != null) {
+      hold(heldInput, () -> handleFrame(frame));
+    } else if (frame instanceof ClientFrame.Send send) {
+      handleSend(send);
+    } else if (frame instanceof ClientFrame.Ephemeral ephemeral) {
+      actor.getSessions().getRelay().add(this, ephemeral);
+    } else if (frame instanceof ClientFrame.Query request
+        && !actor.offer(new SocketWork.Query(this, request))) {
+      backlog.sendFrame(new ServerFrame.QueryError(request.id(), actor.createOverloadError()), 0);
+    }
+  }
+
+  @Override
+  public void handlePlainMessage(PlainMessage message) {
+    if (!actor.offer(new SocketWork.Plain(this, message))) {
+      fail(actor.createOverloadError());
+    }
+  }
+
+  @Override
+  public void handlePrincipalRefreshed(Principal refreshed) {
+    principal = refreshed;
+  }
+
+  @Override
+  public void handleWritable() {
+    backlog.flush();
+  }
+
+  @Override
+  public void handleClosed() {
+    end(false);
+  }
+
+  /** Queues the open, and then the frames that were held. */
+  void open(SocketWork.Open work, List<ClientFrame.Mirror> validMirrors) {
+    List<Runnable> held = heldInput;
+    heldInput = null;
+    if (isEnded || held == null) {
+      return;
+    }
+    mirrors = validMirrors;
+    actor.enqueue(work);
+    held.forEach(Runnable::run);
+  }
+
+  void accept(Position position) {
+    if (isEnded) {
+      return;
+    }
+    isAccepted = true;
+    if (!isPlain()) {
+      backlog.sendFrame(new ServerFrame.Welcome(id, position, "", ""), 0);
+    }
+    actor.getSessions().handleAccepted(this);
+  }
+
+  /** Makes a committed change visible. {@code snapshot} is the state for new subscriptions. */
+  void applyState(ConnectionState newState, StateSnapshot snapshot) {
+    if (isEnded) {
+      return;
+    }
+    ConnectionState oldState = state;
+    state = newState;
+    output.saveState(newState.encode());
+    if (!newState.prefixes().equals(oldState.prefixes())) {
+      actor.getSessions().invalidateViews();
+      Subscriptions.change(actor, backlog, oldState.prefixes(), newState.prefixes(), mirrors, snapshot);
+    }
+    mirrors = List.of();
+    if (!Arrays.equals(newState.presence(), oldState.presence())) {
+      actor.getSessions().announcePresence(this, newState.presence());
+    }
+    actor.getSessions().handleStateApplied(this);
+  }
+
+  void requestResend(long number) {
+    var retry = new ServerFrame.Retry(number, RETRY_AFTER_MILLIS, ErrorCode.OVERLOADED.getCode());
+    backlog.sendFrame(retry, 0);
+  }
+
+  /** Closes the socket after the output that is already queued. */
+  void close(int code, String reason) {
+    backlog.addAction(
+        () -> {
+          if (end(false)) {
+            output.close(code, reason);
+          }
+        });
+  }
+
+  /** Closes the socket at once. Answers that were still queued leave their outcome unknown. */
+  void fail(HostError error) {
+    boolean dropsOutput = !backlog.isEmpty();
+    if (end(false)) {
+      output.fail(dropsOutput ? error.withOutcome(dev.tenure.wire.Outcome.UNKNOWN) : error);
+    }
+  }
+
+  void endAsDiverged(Position survivingPosition) {
+    if (end(false)) {
+      output.sendFrame(new ServerFrame.Diverged(survivingPosition));
+    }
+  }
+
+  /** Ends this attachment of a socket that lives on. */
+  void detach() {
+    if (end(true)) {
+      output.detach();
+    }
+  }
+
+  long getId() {
+    return id;
+  }
+
+  String getClientId() {
+    return Objects.requireNonNull(clientId, "a plain socket has no client id");
+  }
+
+  boolean isPlain() {
+    return clientId == null;
+  }
+
+  boolean isAccepted() {
+    return isAccepted && !isEnded;
+  }
+
+  boolean isEnded() {
+    return isEnded;
+  }
+
+  Principal getPrincipal() {
+    return principal;
+  }
+
+  ConnectionState getState() {
+    return state;
+  }
+
+  SessionBacklog getBacklog() {
+    return backlog;
+  }
+
+  Request createRequest() {
+    return new Request("GET", path, query, Map.of(), Bytes.EMPTY);
+  }
+
+  private void handleSend(ClientFrame.Send send) {
+    if (send.number() > resendNumber || isEnded) {
+      return;
+    }
+    if (actor.offer(new SendWork(this, send))) {
+      resendNumber = Long.MAX_VALUE;
+    } else {
+      resendNumber = send.number();
+      requestResend(resendNumber);
+    }
+  }
+
+  private void hold(List<Runnable> held, Runnable input) {
+    if (held.size() < MAX_HELD_FRAME_COUNT) {
+      held.add(input);
+    } else {
+      fail(actor.createOverloadError());
+    }
+  }
+
+  /** Returns false if the session had already ended. */
+  private boolean end(boolean isReattached) {
+    if (isEnded) {
+      return false;
+    }
+    isEnded = true;
+    backlog.discard();
+    actor.getSessions().remove(this);
+    actor.enqueue(new SocketWork.Close(this, isReattached));
+    return true;
+  }
+}

@@ -1,0 +1,168 @@
+/**
+ * The output of one session that has passed the gate, and waits for a transfer or a slow reader.
+ *
+ * <p>Invariant: output leaves in order, so the Changes that follow a snapshot wait behind its
+ * transfer, and a write's Change precedes its Confirm. A session that falls too far behind is
+ * closed, and its client resumes from its mirror.
+ *
+ * <p>Thread: the loop.
+ */
+final class SessionBacklog {
+  private static final int FRAME_OVERHEAD_BYTES = 64;
+
+  /** Bounds what one flush sends before other work on the loop gets its turn. */
+  private static final int MAX_PIECES_PER_FLUSH = 4;
+
+  private final Actor actor;
+  private final Session session;
+  private final SessionOutput output;
+  private @Nullable ArrayDeque<Item> items;
+  private long byteCount;
+  private boolean isFlushScheduled;
+  private boolean hasSkippedEphemeral;
+
+  enum Progress {
+    DONE,
+    /** A piece was sent, and another is ready. */
+    MORE,
+    /** The transfer calls {@link SessionBacklog#flush} when it can continue. */
+    WAITING
+  }
+
+  /** Output that is produced piece by piece, as the client reads it. */
+  interface Transfer {
+    Progress sendPiece(SessionOutput output);
+  }
+
+  private record Item(Transfer transfer, int byteCount) {}
+
+  SessionBacklog(Actor actor, Session session, SessionOutput output) {
+    this.actor = actor;
+    this.session = session;
+    this.output = output;
+  }
+
+  void sendFrame(ServerFrame frame, int payloadBytes) {
+    if (isReady()) {
+      output.sendFrame(frame);
+    } else {
+      enqueue(() -> output.sendFrame(frame), payloadBytes);
+    }
+  }
+
+  void sendPlainMessage(PlainMessage message) {
+    if (isReady()) {
+      output.sendPlainMessage(message);
+    } else {
+      enqueue(() -> output.sendPlainMessage(message), message.payload().length);
+    }
+  }
+
+  void acknowledgePlainMessage() {
+    if (!session.isEnded()) {
+      output.acknowledgePlainMessage();
+    }
+  }
+
+  /** Sends at once or skips. After a skip, the latest frames are sent when the client catches up. */
+  void sendEphemeral(ServerFrame frame) {
+    if (isReady()) {
+      output.sendFrame(frame);
+    } else {
+      hasSkippedEphemeral = true;
+    }
+  }
+
+  /** Runs {@code action} after the output that is queued now. */
+  void addAction(Runnable action) {
+    if (items == null) {
+      action.run();
+    } else {
+      enqueue(action, 0);
+    }
+  }
+
+  void addTransfer(Transfer transfer) {
+    boolean wasEmpty = items == null;
+    enqueue(new Item(transfer, FRAME_OVERHEAD_BYTES));
+    if (wasEmpty) {
+      flush();
+    }
+  }
+
+  void flush() {
+    int pieceCount = 0;
+    while (items != null && output.isWritable()) {
+      ArrayDeque<Item> queue = items;
+      Item item = queue.element();
+      Progress progress = item.transfer().sendPiece(output);
+      if (progress == Progress.WAITING) {
+        return;
+      } else if (progress == Progress.DONE) {
+        byteCount -= item.byteCount();
+        queue.remove();
+        if (queue.isEmpty()) {
+          items = null;
+        }
+      } else if (++pieceCount == MAX_PIECES_PER_FLUSH) {
+        scheduleFlush();
+        return;
+      }
+    }
+    if (hasSkippedEphemeral && isReady()) {
+      hasSkippedEphemeral = false;
+      actor.getSessions().getRelay().sendLatest(session);
+    }
+  }
+
+  void scheduleFlush() {
+    if (!isFlushScheduled) {
+      isFlushScheduled = true;
+      actor.getHost().getScheduler().schedule(
+          0,
+          () -> {
+            isFlushScheduled = false;
+            flush();
+          });
+    }
+  }
+
+  boolean isEmpty() {
+    return items == null;
+  }
+
+  void discard() {
+    items = null;
+  }
+
+  private boolean isReady() {
+    return items == null && !session.isEnded() && output.isWritable();
+  }
+
+  private void enqueue(Runnable action, int payloadBytes) {
+    Transfer transfer =
+        _ -> {
+          action.run();
+          return Progress.DONE;
+        };
+    enqueue(new Item(transfer, payloadBytes + FRAME_OVERHEAD_BYTES));
+  }
+
+  private void enqueue(Item item) {
+    if (session.isEnded()) {
+      return;
+    }
+    long maxBytes = actor.getHost().getConfig().maxBacklogBytes();
+    if (byteCount > maxBytes) {
+      actor.getHost().recordEvent("slow_reader_dropped");
+      String message = "the client is more than %d bytes behind".formatted(maxBytes);
+      session.fail(HostError.of(ErrorCode.SLOW_READER, message));
+      return;
+    }
+    if (items == null) {
+      items = new ArrayDeque<>();
+    }
+    items.add(item);
+    byteCount += item.byteCount();
+  }
+}

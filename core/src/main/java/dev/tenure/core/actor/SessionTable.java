@@ -1,0 +1,173 @@
+/**
+ * The sessions of one object, and the fan-out to them.
+ *
+ * <p>Invariant: one frame instance goes to consecutive sessions, so routing encodes it once. Fan-out
+ * iterates over an immutable view, because sending may end a session.
+ *
+ * <p>Thread: the loop.
+ */
+final class SessionTable {
+  private static final int MAX_CONNECTION_COUNT = 32_768;
+
+  private final Actor actor;
+  private final Map<Long, Session> sessions = new LinkedHashMap<>(2);
+  private final Map<Session, ConnectionState> committedStates = new LinkedHashMap<>(2);
+  private @Nullable List<Session> acceptedView;
+  private @Nullable List<SubscriberGroup> subscriberView;
+  private @Nullable EphemeralRelay relay;
+
+  private record SubscriberGroup(List<String> prefixes, List<Session> members) {}
+
+  SessionTable(Actor actor) {
+    this.actor = actor;
+  }
+
+  Session attach(SessionAttachment attachment, SessionOutput output) {
+    var session = new Session(actor, attachment, output);
+    Session previous = sessions.get(session.getId());
+    if (previous != null) {
+      previous.detach();
+    }
+    sessions.put(session.getId(), session);
+    if (actor.isStopping()) {
+      session.detach();
+    } else if (sessions.size() > MAX_CONNECTION_COUNT) {
+      String message =
+          "%s has its limit of %d connections".formatted(actor.getOwned().getId(), MAX_CONNECTION_COUNT);
+      session.fail(HostError.of(ErrorCode.OVERLOADED, message));
+    } else {
+      SessionOpener.open(actor, session, attachment);
+    }
+    return session;
+  }
+
+  void handleAccepted(Session session) {
+    invalidateViews();
+    if (session.isPlain()) {
+      return;
+    }
+    for (Session other : sessions.values().toArray(Session[]::new)) {
+      byte[] info = other.getState().presence();
+      if (info != null) {
+        session.getBacklog().sendFrame(createPresence(other, info), info.length);
+      }
+    }
+  }
+
+  void handleStateApplied(Session session) {
+    if (relay != null) {
+      relay.queueHeldFrames(session);
+    }
+  }
+
+  void remove(Session session) {
+    sessions.remove(session.getId(), session);
+    invalidateViews();
+    if (relay != null) {
+      relay.removeSender(session);
+    }
+  }
+
+  void endAll(boolean isDeleted) {
+    var error = HostError.of(ErrorCode.OBJECT_DELETED, actor.getOwned().getId() + " was deleted");
+    for (Session session : List.copyOf(sessions.values())) {
+      if (isDeleted) {
+        session.fail(error);
+      } else {
+        session.detach();
+      }
+    }
+  }
+
+  void publishChange(WriteRecord record) {
+    List<SubscriberGroup> groups = getSubscriberGroups();
+    for (int groupIndex = 0; groupIndex < groups.size(); groupIndex++) {
+      SubscriberGroup group = groups.get(groupIndex);
+      ServerFrame.Change change = Subscriptions.createChange(record, group.prefixes());
+      if (change != null) {
+        int byteCount = Subscriptions.getByteCount(change);
+        for (int index = 0; index < group.members().size(); index++) {
+          group.members().get(index).getBacklog().sendFrame(change, byteCount);
+        }
+      }
+    }
+  }
+
+  void broadcast(byte[] payload, Predicate<Session> filter) {
+    var frame = new ServerFrame.Message(payload);
+    var message = new PlainMessage(payload, false);
+    for (Session session : getAccepted()) {
+      if (!filter.test(session)) {
+        continue;
+      }
+      if (session.isPlain()) {
+        session.getBacklog().sendPlainMessage(message);
+      } else {
+        session.getBacklog().sendFrame(frame, payload.length);
+      }
+    }
+  }
+
+  /** Tells every {@code tenure.v1} session that {@code subject} is present, or with null has left. */
+  void announcePresence(Session subject, byte @Nullable [] info) {
+    ServerFrame.Presence frame = createPresence(subject, info);
+    for (Session session : getAccepted()) {
+      if (!session.isPlain()) {
+        session.getBacklog().sendFrame(frame, frame.info().length);
+      }
+    }
+  }
+
+  void invalidateViews() {
+    acceptedView = null;
+    subscriberView = null;
+  }
+
+  List<Session> getAccepted() {
+    if (acceptedView == null) {
+      acceptedView = sessions.values().stream().filter(Session::isAccepted).toList();
+    }
+    return acceptedView;
+  }
+
+  /** Returns the connections as of the last completed turn, from which a runtime is rebuilt. */
+  Map<Session, ConnectionState> getCommittedStates() {
+    return committedStates;
+  }
+
+  EphemeralRelay getRelay() {
+    if (relay == null) {
+      relay = new EphemeralRelay(this, actor.getHost().getScheduler());
+    }
+    return relay;
+  }
+
+  int getCount() {
+    return sessions.size();
+  }
+
+  private List<SubscriberGroup> getSubscriberGroups() {
+    if (subscriberView == null) {
+      var groups = new LinkedHashMap<List<String>, SubscriberGroup>();
+      for (Session session : getAccepted()) {
+        if (!session.getState().prefixes().isEmpty()) {
+          groups
+              .computeIfAbsent(
+                  session.getState().prefixes(), prefixes -> new SubscriberGroup(prefixes, new ArrayList<>(1)))
+              .members()
+              .add(session);
+        }
+      }
+      subscriberView = List.copyOf(groups.values());
+    }
+    return subscriberView;
+  }
+
+  private static ServerFrame.Presence createPresence(Session session, byte @Nullable [] info) {
+    return new ServerFrame.Presence(
+        session.getId(),
+        info != null,
+        session.getPrincipal().name(),
+        Objects.requireNonNullElse(info, Bytes.EMPTY));
+  }
+}

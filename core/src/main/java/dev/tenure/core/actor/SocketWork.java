@@ -1,0 +1,175 @@
+/** The events of a socket that are not logged for deduplication. */
+final class SocketWork {
+  private SocketWork() {}
+
+  /**
+   * Accepts a socket, or resumes it if an earlier activation saved its state.
+   *
+   * @param mayHaveApplied whether an earlier attachment may have applied unanswered Sends
+   * @param needsDeduplicationState whether those Sends are so old that it may have expired
+   */
+  record Open(
+      Session session,
+      @Nullable ConnectionState savedState,
+      boolean mayHaveApplied,
+      boolean needsDeduplicationState)
+      implements Work {
+    @Override
+    public void run(ObjectRuntime runtime) {
+      Principal principal = session.getPrincipal();
+      if (needsDeduplicationState
+          && runtime.getState().getClient(principal.name(), session.getClientId()) == null) {
+        String message = "the unconfirmed messages are too old to be deduplicated";
+        refuse(runtime, Refusal.of(ErrorCode.DEDUPLICATION_EXPIRED, message));
+        return;
+      }
+      var connection = new HostedConnection(runtime, session, ConnectionState.INITIAL);
+      runtime.getConnections().put(session, connection);
+      HandlerTransaction transaction = runtime.begin(principal, false);
+      connection.restoreState(
+          transaction, Objects.requireNonNullElse(savedState, ConnectionState.INITIAL));
+      Refusal refusal =
+          savedState == null
+              ? runtime.invoke("onOpen", object -> object.onOpen(connection))
+              : runtime.invoke("onResume", object -> object.onResume(connection));
+      if (refusal != null) {
+        runtime.getConnections().remove(session);
+        refuse(runtime, refusal);
+        return;
+      }
+      Position position = runtime.getPosition();
+      runtime.emit(_ -> session.accept(position));
+      transaction.commit();
+    }
+
+    @Override
+    public void refuse(ObjectRuntime runtime, Refusal refusal) {
+      HostError error = (mayHaveApplied ? refusal.withUnknownOutcome() : refusal).error();
+      runtime.emit(_ -> session.fail(error));
+    }
+  }
+
+  /** Removes a connection. If the socket has attached again, the application is not told. */
+  record Close(Session session, boolean isReattached) implements Work {
+    @Override
+    public void run(ObjectRuntime runtime) {
+      HostedConnection connection = removeConnection(runtime);
+      if (connection != null && !isReattached) {
+        runtime.invokeAndCommit(
+            "onClose", session.getPrincipal(), false, object -> object.onClose(connection));
+      }
+    }
+
+    @Override
+    public void refuse(ObjectRuntime runtime, Refusal refusal) {
+      removeConnection(runtime);
+    }
+
+    private @Nullable HostedConnection removeConnection(ObjectRuntime runtime) {
+      HostedConnection connection = runtime.getConnections().remove(session);
+      if (connection != null) {
+        connection.markRemoved();
+        boolean hasLeft = !isReattached && connection.getState().presence() != null;
+        runtime.emit(new Removed(session, hasLeft));
+      }
+      return connection;
+    }
+  }
+
+  private record Removed(Session session, boolean hasLeft) implements Effect {
+    @Override
+    public void prepare(Actor actor) {
+      actor.getSessions().getCommittedStates().remove(session);
+    }
+
+    @Override
+    public void release(Actor actor) {
+      if (hasLeft) {
+        actor.getSessions().announcePresence(session, null);
+      }
+    }
+  }
+
+  record Query(Session session, ClientFrame.Query query) implements Work {
+    @Override
+    public void run(ObjectRuntime runtime) {
+      HostedConnection connection = runtime.findOpenConnection(session);
+      if (connection == null) {
+        return;
+      }
+      HandlerTransaction transaction = runtime.begin(session.getPrincipal(), true);
+      Refusal refusal =
+          runtime.invoke(
+              "onQuery",
+              object -> {
+                byte[] reply = object.onQuery(connection, query.payload());
+                byte[] copy = Bytes.copyWithin("the reply", reply, Limits.MAX_VALUE_BYTES + 1024);
+                var answer = new ServerFrame.Answer(query.id(), runtime.getPosition(), copy);
+                transaction.addOutput(new Effect.Frame(session, answer, copy.length), copy.length);
+              });
+      transaction.commit();
+      if (refusal != null) {
+        refuse(runtime, refusal);
+      }
+    }
+
+    @Override
+    public void refuse(ObjectRuntime runtime, Refusal refusal) {
+      var frame = new ServerFrame.QueryError(query.id(), refusal.error());
+      runtime.emit(new Effect.Frame(session, frame, 0));
+    }
+
+    @Override
+    public byte[] getPayload() {
+      return query.payload();
+    }
+  }
+
+  /** A plain socket has no frame for an error, so a handler that throws closes it. */
+  record Plain(Session session, PlainMessage message) implements Work {
+    @Override
+    public void run(ObjectRuntime runtime) {
+      HostedConnection connection = runtime.findOpenConnection(session);
+      if (connection == null) {
+        return;
+      }
+      var incoming = new PlainIncoming(connection, message.payload(), message.isText());
+      Refusal refusal =
+          runtime.invokeAndCommit(
+              "onMessage",
+              session.getPrincipal(),
+              false,
+              object -> object.onMessage(connection, incoming));
+      if (refusal == null) {
+        runtime.emit(_ -> session.getBacklog().acknowledgePlainMessage());
+      } else {
+        connection.fail(refusal);
+      }
+    }
+
+    @Override
+    public void refuse(ObjectRuntime runtime, Refusal refusal) {
+      failConnection(runtime, session, refusal);
+    }
+
+    @Override
+    public byte[] getPayload() {
+      return message.payload();
+    }
+  }
+
+  static void failConnection(ObjectRuntime runtime, Session session, Refusal refusal) {
+    HostedConnection connection = runtime.findOpenConnection(session);
+    if (connection != null) {
+      connection.fail(refusal);
+    }
+  }
+
+  private record PlainIncoming(HostedConnection connection, byte[] payload, boolean isText)
+      implements Message {
+    @Override
+    public void reply(byte[] reply) {
+      connection.sendMessage(reply, isText);
+    }
+  }
+}

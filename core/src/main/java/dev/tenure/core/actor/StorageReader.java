@@ -1,0 +1,61 @@
+/** The API's reads of a state. Values are copied, because the state shares its arrays. */
+class StorageReader implements StorageView {
+  private final Supplier<StateView> state;
+
+  StorageReader(Supplier<StateView> state) {
+    this.state = state;
+  }
+
+  @Override
+  public final Optional<byte[]> get(String key) {
+    return Optional.ofNullable(state.get().getValue(key)).map(byte[]::clone);
+  }
+
+  @Override
+  public final boolean containsKey(String key) {
+    return state.get().getValueLength(key) >= 0;
+  }
+
+  @Override
+  public final Optional<Position> getPosition(String key) {
+    return Optional.ofNullable(state.get().getEntry(key)).map(entry -> entry.position());
+  }
+
+  @Override
+  public final Iterable<Entry> list(KeyRange range) {
+    return () -> scan(range, false);
+  }
+
+  @Override
+  public final Iterable<Entry> listDescending(KeyRange range) {
+    return () -> scan(range, true);
+  }
+
+  @Override
+  public final long getKeyCount() {
+    return state.get().getEntryCount();
+  }
+
+  @Override
+  public final long getSizeBytes() {
+    return state.get().getStorageByteSize();
+  }
+
+  private Iterator<Entry> scan(KeyRange range, boolean isDescending) {
+    var entries = state.get().scan(range.start(), range.end(), isDescending);
+    return new Iterator<>() {
+      @Override
+      public boolean hasNext() {
+        // The supplier throws if the iterator has outlived its handler.
+        var _ = state.get();
+        return entries.hasNext();
+      }
+
+      @Override
+      public Entry next() {
+        var entry = entries.next();
+        return new Entry(entry.key(), entry.value().clone(), entry.position());
+      }
+    };
+  }
+}

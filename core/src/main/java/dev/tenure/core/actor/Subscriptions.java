@@ -1,0 +1,101 @@
+/** Starts and ends subscriptions, and filters records to their prefixes. Thread: the loop. */
+final class Subscriptions {
+  private Subscriptions() {}
+
+  /**
+   * Brings each added prefix to {@code snapshot} (R15): by the changes since the client's mirror, or
+   * by the whole state if that is shorter.
+   */
+  static void change(
+      Actor actor,
+      SessionBacklog backlog,
+      List<String> oldPrefixes,
+      List<String> newPrefixes,
+      List<ClientFrame.Mirror> mirrors,
+      StateSnapshot snapshot) {
+    for (String prefix : oldPrefixes) {
+      if (!newPrefixes.contains(prefix)) {
+        // A State that never ends stops the mirror from advancing with other prefixes' Changes.
+        var frame = new ServerFrame.State(prefix, snapshot.getPosition(), true, false, List.of());
+        backlog.sendFrame(frame, 0);
+      }
+    }
+    var added = new ArrayList<>(newPrefixes);
+    added.removeAll(oldPrefixes);
+    var resumed = new ArrayList<String>();
+    long sequence = snapshot.getPosition().sequence();
+    long afterSequence = sequence;
+    for (ClientFrame.Mirror mirror : mirrors) {
+      long mirrorSequence = mirror.position().sequence();
+      if (mirrorSequence <= sequence
+          && (mirrorSequence == sequence
+              || actor.getOwned().estimateBytesAfter(mirrorSequence) <= snapshot.getStorageByteSize())
+          && added.remove(mirror.prefix())) {
+        resumed.add(mirror.prefix());
+        afterSequence = Math.min(afterSequence, mirrorSequence);
+      }
+    }
+    if (!resumed.isEmpty()) {
+      backlog.addTransfer(new ChangeTransfer(actor, backlog, resumed, afterSequence, snapshot));
+    }
+    if (!added.isEmpty()) {
+      backlog.addTransfer(new StateTransfer(added, snapshot, actor.getHost().getConfig()));
+    }
+  }
+
+  /** Returns the operations of {@code record} under {@code prefixes}, or null if it has none. */
+  static ServerFrame.@Nullable Change createChange(WriteRecord record, List<String> prefixes) {
+    List<Operation> operations = record.operations();
+    var changes = new ArrayList<ChangeOperation>(operations.size());
+    for (int index = 0; index < operations.size(); index++) {
+      if (operations.get(index) instanceof Operation.KeyOperation operation) {
+        for (int prefixIndex = 0; prefixIndex < prefixes.size(); prefixIndex++) {
+          ChangeOperation change = restrict(operation, prefixes.get(prefixIndex));
+          if (change != null) {
+            changes.add(change);
+          }
+        }
+      }
+    }
+    return changes.isEmpty() ? null : new ServerFrame.Change(record.position(), changes);
+  }
+
+  /** Returns about the encoded size of {@code change}. */
+  static int getByteCount(ServerFrame.Change change) {
+    int byteCount = 0;
+    for (int index = 0; index < change.operations().size(); index++) {
+      byteCount +=
+          switch (change.operations().get(index)) {
+            case ChangeOperation.Put put -> put.key().length() + put.value().length;
+            case ChangeOperation.Append append -> append.key().length() + append.suffix().length;
+            case ChangeOperation.Delete delete -> delete.key().length();
+            case ChangeOperation.DeleteRange range -> range.fromKey().length() + range.toKey().length();
+          };
+    }
+    return byteCount;
+  }
+
+  private static @Nullable ChangeOperation restrict(Operation.KeyOperation operation, String prefix) {
+    return switch (operation) {
+      case Operation.Put(String key, byte[] value) ->
+          key.startsWith(prefix) ? new ChangeOperation.Put(key, value) : null;
+      case Operation.Append(String key, byte[] suffix) ->
+          key.startsWith(prefix) ? new ChangeOperation.Append(key, suffix) : null;
+      case Operation.Delete(String key) ->
+          key.startsWith(prefix) ? new ChangeOperation.Delete(key) : null;
+      case Operation.DeleteRange range -> intersect(range, KeyRange.withPrefix(prefix));
+    };
+  }
+
+  private static @Nullable ChangeOperation intersect(Operation.DeleteRange range, KeyRange bounds) {
+    String start = range.startKey().compareTo(bounds.start()) > 0 ? range.startKey() : bounds.start();
+    String end = range.endKey();
+    if (end == null || (bounds.end() != null && bounds.end().compareTo(end) < 0)) {
+      end = bounds.end();
+    }
+    if (end == null) {
+      return new ChangeOperation.DeleteRange(start, "");
+    }
+    return start.compareTo(end) < 0 ? new ChangeOperation.DeleteRange(start, end) : null;
+  }
+}

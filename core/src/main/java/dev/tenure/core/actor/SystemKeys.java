@@ -1,0 +1,31 @@
+/** The keys of the host's own state inside an object. They are part of the stored format. */
+final class SystemKeys {
+  /** Present from the commit of a self-deletion until the object is erased. */
+  static final String DELETED = "deleted";
+
+  /** The version that an unfinished migration started from. */
+  static final String MIGRATION = "migration";
+
+  /** Present while the storage holds only a part of a copy. */
+  static final String COPY = "copy";
+
+  /** The work that was running, as {@link CrashGuard} records it. */
+  static final String CRASH_GUARD = "crash-guard";
+
+  /** Followed by a sender: the order of the last message that was applied. */
+  static final String INBOX_PREFIX = "inbox/";
+
+  /** Followed by an epoch: its last salvaged sequence that was delivered. */
+  static final String SALVAGE_PREFIX = "salvage/";
+
+  private SystemKeys() {}
+
+  static Operation.SystemPut putNumber(String key, long value) {
+    return new Operation.SystemPut(key, new ByteWriter().writeVarint(value).toByteArray());
+  }
+
+  static long getNumber(StateView state, String key, long defaultValue) {
+    byte[] value = state.getSystemValue(key);
+    return value == null ? defaultValue : new ByteReader(value).readVarint();
+  }
+}

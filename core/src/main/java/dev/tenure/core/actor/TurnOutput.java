@@ -1,0 +1,92 @@
+/**
+ * What one turn has produced so far.
+ *
+ * <p>Thread: the turn, and then the loop.
+ */
+final class TurnOutput {
+  /** A turn ends after the item that takes it past this size, so that backpressure can act. */
+  private static final long MAX_BYTES = 4 << 20;
+
+  private final long timeMillis;
+  private List<Effect> effects = new ArrayList<>(4);
+  private List<Effect> trailingEffects = List.of();
+  private @Nullable Work followUp;
+  private long byteCount;
+  private boolean isEnded;
+  private boolean hasScheduleChanged;
+  private int handlerFailureCount;
+
+  TurnOutput(long timeMillis) {
+    this.timeMillis = timeMillis;
+  }
+
+  long getTimeMillis() {
+    return timeMillis;
+  }
+
+  void add(Effect effect) {
+    effects.add(effect);
+  }
+
+  /** Adds an effect after all others of the current item, such as a close after its reply. */
+  void addTrailing(Effect effect) {
+    if (trailingEffects.isEmpty()) {
+      trailingEffects = new ArrayList<>();
+    }
+    trailingEffects.add(effect);
+  }
+
+  void finishWork() {
+    if (!trailingEffects.isEmpty()) {
+      effects.addAll(trailingEffects);
+      trailingEffects = List.of();
+    }
+  }
+
+  /** Hands the effects over, so that an idle runtime does not retain them. */
+  List<Effect> takeEffects() {
+    List<Effect> taken = effects;
+    effects = List.of();
+    return taken;
+  }
+
+  /** Runs {@code work} next, in this turn or the following one, before any item of the mailbox. */
+  void setFollowUp(Work work) {
+    followUp = work;
+  }
+
+  @Nullable Work takeFollowUp() {
+    Work taken = followUp;
+    followUp = null;
+    return taken;
+  }
+
+  void addBytes(long count) {
+    byteCount += count;
+  }
+
+  void endTurn() {
+    isEnded = true;
+  }
+
+  boolean isFull() {
+    return isEnded || byteCount > MAX_BYTES;
+  }
+
+  /** Notes that the alarms, the outbox or the deletion marker have to be read again. */
+  void markScheduleChanged() {
+    hasScheduleChanged = true;
+  }
+
+  boolean hasScheduleChanged() {
+    return hasScheduleChanged;
+  }
+
+  void recordHandlerFailure() {
+    handlerFailureCount++;
+  }
+
+  int getHandlerFailureCount() {
+    return handlerFailureCount;
+  }
+}

@@ -1,0 +1,226 @@
+/**
+ * Runs an object's mailbox in turns, and owns its state between them.
+ *
+ * <p>Invariant: while {@link #isBusy}, the loop does not touch the state. A turn's records are
+ * appended all at once when it completes, so an abandoned turn leaves no trace but in its own copy
+ * of the state, which is then replaced.
+ *
+ * <p>Thread: the loop.
+ */
+final class TurnRunner {
+  private static final Logger LOGGER = LoggerFactory.getLogger(TurnRunner.class);
+
+  /** Bounds how long a busy object keeps the loop from the others. */
+  static final int MAX_ITEMS_PER_TURN = 256;
+
+  /** After this many fast turns in a row, an object that has blocked runs on the loop again. */
+  private static final int FAST_TURNS_TO_RETURN = 8;
+
+  private static final long FAST_TURN_NANOS = Duration.ofMillis(2).toNanos();
+
+  /** With this many handlers that have not returned, the object runs no further one. */
+  private static final int MAX_ABANDONED_COUNT = 2;
+
+  private final Actor actor;
+  private final ActorHost host;
+  private final Mailbox mailbox;
+  private @Nullable ObjectRuntime runtime;
+  private @Nullable ObjectTurn turn;
+  private @Nullable CrashGuard crashGuard;
+  private @Nullable List<Runnable> betweenTurns;
+  private boolean isRequested;
+  private boolean isLoading;
+  private boolean isRebuilding;
+  private boolean isHibernating;
+  private boolean isAborted;
+  private int offLoopTurnsLeft;
+  private int abandonedCount;
+  private long lastTurnNanos;
+
+  TurnRunner(Actor actor, ActorHost host, Mailbox mailbox) {
+    this.actor = actor;
+    this.host = host;
+    this.mailbox = mailbox;
+  }
+
+  void start() {
+    lastTurnNanos = host.getScheduler().getMonotonicNanos();
+    crashGuard = CrashGuard.createIfSuspected(actor);
+  }
+
+  void requestTurn() {
+    if (!isRequested && !isBusy() && !mailbox.isEmpty()) {
+      isRequested = true;
+      host.requestTurn(this);
+    }
+  }
+
+  void startTurn(long timeMillis) {
+    isRequested = false;
+    if (actor.isStopping() || actor.getWakeUpTimer().isErasing()) {
+      return;
+    }
+    if (isHibernating) {
+      loadState();
+      return;
+    }
+    if (crashGuard != null && !crashGuard.admitTurn(mailbox)) {
+      return;
+    }
+    ObjectRuntime current = getOrCreateRuntime();
+    current.setBlocked(abandonedCount >= MAX_ABANDONED_COUNT);
+    boolean isSlow = offLoopTurnsLeft > 0;
+    if (isSlow) {
+      lastTurnNanos = host.getScheduler().getMonotonicNanos();
+    }
+    turn = new ObjectTurn(this, host, current, mailbox.take(MAX_ITEMS_PER_TURN), timeMillis, isSlow);
+    host.getScheduler().submitTurn(turn);
+  }
+
+  void handleCompleted(ObjectTurn completed) {
+    if (isAborted) {
+      return;
+    }
+    long nowNanos = host.getScheduler().getMonotonicNanos();
+    if (completed.isSlow() && nowNanos - lastTurnNanos < FAST_TURN_NANOS) {
+      offLoopTurnsLeft--;
+    } else if (completed.isSlow() || completed.isDetached()) {
+      offLoopTurnsLeft = FAST_TURNS_TO_RETURN;
+    }
+    lastTurnNanos = nowNanos;
+    TurnOutput output = completed.getOutput();
+    completed.putBackUnstarted(mailbox);
+    host.getCounters().turnTotal++;
+    host.getCounters().handlerFailureTotal += output.getHandlerFailureCount();
+    if (output.hasScheduleChanged()) {
+      actor.getWakeUpTimer().refresh(actor.getOwned().getState());
+    }
+    actor.getGate().submit(output.takeEffects());
+    turn = null;
+    resume();
+  }
+
+  /**
+   * Gives up a turn whose handler does not return or has damaged the state. Its items run again on
+   * a state that is rebuilt from the history, and there the faulty call fails without running.
+   */
+  void handleAbandoned(ObjectTurn abandoned, Refusal refusal) {
+    if (isAborted) {
+      return;
+    }
+    LOGGER.error("abandoning a turn: {}", refusal.error().message());
+    host.recordEvent("turn_abandoned");
+    abandoned.putBackAll(mailbox, refusal);
+    runtime = null;
+    turn = null;
+    offLoopTurnsLeft = FAST_TURNS_TO_RETURN;
+    isRebuilding = true;
+    rebuildState();
+  }
+
+  /** Counts the threads that abandoned handlers still hold. */
+  void addAbandonedThreads(int difference) {
+    abandonedCount += difference;
+    host.getCounters().abandonedHandlerCount += difference;
+  }
+
+  void runBetweenTurns(Runnable task) {
+    if (turn == null && !isRebuilding) {
+      task.run();
+      return;
+    }
+    if (betweenTurns == null) {
+      betweenTurns = new ArrayList<>();
+    }
+    betweenTurns.add(task);
+  }
+
+  void hibernate() {
+    dropRuntime(true);
+    isHibernating = true;
+  }
+
+  void dropRuntime(boolean runsOnDeactivate) {
+    ObjectRuntime dropped = runtime;
+    runtime = null;
+    if (dropped != null && runsOnDeactivate && host.isActive() && dropped.prepareDeactivation(host.getScheduler().getWallMillis())) {
+      host.getScheduler().submitTurn(new DeactivationTurn(dropped));
+    }
+  }
+
+  /** A turn that is running has no effect any more, but its timeout still interrupts it. */
+  void abort() {
+    isAborted = true;
+    betweenTurns = null;
+    runtime = null;
+  }
+
+  boolean isBusy() {
+    return turn != null || isLoading || isRebuilding;
+  }
+
+  long getNanosSinceLastTurn() {
+    return host.getScheduler().getMonotonicNanos() - lastTurnNanos;
+  }
+
+  private ObjectRuntime getOrCreateRuntime() {
+    if (runtime == null) {
+      var created = new ObjectRuntime(actor.getOwned(), host, actor.getDefinition());
+      actor.getSessions().getCommittedStates().forEach(created::restoreConnection);
+      runtime = created;
+    }
+    return runtime;
+  }
+
+  private void loadState() {
+    isLoading = true;
+    actor.getOwned().loadState(
+        () -> {
+          isLoading = false;
+          isHibernating = false;
+          requestTurn();
+        });
+  }
+
+  private void rebuildState() {
+    OwnedObject owned = actor.getOwned();
+    owned.readState(
+        new HistoryPoint.AtPosition(owned.getLastPosition()),
+        result -> {
+          if (isAborted) {
+            return;
+          }
+          switch (result) {
+            case HistoryResult.Success<RestoredState>(RestoredState restored) -> {
+              owned.replaceState(restored.state());
+              isRebuilding = false;
+              resume();
+            }
+            case HistoryResult.Failure<RestoredState> failure -> {
+              LOGGER.error("cannot rebuild {}: {}", owned.getId(), failure.message());
+              host.getScheduler().schedule(host.getConfig().handlerTimeout().toNanos(), this::rebuildState);
+            }
+          }
+        });
+  }
+
+  private void resume() {
+    List<Runnable> tasks = betweenTurns;
+    if (tasks != null) {
+      betweenTurns = null;
+      tasks.forEach(Runnable::run);
+    }
+    requestTurn();
+  }
+
+  /** Runs {@code onDeactivate}. Its runtime has a private state, and its output is dropped. */
+  private record DeactivationTurn(ObjectRuntime runtime) implements Turn {
+    @Override
+    public void run() {
+      runtime.invokeAndCommit("onDeactivate", Principal.SYSTEM, true, DurableObject::onDeactivate);
+    }
+
+    @Override
+    public void complete() {}
+  }
+}

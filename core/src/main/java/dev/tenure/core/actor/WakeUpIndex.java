@@ -1,0 +1,145 @@
+/**
+ * The bucket's index of objects that have an alarm or an undelivered outbox entry.
+ *
+ * <p>A key is {@code wakeups/TIME/OBJECT_KEY-RANDOM}, so a listing is in time order and one request
+ * per scan finds nothing to do. Every node lists, and takes the entries that hash to it; an overdue
+ * entry moves on to the next node. Waking an object twice is harmless.
+ *
+ * <p>Invariant: an entry is deleted only after its object has answered a {@link WakeUpWork}, or is
+ * known to be deleted. Thread: the loop.
+ */
+final class WakeUpIndex {
+  /** The largest time that the 15 digits of a key hold. */
+  static final long MAX_TIME_MILLIS = 999_999_999_999_999L;
+
+  private static final Logger LOGGER = LoggerFactory.getLogger(WakeUpIndex.class);
+  private static final String PREFIX = "wakeups/";
+  private static final java.util.regex.Pattern KEY_PATTERN =
+      java.util.regex.Pattern.compile("wakeups/([0-9]{15})/([0-9a-f]{32})-.+");
+  private static final Envelope ENVELOPE = new Envelope("wake-up entry", "TNWU", 1, 0);
+  private static final int SCANS_BEFORE_REASSIGNMENT = 4;
+  private static final int MAX_TAKEN_COUNT = 16_384;
+  private static final int MAX_CONCURRENT_COUNT = 64;
+
+  private final NodeContext context;
+  private final ActorHost host;
+  private final ConditionalWriter writer;
+  private final ConcurrencyLimiter limiter = new ConcurrencyLimiter(MAX_CONCURRENT_COUNT);
+  private final Set<String> takenKeys = new LinkedHashSet<>();
+  private Cancellable scan = Cancellable.NONE;
+  private boolean isStopped;
+
+  WakeUpIndex(NodeContext context, ActorHost host) {
+    this.context = context;
+    this.host = host;
+    this.writer = new ConditionalWriter(context.backgroundBucket());
+  }
+
+  void start() {
+    long delayNanos = context.random().nextLong(host.getConfig().wakeUpScanInterval().toNanos());
+    scan = context.scheduler().schedule(delayNanos, () -> listPage(""));
+  }
+
+  void stop() {
+    isStopped = true;
+    scan.cancel();
+  }
+
+  /** The entry holds no name, so that it reveals nothing about an object that is deleted later. */
+  void addEntry(ObjectId objectId, long timeMillis, Runnable onDone) {
+    String key =
+        String.format(
+            Locale.ROOT,
+            "%s%015d/%s-%s",
+            PREFIX,
+            Math.clamp(timeMillis, 0, MAX_TIME_MILLIS),
+            ObjectKey.of(objectId),
+            RandomIds.createId(context.random()));
+    writer.write(key, null, ENVELOPE.wrap(new ByteWriter()), _ -> onDone.run());
+  }
+
+  private void listPage(String startAfter) {
+    if (host.isActive()) {
+      scan = context.backgroundBucket().listPage(PREFIX, startAfter, this::handlePage);
+    } else {
+      scheduleScan();
+    }
+  }
+
+  private void handlePage(Bucket.Page page) {
+    long nowMillis = context.scheduler().getWallMillis();
+    for (Bucket.Entry entry : page.entries()) {
+      var matcher = KEY_PATTERN.matcher(entry.key());
+      if (!matcher.matches()) {
+        continue;
+      }
+      long delayMillis = Long.parseLong(matcher.group(1)) - nowMillis;
+      if (delayMillis > 2 * getIntervalMillis() || takenKeys.size() >= MAX_TAKEN_COUNT) {
+        scheduleScan();
+        return;
+      }
+      ObjectKey objectKey = ObjectKey.parse(matcher.group(2));
+      if (isAssignedHere(objectKey, -delayMillis) && takenKeys.add(entry.key())) {
+        context.scheduler().schedule(
+            Duration.ofMillis(Math.max(0, delayMillis)).toNanos(),
+            () -> limiter.submit(onDone -> wakeUp(entry.key(), objectKey, onDone)));
+      }
+    }
+    if (page.truncated()) {
+      listPage(page.entries().getLast().key());
+    } else {
+      scheduleScan();
+    }
+  }
+
+  private boolean isAssignedHere(ObjectKey objectKey, long overdueMillis) {
+    List<Member> members = context.cluster().getMembers();
+    if (members.isEmpty()) {
+      return false;
+    }
+    long shift = Math.max(0, overdueMillis) / (SCANS_BEFORE_REASSIGNMENT * getIntervalMillis());
+    Member assignee = members.get(Math.floorMod(objectKey.low() + shift, members.size()));
+    return assignee.peer().processId().equals(context.cluster().getLocalPeer().processId());
+  }
+
+  private void wakeUp(String key, ObjectKey objectKey, Runnable onDone) {
+    Runnable finish =
+        () -> {
+          takenKeys.remove(key);
+          onDone.run();
+        };
+    if (isStopped) {
+      finish.run();
+      return;
+    }
+    BucketClient bucket = context.backgroundBucket();
+    bucket.get(
+        HistoryKeys.getHeadKey(objectKey),
+        found -> {
+          ObjectId objectId;
+          try {
+            objectId = found.map(head -> Head.decode(objectKey, head.body()).id()).orElse(null);
+          } catch (MalformedDataException e) {
+            LOGGER.warn("cannot wake up the object of {}: {}", key, e.getMessage());
+            finish.run();
+            return;
+          }
+          if (objectId == null) {
+            bucket.delete(key, finish);
+            return;
+          }
+          host.recordEvent("object_woken_up");
+          var call = new Invocation.Call(WakeUpWork.OPERATION, Bytes.EMPTY, true);
+          host.callObject(objectId, call, _ -> bucket.delete(key, finish), _ -> finish.run());
+        });
+  }
+
+  private void scheduleScan() {
+    scan =
+        context.scheduler().schedule(host.getConfig().wakeUpScanInterval().toNanos(), () -> listPage(""));
+  }
+
+  private long getIntervalMillis() {
+    return host.getConfig().wakeUpScanInterval().toMillis();
+  }
+}

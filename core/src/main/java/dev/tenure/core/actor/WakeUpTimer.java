@@ -1,0 +1,85 @@
+/**
+ * Follows what an object has to do without a client: fire its alarms, empty its outbox, and erase
+ * itself after a self-deletion.
+ *
+ * <p>Invariant: the fields describe the state as of the last completed turn. Thread: the loop.
+ */
+final class WakeUpTimer {
+  /** The wall clock may jump, so a distant alarm is looked at again after this long. */
+  private static final long MAX_SLEEP_MILLIS = 30_000;
+
+  private final Actor actor;
+  private long alarmMillis = ResidentObject.NO_WAKE_UP;
+  private boolean hasOutboxEntries;
+  private boolean isErasing;
+  private Cancellable timer = Cancellable.NONE;
+  private boolean isArmed;
+
+  WakeUpTimer(Actor actor) {
+    this.actor = actor;
+  }
+
+  /** Reads {@code state}, between turns. */
+  void refresh(StateView state) {
+    var alarms = state.scanAlarms();
+    long nextMillis = alarms.hasNext() ? alarms.next().timeMillis() : ResidentObject.NO_WAKE_UP;
+    if (nextMillis != alarmMillis || !isArmed) {
+      alarmMillis = nextMillis;
+      arm();
+    }
+    hasOutboxEntries = state.scanOutbox(0).hasNext();
+    if (!isErasing && !hasOutboxEntries && state.getSystemValue(SystemKeys.DELETED) != null) {
+      isErasing = true;
+      actor.getHost().getScheduler().defer(this::eraseAfterOutput);
+    }
+  }
+
+  /** Whether the object is about to be erased, so that further work is left to its successor. */
+  boolean isErasing() {
+    return isErasing;
+  }
+
+  /** A resident object empties its outbox itself, so the index is only the fallback for that. */
+  long getNextWakeUpMillis() {
+    if (!hasOutboxEntries && !isErasing) {
+      return alarmMillis;
+    }
+    long delayMillis = 2 * actor.getHost().getConfig().wakeUpScanInterval().toMillis();
+    return Math.min(alarmMillis, actor.getHost().getScheduler().getWallMillis() + delayMillis);
+  }
+
+  void stop() {
+    timer.cancel();
+  }
+
+  private void eraseAfterOutput() {
+    if (!actor.isStopping()) {
+      actor.getGate().submit(
+          List.of(
+              _ -> {
+                if (!actor.isStopping()) {
+                  actor.getOwned().delete();
+                }
+              }));
+    }
+  }
+
+  private void arm() {
+    timer.cancel();
+    isArmed = alarmMillis != ResidentObject.NO_WAKE_UP && !actor.isStopping();
+    if (isArmed) {
+      Scheduler scheduler = actor.getHost().getScheduler();
+      long delayMillis = Math.clamp(alarmMillis - scheduler.getWallMillis(), 0, MAX_SLEEP_MILLIS);
+      timer = scheduler.schedule(Duration.ofMillis(delayMillis).toNanos(), this::handleTimer);
+    }
+  }
+
+  private void handleTimer() {
+    if (actor.getHost().getScheduler().getWallMillis() < alarmMillis) {
+      arm();
+    } else {
+      isArmed = false;
+      actor.enqueue(AlarmWork.FIRST);
+    }
+  }
+}

@@ -1,0 +1,28 @@
+/**
+ * The call that a due entry of the {@link WakeUpIndex} causes. It is answered after a checkpoint that
+ * holds the firing, and that has written a new entry for whatever is still pending.
+ */
+record WakeUpWork(Exchange exchange) implements CallHandler {
+  static final String OPERATION = "wake-up";
+
+  @Override
+  public void run(ObjectRuntime runtime) {
+    var alarms = runtime.getState().scanAlarms();
+    if (alarms.hasNext() && alarms.next().timeMillis() <= runtime.getOutput().getTimeMillis()) {
+      runtime.getOutput().setFollowUp(AlarmWork.FIRST);
+    }
+    Outcome answer = Exchange.createAnswer(Bytes.EMPTY, runtime.getPosition());
+    runtime.emit(
+        actor -> {
+          if (!actor.isStopping()) {
+            actor.getOwned().checkpoint(() -> exchange.finish(answer));
+          }
+        });
+  }
+
+  /** An entry may be stale, and then the application is not disturbed. */
+  @Override
+  public boolean runsHandler() {
+    return false;
+  }
+}

@@ -1,0 +1,30 @@
+/**
+ * One item of an object's mailbox.
+ *
+ * <p>Invariant: an item is immutable and acts only through the runtime, so it can run again if its
+ * turn is abandoned. Thread: a turn, except where a method says otherwise.
+ */
+interface Work {
+  /** Runs the item. If {@link #runsHandler}, the application instance is activated. */
+  void run(ObjectRuntime runtime);
+
+  /** Takes the place of {@link #run} if the object cannot run handlers. */
+  default void refuse(ObjectRuntime runtime, Refusal refusal) {}
+
+  default boolean runsHandler() {
+    return true;
+  }
+
+  /** Runs on the loop, in place of {@link #run}, if the object stops first. */
+  default void cancel() {}
+
+  /** Returns the client's bytes that the item holds. They count against the mailbox's bound. */
+  default byte[] getPayload() {
+    return Bytes.EMPTY;
+  }
+
+  /** Returns a hash that is the same when a client repeats this work at another owner. */
+  default int getFingerprint() {
+    return Arrays.hashCode(getPayload());
+  }
+}
