@@ -3,7 +3,7 @@ package dev.tenure.api;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A range of keys, in the order of Unicode code points, which is also that of UTF-8 bytes.
+ * A range of keys, in the order of {@link String#compareTo}, which is also JavaScript's.
  *
  * @param start the first key, inclusive
  * @param end the last key, exclusive, or null for no upper bound
@@ -17,8 +17,14 @@ public record KeyRange(String start, @Nullable String end) {
     while (length > 0) {
       int last = prefix.codePointBefore(length);
       length -= Character.charCount(last);
-      if (last != Character.MAX_CODE_POINT) {
-        int next = last + 1 == Character.MIN_SURROGATE ? Character.MAX_SURROGATE + 1 : last + 1;
+      if (last != Character.MAX_VALUE) {
+        // In UTF-16 order the supplementary characters lie between U+D7FF and U+E000.
+        int next =
+            switch (last) {
+              case Character.MIN_SURROGATE - 1 -> Character.MIN_SUPPLEMENTARY_CODE_POINT;
+              case Character.MAX_CODE_POINT -> Character.MAX_SURROGATE + 1;
+              default -> last + 1;
+            };
         return new KeyRange(prefix, prefix.substring(0, length) + Character.toString(next));
       }
     }

@@ -77,14 +77,15 @@ public interface ObjectContext {
   Pending<Position> copyFrom(ObjectId source);
 
   /**
-   * Makes {@link DurableObject#onMigrate} run again, in a new transaction, after the current call. A
-   * migration that is too large for one transaction keeps its progress in the storage.
+   * Makes {@link DurableObject#onMigrate} run again, in a new transaction, after the current call.
+   * A migration that is too large for one transaction keeps its progress in the storage.
    */
   void continueMigration();
 
   /**
    * Deletes this object when the transaction commits: no further handler runs, and once its outbox
- * is empty its storage, alarms and history are erased. Its connections close, and a later request finds an empty object.
+   * is empty its storage, alarms and history are erased. Its connections close, and a later request
+   * finds an empty object.
    */
   void deleteObject();
 }

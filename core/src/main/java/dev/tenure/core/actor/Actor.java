@@ -1,8 +1,31 @@
+package dev.tenure.core.actor;
+
+import dev.tenure.api.Position;
+import dev.tenure.core.activation.OwnedObject;
+import dev.tenure.core.activation.ResidentObject;
+import dev.tenure.core.endpoint.Invocation;
+import dev.tenure.core.endpoint.ObjectEndpoint;
+import dev.tenure.core.endpoint.Outcome;
+import dev.tenure.core.endpoint.SessionAttachment;
+import dev.tenure.core.endpoint.SessionInput;
+import dev.tenure.core.endpoint.SessionOutput;
+import dev.tenure.core.history.HistoryResult;
+import dev.tenure.core.state.StateSnapshot;
+import dev.tenure.core.state.WriteRecord;
+import dev.tenure.wire.ErrorCode;
+import dev.tenure.wire.HostError;
+import dev.tenure.wire.MalformedDataException;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
 /**
  * One resident object: it admits requests and sockets into the mailbox, and stops in order.
  *
- * <p>Invariant: once it stops, every invocation gets an outcome and every session is detached, after
- * the output that was already at the gate. Thread: the loop.
+ * <p>Invariant: once it stops, every invocation gets an outcome and every session is detached,
+ * after the output that was already at the gate. Thread: the loop.
  */
 public final class Actor implements ResidentObject, ObjectEndpoint {
   private static final int MAX_OPERATION_COUNT = 1024;

@@ -1,3 +1,8 @@
+package dev.tenure.core.actor;
+
+import dev.tenure.wire.Limits;
+import java.time.Duration;
+
 /**
  * The limits and timeouts of resident objects.
  *

@@ -1,3 +1,5 @@
+package dev.tenure.core.actor;
+
 /** The sums over all actors of a node. Thread: the loop. */
 final class ActorCounters {
   long mailboxBytes;

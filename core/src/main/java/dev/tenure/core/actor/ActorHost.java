@@ -1,3 +1,23 @@
+package dev.tenure.core.actor;
+
+import dev.tenure.api.ObjectId;
+import dev.tenure.core.NodeContext;
+import dev.tenure.core.activation.OwnedObject;
+import dev.tenure.core.activation.ResidentFactory;
+import dev.tenure.core.cluster.ClusterListener;
+import dev.tenure.core.cluster.ReplicatedLog;
+import dev.tenure.core.endpoint.Invocation;
+import dev.tenure.core.endpoint.ObjectCaller;
+import dev.tenure.core.endpoint.Outcome;
+import dev.tenure.core.model.InvariantViolationException;
+import dev.tenure.core.port.Scheduler;
+import dev.tenure.wire.HostError;
+import java.util.ArrayDeque;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
 /**
  * The application layer of a node: it creates the actors, starts their turns, and opens their
  * output gates as the log advances.
@@ -124,7 +144,10 @@ public final class ActorHost implements ResidentFactory<Actor>, ClusterListener 
 
   /** Calls an object, and passes on the body of its answer or the error. */
   void callObject(
-      ObjectId target, Invocation.Call call, Consumer<byte[]> onAnswer, Consumer<HostError> onError) {
+      ObjectId target,
+      Invocation.Call call,
+      Consumer<byte[]> onAnswer,
+      Consumer<HostError> onError) {
     Objects.requireNonNull(caller, "the host has not started")
         .callObject(
             target,

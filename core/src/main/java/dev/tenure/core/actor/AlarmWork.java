@@ -1,9 +1,19 @@
+package dev.tenure.core.actor;
+
+import dev.tenure.api.Alarm;
+import dev.tenure.api.Principal;
+import dev.tenure.core.state.Operation;
+import dev.tenure.wire.ByteReader;
+import dev.tenure.wire.ByteWriter;
+import java.time.Instant;
+import org.jspecify.annotations.Nullable;
+
 /**
  * Fires the alarms that are due, each in its own transaction.
  *
  * <p>Invariant: the transaction that runs an alarm's handler also removes the alarm, so its writes
- * apply once. After a failure the alarm moves to a later time, and stores its original time and
- * its failure count, so that the backoff survives a failover.
+ * apply once. After a failure the alarm moves to a later time, and stores its original time and its
+ * failure count, so that the backoff survives a failover.
  *
  * @param remainingCount how many more may fire before other work gets its turn
  */
@@ -46,12 +56,14 @@ record AlarmWork(int remainingCount) implements Work {
       return new Alarm(first.name(), Instant.ofEpochMilli(first.timeMillis()), 1);
     }
     var reader = new ByteReader(first.payload());
-    return new Alarm(first.name(), Instant.ofEpochMilli(reader.readVarint()), (int) reader.readVarint() + 1);
+    return new Alarm(
+        first.name(), Instant.ofEpochMilli(reader.readVarint()), (int) reader.readVarint() + 1);
   }
 
   private static Operation createRetry(ObjectRuntime runtime, Alarm alarm) {
     long delayMillis = runtime.getConfig().getRetryDelay(alarm.attempt()).toMillis();
-    var payload = new ByteWriter().writeVarint(alarm.time().toEpochMilli()).writeVarint(alarm.attempt());
+    var payload =
+        new ByteWriter().writeVarint(alarm.time().toEpochMilli()).writeVarint(alarm.attempt());
     return new Operation.SetAlarm(
         alarm.name(), runtime.getOutput().getTimeMillis() + delayMillis, payload.toByteArray());
   }

@@ -1,3 +1,9 @@
+package dev.tenure.core.actor;
+
+import dev.tenure.api.RefusedException;
+import dev.tenure.wire.ErrorCode;
+import dev.tenure.wire.Limits;
+
 /** Size checks for the arrays and strings that an application passes to the host. */
 final class Bytes {
   static final byte[] EMPTY = {};

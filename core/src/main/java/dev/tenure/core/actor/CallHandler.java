@@ -1,3 +1,12 @@
+package dev.tenure.core.actor;
+
+import dev.tenure.api.ObjectId;
+import dev.tenure.api.Principal;
+import dev.tenure.core.endpoint.Invocation;
+import dev.tenure.core.endpoint.Outcome;
+import dev.tenure.wire.ByteReader;
+import dev.tenure.wire.MalformedDataException;
+
 /** The receiving end of a call from another object or from the host, which has one answer. */
 interface CallHandler extends Work {
   Exchange exchange();

@@ -1,3 +1,12 @@
+package dev.tenure.core.actor;
+
+import dev.tenure.api.ObjectId;
+import dev.tenure.api.Pending;
+import dev.tenure.core.endpoint.Invocation;
+import dev.tenure.wire.ByteReader;
+import dev.tenure.wire.ByteWriter;
+import dev.tenure.wire.Limits;
+
 /**
  * A call between objects. One that a read-only handler makes is read-only at its target too, so
  * that it can be repeated like the request that caused it.
@@ -16,8 +25,13 @@ record CallWork(Exchange exchange, ObjectId caller, boolean isReadOnly, byte[] p
         runtime,
         payload.length,
         (actor, result) ->
-            actor.getHost().callObject(
-                target, call, body -> result.succeed(actor, body), error -> result.fail(actor, error)));
+            actor
+                .getHost()
+                .callObject(
+                    target,
+                    call,
+                    body -> result.succeed(actor, body),
+                    error -> result.fail(actor, error)));
   }
 
   static CallWork read(Exchange exchange, ByteReader reader) {

@@ -1,3 +1,16 @@
+package dev.tenure.core.actor;
+
+import dev.tenure.core.endpoint.SessionOutput;
+import dev.tenure.core.history.HistoryResult;
+import dev.tenure.core.port.Cancellable;
+import dev.tenure.core.state.StateSnapshot;
+import dev.tenure.core.state.WriteRecord;
+import dev.tenure.wire.ServerFrame;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
 /**
  * Sends the changes from a client's mirror up to a snapshot, and then Synced. If the history is
  * unavailable or slow, as in a bucket outage, it sends the snapshot instead.
@@ -47,7 +60,8 @@ final class ChangeTransfer implements SessionBacklog.Transfer {
       }
     }
     if (sentSequence == endSequence) {
-      prefixes.forEach(prefix -> output.sendFrame(new ServerFrame.Synced(prefix, snapshot.getPosition())));
+      prefixes.forEach(
+          prefix -> output.sendFrame(new ServerFrame.Synced(prefix, snapshot.getPosition())));
       return SessionBacklog.Progress.DONE;
     }
     if (!records.isEmpty()) {
@@ -64,20 +78,22 @@ final class ChangeTransfer implements SessionBacklog.Transfer {
     ActorHost host = actor.getHost();
     host.recordEvent("subscription_read_changes");
     Cancellable timeout = host.getScheduler().schedule(READ_TIMEOUT_NANOS, this::fallBack);
-    actor.getOwned().readRecords(
-        sentSequence,
-        (long) PIECES_PER_READ * host.getConfig().pieceBytes(),
-        result -> {
-          timeout.cancel();
-          isReading = false;
-          if (result instanceof HistoryResult.Success<List<WriteRecord>>(List<WriteRecord> page)
-              && !page.isEmpty()) {
-            records.addAll(page);
-            backlog.scheduleFlush();
-          } else {
-            fallBack();
-          }
-        });
+    actor
+        .getOwned()
+        .readRecords(
+            sentSequence,
+            (long) PIECES_PER_READ * host.getConfig().pieceBytes(),
+            result -> {
+              timeout.cancel();
+              isReading = false;
+              if (result instanceof HistoryResult.Success<List<WriteRecord>>(List<WriteRecord> page)
+                  && !page.isEmpty()) {
+                records.addAll(page);
+                backlog.scheduleFlush();
+              } else {
+                fallBack();
+              }
+            });
   }
 
   private void fallBack() {

@@ -1,3 +1,8 @@
+package dev.tenure.core.actor;
+
+import java.util.ArrayDeque;
+import java.util.function.Consumer;
+
 /**
  * Starts operations in submission order, with a bounded number in progress. Callers bound the
  * number that wait. Thread: the loop.

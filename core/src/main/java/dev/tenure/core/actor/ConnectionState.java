@@ -1,3 +1,12 @@
+package dev.tenure.core.actor;
+
+import dev.tenure.core.bucket.Envelope;
+import dev.tenure.wire.ByteReader;
+import dev.tenure.wire.ByteWriter;
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
 /**
  * What an application has set on a connection. The gateway keeps it for the next owner.
  *
@@ -16,7 +25,8 @@ record ConnectionState(
   private static final int FORMAT_VERSION = 1;
 
   ConnectionState withTags(List<String> value) {
-    return new ConnectionState(revision + 1, value, prefixes, attachment, presence, isEphemeralAllowed);
+    return new ConnectionState(
+        revision + 1, value, prefixes, attachment, presence, isEphemeralAllowed);
   }
 
   ConnectionState withPrefixes(List<String> value) {

@@ -1,3 +1,18 @@
+package dev.tenure.core.actor;
+
+import dev.tenure.api.Position;
+import dev.tenure.core.endpoint.Invocation;
+import dev.tenure.core.endpoint.Outcome;
+import dev.tenure.core.state.Operation;
+import dev.tenure.core.state.StateSnapshot;
+import dev.tenure.wire.ByteReader;
+import dev.tenure.wire.ByteWriter;
+import dev.tenure.wire.ErrorCode;
+import dev.tenure.wire.HostError;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
 /**
  * Serves one piece of a copy. All pieces come from the snapshot that the first request pinned.
  *
@@ -52,9 +67,12 @@ record CopySource(Exchange exchange, @Nullable Position position, String startKe
     }
     actor.getPinnedSnapshots().pin(snapshot);
     int pieceBytes = actor.getHost().getConfig().pieceBytes() * PIECE_SIZE_FACTOR;
-    actor.getHost().getScheduler().runInBackground(
-        () -> encodePiece(snapshot, pieceBytes),
-        piece -> exchange.finish(Exchange.createAnswer(piece, snapshot.getPosition())));
+    actor
+        .getHost()
+        .getScheduler()
+        .runInBackground(
+            () -> encodePiece(snapshot, pieceBytes),
+            piece -> exchange.finish(Exchange.createAnswer(piece, snapshot.getPosition())));
   }
 
   private byte[] encodePiece(StateSnapshot snapshot, int pieceBytes) {

@@ -1,3 +1,18 @@
+package dev.tenure.core.actor;
+
+import dev.tenure.core.activation.OwnedObject;
+import dev.tenure.core.port.Scheduler;
+import dev.tenure.core.state.Operation;
+import dev.tenure.core.state.StateView;
+import dev.tenure.wire.ByteReader;
+import dev.tenure.wire.ByteWriter;
+import java.time.Duration;
+import java.util.Map;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
 /**
  * Quarantines an object whose work keeps crashing its hosts.
  *
@@ -26,7 +41,8 @@ final class CrashGuard {
   private Phase phase = Phase.IDLE;
 
   /** The stored state. It applies only to the application version that wrote it. */
-  record Marker(String applicationVersion, long quarantineEndMillis, Map<Integer, Integer> attempts) {
+  record Marker(
+      String applicationVersion, long quarantineEndMillis, Map<Integer, Integer> attempts) {
     static Marker load(StateView state, String applicationVersion) {
       byte[] stored = state.getSystemValue(SystemKeys.CRASH_GUARD);
       var reader = stored == null ? null : new ByteReader(stored);
@@ -45,7 +61,8 @@ final class CrashGuard {
       if (attempts.isEmpty()) {
         return new Operation.SystemDelete(SystemKeys.CRASH_GUARD);
       }
-      var writer = new ByteWriter().writeString(applicationVersion).writeVarint(quarantineEndMillis);
+      var writer =
+          new ByteWriter().writeString(applicationVersion).writeVarint(quarantineEndMillis);
       attempts.forEach((fingerprint, count) -> writer.writeInt(fingerprint).writeByte(count));
       return new Operation.SystemPut(SystemKeys.CRASH_GUARD, writer.toByteArray());
     }

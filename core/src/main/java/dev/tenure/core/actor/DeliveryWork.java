@@ -1,8 +1,23 @@
+package dev.tenure.core.actor;
+
+import dev.tenure.api.ObjectId;
+import dev.tenure.api.Position;
+import dev.tenure.core.endpoint.Invocation;
+import dev.tenure.core.state.Operation;
+import dev.tenure.core.state.StateView;
+import dev.tenure.wire.ByteReader;
+import dev.tenure.wire.ByteWriter;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
 /**
  * Applies one sender's outbox messages from {@code index} on, each in its own transaction.
  *
- * <p>Invariant: a message's record also stores its order, and a message that is not after the stored
- * order is skipped. The answer counts the messages that the sender may remove.
+ * <p>Invariant: a message's record also stores its order, and a message that is not after the
+ * stored order is skipped. The answer counts the messages that the sender may remove.
  */
 record DeliveryWork(Exchange exchange, ObjectId sender, List<Item> items, int index)
     implements CallHandler {
@@ -16,7 +31,8 @@ record DeliveryWork(Exchange exchange, ObjectId sender, List<Item> items, int in
 
   static Invocation.Call createCall(ObjectId sender, List<OutboxEntry.Delivery> batch) {
     var writer = new ByteWriter().writeString(sender.toString());
-    batch.forEach(delivery -> writer.writePosition(delivery.order()).writeBytes(delivery.payload()));
+    batch.forEach(
+        delivery -> writer.writePosition(delivery.order()).writeBytes(delivery.payload()));
     return new Invocation.Call(OPERATION, writer.toByteArray(), true);
   }
 
@@ -37,7 +53,9 @@ record DeliveryWork(Exchange exchange, ObjectId sender, List<Item> items, int in
   static boolean isApplied(StateView state, Operation.SystemPut put) {
     byte[] stored = state.getSystemValue(put.key());
     return stored != null
-        && ORDER.compare(new ByteReader(stored).readPosition(), new ByteReader(put.value()).readPosition()) >= 0;
+        && ORDER.compare(
+                new ByteReader(stored).readPosition(), new ByteReader(put.value()).readPosition())
+            >= 0;
   }
 
   @Override
@@ -45,16 +63,22 @@ record DeliveryWork(Exchange exchange, ObjectId sender, List<Item> items, int in
     Item item = items.get(index);
     var inboxEntry =
         new Operation.SystemPut(
-            SystemKeys.INBOX_PREFIX + sender, new ByteWriter().writePosition(item.order()).toByteArray());
+            SystemKeys.INBOX_PREFIX + sender,
+            new ByteWriter().writePosition(item.order()).toByteArray());
     if (!isApplied(runtime.getState(), inboxEntry)) {
       HandlerTransaction transaction = runtime.begin(CallHandler.createPrincipal(sender), false);
-      Refusal refusal = runtime.invoke("onDelivery", object -> object.onDelivery(sender, item.payload()));
+      Refusal refusal =
+          runtime.invoke("onDelivery", object -> object.onDelivery(sender, item.payload()));
       if (refusal != null && !refusal.isDeliberate()) {
         refuse(runtime, refusal);
         return;
       }
       if (refusal != null) {
-        LOGGER.info("{} refused a message from {}: {}", runtime.getObjectId(), sender, refusal.error().code());
+        LOGGER.info(
+            "{} refused a message from {}: {}",
+            runtime.getObjectId(),
+            sender,
+            refusal.error().code());
       }
       transaction.applyUnchecked(inboxEntry);
       transaction.commit();

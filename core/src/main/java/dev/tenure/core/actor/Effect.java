@@ -1,3 +1,8 @@
+package dev.tenure.core.actor;
+
+import dev.tenure.core.state.WriteRecord;
+import dev.tenure.wire.ServerFrame;
+
 /**
  * What a turn leaves for the loop to do. The effects of an object run in the order of emission.
  *

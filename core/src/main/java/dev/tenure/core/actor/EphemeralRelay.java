@@ -1,9 +1,22 @@
+package dev.tenure.core.actor;
+
+import dev.tenure.core.port.Scheduler;
+import dev.tenure.wire.ClientFrame;
+import dev.tenure.wire.ErrorCode;
+import dev.tenure.wire.HostError;
+import dev.tenure.wire.ServerFrame;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+
 /**
  * Relays ephemeral frames between the sessions of one object, without the log and the gate.
  *
- * <p>Invariant: one frame is kept per sender and channel, and the latest reaches every other session
- * that stays open. Senders are served in turn within a budget of deliveries, so on a crowded object
- * frames are coalesced more instead of delaying writes.
+ * <p>Invariant: one frame is kept per sender and channel, and the latest reaches every other
+ * session that stays open. Senders are served in turn within a budget of deliveries, so on a
+ * crowded object frames are coalesced more instead of delaying writes.
  *
  * <p>Thread: the loop.
  */
@@ -45,7 +58,8 @@ final class EphemeralRelay {
     if (sender.isEnded()) {
       return;
     }
-    var frame = new ServerFrame.EphemeralFrom(sender.getId(), ephemeral.channel(), ephemeral.payload());
+    var frame =
+        new ServerFrame.EphemeralFrom(sender.getId(), ephemeral.channel(), ephemeral.payload());
     List<Slot> slots = slotsBySender.computeIfAbsent(sender, _ -> new ArrayList<>(1));
     for (Slot slot : slots) {
       if (slot.frame.channel().equals(frame.channel())) {
@@ -57,7 +71,9 @@ final class EphemeralRelay {
     }
     if (slots.size() == MAX_CHANNELS_PER_SENDER) {
       String message = "a connection uses at most %d ephemeral channels".formatted(slots.size());
-      sender.fail(HostError.of(ErrorCode.LIMIT_EXCEEDED, message).withOutcome(dev.tenure.wire.Outcome.UNKNOWN));
+      sender.fail(
+          HostError.of(ErrorCode.LIMIT_EXCEEDED, message)
+              .withOutcome(dev.tenure.wire.Outcome.UNKNOWN));
     } else {
       slots.add(new Slot(sender, frame));
       enqueue(slots.getLast());

@@ -1,3 +1,11 @@
+package dev.tenure.core.actor;
+
+import dev.tenure.api.Position;
+import dev.tenure.core.endpoint.Outcome;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Consumer;
+
 /**
  * One invocation that waits for its outcome.
  *

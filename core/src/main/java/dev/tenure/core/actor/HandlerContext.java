@@ -1,3 +1,24 @@
+package dev.tenure.core.actor;
+
+import dev.tenure.api.Connection;
+import dev.tenure.api.Environment;
+import dev.tenure.api.History;
+import dev.tenure.api.ObjectContext;
+import dev.tenure.api.ObjectId;
+import dev.tenure.api.Pending;
+import dev.tenure.api.Position;
+import dev.tenure.api.Principal;
+import dev.tenure.api.Storage;
+import dev.tenure.core.state.ObjectState;
+import dev.tenure.core.state.Operation;
+import dev.tenure.wire.ErrorCode;
+import dev.tenure.wire.Limits;
+import java.time.Instant;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.function.Predicate;
+
 /**
  * The {@link ObjectContext} of one runtime. Each call becomes a part of the current transaction.
  *
@@ -78,7 +99,9 @@ final class HandlerContext implements ObjectContext {
     if (getState().getAlarm(name) == null) {
       checkHostTables();
     }
-    runtime.getTransaction().apply(new Operation.SetAlarm(name, timeMillis, Bytes.EMPTY), nameBytes);
+    runtime
+        .getTransaction()
+        .apply(new Operation.SetAlarm(name, timeMillis, Bytes.EMPTY), nameBytes);
   }
 
   @Override
@@ -154,13 +177,17 @@ final class HandlerContext implements ObjectContext {
 
   private void broadcast(byte[] payload, Predicate<Session> filter) {
     byte[] copy = checkMessage(payload).clone();
-    runtime.getTransaction().addOutput(actor -> actor.getSessions().broadcast(copy, filter), copy.length);
+    runtime
+        .getTransaction()
+        .addOutput(actor -> actor.getSessions().broadcast(copy, filter), copy.length);
   }
 
   private void addToOutbox(OutboxEntry entry) {
     checkHostTables();
     byte[] encoded = entry.encode();
-    runtime.getTransaction().apply(new Operation.AddOutboxEntry(entry.id(), encoded), encoded.length);
+    runtime
+        .getTransaction()
+        .apply(new Operation.AddOutboxEntry(entry.id(), encoded), encoded.length);
   }
 
   private void checkHostTables() {

@@ -1,3 +1,15 @@
+package dev.tenure.core.actor;
+
+import dev.tenure.api.Position;
+import dev.tenure.api.Principal;
+import dev.tenure.core.state.ObjectState;
+import dev.tenure.core.state.Operation;
+import dev.tenure.core.state.Transaction;
+import dev.tenure.wire.Limits;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
 /**
  * The writes, connection changes and output of one handler call.
  *

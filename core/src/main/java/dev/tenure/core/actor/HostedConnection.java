@@ -1,3 +1,21 @@
+package dev.tenure.core.actor;
+
+import dev.tenure.api.Codec;
+import dev.tenure.api.Connection;
+import dev.tenure.api.Principal;
+import dev.tenure.api.Request;
+import dev.tenure.core.endpoint.PlainMessage;
+import dev.tenure.core.state.StateSnapshot;
+import dev.tenure.wire.ErrorCode;
+import dev.tenure.wire.Limits;
+import dev.tenure.wire.ServerFrame;
+import java.util.Collections;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
+
 /**
  * A {@link Session} as handlers see it. Its changes commit and roll back with the transaction.
  *
@@ -79,7 +97,9 @@ final class HostedConnection implements Connection {
             "prefix '%s' overlaps the subscription to '%s'".formatted(prefix, other));
       }
     }
-    setState(state.withPrefixes(add(state.prefixes(), prefix, "subscriptions", Limits.MAX_SUBSCRIPTIONS)));
+    setState(
+        state.withPrefixes(
+            add(state.prefixes(), prefix, "subscriptions", Limits.MAX_SUBSCRIPTIONS)));
   }
 
   @Override
@@ -105,7 +125,8 @@ final class HostedConnection implements Connection {
 
   @Override
   public void setAttachment(byte[] attachment) {
-    setState(state.withAttachment(Bytes.copyWithin("the attachment", attachment, MAX_ATTACHMENT_BYTES)));
+    setState(
+        state.withAttachment(Bytes.copyWithin("the attachment", attachment, MAX_ATTACHMENT_BYTES)));
   }
 
   @Override
@@ -199,7 +220,9 @@ final class HostedConnection implements Connection {
     }
   }
 
-  /** Marks a connection that has left the runtime, to which a handler may still hold a reference. */
+  /**
+   * Marks a connection that has left the runtime, to which a handler may still hold a reference.
+   */
   void markRemoved() {
     isCloseCommitted = true;
   }

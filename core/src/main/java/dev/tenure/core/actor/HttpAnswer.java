@@ -1,3 +1,14 @@
+package dev.tenure.core.actor;
+
+import dev.tenure.api.Position;
+import dev.tenure.api.Response;
+import dev.tenure.core.bucket.Json;
+import dev.tenure.core.endpoint.Outcome;
+import dev.tenure.wire.ByteReader;
+import dev.tenure.wire.ByteWriter;
+import java.util.LinkedHashMap;
+import java.util.List;
+
 /** A response or a refusal, in the forms in which it is stored for deduplication and sent. */
 sealed interface HttpAnswer {
   int RESPONSE_TAG = 0;
@@ -39,7 +50,10 @@ sealed interface HttpAnswer {
     return switch (this) {
       case Responded(Response response) ->
           new Outcome.Answered(
-              response.status(), List.copyOf(response.headers().entrySet()), response.body(), position);
+              response.status(),
+              List.copyOf(response.headers().entrySet()),
+              response.body(),
+              position);
       case Refused(Refusal refusal) when refusal.status() == refusal.error().getHttpStatus() ->
           new Outcome.Failed(refusal.error(), position);
       case Refused(Refusal refusal) -> new Responded(createProblem(refusal)).toOutcome(position);

@@ -1,3 +1,22 @@
+package dev.tenure.core.actor;
+
+import dev.tenure.api.DurableObject;
+import dev.tenure.api.Request;
+import dev.tenure.api.Response;
+import dev.tenure.core.endpoint.Invocation;
+import dev.tenure.core.endpoint.Outcome;
+import dev.tenure.core.state.ObjectState;
+import dev.tenure.core.state.Operation;
+import dev.tenure.core.state.StoredOutcome;
+import dev.tenure.wire.ErrorCode;
+import dev.tenure.wire.HostError;
+import java.util.Arrays;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
 /**
  * An HTTP request, or the rest of one whose response was deferred.
  *
@@ -37,12 +56,14 @@ record HttpWork(Exchange exchange, Invocation.Http http, boolean hasApplied) imp
   }
 
   /** Runs one transaction of the request, which answers it or defers it again. */
-  void respond(ObjectRuntime runtime, String handlerName, Function<DurableObject, Response> handler) {
+  void respond(
+      ObjectRuntime runtime, String handlerName, Function<DurableObject, Response> handler) {
     HandlerTransaction transaction = runtime.begin(http.principal(), http.isReadOnly());
     var responses = new Response[1];
     Refusal refusal =
         runtime.invoke(
-            handlerName, object -> responses[0] = checkResponse(handler.apply(object), transaction));
+            handlerName,
+            object -> responses[0] = checkResponse(handler.apply(object), transaction));
     PendingResult<?> deferred = transaction.getDeferredResult();
     String key = getKey();
     if (refusal == null && deferred != null && responses[0].body() == DEFERRED.body()) {

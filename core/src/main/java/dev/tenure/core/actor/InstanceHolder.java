@@ -1,3 +1,12 @@
+package dev.tenure.core.actor;
+
+import dev.tenure.api.DurableObject;
+import dev.tenure.api.ObjectContext;
+import dev.tenure.api.Principal;
+import dev.tenure.core.state.ObjectState;
+import dev.tenure.core.state.Operation;
+import org.jspecify.annotations.Nullable;
+
 /**
  * Creates, migrates, activates and discards an object's application instance.
  *

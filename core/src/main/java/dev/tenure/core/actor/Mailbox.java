@@ -1,3 +1,7 @@
+package dev.tenure.core.actor;
+
+import java.util.ArrayDeque;
+
 /**
  * The work that waits for an object's turns, with its bounds.
  *

@@ -1,3 +1,16 @@
+package dev.tenure.core.actor;
+
+import dev.tenure.api.ObjectId;
+import dev.tenure.api.Pending;
+import dev.tenure.api.Position;
+import dev.tenure.api.Principal;
+import dev.tenure.core.state.Operation;
+import dev.tenure.wire.ErrorCode;
+import dev.tenure.wire.HostError;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
 /**
  * Fetches another object's storage, and then writes it in consecutive records.
  *
@@ -36,11 +49,13 @@ final class ObjectCopy {
   }
 
   private void fetchPiece(@Nullable Position position, String startKey) {
-    actor.getHost().callObject(
-        source,
-        CopySource.createCall(position, startKey),
-        this::decodePiece,
-        error -> result.fail(actor, error.withOutcome(dev.tenure.wire.Outcome.REFUSED)));
+    actor
+        .getHost()
+        .callObject(
+            source,
+            CopySource.createCall(position, startKey),
+            this::decodePiece,
+            error -> result.fail(actor, error.withOutcome(dev.tenure.wire.Outcome.REFUSED)));
   }
 
   private void decodePiece(byte[] encoded) {
@@ -49,7 +64,10 @@ final class ObjectCopy {
       String message = source + " is larger than the limit of an object's state";
       result.fail(actor, HostError.of(ErrorCode.LIMIT_EXCEEDED, message));
     } else if (!actor.isStopping()) {
-      actor.getHost().getScheduler().runInBackground(() -> CopySource.Piece.decode(encoded), this::addPiece);
+      actor
+          .getHost()
+          .getScheduler()
+          .runInBackground(() -> CopySource.Piece.decode(encoded), this::addPiece);
     }
   }
 

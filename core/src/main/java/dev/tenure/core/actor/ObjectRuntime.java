@@ -1,3 +1,23 @@
+package dev.tenure.core.actor;
+
+import dev.tenure.api.DurableObject;
+import dev.tenure.api.ObjectId;
+import dev.tenure.api.Position;
+import dev.tenure.api.Principal;
+import dev.tenure.api.RefusedException;
+import dev.tenure.core.activation.OwnedObject;
+import dev.tenure.core.state.ObjectState;
+import dev.tenure.core.state.Operation;
+import dev.tenure.wire.ErrorCode;
+import dev.tenure.wire.HostError;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
 /**
  * The part of an object that its turns own: the application instance, its connections, and the
  * effects of the current turn.
@@ -41,7 +61,7 @@ final class ObjectRuntime {
     this.instanceHolder =
         new InstanceHolder(this, new HandlerContext(this, host.getApplication().getEnvironment()));
     this.quarantineEndMillis =
- CrashGuard.Marker.load(state, host.getApplication().getVersion()).quarantineEndMillis();
+        CrashGuard.Marker.load(state, host.getApplication().getVersion()).quarantineEndMillis();
     if (state.getSystemValue(SystemKeys.DELETED) != null) {
       refuseAsDeleted();
     }
@@ -262,7 +282,8 @@ final class ObjectRuntime {
   }
 
   private Refusal createQuarantineRefusal() {
-    String cause = isBlocked ? "its earlier handlers have not returned" : "it keeps crashing its hosts";
+    String cause =
+        isBlocked ? "its earlier handlers have not returned" : "it keeps crashing its hosts";
     var error = HostError.of(ErrorCode.QUARANTINED, objectId + " is quarantined: " + cause);
     return Refusal.of(error.withRetryAfterMillis(QUARANTINE_RETRY_MILLIS));
   }

@@ -1,3 +1,12 @@
+package dev.tenure.core.actor;
+
+import dev.tenure.core.port.Cancellable;
+import dev.tenure.core.port.Turn;
+import dev.tenure.wire.ErrorCode;
+import java.time.Duration;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
 /**
  * One batch of an object's mailbox, with the watchdog for a handler that blocks or spins.
  *

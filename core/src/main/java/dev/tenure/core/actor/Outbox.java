@@ -1,9 +1,26 @@
+package dev.tenure.core.actor;
+
+import dev.tenure.api.ObjectId;
+import dev.tenure.core.port.Scheduler;
+import dev.tenure.core.state.Operation;
+import dev.tenure.core.state.StateView;
+import dev.tenure.core.state.WriteRecord;
+import dev.tenure.wire.HostError;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
 /**
  * Delivers an object's committed outbox entries, and starts its tasks.
  *
- * <p>Invariant: a target has one batch in flight, which starts at its oldest unacknowledged message.
- * With the receiver's record of the last message that it applied, that gives once and in order,
- * also when two epochs of the sender overlap.
+ * <p>Invariant: a target has one batch in flight, which starts at its oldest unacknowledged
+ * message. With the receiver's record of the last message that it applied, that gives once and in
+ * order, also when two epochs of the sender overlap.
  *
  * <p>Thread: the loop.
  */
@@ -85,19 +102,21 @@ final class Outbox {
     callCount++;
     callLimiter.submit(
         onDone ->
-            actor.getHost().callObject(
-                target,
-                DeliveryWork.createCall(actor.getOwned().getId(), selectBatch(queue)),
-                body -> {
-                  callCount--;
-                  onDone.run();
-                  acknowledge(target, queue, DeliveryWork.decodeAppliedCount(body));
-                },
-                error -> {
-                  callCount--;
-                  onDone.run();
-                  retry(target, queue, failureCount + 1, error);
-                }));
+            actor
+                .getHost()
+                .callObject(
+                    target,
+                    DeliveryWork.createCall(actor.getOwned().getId(), selectBatch(queue)),
+                    body -> {
+                      callCount--;
+                      onDone.run();
+                      acknowledge(target, queue, DeliveryWork.decodeAppliedCount(body));
+                    },
+                    error -> {
+                      callCount--;
+                      onDone.run();
+                      retry(target, queue, failureCount + 1, error);
+                    }));
   }
 
   private static List<OutboxEntry.Delivery> selectBatch(ArrayDeque<OutboxEntry.Delivery> queue) {
@@ -105,7 +124,8 @@ final class Outbox {
     long byteCount = 0;
     for (OutboxEntry.Delivery delivery : queue) {
       byteCount += delivery.payload().length;
-      if (batch.size() == TurnRunner.MAX_ITEMS_PER_TURN || (byteCount > MAX_BATCH_BYTES && !batch.isEmpty())) {
+      if (batch.size() == TurnRunner.MAX_ITEMS_PER_TURN
+          || (byteCount > MAX_BATCH_BYTES && !batch.isEmpty())) {
         break;
       }
       batch.add(delivery);
@@ -129,7 +149,8 @@ final class Outbox {
     ActorHost host = actor.getHost();
     host.recordEvent("delivery_retried");
     if (failureCount == FAILURES_BEFORE_WARNING) {
-      LOGGER.warn("cannot deliver from {} to {}: {}", actor.getOwned().getId(), target, error.message());
+      LOGGER.warn(
+          "cannot deliver from {} to {}: {}", actor.getOwned().getId(), target, error.message());
     }
     long delayNanos = host.getConfig().getRetryDelay(failureCount).toNanos();
     host.getScheduler().schedule(delayNanos, () -> deliver(target, queue, failureCount));

@@ -1,3 +1,11 @@
+package dev.tenure.core.actor;
+
+import dev.tenure.api.ObjectId;
+import dev.tenure.api.Position;
+import dev.tenure.core.state.Operation;
+import dev.tenure.wire.ByteReader;
+import dev.tenure.wire.ByteWriter;
+
 /** What an object's outbox holds. The enclosing record or snapshot has the version and checksum. */
 sealed interface OutboxEntry {
   int DELIVERY_TAG = 1;
@@ -11,7 +19,8 @@ sealed interface OutboxEntry {
    * @param order the sender's epoch and entry id. Ids restart after a deletion or a declared loss,
    *     and epochs do not, so the pair always rises.
    */
-  record Delivery(long id, ObjectId target, Position order, byte[] payload) implements OutboxEntry {}
+  record Delivery(long id, ObjectId target, Position order, byte[] payload)
+      implements OutboxEntry {}
 
   record OutsideTask(long id, String name, byte[] payload) implements OutboxEntry {}
 
@@ -32,7 +41,10 @@ sealed interface OutboxEntry {
     var reader = new ByteReader(stored.payload());
     return reader.readByte() == DELIVERY_TAG
         ? new Delivery(
-            stored.id(), ObjectId.parse(reader.readString()), reader.readPosition(), reader.readBytes())
+            stored.id(),
+            ObjectId.parse(reader.readString()),
+            reader.readPosition(),
+            reader.readBytes())
         : new OutsideTask(stored.id(), reader.readString(), reader.readBytes());
   }
 }

@@ -1,3 +1,9 @@
+package dev.tenure.core.actor;
+
+import java.util.ArrayDeque;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
 /**
  * Holds an object's output until it may leave (R2).
  *

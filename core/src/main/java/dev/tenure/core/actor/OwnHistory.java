@@ -1,3 +1,27 @@
+package dev.tenure.core.actor;
+
+import dev.tenure.api.History;
+import dev.tenure.api.KeyRange;
+import dev.tenure.api.Pending;
+import dev.tenure.api.Position;
+import dev.tenure.api.Write;
+import dev.tenure.core.activation.OwnedObject;
+import dev.tenure.core.history.HistoryPoint;
+import dev.tenure.core.history.HistoryResult;
+import dev.tenure.core.history.RestoredState;
+import dev.tenure.core.state.Operation;
+import dev.tenure.core.state.WriteRecord;
+import dev.tenure.wire.ErrorCode;
+import dev.tenure.wire.HostError;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.Predicate;
+
 /** An object's reads of its own history. They start on the loop, after the transaction. */
 record OwnHistory(ObjectRuntime runtime) implements History {
   private static final int MAX_PAGE_BYTES = 4 << 20;
@@ -48,7 +72,8 @@ record OwnHistory(ObjectRuntime runtime) implements History {
         changes.add(
             switch (keyOperation) {
               case Operation.Put put -> new Write.Put(put.key(), put.value().clone());
-              case Operation.Append append -> new Write.Append(append.key(), append.suffix().clone());
+              case Operation.Append append ->
+                  new Write.Append(append.key(), append.suffix().clone());
               case Operation.Delete delete -> new Write.Delete(delete.key());
               case Operation.DeleteRange range ->
                   new Write.DeleteRange(new KeyRange(range.startKey(), range.endKey()));
@@ -61,7 +86,8 @@ record OwnHistory(ObjectRuntime runtime) implements History {
 
   static HostError toError(HistoryResult.Failure<?> failure) {
     boolean isDamaged = failure.cause() == HistoryResult.Cause.DAMAGED;
-    return HostError.of(isDamaged ? ErrorCode.CORRUPT_DATA : ErrorCode.NOT_FOUND, failure.message());
+    return HostError.of(
+        isDamaged ? ErrorCode.CORRUPT_DATA : ErrorCode.NOT_FOUND, failure.message());
   }
 
   private Pending<State> readState(HistoryPoint point, Predicate<Position> isRequested) {
@@ -81,14 +107,16 @@ record OwnHistory(ObjectRuntime runtime) implements History {
         runtime,
         0,
         (actor, result) ->
-            actor.getHistoryLimiter().submit(
-                onDone ->
-                    source.accept(
-                        actor.getOwned(),
-                        outcome -> {
-                          complete(actor, result, outcome, converter);
-                          onDone.run();
-                        })));
+            actor
+                .getHistoryLimiter()
+                .submit(
+                    onDone ->
+                        source.accept(
+                            actor.getOwned(),
+                            outcome -> {
+                              complete(actor, result, outcome, converter);
+                              onDone.run();
+                            })));
   }
 
   private static <S, T> void complete(

@@ -1,3 +1,16 @@
+package dev.tenure.core.actor;
+
+import dev.tenure.api.DurableObject;
+import dev.tenure.api.Pending;
+import dev.tenure.api.Response;
+import dev.tenure.wire.ErrorCode;
+import dev.tenure.wire.HostError;
+import java.util.Objects;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
 /**
  * An operation that a handler started, and the continuation that takes its result.
  *

@@ -1,3 +1,13 @@
+package dev.tenure.core.actor;
+
+import dev.tenure.api.Position;
+import dev.tenure.core.port.Cancellable;
+import dev.tenure.core.port.Scheduler;
+import dev.tenure.core.state.StateSnapshot;
+import java.time.Duration;
+import java.util.LinkedHashMap;
+import org.jspecify.annotations.Nullable;
+
 /** The few snapshots of an object that copies are reading. Thread: the loop. */
 final class PinnedSnapshots {
   private static final int MAX_COUNT = 64;
@@ -16,7 +26,8 @@ final class PinnedSnapshots {
   void pin(StateSnapshot snapshot) {
     Position position = snapshot.getPosition();
     unpin(position);
-    pins.put(position, new Pin(snapshot, scheduler.schedule(LIFETIME_NANOS, () -> unpin(position))));
+    pins.put(
+        position, new Pin(snapshot, scheduler.schedule(LIFETIME_NANOS, () -> unpin(position))));
     if (pins.size() > MAX_COUNT) {
       unpin(pins.firstEntry().getKey());
     }

@@ -1,3 +1,12 @@
+package dev.tenure.core.actor;
+
+import dev.tenure.api.ObjectId;
+import dev.tenure.api.RefusedException;
+import dev.tenure.wire.ByteReader;
+import dev.tenure.wire.ByteWriter;
+import dev.tenure.wire.ErrorCode;
+import dev.tenure.wire.HostError;
+
 /**
  * Why a handler's transaction did not apply.
  *

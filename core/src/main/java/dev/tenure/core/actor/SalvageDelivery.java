@@ -1,3 +1,11 @@
+package dev.tenure.core.actor;
+
+import dev.tenure.api.Position;
+import dev.tenure.core.history.HistoryResult;
+import dev.tenure.core.state.Operation;
+import dev.tenure.core.state.WriteRecord;
+import java.util.List;
+
 /**
  * Finds out, for salvaged records (R11), whether the object has been written since they were lost,
  * and then queues them. Only a change of a key that is not itself salvage counts as a write.
@@ -24,21 +32,27 @@ final class SalvageDelivery {
       return;
     }
     Position first = records.getFirst().position();
-    int count = (int) records.stream().takeWhile(record -> record.position().epoch() == first.epoch()).count();
+    int count =
+        (int)
+            records.stream()
+                .takeWhile(record -> record.position().epoch() == first.epoch())
+                .count();
     var delivery =
         new SalvageDelivery(
             actor,
             records.subList(0, count),
             () -> start(actor, records.subList(count, records.size()), onDone));
-    actor.getOwned().findSurvivingPosition(
-        first,
-        result -> {
-          if (result instanceof HistoryResult.Success<Position>(Position surviving)) {
-            delivery.scanHistory(surviving.sequence(), surviving.sequence());
-          } else {
-            delivery.enqueue(0, SalvageWork.CHANGED);
-          }
-        });
+    actor
+        .getOwned()
+        .findSurvivingPosition(
+            first,
+            result -> {
+              if (result instanceof HistoryResult.Success<Position>(Position surviving)) {
+                delivery.scanHistory(surviving.sequence(), surviving.sequence());
+              } else {
+                delivery.enqueue(0, SalvageWork.CHANGED);
+              }
+            });
   }
 
   private void scanHistory(long survivingSequence, long checkedSequence) {
@@ -46,18 +60,20 @@ final class SalvageDelivery {
       enqueue(survivingSequence, checkedSequence);
       return;
     }
-    actor.getOwned().readRecords(
-        checkedSequence,
-        PAGE_BYTES,
-        result -> {
-          if (result instanceof HistoryResult.Success<List<WriteRecord>>(List<WriteRecord> page)
-              && !page.isEmpty()
-              && page.stream().noneMatch(SalvageDelivery::isNewWrite)) {
-            scanHistory(survivingSequence, page.getLast().position().sequence());
-          } else {
-            enqueue(survivingSequence, SalvageWork.CHANGED);
-          }
-        });
+    actor
+        .getOwned()
+        .readRecords(
+            checkedSequence,
+            PAGE_BYTES,
+            result -> {
+              if (result instanceof HistoryResult.Success<List<WriteRecord>>(List<WriteRecord> page)
+                  && !page.isEmpty()
+                  && page.stream().noneMatch(SalvageDelivery::isNewWrite)) {
+                scanHistory(survivingSequence, page.getLast().position().sequence());
+              } else {
+                enqueue(survivingSequence, SalvageWork.CHANGED);
+              }
+            });
   }
 
   private void enqueue(long survivingSequence, long checkedSequence) {

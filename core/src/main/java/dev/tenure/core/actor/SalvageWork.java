@@ -1,3 +1,17 @@
+package dev.tenure.core.actor;
+
+import dev.tenure.api.Principal;
+import dev.tenure.api.Salvage;
+import dev.tenure.api.Write;
+import dev.tenure.core.state.ClientWindow;
+import dev.tenure.core.state.ObjectState;
+import dev.tenure.core.state.Operation;
+import dev.tenure.core.state.StateView;
+import dev.tenure.core.state.WriteRecord;
+import java.util.List;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
 /**
  * Shows one epoch's salvaged records to {@code onSalvage}, and applies them again if it asks.
  *
@@ -19,7 +33,9 @@ record SalvageWork(
     String markKey = getMarkKey(records.getFirst());
     long deliveredSequence = SystemKeys.getNumber(state, markKey, survivingSequence);
     List<WriteRecord> fresh =
-        records.stream().filter(record -> record.position().sequence() > deliveredSequence).toList();
+        records.stream()
+            .filter(record -> record.position().sequence() > deliveredSequence)
+            .toList();
     if (fresh.isEmpty()) {
       runtime.emit(_ -> onDone.run());
       return;
@@ -134,11 +150,15 @@ record SalvageWork(
       };
     }
 
-    /** Outbox ids have been given out again since the loss, and the other markers were transient. */
-    private static void reapply(StateView state, HandlerTransaction transaction, Operation operation) {
+    /**
+     * Outbox ids have been given out again since the loss, and the other markers were transient.
+     */
+    private static void reapply(
+        StateView state, HandlerTransaction transaction, Operation operation) {
       switch (operation) {
         case Operation.AddOutboxEntry entry ->
-            transaction.applyUnchecked(new Operation.AddOutboxEntry(state.getNextOutboxId(), entry.payload()));
+            transaction.applyUnchecked(
+                new Operation.AddOutboxEntry(state.getNextOutboxId(), entry.payload()));
         case Operation.SystemPut put when !put.key().startsWith(SystemKeys.INBOX_PREFIX) -> {}
         case Operation.RemoveOutboxEntry _, Operation.SystemDelete _ -> {}
         default -> transaction.applyUnchecked(operation);

@@ -1,3 +1,19 @@
+package dev.tenure.core.actor;
+
+import dev.tenure.api.Message;
+import dev.tenure.api.Position;
+import dev.tenure.api.Principal;
+import dev.tenure.core.state.ClientWindow;
+import dev.tenure.core.state.Operation;
+import dev.tenure.core.state.StoredOutcome;
+import dev.tenure.wire.ByteReader;
+import dev.tenure.wire.ByteWriter;
+import dev.tenure.wire.ClientFrame;
+import dev.tenure.wire.ErrorCode;
+import dev.tenure.wire.Limits;
+import dev.tenure.wire.ServerFrame;
+import org.jspecify.annotations.Nullable;
+
 /**
  * A {@code tenure.v1} Send (R16).
  *

@@ -1,3 +1,25 @@
+package dev.tenure.core.actor;
+
+import dev.tenure.api.Position;
+import dev.tenure.api.Principal;
+import dev.tenure.api.Request;
+import dev.tenure.core.endpoint.PlainMessage;
+import dev.tenure.core.endpoint.SessionAttachment;
+import dev.tenure.core.endpoint.SessionInput;
+import dev.tenure.core.endpoint.SessionOutput;
+import dev.tenure.core.state.StateSnapshot;
+import dev.tenure.wire.ClientFrame;
+import dev.tenure.wire.ErrorCode;
+import dev.tenure.wire.HostError;
+import dev.tenure.wire.Limits;
+import dev.tenure.wire.ServerFrame;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
 /**
  * The owner's end of one attached socket.
  *
@@ -107,7 +129,8 @@ final class Session implements SessionInput {
     output.saveState(newState.encode());
     if (!newState.prefixes().equals(oldState.prefixes())) {
       actor.getSessions().invalidateViews();
-      Subscriptions.change(actor, backlog, oldState.prefixes(), newState.prefixes(), mirrors, snapshot);
+      Subscriptions.change(
+          actor, backlog, oldState.prefixes(), newState.prefixes(), mirrors, snapshot);
     }
     mirrors = List.of();
     if (!Arrays.equals(newState.presence(), oldState.presence())) {

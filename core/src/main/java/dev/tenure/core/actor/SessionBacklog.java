@@ -1,3 +1,13 @@
+package dev.tenure.core.actor;
+
+import dev.tenure.core.endpoint.PlainMessage;
+import dev.tenure.core.endpoint.SessionOutput;
+import dev.tenure.wire.ErrorCode;
+import dev.tenure.wire.HostError;
+import dev.tenure.wire.ServerFrame;
+import java.util.ArrayDeque;
+import org.jspecify.annotations.Nullable;
+
 /**
  * The output of one session that has passed the gate, and waits for a transfer or a slow reader.
  *
@@ -64,7 +74,9 @@ final class SessionBacklog {
     }
   }
 
-  /** Sends at once or skips. After a skip, the latest frames are sent when the client catches up. */
+  /**
+   * Sends at once or skips. After a skip, the latest frames are sent when the client catches up.
+   */
   void sendEphemeral(ServerFrame frame) {
     if (isReady()) {
       output.sendFrame(frame);
@@ -118,12 +130,15 @@ final class SessionBacklog {
   void scheduleFlush() {
     if (!isFlushScheduled) {
       isFlushScheduled = true;
-      actor.getHost().getScheduler().schedule(
-          0,
-          () -> {
-            isFlushScheduled = false;
-            flush();
-          });
+      actor
+          .getHost()
+          .getScheduler()
+          .schedule(
+              0,
+              () -> {
+                isFlushScheduled = false;
+                flush();
+              });
     }
   }
 

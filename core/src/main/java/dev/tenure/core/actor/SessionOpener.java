@@ -1,3 +1,17 @@
+package dev.tenure.core.actor;
+
+import dev.tenure.api.Position;
+import dev.tenure.core.endpoint.SessionAttachment;
+import dev.tenure.core.history.HistoryResult;
+import dev.tenure.core.state.Deduplication;
+import dev.tenure.wire.ClientFrame;
+import dev.tenure.wire.ErrorCode;
+import dev.tenure.wire.HostError;
+import dev.tenure.wire.MalformedDataException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+
 /**
  * Checks the positions that a client presents (R15), and then opens its session.
  *
@@ -78,17 +92,21 @@ final class SessionOpener {
       callback.accept(position);
       return;
     }
-    actor.getOwned().findSurvivingPosition(
-        position,
-        result -> {
-          if (actor.isStopping()) {
-            return;
-          }
-          switch (result) {
-            case HistoryResult.Success<Position>(Position surviving) -> callback.accept(surviving);
-            case HistoryResult.Failure<Position> failure ->
-                session.fail(OwnHistory.toError(failure).withOutcome(dev.tenure.wire.Outcome.UNKNOWN));
-          }
-        });
+    actor
+        .getOwned()
+        .findSurvivingPosition(
+            position,
+            result -> {
+              if (actor.isStopping()) {
+                return;
+              }
+              switch (result) {
+                case HistoryResult.Success<Position>(Position surviving) ->
+                    callback.accept(surviving);
+                case HistoryResult.Failure<Position> failure ->
+                    session.fail(
+                        OwnHistory.toError(failure).withOutcome(dev.tenure.wire.Outcome.UNKNOWN));
+              }
+            });
   }
 }

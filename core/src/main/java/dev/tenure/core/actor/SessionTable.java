@@ -1,8 +1,25 @@
+package dev.tenure.core.actor;
+
+import dev.tenure.core.endpoint.PlainMessage;
+import dev.tenure.core.endpoint.SessionAttachment;
+import dev.tenure.core.endpoint.SessionOutput;
+import dev.tenure.core.state.WriteRecord;
+import dev.tenure.wire.ErrorCode;
+import dev.tenure.wire.HostError;
+import dev.tenure.wire.ServerFrame;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
 /**
  * The sessions of one object, and the fan-out to them.
  *
- * <p>Invariant: one frame instance goes to consecutive sessions, so routing encodes it once. Fan-out
- * iterates over an immutable view, because sending may end a session.
+ * <p>Invariant: one frame instance goes to consecutive sessions, so routing encodes it once.
+ * Fan-out iterates over an immutable view, because sending may end a session.
  *
  * <p>Thread: the loop.
  */
@@ -33,7 +50,8 @@ final class SessionTable {
       session.detach();
     } else if (sessions.size() > MAX_CONNECTION_COUNT) {
       String message =
-          "%s has its limit of %d connections".formatted(actor.getOwned().getId(), MAX_CONNECTION_COUNT);
+          "%s has its limit of %d connections"
+              .formatted(actor.getOwned().getId(), MAX_CONNECTION_COUNT);
       session.fail(HostError.of(ErrorCode.OVERLOADED, message));
     } else {
       SessionOpener.open(actor, session, attachment);
@@ -108,7 +126,9 @@ final class SessionTable {
     }
   }
 
-  /** Tells every {@code tenure.v1} session that {@code subject} is present, or with null has left. */
+  /**
+   * Tells every {@code tenure.v1} session that {@code subject} is present, or with null has left.
+   */
   void announcePresence(Session subject, byte @Nullable [] info) {
     ServerFrame.Presence frame = createPresence(subject, info);
     for (Session session : getAccepted()) {
@@ -153,7 +173,8 @@ final class SessionTable {
         if (!session.getState().prefixes().isEmpty()) {
           groups
               .computeIfAbsent(
-                  session.getState().prefixes(), prefixes -> new SubscriberGroup(prefixes, new ArrayList<>(1)))
+                  session.getState().prefixes(),
+                  prefixes -> new SubscriberGroup(prefixes, new ArrayList<>(1)))
               .members()
               .add(session);
         }

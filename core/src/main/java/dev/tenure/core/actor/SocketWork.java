@@ -1,3 +1,17 @@
+package dev.tenure.core.actor;
+
+import dev.tenure.api.Message;
+import dev.tenure.api.Position;
+import dev.tenure.api.Principal;
+import dev.tenure.core.endpoint.PlainMessage;
+import dev.tenure.wire.ClientFrame;
+import dev.tenure.wire.ErrorCode;
+import dev.tenure.wire.HostError;
+import dev.tenure.wire.Limits;
+import dev.tenure.wire.ServerFrame;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
 /** The events of a socket that are not logged for deduplication. */
 final class SocketWork {
   private SocketWork() {}

@@ -1,3 +1,14 @@
+package dev.tenure.core.actor;
+
+import dev.tenure.core.endpoint.SessionOutput;
+import dev.tenure.core.state.Entry;
+import dev.tenure.core.state.StateSnapshot;
+import dev.tenure.wire.ServerFrame;
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
 /** Sends the entries of a snapshot under each prefix, and then Synced. Thread: the loop. */
 final class StateTransfer implements SessionBacklog.Transfer {
   private static final int ENTRY_OVERHEAD_BYTES = 8;
@@ -34,6 +45,8 @@ final class StateTransfer implements SessionBacklog.Transfer {
       entries = null;
       prefixIndex++;
     }
-    return prefixIndex == prefixes.size() ? SessionBacklog.Progress.DONE : SessionBacklog.Progress.MORE;
+    return prefixIndex == prefixes.size()
+        ? SessionBacklog.Progress.DONE
+        : SessionBacklog.Progress.MORE;
   }
 }

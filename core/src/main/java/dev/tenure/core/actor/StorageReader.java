@@ -1,3 +1,14 @@
+package dev.tenure.core.actor;
+
+import dev.tenure.api.KeyRange;
+import dev.tenure.api.Position;
+import dev.tenure.api.StorageView;
+import dev.tenure.core.state.Entry;
+import dev.tenure.core.state.StateView;
+import java.util.Iterator;
+import java.util.Optional;
+import java.util.function.Supplier;
+
 /** The API's reads of a state. Values are copied, because the state shares its arrays. */
 class StorageReader implements StorageView {
   private final Supplier<StateView> state;

@@ -1,10 +1,23 @@
+package dev.tenure.core.actor;
+
+import dev.tenure.api.KeyRange;
+import dev.tenure.core.state.Operation;
+import dev.tenure.core.state.StateSnapshot;
+import dev.tenure.core.state.WriteRecord;
+import dev.tenure.wire.ChangeOperation;
+import dev.tenure.wire.ClientFrame;
+import dev.tenure.wire.ServerFrame;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
 /** Starts and ends subscriptions, and filters records to their prefixes. Thread: the loop. */
 final class Subscriptions {
   private Subscriptions() {}
 
   /**
-   * Brings each added prefix to {@code snapshot} (R15): by the changes since the client's mirror, or
-   * by the whole state if that is shorter.
+   * Brings each added prefix to {@code snapshot} (R15): by the changes since the client's mirror,
+   * or by the whole state if that is shorter.
    */
   static void change(
       Actor actor,
@@ -29,7 +42,8 @@ final class Subscriptions {
       long mirrorSequence = mirror.position().sequence();
       if (mirrorSequence <= sequence
           && (mirrorSequence == sequence
-              || actor.getOwned().estimateBytesAfter(mirrorSequence) <= snapshot.getStorageByteSize())
+              || actor.getOwned().estimateBytesAfter(mirrorSequence)
+                  <= snapshot.getStorageByteSize())
           && added.remove(mirror.prefix())) {
         resumed.add(mirror.prefix());
         afterSequence = Math.min(afterSequence, mirrorSequence);
@@ -69,13 +83,15 @@ final class Subscriptions {
             case ChangeOperation.Put put -> put.key().length() + put.value().length;
             case ChangeOperation.Append append -> append.key().length() + append.suffix().length;
             case ChangeOperation.Delete delete -> delete.key().length();
-            case ChangeOperation.DeleteRange range -> range.fromKey().length() + range.toKey().length();
+            case ChangeOperation.DeleteRange range ->
+                range.fromKey().length() + range.toKey().length();
           };
     }
     return byteCount;
   }
 
-  private static @Nullable ChangeOperation restrict(Operation.KeyOperation operation, String prefix) {
+  private static @Nullable ChangeOperation restrict(
+      Operation.KeyOperation operation, String prefix) {
     return switch (operation) {
       case Operation.Put(String key, byte[] value) ->
           key.startsWith(prefix) ? new ChangeOperation.Put(key, value) : null;
@@ -88,7 +104,8 @@ final class Subscriptions {
   }
 
   private static @Nullable ChangeOperation intersect(Operation.DeleteRange range, KeyRange bounds) {
-    String start = range.startKey().compareTo(bounds.start()) > 0 ? range.startKey() : bounds.start();
+    String start =
+        range.startKey().compareTo(bounds.start()) > 0 ? range.startKey() : bounds.start();
     String end = range.endKey();
     if (end == null || (bounds.end() != null && bounds.end().compareTo(end) < 0)) {
       end = bounds.end();

@@ -1,3 +1,10 @@
+package dev.tenure.core.actor;
+
+import dev.tenure.core.state.Operation;
+import dev.tenure.core.state.StateView;
+import dev.tenure.wire.ByteReader;
+import dev.tenure.wire.ByteWriter;
+
 /** The keys of the host's own state inside an object. They are part of the stored format. */
 final class SystemKeys {
   /** Present from the commit of a self-deletion until the object is erased. */

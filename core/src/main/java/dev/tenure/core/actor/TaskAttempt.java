@@ -1,8 +1,25 @@
+package dev.tenure.core.actor;
+
+import dev.tenure.api.Principal;
+import dev.tenure.api.RefusedException;
+import dev.tenure.api.Task;
+import dev.tenure.api.TaskResult;
+import dev.tenure.api.TaskRunner;
+import dev.tenure.core.port.Cancellable;
+import dev.tenure.core.port.Turn;
+import dev.tenure.core.state.Operation;
+import dev.tenure.wire.ErrorCode;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
 /**
  * One attempt to run a committed task, off the loop and off the object's turns.
  *
- * <p>Invariant: the task stays in the outbox until the transaction that takes its result, so it runs
- * at least once and its result applies once. Thread: {@link #run} on its own, the rest on the loop.
+ * <p>Invariant: the task stays in the outbox until the transaction that takes its result, so it
+ * runs at least once and its result applies once. Thread: {@link #run} on its own, the rest on the
+ * loop.
  */
 final class TaskAttempt implements Turn {
   private static final Logger LOGGER = LoggerFactory.getLogger(TaskAttempt.class);
@@ -19,7 +36,9 @@ final class TaskAttempt implements Turn {
   private TaskAttempt(Actor actor, OutboxEntry.OutsideTask entry, int attempt, Runnable onDone) {
     this.actor = actor;
     this.entry = entry;
-    this.task = new Task(actor.getOwned().getId(), entry.id(), entry.name(), entry.payload().clone(), attempt);
+    this.task =
+        new Task(
+            actor.getOwned().getId(), entry.id(), entry.name(), entry.payload().clone(), attempt);
     this.taskRunner = actor.getDefinition().taskRunner();
     this.onDone = onDone;
   }
@@ -27,19 +46,23 @@ final class TaskAttempt implements Turn {
   /** Waits for the object's limit first, so that one object cannot fill the node's queue. */
   static void start(Actor actor, OutboxEntry.OutsideTask entry, int attempt) {
     ActorHost host = actor.getHost();
-    actor.getOutbox().getTaskLimiter().submit(
-        onObjectDone ->
-            host.getTaskLimiter().submit(
-                onNodeDone ->
-                    new TaskAttempt(
-                            actor,
-                            entry,
-                            attempt,
-                            () -> {
-                              onNodeDone.run();
-                              onObjectDone.run();
-                            })
-                        .submit()));
+    actor
+        .getOutbox()
+        .getTaskLimiter()
+        .submit(
+            onObjectDone ->
+                host.getTaskLimiter()
+                    .submit(
+                        onNodeDone ->
+                            new TaskAttempt(
+                                    actor,
+                                    entry,
+                                    attempt,
+                                    () -> {
+                                      onNodeDone.run();
+                                      onObjectDone.run();
+                                    })
+                                .submit()));
   }
 
   private void submit() {
@@ -57,7 +80,8 @@ final class TaskAttempt implements Turn {
   public void run() {
     try {
       byte[] value = Objects.requireNonNull(taskRunner, "the type has no task runner").run(task);
-      result = new TaskResult.Succeeded(task, Objects.requireNonNull(value, "the task returned null"));
+      result =
+          new TaskResult.Succeeded(task, Objects.requireNonNull(value, "the task returned null"));
     } catch (Throwable thrown) {
       LOGGER.warn(
           "task failed: object={}, task={}, attempt={}: {}",
@@ -86,7 +110,8 @@ final class TaskAttempt implements Turn {
   @Override
   public void handleDetached(Runnable interruptThread) {
     ActorHost host = actor.getHost();
-    timeout = host.getScheduler().schedule(host.getConfig().taskTimeout().toNanos(), interruptThread);
+    timeout =
+        host.getScheduler().schedule(host.getConfig().taskTimeout().toNanos(), interruptThread);
   }
 
   @Override

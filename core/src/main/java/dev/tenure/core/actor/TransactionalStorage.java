@@ -1,3 +1,11 @@
+package dev.tenure.core.actor;
+
+import dev.tenure.api.KeyRange;
+import dev.tenure.api.Storage;
+import dev.tenure.core.state.Operation;
+import dev.tenure.wire.ErrorCode;
+import dev.tenure.wire.Limits;
+
 /** An object's storage inside its current transaction, with the limits on keys and sizes. */
 final class TransactionalStorage extends StorageReader implements Storage {
   private final ObjectRuntime runtime;

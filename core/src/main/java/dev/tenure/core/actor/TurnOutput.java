@@ -1,3 +1,9 @@
+package dev.tenure.core.actor;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
 /**
  * What one turn has produced so far.
  *

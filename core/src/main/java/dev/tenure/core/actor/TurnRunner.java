@@ -1,3 +1,19 @@
+package dev.tenure.core.actor;
+
+import dev.tenure.api.DurableObject;
+import dev.tenure.api.Principal;
+import dev.tenure.core.activation.OwnedObject;
+import dev.tenure.core.history.HistoryPoint;
+import dev.tenure.core.history.HistoryResult;
+import dev.tenure.core.history.RestoredState;
+import dev.tenure.core.port.Turn;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
 /**
  * Runs an object's mailbox in turns, and owns its state between them.
  *
@@ -73,7 +89,8 @@ final class TurnRunner {
     if (isSlow) {
       lastTurnNanos = host.getScheduler().getMonotonicNanos();
     }
-    turn = new ObjectTurn(this, host, current, mailbox.take(MAX_ITEMS_PER_TURN), timeMillis, isSlow);
+    turn =
+        new ObjectTurn(this, host, current, mailbox.take(MAX_ITEMS_PER_TURN), timeMillis, isSlow);
     host.getScheduler().submitTurn(turn);
   }
 
@@ -143,7 +160,10 @@ final class TurnRunner {
   void dropRuntime(boolean runsOnDeactivate) {
     ObjectRuntime dropped = runtime;
     runtime = null;
-    if (dropped != null && runsOnDeactivate && host.isActive() && dropped.prepareDeactivation(host.getScheduler().getWallMillis())) {
+    if (dropped != null
+        && runsOnDeactivate
+        && host.isActive()
+        && dropped.prepareDeactivation(host.getScheduler().getWallMillis())) {
       host.getScheduler().submitTurn(new DeactivationTurn(dropped));
     }
   }
@@ -174,12 +194,14 @@ final class TurnRunner {
 
   private void loadState() {
     isLoading = true;
-    actor.getOwned().loadState(
-        () -> {
-          isLoading = false;
-          isHibernating = false;
-          requestTurn();
-        });
+    actor
+        .getOwned()
+        .loadState(
+            () -> {
+              isLoading = false;
+              isHibernating = false;
+              requestTurn();
+            });
   }
 
   private void rebuildState() {
@@ -198,7 +220,8 @@ final class TurnRunner {
             }
             case HistoryResult.Failure<RestoredState> failure -> {
               LOGGER.error("cannot rebuild {}: {}", owned.getId(), failure.message());
-              host.getScheduler().schedule(host.getConfig().handlerTimeout().toNanos(), this::rebuildState);
+              host.getScheduler()
+                  .schedule(host.getConfig().handlerTimeout().toNanos(), this::rebuildState);
             }
           }
         });

@@ -1,3 +1,29 @@
+package dev.tenure.core.actor;
+
+import dev.tenure.api.ObjectId;
+import dev.tenure.core.NodeContext;
+import dev.tenure.core.bucket.BucketClient;
+import dev.tenure.core.bucket.ConditionalWriter;
+import dev.tenure.core.bucket.Envelope;
+import dev.tenure.core.endpoint.Invocation;
+import dev.tenure.core.history.Head;
+import dev.tenure.core.history.HistoryKeys;
+import dev.tenure.core.model.Member;
+import dev.tenure.core.model.ObjectKey;
+import dev.tenure.core.model.RandomIds;
+import dev.tenure.core.port.Bucket;
+import dev.tenure.core.port.Cancellable;
+import dev.tenure.wire.ByteWriter;
+import dev.tenure.wire.MalformedDataException;
+import java.time.Duration;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Locale;
+import java.util.Set;
+import java.util.regex.Pattern;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
 /**
  * The bucket's index of objects that have an alarm or an undelivered outbox entry.
  *
@@ -14,8 +40,8 @@ final class WakeUpIndex {
 
   private static final Logger LOGGER = LoggerFactory.getLogger(WakeUpIndex.class);
   private static final String PREFIX = "wakeups/";
-  private static final java.util.regex.Pattern KEY_PATTERN =
-      java.util.regex.Pattern.compile("wakeups/([0-9]{15})/([0-9a-f]{32})-.+");
+  private static final Pattern KEY_PATTERN =
+      Pattern.compile("wakeups/([0-9]{15})/([0-9a-f]{32})-.+");
   private static final Envelope ENVELOPE = new Envelope("wake-up entry", "TNWU", 1, 0);
   private static final int SCANS_BEFORE_REASSIGNMENT = 4;
   private static final int MAX_TAKEN_COUNT = 16_384;
@@ -80,9 +106,11 @@ final class WakeUpIndex {
       }
       ObjectKey objectKey = ObjectKey.parse(matcher.group(2));
       if (isAssignedHere(objectKey, -delayMillis) && takenKeys.add(entry.key())) {
-        context.scheduler().schedule(
-            Duration.ofMillis(Math.max(0, delayMillis)).toNanos(),
-            () -> limiter.submit(onDone -> wakeUp(entry.key(), objectKey, onDone)));
+        context
+            .scheduler()
+            .schedule(
+                Duration.ofMillis(Math.max(0, delayMillis)).toNanos(),
+                () -> limiter.submit(onDone -> wakeUp(entry.key(), objectKey, onDone)));
       }
     }
     if (page.truncated()) {
@@ -136,7 +164,9 @@ final class WakeUpIndex {
 
   private void scheduleScan() {
     scan =
-        context.scheduler().schedule(host.getConfig().wakeUpScanInterval().toNanos(), () -> listPage(""));
+        context
+            .scheduler()
+            .schedule(host.getConfig().wakeUpScanInterval().toNanos(), () -> listPage(""));
   }
 
   private long getIntervalMillis() {

@@ -1,3 +1,12 @@
+package dev.tenure.core.actor;
+
+import dev.tenure.core.activation.ResidentObject;
+import dev.tenure.core.port.Cancellable;
+import dev.tenure.core.port.Scheduler;
+import dev.tenure.core.state.StateView;
+import java.time.Duration;
+import java.util.List;
+
 /**
  * Follows what an object has to do without a client: fire its alarms, empty its outbox, and erase
  * itself after a self-deletion.
@@ -54,13 +63,15 @@ final class WakeUpTimer {
 
   private void eraseAfterOutput() {
     if (!actor.isStopping()) {
-      actor.getGate().submit(
-          List.of(
-              _ -> {
-                if (!actor.isStopping()) {
-                  actor.getOwned().delete();
-                }
-              }));
+      actor
+          .getGate()
+          .submit(
+              List.of(
+                  _ -> {
+                    if (!actor.isStopping()) {
+                      actor.getOwned().delete();
+                    }
+                  }));
     }
   }
 

@@ -1,6 +1,10 @@
+package dev.tenure.core.actor;
+
+import dev.tenure.core.endpoint.Outcome;
+
 /**
- * The call that a due entry of the {@link WakeUpIndex} causes. It is answered after a checkpoint that
- * holds the firing, and that has written a new entry for whatever is still pending.
+ * The call that a due entry of the {@link WakeUpIndex} causes. It is answered after a checkpoint
+ * that holds the firing, and that has written a new entry for whatever is still pending.
  */
 record WakeUpWork(Exchange exchange) implements CallHandler {
   static final String OPERATION = "wake-up";

@@ -1,3 +1,7 @@
+package dev.tenure.core.actor;
+
+import java.util.Arrays;
+
 /**
  * One item of an object's mailbox.
  *

@@ -1,5 +1,6 @@
 package dev.tenure.core.state;
 
+import dev.tenure.api.KeyRange;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
@@ -18,22 +19,7 @@ public final class Keys {
 
   /** Returns the least key above every key with {@code prefix}, or null if there is none. */
   public static @Nullable String getPrefixEnd(String prefix) {
-    int end = prefix.length();
-    while (end > 0 && prefix.charAt(end - 1) == 0xffff) {
-      end--;
-    }
-    if (end == 0) {
-      return null;
-    }
-    int codePoint = prefix.codePointBefore(end);
-    int successor =
-        switch (codePoint) {
-          case 0xd7ff -> Character.MIN_SUPPLEMENTARY_CODE_POINT;
-          case Character.MAX_CODE_POINT -> 0xe000;
-          default -> codePoint + 1;
-        };
-    return prefix.substring(0, end - Character.charCount(codePoint))
-        + Character.toString(successor);
+    return KeyRange.withPrefix(prefix).end();
   }
 
   /** Throws {@link IllegalArgumentException} if {@code key} has an unpaired surrogate. */
