@@ -66,7 +66,7 @@ record HttpWork(Exchange exchange, Invocation.Http http, boolean hasApplied) imp
             object -> responses[0] = checkResponse(handler.apply(object), transaction));
     PendingResult<?> deferred = transaction.getDeferredResult();
     String key = getKey();
-    if (refusal == null && deferred != null && responses[0].body() == DEFERRED.body()) {
+    if (refusal == null && deferred != null && isDeferred(responses[0])) {
       boolean hasSideEffects = hasApplied || transaction.hasSideEffects();
       if (key != null && hasSideEffects && !hasApplied) {
         transaction.applyUnchecked(new Operation.IdempotentRequest(key, Bytes.EMPTY));
@@ -142,9 +142,14 @@ record HttpWork(Exchange exchange, Invocation.Http http, boolean hasApplied) imp
     return new HttpAnswer.Refused(hasApplied ? refusal.withUnknownOutcome() : refusal);
   }
 
+  @SuppressWarnings("ReferenceEquality")
+  private static boolean isDeferred(Response response) {
+    return response.body() == DEFERRED.body();
+  }
+
   private Response checkResponse(Response response, HandlerTransaction transaction) {
     Objects.requireNonNull(response, "the handler returned no response");
-    if (response.body() == DEFERRED.body() && transaction.getDeferredResult() == null) {
+    if (isDeferred(response) && transaction.getDeferredResult() == null) {
       throw new IllegalStateException("a deferred response is returned by a different handler");
     }
     long headerBytes = 0;
