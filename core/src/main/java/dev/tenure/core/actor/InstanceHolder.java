@@ -18,6 +18,10 @@ final class InstanceHolder {
   private final ObjectContext context;
   private @Nullable DurableObject instance;
   private boolean isActivated;
+  private Generation generation = new Generation();
+
+  /** Stands for one instance. */
+  static final class Generation {}
 
   InstanceHolder(ObjectRuntime runtime, ObjectContext context) {
     this.runtime = runtime;
@@ -28,13 +32,9 @@ final class InstanceHolder {
     return isActivated;
   }
 
-  /** Whether {@code candidate} has not been discarded. */
-  boolean isCurrent(@Nullable DurableObject candidate) {
-    return isActivated && instance == candidate;
-  }
-
-  @Nullable DurableObject getInstance() {
-    return instance;
+  /** Returns a token that is replaced whenever the instance is discarded. */
+  Generation getGeneration() {
+    return generation;
   }
 
   /** Runs the constructor if necessary, so it is called only inside a transaction. */
@@ -47,6 +47,7 @@ final class InstanceHolder {
 
   void discard() {
     instance = null;
+    generation = new Generation();
     isActivated = false;
   }
 

@@ -105,8 +105,6 @@ final class ObjectCopy {
       runtime.getOutput().addBytes(byteCount);
       if (piece.isLast()) {
         result.createSuccess(piece.position()).run(runtime);
-        // The instance may cache the storage as empty.
-        runtime.getInstanceHolder().discard();
       } else {
         runtime.getOutput().setFollowUp(new WritePiece(pieces, index + 1, principal, result));
       }

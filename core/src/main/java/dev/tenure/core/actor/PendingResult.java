@@ -24,7 +24,7 @@ final class PendingResult<T> implements Pending<T> {
 
   private final ObjectRuntime runtime;
   private final HandlerTransaction origin;
-  private @Nullable DurableObject instance;
+  private final InstanceHolder.Generation generation;
   private @Nullable Function<T, Response> onSuccess;
   private @Nullable Function<Failure, Response> onFailure;
   private @Nullable HttpWork request;
@@ -32,6 +32,7 @@ final class PendingResult<T> implements Pending<T> {
   private PendingResult(ObjectRuntime runtime) {
     this.runtime = runtime;
     this.origin = runtime.getTransaction();
+    this.generation = runtime.getInstanceHolder().getGeneration();
   }
 
   /** Runs {@code operation} on the loop once the current transaction has passed the gate. */
@@ -97,14 +98,13 @@ final class PendingResult<T> implements Pending<T> {
       throw new IllegalStateException(
           "a pending result takes one continuation, in the handler that obtained it");
     }
-    instance = runtime.getInstanceHolder().getInstance();
     onSuccess = Objects.requireNonNull(successHandler);
     onFailure = failureHandler;
   }
 
   private void resume(ObjectRuntime current, @Nullable T value, @Nullable HostError error) {
     Function<DurableObject, Response> handler = selectHandler(value, error);
-    boolean isLive = current.getInstanceHolder().isCurrent(instance);
+    boolean isLive = current.getInstanceHolder().getGeneration().equals(generation);
     if (request == null) {
       if (isLive && handler != null) {
         current.invokeAndCommit(
