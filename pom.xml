@@ -177,7 +177,7 @@
             <systemPropertyVariables>
               <aws.disableEc2Metadata>true</aws.disableEc2Metadata>
               <jqwik.database>${project.build.directory}/jqwik-database</jqwik.database>
-              <jqwik.reporting.onlyFailures>true</jqwik.reporting.onlyFailures>
+              <jqwik.reporting.onlyfailures>true</jqwik.reporting.onlyfailures>
               <tenure.root>${maven.multiModuleProjectDirectory}</tenure.root>
             </systemPropertyVariables>
           </configuration>

@@ -1,0 +1,10 @@
+package dev.tenure.core;
+
+import dev.tenure.core.activation.ActivationConfig;
+import dev.tenure.core.actor.ActorConfig;
+import dev.tenure.core.cluster.ClusterConfig;
+import dev.tenure.core.routing.RoutingConfig;
+
+/** The settings of every layer of a node. */
+public record CoreConfig(
+    ClusterConfig cluster, ActivationConfig activation, ActorConfig actor, RoutingConfig routing) {}
