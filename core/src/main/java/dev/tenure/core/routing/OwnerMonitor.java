@@ -31,6 +31,7 @@ final class OwnerMonitor {
   private long tickCount;
   private int silentTicks;
   private long lastHeardNanos;
+  private long lastAcknowledged;
   private boolean isConnected;
   private boolean isOwnerPaused;
   private boolean isCheckingLease;
@@ -67,11 +68,17 @@ final class OwnerMonitor {
     return silentTicks;
   }
 
+  /** Only a reply ends the silence: an owner that cannot hear this node may still be sending. */
   void handlePacket(LinkHeader header) {
-    silentTicks = 0;
-    lastHeardNanos = context.scheduler.getMonotonicNanos();
-    isConnected = true;
     isOwnerPaused = header.isPaused();
+    if (header.acknowledged() > lastAcknowledged
+        || header.kind() == LinkHeader.Kind.ACKNOWLEDGEMENT
+        || header.kind() == LinkHeader.Kind.GAP) {
+      lastAcknowledged = Math.max(lastAcknowledged, header.acknowledged());
+      silentTicks = 0;
+      lastHeardNanos = context.scheduler.getMonotonicNanos();
+      isConnected = true;
+    }
   }
 
   void handleConnectionLost(Peer peer) {

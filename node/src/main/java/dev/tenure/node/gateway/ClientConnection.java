@@ -100,6 +100,14 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
     }
   }
 
+  /** Leaves out input that may arrive in the middle of a message without completing it. */
+  void discountInput(int byteCount) {
+    incompleteBytes -= byteCount;
+    if (incompleteBytes <= 0) {
+      markInputComplete();
+    }
+  }
+
   void setPaused(PauseReason reason, boolean isPaused) {
     if (isPaused ? pauseReasons.add(reason) : pauseReasons.remove(reason)) {
       channel.config().setAutoRead(pauseReasons.isEmpty());

@@ -48,7 +48,7 @@ final class OriginPolicy {
       return origin;
     }
     throw new RequestRejectedException(
-        ErrorCode.FORBIDDEN, "origin " + origin + " is not allowed; see --allowed-origin");
+        ErrorCode.FORBIDDEN, "origin " + origin + " is not allowed; see --allow-origin");
   }
 
   private boolean isAllowed(String origin, String host) {

@@ -38,6 +38,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class WebSocketHandler extends SimpleChannelInboundHandler<WebSocketFrame>
     implements ClientConnection.Protocol {
+  private static final int CONTROL_HEADER_BYTES = 6;
   private static final long PING_AFTER_MILLIS = 30_000;
   private static final long IDLE_TIMEOUT_MILLIS = 120_000;
   private static final long CLOSE_TIMEOUT_MILLIS = 2_000;
@@ -78,7 +79,11 @@ final class WebSocketHandler extends SimpleChannelInboundHandler<WebSocketFrame>
               .addListener(ChannelFutureListener.CLOSE);
       return;
     }
-    connection.markInputComplete();
+    if (message instanceof PingWebSocketFrame || message instanceof PongWebSocketFrame) {
+      connection.discountInput(CONTROL_HEADER_BYTES + message.content().readableBytes());
+    } else {
+      connection.markInputComplete();
+    }
     if (hasFailed || writer.isClosing() || message instanceof PongWebSocketFrame) {
       return;
     }

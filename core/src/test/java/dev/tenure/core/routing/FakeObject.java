@@ -1,0 +1,95 @@
+package dev.tenure.core.routing;
+
+import dev.tenure.api.Position;
+import dev.tenure.api.Principal;
+import dev.tenure.core.endpoint.Invocation;
+import dev.tenure.core.endpoint.ObjectEndpoint;
+import dev.tenure.core.endpoint.Outcome;
+import dev.tenure.core.endpoint.PlainMessage;
+import dev.tenure.core.endpoint.SessionAttachment;
+import dev.tenure.core.endpoint.SessionInput;
+import dev.tenure.core.endpoint.SessionOutput;
+import dev.tenure.wire.ClientFrame;
+import dev.tenure.wire.ServerFrame;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+
+/** Records what arrives, confirms each Send once per number, and keeps its state across owners. */
+final class FakeObject implements ObjectEndpoint {
+  final List<SessionAttachment> attachments = new ArrayList<>();
+  final List<SessionOutput> outputs = new ArrayList<>();
+  final List<Long> receivedNumbers = new ArrayList<>();
+  final List<PlainMessage> plainMessages = new ArrayList<>();
+  final List<Invocation> invocations = new ArrayList<>();
+  boolean isAnswering = true;
+  byte[] responseBody = new byte[0];
+  int writableCount;
+  int closedCount;
+
+  private final FakeFleet fleet;
+  private long appliedNumber;
+
+  FakeObject(FakeFleet fleet) {
+    this.fleet = fleet;
+  }
+
+  @Override
+  public SessionInput attachSession(SessionAttachment attachment, SessionOutput output) {
+    attachments.add(attachment);
+    outputs.add(output);
+    if (attachment.hello() != null) {
+      output.sendFrame(new ServerFrame.Welcome(attachment.connectionId(), Position.START, "", ""));
+    }
+    return new SessionInput() {
+      @Override
+      public void handleFrame(ClientFrame frame) {
+        if (frame instanceof ClientFrame.Send send) {
+          confirmSend(send.number(), output);
+        }
+      }
+
+      @Override
+      public void handlePlainMessage(PlainMessage message) {
+        plainMessages.add(message);
+      }
+
+      @Override
+      public void handlePrincipalRefreshed(Principal principal) {}
+
+      @Override
+      public void handleWritable() {
+        writableCount++;
+      }
+
+      @Override
+      public void handleClosed() {
+        closedCount++;
+      }
+    };
+  }
+
+  private void confirmSend(long number, SessionOutput output) {
+    receivedNumbers.add(number);
+    if (number > appliedNumber + 1) {
+      throw new AssertionError("Send %d follows %d".formatted(number, appliedNumber));
+    }
+    appliedNumber = Math.max(appliedNumber, number);
+    if (isAnswering) {
+      var confirm = new ServerFrame.Confirm(number, new Position(1, number), new byte[0]);
+      fleet.defer(() -> output.sendFrame(confirm));
+    }
+  }
+
+  @Override
+  public void invoke(Invocation invocation, Consumer<Outcome> callback) {
+    invocations.add(invocation);
+    if (isAnswering) {
+      callback.accept(new Outcome.Answered(200, List.of(), responseBody, Position.START));
+    }
+  }
+
+  void broadcast(ServerFrame frame) {
+    outputs.forEach(output -> output.sendFrame(frame));
+  }
+}
