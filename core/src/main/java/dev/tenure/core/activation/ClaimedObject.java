@@ -19,6 +19,7 @@ import dev.tenure.core.history.Pending;
 import dev.tenure.core.history.RestoredState;
 import dev.tenure.core.history.StoredHead;
 import dev.tenure.core.model.ObjectKey;
+import dev.tenure.core.model.TaskLimiter;
 import dev.tenure.core.placement.ObjectLoad;
 import dev.tenure.core.port.Cancellable;
 import dev.tenure.core.state.ObjectState;

@@ -2,6 +2,7 @@ package dev.tenure.core.activation;
 
 import dev.tenure.core.model.IncarnationId;
 import dev.tenure.core.model.Member;
+import dev.tenure.core.model.TaskLimiter;
 import dev.tenure.core.placement.ObjectLoad;
 import dev.tenure.core.placement.Placement;
 import dev.tenure.core.placement.Rebalancer;

@@ -3,6 +3,7 @@ package dev.tenure.core.activation;
 import dev.tenure.api.ObjectId;
 import dev.tenure.core.cluster.ReplicatedLog;
 import dev.tenure.core.model.InvariantViolationException;
+import dev.tenure.core.model.TaskLimiter;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;

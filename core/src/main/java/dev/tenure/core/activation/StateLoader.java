@@ -4,6 +4,7 @@ import dev.tenure.core.history.History;
 import dev.tenure.core.history.HistoryReader;
 import dev.tenure.core.history.HistoryResult;
 import dev.tenure.core.history.HistoryStore;
+import dev.tenure.core.model.TaskLimiter;
 import dev.tenure.core.state.ObjectState;
 import dev.tenure.core.state.StateSnapshot;
 import java.util.function.Consumer;

@@ -10,6 +10,7 @@ import dev.tenure.core.endpoint.SessionAttachment;
 import dev.tenure.core.endpoint.SessionInput;
 import dev.tenure.core.endpoint.SessionOutput;
 import dev.tenure.core.history.HistoryResult;
+import dev.tenure.core.model.TaskLimiter;
 import dev.tenure.core.state.StateSnapshot;
 import dev.tenure.core.state.WriteRecord;
 import dev.tenure.wire.ErrorCode;
@@ -41,7 +42,7 @@ public final class Actor implements ResidentObject, ObjectEndpoint {
   private final Outbox outbox;
   private final WakeUpTimer wakeUpTimer;
   private final Set<Exchange> exchanges = new LinkedHashSet<>();
-  private @Nullable ConcurrencyLimiter historyLimiter;
+  private @Nullable TaskLimiter historyLimiter;
   private @Nullable PinnedSnapshots pinnedSnapshots;
   private @Nullable StopReason stopReason;
   private int operationCount;
@@ -148,7 +149,7 @@ public final class Actor implements ResidentObject, ObjectEndpoint {
 
   @Override
   public void deliverSalvage(List<WriteRecord> records, Runnable onDone) {
-    SalvageDelivery.start(this, records, onDone);
+    SalvageCheck.start(this, records, onDone);
   }
 
   /** Queues a client's work, or returns false if the mailbox is full. */
@@ -222,9 +223,9 @@ public final class Actor implements ResidentObject, ObjectEndpoint {
     return wakeUpTimer;
   }
 
-  ConcurrencyLimiter getHistoryLimiter() {
+  TaskLimiter getHistoryLimiter() {
     if (historyLimiter == null) {
-      historyLimiter = new ConcurrencyLimiter(MAX_HISTORY_READ_COUNT);
+      historyLimiter = new TaskLimiter(MAX_HISTORY_READ_COUNT);
     }
     return historyLimiter;
   }

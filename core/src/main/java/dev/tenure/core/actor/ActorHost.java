@@ -10,6 +10,7 @@ import dev.tenure.core.endpoint.Invocation;
 import dev.tenure.core.endpoint.ObjectCaller;
 import dev.tenure.core.endpoint.Outcome;
 import dev.tenure.core.model.InvariantViolationException;
+import dev.tenure.core.model.TaskLimiter;
 import dev.tenure.core.port.Scheduler;
 import dev.tenure.wire.HostError;
 import java.util.ArrayDeque;
@@ -31,7 +32,7 @@ public final class ActorHost implements ResidentFactory<Actor>, ClusterListener 
   private final ActorConfig config;
   private final Application application;
   private final WakeUpIndex wakeUpIndex;
-  private final ConcurrencyLimiter taskLimiter = new ConcurrencyLimiter(MAX_RUNNING_TASK_COUNT);
+  private final TaskLimiter taskLimiter = new TaskLimiter(MAX_RUNNING_TASK_COUNT);
   private final ActorCounters counters = new ActorCounters();
   private final ArrayDeque<TurnRunner> readyRunners = new ArrayDeque<>();
   private final ArrayDeque<OutputGate.Batch> commitQueue = new ArrayDeque<>();
@@ -187,7 +188,7 @@ public final class ActorHost implements ResidentFactory<Actor>, ClusterListener 
     return counters;
   }
 
-  ConcurrencyLimiter getTaskLimiter() {
+  TaskLimiter getTaskLimiter() {
     return taskLimiter;
   }
 

@@ -92,9 +92,12 @@ final class ObjectRuntime {
       }
     }
     output.finishWork();
+    if (!output.hasFollowUp()) {
+      handlerToFail = null;
+    }
   }
 
-  /** Makes the next call of the handler {@code name} fail without running. */
+  /** Makes the next call of the handler {@code name} by the current item fail without running. */
   void failNextCall(String name, Refusal refusal) {
     handlerToFail = name;
     forcedRefusal = refusal;

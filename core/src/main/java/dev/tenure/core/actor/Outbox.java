@@ -1,6 +1,7 @@
 package dev.tenure.core.actor;
 
 import dev.tenure.api.ObjectId;
+import dev.tenure.core.model.TaskLimiter;
 import dev.tenure.core.port.Scheduler;
 import dev.tenure.core.state.Operation;
 import dev.tenure.core.state.StateView;
@@ -33,8 +34,8 @@ final class Outbox {
 
   private final Actor actor;
   private final Map<ObjectId, ArrayDeque<OutboxEntry.Delivery>> queues = new LinkedHashMap<>(2);
-  private final ConcurrencyLimiter callLimiter = new ConcurrencyLimiter(MAX_CALL_COUNT);
-  private final ConcurrencyLimiter taskLimiter = new ConcurrencyLimiter(MAX_RUNNING_TASK_COUNT);
+  private final TaskLimiter callLimiter = new TaskLimiter(MAX_CALL_COUNT);
+  private final TaskLimiter taskLimiter = new TaskLimiter(MAX_RUNNING_TASK_COUNT);
   private int callCount;
   private int taskCount;
 
@@ -70,7 +71,7 @@ final class Outbox {
     return callCount > 0 || taskCount > 0;
   }
 
-  ConcurrencyLimiter getTaskLimiter() {
+  TaskLimiter getTaskLimiter() {
     return taskLimiter;
   }
 

@@ -61,6 +61,10 @@ final class TurnOutput {
     followUp = work;
   }
 
+  boolean hasFollowUp() {
+    return followUp != null;
+  }
+
   @Nullable Work takeFollowUp() {
     Work taken = followUp;
     followUp = null;

@@ -11,6 +11,7 @@ import dev.tenure.core.history.HistoryKeys;
 import dev.tenure.core.model.Member;
 import dev.tenure.core.model.ObjectKey;
 import dev.tenure.core.model.RandomIds;
+import dev.tenure.core.model.TaskLimiter;
 import dev.tenure.core.port.Bucket;
 import dev.tenure.core.port.Cancellable;
 import dev.tenure.wire.ByteWriter;
@@ -50,7 +51,7 @@ final class WakeUpIndex {
   private final NodeContext context;
   private final ActorHost host;
   private final ConditionalWriter writer;
-  private final ConcurrencyLimiter limiter = new ConcurrencyLimiter(MAX_CONCURRENT_COUNT);
+  private final TaskLimiter limiter = new TaskLimiter(MAX_CONCURRENT_COUNT);
   private final Set<String> takenKeys = new LinkedHashSet<>();
   private Cancellable scan = Cancellable.NONE;
   private boolean isStopped;

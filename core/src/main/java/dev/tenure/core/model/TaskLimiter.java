@@ -1,4 +1,4 @@
-package dev.tenure.core.activation;
+package dev.tenure.core.model;
 
 import java.util.ArrayDeque;
 import java.util.function.Consumer;
@@ -9,19 +9,24 @@ import java.util.function.Consumer;
  *
  * <p>Thread: the event loop.
  */
-final class TaskLimiter {
+public final class TaskLimiter {
   private final ArrayDeque<Consumer<Runnable>> waitingTasks = new ArrayDeque<>(0);
   private int freeCount;
   private boolean starting;
 
-  TaskLimiter(int maxConcurrency) {
+  public TaskLimiter(int maxConcurrency) {
     freeCount = maxConcurrency;
   }
 
   /** Starts {@code task} when there is room. The task runs its argument once, when it ends. */
-  void submit(Consumer<Runnable> task) {
+  public void submit(Consumer<Runnable> task) {
     waitingTasks.add(task);
     startTasks();
+  }
+
+  /** Drops the tasks that have not started. */
+  public void clear() {
+    waitingTasks.clear();
   }
 
   private void startTasks() {

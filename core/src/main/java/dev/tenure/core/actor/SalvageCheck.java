@@ -12,14 +12,14 @@ import java.util.List;
  *
  * <p>Thread: the loop.
  */
-final class SalvageDelivery {
+final class SalvageCheck {
   private static final long PAGE_BYTES = 1 << 20;
 
   private final Actor actor;
   private final List<WriteRecord> records;
   private final Runnable onDone;
 
-  private SalvageDelivery(Actor actor, List<WriteRecord> records, Runnable onDone) {
+  private SalvageCheck(Actor actor, List<WriteRecord> records, Runnable onDone) {
     this.actor = actor;
     this.records = records;
     this.onDone = onDone;
@@ -38,7 +38,7 @@ final class SalvageDelivery {
                 .takeWhile(record -> record.position().epoch() == first.epoch())
                 .count();
     var delivery =
-        new SalvageDelivery(
+        new SalvageCheck(
             actor,
             records.subList(0, count),
             () -> start(actor, records.subList(count, records.size()), onDone));
@@ -68,7 +68,7 @@ final class SalvageDelivery {
             result -> {
               if (result instanceof HistoryResult.Success<List<WriteRecord>>(List<WriteRecord> page)
                   && !page.isEmpty()
-                  && page.stream().noneMatch(SalvageDelivery::isNewWrite)) {
+                  && page.stream().noneMatch(SalvageCheck::isNewWrite)) {
                 scanHistory(survivingSequence, page.getLast().position().sequence());
               } else {
                 enqueue(survivingSequence, SalvageWork.CHANGED);
