@@ -20,6 +20,7 @@ public final class BucketStore {
 
   private final World world;
   private final TreeMap<String, StoredObject> objects = new TreeMap<>();
+  private final Set<String> deletedKeys = new HashSet<>();
   private final List<Observer> observers = new ArrayList<>();
 
   public BucketStore(World world) {
@@ -37,6 +38,11 @@ public final class BucketStore {
 
   public byte[] getBody(String key) {
     return Objects.requireNonNull(findBody(key), key);
+  }
+
+  /** Whether a write has created {@code key} after its deletion, as one that lands late can. */
+  public boolean wasCreatedAgain(String key) {
+    return deletedKeys.contains(key);
   }
 
   public List<String> listKeys(String prefix) {
@@ -87,6 +93,7 @@ public final class BucketStore {
 
   Bucket.Deleted delete(String key) {
     StoredObject removed = objects.remove(key);
+    deletedKeys.add(key);
     if (removed != null) {
       observers.forEach(observer -> observer.handleChange(key, removed.body(), null));
     }

@@ -79,11 +79,6 @@ public final class SimulatedNetwork {
     refreshEndpoints();
   }
 
-  public void clearFaults() {
-    maxLatencyMillis = 1;
-    resetRate = 0;
-    unblockLinks();
-  }
 
   @Nullable NetworkEndpoint findEndpoint(Peer peer) {
     return endpoints.get(peer.processId());

@@ -11,11 +11,13 @@ public final class TrafficCounts {
   private final Map<String, Long> bucketRequestCounts = new TreeMap<>();
   private final Map<Service, Long> frameCounts = new EnumMap<>(Service.class);
   private long openedConnectionCount;
-  private Runnable outputListener = () -> {};
+  private int remainingOutputCount;
+  private Runnable outputAction = () -> {};
 
-  /** Sets what runs after each bucket request, disk write and frame that the node starts. */
-  public void setOutputListener(Runnable listener) {
-    outputListener = listener;
+  /** Runs {@code action} right after that many more bucket requests, disk writes and frames. */
+  public void runAfterOutputs(int outputCount, Runnable action) {
+    remainingOutputCount = outputCount;
+    outputAction = action;
   }
 
   /** Returns counts by method and first key segment, such as {@code PUT leases}. */
@@ -41,19 +43,25 @@ public final class TrafficCounts {
     int slashIndex = key.indexOf('/');
     String prefix = slashIndex < 0 ? key : key.substring(0, slashIndex);
     bucketRequestCounts.merge(method + " " + prefix, 1L, Long::sum);
-    outputListener.run();
+    countOutput();
   }
 
   void countFrame(Service service) {
     frameCounts.merge(service, 1L, Long::sum);
-    outputListener.run();
+    countOutput();
   }
 
   void countDiskWrite() {
-    outputListener.run();
+    countOutput();
   }
 
   void countConnection() {
     openedConnectionCount++;
+  }
+
+  private void countOutput() {
+    if (remainingOutputCount > 0 && --remainingOutputCount == 0) {
+      outputAction.run();
+    }
   }
 }

@@ -1,0 +1,134 @@
+package dev.tenure.simulation;
+
+/**
+ * What a fleet reaches by itself once faults and traffic have ended: every object is released,
+ * every dead log is drained, all alarms and messages are delivered, and no garbage is left.
+ */
+final class QuiescenceCheck {
+  private static final Duration POLL_INTERVAL = Duration.ofMillis(500);
+
+  /** The file being written, its preallocated successor, and one that is about to be deleted. */
+  private static final int MAX_JOURNAL_FILES = 3;
+
+  private final Fleet fleet;
+  private final Checker checker;
+  private final boolean expectsWakeUps;
+
+  /** {@code expectsWakeUps} is false if a clock jump has put wake-ups far into the future. */
+  QuiescenceCheck(Fleet fleet, Checker checker, boolean expectsWakeUps) {
+    this.fleet = fleet;
+    this.checker = checker;
+    this.expectsWakeUps = expectsWakeUps;
+  }
+
+  void waitAndCheck(Duration timeout) {
+    long deadlineNanos = fleet.getWorld().getNowNanos() + timeout.toNanos();
+    for (String defect = findDefect(); defect != null; defect = findDefect()) {
+      if (fleet.getWorld().getNowNanos() > deadlineNanos) {
+        throw new Violation("progress", "%s, %s after the last request", defect, timeout);
+      }
+      fleet.runFor(POLL_INTERVAL);
+    }
+    checker.checkFinalState(
+        fleet.getRunningNodes().stream()
+            .map(SimulatedNode::getDirectory)
+            .filter(directory -> !directory.isDamaged())
+            .map(DataDirectory::getJournal)
+            .toList());
+  }
+
+  private @Nullable String findDefect() {
+    if (!fleet.getReadyNodes().equals(fleet.getRunningNodes())) {
+      return "only nodes " + fleet.getReadyNodes() + " are ready";
+    }
+    return Stream.<Supplier<Stream<String>>>of(
+            () -> checker.getObjectIds().stream().map(this::findObjectDefect),
+            () -> checker.getBudget().getLeases().stream().map(this::findLogDefect),
+            () -> fleet.getRunningNodes().stream().map(this::findDiskDefect),
+            () -> Stream.of(findLeftoverKeys()))
+        .flatMap(Supplier::get)
+        .filter(Objects::nonNull)
+        .findFirst()
+        .orElse(null);
+  }
+
+  private @Nullable String findObjectDefect(ObjectId objectId) {
+    IncarnationId owner = checker.readHead(objectId).owner();
+    if (owner != null && findNode(owner) != null && expectsWakeUps) {
+      return objectId + " is still claimed by " + findNode(owner);
+    }
+    Execution history = checker.getCheckpointedExecution(objectId);
+    for (Execution write = history; expectsWakeUps && !write.isRoot(); write = write.getParent()) {
+      Command command = write.getCommand();
+      if (command.kind() == Command.Kind.SET_ALARM
+          && history.findLast(Ledger.getAlarmCommand(write)::equals) == null) {
+        return "the alarm of " + write + " has not fired";
+      } else if (command.kind() == Command.Kind.SEND && !checker.hasDeclaredLoss()) {
+        Execution target = checker.getCheckpointedExecution(Ledger.getObjectId(command.argument()));
+        if (target.findLast(Ledger.getOutboxCommand(write)::equals) == null) {
+          return "the message of " + write + " is not delivered";
+        }
+      }
+    }
+    return null;
+  }
+
+  private @Nullable String findLogDefect(Lease lease) {
+    SimulatedNode owner = findNode(lease.incarnation());
+    if (owner != null && lease.state() != Lease.State.ACTIVE) {
+      return owner + " still uses a lease that is " + lease.state();
+    } else if (owner != null && lease.ensemble().size() < Math.min(3, fleet.getReadyNodes().size())) {
+      return "the ensemble of " + owner + " is incomplete: " + lease.ensemble();
+    } else if (owner != null && owner.getLogStatus().retainedBytes() > 0) {
+      return "the floor of " + owner + " is not at the end: " + owner.getLogStatus();
+    } else if (owner == null && lease.state() != Lease.State.DRAINED && isListed(lease)) {
+      return "the lease %s of %s is %s".formatted(lease.incarnation(), lease.owner(), lease.state());
+    }
+    for (String key : fleet.getBucket().listKeys(Segment.getPrefix(lease.incarnation()))) {
+      if (!Segment.decode(key, fleet.getBucket().getBody(key)).run().entries().isEmpty()
+          && !fleet.getBucket().wasCreatedAgain(key)) {
+        return "segment " + key + " still holds records";
+      }
+    }
+    return null;
+  }
+
+  /** A process that ends before it writes its member key leaves an empty lease that nobody finds. */
+  private boolean isListed(Lease lease) {
+    String incarnation = lease.incarnation().toString();
+    return lease.state() != Lease.State.ACTIVE
+        || fleet.getBucket().listKeys("members/").stream().anyMatch(key -> key.contains(incarnation));
+  }
+
+  private @Nullable String findDiskDefect(SimulatedNode node) {
+    long expectedCopyCount =
+        checker.getBudget().getLeases().stream()
+            .filter(lease -> findNode(lease.incarnation()) != null)
+            .flatMap(lease -> lease.ensemble().stream())
+            .filter(copy -> copy.peer().name().equals(node.toString()))
+            .count();
+    int copyCount = node.getCore().getClusterStatus().copyCount();
+    List<String> files = node.getDirectory().getJournal().listFiles();
+    if (copyCount != expectedCopyCount) {
+      return "%s keeps %d copies of logs, expected %d".formatted(node, copyCount, expectedCopyCount);
+    }
+    // One more file holds the disk's identity.
+    return files.size() > MAX_JOURNAL_FILES + 1 ? node + " keeps the files " + files : null;
+  }
+
+  private @Nullable String findLeftoverKeys() {
+    List<String> members = fleet.getBucket().listKeys("members/");
+    if (members.size() != fleet.getReadyNodes().size()) {
+      return "the member keys are " + members;
+    }
+    List<String> wakeUps = fleet.getBucket().listKeys("wakeups/");
+    return expectsWakeUps && !wakeUps.isEmpty() ? "wake-up keys remain: " + wakeUps : null;
+  }
+
+  private @Nullable SimulatedNode findNode(IncarnationId incarnation) {
+    return fleet.getReadyNodes().stream()
+        .filter(node -> node.getLogStatus().incarnation().equals(incarnation))
+        .findFirst()
+        .orElse(null);
+  }
+}

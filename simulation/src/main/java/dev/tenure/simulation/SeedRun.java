@@ -1,0 +1,93 @@
+package dev.tenure.simulation;
+
+/**
+ * One random run: the seed draws the fleet, its configuration, the traffic and the faults. After
+ * the faults have ended, every client must be answered and the fleet must become quiescent.
+ */
+public final class SeedRun {
+  private static final List<Integer> NODE_COUNTS = List.of(1, 2, 2, 3, 3, 3, 3, 3, 4, 4, 5, 0);
+  private static final int MAX_NODE_COUNT = 9;
+  private static final double BEYOND_BUDGET_SHARE = 0.2;
+
+  /** Longer than all faults together, so that no recovery within the budget gives up. */
+  private static final Duration LONG_GRACE = Duration.ofMinutes(3);
+
+  private static final Duration SHORT_GRACE = Duration.ofSeconds(4);
+  private static final Duration PROGRESS_TIMEOUT = Duration.ofSeconds(90);
+
+  /**
+   * The outcome of a run.
+   *
+   * @param failure null if every check passed
+   * @param digest a hash of every frame and bucket write with its time
+   */
+  public record Result(
+      long seed,
+      @Nullable Throwable failure,
+      long digest,
+      long virtualNanos,
+      long stepCount,
+      Map<String, Long> eventCounts) {}
+
+  private SeedRun() {}
+
+  public static Result run(long seed, @Nullable PrintStream traceOutput) {
+    var world = new World(seed, traceOutput);
+    Throwable failure = null;
+    try {
+      runPhases(world);
+    } catch (AssertionError | RuntimeException e) {
+      failure = e;
+    }
+    return new Result(
+        seed,
+        failure,
+        world.getDigest(),
+        world.getNowNanos(),
+        world.getQueue().getExecutedCount(),
+        world.getEventCounts());
+  }
+
+  private static void runPhases(World world) {
+    boolean isBeyondBudget = world.drawChance(BEYOND_BUDGET_SHARE);
+    CoreConfig config =
+        SimulationConfigs.drawConfig(world, isBeyondBudget ? SHORT_GRACE : LONG_GRACE);
+    world.trace("run", config::toString);
+    var cluster = new SimulatedCluster(world, config);
+    Fleet fleet = cluster.getFleet();
+    Checker checker = cluster.getChecker();
+    if (isBeyondBudget) {
+      checker.getBudget().allowLoss();
+    }
+    addNodes(fleet);
+    var workload = new Workload(fleet, checker);
+    var injector = new FaultInjector(fleet, checker, isBeyondBudget);
+    workload.start();
+    injector.start();
+    fleet.runFor(Duration.ofSeconds(world.getRandom().nextInt(8, isBeyondBudget ? 45 : 30)));
+    injector.endFaults();
+    fleet.runFor(Duration.ofSeconds(1));
+
+    // Two damaged members of one ensemble can make a recovery wait for the whole grace period.
+    Duration timeout =
+        checker.getBudget().isLossAllowed()
+            ? PROGRESS_TIMEOUT.plus(config.cluster().recoveryGrace())
+            : PROGRESS_TIMEOUT;
+    workload.finish(timeout);
+    new QuiescenceCheck(fleet, checker, !injector.hasLargeClockJump()).waitAndCheck(timeout);
+  }
+
+  private static void addNodes(Fleet fleet) {
+    World world = fleet.getWorld();
+    int drawnCount = world.drawElement(NODE_COUNTS);
+    int nodeCount = drawnCount > 0 ? drawnCount : world.getRandom().nextInt(6, MAX_NODE_COUNT + 1);
+    int zoneCount = world.getRandom().nextInt(1, 4);
+    boolean hasS3Latency = world.drawChance(0.6);
+    int maxPageSize = world.drawElement(List.of(2, 1000, 1000));
+    for (int index = 0; index < nodeCount; index++) {
+      BucketFaults faults = fleet.addNode("zone-" + index % zoneCount).getBucketFaults();
+      faults.hasS3Latency = hasS3Latency;
+      faults.maxPageSize = maxPageSize;
+    }
+  }
+}

@@ -1,0 +1,51 @@
+package dev.tenure.simulation;
+
+import ch.qos.logback.classic.Level;
+import ch.qos.logback.classic.Logger;
+import org.slf4j.LoggerFactory;
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** The entry point of {@code bin/simulate}. The exit code is 1 if a check fails. */
+@Command(
+    name = "simulate",
+    mixinStandardHelpOptions = true,
+    showDefaultValues = true,
+    description = "Runs the core on a simulated network, disk, clock and bucket.")
+public final class SimulateCommand {
+  public static void main(String[] arguments) {
+    System.setProperty("logback.configurationFile", "dev/tenure/simulation/logback-replay.xml");
+    setLogLevel(Level.OFF);
+    System.exit(new CommandLine(new SimulateCommand()).execute(arguments));
+  }
+
+  @Command(name = "seeds", description = "Runs many seeds, and counts the rare paths they reach.")
+  int runSeeds(
+      @Parameters(paramLabel = "COUNT") long count,
+      @Option(names = "--first", defaultValue = "1", description = "The first seed.") long firstSeed,
+      @Option(names = "--threads", defaultValue = "0", description = "0 uses all cores.") int threadCount,
+      @Option(names = "--max-failures", defaultValue = "20", description = "Stops at this many failed seeds.") int maxFailureCount) {
+    int threads = threadCount > 0 ? threadCount : Runtime.getRuntime().availableProcessors();
+    SeedBatch batch = SeedBatch.run(firstSeed, count, threads, maxFailureCount);
+    System.out.println(batch.formatEventCounts() + batch.formatSummary());
+    return batch.getFailures().isEmpty() ? 0 : 1;
+  }
+
+  @Command(name = "replay", description = "Runs one seed, and prints every event.")
+  int replaySeed(@Parameters(paramLabel = "SEED") long seed) {
+    setLogLevel(Level.DEBUG);
+    SeedRun.Result result = SeedRun.run(seed, System.out);
+    if (result.failure() != null) {
+      result.failure().printStackTrace(System.out);
+      return 1;
+    }
+    System.out.printf("seed %d passed, digest %016x%n", seed, result.digest());
+    return 0;
+  }
+
+  private static void setLogLevel(Level level) {
+    ((Logger) LoggerFactory.getLogger(Logger.ROOT_LOGGER_NAME)).setLevel(level);
+  }
+}

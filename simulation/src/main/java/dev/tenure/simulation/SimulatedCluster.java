@@ -1,0 +1,165 @@
+package dev.tenure.simulation;
+
+/**
+ * A {@link Fleet} that runs the {@link Ledger} under the {@link Checker}, with the steps that
+ * scenarios are written in. Every step that waits runs the simulation, and so checks P1 to P6.
+ *
+ * <p>Set the system property {@code tenure.simulation.trace} to {@code true} to print each event.
+ */
+public final class SimulatedCluster {
+  /** Virtual time, and longer than the default recovery grace period. */
+  public static final Duration TIMEOUT = Duration.ofMinutes(15);
+
+  private final World world;
+  private final Checker checker;
+  private final Fleet fleet;
+  private int clientCount;
+
+  SimulatedCluster(World world, CoreConfig config) {
+    var bucket = new BucketStore(world);
+    this.world = world;
+    checker = new Checker(world, bucket);
+    fleet =
+        new Fleet(world, bucket, config, processId -> Ledger.createApplication(checker, processId));
+    fleet.setJournalObserver(checker.getSyncObserver());
+  }
+
+  /** Starts nodes with the default timeouts, and waits until their ensembles are complete. */
+  public static SimulatedCluster startNodes(int nodeCount, long seed) {
+    return startNodes(nodeCount, seed, SimulationConfigs.createDefaultConfig());
+  }
+
+  public static SimulatedCluster startNodes(int nodeCount, long seed, CoreConfig config) {
+    PrintStream traceOutput = Boolean.getBoolean("tenure.simulation.trace") ? System.out : null;
+    var cluster = new SimulatedCluster(new World(seed, traceOutput), config);
+    for (int index = 0; index < nodeCount; index++) {
+      cluster.fleet.addNode("zone-" + index % 3);
+    }
+    cluster.waitUntilSettled();
+    return cluster;
+  }
+
+  public Fleet getFleet() {
+    return fleet;
+  }
+
+  public Checker getChecker() {
+    return checker;
+  }
+
+  public List<SimulatedNode> getNodes() {
+    return fleet.getNodes();
+  }
+
+  public long getEventCount(String eventName) {
+    return world.getEventCounts().getOrDefault(eventName, 0L);
+  }
+
+  public void runFor(Duration duration) {
+    fleet.runFor(duration);
+  }
+
+  public void waitUntil(String description, BooleanSupplier condition) {
+    fleet.runUntil(description, condition, TIMEOUT);
+  }
+
+  public void waitUntilSettled() {
+    fleet.runUntilSettled(TIMEOUT);
+  }
+
+  /** Returns the virtual time that {@code steps} take. */
+  public Duration measureDuration(Runnable steps) {
+    long startNanos = world.getNowNanos();
+    steps.run();
+    return Duration.ofNanos(world.getNowNanos() - startNanos);
+  }
+
+  public SocketClient connectSocket(ObjectId objectId) {
+    return new SocketClient(fleet, checker, "socket-" + ++clientCount, objectId);
+  }
+
+  /** Creates a client whose requests go to one of {@code gateways}, or to any node if none. */
+  public HttpClient createHttpClient(ObjectId objectId, SimulatedNode... gateways) {
+    var client = new HttpClient(fleet, checker, "http-" + ++clientCount, objectId);
+    client.setNodeFilter(node -> gateways.length == 0 || List.of(gateways).contains(node));
+    return client;
+  }
+
+  /** Activates the object if necessary, and returns its owner. */
+  public SimulatedNode activateObject(ObjectId objectId) {
+    read(objectId);
+    IncarnationId owner = checker.readHead(objectId).owner();
+    return fleet.getReadyNodes().stream()
+        .filter(node -> node.getLogStatus().incarnation().equals(owner))
+        .findFirst()
+        .orElseThrow();
+  }
+
+  /** Returns the running nodes, other than {@code owner}, that store its log. */
+  public List<SimulatedNode> getFollowers(SimulatedNode owner) {
+    List<String> names = owner.getLogStatus().ensemble();
+    return getNodesExcept(owner).stream().filter(node -> names.contains(node.toString())).toList();
+  }
+
+  public List<SimulatedNode> getNodesExcept(SimulatedNode... excluded) {
+    return getNodes().stream().filter(node -> !List.of(excluded).contains(node)).toList();
+  }
+
+  public Observation writeAndWaitForAck(ObjectId objectId, SimulatedNode... gateways) {
+    HttpClient client = createHttpClient(objectId, gateways);
+    return waitForAnswer(onAnswer -> client.writeIdempotently(Command.Kind.WRITE, 0, 0, onAnswer));
+  }
+
+  public Observation writeAndWaitForAck(SocketClient socket) {
+    return waitForAnswer(onAnswer -> socket.write(Command.Kind.WRITE, 0, 0, onAnswer));
+  }
+
+  public Observation read(ObjectId objectId, SimulatedNode... gateways) {
+    return waitForAnswer(createHttpClient(objectId, gateways)::read);
+  }
+
+  public Observation waitForAnswer(Consumer<Consumer<Observation>> request) {
+    var answers = new ArrayList<Observation>();
+    request.accept(answers::add);
+    waitUntil("the request is answered", () -> !answers.isEmpty());
+    return answers.getFirst();
+  }
+
+  public boolean isInBucket(Observation write) {
+    return checker.isInBucket(write.execution());
+  }
+
+  public void startBucketOutage() {
+    getNodes().forEach(node -> node.getBucketFaults().outage = BucketFaults.Outage.ERROR);
+  }
+
+  public void endBucketOutage() {
+    getNodes().forEach(node -> node.getBucketFaults().outage = BucketFaults.Outage.NONE);
+  }
+
+  /** Blocks the links between {@code side} and all other nodes, in both directions. */
+  public void isolateNodes(SimulatedNode... side) {
+    List<Integer> inside = Stream.of(side).map(SimulatedNode::getIndex).toList();
+    List<Integer> outside = getNodesExcept(side).stream().map(SimulatedNode::getIndex).toList();
+    fleet.getNetwork().blockLinks(inside, outside);
+    fleet.getNetwork().blockLinks(outside, inside);
+  }
+
+  public void healNetwork() {
+    fleet.getNetwork().unblockLinks();
+  }
+
+  /** Kills the node and gives it an empty disk. Returns the old disk, which may come back. */
+  public DataDirectory crashNodeAndWipeDisk(SimulatedNode node) {
+    node.kill();
+    DataDirectory removed = node.getDirectory();
+    checker.getBudget().recordDamage(removed.getProcessIds());
+    node.setDirectory(fleet.createDataDirectory());
+    return removed;
+  }
+
+  /** Waits until nothing is left to recover, deliver or delete, and checks the bucket. */
+  public void checkFinalState() {
+    new QuiescenceCheck(fleet, checker, true).waitAndCheck(TIMEOUT);
+  }
+}

@@ -1,0 +1,47 @@
+package dev.tenure.simulation.check;
+
+/**
+ * Reads objects from the bucket alone. It runs in a world of its own, so a read takes no time and
+ * draws no random number in the simulation that it inspects.
+ */
+final class BucketInspector {
+  private final World world = new World(0, null);
+  private final BucketStore store;
+  private final HistoryReader reader;
+
+  BucketInspector(BucketStore store) {
+    this.store = store;
+    var process = new SimulatedProcess(world, "inspector");
+    var bucket = new SimulatedBucket(world, store, process, new BucketFaults(), new TrafficCounts());
+    var client =
+        new BucketClient(bucket, process, world.getRandom(), 64, BucketClient.Urgency.BACKGROUND);
+    this.reader = new HistoryReader(new HistoryStore(client, process, world.getRandom()));
+  }
+
+  Head readHead(ObjectKey objectKey) {
+    byte[] body = store.findBody(HistoryKeys.getHeadKey(objectKey));
+    return body == null ? Head.ABSENT : Head.decode(objectKey, body);
+  }
+
+  /** Restores the latest state, from the latest snapshot and the records after it. */
+  ObjectState restoreState(ObjectKey objectKey, Head head) {
+    var history = new History(objectKey, head.manifest());
+    return awaitResult(head, callback -> reader.readLatestState(history, callback));
+  }
+
+  List<WriteRecord> readAllRecords(ObjectKey objectKey, Head head) {
+    var history = new History(objectKey, head.manifest());
+    return awaitResult(head, callback -> reader.readRecords(history, 0, Long.MAX_VALUE, callback));
+  }
+
+  private <T> T awaitResult(Head head, Consumer<Consumer<HistoryResult<T>>> operation) {
+    var results = new ArrayList<HistoryResult<T>>();
+    operation.accept(results::add);
+    world.getQueue().runUntil(() -> !results.isEmpty(), Duration.ofMinutes(1).toNanos());
+    return switch (results.getFirst()) {
+      case HistoryResult.Success<T>(T value) -> value;
+      case HistoryResult.Failure<T> failure ->
+          throw new Violation("P5", "cannot restore %s: %s", head.id(), failure.message());
+    };
+  }
+}

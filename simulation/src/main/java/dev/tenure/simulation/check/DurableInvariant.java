@@ -1,0 +1,84 @@
+package dev.tenure.simulation.check;
+
+import com.github.luben.zstd.Zstd;
+import java.nio.ByteBuffer;
+
+/**
+ * P1: when a client sees a write, the write is synced on two disks or stored in the bucket.
+ *
+ * <p>It searches the stored bytes for each write's marker, and so trusts no parser and no counter
+ * of the code under test.
+ */
+final class DurableInvariant implements Invariant, Volume.SyncObserver {
+  private static final int ZSTD_MAGIC = 0x28b52ffd;
+  private static final int MARKER_BYTES = Long.BYTES + Integer.BYTES;
+
+  private final Map<Integer, Set<Volume>> volumesByExecution = new LinkedHashMap<>();
+  private final Set<Integer> executionsInBucket = new HashSet<>();
+
+  @Override
+  public void handleSynced(Volume volume, byte[] content) {
+    findMarkers(
+        content,
+        id -> volumesByExecution.computeIfAbsent(id, _ -> new LinkedHashSet<>()).add(volume));
+  }
+
+  @Override
+  public void checkBucketChange(
+      String key, byte @Nullable [] previousBody, byte @Nullable [] body) {
+    if (body == null || key.startsWith(Lease.PREFIX)) {
+      return;
+    }
+    var buffer = ByteBuffer.wrap(body);
+    for (int index = 0; index + Integer.BYTES <= body.length; index++) {
+      if (buffer.getInt(index) == ZSTD_MAGIC) {
+        int frameBytes = (int) Zstd.findFrameCompressedSize(body, index);
+        byte[] frame = Arrays.copyOfRange(body, index, index + frameBytes);
+        findMarkers(Zstd.decompress(frame), executionsInBucket::add);
+        index += frameBytes - 1;
+      }
+    }
+  }
+
+  @Override
+  public void checkObservation(Observation observation) {
+    Execution execution = observation.execution();
+    Set<Volume> volumes = volumesByExecution.getOrDefault(execution.getId(), Set.of());
+    if (!execution.isRoot() && volumes.size() < 2 && !isInBucket(execution)) {
+      throw new Violation(
+          "P1",
+          "%s saw %s, which is not in the bucket and is synced on %s",
+          observation.clientName(),
+          execution,
+          volumes);
+    }
+  }
+
+  boolean isInBucket(Execution execution) {
+    return executionsInBucket.contains(execution.getId());
+  }
+
+  boolean wasSyncedOn(Execution execution, Volume volume) {
+    return volumesByExecution.getOrDefault(execution.getId(), Set.of()).contains(volume);
+  }
+
+  /** Whether each write that {@code volume} has synced is in the bucket or on two other disks. */
+  boolean isRedundant(Volume volume) {
+    return volumesByExecution.entrySet().stream()
+        .allMatch(
+            entry ->
+                !entry.getValue().contains(volume)
+                    || entry.getValue().size() > 2
+                    || executionsInBucket.contains(entry.getKey()));
+  }
+
+  private static void findMarkers(byte[] content, IntConsumer onMarker) {
+    var buffer = ByteBuffer.wrap(content);
+    for (int index = 0; index + MARKER_BYTES <= content.length; index++) {
+      if (content[index] == (byte) (Execution.MARKER_MAGIC >>> 56)
+          && buffer.getLong(index) == Execution.MARKER_MAGIC) {
+        onMarker.accept(buffer.getInt(index + Long.BYTES));
+      }
+    }
+  }
+}

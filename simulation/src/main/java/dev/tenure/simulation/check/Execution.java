@@ -1,0 +1,121 @@
+package dev.tenure.simulation.check;
+
+/**
+ * One run of a write handler, whether or not it ever commits. Its parent is the execution whose
+ * state it read, so an object's executions form a tree, and a correct history is one path in it.
+ */
+public final class Execution {
+  /** Precedes an id in stored values, so that disks and bucket can be searched for a write. */
+  static final long MARKER_MAGIC = 0xf3c1_9d47_b58e_62a1L;
+
+  /** The key under which an object stores the marker of its last execution. */
+  public static final String MARKER_KEY = "last";
+
+  private final int id;
+  private final ObjectId objectId;
+  private final @Nullable Execution parent;
+  private final int depth;
+  private final Command command;
+  private final UUID processId;
+  private long stateHash;
+
+  Execution(
+      int id, ObjectId objectId, @Nullable Execution parent, Command command, UUID processId) {
+    this.id = id;
+    this.objectId = objectId;
+    this.parent = parent;
+    this.depth = parent == null ? 0 : parent.depth + 1;
+    this.command = command;
+    this.processId = processId;
+  }
+
+  public int getId() {
+    return id;
+  }
+
+  public ObjectId getObjectId() {
+    return objectId;
+  }
+
+  /** Whether this stands for the object before its first write. */
+  public boolean isRoot() {
+    return parent == null;
+  }
+
+  public Execution getParent() {
+    return Objects.requireNonNull(parent, "the root has no parent");
+  }
+
+  /** Returns the number of writes up to and including this one. */
+  public int getDepth() {
+    return depth;
+  }
+
+  public Command getCommand() {
+    return command;
+  }
+
+  /** Returns the process that ran the handler. */
+  public UUID getProcessId() {
+    return processId;
+  }
+
+  long getStateHash() {
+    return stateHash;
+  }
+
+  /** Records what the object's storage holds after this execution. */
+  public void recordState(Map<String, byte[]> entries) {
+    stateHash = hashState(entries);
+  }
+
+  /** Returns the stored value that identifies this execution. */
+  public byte[] createMarker() {
+    return new ByteWriter(12).writeLong(MARKER_MAGIC).writeInt(id).getBuffer();
+  }
+
+  /** Whether this execution is {@code other} or descends from it. */
+  public boolean includes(Execution other) {
+    return getAncestorAt(other.depth).equals(other);
+  }
+
+  /** Returns the first execution on the path to this one that {@code other} does not include. */
+  Execution findFirstMissingFrom(Execution other) {
+    Execution first = this;
+    while (!other.includes(first.getParent())) {
+      first = first.getParent();
+    }
+    return first;
+  }
+
+  /** Returns the nearest execution, from this one up, whose command matches. */
+  public @Nullable Execution findLast(Predicate<Command> predicate) {
+    for (Execution current = this; !current.isRoot(); current = current.getParent()) {
+      if (predicate.test(current.command)) {
+        return current;
+      }
+    }
+    return null;
+  }
+
+  static long hashState(Map<String, byte[]> entries) {
+    long hash = 0;
+    for (var entry : entries.entrySet()) {
+      hash += (entry.getKey().hashCode() * 0x9e3779b97f4a7c15L) ^ Arrays.hashCode(entry.getValue());
+    }
+    return hash;
+  }
+
+  private Execution getAncestorAt(int maxDepth) {
+    Execution current = this;
+    while (current.depth > maxDepth) {
+      current = current.getParent();
+    }
+    return current;
+  }
+
+  @Override
+  public String toString() {
+    return "execution %d (%s, write %d of %s)".formatted(id, command, depth, objectId);
+  }
+}

@@ -1,0 +1,63 @@
+package dev.tenure.simulation.check;
+
+/**
+ * P6: in every history, the commands of one origin apply once each, in order and without gaps; a
+ * command that was reported as refused is in none; and a repeat gets the first answer.
+ */
+final class OnceInvariant implements Invariant {
+  private record Answer(Execution execution, @Nullable Position position) {}
+
+  private final NoSilentLossInvariant losses;
+  private final Map<Command, Answer> answers = new HashMap<>();
+  private final Set<Command> refusedCommands = new LinkedHashSet<>();
+
+  OnceInvariant(NoSilentLossInvariant losses) {
+    this.losses = losses;
+  }
+
+  @Override
+  public void checkExecution(Execution execution) {
+    Command command = execution.getCommand();
+    // A loss at the receiver removes deliveries that the sender has already discarded.
+    if (command.origin().startsWith(Command.OUTBOX_ORIGIN_PREFIX) && losses.hasDeclaredLoss()) {
+      return;
+    }
+    Execution previous =
+        execution.getParent().findLast(other -> other.origin().equals(command.origin()));
+    long previousNumber = previous == null ? 0 : previous.getCommand().number();
+    if (previousNumber != command.previousNumber()) {
+      throw new Violation(
+          "P6",
+          "%s follows number %d of its origin, expected %d",
+          execution,
+          previousNumber,
+          command.previousNumber());
+    }
+  }
+
+  @Override
+  public void checkObservation(Observation observation) {
+    Command command = observation.acknowledgedCommand();
+    if (command == null) {
+      return;
+    } else if (!command.equals(observation.execution().getCommand())) {
+      throw new Violation("P6", "%s was answered with %s", command, observation.execution());
+    }
+    var answer = new Answer(observation.execution(), observation.position());
+    Answer first = answers.putIfAbsent(command, answer);
+    if (first != null && !first.equals(answer) && !losses.hasDeclaredLoss()) {
+      throw new Violation("P6", "a repeat was answered with %s after %s", answer, first);
+    }
+  }
+
+  void recordRefusal(Command command) {
+    refusedCommands.add(command);
+  }
+
+  void checkFinalHistory(Execution history) {
+    Execution refused = history.findLast(refusedCommands::contains);
+    if (refused != null) {
+      throw new Violation("P6", "%s was applied, but its client was told it was refused", refused);
+    }
+  }
+}

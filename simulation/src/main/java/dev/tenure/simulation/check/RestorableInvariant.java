@@ -1,0 +1,86 @@
+package dev.tenure.simulation.check;
+
+/**
+ * P5: each version of a head restores from the bucket alone, to a state that continues the one
+ * before it. Immutable keys are never rewritten, and heads and leases are never deleted.
+ */
+final class RestorableInvariant implements Invariant {
+  private final BucketInspector inspector;
+  private final ExecutionRegistry registry;
+  private final UniquePositionInvariant positions;
+  private final Map<ObjectId, Execution> restoredExecutions = new HashMap<>();
+
+  RestorableInvariant(
+      BucketInspector inspector, ExecutionRegistry registry, UniquePositionInvariant positions) {
+    this.inspector = inspector;
+    this.registry = registry;
+    this.positions = positions;
+  }
+
+  @Override
+  public void checkBucketChange(
+      String key, byte @Nullable [] previousBody, byte @Nullable [] body) {
+    if (body == null) {
+      if (key.startsWith(HistoryKeys.HEAD_PREFIX) || key.startsWith(Lease.PREFIX)) {
+        throw new Violation("P5", "%s was deleted", key);
+      }
+    } else if (key.startsWith(HistoryKeys.HEAD_PREFIX)) {
+      ObjectKey objectKey = HistoryKeys.parseHeadKey(key).orElseThrow();
+      Head previous = previousBody == null ? Head.ABSENT : Head.decode(objectKey, previousBody);
+      checkHeadChange(objectKey, previous, Head.decode(objectKey, body));
+    } else if (key.startsWith("history/") && previousBody != null) {
+      throw new Violation("P5", "%s was rewritten", key);
+    }
+  }
+
+  /** Returns the last execution in the object's head. */
+  Execution getRestoredExecution(ObjectId objectId) {
+    return restoredExecutions.getOrDefault(objectId, registry.resolveMarker(objectId, null));
+  }
+
+  /** Replays the whole history from its first record, and compares it with a normal restore. */
+  void checkWholeHistory(ObjectId objectId) {
+    ObjectKey objectKey = ObjectKey.of(objectId);
+    Head head = inspector.readHead(objectKey);
+    var replayed = new ObjectState();
+    for (WriteRecord record : inspector.readAllRecords(objectKey, head)) {
+      replayed.apply(record);
+      positions.checkPosition(record.position(), resolveState(objectId, replayed));
+    }
+    byte[] restored = encodeState(inspector.restoreState(objectKey, head));
+    if (!Arrays.equals(encodeState(replayed), restored)) {
+      throw new Violation("P5", "snapshot and records of %s give different states", objectId);
+    }
+  }
+
+  private void checkHeadChange(ObjectKey objectKey, Head previous, Head head) {
+    ObjectId objectId = Objects.requireNonNull(head.id());
+    boolean isNewClaim = head.owner() != null && !head.owner().equals(previous.owner());
+    if (head.epoch() < previous.epoch() + (isNewClaim ? 1 : 0)) {
+      throw new Violation(
+          "P3", "a claim of %s has epoch %d after %d", objectId, head.epoch(), previous.epoch());
+    }
+    if (head.getLastPosition().equals(previous.getLastPosition())) {
+      return;
+    }
+    Execution execution = resolveState(objectId, inspector.restoreState(objectKey, head));
+    positions.checkPosition(head.getLastPosition(), execution);
+    Execution earlier = getRestoredExecution(objectId);
+    if (!execution.includes(earlier)) {
+      throw new Violation("P5", "the head restores %s, which lacks %s", execution, earlier);
+    }
+    restoredExecutions.put(objectId, execution);
+  }
+
+  private Execution resolveState(ObjectId objectId, ObjectState state) {
+    var entries = new TreeMap<String, byte[]>();
+    state.scanPrefix("").forEachRemaining(entry -> entries.put(entry.key(), entry.value()));
+    Execution execution = registry.resolveMarker(objectId, entries.get(Execution.MARKER_KEY));
+    UniquePositionInvariant.checkState("the bucket", execution, entries);
+    return execution;
+  }
+
+  private static byte[] encodeState(ObjectState state) {
+    return state.snapshot().encode(Long.MAX_VALUE).getFirst();
+  }
+}

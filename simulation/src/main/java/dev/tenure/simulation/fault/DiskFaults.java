@@ -1,0 +1,124 @@
+package dev.tenure.simulation.fault;
+
+/** Faults of disks. Those that destroy data are skipped if they would exceed the fault budget. */
+final class DiskFaults {
+  private record Backup(
+      Map<String, byte[]> journalFiles, Map<String, byte[]> imageFiles) {}
+
+  private final Fleet fleet;
+  private final World world;
+  private final Checker checker;
+  private final FaultSchedule schedule;
+  private final ProcessFaults processes;
+  private final Map<DataDirectory, Backup> backups = new HashMap<>();
+
+  DiskFaults(Fleet fleet, Checker checker, FaultSchedule schedule, ProcessFaults processes) {
+    this.fleet = fleet;
+    this.world = fleet.getWorld();
+    this.checker = checker;
+    this.schedule = schedule;
+    this.processes = processes;
+  }
+
+  void wipe(SimulatedNode node) {
+    if (crashForDamage(node)) {
+      node.setDirectory(fleet.createDataDirectory());
+    }
+  }
+
+  /** Flips bits in synced data. The last write is spared: damage to it looks like a torn write. */
+  void corrupt(SimulatedNode node) {
+    Volume journal = node.getDirectory().getJournal();
+    List<Volume.Extent> extents = journal.getSyncedExtents();
+    if (extents.size() < 2 || !crashForDamage(node)) {
+      return;
+    }
+    Volume.Extent extent = world.drawElement(extents.subList(0, extents.size() - 1));
+    int offset = extent.offset() + world.getRandom().nextInt(extent.length());
+    boolean isInLastWrite =
+        extent.fileName().equals(extents.getLast().fileName())
+            && offset >= extents.getLast().offset();
+    if (!isInLastWrite && journal.listFiles().contains(extent.fileName())) {
+      journal.flipBit(extent.fileName(), offset);
+    }
+    Volume images = node.getDirectory().getImages();
+    for (String fileName : images.listFiles()) {
+      images.flipBit(fileName, world.getRandom().nextInt(images.getFileSize(fileName)));
+    }
+  }
+
+  /**
+   * Takes a backup, and restores it later. A rollback that no lease reveals counts as two faults,
+   * so it happens only if the disk holds no write that needs it.
+   */
+  void rollBack(SimulatedNode node) {
+    DataDirectory directory = node.getDirectory();
+    backups.putIfAbsent(
+        directory,
+        new Backup(
+            directory.getJournal().copyFiles(),
+            directory.getImages().copyFiles()));
+    schedule.runLater(500, 15_000, () -> restoreBackup(node, directory));
+  }
+
+  void slowDown(SimulatedNode node) {
+    Volume journal = node.getDirectory().getJournal();
+    journal.maxLatencyMillis = world.drawElement(List.of(50, 400, 4000));
+    schedule.runLater(500, 15_000, journal::clearFaults);
+  }
+
+  void fill(SimulatedNode node) {
+    DataDirectory directory = node.getDirectory();
+    for (Volume volume : List.of(directory.getJournal(), directory.getImages())) {
+      volume.capacityBytes = world.drawChance(0.5) ? volume.getUsedBytes() : 0;
+      schedule.runLater(2000, 20_000, volume::clearFaults);
+    }
+  }
+
+  void failSyncs(SimulatedNode node) {
+    DataDirectory directory = node.getDirectory();
+    for (Volume volume : List.of(directory.getJournal(), directory.getImages())) {
+      volume.failedSyncRate = world.drawElement(List.of(0.05, 0.3, 1.0));
+      schedule.runLater(200, 10_000, volume::clearFaults);
+    }
+  }
+
+  /** Replaces the disks of {@code nodes} with empty ones. Most of the old ones return later. */
+  void removeDisks(List<SimulatedNode> nodes) {
+    for (SimulatedNode node : nodes) {
+      DataDirectory removed = node.getDirectory();
+      replaceDisk(node, fleet.createDataDirectory());
+      if (world.drawChance(0.7)) {
+        schedule.runLater(8000, 40_000, () -> replaceDisk(node, removed));
+      }
+    }
+  }
+
+  private void replaceDisk(SimulatedNode node, DataDirectory replacement) {
+    processes.crash(node);
+    node.setDirectory(replacement);
+  }
+
+  private void restoreBackup(SimulatedNode node, DataDirectory directory) {
+    Backup backup = backups.remove(directory);
+    if (backup != null
+        && node.getDirectory().equals(directory)
+        && checker.isRedundant(directory.getJournal())
+        && crashForDamage(node)) {
+      directory.getJournal().replaceFiles(backup.journalFiles());
+      directory.getImages().replaceFiles(backup.imageFiles());
+    }
+  }
+
+  private boolean crashForDamage(SimulatedNode node) {
+    DataDirectory directory = node.getDirectory();
+    if (!checker.getBudget().allowsDamage(directory.getProcessIds())) {
+      return false;
+    }
+    world.countEvent(node, "simulated_disk_damage");
+    processes.crash(node);
+    checker.getBudget().recordDamage(directory.getProcessIds());
+    directory.markDamaged();
+    return true;
+  }
+}

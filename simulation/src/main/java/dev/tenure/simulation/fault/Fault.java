@@ -1,0 +1,33 @@
+package dev.tenure.simulation.fault;
+
+/** The kinds of fault that a seed can draw. Each ends by itself after a drawn duration. */
+public enum Fault {
+  CRASH,
+  /** Crashes the next node that takes a step of a recovery, after a drawn number of outputs. */
+  CRASH_DURING_RECOVERY,
+  /** Crashes all nodes, which return in any order and on each other's disks. */
+  MASS_RESTART,
+  /** A clean shutdown, after which the disk may be discarded. */
+  SHUTDOWN,
+  PAUSE,
+  WIPED_DISK,
+  /** A node loses its disk while the bucket is down. */
+  WIPED_DISK_IN_OUTAGE,
+  CORRUPT_DISK,
+  ROLLED_BACK_DISK,
+  SLOW_DISK,
+  FULL_DISK,
+  FAILED_SYNCS,
+  PARTITION,
+  ONE_WAY_PARTITION,
+  /** A node reaches neither its peers nor the bucket, but still its clients. */
+  ISOLATION,
+  LOSSY_NETWORK,
+  BUCKET_OUTAGE,
+  BUCKET_ERRORS,
+  CONFLICT_RUN,
+  CLOCK_JUMP,
+  SLOW_TURNS,
+  /** Beyond the budget: several disks vanish in a bucket outage, and may return late. */
+  MISSING_DISKS
+}

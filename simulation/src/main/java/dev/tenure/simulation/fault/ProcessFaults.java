@@ -1,0 +1,98 @@
+package dev.tenure.simulation.fault;
+
+/** Crashes, pauses and shutdowns. */
+final class ProcessFaults {
+  private static final Set<String> RECOVERY_EVENTS =
+      Set.of("lease_revoked", "recovery_started", "log_closed");
+
+  private final Fleet fleet;
+  private final World world;
+  private final FaultSchedule schedule;
+  private boolean isRecoveryCrashArmed;
+  private boolean hasEnded;
+
+  ProcessFaults(Fleet fleet, FaultSchedule schedule) {
+    this.fleet = fleet;
+    this.world = fleet.getWorld();
+    this.schedule = schedule;
+    for (SimulatedNode node : fleet.getNodes()) {
+      node.setEventListener(eventName -> handleEvent(node, eventName));
+    }
+  }
+
+  /** Ends the process, by a kill or a power loss, and starts one again later. */
+  void crash(SimulatedNode node) {
+    if (!node.isRunning()) {
+      return;
+    } else if (world.drawChance(0.5)) {
+      node.kill();
+    } else {
+      node.losePower();
+    }
+    startLater(node);
+  }
+
+  void crashAll() {
+    fleet.getNodes().forEach(this::crash);
+    for (SimulatedNode node : fleet.getNodes()) {
+      SimulatedNode other = world.drawElement(fleet.getNodes());
+      DataDirectory directory = node.getDirectory();
+      node.setDirectory(other.getDirectory());
+      other.setDirectory(directory);
+    }
+  }
+
+  void armRecoveryCrash(SimulatedNode firstVictim) {
+    isRecoveryCrashArmed = true;
+    crash(firstVictim);
+  }
+
+  void shutDown(SimulatedNode node) {
+    if (node.isReady()) {
+      node.shutDown(
+          () -> {
+            world.countEvent(node, "simulated_clean_exit");
+            // The fault budget is not charged: nothing may depend on this disk any more.
+            if (world.drawChance(0.5)) {
+              node.setDirectory(fleet.createDataDirectory());
+            }
+            startLater(node);
+          });
+    }
+  }
+
+  void pause(SimulatedNode node) {
+    schedule.runLater(50, 15_000, node.suspend(world.drawChance(0.7)));
+  }
+
+  void end() {
+    hasEnded = true;
+  }
+
+  private void startLater(SimulatedNode node) {
+    schedule.runLater(
+        world.drawChance(0.5) ? 10 : 1000,
+        hasEnded ? 1000 : 15_000,
+        () -> {
+          if (!node.isRunning()) {
+            node.start();
+          }
+        });
+  }
+
+  private void handleEvent(SimulatedNode node, String eventName) {
+    if (!isRecoveryCrashArmed || !RECOVERY_EVENTS.contains(eventName) || world.drawChance(0.5)) {
+      return;
+    }
+    isRecoveryCrashArmed = world.drawChance(0.3);
+    node.getTraffic()
+        .runAfterOutputs(
+            world.getRandom().nextInt(1, 16),
+            () -> {
+              if (!hasEnded) {
+                world.countEvent(node, "simulated_crash_in_recovery");
+                crash(node);
+              }
+            });
+  }
+}

@@ -1,0 +1,39 @@
+package dev.tenure.simulation.fleet;
+
+/** A node's disk, which can move to another machine, and the processes that have run on it. */
+public final class DataDirectory {
+  private final Volume journal;
+  private final Volume images;
+  private final List<UUID> processIds = new ArrayList<>();
+  private boolean isDamaged;
+
+  DataDirectory(Volume journal, Volume images) {
+    this.journal = journal;
+    this.images = images;
+  }
+
+  public Volume getJournal() {
+    return journal;
+  }
+
+  public Volume getImages() {
+    return images;
+  }
+
+  public List<UUID> getProcessIds() {
+    return Collections.unmodifiableList(processIds);
+  }
+
+  /** Whether the journal was ever corrupted or rolled back. */
+  public boolean isDamaged() {
+    return isDamaged;
+  }
+
+  public void markDamaged() {
+    isDamaged = true;
+  }
+
+  void addProcess(UUID processId) {
+    processIds.add(processId);
+  }
+}

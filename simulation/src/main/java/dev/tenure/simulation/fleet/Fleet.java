@@ -1,0 +1,105 @@
+package dev.tenure.simulation.fleet;
+
+/** Nodes that run the real {@link CoreNode} with any application, on one network and one bucket. */
+public final class Fleet {
+  private final World world;
+  private final BucketStore bucket;
+  private final SimulatedNetwork network;
+  private final CoreConfig config;
+  private final List<SimulatedNode> nodes = new ArrayList<>();
+  private Function<UUID, Application> applicationFactory;
+  private Volume.SyncObserver journalObserver = (_, _) -> {};
+  private int volumeCount;
+
+  /** {@code applicationFactory} gives the application of each new process, by its process id. */
+  public Fleet(
+      World world,
+      BucketStore bucket,
+      CoreConfig config,
+      Function<UUID, Application> applicationFactory) {
+    this.world = world;
+    this.bucket = bucket;
+    this.network = new SimulatedNetwork(world);
+    this.config = config;
+    this.applicationFactory = applicationFactory;
+  }
+
+  /** Sets the application of the processes that start from now on. */
+  public void setApplicationFactory(Function<UUID, Application> factory) {
+    applicationFactory = factory;
+  }
+
+  /** Sets the observer of the journal volumes that are created from now on. */
+  public void setJournalObserver(Volume.SyncObserver observer) {
+    journalObserver = observer;
+  }
+
+  /** Adds a machine with an empty disk, and starts a process on it. */
+  public SimulatedNode addNode(String zone) {
+    var node = new SimulatedNode(this, nodes.size(), zone);
+    nodes.add(node);
+    node.start();
+    return node;
+  }
+
+  public World getWorld() {
+    return world;
+  }
+
+  public BucketStore getBucket() {
+    return bucket;
+  }
+
+  public SimulatedNetwork getNetwork() {
+    return network;
+  }
+
+  public CoreConfig getConfig() {
+    return config;
+  }
+
+  public List<SimulatedNode> getNodes() {
+    return Collections.unmodifiableList(nodes);
+  }
+
+  public List<SimulatedNode> getRunningNodes() {
+    return nodes.stream().filter(SimulatedNode::isRunning).toList();
+  }
+
+  public List<SimulatedNode> getReadyNodes() {
+    return nodes.stream().filter(SimulatedNode::isReady).toList();
+  }
+
+  /** Runs until {@code condition} holds, or throws an error that names {@code description}. */
+  public void runUntil(String description, BooleanSupplier condition, Duration timeout) {
+    if (!world.getQueue().runUntil(condition, timeout.toNanos())) {
+      throw new AssertionError("progress: timeout after " + timeout + " waiting until " + description);
+    }
+  }
+
+  public void runFor(Duration duration) {
+    world.getQueue().runUntil(() -> false, duration.toNanos());
+  }
+
+  /** Runs until every running node is ready and has as many followers as the fleet allows. */
+  public void runUntilSettled(Duration timeout) {
+    int expectedSize = Math.min(3, getRunningNodes().size());
+    long deadlineNanos = world.getNowNanos() + timeout.toNanos();
+    for (SimulatedNode node : getRunningNodes()) {
+      runUntil(
+          node + " is ready with an ensemble of " + expectedSize,
+          () -> node.isReady() && node.getLogStatus().ensemble().size() == expectedSize,
+          Duration.ofNanos(deadlineNanos - world.getNowNanos()));
+    }
+  }
+
+  public DataDirectory createDataDirectory() {
+    String name = "disk-" + volumeCount++;
+    return new DataDirectory(
+        new Volume(world, name, journalObserver), new Volume(world, name + "-images", (_, _) -> {}));
+  }
+
+  Application createApplication(UUID processId) {
+    return applicationFactory.apply(processId);
+  }
+}

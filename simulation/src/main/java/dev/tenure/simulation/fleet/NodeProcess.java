@@ -1,0 +1,102 @@
+package dev.tenure.simulation.fleet;
+
+/** One start of a node: it wires the ports, loads the disk's identity and runs a {@link CoreNode}. */
+final class NodeProcess {
+  private static final long START_RETRY_NANOS = Duration.ofSeconds(1).toNanos();
+
+  final SimulatedProcess loop;
+  private final Fleet fleet;
+  private final SimulatedNode node;
+  private final String name;
+  private final SplittableRandom random;
+  private final SimulatedDisk journalDisk;
+  private final SimulatedDisk imageDisk;
+  private final Bucket bucket;
+  private final Set<Runnable> exitListeners = new LinkedHashSet<>();
+  private @Nullable NetworkEndpoint endpoint;
+  private @Nullable CoreNode core;
+
+  NodeProcess(Fleet fleet, SimulatedNode node, String name) {
+    World world = fleet.getWorld();
+    TrafficCounts traffic = node.getTraffic();
+    this.fleet = fleet;
+    this.node = node;
+    this.name = name;
+    loop = new SimulatedProcess(world, name);
+    random = world.getRandom().split();
+    journalDisk = new SimulatedDisk(world, node.getDirectory().getJournal(), loop, traffic);
+    imageDisk = new SimulatedDisk(world, node.getDirectory().getImages(), loop, traffic);
+    bucket = new SimulatedBucket(world, fleet.getBucket(), loop, node.getBucketFaults(), traffic);
+  }
+
+  void loadIdentity() {
+    DiskIdentity.load(
+        journalDisk,
+        bucket,
+        loop,
+        random,
+        result -> {
+          switch (result) {
+            case DiskIdentity.Loaded(DiskIdentity identity) -> startCore(identity);
+            case DiskIdentity.Refused(String reason) -> {
+              // A supervisor would start the process again.
+              fleet.getWorld().trace(loop, () -> "start refused: " + reason);
+              loop.post(START_RETRY_NANOS, this::loadIdentity);
+            }
+          }
+        });
+  }
+
+  @Nullable CoreNode getCore() {
+    return core;
+  }
+
+  int getConnectionCount() {
+    return endpoint == null ? 0 : endpoint.getConnectionCount();
+  }
+
+  Cancellable addExitListener(Runnable listener) {
+    exitListeners.add(listener);
+    return () -> exitListeners.remove(listener);
+  }
+
+  void setFrozen(boolean isFrozen) {
+    if (endpoint != null) {
+      fleet.getNetwork().setFrozen(endpoint, isFrozen);
+    }
+  }
+
+  void terminate(boolean hasPower) {
+    loop.terminate();
+    journalDisk.interrupt();
+    imageDisk.interrupt();
+    if (endpoint != null) {
+      fleet.getNetwork().removeEndpoint(endpoint, hasPower);
+    }
+    exitListeners.forEach(listener -> fleet.getWorld().schedule(1_000_000, listener));
+  }
+
+  private void startCore(DiskIdentity identity) {
+    UUID processId = RandomIds.createId(random);
+    String fingerprint = HexFormat.of().toHexDigits(random.nextLong());
+    var peer =
+        new Peer(processId, identity.diskId(), name, node.getZone(), name + ":1", fingerprint);
+    World world = fleet.getWorld();
+    world.trace(loop, () -> "process %s on %s".formatted(processId, node.getDirectory().getJournal()));
+    node.getDirectory().addProcess(processId);
+    endpoint = fleet.getNetwork().addEndpoint(node.getIndex(), peer, loop, node.getTraffic());
+    var ports =
+        new Ports(
+            loop,
+            random,
+            node::handleEvent,
+            endpoint,
+            journalDisk,
+            imageDisk,
+            bucket,
+            bucket,
+            bucket);
+    core = new CoreNode(ports, peer, fleet.getConfig(), fleet.createApplication(processId));
+    core.start();
+  }
+}

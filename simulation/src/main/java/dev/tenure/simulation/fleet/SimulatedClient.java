@@ -1,0 +1,107 @@
+package dev.tenure.simulation.fleet;
+
+import dev.tenure.client.protocol.ClientSession;
+
+/** Runs the Java client's {@link ClientSession} over sockets to ready nodes, chosen at random. */
+public final class SimulatedClient implements SessionTransport {
+  private final Fleet fleet;
+  private final World world;
+  private final Function<ClientFrame.Hello, Router.SessionRequest> requestFactory;
+  private final ClientSession session;
+  private Predicate<SimulatedNode> nodeFilter = _ -> true;
+  private String clientId = "";
+  private @Nullable SimulatedSocket socket;
+  private Cancellable connectTimer = Cancellable.NONE;
+
+  /** Connects shortly. {@code requestFactory} stands for the gateway's authorization. */
+  public SimulatedClient(
+      Fleet fleet,
+      Function<ClientFrame.Hello, Router.SessionRequest> requestFactory,
+      SessionListener listener) {
+    this.fleet = fleet;
+    this.world = fleet.getWorld();
+    this.requestFactory = requestFactory;
+    this.session = new ClientSession(this, listener, true);
+    reconnect(0);
+  }
+
+  public ClientSession getSession() {
+    return session;
+  }
+
+  public String getClientId() {
+    return clientId;
+  }
+
+  /** Restricts the nodes that later sockets connect to. */
+  public void setNodeFilter(Predicate<SimulatedNode> filter) {
+    nodeFilter = filter;
+  }
+
+  /** Breaks the socket, with whatever is in flight on it, and connects again after the delay. */
+  public void breakSocket(long delayMillis) {
+    reconnect(delayMillis);
+    session.handleDisconnected("the socket was closed");
+  }
+
+  @Override
+  public long getTimeMillis() {
+    return world.getWallMillis();
+  }
+
+  @Override
+  public String createClientId() {
+    clientId = "c" + HexFormat.of().toHexDigits(world.getRandom().nextInt());
+    return clientId;
+  }
+
+  @Override
+  public void requestFlush() {
+    world.schedule(0, this::flush);
+  }
+
+  @Override
+  public void schedule(long delayMillis, Runnable task) {
+    world.schedule(delayMillis * 1_000_000, task);
+  }
+
+  @Override
+  public void reconnect(long minimumDelayMillis) {
+    disconnect();
+    long delayNanos = minimumDelayMillis * 1_000_000 + world.drawNanos(1, 200);
+    connectTimer = world.schedule(delayNanos, this::connect);
+  }
+
+  @Override
+  public void disconnect() {
+    connectTimer.cancel();
+    if (socket != null) {
+      socket.closeFromClient();
+      socket = null;
+    }
+  }
+
+  private void connect() {
+    List<SimulatedNode> nodes = fleet.getReadyNodes().stream().filter(nodeFilter).toList();
+    if (nodes.isEmpty()) {
+      reconnect(200);
+      return;
+    }
+    SimulatedNode node = world.drawElement(nodes);
+    world.trace(clientId, () -> "connects to " + node);
+    socket =
+        new SimulatedSocket(world, node, requestFactory, this::handleFrame, () -> breakSocket(0));
+    session.handleConnected("");
+  }
+
+  private void handleFrame(ServerFrame frame) {
+    world.trace(clientId, () -> "receives " + frame);
+    session.handleFrame(frame);
+  }
+
+  private void flush() {
+    for (ClientFrame frame = session.pollFrame(); frame != null; frame = session.pollFrame()) {
+      Objects.requireNonNull(socket).sendFromClient(frame);
+    }
+  }
+}

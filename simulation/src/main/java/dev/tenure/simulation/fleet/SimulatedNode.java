@@ -1,0 +1,174 @@
+package dev.tenure.simulation.fleet;
+
+import dev.tenure.core.endpoint.Outcome;
+
+/** A machine with a disk, on which one process runs at a time. Each start has a new name. */
+public final class SimulatedNode {
+  private final Fleet fleet;
+  private final int index;
+  private final String zone;
+  private final BucketFaults bucketFaults = new BucketFaults();
+  private final TrafficCounts traffic = new TrafficCounts();
+  private DataDirectory directory;
+  private Consumer<String> eventListener = _ -> {};
+  private @Nullable NodeProcess process;
+  private int startCount;
+
+  SimulatedNode(Fleet fleet, int index, String zone) {
+    this.fleet = fleet;
+    this.index = index;
+    this.zone = zone;
+    this.directory = fleet.createDataDirectory();
+  }
+
+  /** Returns the machine's number in the {@link SimulatedNetwork}. */
+  public int getIndex() {
+    return index;
+  }
+
+  public String getZone() {
+    return zone;
+  }
+
+  public BucketFaults getBucketFaults() {
+    return bucketFaults;
+  }
+
+  public TrafficCounts getTraffic() {
+    return traffic;
+  }
+
+  public DataDirectory getDirectory() {
+    return directory;
+  }
+
+  /** Replaces the disk of a stopped node. */
+  public void setDirectory(DataDirectory newDirectory) {
+    checkStopped();
+    directory = newDirectory;
+  }
+
+  /** Sets what is told of each event that the core records. */
+  public void setEventListener(Consumer<String> listener) {
+    eventListener = listener;
+  }
+
+  public boolean isRunning() {
+    return process != null;
+  }
+
+  public boolean isReady() {
+    CoreNode core = process == null ? null : process.getCore();
+    return core != null && core.isReady();
+  }
+
+  public SimulatedProcess getLoop() {
+    return getProcess().loop;
+  }
+
+  public CoreNode getCore() {
+    return Objects.requireNonNull(getProcess().getCore(), "the core has not started");
+  }
+
+  public LogStatus getLogStatus() {
+    return Objects.requireNonNull(getCore().getClusterStatus().log(), "the node has no log");
+  }
+
+  public int getConnectionCount() {
+    return getProcess().getConnectionCount();
+  }
+
+  public void start() {
+    checkStopped();
+    process = new NodeProcess(fleet, this, "n" + index + "." + startCount++);
+    process.loadIdentity();
+  }
+
+  /** Ends the process as SIGKILL does: peers are refused, and unsynced writes stay in the cache. */
+  public void kill() {
+    terminate("killed", true);
+  }
+
+  /** Cuts the power: peers hear nothing, and any unsynced write may be lost. */
+  public void losePower() {
+    terminate("lost power", false);
+    directory.getJournal().losePower();
+    directory.getImages().losePower();
+  }
+
+  /** Starts a clean shutdown of a ready node. {@code onStopped} runs only if it completes. */
+  public void shutDown(Runnable onStopped) {
+    CoreNode core = getCore();
+    Runnable exit =
+        () -> {
+          terminate("exited", true);
+          onStopped.run();
+        };
+    getLoop().runTask(() -> core.shutDown(() -> getLoop().post(0, exit)));
+  }
+
+  /**
+   * Stops the loop, and returns what continues it.
+   *
+   * @param stopsHeartbeats true as with SIGSTOP; false as with a loop that is stuck
+   */
+  public Runnable suspend(boolean stopsHeartbeats) {
+    NodeProcess suspended = getProcess();
+    suspended.loop.suspend();
+    suspended.setFrozen(stopsHeartbeats);
+    return () -> {
+      suspended.setFrozen(false);
+      suspended.loop.resume();
+    };
+  }
+
+  /** Sends an HTTP request to a ready node. The outcome is "unknown" if the process ends first. */
+  public void submitRequest(
+      ObjectId objectId, Invocation.Http request, Consumer<Outcome.Final> callback) {
+    var error = HostError.of(ErrorCode.OUTCOME_UNKNOWN, "the connection to the node was lost");
+    Cancellable exitListener =
+        addExitListener(() -> callback.accept(new Outcome.Failed(error, null)));
+    World world = fleet.getWorld();
+    Router router = getCore().getRouter();
+    Router.OutcomeCallback onOutcome =
+        (outcome, _) -> {
+          if (isRunning()) {
+            exitListener.cancel();
+            world.schedule(world.drawNanos(0.1, 5), () -> callback.accept(outcome));
+          }
+        };
+    getLoop().post(world.drawNanos(0.1, 5), () -> router.submitRequest(objectId, request, onOutcome));
+  }
+
+  /** Runs {@code listener} shortly after the current process has ended. */
+  Cancellable addExitListener(Runnable listener) {
+    return getProcess().addExitListener(listener);
+  }
+
+  void handleEvent(String eventName) {
+    fleet.getWorld().countEvent(this, eventName);
+    eventListener.accept(eventName);
+  }
+
+  private void terminate(String cause, boolean hasPower) {
+    NodeProcess ended = getProcess();
+    fleet.getWorld().trace(ended.loop, () -> cause);
+    process = null;
+    ended.terminate(hasPower);
+  }
+
+  private NodeProcess getProcess() {
+    return Objects.requireNonNull(process, "the node is not running");
+  }
+
+  private void checkStopped() {
+    if (process != null) {
+      throw new IllegalStateException(this + " is running");
+    }
+  }
+
+  @Override
+  public String toString() {
+    return process == null ? "n" + index : process.loop.toString();
+  }
+}

@@ -1,0 +1,104 @@
+package dev.tenure.simulation.fleet;
+
+/** Configurations with timeouts and sizes so small that a short run reaches every threshold. */
+public final class SimulationConfigs {
+  private SimulationConfigs() {}
+
+  /**
+   * Draws each threshold from {@code world}.
+   *
+   * @param recoveryGrace how long a recovery waits for missing disks (R10)
+   */
+  public static CoreConfig drawConfig(World world, Duration recoveryGrace) {
+    return new CoreConfig(
+        drawClusterConfig(world, recoveryGrace),
+        drawActivationConfig(world),
+        drawActorConfig(world),
+        new RoutingConfig(
+            "",
+            Duration.ofSeconds(drawOneOf(world, 3, 30)),
+            Duration.ofMillis(100),
+            drawOneOf(world, 2 << 10, 1 << 20, 1 << 20),
+            drawOneOf(world, 1 << 10, 2 << 20),
+            drawOneOf(world, 1 << 10, 4 << 20)));
+  }
+
+  /** Returns the default configuration with small journal files, which are held in memory. */
+  public static CoreConfig createDefaultConfig() {
+    ClusterConfig cluster = ClusterConfig.createDefault();
+    return new CoreConfig(
+        new ClusterConfig(
+            cluster.applicationVersion(),
+            cluster.leaseDuration(),
+            cluster.recoveryGrace(),
+            cluster.suspicionTimeout(),
+            cluster.segmentInterval(),
+            cluster.maxSegmentBytes(),
+            cluster.targetLogBytes(),
+            cluster.targetLogAge(),
+            cluster.maxLogBytes(),
+            256 << 10),
+        ActivationConfig.createDefault(),
+        ActorConfig.createDefault(),
+        RoutingConfig.createDefault());
+  }
+
+  private static ClusterConfig drawClusterConfig(World world, Duration recoveryGrace) {
+    int targetLogBytes = drawOneOf(world, 2 << 10, 16 << 10, 1 << 20);
+    return new ClusterConfig(
+        "simulation",
+        Duration.ofSeconds(drawOneOf(world, 3, 5, 10)),
+        recoveryGrace,
+        Duration.ofMillis(drawOneOf(world, 400, 1000)),
+        Duration.ofMillis(drawOneOf(world, 200, 1000, 3000)),
+        drawOneOf(world, 600, 4 << 10, 16 << 20),
+        targetLogBytes,
+        Duration.ofSeconds(drawOneOf(world, 2, 10, 600)),
+        4L * targetLogBytes,
+        drawOneOf(world, 8 << 10, 32 << 10));
+  }
+
+  private static ActivationConfig drawActivationConfig(World world) {
+    return new ActivationConfig(
+        Duration.ofMillis(drawOneOf(world, 300, 1500, 4000)),
+        Duration.ofSeconds(drawOneOf(world, 2, 10)),
+        Duration.ofMillis(250),
+        Duration.ofMillis(drawOneOf(world, 0, 300, 2000)),
+        null,
+        drawOneOf(world, 500, 4 << 10, 1 << 20),
+        1L << 30,
+        drawOneOf(world, 0, 4 << 10, 1 << 20, 1 << 20),
+        new HistoryConfig(
+            drawOneOf(world, 0, 600, 32 << 10),
+            drawOneOf(world, 0, 2 << 10, 1 << 20),
+            drawOneOf(world, 1 << 10, 1 << 20),
+            drawOneOf(world, 1 << 10, 1 << 20),
+            drawOneOf(world, 1 << 10, 8 << 10),
+            drawOneOf(world, 2, 8),
+            drawOneOf(world, 2, 4, 64),
+            drawOneOf(world, 2, 128)),
+        world.drawChance(0.5)
+            ? PlacementConfig.createDefault()
+            : new PlacementConfig(Duration.ofSeconds(1), 0.25, 1, 1, Duration.ofSeconds(1), 2));
+  }
+
+  private static ActorConfig drawActorConfig(World world) {
+    ActorConfig actor = ActorConfig.createDefault();
+    return new ActorConfig(
+        actor.maxObjectStateBytes(),
+        drawOneOf(world, 4, actor.maxMailboxCount()),
+        actor.maxMailboxBytes(),
+        actor.maxNodeMailboxBytes(),
+        drawOneOf(world, 4 << 10, 16 << 20),
+        drawOneOf(world, 200, 128 << 10),
+        Duration.ofMinutes(1),
+        actor.taskTimeout(),
+        Duration.ofMillis(100),
+        Duration.ofSeconds(drawOneOf(world, 1, 3)),
+        Duration.ofSeconds(2));
+  }
+
+  private static int drawOneOf(World world, int... values) {
+    return values[world.getRandom().nextInt(values.length)];
+  }
+}

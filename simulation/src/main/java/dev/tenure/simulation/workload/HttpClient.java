@@ -1,0 +1,146 @@
+package dev.tenure.simulation.workload;
+
+import static dev.tenure.wire.Outcome.REFUSED;
+import dev.tenure.core.endpoint.Outcome;
+
+/**
+ * Sends HTTP requests to one object with the last position that it has seen, and reports each
+ * answer to the checker. It has one request in flight.
+ */
+public final class HttpClient {
+  private final Fleet fleet;
+  private final Checker checker;
+  private final String name;
+  private final ObjectId objectId;
+  private Predicate<SimulatedNode> nodeFilter = _ -> true;
+  private @Nullable Position lastPosition;
+  private int commandCount;
+  private boolean isBusy;
+
+  public HttpClient(Fleet fleet, Checker checker, String name, ObjectId objectId) {
+    this.fleet = fleet;
+    this.checker = checker;
+    this.name = name;
+    this.objectId = objectId;
+  }
+
+  public boolean isBusy() {
+    return isBusy;
+  }
+
+  /** Restricts the nodes that later requests go to. */
+  public void setNodeFilter(Predicate<SimulatedNode> filter) {
+    nodeFilter = filter;
+  }
+
+  /** Reads until there is an answer. */
+  public void read(Consumer<Observation> onAnswer) {
+    new Exchange(null, null, 0, onAnswer).send();
+  }
+
+  /** Writes under an idempotency key until there is an answer, and then {@code repeatCount} times. */
+  public void writeIdempotently(
+      Command.Kind kind, int argument, int repeatCount, Consumer<Observation> onAnswer) {
+    Command command = createCommand(kind, argument);
+    new Exchange(command, command.origin(), repeatCount, onAnswer).send();
+  }
+
+  /** Writes without a key, and so tries only once. */
+  public void writeOnce(Command.Kind kind, int argument) {
+    new Exchange(createCommand(kind, argument), null, 0, _ -> {}).send();
+  }
+
+  private Command createCommand(Command.Kind kind, int argument) {
+    return new Command(name + "-" + ++commandCount, 1, 0, kind, argument, 20);
+  }
+
+  private final class Exchange {
+    private final @Nullable Command command;
+    private final @Nullable String idempotencyKey;
+    private final Consumer<Observation> onAnswer;
+    private final List<Execution> expected = checker.getObservedLeaves(objectId);
+    private int repeatCount;
+
+    Exchange(
+        @Nullable Command command,
+        @Nullable String idempotencyKey,
+        int repeatCount,
+        Consumer<Observation> onAnswer) {
+      this.command = command;
+      this.idempotencyKey = idempotencyKey;
+      this.repeatCount = repeatCount;
+      this.onAnswer = onAnswer;
+    }
+
+    void send() {
+      isBusy = true;
+      List<SimulatedNode> nodes = fleet.getReadyNodes().stream().filter(nodeFilter).toList();
+      if (nodes.isEmpty()) {
+        sendLater();
+        return;
+      }
+      var request =
+          new Invocation.Http(
+              Principal.ANONYMOUS,
+              command == null ? "GET" : "POST",
+              "",
+              "",
+              List.of(),
+              command == null ? new byte[0] : command.encode(),
+              idempotencyKey,
+              lastPosition);
+      SimulatedNode node = fleet.getWorld().drawElement(nodes);
+      fleet.getWorld().trace(name, () -> "sends %s for %s to %s".formatted(command, objectId, node));
+      node.submitRequest(objectId, request, this::handleOutcome);
+    }
+
+    private void sendLater() {
+      isBusy = true;
+      fleet.getWorld().schedule(fleet.getWorld().drawNanos(20, 500), this::send);
+    }
+
+    private void handleOutcome(Outcome.Final outcome) {
+      fleet.getWorld().trace(name, () -> "receives " + outcome);
+      isBusy = false;
+      switch (outcome) {
+        case Outcome.Answered answer -> handleAnswer(answer);
+        case Outcome.Diverged _ -> {
+          checker.recordDivergence(name);
+          lastPosition = null;
+          handleFailure(true);
+        }
+        case Outcome.Failed(HostError error, _) when error.isRetryable() ->
+            handleFailure(error.outcome() == REFUSED);
+        case Outcome.Failed failed ->
+            throw new Violation("progress", "a request of %s failed: %s", name, failed);
+      }
+    }
+
+    private void handleAnswer(Outcome.Answered answer) {
+      if (lastPosition == null || answer.position().sequence() > lastPosition.sequence()) {
+        lastPosition = answer.position();
+      }
+      Execution execution = checker.resolveMarker(objectId, answer.body());
+      var observation = new Observation(name, execution, answer.position(), expected, command);
+      checker.recordObservation(observation);
+      if (repeatCount-- > 0) {
+        sendLater();
+      } else {
+        onAnswer.accept(observation);
+      }
+    }
+
+    private void handleFailure(boolean isRefused) {
+      if (command == null || idempotencyKey != null) {
+        sendLater();
+      } else if (isRefused) {
+        checker.recordRefusal(command);
+      }
+    }
+  }
+
+  @Override
+  public String toString() {
+    return name + " of " + objectId;
+  }
+}

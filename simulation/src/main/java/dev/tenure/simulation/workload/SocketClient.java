@@ -1,0 +1,145 @@
+package dev.tenure.simulation.workload;
+
+import dev.tenure.wire.Outcome;
+/** A {@code tenure.v1} client of one object, which reports all that it sees to the checker. */
+public final class SocketClient implements SessionListener {
+  private final Checker checker;
+  private final String name;
+  private final ObjectId objectId;
+  private final SimulatedClient client;
+  private String origin = "";
+  private long lastNumber;
+  private long lastAppliedNumber;
+  private int divergenceCount;
+  private @Nullable Execution mirroredExecution;
+
+  public SocketClient(Fleet fleet, Checker checker, String name, ObjectId objectId) {
+    this.checker = checker;
+    this.name = name;
+    this.objectId = objectId;
+    this.client =
+        new SimulatedClient(
+            fleet,
+            hello -> new Router.SessionRequest(objectId, Principal.ANONYMOUS, "", "", hello),
+            this);
+  }
+
+  public ObjectId getObjectId() {
+    return objectId;
+  }
+
+  public SimulatedClient getClient() {
+    return client;
+  }
+
+  public int getPendingCallCount() {
+    return client.getSession().getPendingCallCount();
+  }
+
+  public int getDivergenceCount() {
+    return divergenceCount;
+  }
+
+  /** Whether the subscription has delivered {@code execution}. */
+  public boolean hasMirrored(Execution execution) {
+    return mirroredExecution != null && mirroredExecution.includes(execution);
+  }
+
+  /** Sends a write. {@code onAcknowledged} runs only if it is confirmed. */
+  public void write(
+      Command.Kind kind, int argument, int paddingBytes, Consumer<Observation> onAcknowledged) {
+    if (!origin.equals(client.getClientId())) {
+      origin = client.getClientId();
+      lastAppliedNumber = 0;
+    }
+    var command = new Command(origin, ++lastNumber, lastAppliedNumber, kind, argument, paddingBytes);
+    if (kind != Command.Kind.REFUSE) {
+      lastAppliedNumber = lastNumber;
+    }
+    List<Execution> expected = checker.getObservedLeaves(objectId);
+    client
+        .getSession()
+        .send(command.encode(), result -> handleWriteResult(command, expected, result, onAcknowledged));
+  }
+
+  public void query() {
+    List<Execution> expected = checker.getObservedLeaves(objectId);
+    Consumer<CallResult> onResult =
+        result -> {
+          if (!(result instanceof CallResult.Success(Position position, byte[] reply))) {
+            throw new Violation("progress", "a query of %s failed: %s", name, result);
+          }
+          observe(reply, position, expected, null);
+        };
+    client.getSession().query(new byte[0], onResult);
+  }
+
+  public void close() {
+    client.disconnect();
+    client.getSession().handleDisconnected("the client has finished");
+  }
+
+  @Override
+  public void onFrame(ServerFrame frame) {
+    Mirror mirror = client.getSession().findMirror("");
+    if (frame instanceof ServerFrame.Message(byte[] payload)) {
+      observe(payload, null, List.of(), null);
+    } else if (mirror != null
+        && (frame instanceof ServerFrame.Change || frame instanceof ServerFrame.Synced)) {
+      mirroredExecution =
+          checker.recordMirror(name, objectId, mirror.getPosition(), mirror.getEntries());
+    }
+  }
+
+  @Override
+  public void onDiverged(Position survivingPosition) {
+    divergenceCount++;
+    mirroredExecution = null;
+    checker.recordDivergence(name);
+  }
+
+  @Override
+  public void onProtocolViolation(String description) {
+    throw new Violation("protocol", "%s: %s", name, description);
+  }
+
+  @Override
+  public void onFailed(HostError error) {
+    throw new Violation("progress", "the session of %s ended: %s", name, error);
+  }
+
+  private void handleWriteResult(
+      Command command,
+      List<Execution> expected,
+      CallResult result,
+      Consumer<Observation> onAcknowledged) {
+    switch (result) {
+      case CallResult.Success(Position position, byte[] reply) ->
+          onAcknowledged.accept(observe(reply, position, expected, command));
+      case CallResult.Rejected(Position position, HostError error)
+          when error.code().equals(Ledger.REFUSAL_CODE) -> {
+        observe(HexFormat.of().parseHex(error.message()), position, expected, null);
+        checker.recordRefusal(command);
+      }
+      case CallResult.Failed(HostError error) when error.hasCode(ErrorCode.HISTORY_DIVERGED) -> {
+        if (error.outcome() == Outcome.REFUSED) {
+          checker.recordRefusal(command);
+        }
+      }
+      default -> throw new Violation("progress", "%s of %s failed: %s", command, name, result);
+    }
+  }
+
+  private Observation observe(
+      byte[] marker, @Nullable Position position, List<Execution> expected, @Nullable Command command) {
+    Execution execution = checker.resolveMarker(objectId, marker);
+    var observation = new Observation(name, execution, position, expected, command);
+    checker.recordObservation(observation);
+    return observation;
+  }
+
+  @Override
+  public String toString() {
+    return name + " (" + client.getClientId() + ") of " + objectId;
+  }
+}
