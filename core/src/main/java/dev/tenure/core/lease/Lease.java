@@ -1,7 +1,5 @@
 package dev.tenure.core.lease;
 
-import com.fasterxml.jackson.annotation.JsonAutoDetect;
-import com.fasterxml.jackson.annotation.JsonAutoDetect.Visibility;
 import dev.tenure.core.bucket.Json;
 import dev.tenure.core.log.LogPoint;
 import dev.tenure.core.model.IncarnationId;
@@ -27,7 +25,6 @@ import org.jspecify.annotations.Nullable;
  * @param uploaded every slot from the floor up to it holds a segment of the owner
  * @param closure present from CLOSED on
  */
-@JsonAutoDetect(getterVisibility = Visibility.NONE, isGetterVisibility = Visibility.NONE)
 public record Lease(
     IncarnationId incarnation,
     Peer owner,
