@@ -1,5 +1,23 @@
 package dev.tenure.simulation;
 
+import dev.tenure.simulation.check.Checker;
+import dev.tenure.simulation.check.Command;
+import dev.tenure.simulation.fleet.DataDirectory;
+import java.time.Duration;
+import dev.tenure.simulation.check.Execution;
+import dev.tenure.simulation.fleet.Fleet;
+import dev.tenure.core.model.IncarnationId;
+import dev.tenure.core.lease.Lease;
+import dev.tenure.simulation.workload.Ledger;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import dev.tenure.api.ObjectId;
+import java.util.Objects;
+import dev.tenure.core.segment.Segment;
+import dev.tenure.simulation.fleet.SimulatedNode;
+import java.util.stream.Stream;
+import java.util.function.Supplier;
+import dev.tenure.simulation.check.Violation;
 /**
  * What a fleet reaches by itself once faults and traffic have ended: every object is released,
  * every dead log is drained, all alarms and messages are delivered, and no garbage is left.

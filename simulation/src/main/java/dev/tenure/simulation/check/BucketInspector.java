@@ -1,5 +1,25 @@
 package dev.tenure.simulation.check;
 
+import java.util.ArrayList;
+import dev.tenure.core.bucket.BucketClient;
+import dev.tenure.simulation.port.BucketFaults;
+import dev.tenure.simulation.port.BucketStore;
+import java.util.function.Consumer;
+import java.time.Duration;
+import dev.tenure.core.history.Head;
+import dev.tenure.core.history.History;
+import dev.tenure.core.history.HistoryKeys;
+import dev.tenure.core.history.HistoryReader;
+import dev.tenure.core.history.HistoryResult;
+import dev.tenure.core.history.HistoryStore;
+import java.util.List;
+import dev.tenure.core.model.ObjectKey;
+import dev.tenure.core.state.ObjectState;
+import dev.tenure.simulation.port.SimulatedBucket;
+import dev.tenure.simulation.port.SimulatedProcess;
+import dev.tenure.simulation.port.TrafficCounts;
+import dev.tenure.simulation.port.World;
+import dev.tenure.core.state.WriteRecord;
 /**
  * Reads objects from the bucket alone. It runs in a world of its own, so a read takes no time and
  * draws no random number in the simulation that it inspects.

@@ -1,5 +1,16 @@
 package dev.tenure.simulation.check;
 
+import dev.tenure.simulation.port.BucketStore;
+import dev.tenure.core.history.Head;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import dev.tenure.api.ObjectId;
+import dev.tenure.core.model.ObjectKey;
+import dev.tenure.api.Position;
+import java.util.UUID;
+import dev.tenure.simulation.port.Volume;
+import dev.tenure.simulation.port.World;
 /** Passes what handlers, clients, disks and the bucket do to every {@link Invariant}. */
 public final class Checker {
   private final World world;
@@ -138,7 +149,7 @@ public final class Checker {
   }
 
   private void checkLostWrite(Execution write, List<Volume> intactVolumes) {
-    if (readHead(write.getObjectId()).losses().isEmpty()) {
+    if (readHead(write.getObjectId()).claim().losses().isEmpty()) {
       throw new Violation("P4", "%s is lost, but its head has no loss entry", write);
     }
     for (Volume volume : intactVolumes) {

@@ -1,5 +1,15 @@
 package dev.tenure.simulation.check;
 
+import java.util.Arrays;
+import java.util.HashSet;
+import java.util.function.IntConsumer;
+import dev.tenure.core.lease.Lease;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import java.util.Set;
+import dev.tenure.simulation.port.Volume;
 import com.github.luben.zstd.Zstd;
 import java.nio.ByteBuffer;
 

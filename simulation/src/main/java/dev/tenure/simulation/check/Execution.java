@@ -1,5 +1,13 @@
 package dev.tenure.simulation.check;
 
+import java.util.Arrays;
+import dev.tenure.wire.ByteWriter;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import dev.tenure.api.ObjectId;
+import java.util.Objects;
+import java.util.function.Predicate;
+import java.util.UUID;
 /**
  * One run of a write handler, whether or not it ever commits. Its parent is the execution whose
  * state it read, so an object's executions form a tree, and a correct history is one path in it.

@@ -1,5 +1,14 @@
 package dev.tenure.simulation.check;
 
+import java.util.ArrayList;
+import dev.tenure.wire.ByteReader;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import dev.tenure.api.ObjectId;
+import java.util.UUID;
 /** All executions, and for each object the newest ones that clients have observed. */
 final class ExecutionRegistry {
   private static final Command ROOT_COMMAND = Command.createWrite("root", 0);

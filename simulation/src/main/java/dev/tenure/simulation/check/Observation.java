@@ -1,5 +1,8 @@
 package dev.tenure.simulation.check;
 
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import dev.tenure.api.Position;
 /**
  * A client learned that an object's state is that of {@code execution}.
  *

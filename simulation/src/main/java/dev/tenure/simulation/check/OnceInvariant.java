@@ -1,5 +1,11 @@
 package dev.tenure.simulation.check;
 
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import dev.tenure.api.Position;
+import java.util.Set;
 /**
  * P6: in every history, the commands of one origin apply once each, in order and without gaps; a
  * command that was reported as refused is in none; and a repeat gets the first answer.

@@ -1,5 +1,14 @@
 package dev.tenure.simulation.fault;
 
+import dev.tenure.simulation.check.Checker;
+import dev.tenure.simulation.fleet.DataDirectory;
+import dev.tenure.simulation.fleet.Fleet;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import dev.tenure.simulation.fleet.SimulatedNode;
+import dev.tenure.simulation.port.Volume;
+import dev.tenure.simulation.port.World;
 /** Faults of disks. Those that destroy data are skipped if they would exceed the fault budget. */
 final class DiskFaults {
   private record Backup(

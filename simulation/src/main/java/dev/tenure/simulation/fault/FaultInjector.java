@@ -1,5 +1,15 @@
 package dev.tenure.simulation.fault;
 
+import java.util.ArrayList;
+import dev.tenure.core.port.Cancellable;
+import dev.tenure.simulation.check.Checker;
+import java.time.Duration;
+import dev.tenure.simulation.fleet.Fleet;
+import java.util.List;
+import java.util.Locale;
+import dev.tenure.simulation.fleet.SimulatedNode;
+import dev.tenure.simulation.port.SimulatedProcess;
+import dev.tenure.simulation.port.World;
 /**
  * Starts faults at random times. Each run enables only some kinds, so that a rare kind is frequent
  * in some runs, and faults often come in close succession, so that they meet a recovery.

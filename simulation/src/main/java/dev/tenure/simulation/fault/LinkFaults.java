@@ -1,5 +1,12 @@
 package dev.tenure.simulation.fault;
 
+import dev.tenure.simulation.port.BucketFaults;
+import java.util.function.Consumer;
+import dev.tenure.simulation.fleet.Fleet;
+import java.util.List;
+import dev.tenure.simulation.port.SimulatedNetwork;
+import dev.tenure.simulation.fleet.SimulatedNode;
+import dev.tenure.simulation.port.World;
 /** Faults between nodes, and between nodes and the bucket. */
 final class LinkFaults {
   private static final List<BucketFaults.Outage> OUTAGES =

@@ -1,5 +1,18 @@
 package dev.tenure.simulation.fleet;
 
+import dev.tenure.core.actor.Application;
+import java.util.ArrayList;
+import java.util.function.BooleanSupplier;
+import dev.tenure.simulation.port.BucketStore;
+import java.util.Collections;
+import dev.tenure.core.CoreConfig;
+import java.time.Duration;
+import java.util.function.Function;
+import java.util.List;
+import dev.tenure.simulation.port.SimulatedNetwork;
+import java.util.UUID;
+import dev.tenure.simulation.port.Volume;
+import dev.tenure.simulation.port.World;
 /** Nodes that run the real {@link CoreNode} with any application, on one network and one bucket. */
 public final class Fleet {
   private final World world;

@@ -1,5 +1,20 @@
 package dev.tenure.simulation.fleet;
 
+import dev.tenure.simulation.port.BucketFaults;
+import dev.tenure.core.port.Cancellable;
+import java.util.function.Consumer;
+import dev.tenure.core.CoreNode;
+import dev.tenure.wire.ErrorCode;
+import dev.tenure.wire.HostError;
+import dev.tenure.core.endpoint.Invocation;
+import dev.tenure.core.replication.LogStatus;
+import org.jspecify.annotations.Nullable;
+import dev.tenure.api.ObjectId;
+import java.util.Objects;
+import dev.tenure.core.routing.Router;
+import dev.tenure.simulation.port.SimulatedProcess;
+import dev.tenure.simulation.port.TrafficCounts;
+import dev.tenure.simulation.port.World;
 import dev.tenure.core.endpoint.Outcome;
 
 /** A machine with a disk, on which one process runs at a time. Each start has a new name. */

@@ -1,5 +1,7 @@
 package dev.tenure.simulation.port;
 
+import java.util.HashSet;
+import java.util.Set;
 import dev.tenure.core.port.Bucket;
 import java.util.ArrayList;
 import java.util.Arrays;

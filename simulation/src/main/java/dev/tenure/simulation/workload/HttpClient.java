@@ -1,5 +1,21 @@
 package dev.tenure.simulation.workload;
 
+import dev.tenure.simulation.check.Checker;
+import dev.tenure.simulation.check.Command;
+import java.util.function.Consumer;
+import dev.tenure.simulation.check.Execution;
+import dev.tenure.simulation.fleet.Fleet;
+import dev.tenure.wire.HostError;
+import dev.tenure.core.endpoint.Invocation;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import dev.tenure.api.ObjectId;
+import dev.tenure.simulation.check.Observation;
+import dev.tenure.api.Position;
+import java.util.function.Predicate;
+import dev.tenure.api.Principal;
+import dev.tenure.simulation.fleet.SimulatedNode;
+import dev.tenure.simulation.check.Violation;
 import static dev.tenure.wire.Outcome.REFUSED;
 import dev.tenure.core.endpoint.Outcome;
 

@@ -1,5 +1,26 @@
 package dev.tenure.simulation.workload;
 
+import dev.tenure.api.Alarm;
+import dev.tenure.core.actor.Application;
+import java.util.Arrays;
+import dev.tenure.simulation.check.Checker;
+import dev.tenure.simulation.check.Command;
+import dev.tenure.api.Connection;
+import dev.tenure.api.DurableObject;
+import dev.tenure.simulation.check.Execution;
+import java.util.HexFormat;
+import dev.tenure.api.KeyRange;
+import java.util.Map;
+import dev.tenure.api.Message;
+import dev.tenure.api.ObjectContext;
+import dev.tenure.core.actor.ObjectDefinition;
+import dev.tenure.api.ObjectId;
+import dev.tenure.api.RefusedException;
+import dev.tenure.api.Request;
+import dev.tenure.api.Response;
+import dev.tenure.api.Storage;
+import java.util.TreeMap;
+import java.util.UUID;
 /**
  * The simulated application. Each write stores the marker of its {@link Execution} under {@link
  * Execution#MARKER_KEY} and answers with it, so every answer, broadcast and mirror identifies one exact state.

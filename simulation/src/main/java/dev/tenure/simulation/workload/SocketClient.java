@@ -1,5 +1,26 @@
 package dev.tenure.simulation.workload;
 
+import dev.tenure.client.protocol.CallResult;
+import dev.tenure.simulation.check.Checker;
+import dev.tenure.simulation.check.Command;
+import java.util.function.Consumer;
+import dev.tenure.wire.ErrorCode;
+import dev.tenure.simulation.check.Execution;
+import dev.tenure.simulation.fleet.Fleet;
+import java.util.HexFormat;
+import dev.tenure.wire.HostError;
+import java.util.List;
+import dev.tenure.client.protocol.Mirror;
+import org.jspecify.annotations.Nullable;
+import dev.tenure.api.ObjectId;
+import dev.tenure.simulation.check.Observation;
+import dev.tenure.api.Position;
+import dev.tenure.api.Principal;
+import dev.tenure.core.routing.Router;
+import dev.tenure.wire.ServerFrame;
+import dev.tenure.client.protocol.SessionListener;
+import dev.tenure.simulation.fleet.SimulatedClient;
+import dev.tenure.simulation.check.Violation;
 import dev.tenure.wire.Outcome;
 /** A {@code tenure.v1} client of one object, which reports all that it sees to the checker. */
 public final class SocketClient implements SessionListener {

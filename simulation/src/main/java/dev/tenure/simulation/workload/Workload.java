@@ -1,5 +1,16 @@
 package dev.tenure.simulation.workload;
 
+import java.util.ArrayList;
+import dev.tenure.core.port.Cancellable;
+import dev.tenure.simulation.check.Checker;
+import dev.tenure.simulation.check.Command;
+import java.time.Duration;
+import dev.tenure.simulation.check.Execution;
+import dev.tenure.simulation.fleet.Fleet;
+import java.util.List;
+import dev.tenure.api.ObjectId;
+import dev.tenure.simulation.check.Observation;
+import dev.tenure.simulation.port.World;
 /** Random, uneven traffic on a few objects, with bursts, reconnects and idle periods. */
 public final class Workload {
   private static final int MAX_PENDING_CALLS = 12;
