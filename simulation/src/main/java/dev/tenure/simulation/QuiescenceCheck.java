@@ -1,23 +1,24 @@
 package dev.tenure.simulation;
 
+import dev.tenure.api.ObjectId;
+import dev.tenure.core.lease.Lease;
+import dev.tenure.core.model.IncarnationId;
+import dev.tenure.core.segment.Segment;
 import dev.tenure.simulation.check.Checker;
 import dev.tenure.simulation.check.Command;
-import dev.tenure.simulation.fleet.DataDirectory;
-import java.time.Duration;
 import dev.tenure.simulation.check.Execution;
-import dev.tenure.simulation.fleet.Fleet;
-import dev.tenure.core.model.IncarnationId;
-import dev.tenure.core.lease.Lease;
-import dev.tenure.simulation.workload.Ledger;
-import java.util.List;
-import org.jspecify.annotations.Nullable;
-import dev.tenure.api.ObjectId;
-import java.util.Objects;
-import dev.tenure.core.segment.Segment;
-import dev.tenure.simulation.fleet.SimulatedNode;
-import java.util.stream.Stream;
-import java.util.function.Supplier;
 import dev.tenure.simulation.check.Violation;
+import dev.tenure.simulation.fleet.DataDirectory;
+import dev.tenure.simulation.fleet.Fleet;
+import dev.tenure.simulation.fleet.SimulatedNode;
+import dev.tenure.simulation.workload.Ledger;
+import java.time.Duration;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
 /**
  * What a fleet reaches by itself once faults and traffic have ended: every object is released,
  * every dead log is drained, all alarms and messages are delivered, and no garbage is left.
@@ -95,12 +96,14 @@ final class QuiescenceCheck {
     SimulatedNode owner = findNode(lease.incarnation());
     if (owner != null && lease.state() != Lease.State.ACTIVE) {
       return owner + " still uses a lease that is " + lease.state();
-    } else if (owner != null && lease.ensemble().size() < Math.min(3, fleet.getReadyNodes().size())) {
+    } else if (owner != null
+        && lease.ensemble().size() < Math.min(3, fleet.getReadyNodes().size())) {
       return "the ensemble of " + owner + " is incomplete: " + lease.ensemble();
     } else if (owner != null && owner.getLogStatus().retainedBytes() > 0) {
       return "the floor of " + owner + " is not at the end: " + owner.getLogStatus();
     } else if (owner == null && lease.state() != Lease.State.DRAINED && isListed(lease)) {
-      return "the lease %s of %s is %s".formatted(lease.incarnation(), lease.owner(), lease.state());
+      return "the lease %s of %s is %s"
+          .formatted(lease.incarnation(), lease.owner(), lease.state());
     }
     for (String key : fleet.getBucket().listKeys(Segment.getPrefix(lease.incarnation()))) {
       if (!Segment.decode(key, fleet.getBucket().getBody(key)).run().entries().isEmpty()
@@ -111,11 +114,14 @@ final class QuiescenceCheck {
     return null;
   }
 
-  /** A process that ends before it writes its member key leaves an empty lease that nobody finds. */
+  /**
+   * A process that ends before it writes its member key leaves an empty lease that nobody finds.
+   */
   private boolean isListed(Lease lease) {
     String incarnation = lease.incarnation().toString();
     return lease.state() != Lease.State.ACTIVE
-        || fleet.getBucket().listKeys("members/").stream().anyMatch(key -> key.contains(incarnation));
+        || fleet.getBucket().listKeys("members/").stream()
+            .anyMatch(key -> key.contains(incarnation));
   }
 
   private @Nullable String findDiskDefect(SimulatedNode node) {
@@ -128,7 +134,8 @@ final class QuiescenceCheck {
     int copyCount = node.getCore().getClusterStatus().copyCount();
     List<String> files = node.getDirectory().getJournal().listFiles();
     if (copyCount != expectedCopyCount) {
-      return "%s keeps %d copies of logs, expected %d".formatted(node, copyCount, expectedCopyCount);
+      return "%s keeps %d copies of logs, expected %d"
+          .formatted(node, copyCount, expectedCopyCount);
     }
     // One more file holds the disk's identity.
     return files.size() > MAX_JOURNAL_FILES + 1 ? node + " keeps the files " + files : null;

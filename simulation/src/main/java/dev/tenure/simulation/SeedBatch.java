@@ -4,11 +4,11 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
-import java.util.stream.Stream;
 import java.util.TreeMap;
 import java.util.concurrent.ForkJoinPool;
 import java.util.concurrent.ForkJoinTask;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.Stream;
 
 /** Runs a range of seeds on several threads, and adds up their results. */
 public final class SeedBatch {
@@ -34,7 +34,10 @@ public final class SeedBatch {
           }
         };
     try (var pool = new ForkJoinPool(threadCount)) {
-      Stream.generate(() -> pool.submit(worker)).limit(threadCount).toList().forEach(ForkJoinTask::join);
+      Stream.generate(() -> pool.submit(worker))
+          .limit(threadCount)
+          .toList()
+          .forEach(ForkJoinTask::join);
     }
     return batch;
   }
@@ -51,7 +54,8 @@ public final class SeedBatch {
   public synchronized String formatEventCounts() {
     var text = new StringBuilder("%-44s %9s %12s%n".formatted("event", "seeds", "occurrences"));
     seedCountsByEvent.forEach(
-        (name, seeds) -> text.append("%-44s %9d %12d%n".formatted(name, seeds, eventCounts.get(name))));
+        (name, seeds) ->
+            text.append("%-44s %9d %12d%n".formatted(name, seeds, eventCounts.get(name))));
     return text.toString();
   }
 

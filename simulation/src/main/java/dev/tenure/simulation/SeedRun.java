@@ -1,18 +1,19 @@
 package dev.tenure.simulation;
 
-import dev.tenure.simulation.port.BucketFaults;
-import dev.tenure.simulation.check.Checker;
 import dev.tenure.core.CoreConfig;
-import java.time.Duration;
+import dev.tenure.simulation.check.Checker;
 import dev.tenure.simulation.fault.FaultInjector;
 import dev.tenure.simulation.fleet.Fleet;
+import dev.tenure.simulation.fleet.SimulationConfigs;
+import dev.tenure.simulation.port.BucketFaults;
+import dev.tenure.simulation.port.World;
+import dev.tenure.simulation.workload.Workload;
+import java.io.PrintStream;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
-import java.io.PrintStream;
-import dev.tenure.simulation.fleet.SimulationConfigs;
-import dev.tenure.simulation.workload.Workload;
-import dev.tenure.simulation.port.World;
+
 /**
  * One random run: the seed draws the fleet, its configuration, the traffic and the faults. After
  * the faults have ended, every client must be answered and the fleet must become quiescent.

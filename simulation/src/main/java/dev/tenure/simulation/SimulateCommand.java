@@ -24,9 +24,15 @@ public final class SimulateCommand {
   @Command(name = "seeds", description = "Runs many seeds, and counts the rare paths they reach.")
   int runSeeds(
       @Parameters(paramLabel = "COUNT") long count,
-      @Option(names = "--first", defaultValue = "1", description = "The first seed.") long firstSeed,
-      @Option(names = "--threads", defaultValue = "0", description = "0 uses all cores.") int threadCount,
-      @Option(names = "--max-failures", defaultValue = "20", description = "Stops at this many failed seeds.") int maxFailureCount) {
+      @Option(names = "--first", defaultValue = "1", description = "The first seed.")
+          long firstSeed,
+      @Option(names = "--threads", defaultValue = "0", description = "0 uses all cores.")
+          int threadCount,
+      @Option(
+              names = "--max-failures",
+              defaultValue = "20",
+              description = "Stops at this many failed seeds.")
+          int maxFailureCount) {
     int threads = threadCount > 0 ? threadCount : Runtime.getRuntime().availableProcessors();
     SeedBatch batch = SeedBatch.run(firstSeed, count, threads, maxFailureCount);
     System.out.println(batch.formatEventCounts() + batch.formatSummary());

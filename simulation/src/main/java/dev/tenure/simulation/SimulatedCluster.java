@@ -1,28 +1,29 @@
 package dev.tenure.simulation;
 
-import java.util.ArrayList;
-import java.util.function.BooleanSupplier;
-import dev.tenure.simulation.port.BucketFaults;
-import dev.tenure.simulation.port.BucketStore;
+import dev.tenure.api.ObjectId;
+import dev.tenure.core.CoreConfig;
+import dev.tenure.core.model.IncarnationId;
 import dev.tenure.simulation.check.Checker;
 import dev.tenure.simulation.check.Command;
-import java.util.function.Consumer;
-import dev.tenure.core.CoreConfig;
-import dev.tenure.simulation.fleet.DataDirectory;
-import java.time.Duration;
-import dev.tenure.simulation.fleet.Fleet;
-import dev.tenure.simulation.workload.HttpClient;
-import dev.tenure.core.model.IncarnationId;
-import dev.tenure.simulation.workload.Ledger;
-import java.util.List;
-import dev.tenure.api.ObjectId;
 import dev.tenure.simulation.check.Observation;
-import java.io.PrintStream;
+import dev.tenure.simulation.fleet.DataDirectory;
+import dev.tenure.simulation.fleet.Fleet;
 import dev.tenure.simulation.fleet.SimulatedNode;
 import dev.tenure.simulation.fleet.SimulationConfigs;
-import dev.tenure.simulation.workload.SocketClient;
-import java.util.stream.Stream;
+import dev.tenure.simulation.port.BucketFaults;
+import dev.tenure.simulation.port.BucketStore;
 import dev.tenure.simulation.port.World;
+import dev.tenure.simulation.workload.HttpClient;
+import dev.tenure.simulation.workload.Ledger;
+import dev.tenure.simulation.workload.SocketClient;
+import java.io.PrintStream;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+
 /**
  * A {@link Fleet} that runs the {@link Ledger} under the {@link Checker}, with the steps that
  * scenarios are written in. Every step that waits runs the simulation, and so checks P1 to P6.

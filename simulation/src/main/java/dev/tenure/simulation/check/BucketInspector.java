@@ -1,25 +1,26 @@
 package dev.tenure.simulation.check;
 
-import java.util.ArrayList;
 import dev.tenure.core.bucket.BucketClient;
-import dev.tenure.simulation.port.BucketFaults;
-import dev.tenure.simulation.port.BucketStore;
-import java.util.function.Consumer;
-import java.time.Duration;
 import dev.tenure.core.history.Head;
 import dev.tenure.core.history.History;
 import dev.tenure.core.history.HistoryKeys;
 import dev.tenure.core.history.HistoryReader;
 import dev.tenure.core.history.HistoryResult;
 import dev.tenure.core.history.HistoryStore;
-import java.util.List;
 import dev.tenure.core.model.ObjectKey;
 import dev.tenure.core.state.ObjectState;
+import dev.tenure.core.state.WriteRecord;
+import dev.tenure.simulation.port.BucketFaults;
+import dev.tenure.simulation.port.BucketStore;
 import dev.tenure.simulation.port.SimulatedBucket;
 import dev.tenure.simulation.port.SimulatedProcess;
 import dev.tenure.simulation.port.TrafficCounts;
 import dev.tenure.simulation.port.World;
-import dev.tenure.core.state.WriteRecord;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+
 /**
  * Reads objects from the bucket alone. It runs in a world of its own, so a read takes no time and
  * draws no random number in the simulation that it inspects.
@@ -32,7 +33,8 @@ final class BucketInspector {
   BucketInspector(BucketStore store) {
     this.store = store;
     var process = new SimulatedProcess(world, "inspector");
-    var bucket = new SimulatedBucket(world, store, process, new BucketFaults(), new TrafficCounts());
+    var bucket =
+        new SimulatedBucket(world, store, process, new BucketFaults(), new TrafficCounts());
     var client =
         new BucketClient(bucket, process, world.getRandom(), 64, BucketClient.Urgency.BACKGROUND);
     this.reader = new HistoryReader(new HistoryStore(client, process, world.getRandom()));

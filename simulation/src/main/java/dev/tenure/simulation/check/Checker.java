@@ -1,16 +1,17 @@
 package dev.tenure.simulation.check;
 
-import dev.tenure.simulation.port.BucketStore;
-import dev.tenure.core.history.Head;
-import java.util.List;
-import java.util.Map;
-import org.jspecify.annotations.Nullable;
 import dev.tenure.api.ObjectId;
-import dev.tenure.core.model.ObjectKey;
 import dev.tenure.api.Position;
-import java.util.UUID;
+import dev.tenure.core.history.Head;
+import dev.tenure.core.model.ObjectKey;
+import dev.tenure.simulation.port.BucketStore;
 import dev.tenure.simulation.port.Volume;
 import dev.tenure.simulation.port.World;
+import java.util.List;
+import java.util.Map;
+import java.util.UUID;
+import org.jspecify.annotations.Nullable;
+
 /** Passes what handlers, clients, disks and the bucket do to every {@link Invariant}. */
 public final class Checker {
   private final World world;

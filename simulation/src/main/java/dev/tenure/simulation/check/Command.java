@@ -2,6 +2,7 @@ package dev.tenure.simulation.check;
 
 import dev.tenure.wire.ByteReader;
 import dev.tenure.wire.ByteWriter;
+
 /**
  * A request for one write, as clients, alarms and outboxes send it to the simulated application.
  *

@@ -1,17 +1,17 @@
 package dev.tenure.simulation.check;
 
+import com.github.luben.zstd.Zstd;
+import dev.tenure.core.lease.Lease;
+import dev.tenure.simulation.port.Volume;
+import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.HashSet;
-import java.util.function.IntConsumer;
-import dev.tenure.core.lease.Lease;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
 import java.util.Set;
-import dev.tenure.simulation.port.Volume;
-import com.github.luben.zstd.Zstd;
-import java.nio.ByteBuffer;
+import java.util.function.IntConsumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * P1: when a client sees a write, the write is synced on two disks or stored in the bucket.

@@ -1,13 +1,14 @@
 package dev.tenure.simulation.check;
 
-import java.util.Arrays;
-import dev.tenure.wire.ByteWriter;
-import java.util.Map;
-import org.jspecify.annotations.Nullable;
 import dev.tenure.api.ObjectId;
+import dev.tenure.wire.ByteWriter;
+import java.util.Arrays;
+import java.util.Map;
 import java.util.Objects;
-import java.util.function.Predicate;
 import java.util.UUID;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
 /**
  * One run of a write handler, whether or not it ever commits. Its parent is the execution whose
  * state it read, so an object's executions form a tree, and a correct history is one path in it.

@@ -1,14 +1,15 @@
 package dev.tenure.simulation.check;
 
-import java.util.ArrayList;
+import dev.tenure.api.ObjectId;
 import dev.tenure.wire.ByteReader;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
-import dev.tenure.api.ObjectId;
 import java.util.UUID;
+import org.jspecify.annotations.Nullable;
+
 /** All executions, and for each object the newest ones that clients have observed. */
 final class ExecutionRegistry {
   private static final Command ROOT_COMMAND = Command.createWrite("root", 0);
@@ -39,7 +40,9 @@ final class ExecutionRegistry {
     return List.copyOf(roots.keySet());
   }
 
-  /** Returns the observed executions without an observed descendant: one, unless writes are lost. */
+  /**
+   * Returns the observed executions without an observed descendant: one, unless writes are lost.
+   */
   List<Execution> getObservedLeaves(ObjectId objectId) {
     return observedLeaves.getOrDefault(objectId, List.of());
   }

@@ -1,15 +1,16 @@
 package dev.tenure.simulation.check;
 
+import dev.tenure.core.lease.Lease;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.HashSet;
-import dev.tenure.core.lease.Lease;
 import java.util.List;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.UUID;
+import org.jspecify.annotations.Nullable;
+
 /**
  * Decides whether the damage to disks is within the fault budget: no log that is still open has
  * more than one member whose disk was wiped, corrupted or rolled back since it joined.

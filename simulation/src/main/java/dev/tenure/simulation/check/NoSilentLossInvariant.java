@@ -1,14 +1,15 @@
 package dev.tenure.simulation.check;
 
+import dev.tenure.core.lease.Lease;
 import dev.tenure.simulation.port.BucketStore;
 import java.util.HashMap;
 import java.util.HashSet;
-import dev.tenure.core.lease.Lease;
 import java.util.List;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
 import java.util.Set;
 import java.util.UUID;
+import org.jspecify.annotations.Nullable;
+
 /**
  * P4: a write that a client saw is lost only if a loss record names the log that held it, and that
  * client is told before it sees another history. Within the fault budget no loss is declared.

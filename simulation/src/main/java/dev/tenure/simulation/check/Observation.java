@@ -1,8 +1,9 @@
 package dev.tenure.simulation.check;
 
+import dev.tenure.api.Position;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
-import dev.tenure.api.Position;
+
 /**
  * A client learned that an object's state is that of {@code execution}.
  *

@@ -1,11 +1,12 @@
 package dev.tenure.simulation.check;
 
+import dev.tenure.api.Position;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
-import dev.tenure.api.Position;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
 /**
  * P6: in every history, the commands of one origin apply once each, in order and without gaps; a
  * command that was reported as refused is in none; and a repeat gets the first answer.

@@ -1,18 +1,19 @@
 package dev.tenure.simulation.check;
 
-import java.util.Arrays;
-import java.util.HashMap;
+import dev.tenure.api.ObjectId;
 import dev.tenure.core.history.Head;
 import dev.tenure.core.history.HistoryKeys;
 import dev.tenure.core.lease.Lease;
-import java.util.Map;
-import org.jspecify.annotations.Nullable;
-import dev.tenure.api.ObjectId;
 import dev.tenure.core.model.ObjectKey;
 import dev.tenure.core.state.ObjectState;
+import dev.tenure.core.state.WriteRecord;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
-import dev.tenure.core.state.WriteRecord;
+import org.jspecify.annotations.Nullable;
+
 /**
  * P5: each version of a head restores from the bucket alone, to a state that continues the one
  * before it. Immutable keys are never rewritten, and heads and leases are never deleted.

@@ -1,9 +1,10 @@
 package dev.tenure.simulation.check;
 
-import java.util.HashMap;
-import java.util.Map;
 import dev.tenure.api.ObjectId;
 import dev.tenure.api.Position;
+import java.util.HashMap;
+import java.util.Map;
+
 /** P3: a position names one state of an object, for every client and in the bucket. */
 final class UniquePositionInvariant implements Invariant {
   private record ObjectPosition(ObjectId objectId, Position position) {}

@@ -3,16 +3,16 @@ package dev.tenure.simulation.fault;
 import dev.tenure.simulation.check.Checker;
 import dev.tenure.simulation.fleet.DataDirectory;
 import dev.tenure.simulation.fleet.Fleet;
-import java.util.HashMap;
-import java.util.List;
-import java.util.Map;
 import dev.tenure.simulation.fleet.SimulatedNode;
 import dev.tenure.simulation.port.Volume;
 import dev.tenure.simulation.port.World;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
 /** Faults of disks. Those that destroy data are skipped if they would exceed the fault budget. */
 final class DiskFaults {
-  private record Backup(
-      Map<String, byte[]> journalFiles, Map<String, byte[]> imageFiles) {}
+  private record Backup(Map<String, byte[]> journalFiles, Map<String, byte[]> imageFiles) {}
 
   private final Fleet fleet;
   private final World world;
@@ -64,9 +64,7 @@ final class DiskFaults {
     DataDirectory directory = node.getDirectory();
     backups.putIfAbsent(
         directory,
-        new Backup(
-            directory.getJournal().copyFiles(),
-            directory.getImages().copyFiles()));
+        new Backup(directory.getJournal().copyFiles(), directory.getImages().copyFiles()));
     schedule.runLater(500, 15_000, () -> restoreBackup(node, directory));
   }
 

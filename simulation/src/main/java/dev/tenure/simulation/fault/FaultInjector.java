@@ -1,15 +1,16 @@
 package dev.tenure.simulation.fault;
 
-import java.util.ArrayList;
 import dev.tenure.core.port.Cancellable;
 import dev.tenure.simulation.check.Checker;
-import java.time.Duration;
 import dev.tenure.simulation.fleet.Fleet;
-import java.util.List;
-import java.util.Locale;
 import dev.tenure.simulation.fleet.SimulatedNode;
 import dev.tenure.simulation.port.SimulatedProcess;
 import dev.tenure.simulation.port.World;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+
 /**
  * Starts faults at random times. Each run enables only some kinds, so that a rare kind is frequent
  * in some runs, and faults often come in close succession, so that they meet a recovery.
@@ -86,7 +87,8 @@ public final class FaultInjector {
       case FULL_DISK -> disks.fill(node);
       case FAILED_SYNCS -> disks.failSyncs(node);
       case PARTITION -> links.partition(drawNodesWith(node, 0.2), true, world.drawChance(0.6));
-      case ONE_WAY_PARTITION -> links.partition(drawNodesWith(node, 0.2), false, world.drawChance(0.6));
+      case ONE_WAY_PARTITION ->
+          links.partition(drawNodesWith(node, 0.2), false, world.drawChance(0.6));
       case ISOLATION -> {
         List<SimulatedNode> side = drawNodesWith(node, 0.15);
         links.partition(side, true, true);

@@ -1,8 +1,9 @@
 package dev.tenure.simulation.fault;
 
+import dev.tenure.simulation.port.World;
 import java.util.LinkedHashSet;
 import java.util.Set;
-import dev.tenure.simulation.port.World;
+
 /** The timers that end the active faults. All can be ended at once. */
 final class FaultSchedule {
   private final World world;

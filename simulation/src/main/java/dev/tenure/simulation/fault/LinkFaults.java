@@ -1,12 +1,13 @@
 package dev.tenure.simulation.fault;
 
-import dev.tenure.simulation.port.BucketFaults;
-import java.util.function.Consumer;
 import dev.tenure.simulation.fleet.Fleet;
-import java.util.List;
-import dev.tenure.simulation.port.SimulatedNetwork;
 import dev.tenure.simulation.fleet.SimulatedNode;
+import dev.tenure.simulation.port.BucketFaults;
+import dev.tenure.simulation.port.SimulatedNetwork;
 import dev.tenure.simulation.port.World;
+import java.util.List;
+import java.util.function.Consumer;
+
 /** Faults between nodes, and between nodes and the bucket. */
 final class LinkFaults {
   private static final List<BucketFaults.Outage> OUTAGES =
@@ -35,7 +36,8 @@ final class LinkFaults {
             .map(SimulatedNode::getIndex)
             .toList();
     boolean isOutbound = world.drawChance(0.5);
-    world.trace("fault", () -> "partition %s from %s, outbound=%s".formatted(inside, outside, isOutbound));
+    world.trace(
+        "fault", () -> "partition %s from %s, outbound=%s".formatted(inside, outside, isOutbound));
     if (isSymmetric || isOutbound) {
       fleet.getNetwork().blockLinks(inside, outside);
     }

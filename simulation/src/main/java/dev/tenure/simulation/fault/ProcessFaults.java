@@ -2,9 +2,10 @@ package dev.tenure.simulation.fault;
 
 import dev.tenure.simulation.fleet.DataDirectory;
 import dev.tenure.simulation.fleet.Fleet;
-import java.util.Set;
 import dev.tenure.simulation.fleet.SimulatedNode;
 import dev.tenure.simulation.port.World;
+import java.util.Set;
+
 /** Crashes, pauses and shutdowns. */
 final class ProcessFaults {
   private static final Set<String> RECOVERY_EVENTS =

@@ -1,10 +1,11 @@
 package dev.tenure.simulation.fleet;
 
+import dev.tenure.simulation.port.Volume;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.UUID;
-import dev.tenure.simulation.port.Volume;
+
 /** A node's disk, which can move to another machine, and the processes that have run on it. */
 public final class DataDirectory {
   private final Volume journal;

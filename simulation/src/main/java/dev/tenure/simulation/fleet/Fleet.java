@@ -1,18 +1,19 @@
 package dev.tenure.simulation.fleet;
 
-import dev.tenure.core.actor.Application;
-import java.util.ArrayList;
-import java.util.function.BooleanSupplier;
-import dev.tenure.simulation.port.BucketStore;
-import java.util.Collections;
 import dev.tenure.core.CoreConfig;
-import java.time.Duration;
-import java.util.function.Function;
-import java.util.List;
+import dev.tenure.core.actor.Application;
+import dev.tenure.simulation.port.BucketStore;
 import dev.tenure.simulation.port.SimulatedNetwork;
-import java.util.UUID;
 import dev.tenure.simulation.port.Volume;
 import dev.tenure.simulation.port.World;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.UUID;
+import java.util.function.BooleanSupplier;
+import java.util.function.Function;
+
 /** Nodes that run the real {@link CoreNode} with any application, on one network and one bucket. */
 public final class Fleet {
   private final World world;
@@ -86,7 +87,8 @@ public final class Fleet {
   /** Runs until {@code condition} holds, or throws an error that names {@code description}. */
   public void runUntil(String description, BooleanSupplier condition, Duration timeout) {
     if (!world.getQueue().runUntil(condition, timeout.toNanos())) {
-      throw new AssertionError("progress: timeout after " + timeout + " waiting until " + description);
+      throw new AssertionError(
+          "progress: timeout after " + timeout + " waiting until " + description);
     }
   }
 
@@ -109,7 +111,8 @@ public final class Fleet {
   public DataDirectory createDataDirectory() {
     String name = "disk-" + volumeCount++;
     return new DataDirectory(
-        new Volume(world, name, journalObserver), new Volume(world, name + "-images", (_, _) -> {}));
+        new Volume(world, name, journalObserver),
+        new Volume(world, name + "-images", (_, _) -> {}));
   }
 
   Application createApplication(UUID processId) {

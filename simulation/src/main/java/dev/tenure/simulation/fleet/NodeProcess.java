@@ -1,26 +1,29 @@
 package dev.tenure.simulation.fleet;
 
-import dev.tenure.core.port.Bucket;
-import dev.tenure.core.port.Cancellable;
 import dev.tenure.core.CoreNode;
 import dev.tenure.core.cluster.DiskIdentity;
-import java.time.Duration;
-import java.util.HexFormat;
-import java.util.LinkedHashSet;
-import dev.tenure.simulation.port.NetworkEndpoint;
-import org.jspecify.annotations.Nullable;
 import dev.tenure.core.model.Peer;
-import dev.tenure.core.port.Ports;
 import dev.tenure.core.model.RandomIds;
-import java.util.Set;
+import dev.tenure.core.port.Bucket;
+import dev.tenure.core.port.Cancellable;
+import dev.tenure.core.port.Ports;
+import dev.tenure.simulation.port.NetworkEndpoint;
 import dev.tenure.simulation.port.SimulatedBucket;
 import dev.tenure.simulation.port.SimulatedDisk;
 import dev.tenure.simulation.port.SimulatedProcess;
-import java.util.SplittableRandom;
 import dev.tenure.simulation.port.TrafficCounts;
-import java.util.UUID;
 import dev.tenure.simulation.port.World;
-/** One start of a node: it wires the ports, loads the disk's identity and runs a {@link CoreNode}. */
+import java.time.Duration;
+import java.util.HexFormat;
+import java.util.LinkedHashSet;
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.UUID;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One start of a node: it wires the ports, loads the disk's identity and runs a {@link CoreNode}.
+ */
 final class NodeProcess {
   private static final long START_RETRY_NANOS = Duration.ofSeconds(1).toNanos();
 
@@ -102,7 +105,8 @@ final class NodeProcess {
     var peer =
         new Peer(processId, identity.diskId(), name, node.getZone(), name + ":1", fingerprint);
     World world = fleet.getWorld();
-    world.trace(loop, () -> "process %s on %s".formatted(processId, node.getDirectory().getJournal()));
+    world.trace(
+        loop, () -> "process %s on %s".formatted(processId, node.getDirectory().getJournal()));
     node.getDirectory().addProcess(processId);
     endpoint = fleet.getNetwork().addEndpoint(node.getIndex(), peer, loop, node.getTraffic());
     var ports =

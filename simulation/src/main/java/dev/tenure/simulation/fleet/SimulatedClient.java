@@ -1,19 +1,19 @@
 package dev.tenure.simulation.fleet;
 
-import dev.tenure.core.port.Cancellable;
-import dev.tenure.wire.ClientFrame;
-import java.util.function.Function;
-import java.util.HexFormat;
-import java.util.List;
-import org.jspecify.annotations.Nullable;
-import java.util.Objects;
-import java.util.function.Predicate;
-import dev.tenure.core.routing.Router;
-import dev.tenure.wire.ServerFrame;
+import dev.tenure.client.protocol.ClientSession;
 import dev.tenure.client.protocol.SessionListener;
 import dev.tenure.client.protocol.SessionTransport;
+import dev.tenure.core.port.Cancellable;
+import dev.tenure.core.routing.Router;
 import dev.tenure.simulation.port.World;
-import dev.tenure.client.protocol.ClientSession;
+import dev.tenure.wire.ClientFrame;
+import dev.tenure.wire.ServerFrame;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /** Runs the Java client's {@link ClientSession} over sockets to ready nodes, chosen at random. */
 public final class SimulatedClient implements SessionTransport {

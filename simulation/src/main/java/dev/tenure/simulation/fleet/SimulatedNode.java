@@ -1,21 +1,21 @@
 package dev.tenure.simulation.fleet;
 
-import dev.tenure.simulation.port.BucketFaults;
-import dev.tenure.core.port.Cancellable;
-import java.util.function.Consumer;
-import dev.tenure.core.CoreNode;
-import dev.tenure.wire.ErrorCode;
-import dev.tenure.wire.HostError;
-import dev.tenure.core.endpoint.Invocation;
-import dev.tenure.core.replication.LogStatus;
-import org.jspecify.annotations.Nullable;
 import dev.tenure.api.ObjectId;
-import java.util.Objects;
+import dev.tenure.core.CoreNode;
+import dev.tenure.core.endpoint.Invocation;
+import dev.tenure.core.endpoint.Outcome;
+import dev.tenure.core.port.Cancellable;
+import dev.tenure.core.replication.LogStatus;
 import dev.tenure.core.routing.Router;
+import dev.tenure.simulation.port.BucketFaults;
 import dev.tenure.simulation.port.SimulatedProcess;
 import dev.tenure.simulation.port.TrafficCounts;
 import dev.tenure.simulation.port.World;
-import dev.tenure.core.endpoint.Outcome;
+import dev.tenure.wire.ErrorCode;
+import dev.tenure.wire.HostError;
+import java.util.Objects;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** A machine with a disk, on which one process runs at a time. Each start has a new name. */
 public final class SimulatedNode {
@@ -152,7 +152,8 @@ public final class SimulatedNode {
             world.schedule(world.drawNanos(0.1, 5), () -> callback.accept(outcome));
           }
         };
-    getLoop().post(world.drawNanos(0.1, 5), () -> router.submitRequest(objectId, request, onOutcome));
+    getLoop()
+        .post(world.drawNanos(0.1, 5), () -> router.submitRequest(objectId, request, onOutcome));
   }
 
   /** Runs {@code listener} shortly after the current process has ended. */

@@ -1,20 +1,20 @@
 package dev.tenure.simulation.fleet;
 
-import java.util.ArrayDeque;
-import dev.tenure.core.port.Cancellable;
-import dev.tenure.wire.ClientFrame;
-import dev.tenure.core.routing.ClientSocket;
-import java.util.function.Consumer;
-import dev.tenure.core.routing.EncodedFrame;
-import java.util.function.Function;
-import org.jspecify.annotations.Nullable;
-import java.util.Objects;
 import dev.tenure.core.endpoint.PlainMessage;
+import dev.tenure.core.port.Cancellable;
+import dev.tenure.core.routing.ClientSession;
+import dev.tenure.core.routing.ClientSocket;
+import dev.tenure.core.routing.EncodedFrame;
 import dev.tenure.core.routing.Router;
-import dev.tenure.wire.ServerFrame;
 import dev.tenure.simulation.port.SimulatedProcess;
 import dev.tenure.simulation.port.World;
-import dev.tenure.core.routing.ClientSession;
+import dev.tenure.wire.ClientFrame;
+import dev.tenure.wire.ServerFrame;
+import java.util.ArrayDeque;
+import java.util.Objects;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /** A {@code tenure.v1} WebSocket between a client and one process, with a constant latency. */
 final class SimulatedSocket implements ClientSocket {

@@ -1,14 +1,15 @@
 package dev.tenure.simulation.fleet;
 
+import dev.tenure.core.CoreConfig;
 import dev.tenure.core.activation.ActivationConfig;
 import dev.tenure.core.actor.ActorConfig;
 import dev.tenure.core.cluster.ClusterConfig;
-import dev.tenure.core.CoreConfig;
-import java.time.Duration;
 import dev.tenure.core.history.HistoryConfig;
 import dev.tenure.core.placement.PlacementConfig;
 import dev.tenure.core.routing.RoutingConfig;
 import dev.tenure.simulation.port.World;
+import java.time.Duration;
+
 /** Configurations with timeouts and sizes so small that a short run reaches every threshold. */
 public final class SimulationConfigs {
   private SimulationConfigs() {}

@@ -1,12 +1,12 @@
 package dev.tenure.simulation.port;
 
-import java.util.HashSet;
-import java.util.Set;
 import dev.tenure.core.port.Bucket;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 

@@ -79,7 +79,6 @@ public final class SimulatedNetwork {
     refreshEndpoints();
   }
 
-
   @Nullable NetworkEndpoint findEndpoint(Peer peer) {
     return endpoints.get(peer.processId());
   }

@@ -1,23 +1,24 @@
 package dev.tenure.simulation.workload;
 
+import static dev.tenure.wire.Outcome.REFUSED;
+
+import dev.tenure.api.ObjectId;
+import dev.tenure.api.Position;
+import dev.tenure.api.Principal;
+import dev.tenure.core.endpoint.Invocation;
+import dev.tenure.core.endpoint.Outcome;
 import dev.tenure.simulation.check.Checker;
 import dev.tenure.simulation.check.Command;
-import java.util.function.Consumer;
 import dev.tenure.simulation.check.Execution;
-import dev.tenure.simulation.fleet.Fleet;
-import dev.tenure.wire.HostError;
-import dev.tenure.core.endpoint.Invocation;
-import java.util.List;
-import org.jspecify.annotations.Nullable;
-import dev.tenure.api.ObjectId;
 import dev.tenure.simulation.check.Observation;
-import dev.tenure.api.Position;
-import java.util.function.Predicate;
-import dev.tenure.api.Principal;
-import dev.tenure.simulation.fleet.SimulatedNode;
 import dev.tenure.simulation.check.Violation;
-import static dev.tenure.wire.Outcome.REFUSED;
-import dev.tenure.core.endpoint.Outcome;
+import dev.tenure.simulation.fleet.Fleet;
+import dev.tenure.simulation.fleet.SimulatedNode;
+import dev.tenure.wire.HostError;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Sends HTTP requests to one object with the last position that it has seen, and reports each
@@ -54,7 +55,9 @@ public final class HttpClient {
     new Exchange(null, null, 0, onAnswer).send();
   }
 
-  /** Writes under an idempotency key until there is an answer, and then {@code repeatCount} times. */
+  /**
+   * Writes under an idempotency key until there is an answer, and then {@code repeatCount} times.
+   */
   public void writeIdempotently(
       Command.Kind kind, int argument, int repeatCount, Consumer<Observation> onAnswer) {
     Command command = createCommand(kind, argument);
@@ -106,7 +109,9 @@ public final class HttpClient {
               idempotencyKey,
               lastPosition);
       SimulatedNode node = fleet.getWorld().drawElement(nodes);
-      fleet.getWorld().trace(name, () -> "sends %s for %s to %s".formatted(command, objectId, node));
+      fleet
+          .getWorld()
+          .trace(name, () -> "sends %s for %s to %s".formatted(command, objectId, node));
       node.submitRequest(objectId, request, this::handleOutcome);
     }
 

@@ -1,29 +1,31 @@
 package dev.tenure.simulation.workload;
 
 import dev.tenure.api.Alarm;
-import dev.tenure.core.actor.Application;
-import java.util.Arrays;
-import dev.tenure.simulation.check.Checker;
-import dev.tenure.simulation.check.Command;
 import dev.tenure.api.Connection;
 import dev.tenure.api.DurableObject;
-import dev.tenure.simulation.check.Execution;
-import java.util.HexFormat;
 import dev.tenure.api.KeyRange;
-import java.util.Map;
 import dev.tenure.api.Message;
 import dev.tenure.api.ObjectContext;
-import dev.tenure.core.actor.ObjectDefinition;
 import dev.tenure.api.ObjectId;
 import dev.tenure.api.RefusedException;
 import dev.tenure.api.Request;
 import dev.tenure.api.Response;
 import dev.tenure.api.Storage;
+import dev.tenure.core.actor.Application;
+import dev.tenure.core.actor.ObjectDefinition;
+import dev.tenure.simulation.check.Checker;
+import dev.tenure.simulation.check.Command;
+import dev.tenure.simulation.check.Execution;
+import java.util.Arrays;
+import java.util.HexFormat;
+import java.util.Map;
 import java.util.TreeMap;
 import java.util.UUID;
+
 /**
  * The simulated application. Each write stores the marker of its {@link Execution} under {@link
- * Execution#MARKER_KEY} and answers with it, so every answer, broadcast and mirror identifies one exact state.
+ * Execution#MARKER_KEY} and answers with it, so every answer, broadcast and mirror identifies one
+ * exact state.
  */
 public final class Ledger implements DurableObject {
   static final String REFUSAL_CODE = "refused";
@@ -60,7 +62,8 @@ public final class Ledger implements DurableObject {
     Execution previous =
         execution
             .getParent()
-            .findLast(other -> other.kind() == Command.Kind.SEND && other.argument() == targetIndex);
+            .findLast(
+                other -> other.kind() == Command.Kind.SEND && other.argument() == targetIndex);
     return new Command(
         Command.OUTBOX_ORIGIN_PREFIX + execution.getObjectId().name(),
         execution.getId(),
@@ -116,7 +119,8 @@ public final class Ledger implements DurableObject {
     }
     switch (command.kind()) {
       case WRITE -> {}
-      case REFUSE -> throw new RefusedException(REFUSAL_CODE, HexFormat.of().formatHex(parentMarker));
+      case REFUSE ->
+          throw new RefusedException(REFUSAL_CODE, HexFormat.of().formatHex(parentMarker));
       case SET_ALARM ->
           context.setAlarm(
               getAlarmCommand(execution).origin(),

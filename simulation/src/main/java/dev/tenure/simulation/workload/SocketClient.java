@@ -1,27 +1,28 @@
 package dev.tenure.simulation.workload;
 
-import dev.tenure.client.protocol.CallResult;
-import dev.tenure.simulation.check.Checker;
-import dev.tenure.simulation.check.Command;
-import java.util.function.Consumer;
-import dev.tenure.wire.ErrorCode;
-import dev.tenure.simulation.check.Execution;
-import dev.tenure.simulation.fleet.Fleet;
-import java.util.HexFormat;
-import dev.tenure.wire.HostError;
-import java.util.List;
-import dev.tenure.client.protocol.Mirror;
-import org.jspecify.annotations.Nullable;
 import dev.tenure.api.ObjectId;
-import dev.tenure.simulation.check.Observation;
 import dev.tenure.api.Position;
 import dev.tenure.api.Principal;
-import dev.tenure.core.routing.Router;
-import dev.tenure.wire.ServerFrame;
+import dev.tenure.client.protocol.CallResult;
+import dev.tenure.client.protocol.Mirror;
 import dev.tenure.client.protocol.SessionListener;
-import dev.tenure.simulation.fleet.SimulatedClient;
+import dev.tenure.core.routing.Router;
+import dev.tenure.simulation.check.Checker;
+import dev.tenure.simulation.check.Command;
+import dev.tenure.simulation.check.Execution;
+import dev.tenure.simulation.check.Observation;
 import dev.tenure.simulation.check.Violation;
+import dev.tenure.simulation.fleet.Fleet;
+import dev.tenure.simulation.fleet.SimulatedClient;
+import dev.tenure.wire.ErrorCode;
+import dev.tenure.wire.HostError;
 import dev.tenure.wire.Outcome;
+import dev.tenure.wire.ServerFrame;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
 /** A {@code tenure.v1} client of one object, which reports all that it sees to the checker. */
 public final class SocketClient implements SessionListener {
   private final Checker checker;
@@ -73,14 +74,17 @@ public final class SocketClient implements SessionListener {
       origin = client.getClientId();
       lastAppliedNumber = 0;
     }
-    var command = new Command(origin, ++lastNumber, lastAppliedNumber, kind, argument, paddingBytes);
+    var command =
+        new Command(origin, ++lastNumber, lastAppliedNumber, kind, argument, paddingBytes);
     if (kind != Command.Kind.REFUSE) {
       lastAppliedNumber = lastNumber;
     }
     List<Execution> expected = checker.getObservedLeaves(objectId);
     client
         .getSession()
-        .send(command.encode(), result -> handleWriteResult(command, expected, result, onAcknowledged));
+        .send(
+            command.encode(),
+            result -> handleWriteResult(command, expected, result, onAcknowledged));
   }
 
   public void query() {
@@ -152,7 +156,10 @@ public final class SocketClient implements SessionListener {
   }
 
   private Observation observe(
-      byte[] marker, @Nullable Position position, List<Execution> expected, @Nullable Command command) {
+      byte[] marker,
+      @Nullable Position position,
+      List<Execution> expected,
+      @Nullable Command command) {
     Execution execution = checker.resolveMarker(objectId, marker);
     var observation = new Observation(name, execution, position, expected, command);
     checker.recordObservation(observation);

@@ -1,16 +1,17 @@
 package dev.tenure.simulation.workload;
 
-import java.util.ArrayList;
+import dev.tenure.api.ObjectId;
 import dev.tenure.core.port.Cancellable;
 import dev.tenure.simulation.check.Checker;
 import dev.tenure.simulation.check.Command;
-import java.time.Duration;
 import dev.tenure.simulation.check.Execution;
-import dev.tenure.simulation.fleet.Fleet;
-import java.util.List;
-import dev.tenure.api.ObjectId;
 import dev.tenure.simulation.check.Observation;
+import dev.tenure.simulation.fleet.Fleet;
 import dev.tenure.simulation.port.World;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+
 /** Random, uneven traffic on a few objects, with bursts, reconnects and idle periods. */
 public final class Workload {
   private static final int MAX_PENDING_CALLS = 12;
@@ -102,7 +103,8 @@ public final class Workload {
       case 0, 1 -> client.read(_ -> {});
       case 2 -> client.writeOnce(kind, drawArgument(kind));
       default ->
-          client.writeIdempotently(kind, drawArgument(kind), world.drawChance(0.3) ? 1 : 0, _ -> {});
+          client.writeIdempotently(
+              kind, drawArgument(kind), world.drawChance(0.3) ? 1 : 0, _ -> {});
     }
   }
 
@@ -118,6 +120,7 @@ public final class Workload {
   }
 
   private ObjectId drawObjectId() {
-    return Ledger.getObjectId(world.getRandom().nextInt(1 + world.getRandom().nextInt(objectCount)));
+    return Ledger.getObjectId(
+        world.getRandom().nextInt(1 + world.getRandom().nextInt(objectCount)));
   }
 }
