@@ -2,12 +2,7 @@ package dev.tenure.node.disk;
 
 import dev.tenure.node.config.OperatorException;
 import java.io.IOException;
-import java.io.UncheckedIOException;
-import java.nio.channels.FileChannel;
-import java.nio.channels.OverlappingFileLockException;
-import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardOpenOption;
 
 /**
  * A node's data directory.
@@ -17,48 +12,23 @@ import java.nio.file.StandardOpenOption;
  */
 public final class DataDirectory implements AutoCloseable {
   private final Path root;
-  private final FileChannel lockFile;
+  private final DirectoryLock lock;
 
-  private DataDirectory(Path root, FileChannel lockFile) {
+  private DataDirectory(Path root, DirectoryLock lock) {
     this.root = root;
-    this.lockFile = lockFile;
+    this.lock = lock;
   }
 
   /** Creates the directory if needed, and locks it. */
   public static DataDirectory open(Path path) {
     Path root = path.toAbsolutePath();
     try {
-      createDurably(root);
-      FileChannel lockFile =
-          FileChannel.open(
-              root.resolve("lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
-      if (!tryLock(lockFile)) {
-        lockFile.close();
-        throw new OperatorException("data directory " + root + " is in use by another process");
-      }
-      var directory = new DataDirectory(root, lockFile);
-      createDurably(directory.getJournalPath());
-      createDurably(directory.getImagePath());
+      var directory = new DataDirectory(root, DirectoryLock.acquire(root));
+      FileOperations.createDirectories(directory.getJournalPath());
+      FileOperations.createDirectories(directory.getImagePath());
       return directory;
     } catch (IOException e) {
-      throw new OperatorException("cannot open data directory " + root + ": " + e, e);
-    }
-  }
-
-  private static boolean tryLock(FileChannel file) throws IOException {
-    try {
-      return file.tryLock() != null;
-    } catch (OverlappingFileLockException e) {
-      return false;
-    }
-  }
-
-  private static void createDurably(Path directory) throws IOException {
-    Path parent = directory.getParent();
-    if (parent != null && !Files.isDirectory(directory)) {
-      createDurably(parent);
-      Files.createDirectories(directory);
-      FileOperations.syncPath(parent);
+      throw new OperatorException("--data-dir: cannot open " + root + ": " + e, e);
     }
   }
 
@@ -79,11 +49,7 @@ public final class DataDirectory implements AutoCloseable {
   }
 
   @Override
-  public void close() {
-    try {
-      lockFile.close();
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
+  public void close() throws IOException {
+    lock.close();
   }
 }

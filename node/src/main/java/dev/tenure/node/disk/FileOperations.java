@@ -76,6 +76,16 @@ public final class FileOperations {
     }
   }
 
+  /** Creates an absolute path's missing directories, and syncs their parents. */
+  static void createDirectories(Path directory) throws IOException {
+    Path parent = directory.getParent();
+    if (parent != null && !Files.isDirectory(directory)) {
+      createDirectories(parent);
+      Files.createDirectories(directory);
+      syncPath(parent);
+    }
+  }
+
   static void syncPath(Path path) throws IOException {
     try (var file = FileChannel.open(path, StandardOpenOption.READ)) {
       file.force(true);

@@ -74,7 +74,7 @@ class FileDiskTest {
   }
 
   @Test
-  void locksTheDataDirectoryUntilItIsClosed() {
+  void locksTheDataDirectoryUntilItIsClosed() throws IOException {
     Path path = directory.resolve("new/data");
     try (DataDirectory first = DataDirectory.open(path)) {
       assertThat(first.getJournalPath()).isDirectory();
