@@ -4,6 +4,11 @@ import dev.tenure.cli.doctor.DoctorCommand;
 import dev.tenure.cli.emulator.EmulatorCommand;
 import dev.tenure.harness.bench.BenchCommand;
 import dev.tenure.harness.bench.BenchMergeCommand;
+import dev.tenure.cli.admin.DrainCommand;
+import dev.tenure.cli.dev.DevCommand;
+import dev.tenure.cli.node.NodeCommand;
+import dev.tenure.node.config.OptionSources;
+import java.util.Map;
 import dev.tenure.node.config.OperatorException;
 import dev.tenure.node.config.OptionTypes;
 import java.io.IOException;
@@ -28,6 +33,9 @@ import picocli.CommandLine.UnmatchedArgumentException;
     usageHelpWidth = 100,
     versionProvider = Main.VersionProvider.class,
     subcommands = {
+      DevCommand.class,
+      NodeCommand.class,
+      DrainCommand.class,
       EmulatorCommand.class,
       BenchCommand.class,
       BenchMergeCommand.class,
@@ -38,23 +46,26 @@ public final class Main {
   private Main() {}
 
   public static void main(String[] arguments) {
-    System.exit(createCommandLine().execute(arguments));
+    System.exit(createCommandLine(System.getenv()).execute(arguments));
   }
 
-  public static CommandLine createCommandLine() {
+  public static CommandLine createCommandLine(Map<String, String> environment) {
+    var sources = new OptionSources(environment);
     return OptionTypes.registerConverters(new CommandLine(new Main()))
+        .setDefaultValueProvider(sources)
         .setOverwrittenOptionsAllowed(true)
         .setCaseInsensitiveEnumValuesAllowed(true)
         .setExpandAtFiles(false)
-        .setParameterExceptionHandler(Main::reportInvalidArguments)
+        .setParameterExceptionHandler((error, _) -> reportInvalidArguments(error, sources))
         .setExecutionExceptionHandler(Main::reportFailure);
   }
 
-  private static int reportInvalidArguments(ParameterException error, String[] arguments) {
+  private static int reportInvalidArguments(ParameterException error, OptionSources sources) {
     CommandLine command = error.getCommandLine();
     String commandName = command.getCommandSpec().qualifiedName();
     PrintWriter errorOutput = command.getErr();
-    errorOutput.println(commandName + ": " + error.getMessage());
+    String source = sources.findSource(error.getArgSpec()).map(name -> " (set by " + name + ")").orElse("");
+    errorOutput.println(commandName + ": " + error.getMessage() + source);
     UnmatchedArgumentException.printSuggestions(error, errorOutput);
     errorOutput.printf("Run '%s --help' for the allowed arguments.%n", commandName);
     return CommandLine.ExitCode.USAGE;

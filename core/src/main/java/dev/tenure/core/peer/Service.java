@@ -18,5 +18,6 @@ public enum Service {
   ACTOR,
   ADMIN,
   OBJECT_COMMAND,
-  IMAGE_REMOVAL
+  IMAGE_REMOVAL,
+  NODE_STATUS
 }

@@ -1,0 +1,57 @@
+package dev.tenure.cli.admin;
+
+import dev.tenure.node.config.AdminTokenOption;
+import dev.tenure.node.config.OperatorException;
+import java.io.IOException;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.time.Duration;
+import tools.jackson.core.JacksonException;
+import tools.jackson.databind.json.JsonMapper;
+
+/** Calls a node's admin port. */
+record AdminClient(URI url, AdminTokenOption token) {
+  static final String DEFAULT_URL = "http://127.0.0.1:7012";
+  private static final Duration CONNECT_TIMEOUT = Duration.ofSeconds(5);
+  private static final int MAX_EXCERPT_LENGTH = 200;
+
+  AdminClient {
+    if (!url.toString().matches("https?://.+") || url.getHost() == null) {
+      throw new IllegalArgumentException(
+          "the admin URL is '%s', but must be like %s".formatted(url, DEFAULT_URL));
+    }
+  }
+
+  <T> T sendRequest(String method, String path, Duration timeout, Class<T> type)
+      throws InterruptedException {
+    HttpRequest.Builder request =
+        HttpRequest.newBuilder(url.resolve(path))
+            .timeout(timeout)
+            .method(method, HttpRequest.BodyPublishers.noBody());
+    token.readToken().ifPresent(value -> request.header("Authorization", "Bearer " + value));
+    try (HttpClient client =
+        HttpClient.newBuilder()
+            .version(HttpClient.Version.HTTP_1_1)
+            .connectTimeout(CONNECT_TIMEOUT)
+            .build()) {
+      HttpResponse<String> response =
+          client.send(request.build(), HttpResponse.BodyHandlers.ofString());
+      if (response.statusCode() != 200) {
+        String body = response.body().strip();
+        throw new OperatorException(
+            "%s answered %d: %s"
+                .formatted(
+                    response.uri(),
+                    response.statusCode(),
+                    body.substring(0, Math.min(body.length(), MAX_EXCERPT_LENGTH))));
+      }
+      return JsonMapper.shared().readValue(response.body(), type);
+    } catch (IOException e) {
+      throw new OperatorException("no answer from the admin port at " + url + ": " + e, e);
+    } catch (JacksonException e) {
+      throw new OperatorException(url + " is not a node's admin port: " + e.getOriginalMessage(), e);
+    }
+  }
+}

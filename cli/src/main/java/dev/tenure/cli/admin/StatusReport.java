@@ -1,0 +1,188 @@
+package dev.tenure.cli.admin;
+
+import dev.tenure.node.admin.FleetStatus;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Locale;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import tools.jackson.databind.JsonNode;
+
+/** Formats a {@link FleetStatus} as tables. A table without rows is omitted. */
+final class StatusReport {
+  private static final int BUSIEST_OBJECT_COUNT = 10;
+  private static final String NODE_COLUMNS =
+      "NAME,ZONE,STATE,APPLICATION,OBJECTS,CONNECTIONS,LEASE LEFT,WRITES NOT IN BUCKET";
+
+  private final StringBuilder text = new StringBuilder();
+
+  private StatusReport() {}
+
+  static String format(FleetStatus fleet) {
+    var report = new StatusReport();
+    report.addNodes(fleet);
+    report.addLeases(fleet);
+    report.addRecoveries(fleet);
+    report.addBusiestObjects(fleet);
+    report.addLosses(fleet);
+    report.addDisks(fleet);
+    return report.text.toString();
+  }
+
+  private void addNodes(FleetStatus fleet) {
+    addTable(
+        "Nodes",
+        NODE_COLUMNS,
+        Stream.concat(
+            fleet.nodes().stream().map(StatusReport::createNodeRow),
+            fleet.unreachableNodes().stream().map(name -> List.of(name, "", "no answer"))));
+  }
+
+  private static List<?> createNodeRow(JsonNode node) {
+    JsonNode log = node.at("/core/cluster/log");
+    return List.of(
+        node.path("name").asString(""),
+        node.path("zone").asString(""),
+        describeState(node),
+        node.path("applicationVersion").asString(""),
+        node.at("/core/objects/residentCount").asLong(0),
+        node.at("/gateway/connectionCount").asLong(0),
+        log.path("leaseRemainingMillis").asLong(0) / 1000 + " s",
+        log.path("appendedEnd").asLong(0) - log.path("uploadedEnd").asLong(0));
+  }
+
+  private static String describeState(JsonNode node) {
+    JsonNode cluster = node.at("/core/cluster");
+    String flags =
+        Stream.of("/log/paused", "/isolated", "/leaving", "/diskFailing")
+            .filter(pointer -> cluster.at(pointer).asBoolean(false))
+            .map(pointer -> " " + pointer.substring(pointer.lastIndexOf('/') + 1))
+            .collect(Collectors.joining());
+    return (node.path("ready").asBoolean(false) ? "ready" : "not ready") + flags;
+  }
+
+  private void addLeases(FleetStatus fleet) {
+    addTable(
+        "Leases",
+        "OWNER,STATE,ADDRESS,ENSEMBLE,INCARNATION",
+        fleet.leases().stream()
+            .map(
+                lease ->
+                    List.of(
+                        lease.owner(),
+                        lease.state(),
+                        lease.address(),
+                        String.join(" ", lease.ensemble()),
+                        lease.incarnation())));
+  }
+
+  private void addRecoveries(FleetStatus fleet) {
+    List<List<?>> rows = new ArrayList<>();
+    for (JsonNode node : fleet.nodes()) {
+      for (JsonNode recovery : node.at("/core/cluster/recoveries")) {
+        rows.add(
+            List.of(
+                recovery.path("ownerName").asString(""),
+                node.path("name").asString(""),
+                recovery.path("waitedMillis").asLong(0) / 1000 + " s",
+                recovery
+                    .path("missingDisks")
+                    .valueStream()
+                    .map(disk -> disk.path("diskId").asString("") + " (" + disk.path("name").asString("") + ")")
+                    .collect(Collectors.joining(", "))));
+      }
+    }
+    addTable("Recoveries", "LOG OF,RUN BY,WAITED,WAITING FOR DISKS", rows.stream());
+  }
+
+  private void addBusiestObjects(FleetStatus fleet) {
+    record BusyObject(String name, String owner, double rate, long stateBytes) {}
+    List<BusyObject> objects = new ArrayList<>();
+    for (JsonNode node : fleet.nodes()) {
+      for (JsonNode object : node.at("/core/objects/busiestObjects")) {
+        objects.add(
+            new BusyObject(
+                object.path("object").asString(""),
+                node.path("name").asString(""),
+                object.path("requestsPerSecond").asDouble(0),
+                object.path("stateBytes").asLong(0)));
+      }
+    }
+    addTable(
+        "Busiest objects",
+        "OBJECT,OWNER,REQUESTS/S,STATE BYTES",
+        objects.stream()
+            .sorted(Comparator.comparingDouble(BusyObject::rate).reversed())
+            .limit(BUSIEST_OBJECT_COUNT)
+            .map(
+                object ->
+                    List.of(
+                        object.name(),
+                        object.owner(),
+                        String.format(Locale.ROOT, "%.1f", object.rate()),
+                        object.stateBytes())));
+  }
+
+  private void addLosses(FleetStatus fleet) {
+    addTable(
+        "Declared losses",
+        "TIME,LOG OF,FROM OFFSET,SALVAGED SEGMENTS,INCARNATION",
+        fleet.losses().stream()
+            .map(
+                loss ->
+                    List.of(
+                        Instant.ofEpochMilli(loss.timeMillis()),
+                        loss.ownerName(),
+                        loss.endOffset(),
+                        loss.salvageKeys().size(),
+                        loss.incarnation())));
+  }
+
+  private void addDisks(FleetStatus fleet) {
+    addTable(
+        "Disks to keep",
+        "DISK,NODE,NEEDED FOR",
+        fleet.neededDisks().stream()
+            .map(disk -> List.of(disk.diskId(), disk.nodeName(), String.join(", ", disk.reasons()))));
+    if (fleet.errors().isEmpty()) {
+      text.append(fleet.losses().isEmpty() ? "No loss is declared. " : "")
+          .append(fleet.neededDisks().isEmpty() ? "Every disk" : "Every other disk")
+          .append(" is safe to discard.\n");
+    } else {
+      text.append("This report is incomplete, so discard no disk:\n");
+      fleet.errors().forEach(error -> text.append("  ").append(escapeText(error)).append('\n'));
+    }
+  }
+
+  private void addTable(String title, String columnNames, Stream<? extends List<?>> cells) {
+    List<List<String>> rows = new ArrayList<>();
+    rows.add(List.of(columnNames.split(",")));
+    cells.forEach(row -> rows.add(row.stream().map(StatusReport::escapeText).toList()));
+    if (rows.size() == 1) {
+      return;
+    }
+    var widths = new int[rows.getFirst().size()];
+    for (List<String> row : rows) {
+      for (int column = 0; column < row.size(); column++) {
+        widths[column] = Math.max(widths[column], row.get(column).length());
+      }
+    }
+    text.append(title).append('\n');
+    for (List<String> row : rows) {
+      String line =
+          IntStream.range(0, row.size())
+              .mapToObj(column -> String.format("  %-" + widths[column] + "s", row.get(column)))
+              .collect(Collectors.joining());
+      text.append(line.stripTrailing()).append('\n');
+    }
+    text.append('\n');
+  }
+
+  /** An object's name must not reach the terminal as a control sequence. */
+  private static String escapeText(Object value) {
+    return value.toString().replaceAll("\\p{Cc}", "?");
+  }
+}

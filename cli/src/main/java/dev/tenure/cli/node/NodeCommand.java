@@ -1,0 +1,54 @@
+package dev.tenure.cli.node;
+
+import dev.tenure.node.Node;
+import dev.tenure.node.config.NodeConfig;
+import dev.tenure.node.config.NodeOptions;
+import dev.tenure.node.config.OptionSources;
+import java.io.IOException;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.ExitCode;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.ParameterException;
+import picocli.CommandLine.Spec;
+
+/** Runs one node until a signal or {@code tenure drain} stops it. */
+@Command(
+    name = "node",
+    description = {
+      "Runs one node. It exits with 0 only after a clean shutdown.",
+      "--some-option is also the variable TENURE_SOME_OPTION and the key some-option in --config."
+    })
+@SuppressWarnings("NullAway.Init") // picocli sets the fields.
+public final class NodeCommand implements Callable<Integer> {
+  @Spec private CommandSpec command;
+  @Mixin private NodeOptions options;
+
+  @Override
+  public Integer call() throws IOException {
+    OptionSources.checkVariables(command, System.getenv());
+    NodeConfig config;
+    try {
+      config = new NodeConfig(options);
+    } catch (IllegalArgumentException e) {
+      throw new ParameterException(command.commandLine(), e.getMessage(), e);
+    }
+    LogConfigurator.configureNode(options.getLogFormat(), options.getLogLevel(), config.getName());
+    Node node = Node.start(config);
+    // Without the halt, the exit code after a signal would not tell a clean shutdown.
+    Runtime.getRuntime()
+        .addShutdownHook(
+            new Thread(
+                () -> {
+                  node.requestShutdown();
+                  Runtime.getRuntime().halt(waitForExitCode(node));
+                },
+                "tenure-shutdown"));
+    return waitForExitCode(node);
+  }
+
+  private static int waitForExitCode(Node node) {
+    return node.waitUntilStopped() ? ExitCode.OK : ExitCode.SOFTWARE;
+  }
+}

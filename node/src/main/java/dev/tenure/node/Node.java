@@ -1,0 +1,216 @@
+package dev.tenure.node;
+
+import dev.tenure.core.CoreNode;
+import dev.tenure.core.cluster.DiskIdentity;
+import dev.tenure.core.model.Peer;
+import dev.tenure.core.port.Ports;
+import dev.tenure.node.admin.AdminBackend;
+import dev.tenure.node.admin.AdminServer;
+import dev.tenure.node.admin.BucketStatus;
+import dev.tenure.node.admin.FleetCollector;
+import dev.tenure.node.admin.FleetStatus;
+import dev.tenure.node.admin.NodeStatus;
+import dev.tenure.node.app.ApplicationJar;
+import dev.tenure.node.config.HostPort;
+import dev.tenure.node.config.NodeConfig;
+import dev.tenure.node.config.OperatorException;
+import dev.tenure.node.gateway.Gateway;
+import java.io.IOException;
+import java.util.List;
+import java.util.Objects;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * One node process: it connects the adapters, the core, the gateway and the admin port, and orders
+ * their start and stop. What it opens is released by the end of the process.
+ *
+ * <p>Thread: the public methods are called off the loop. {@code running} is set on the loop.
+ */
+public final class Node implements AdminBackend {
+  private static final Logger LOG = LoggerFactory.getLogger(Node.class);
+
+  private final NodeConfig config;
+  private final Adapters adapters;
+  private final ApplicationJar jar;
+  private final Gateway gateway;
+  private final HostPort peerAddress;
+  private final CompletableFuture<Boolean> shutdownRequest = new CompletableFuture<>();
+  private final CompletableFuture<DrainResult> drainResult = new CompletableFuture<>();
+  private final CompletableFuture<Boolean> stopped = new CompletableFuture<>();
+  private volatile @Nullable Running running;
+
+  private record Running(CoreNode core, Peer peer, FleetCollector fleet) {}
+
+  private Node(NodeConfig config) throws IOException {
+    this.config = config;
+    adapters = Adapters.open(config);
+    try {
+      jar = ApplicationJar.load(config.getApplicationJar(), config.getApplicationEnvironment());
+      gateway = Gateway.bind(config.createGatewayConfig(), jar, adapters.loop());
+    } catch (IOException e) {
+      throw new OperatorException(String.valueOf(e.getMessage()), e);
+    }
+    peerAddress =
+        config.getAdvertisedAddress(adapters.network().listen(config.getPeerListen().resolve()));
+  }
+
+  /** Opens the ports and starts the core. It blocks for as long as the bucket is unavailable. */
+  public static Node start(NodeConfig config) throws IOException {
+    var node = new Node(config);
+    var admin =
+        new AdminServer(
+            config.getAdminListen(), config.getAdminToken(), node, node.adapters.metrics());
+    admin.start();
+    node.adapters.probe().waitUntilPassed();
+    DiskIdentity identity = node.loadDiskIdentity();
+    Running started = node.callOnLoop(() -> node.startCore(identity)).join();
+    node.gateway.start(started.core().getRouter(), started.core()::isReady);
+    LOG.atInfo()
+        .addKeyValue("name", config.getName())
+        .addKeyValue("clientPort", node.gateway.getPort())
+        .addKeyValue("peerAddress", node.peerAddress)
+        .addKeyValue("adminPort", admin.getPort())
+        .addKeyValue("applicationVersion", node.jar.getApplication().getVersion())
+        .addKeyValue("diskId", identity.diskId())
+        .addKeyValue("clusterId", identity.clusterId())
+        .log("Node started");
+    var _ =
+        node.shutdownRequest
+            .thenRunAsync(
+                () -> node.shutDown(started.core(), admin),
+                task -> Thread.ofPlatform().name("tenure-drain").start(task))
+            .exceptionally(
+                error -> {
+                  node.adapters.loop().fail(error);
+                  return null;
+                });
+    return node;
+  }
+
+  private DiskIdentity loadDiskIdentity() {
+    Ports ports = adapters.ports();
+    CompletableFuture<DiskIdentity.Result> result =
+        adapters
+            .loop()
+            .startOperation(
+                onResult ->
+                    DiskIdentity.load(
+                        ports.journalDisk(),
+                        ports.leaseBucket(),
+                        ports.scheduler(),
+                        ports.random(),
+                        onResult));
+    return switch (result.join()) {
+      case DiskIdentity.Loaded(DiskIdentity identity) -> identity;
+      case DiskIdentity.Refused(String reason) -> throw new OperatorException(reason);
+    };
+  }
+
+  private Running startCore(DiskIdentity identity) {
+    var peer =
+        new Peer(
+            UUID.randomUUID(),
+            identity.diskId(),
+            config.getName(),
+            config.getZone(),
+            peerAddress.toString(),
+            adapters.fingerprint());
+    adapters.network().setLocalPeer(peer);
+    var coreConfig =
+        config.createCoreConfig(
+            jar.getApplication().getVersion(), adapters.dataDirectory().getTotalBytes());
+    var core = new CoreNode(adapters.ports(), peer, coreConfig, jar.getApplication());
+    var fleet =
+        new FleetCollector(core.getContext(), adapters.createAdminBucketClient(), this::getStatus);
+    var started = new Running(core, peer, fleet);
+    running = started;
+    core.start();
+    return started;
+  }
+
+  /** Starts the clean shutdown, unless it has started already. */
+  public void requestShutdown() {
+    shutdownRequest.complete(true);
+  }
+
+  /** Returns whether the shutdown was clean, so that the disk may be discarded. */
+  public boolean waitUntilStopped() {
+    return stopped.join();
+  }
+
+  private void shutDown(CoreNode core, AdminServer admin) {
+    LOG.info("Shutting down: handing over objects and closing the log");
+    gateway.markNotReady();
+    boolean isClean =
+        adapters
+            .loop()
+            .<Boolean>startOperation(
+                onDone ->
+                    core.shutDown(() -> onDone.accept(core.getClusterStatus().diskDiscardable())))
+            .completeOnTimeout(false, config.getShutdownTimeout().toMillis(), TimeUnit.MILLISECONDS)
+            .join();
+    gateway.close();
+    if (isClean) {
+      LOG.info("Shutdown complete; the data directory may be discarded");
+    } else {
+      LOG.error("Shutdown incomplete; keep the data directory, because a log may still need it");
+    }
+    drainResult.complete(new DrainResult(config.getName(), isClean));
+    admin.close();
+    stopped.complete(isClean);
+  }
+
+  @Override
+  public CompletableFuture<DrainResult> drain() {
+    requestShutdown();
+    return drainResult;
+  }
+
+  @Override
+  public CompletableFuture<NodeStatus> fetchNodeStatus() {
+    return callOnLoop(this::getStatus);
+  }
+
+  @Override
+  public CompletableFuture<FleetStatus> fetchFleetStatus() {
+    Running current = running;
+    if (current == null) {
+      var unknown =
+          new BucketStatus(List.of(), List.of(), List.of("the node is waiting for the bucket"));
+      return CompletableFuture.completedFuture(FleetStatus.create(unknown, List.of(), List.of()));
+    }
+    return CompletableFuture.completedFuture(current.fleet()).thenComposeAsync(FleetCollector::collectStatus, adapters.loop());
+  }
+
+  private <T> CompletableFuture<T> callOnLoop(Supplier<T> task) {
+    return adapters.loop().startOperation(onResult -> onResult.accept(task.get()));
+  }
+
+  private NodeStatus getStatus() {
+    Running current = running;
+    return new NodeStatus(
+        config.getName(),
+        config.getZone(),
+        Objects.requireNonNullElse(Node.class.getPackage().getImplementationVersion(), ""),
+        jar.getApplication().getVersion(),
+        current != null && current.core().isReady() && !shutdownRequest.isDone(),
+        adapters.dataDirectory().getUsableBytes(),
+        adapters.dataDirectory().getTotalBytes(),
+        adapters.loop().getStatus(),
+        adapters.network().getStatus(),
+        gateway.getStatus(),
+        current == null
+            ? null
+            : new NodeStatus.Core(
+                current.peer().diskId(),
+                current.core().getClusterStatus(),
+                current.core().getObjectHost().getStatus(), current.core().getActorHost().getStatus(),
+                current.core().getRouter().getStatus()));
+  }
+}

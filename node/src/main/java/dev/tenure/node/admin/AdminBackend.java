@@ -1,0 +1,17 @@
+package dev.tenure.node.admin;
+
+import java.util.concurrent.CompletableFuture;
+
+/** What the admin port needs of the node. Its methods are called on any thread. */
+public interface AdminBackend {
+  /** Completes once the loop has run a task, which also shows that the node is live. */
+  CompletableFuture<NodeStatus> fetchNodeStatus();
+
+  CompletableFuture<FleetStatus> fetchFleetStatus();
+
+  /** Starts the clean shutdown, if it has not started, and completes when it has ended. */
+  CompletableFuture<DrainResult> drain();
+
+  /** The end of a shutdown. The process exits afterwards. */
+  record DrainResult(String name, boolean diskSafeToDiscard) {}
+}

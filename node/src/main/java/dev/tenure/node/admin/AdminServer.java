@@ -1,0 +1,177 @@
+package dev.tenure.node.admin;
+
+import com.sun.net.httpserver.HttpExchange;
+import com.sun.net.httpserver.HttpServer;
+import dev.tenure.node.config.HostPort;
+import dev.tenure.node.config.OperatorException;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.charset.StandardCharsets;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Executors;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import tools.jackson.databind.json.JsonMapper;
+
+/**
+ * The admin port: health, metrics, status, drain and the status page. It uses the JDK's server, so
+ * that it shares no thread with clients or peers.
+ *
+ * <p>Thread: a virtual thread for each request.
+ */
+public final class AdminServer implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(AdminServer.class);
+  private static final long ANSWER_TIMEOUT_SECONDS = 15;
+  private static final int CLOSE_TIMEOUT_SECONDS = 1;
+  private static final String TEXT = "text/plain; charset=utf-8";
+
+  private final HttpServer server;
+  private final AdminAccess access;
+  private final Map<String, Route> routes;
+
+  private record Response(int status, String contentType, byte[] body) {
+    static Response createText(int status, String text) {
+      return new Response(status, TEXT, (text + "\n").getBytes(StandardCharsets.UTF_8));
+    }
+
+    static Response createJson(Object value) {
+      return new Response(200, "application/json", JsonMapper.shared().writeValueAsBytes(value));
+    }
+  }
+
+  /** A public route reveals nothing about the cluster, and needs no token. */
+  private record Route(String method, boolean isPublic, Callable<Response> handler) {}
+
+  public AdminServer(
+      HostPort address, Optional<String> token, AdminBackend backend, NodeMetrics metrics) {
+    access = new AdminAccess(token);
+    routes = createRoutes(backend, metrics);
+    // The JDK's server takes its limits only from properties.
+    System.setProperty("jdk.httpserver.maxConnections", "256");
+    System.setProperty("sun.net.httpserver.maxReqTime", "30");
+    System.setProperty("sun.net.httpserver.nodelay", "true");
+    try {
+      server = HttpServer.create(address.resolve(), 0, "/", this::handleExchange);
+    } catch (IOException e) {
+      throw new OperatorException("cannot listen on " + address + ": " + e, e);
+    }
+    server.setExecutor(Executors.newVirtualThreadPerTaskExecutor());
+  }
+
+  public void start() {
+    server.start();
+  }
+
+  public int getPort() {
+    return server.getAddress().getPort();
+  }
+
+  private static Map<String, Route> createRoutes(AdminBackend backend, NodeMetrics metrics) {
+    Callable<NodeStatus> status = () -> waitForAnswer(backend.fetchNodeStatus());
+    return Map.ofEntries(
+        createFileRoute("/", "index.html", "text/html"),
+        createFileRoute("/admin.css", "admin.css", "text/css"),
+        createFileRoute("/admin.js", "admin.js", "text/javascript"),
+        createFileRoute("/plot.js", "plot.js", "text/javascript"),
+        Map.entry("/live", new Route("GET", true, () -> checkLiveness(status))),
+        Map.entry("/ready", new Route("GET", true, () -> checkReadiness(status))),
+        Map.entry("/metrics", new Route("GET", false, () -> scrapeMetrics(metrics, status))),
+        createJsonRoute("GET", "/api/node", status),
+        createJsonRoute("GET", "/api/fleet", () -> waitForAnswer(backend.fetchFleetStatus())),
+        createJsonRoute("GET", "/api/latency", metrics::getRecentLatencies),
+        // The node bounds this wait with its shutdown timeout.
+        createJsonRoute("POST", "/api/drain", () -> backend.drain().get()));
+  }
+
+  private static Map.Entry<String, Route> createJsonRoute(
+      String method, String path, Callable<?> source) {
+    return Map.entry(path, new Route(method, false, () -> Response.createJson(source.call())));
+  }
+
+  private static Map.Entry<String, Route> createFileRoute(String path, String name, String type) {
+    Callable<Response> handler =
+        () -> {
+          try (InputStream file =
+              Objects.requireNonNull(AdminServer.class.getResourceAsStream(name), name)) {
+            return new Response(200, type + "; charset=utf-8", file.readAllBytes());
+          }
+        };
+    return Map.entry(path, new Route("GET", true, handler));
+  }
+
+  private static Response checkLiveness(Callable<NodeStatus> status) throws Exception {
+    status.call();
+    return Response.createText(200, "live");
+  }
+
+  private static Response checkReadiness(Callable<NodeStatus> status) throws Exception {
+    return status.call().ready()
+        ? Response.createText(200, "ready")
+        : Response.createText(503, "not ready");
+  }
+
+  private static Response scrapeMetrics(NodeMetrics metrics, Callable<NodeStatus> status)
+      throws Exception {
+    byte[] body = metrics.scrape(status.call()).getBytes(StandardCharsets.UTF_8);
+    return new Response(200, "text/plain; version=0.0.4; charset=utf-8", body);
+  }
+
+  private static <T> T waitForAnswer(CompletableFuture<T> answer)
+      throws InterruptedException, ExecutionException, TimeoutException {
+    return answer.get(ANSWER_TIMEOUT_SECONDS, TimeUnit.SECONDS);
+  }
+
+  private void handleExchange(HttpExchange exchange) throws IOException {
+    try (exchange) {
+      exchange.getRequestBody().close();
+      Response response = createResponse(exchange);
+      var headers = exchange.getResponseHeaders();
+      headers.set("Content-Type", response.contentType());
+      headers.set("Cache-Control", "no-store");
+      headers.set("X-Content-Type-Options", "nosniff");
+      headers.set("Content-Security-Policy", "default-src 'self'; frame-ancestors 'none'");
+      if (response.status() == 401) {
+        headers.set("WWW-Authenticate", "Bearer");
+      }
+      exchange.sendResponseHeaders(response.status(), response.body().length);
+      exchange.getResponseBody().write(response.body());
+    }
+  }
+
+  private Response createResponse(HttpExchange exchange) {
+    Route route = routes.get(exchange.getRequestURI().getPath());
+    if (route == null) {
+      return Response.createText(404, "no such path on the admin port");
+    }
+    if (!route.method().equals(exchange.getRequestMethod())) {
+      exchange.getResponseHeaders().set("Allow", route.method());
+      return Response.createText(405, "this path takes " + route.method());
+    }
+    Optional<AdminAccess.Refusal> refusal =
+        access.findRefusal(route.method(), exchange.getRequestHeaders());
+    if (!route.isPublic() && refusal.isPresent()) {
+      return Response.createText(refusal.get().status(), refusal.get().reason());
+    }
+    try {
+      return route.handler().call();
+    } catch (TimeoutException e) {
+      return Response.createText(503, "the core loop does not answer");
+    } catch (Exception e) {
+      LOG.error("Admin request {} failed", exchange.getRequestURI().getRawPath(), e);
+      return Response.createText(500, "internal error; see the node's log");
+    }
+  }
+
+  /** Lets the answer to a drain request leave first. */
+  @Override
+  public void close() {
+    server.stop(CLOSE_TIMEOUT_SECONDS);
+  }
+}

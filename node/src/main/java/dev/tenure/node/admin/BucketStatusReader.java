@@ -1,0 +1,119 @@
+package dev.tenure.node.admin;
+
+import dev.tenure.core.bucket.BucketClient;
+import dev.tenure.core.cluster.DiskIdentity;
+import dev.tenure.core.lease.Lease;
+import dev.tenure.core.membership.MemberKeys;
+import dev.tenure.core.port.Bucket;
+import dev.tenure.core.port.Cancellable;
+import dev.tenure.core.port.Scheduler;
+import dev.tenure.core.recovery.LossRecord;
+import dev.tenure.wire.MalformedDataException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Consumer;
+import java.util.function.Function;
+
+/**
+ * Reads the leases and loss records once. At its timeout it reports what it has, so that an
+ * operator gets an answer during a bucket outage.
+ *
+ * <p>Thread: the loop.
+ */
+public final class BucketStatusReader {
+  private final BucketClient bucket;
+  private final Consumer<BucketStatus> callback;
+  private final List<Cancellable> operations = new ArrayList<>();
+  private final List<Lease> leases = new ArrayList<>();
+  private final List<LossRecord> losses = new ArrayList<>();
+  private final List<String> errors = new ArrayList<>();
+  private int pendingCount;
+
+  private BucketStatusReader(BucketClient bucket, Consumer<BucketStatus> callback) {
+    this.bucket = bucket;
+    this.callback = callback;
+  }
+
+  public static void readStatus(
+      BucketClient bucket, Scheduler scheduler, Duration timeout, Consumer<BucketStatus> callback) {
+    var reader = new BucketStatusReader(bucket, callback);
+    reader.operations.add(scheduler.schedule(timeout.toNanos(), reader::handleTimeout));
+    reader.checkClusterExists();
+    reader.listKeys(MemberKeys.PREFIX, reader::readLease);
+    reader.listKeys(LossRecord.PREFIX, reader::readLoss);
+  }
+
+  private void checkClusterExists() {
+    getObject(
+        DiskIdentity.CLUSTER_KEY,
+        found -> {
+          if (found.isEmpty()) {
+            errors.add("no cluster at this bucket and prefix: cluster.json is missing");
+          }
+        });
+  }
+
+  private void readLease(String memberKey) {
+    MemberKeys.parseKey(memberKey)
+        .map(member -> Lease.getKey(member.incarnation()))
+        .ifPresentOrElse(
+            key -> decodeObject(key, body -> leases.add(Lease.decode(key, body))),
+            () -> errors.add("cannot read " + memberKey + ": damaged, or of a newer version"));
+  }
+
+  private void readLoss(String key) {
+    if (key.endsWith(LossRecord.KEY_SUFFIX)) {
+      decodeObject(key, body -> losses.add(LossRecord.decode(key, body)));
+    }
+  }
+
+  private void decodeObject(String key, Consumer<byte[]> decoder) {
+    getObject(
+        key,
+        found -> {
+          try {
+            found.map(Bucket.Found::body).ifPresent(decoder);
+          } catch (MalformedDataException e) {
+            errors.add(String.valueOf(e.getMessage()));
+          }
+        });
+  }
+
+  private void getObject(String key, Consumer<Optional<Bucket.Found>> onResult) {
+    startOperation(done -> bucket.get(key, done), onResult);
+  }
+
+  private void listKeys(String prefix, Consumer<String> onKey) {
+    this.<List<Bucket.Entry>>startOperation(
+        done -> bucket.listAll(prefix, done),
+        entries -> entries.forEach(entry -> onKey.accept(entry.key())));
+  }
+
+  private <T> void startOperation(Function<Consumer<T>, Cancellable> start, Consumer<T> onResult) {
+    pendingCount++;
+    operations.add(
+        start.apply(
+            result -> {
+              onResult.accept(result);
+              if (--pendingCount == 0) {
+                finish();
+              }
+            }));
+  }
+
+  private void handleTimeout() {
+    Bucket.Failure failure = bucket.getLastFailure();
+    errors.add("the bucket did not answer" + (failure == null ? "" : ": " + failure.reason()));
+    finish();
+  }
+
+  private void finish() {
+    operations.forEach(Cancellable::cancel);
+    leases.sort(Comparator.comparing((Lease lease) -> lease.owner().name()));
+    losses.sort(Comparator.comparingLong(LossRecord::timeMillis));
+    callback.accept(new BucketStatus(leases, losses, errors));
+  }
+}

@@ -1,0 +1,102 @@
+package dev.tenure.node.admin;
+
+import dev.tenure.core.NodeContext;
+import dev.tenure.core.bucket.BucketClient;
+import dev.tenure.core.model.Member;
+import dev.tenure.core.model.Peer;
+import dev.tenure.core.peer.Service;
+import dev.tenure.core.port.PeerNetwork.Lane;
+import dev.tenure.wire.ByteWriter;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.json.JsonMapper;
+
+/**
+ * Asks every member for its status, and adds what the bucket says. It works only on request, and
+ * concurrent requests share one collection.
+ *
+ * <p>Thread: the loop. JSON is encoded and decoded on other threads.
+ */
+public final class FleetCollector {
+  private static final Duration TIMEOUT = Duration.ofSeconds(4);
+
+  private final NodeContext context;
+  private final BucketClient bucket;
+  private @Nullable CompletableFuture<FleetStatus> collection;
+
+  private record Answer(Peer peer, Optional<byte[]> json) {}
+
+  /** Also answers the other nodes' requests, with {@code localStatus}. */
+  public FleetCollector(NodeContext context, BucketClient bucket, Supplier<NodeStatus> localStatus) {
+    this.context = context;
+    this.bucket = bucket;
+    context
+        .messenger()
+        .registerCall(
+            Service.NODE_STATUS,
+            (_, _, reply) -> {
+              NodeStatus status = localStatus.get();
+              context
+                  .scheduler()
+                  .runInBackground(
+                      () -> new ByteWriter().writeBytes(JsonMapper.shared().writeValueAsBytes(status)),
+                      reply);
+            });
+  }
+
+  public CompletableFuture<FleetStatus> collectStatus() {
+    if (collection == null || collection.isDone()) {
+      var bucketStatus = new CompletableFuture<BucketStatus>();
+      BucketStatusReader.readStatus(bucket, context.scheduler(), TIMEOUT, bucketStatus::complete);
+      List<CompletableFuture<Answer>> answers =
+          Stream.concat(
+                  Stream.of(context.cluster().getLocalPeer()),
+                  context.cluster().getMembers().stream().map(Member::peer))
+              .distinct()
+              .sorted(Comparator.comparing(Peer::name))
+              .map(this::requestStatus)
+              .toList();
+      collection =
+          CompletableFuture.supplyAsync(
+              () -> combineAnswers(bucketStatus.join(), answers), Thread::startVirtualThread);
+    }
+    return collection;
+  }
+
+  private CompletableFuture<Answer> requestStatus(Peer peer) {
+    var answer = new CompletableFuture<Answer>();
+    context
+        .messenger()
+        .call(
+            peer,
+            Lane.FORWARDING,
+            Service.NODE_STATUS,
+            new ByteWriter(),
+            TIMEOUT.toNanos(),
+            reply -> answer.complete(new Answer(peer, reply.map(reader -> reader.readBytes()))));
+    return answer;
+  }
+
+  private static FleetStatus combineAnswers(
+      BucketStatus bucketStatus, List<CompletableFuture<Answer>> answers) {
+    List<JsonNode> nodes = new ArrayList<>();
+    List<String> unreachableNodes = new ArrayList<>();
+    for (CompletableFuture<Answer> future : answers) {
+      Answer answer = future.join();
+      answer
+          .json()
+          .ifPresentOrElse(
+              json -> nodes.add(JsonMapper.shared().readTree(json)),
+              () -> unreachableNodes.add(answer.peer().name()));
+    }
+    return FleetStatus.create(bucketStatus, nodes, unreachableNodes);
+  }
+}

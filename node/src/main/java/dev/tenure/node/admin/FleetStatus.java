@@ -1,0 +1,61 @@
+package dev.tenure.node.admin;
+
+import dev.tenure.core.lease.Lease;
+import dev.tenure.core.model.IncarnationId;
+import dev.tenure.core.model.Peer;
+import dev.tenure.core.recovery.LossRecord;
+import java.util.List;
+import java.util.UUID;
+import tools.jackson.databind.JsonNode;
+
+/**
+ * The document behind {@code tenure status} and the admin page.
+ *
+ * @param nodes each answering node's {@link NodeStatus}, as JSON, because its version may differ
+ * @param unreachableNodes the names of members that did not answer
+ * @param neededDisks if {@code errors} is empty, every other disk is safe to discard
+ */
+public record FleetStatus(
+    List<JsonNode> nodes,
+    List<String> unreachableNodes,
+    List<LeaseSummary> leases,
+    List<LossRecord> losses,
+    List<BucketStatus.NeededDisk> neededDisks,
+    List<String> errors) {
+
+  /** A lease, with its ensemble as node names. */
+  public record LeaseSummary(
+      IncarnationId incarnation,
+      String owner,
+      String zone,
+      String address,
+      UUID diskId,
+      String applicationVersion,
+      Lease.State state,
+      List<String> ensemble) {
+
+    static LeaseSummary create(Lease lease) {
+      Peer owner = lease.owner();
+      return new LeaseSummary(
+          lease.incarnation(),
+          owner.name(),
+          owner.zone(),
+          owner.address(),
+          owner.diskId(),
+          lease.applicationVersion(),
+          lease.state(),
+          BucketStatus.getPeers(lease).stream().map(Peer::name).toList());
+    }
+  }
+
+  public static FleetStatus create(
+      BucketStatus bucket, List<JsonNode> nodes, List<String> unreachableNodes) {
+    return new FleetStatus(
+        nodes,
+        unreachableNodes,
+        bucket.leases().stream().map(LeaseSummary::create).toList(),
+        bucket.losses(),
+        bucket.findNeededDisks(),
+        bucket.errors());
+  }
+}

@@ -1,0 +1,141 @@
+package dev.tenure.node.admin;
+
+import dev.tenure.core.port.EventRecorder;
+import dev.tenure.node.s3.S3Bucket;
+import io.micrometer.core.instrument.Counter;
+import io.micrometer.core.instrument.Meter;
+import io.micrometer.core.instrument.binder.jvm.JvmMemoryMetrics;
+import io.micrometer.core.instrument.binder.system.FileDescriptorMetrics;
+import io.micrometer.core.instrument.binder.system.ProcessorMetrics;
+import io.micrometer.core.instrument.binder.system.UptimeMetrics;
+import io.micrometer.core.instrument.config.MeterFilter;
+import io.micrometer.prometheusmetrics.PrometheusConfig;
+import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+
+/**
+ * A node's metrics, all with the prefix {@code tenure_}.
+ *
+ * <p>Thread: any.
+ */
+public final class NodeMetrics implements EventRecorder {
+  /** These start at 0, because Prometheus sees no increase in a series' first sample. */
+  private static final List<String> ALERTING_EVENTS = List.of("loss_declared", "salvage_uploaded", "lease_revoked", "incarnation_fenced", "false_suspicion", "journal_corrupt", "lease_damaged", "segment_damaged", "activation_damaged", "activation_refused", "gateway_overloaded");
+
+  private final PrometheusMeterRegistry registry = createRegistry();
+  private final Map<String, Counter> eventCounters = new ConcurrentHashMap<>();
+  private final Map<String, LatencySeries> latencies = new LinkedHashMap<>();
+  private final LatencySeries commitLatency =
+      addLatency("commit", "From the end of a batch of writes to its commit");
+  private final LatencySeries syncLatency =
+      addLatency("journal.sync", "One write and sync of the journal");
+  private final LatencySeries bucketLatency =
+      addLatency("bucket.request", "One attempt of a bucket request");
+  private final LatencySeries loopDelay =
+      addLatency("loop.delay", "How long a probe task waits for the core loop");
+  private final StatusGauges statusGauges = new StatusGauges(registry);
+
+  public NodeMetrics() {
+    ALERTING_EVENTS.forEach(this::getEventCounter);
+  }
+
+  private static PrometheusMeterRegistry createRegistry() {
+    var registry = new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
+    registry
+        .config()
+        .meterFilter(
+            new MeterFilter() {
+              @Override
+              public Meter.Id map(Meter.Id id) {
+                return id.withName("tenure." + id.getName());
+              }
+            });
+    new JvmMemoryMetrics().bindTo(registry);
+    new ProcessorMetrics().bindTo(registry);
+    new FileDescriptorMetrics().bindTo(registry);
+    new UptimeMetrics().bindTo(registry);
+    return registry;
+  }
+
+  private LatencySeries addLatency(String name, String description) {
+    var series = new LatencySeries(registry, name, description);
+    latencies.put(name, series);
+    return series;
+  }
+
+  /** Once a second for the life of the process, probes {@code loop} and closes an interval. */
+  public void startSampling(Executor loop) {
+    ScheduledExecutorService sampler =
+        Executors.newSingleThreadScheduledExecutor(
+            Thread.ofPlatform().name("tenure-metrics").daemon().factory());
+    Runnable takeSample =
+        () -> {
+          long startNanos = System.nanoTime();
+          loop.execute(() -> loopDelay.recordLatency(System.nanoTime() - startNanos));
+          long nowMillis = System.currentTimeMillis();
+          latencies.values().forEach(series -> series.closeInterval(nowMillis));
+        };
+    var _ = sampler.scheduleWithFixedDelay(takeSample, 1, 1, TimeUnit.SECONDS);
+  }
+
+  @Override
+  public void recordEvent(String eventName) {
+    getEventCounter(eventName).increment();
+  }
+
+  private Counter getEventCounter(String eventName) {
+    return eventCounters.computeIfAbsent(
+        eventName,
+        name ->
+            Counter.builder("events")
+                .description("Notable protocol events")
+                .tag("event", name)
+                .register(registry));
+  }
+
+  @Override
+  public void recordCommitLatency(long nanos) {
+    commitLatency.recordLatency(nanos);
+  }
+
+  public void recordSyncLatency(long nanos) {
+    syncLatency.recordLatency(nanos);
+  }
+
+  public Consumer<S3Bucket.Sample> createBucketListener(String poolName) {
+    return sample -> {
+      bucketLatency.recordLatency(sample.durationNanos());
+      Counter.builder("bucket.requests")
+          .description("Attempts of bucket requests; status 0 means no response")
+          .tags("pool", poolName, "operation", sample.operation())
+          .tag("status", String.valueOf(sample.status()))
+          .register(registry)
+          .increment();
+      Counter.builder("bucket.bytes")
+          .description("Bytes of request and response bodies")
+          .tags("pool", poolName, "operation", sample.operation())
+          .register(registry)
+          .increment((double) sample.byteCount());
+    };
+  }
+
+  /** Returns the Prometheus text, with the gauges of {@code status}. */
+  synchronized String scrape(NodeStatus status) {
+    statusGauges.setStatus(status);
+    return registry.scrape();
+  }
+
+  Map<String, List<LatencySeries.Point>> getRecentLatencies() {
+    Map<String, List<LatencySeries.Point>> points = new LinkedHashMap<>();
+    latencies.forEach((name, series) -> points.put(name, series.getPoints()));
+    return points;
+  }
+}

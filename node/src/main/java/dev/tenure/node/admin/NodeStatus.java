@@ -1,0 +1,34 @@
+package dev.tenure.node.admin;
+
+import dev.tenure.core.actor.ActorHost;
+import dev.tenure.core.activation.ObjectHost;
+import dev.tenure.core.ClusterStatus;
+import dev.tenure.core.routing.Router;
+import dev.tenure.node.gateway.Gateway;
+import dev.tenure.node.loop.CoreLoop;
+import dev.tenure.node.transport.TlsPeerNetwork;
+import java.util.UUID;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The state of one node, taken in one task of its loop.
+ *
+ * @param core null while the starting node waits for the bucket
+ */
+public record NodeStatus(
+    String name,
+    String zone,
+    String version,
+    String applicationVersion,
+    boolean ready,
+    long diskUsableBytes,
+    long diskTotalBytes,
+    CoreLoop.Status loop,
+    TlsPeerNetwork.Status peers,
+    Gateway.Status gateway,
+    @Nullable Core core) {
+
+  /** The status of each layer of the core. */
+  public record Core(
+      UUID diskId, ClusterStatus cluster, ObjectHost.Status objects, ActorHost.Status actors, Router.Status routing) {}
+}

@@ -1,0 +1,233 @@
+package dev.tenure.node.config;
+
+import dev.tenure.core.CoreConfig;
+import dev.tenure.core.activation.ActivationConfig;
+import dev.tenure.core.actor.ActorConfig;
+import dev.tenure.core.actor.HostEnvironment;
+import dev.tenure.core.cluster.ClusterConfig;
+import dev.tenure.core.routing.RoutingConfig;
+import dev.tenure.node.disk.SyncMode;
+import dev.tenure.node.gateway.GatewayConfig;
+import dev.tenure.node.s3.S3Config;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+
+/** A node's checked options, and the configuration of each layer that follows from them. */
+public final class NodeConfig {
+  private static final String NAME_PATTERN = "[A-Za-z0-9._-]{1,63}";
+  private static final String NAME_RULE = "1 to 63 letters, digits, dots, underscores or hyphens";
+  private static final long MAX_LOG_BYTES = 1L << 30;
+  private static final long MAX_DEFAULT_IMAGE_BYTES = 16L << 30;
+  private static final int MAX_DEFAULT_HOST_LENGTH = 57;
+
+  private final NodeOptions options;
+  private final S3Config bucket;
+  private final Optional<String> adminToken;
+  private final HostEnvironment applicationEnvironment;
+
+  /** Throws {@link IllegalArgumentException} with the option and its allowed values. */
+  public NodeConfig(NodeOptions options) {
+    this.options = options;
+    bucket = options.bucket.toConfig();
+    adminToken = options.adminToken.readToken();
+    checkAddresses(options, adminToken.isPresent());
+    checkValues(options);
+    applicationEnvironment = createApplicationEnvironment(options);
+  }
+
+  private static void checkAddresses(NodeOptions options, boolean hasAdminToken) {
+    Map.of(
+            "--listen", options.listen,
+            "--peer-listen", options.peerListen,
+            "--admin-listen", options.adminListen)
+        .forEach(
+            (name, address) ->
+                require(!address.resolve().isUnresolved(), name, address, "a host that resolves"));
+    require(
+        hasAdminToken || options.adminListen.isLoopback(),
+        "--admin-listen",
+        options.adminListen,
+        "a loopback address, unless --admin-token or --admin-token-file is set");
+    if (options.advertise == null) {
+      require(
+          !options.peerListen.isWildcard(),
+          "--peer-listen",
+          options.peerListen,
+          "an address that other nodes can reach, unless --advertise is set");
+    } else {
+      require(
+          options.advertise.port() != 0 && !options.advertise.isWildcard(),
+          "--advertise",
+          options.advertise,
+          "an address that other nodes can reach");
+    }
+    if (options.publicUrl != null) {
+      require(
+          options.publicUrl.toString().matches("https?://.+"),
+          "--public-url",
+          options.publicUrl,
+          "an http or https URL");
+    }
+  }
+
+  private static void checkValues(NodeOptions options) {
+    if (options.name != null) {
+      require(options.name.matches(NAME_PATTERN), "--name", options.name, NAME_RULE);
+    }
+    require(
+        options.zone.isEmpty() || options.zone.matches(NAME_PATTERN),
+        "--zone",
+        options.zone,
+        NAME_RULE);
+    requireAtLeast("--lease-duration", options.leaseDuration, 1000);
+    requireAtLeast("--recovery-grace", options.recoveryGrace, 1000);
+    requireAtLeast("--idle-timeout", options.idleTimeout, 100);
+    requireAtLeast("--handler-timeout", options.handlerTimeout, 100);
+    requireAtLeast("--shutdown-timeout", options.shutdownTimeout, 1000);
+    requireAtLeast("--request-read-timeout", options.requestReadTimeout, 100);
+    requireAtLeast("--slow-reader-timeout", options.slowReaderTimeout, 100);
+    if (options.retention != null) {
+      requireAtLeast("--history-retention", options.retention, 1000);
+    }
+    if (options.memoryLimit != null) {
+      long limitBytes = options.memoryLimit.bytes();
+      long heapBytes = Runtime.getRuntime().maxMemory();
+      require(limitBytes >= 1 << 20 && limitBytes <= heapBytes, "--memory-limit", limitBytes, "from 1MiB to the heap size of " + (heapBytes >> 20) + "MiB");
+    }
+    require(options.maxConnections > 0, "--max-connections", options.maxConnections, "positive");
+    long maxObjectBytes = options.maxObjectSize.bytes();
+    require(maxObjectBytes >= 1024, "--max-object-state", maxObjectBytes, "at least 1KiB");
+    if (options.gatewayThreadCount != null) {
+      int count = options.gatewayThreadCount;
+      require(count >= 0 && count <= 256, "--gateway-threads", count, "from 0 to 256");
+    }
+    if ((options.tlsCertificate == null) != (options.tlsKey == null)) {
+      throw new IllegalArgumentException("--tls-certificate and --tls-key must be set together");
+    }
+  }
+
+  private static void requireAtLeast(String optionName, Duration value, long minimumMillis) {
+    require(
+        value.toMillis() >= minimumMillis,
+        optionName,
+        value.toMillis() + "ms",
+        "at least " + minimumMillis + "ms");
+  }
+
+  private static void require(boolean condition, String optionName, Object value, String allowed) {
+    if (!condition) {
+      throw new IllegalArgumentException(
+          "%s is '%s', but must be %s".formatted(optionName, value, allowed));
+    }
+  }
+
+  private static HostEnvironment createApplicationEnvironment(
+      NodeOptions options) {
+    Map<String, String> settings =
+        new HashMap<>(Objects.requireNonNullElse(options.settings, Map.of()));
+    settings.put("tenure.loopback", String.valueOf(options.listen.isLoopback()));
+    Map<String, String> secrets = new HashMap<>(Objects.requireNonNullElse(options.secrets, Map.of()));
+    if (options.secretFiles != null) {
+      options.secretFiles.forEach(
+          (key, file) -> secrets.put(key, SecretFiles.read("--secret-file " + key, file)));
+    }
+    return new HostEnvironment(settings, secrets);
+  }
+
+  public CoreConfig createCoreConfig(String applicationVersion, long diskBytes) {
+    long heapBytes = Runtime.getRuntime().maxMemory();
+    return new CoreConfig(
+        ClusterConfig.create(
+            applicationVersion,
+            options.leaseDuration,
+            options.recoveryGrace,
+            Math.min(MAX_LOG_BYTES, heapBytes / 8)),
+        ActivationConfig.create(options.idleTimeout, options.retention,
+ options.memoryLimit != null ? options.memoryLimit.bytes() : heapBytes / 2,
+ options.imageCapacity != null ? options.imageCapacity.bytes() : Math.min(MAX_DEFAULT_IMAGE_BYTES, diskBytes / 4)),
+        ActorConfig.create(options.maxObjectSize.bytes(), options.handlerTimeout),
+        RoutingConfig.createDefault().withPublicUrl(Objects.toString(options.publicUrl, "")));
+  }
+
+  public GatewayConfig createGatewayConfig() {
+    int defaultThreadCount = GatewayConfig.createDefault(options.listen.resolve()).threadCount();
+    return new GatewayConfig(
+        options.listen.resolve(),
+        Objects.requireNonNullElse(options.gatewayThreadCount, defaultThreadCount),
+        Objects.requireNonNullElse(options.allowedOrigins, List.of()),
+        options.tlsCertificate == null || options.tlsKey == null
+            ? null
+            : new GatewayConfig.Tls(options.tlsCertificate, options.tlsKey),
+        options.maxConnections,
+        options.requestReadTimeout,
+        options.slowReaderTimeout);
+  }
+
+  public String getName() {
+    return options.name != null ? options.name : readHostName() + "-" + options.listen.port();
+  }
+
+  /** Reads the kernel's host name, because the JDK's method needs name resolution. */
+  private static String readHostName() {
+    try {
+      String hostName = Files.readString(Path.of("/proc/sys/kernel/hostname")).strip();
+      return hostName.matches(NAME_PATTERN) && hostName.length() <= MAX_DEFAULT_HOST_LENGTH
+          ? hostName
+          : "node";
+    } catch (IOException e) {
+      return "node";
+    }
+  }
+
+  public HostPort getAdvertisedAddress(int boundPeerPort) {
+    return Objects.requireNonNullElse(
+        options.advertise, new HostPort(options.peerListen.host(), boundPeerPort));
+  }
+
+  public String getZone() {
+    return options.zone;
+  }
+
+  public S3Config getBucket() {
+    return bucket;
+  }
+
+  public Path getDataDirectory() {
+    return options.dataDirectory;
+  }
+
+  public Path getApplicationJar() {
+    return options.applicationJar;
+  }
+
+  public HostEnvironment getApplicationEnvironment() {
+    return applicationEnvironment;
+  }
+
+  public HostPort getPeerListen() {
+    return options.peerListen;
+  }
+
+  public HostPort getAdminListen() {
+    return options.adminListen;
+  }
+
+  public Optional<String> getAdminToken() {
+    return adminToken;
+  }
+
+  public SyncMode getSyncMode() {
+    return options.syncMode;
+  }
+
+  public Duration getShutdownTimeout() {
+    return options.shutdownTimeout;
+  }
+}

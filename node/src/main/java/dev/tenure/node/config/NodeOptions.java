@@ -1,0 +1,254 @@
+package dev.tenure.node.config;
+
+import dev.tenure.node.config.OptionTypes.ByteSize;
+import dev.tenure.node.disk.SyncMode;
+import dev.tenure.node.s3.BucketOptions;
+import java.net.URI;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.event.Level;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/**
+ * The one definition of a node's options, variables and file keys; see {@link OptionSources}.
+ * {@link NodeConfig} checks the values. docs/configuration.md lists them, and a test compares it.
+ */
+@SuppressWarnings("NullAway.Init") // picocli sets the fields that are required or have a default.
+public final class NodeOptions {
+  public enum LogFormat {
+    TEXT,
+    JSON
+  }
+
+  @Option(
+      names = OptionSources.CONFIG_OPTION,
+      paramLabel = "FILE",
+      description = "A TOML file with further options.")
+  @Nullable Path configFile;
+
+  @Mixin BucketOptions bucket;
+
+  @Option(
+      names = "--data-dir",
+      required = true,
+      paramLabel = "DIR",
+      description = "The directory for the journal and the images, on a local disk.")
+  Path dataDirectory;
+
+  @Option(
+      names = "--app",
+      required = true,
+      paramLabel = "JAR",
+      description = "The application's jar.")
+  Path applicationJar;
+
+  @Option(
+      names = "--name",
+      paramLabel = "NAME",
+      description = "The name in logs, status and Tenure-Owner. Without it: HOST-PORT.")
+  @Nullable String name;
+
+  @Option(
+      names = "--zone",
+      paramLabel = "NAME",
+      description = "The failure domain. Followers are chosen in other zones.")
+  String zone = "";
+
+  @Option(
+      names = "--listen",
+      defaultValue = "127.0.0.1:7010",
+      paramLabel = "HOST:PORT",
+      description = "The address for clients.")
+  HostPort listen;
+
+  @Option(
+      names = "--peer-listen",
+      defaultValue = "127.0.0.1:7011",
+      paramLabel = "HOST:PORT",
+      description = "The address for other nodes.")
+  HostPort peerListen;
+
+  @Option(
+      names = "--advertise",
+      paramLabel = "HOST:PORT",
+      description = "The address at which other nodes reach --peer-listen, if it differs.")
+  @Nullable HostPort advertise;
+
+  @Option(
+      names = "--public-url",
+      paramLabel = "URL",
+      description = "The URL at which clients reach this node, if they may connect to owners.")
+  @Nullable URI publicUrl;
+
+  @Option(
+      names = "--admin-listen",
+      defaultValue = "127.0.0.1:7012",
+      paramLabel = "HOST:PORT",
+      description = "The address for metrics and operators. Beyond loopback it needs a token.")
+  HostPort adminListen;
+
+  @Mixin AdminTokenOption adminToken;
+
+  @Option(
+      names = "--tls-certificate",
+      paramLabel = "FILE",
+      description = "A PEM certificate chain, to serve clients over TLS.")
+  @Nullable Path tlsCertificate;
+
+  @Option(
+      names = "--tls-key",
+      paramLabel = "FILE",
+      description = "The PEM private key (PKCS #8) of --tls-certificate.")
+  @Nullable Path tlsKey;
+
+  @Option(
+      names = "--allow-origin",
+      split = ",",
+      paramLabel = "ORIGIN",
+      description = "A browser origin, besides the node's own, that may use objects.")
+  @Nullable List<String> allowedOrigins;
+
+  @Option(
+      names = "--setting",
+      split = "\n",
+      hideParamSyntax = true,
+      paramLabel = "KEY=VALUE",
+      description = "A setting for the application. Repeatable.")
+  @Nullable Map<String, String> settings;
+
+  @Option(
+      names = "--secret",
+      split = "\n",
+      hideParamSyntax = true,
+      paramLabel = "KEY=VALUE",
+      description = "A secret for the application. Prefer the variable or the file. Repeatable.")
+  @Nullable Map<String, String> secrets;
+
+  @Option(
+      names = "--secret-file",
+      split = "\n",
+      hideParamSyntax = true,
+      paramLabel = "KEY=FILE",
+      description = "A secret for the application, read from a file. Repeatable.")
+  @Nullable Map<String, Path> secretFiles;
+
+  @Option(
+      names = "--lease-duration",
+      defaultValue = "30s",
+      paramLabel = "DURATION",
+      description = "How long the node serves without the bucket. It renews every tenth of this.")
+  Duration leaseDuration;
+
+  @Option(
+      names = "--recovery-grace",
+      defaultValue = "10m",
+      paramLabel = "DURATION",
+      description = "How long a recovery waits for missing disks before it declares a loss.")
+  Duration recoveryGrace;
+
+  @Option(
+      names = "--idle-timeout",
+      defaultValue = "60s",
+      paramLabel = "DURATION",
+      description = "How long an unused object stays in memory.")
+  Duration idleTimeout;
+
+  @Option(
+      names = "--history-retention",
+      paramLabel = "DURATION",
+      description = "History older than this may be removed. Without it, all history is kept.")
+  @Nullable Duration retention;
+
+  @Option(
+      names = "--memory-limit",
+      paramLabel = "SIZE",
+      description = "The heap that resident objects may use. Without it: half of the heap.")
+  @Nullable ByteSize memoryLimit;
+
+  @Option(
+      names = "--image-capacity",
+      paramLabel = "SIZE",
+      description = "The disk space for images. Without it: a quarter of the disk, up to 16GiB.")
+  @Nullable ByteSize imageCapacity;
+
+  @Option(
+      names = "--handler-timeout",
+      defaultValue = "10s",
+      paramLabel = "DURATION",
+      description = "How long a handler may run before it is interrupted.")
+  Duration handlerTimeout;
+
+  @Option(
+      names = "--shutdown-timeout",
+      defaultValue = "2m",
+      paramLabel = "DURATION",
+      description = "How long a clean shutdown may take. After it, the node exits with 1.")
+  Duration shutdownTimeout;
+
+  @Option(
+      names = "--request-read-timeout",
+      defaultValue = "30s",
+      paramLabel = "DURATION",
+      description = "How long a client may take to send a request.")
+  Duration requestReadTimeout;
+
+  @Option(
+      names = "--slow-reader-timeout",
+      defaultValue = "60s",
+      paramLabel = "DURATION",
+      description = "How long a client may leave its output unread.")
+  Duration slowReaderTimeout;
+
+  @Option(
+      names = "--max-connections",
+      defaultValue = "100000",
+      paramLabel = "N",
+      description = "The most client connections.")
+  int maxConnections;
+
+  @Option(
+      names = "--max-object-state",
+      defaultValue = "512MiB",
+      paramLabel = "SIZE",
+      description = "The largest state of one object.")
+  ByteSize maxObjectSize;
+
+  @Option(
+      names = "--gateway-threads",
+      paramLabel = "N",
+      description = "Threads for client sockets; 0 uses the core loop. Without it: 1 to 4, by cores.")
+  @Nullable Integer gatewayThreadCount;
+
+  @Option(
+      names = "--sync-mode",
+      defaultValue = "direct",
+      paramLabel = "MODE",
+      description = "How the journal is synced: direct or buffered. Both are durable.")
+  SyncMode syncMode;
+
+  @Option(
+      names = "--log-format",
+      defaultValue = "text",
+      paramLabel = "FORMAT",
+      description = "The format of the log on standard error: text or json.")
+  LogFormat logFormat;
+
+  @Option(
+      names = "--log-level",
+      defaultValue = "info",
+      paramLabel = "LEVEL",
+      description = "The lowest level that is logged: error, warn, info, debug or trace.")
+  Level logLevel;
+
+  public LogFormat getLogFormat() {
+    return logFormat;
+  }
+
+  public Level getLogLevel() {
+    return logLevel;
+  }
+}

@@ -1,0 +1,162 @@
+// Polls the admin API and shows the fleet. Every value enters the page as text, never as markup.
+
+import { createPlot } from './plot.js';
+
+const PLOT_TITLES = {
+  commit: 'Commit',
+  'journal.sync': 'Journal sync',
+  'bucket.request': 'Bucket request',
+  'loop.delay': 'Loop delay',
+};
+const BUSIEST_OBJECT_COUNT = 10;
+
+const problems = new Map();
+const tokenForm = document.querySelector('#token-form');
+
+function createElement(name, ...children) {
+  const element = document.createElement(name);
+  element.append(...children);
+  return element;
+}
+
+function showProblem(source, text) {
+  problems.set(source, text);
+  const element = document.querySelector('#problem');
+  element.textContent = [...new Set(problems.values())].join(' ').trim();
+  element.hidden = element.textContent === '';
+}
+
+/** `columns` maps each heading to a function of the row. */
+function showTable(id, rows, columns, hasProblem = () => false) {
+  const section = document.getElementById(id);
+  section.hidden = rows.length === 0;
+  const headings = Object.keys(columns).map((heading) => createElement('th', heading));
+  const lines = rows.map((row) => {
+    const cells = Object.values(columns).map((getCell) => createElement('td', getCell(row) ?? ''));
+    const line = createElement('tr', ...cells);
+    line.classList.toggle('problem', hasProblem(row));
+    return line;
+  });
+  section.querySelector('table').replaceChildren(createElement('tr', ...headings), ...lines);
+}
+
+const getLog = (node) => node.core?.cluster.log;
+const formatSeconds = (millis) => (millis === undefined ? '' : `${Math.round(millis / 1000)} s`);
+
+function countWritesNotInBucket(node) {
+  const log = getLog(node);
+  return log ? log.appendedEnd - log.uploadedEnd : 0;
+}
+
+function describeState(node) {
+  const cluster = node.core?.cluster;
+  const flags = {
+    'no answer': node.unreachable,
+    paused: getLog(node)?.paused,
+    isolated: cluster?.isolated,
+    leaving: cluster?.leaving,
+    'disk failing': cluster?.diskFailing,
+  };
+  const active = Object.keys(flags).filter((flag) => flags[flag]);
+  return active.join(', ') || (node.ready ? 'ready' : 'not ready');
+}
+
+function showSummary(fleet, nodes) {
+  const sumNodes = (getValue) => nodes.reduce((sum, node) => sum + (getValue(node) ?? 0), 0);
+  const figures = {
+    'Nodes ready': `${nodes.filter((node) => node.ready).length} of ${nodes.length}`,
+    'Resident objects': sumNodes((node) => node.core?.objects.residentCount),
+    'Client connections': sumNodes((node) => node.gateway?.connectionCount),
+    'Writes not in bucket': sumNodes(countWritesNotInBucket),
+    'Declared losses': fleet.errors.length > 0 ? 'unknown' : fleet.losses.length,
+  };
+  const tiles = Object.entries(figures).map(([label, value]) =>
+    createElement('div', createElement('dt', label), createElement('dd', value.toLocaleString())),
+  );
+  document.querySelector('#summary').replaceChildren(...tiles);
+}
+
+function showFleet(fleet) {
+  const nodes = [...fleet.nodes, ...fleet.unreachableNodes.map((name) => ({ name, unreachable: true }))];
+  const collectRows = (getRows) =>
+    nodes.flatMap((node) => (getRows(node) ?? []).map((row) => ({ ...row, nodeName: node.name })));
+  showProblem('bucket', fleet.errors.map((error) => `Incomplete: ${error}.`).join(' '));
+  showSummary(fleet, nodes);
+  showTable('nodes', nodes, {
+    Name: (node) => node.name,
+    Zone: (node) => node.zone,
+    State: describeState,
+    Application: (node) => node.applicationVersion,
+    Objects: (node) => node.core?.objects.residentCount,
+    Connections: (node) => node.gateway?.connectionCount,
+    'Lease left': (node) => formatSeconds(getLog(node)?.leaseRemainingMillis),
+    'Writes not in bucket': countWritesNotInBucket,
+    'Disk free': (node) => node.diskTotalBytes && `${Math.round((100 * node.diskUsableBytes) / node.diskTotalBytes)}%`,
+  }, (node) => describeState(node) !== 'ready');
+  showTable('recoveries', collectRows((node) => node.core?.cluster.recoveries), {
+    'Log of': (recovery) => recovery.ownerName,
+    'Run by': (recovery) => recovery.nodeName,
+    Waited: (recovery) => formatSeconds(recovery.waitedMillis),
+    'Waiting for disks': (recovery) => recovery.missingDisks.map((disk) => `${disk.diskId} (${disk.name})`).join(', '),
+  }, (recovery) => recovery.missingDisks.length > 0);
+  showTable('losses', fleet.losses, {
+    Time: (loss) => new Date(loss.timeMillis).toISOString(),
+    'Log of': (loss) => loss.ownerName,
+    'Missing disks': (loss) => loss.missingDiskIds.join(', '),
+    'Salvaged segments': (loss) => loss.salvageKeys.length,
+  }, () => true);
+  const objects = collectRows((node) => node.core?.objects.busiestObjects)
+    .sort((left, right) => right.requestsPerSecond - left.requestsPerSecond)
+    .slice(0, BUSIEST_OBJECT_COUNT);
+  showTable('objects', objects, {
+    Object: (object) => object.object,
+    Owner: (object) => object.nodeName,
+    'Requests/s': (object) => object.requestsPerSecond.toFixed(1),
+    'State bytes': (object) => object.stateBytes.toLocaleString(),
+  });
+  showTable('leases', fleet.leases, {
+    Owner: (lease) => lease.owner,
+    State: (lease) => lease.state,
+    Ensemble: (lease) => lease.ensemble.join(', '),
+    Disk: (lease) => lease.diskId,
+  }, (lease) => lease.state === 'REVOKED');
+}
+
+function showLatencies(latencies) {
+  const plots = Object.entries(PLOT_TITLES).map(([name, title]) => createPlot(title, latencies[name]));
+  document.querySelector('#plots').replaceChildren(...plots);
+}
+
+async function refreshView(path, showAnswer) {
+  const token = sessionStorage.getItem('token');
+  try {
+    const response = await fetch(path, {
+      headers: token ? { Authorization: `Bearer ${token}` } : {},
+      signal: AbortSignal.timeout(20_000),
+    });
+    tokenForm.hidden = response.status !== 401;
+    document.querySelector('main').hidden = !tokenForm.hidden;
+    if (!response.ok) throw new Error((await response.text()).trim());
+    showAnswer(await response.json());
+    showProblem(path, '');
+  } catch (error) {
+    showProblem(path, `Not updating: ${error.message}.`);
+  }
+}
+
+/** A hidden tab does not poll, because each fleet request reads every lease. */
+async function pollForever(path, intervalMillis, showAnswer) {
+  for (;;) {
+    if (!document.hidden) await refreshView(path, showAnswer);
+    await new Promise((resolve) => setTimeout(resolve, intervalMillis));
+  }
+}
+
+tokenForm.addEventListener('submit', (event) => {
+  event.preventDefault();
+  sessionStorage.setItem('token', document.querySelector('#token').value);
+  location.reload();
+});
+
+void pollForever('api/fleet', 3000, showFleet);
+void pollForever('api/latency', 1000, showLatencies);
