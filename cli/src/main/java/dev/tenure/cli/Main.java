@@ -1,19 +1,19 @@
 package dev.tenure.cli;
 
-import dev.tenure.cli.doctor.DoctorCommand;
-import dev.tenure.cli.emulator.EmulatorCommand;
-import dev.tenure.harness.bench.BenchCommand;
-import dev.tenure.harness.bench.BenchMergeCommand;
 import dev.tenure.cli.admin.DrainCommand;
 import dev.tenure.cli.dev.DevCommand;
+import dev.tenure.cli.doctor.DoctorCommand;
+import dev.tenure.cli.emulator.EmulatorCommand;
 import dev.tenure.cli.node.NodeCommand;
-import dev.tenure.node.config.OptionSources;
-import java.util.Map;
+import dev.tenure.harness.bench.BenchCommand;
+import dev.tenure.harness.bench.BenchMergeCommand;
 import dev.tenure.node.config.OperatorException;
+import dev.tenure.node.config.OptionSources;
 import dev.tenure.node.config.OptionTypes;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.UncheckedIOException;
+import java.util.Map;
 import java.util.Objects;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
@@ -64,7 +64,8 @@ public final class Main {
     CommandLine command = error.getCommandLine();
     String commandName = command.getCommandSpec().qualifiedName();
     PrintWriter errorOutput = command.getErr();
-    String source = sources.findSource(error.getArgSpec()).map(name -> " (set by " + name + ")").orElse("");
+    String source =
+        sources.findSource(error.getArgSpec()).map(name -> " (set by " + name + ")").orElse("");
     errorOutput.println(commandName + ": " + error.getMessage() + source);
     UnmatchedArgumentException.printSuggestions(error, errorOutput);
     errorOutput.printf("Run '%s --help' for the allowed arguments.%n", commandName);

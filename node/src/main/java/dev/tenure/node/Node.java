@@ -185,7 +185,8 @@ public final class Node implements AdminBackend {
           new BucketStatus(List.of(), List.of(), List.of("the node is waiting for the bucket"));
       return CompletableFuture.completedFuture(FleetStatus.create(unknown, List.of(), List.of()));
     }
-    return CompletableFuture.completedFuture(current.fleet()).thenComposeAsync(FleetCollector::collectStatus, adapters.loop());
+    return CompletableFuture.completedFuture(current.fleet())
+        .thenComposeAsync(FleetCollector::collectStatus, adapters.loop());
   }
 
   private <T> CompletableFuture<T> callOnLoop(Supplier<T> task) {
@@ -210,7 +211,8 @@ public final class Node implements AdminBackend {
             : new NodeStatus.Core(
                 current.peer().diskId(),
                 current.core().getClusterStatus(),
-                current.core().getObjectHost().getStatus(), current.core().getActorHost().getStatus(),
+                current.core().getObjectHost().getStatus(),
+                current.core().getActorHost().getStatus(),
                 current.core().getRouter().getStatus()));
   }
 }

@@ -51,7 +51,8 @@ record AdminClient(URI url, AdminTokenOption token) {
     } catch (IOException e) {
       throw new OperatorException("no answer from the admin port at " + url + ": " + e, e);
     } catch (JacksonException e) {
-      throw new OperatorException(url + " is not a node's admin port: " + e.getOriginalMessage(), e);
+      throw new OperatorException(
+          url + " is not a node's admin port: " + e.getOriginalMessage(), e);
     }
   }
 }

@@ -14,7 +14,8 @@ import tools.jackson.databind.json.JsonMapper;
 /** Shuts a node down cleanly through its admin port. */
 @Command(
     name = "drain",
-    description = "Hands over a node's objects and stops it. Exits with 0 if its disk may be discarded.")
+    description =
+        "Hands over a node's objects and stops it. Exits with 0 if its disk may be discarded.")
 @SuppressWarnings("NullAway.Init") // picocli sets the fields.
 public final class DrainCommand implements Callable<Integer> {
   @Option(

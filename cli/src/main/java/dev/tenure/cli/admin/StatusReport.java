@@ -91,7 +91,12 @@ final class StatusReport {
                 recovery
                     .path("missingDisks")
                     .valueStream()
-                    .map(disk -> disk.path("diskId").asString("") + " (" + disk.path("name").asString("") + ")")
+                    .map(
+                        disk ->
+                            disk.path("diskId").asString("")
+                                + " ("
+                                + disk.path("name").asString("")
+                                + ")")
                     .collect(Collectors.joining(", "))));
       }
     }
@@ -146,7 +151,9 @@ final class StatusReport {
         "Disks to keep",
         "DISK,NODE,NEEDED FOR",
         fleet.neededDisks().stream()
-            .map(disk -> List.of(disk.diskId(), disk.nodeName(), String.join(", ", disk.reasons()))));
+            .map(
+                disk ->
+                    List.of(disk.diskId(), disk.nodeName(), String.join(", ", disk.reasons()))));
     if (fleet.errors().isEmpty()) {
       text.append(fleet.losses().isEmpty() ? "No loss is declared. " : "")
           .append(fleet.neededDisks().isEmpty() ? "Every disk" : "Every other disk")

@@ -73,7 +73,8 @@ final class DevCluster {
     addOption(command, "--listen", formatAddress(node.clientPort()));
     addOption(command, "--peer-listen", formatAddress(node.peerPort()));
     addOption(command, "--admin-listen", formatAddress(node.adminPort()));
-    addOption(command, "--allow-origin", nodeUrls + "," + nodeUrls.replace("127.0.0.1", "localhost"));
+    addOption(
+        command, "--allow-origin", nodeUrls + "," + nodeUrls.replace("127.0.0.1", "localhost"));
     addOption(command, "--setting", "tenure.node-urls=" + nodeUrls);
     return command;
   }
@@ -155,6 +156,7 @@ final class DevCluster {
                 .put("dataDir", node.dataDirectory().toString())
                 .putPOJO("command", process.getCommand()));
     FileOperations.replaceFile(
-        layout.getClusterFile(), mapper.writerWithDefaultPrettyPrinter().writeValueAsBytes(document));
+        layout.getClusterFile(),
+        mapper.writerWithDefaultPrettyPrinter().writeValueAsBytes(document));
   }
 }

@@ -36,7 +36,8 @@ public final class DevCommand implements Callable<Integer> {
   @Option(
       names = "--app",
       paramLabel = "JAR",
-      description = "The application, which is redeployed when it changes. Default: the whiteboard.")
+      description =
+          "The application, which is redeployed when it changes. Default: the whiteboard.")
   private @Nullable Path applicationJar;
 
   @Parameters(paramLabel = "NODE_OPTIONS", description = "After --, options for every node.")

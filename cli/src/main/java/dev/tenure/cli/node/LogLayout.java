@@ -43,7 +43,8 @@ final class LogLayout extends LayoutBase<ILoggingEvent> {
     var line = new StringBuilder(TIME_FORMAT.format(event.getInstant()));
     line.append(' ').append(event.getLevel()).append(' ').append(getComponent(event));
     line.append(": ").append(event.getFormattedMessage());
-    getFields(event).forEach((key, value) -> line.append(' ').append(key).append('=').append(value));
+    getFields(event)
+        .forEach((key, value) -> line.append(' ').append(key).append('=').append(value));
     String stackTrace =
         ThrowableProxyUtil.asString(event.getThrowableProxy())
             .lines()

@@ -35,7 +35,8 @@ public final class FleetCollector {
   private record Answer(Peer peer, Optional<byte[]> json) {}
 
   /** Also answers the other nodes' requests, with {@code localStatus}. */
-  public FleetCollector(NodeContext context, BucketClient bucket, Supplier<NodeStatus> localStatus) {
+  public FleetCollector(
+      NodeContext context, BucketClient bucket, Supplier<NodeStatus> localStatus) {
     this.context = context;
     this.bucket = bucket;
     context
@@ -47,7 +48,9 @@ public final class FleetCollector {
               context
                   .scheduler()
                   .runInBackground(
-                      () -> new ByteWriter().writeBytes(JsonMapper.shared().writeValueAsBytes(status)),
+                      () ->
+                          new ByteWriter()
+                              .writeBytes(JsonMapper.shared().writeValueAsBytes(status)),
                       reply);
             });
   }

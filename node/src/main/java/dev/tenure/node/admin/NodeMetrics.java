@@ -28,7 +28,19 @@ import java.util.function.Consumer;
  */
 public final class NodeMetrics implements EventRecorder {
   /** These start at 0, because Prometheus sees no increase in a series' first sample. */
-  private static final List<String> ALERTING_EVENTS = List.of("loss_declared", "salvage_uploaded", "lease_revoked", "incarnation_fenced", "false_suspicion", "journal_corrupt", "lease_damaged", "segment_damaged", "activation_damaged", "activation_refused", "gateway_overloaded");
+  private static final List<String> ALERTING_EVENTS =
+      List.of(
+          "loss_declared",
+          "salvage_uploaded",
+          "lease_revoked",
+          "incarnation_fenced",
+          "false_suspicion",
+          "journal_corrupt",
+          "lease_damaged",
+          "segment_damaged",
+          "activation_damaged",
+          "activation_refused",
+          "gateway_overloaded");
 
   private final PrometheusMeterRegistry registry = createRegistry();
   private final Map<String, Counter> eventCounters = new ConcurrentHashMap<>();

@@ -1,8 +1,8 @@
 package dev.tenure.node.admin;
 
-import dev.tenure.core.actor.ActorHost;
-import dev.tenure.core.activation.ObjectHost;
 import dev.tenure.core.ClusterStatus;
+import dev.tenure.core.activation.ObjectHost;
+import dev.tenure.core.actor.ActorHost;
 import dev.tenure.core.routing.Router;
 import dev.tenure.node.gateway.Gateway;
 import dev.tenure.node.loop.CoreLoop;
@@ -30,5 +30,9 @@ public record NodeStatus(
 
   /** The status of each layer of the core. */
   public record Core(
-      UUID diskId, ClusterStatus cluster, ObjectHost.Status objects, ActorHost.Status actors, Router.Status routing) {}
+      UUID diskId,
+      ClusterStatus cluster,
+      ObjectHost.Status objects,
+      ActorHost.Status actors,
+      Router.Status routing) {}
 }

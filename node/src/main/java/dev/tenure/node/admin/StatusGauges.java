@@ -1,8 +1,8 @@
 package dev.tenure.node.admin;
 
-import dev.tenure.core.actor.ActorHost;
-import dev.tenure.core.activation.ObjectHost;
 import dev.tenure.core.ClusterStatus;
+import dev.tenure.core.activation.ObjectHost;
+import dev.tenure.core.actor.ActorHost;
 import dev.tenure.core.replication.LogStatus;
 import dev.tenure.core.routing.Router;
 import dev.tenure.node.gateway.Gateway;
@@ -42,7 +42,7 @@ final class StatusGauges {
         new Section<>(all -> all.map(NodeStatus::core).map(layers -> layers.cluster().log())));
     addObjectMetrics(core.select(NodeStatus.Core::objects));
     addActorMetrics(core.select(NodeStatus.Core::actors));
- addRoutingMetrics(core.select(NodeStatus.Core::routing));
+    addRoutingMetrics(core.select(NodeStatus.Core::routing));
   }
 
   void setStatus(NodeStatus newStatus) {
@@ -54,7 +54,9 @@ final class StatusGauges {
     loop.addCounter(
         "handlers.detached", "Handlers that overran the loop", CoreLoop.Status::detachedTurnTotal);
     loop.addGauge(
-        "handlers.off.loop", "Handlers running on other threads", CoreLoop.Status::offLoopTurnCount);
+        "handlers.off.loop",
+        "Handlers running on other threads",
+        CoreLoop.Status::offLoopTurnCount);
   }
 
   private static void addPeerMetrics(Section<TlsPeerNetwork.Status> peers) {
@@ -101,7 +103,7 @@ final class StatusGauges {
         "Time until the lease expires",
         state -> state.leaseRemainingMillis() / MILLIS_PER_SECOND);
     log.addGauge("ensemble.size", "Disks that store the log", state -> state.ensemble().size());
-    
+
     log.addGauge(
         "writes.uncommitted",
         "Writes that wait for their commit",
@@ -122,14 +124,19 @@ final class StatusGauges {
   }
 
   private static void addActorMetrics(Section<ActorHost.Status> actors) {
- actors.addCounter("writes", "Writes of this node's objects", ActorHost.Status::writeTotal);
- actors.addCounter("turns", "Runs of application code", ActorHost.Status::turnTotal);
- actors.addCounter("handler.failures", "Handlers that failed", ActorHost.Status::handlerFailureTotal);
- actors.addGauge("handlers.abandoned", "Handlers that ignore their timeout", ActorHost.Status::abandonedHandlerCount);
- actors.addGauge("mailbox.bytes", "Input that waits for a handler", ActorHost.Status::mailboxBytes);
-}
+    actors.addCounter("writes", "Writes of this node's objects", ActorHost.Status::writeTotal);
+    actors.addCounter("turns", "Runs of application code", ActorHost.Status::turnTotal);
+    actors.addCounter(
+        "handler.failures", "Handlers that failed", ActorHost.Status::handlerFailureTotal);
+    actors.addGauge(
+        "handlers.abandoned",
+        "Handlers that ignore their timeout",
+        ActorHost.Status::abandonedHandlerCount);
+    actors.addGauge(
+        "mailbox.bytes", "Input that waits for a handler", ActorHost.Status::mailboxBytes);
+  }
 
-private static void addRoutingMetrics(Section<Router.Status> routing) {
+  private static void addRoutingMetrics(Section<Router.Status> routing) {
     routing.addGauge("client.sessions", "WebSocket sessions", Router.Status::sessionCount);
     routing.addGauge(
         "client.held.bytes", "Input that waits for an answer", Router.Status::heldInputBytes);

@@ -77,7 +77,8 @@ final class ConfigFile {
       return value.asString();
     }
     if (option.splitRegex().isEmpty()) {
-      throw createError("key '%s' takes one value, not an array or table".formatted(getKey(option)));
+      throw createError(
+          "key '%s' takes one value, not an array or table".formatted(getKey(option)));
     }
     List<String> items = new ArrayList<>();
     collectItems("", value, items);

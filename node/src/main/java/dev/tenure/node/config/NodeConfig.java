@@ -99,7 +99,11 @@ public final class NodeConfig {
     if (options.memoryLimit != null) {
       long limitBytes = options.memoryLimit.bytes();
       long heapBytes = Runtime.getRuntime().maxMemory();
-      require(limitBytes >= 1 << 20 && limitBytes <= heapBytes, "--memory-limit", limitBytes, "from 1MiB to the heap size of " + (heapBytes >> 20) + "MiB");
+      require(
+          limitBytes >= 1 << 20 && limitBytes <= heapBytes,
+          "--memory-limit",
+          limitBytes,
+          "from 1MiB to the heap size of " + (heapBytes >> 20) + "MiB");
     }
     require(options.maxConnections > 0, "--max-connections", options.maxConnections, "positive");
     long maxObjectBytes = options.maxObjectSize.bytes();
@@ -128,12 +132,12 @@ public final class NodeConfig {
     }
   }
 
-  private static HostEnvironment createApplicationEnvironment(
-      NodeOptions options) {
+  private static HostEnvironment createApplicationEnvironment(NodeOptions options) {
     Map<String, String> settings =
         new HashMap<>(Objects.requireNonNullElse(options.settings, Map.of()));
     settings.put("tenure.loopback", String.valueOf(options.listen.isLoopback()));
-    Map<String, String> secrets = new HashMap<>(Objects.requireNonNullElse(options.secrets, Map.of()));
+    Map<String, String> secrets =
+        new HashMap<>(Objects.requireNonNullElse(options.secrets, Map.of()));
     if (options.secretFiles != null) {
       options.secretFiles.forEach(
           (key, file) -> secrets.put(key, SecretFiles.read("--secret-file " + key, file)));
@@ -149,9 +153,13 @@ public final class NodeConfig {
             options.leaseDuration,
             options.recoveryGrace,
             Math.min(MAX_LOG_BYTES, heapBytes / 8)),
-        ActivationConfig.create(options.idleTimeout, options.retention,
- options.memoryLimit != null ? options.memoryLimit.bytes() : heapBytes / 2,
- options.imageCapacity != null ? options.imageCapacity.bytes() : Math.min(MAX_DEFAULT_IMAGE_BYTES, diskBytes / 4)),
+        ActivationConfig.create(
+            options.idleTimeout,
+            options.retention,
+            options.memoryLimit != null ? options.memoryLimit.bytes() : heapBytes / 2,
+            options.imageCapacity != null
+                ? options.imageCapacity.bytes()
+                : Math.min(MAX_DEFAULT_IMAGE_BYTES, diskBytes / 4)),
         ActorConfig.create(options.maxObjectSize.bytes(), options.handlerTimeout),
         RoutingConfig.createDefault().withPublicUrl(Objects.toString(options.publicUrl, "")));
   }

@@ -220,7 +220,8 @@ public final class NodeOptions {
   @Option(
       names = "--gateway-threads",
       paramLabel = "N",
-      description = "Threads for client sockets; 0 uses the core loop. Without it: 1 to 4, by cores.")
+      description =
+          "Threads for client sockets; 0 uses the core loop. Without it: 1 to 4, by cores.")
   @Nullable Integer gatewayThreadCount;
 
   @Option(
