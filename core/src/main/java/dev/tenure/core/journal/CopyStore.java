@@ -39,15 +39,17 @@ public final class CopyStore {
         .load();
   }
 
-  /** Starts an empty copy at {@code startOffset}, and syncs its open marker. */
-  public LogCopy openCopy(IncarnationId incarnation, long copyId, long startOffset) {
-    if (isSealed(incarnation)) {
-      throw new InvariantViolationException("cannot open a copy of sealed log " + incarnation);
+  /**
+   * Adds a new copy, and syncs its open marker. The log's lease must exist: a later process keeps
+   * the copy until that lease says otherwise.
+   */
+  public void openCopy(LogCopy copy) {
+    if (isSealed(copy.getIncarnation())) {
+      throw new InvariantViolationException(
+          "cannot open a copy of sealed log " + copy.getIncarnation());
     }
-    var copy = new LogCopy(incarnation, copyId, startOffset);
     copies.add(copy);
     journal.markDirty(copy);
-    return copy;
   }
 
   /** Syncs the entries that were added to {@code copy}, and then runs its sync listener. */

@@ -22,7 +22,7 @@ public final class LogCopy {
   private boolean damaged;
   private boolean dropped;
 
-  LogCopy(IncarnationId incarnation, long copyId, long startOffset) {
+  public LogCopy(IncarnationId incarnation, long copyId, long startOffset) {
     this.incarnation = incarnation;
     this.copyId = copyId;
     this.entries = new EntryWindow(startOffset);

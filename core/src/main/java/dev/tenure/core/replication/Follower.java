@@ -76,8 +76,8 @@ public final class Follower {
   }
 
   private FollowedLog openLog(Peer owner, Append append) {
-    LogCopy copy =
-        copies.openCopy(append.incarnation(), append.openCopyId(), append.run().startOffset());
+    var copy = new LogCopy(append.incarnation(), append.openCopyId(), append.run().startOffset());
+    copies.openCopy(copy);
     var log = new FollowedLog(owner, copy);
     copy.setSyncListener(() -> sendAck(log, Status.ACCEPTED));
     logs.put(append.incarnation(), log);

@@ -93,7 +93,7 @@ public final class OwnerLog implements ReplicatedLog, OwnLease.Holder, SegmentUp
     this.copies = copies;
     this.leases = leases;
     this.listener = listener;
-    this.localCopy = copies.openCopy(incarnation, EnsemblePlanner.LOCAL_COPY_ID, 0);
+    this.localCopy = new LogCopy(incarnation, EnsemblePlanner.LOCAL_COPY_ID, 0);
     this.entries = localCopy.getEntries();
     this.lease = new OwnLease(context, incarnation, this);
     this.uploader = new SegmentUploader(context, incarnation, entries, this);
@@ -225,6 +225,7 @@ public final class OwnerLog implements ReplicatedLog, OwnLease.Holder, SegmentUp
   /** Reconsiders the followers. No change starts that an unavailable bucket could not complete. */
   public void planEnsemble() {
     if (!stopped
+        && lease.isCreated()
         && (ensemble.getPhase() != Ensemble.Phase.STABLE
             || !lease.isWriteSlowerThan(10 * ClusterContext.TICK_NANOS))) {
       planner.planChange(uploader.getUploaded().offset(), entries.getEndOffset());
@@ -256,6 +257,7 @@ public final class OwnerLog implements ReplicatedLog, OwnLease.Holder, SegmentUp
     entries.trimBelow(stored.lease().floor().offset());
     uploader.deleteSegmentsBelow(stored.lease().floor());
     if (stored.lease().counter() == 1) {
+      copies.openCopy(localCopy);
       listener.handleLeaseCreated();
     }
     updateProgress();
