@@ -1,42 +1,26 @@
 package dev.tenure.harness.fault;
 
-import dev.tenure.harness.cluster.CommandResult;
 import dev.tenure.harness.cluster.LocalNode;
-import java.io.IOException;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
 
 /**
- * Drops packets between nodes with nftables, so that connections go silent and are not refused. A
- * sender is recognized by its group id.
- *
- * <p>Invariant: rules are changed only in the network namespace that bin/fault-run has created for
- * this process, never in the machine's.
+ * Drops packets between the nodes of one cluster with nftables, so that connections go silent and
+ * are not refused. A sender is recognized by its group id, which the output hook copies to the
+ * packet's mark.
  */
 final class PeerFirewall {
-  /** Set by bin/fault-run to the id of the namespace that it created. */
-  private static final String NAMESPACE_VARIABLE = "TENURE_FAULT_RUN_NAMESPACE";
-
-  private static final String EMPTY_TABLE =
+  private static final AtomicInteger TABLE_COUNT = new AtomicInteger();
+  private static final String CREATE_TABLE =
       """
-      add table inet tenure
-      add chain inet tenure out { type filter hook output priority 0; }
-      add chain inet tenure in { type filter hook input priority 0; }
-      flush table inet tenure
-      add rule inet tenure out meta mark set meta skgid
+      add table TABLE
+      add chain TABLE outgoing { type filter hook output priority 0; }
+      add chain TABLE incoming { type filter hook input priority 0; }
+      add rule TABLE outgoing meta mark set meta skgid
       """;
 
+  private final String table = "inet tenure" + TABLE_COUNT.incrementAndGet();
   private boolean active;
-
-  static boolean isAvailable() {
-    try {
-      String namespace = Files.readSymbolicLink(Path.of("/proc/self/ns/net")).toString();
-      return namespace.equals(System.getenv(NAMESPACE_VARIABLE));
-    } catch (IOException e) {
-      return false;
-    }
-  }
 
   /** Silences the connections that {@code source} opens to {@code target}, but not the reverse. */
   void block(LocalNode source, LocalNode target) {
@@ -60,23 +44,16 @@ final class PeerFirewall {
 
   void heal() {
     if (active) {
-      runNft(EMPTY_TABLE);
+      PrivateNamespaces.runCommand("nft", "delete table " + table);
       active = false;
     }
   }
 
   private void addRule(LocalNode source, LocalNode target, String action) {
-    runNft(
-        (active ? "" : EMPTY_TABLE)
-            + "add rule inet tenure in meta mark %d tcp dport %d %s"
-                .formatted(source.getGroupId(), target.getPeerPort(), action));
+    String rule =
+        "add rule TABLE incoming meta mark %d tcp dport %d %s"
+            .formatted(source.getGroupId(), target.getPeerPort(), action);
+    PrivateNamespaces.runCommand("nft", ((active ? "" : CREATE_TABLE) + rule).replace("TABLE", table));
     active = true;
-  }
-
-  private static void runNft(String commands) {
-    if (!isAvailable()) {
-      throw new IllegalStateException("partitions need the network namespace of bin/fault-run");
-    }
-    CommandResult.run(new ProcessBuilder("nft", commands)).requireSuccess();
   }
 }

@@ -1,0 +1,55 @@
+package dev.tenure.harness.fault;
+
+import dev.tenure.harness.cluster.Directories;
+import dev.tenure.harness.cluster.LocalNode;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.random.RandomGenerator;
+
+/** Damages and measures the data directories of stopped nodes. */
+final class DiskFaults {
+  private static final int FLIPPED_BYTES_PER_FILE = 8;
+
+  private DiskFaults() {}
+
+  /** Copies the disk of a stopped or paused node, as a volume snapshot would. */
+  static Path copyDisk(LocalNode node) {
+    Path copy = Path.of(node.getDataDirectory() + "-copy-" + System.nanoTime());
+    Directories.copyRecursively(node.getDataDirectory(), copy);
+    return copy;
+  }
+
+  /** Flips bytes in the written part of every file under {@code subdirectory} of the disk. */
+  static void corruptFiles(LocalNode node, String subdirectory, RandomGenerator random) {
+    int corruptedCount = 0;
+    try {
+      for (Path file : Directories.listRecursively(node.getDataDirectory().resolve(subdirectory))) {
+        byte[] bytes = Files.isRegularFile(file) ? Files.readAllBytes(file) : new byte[0];
+        int writtenLength = bytes.length;
+        while (writtenLength > 0 && bytes[writtenLength - 1] == 0) {
+          writtenLength--;
+        }
+        if (writtenLength > 0) {
+          for (int count = 0; count < FLIPPED_BYTES_PER_FILE; count++) {
+            bytes[random.nextInt(writtenLength)] ^= 0x55;
+          }
+          Files.write(file, bytes);
+          corruptedCount++;
+        }
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    if (corruptedCount == 0 && subdirectory.equals("journal")) {
+      throw new IllegalStateException("no journal file in " + node.getDataDirectory());
+    }
+  }
+
+  static long measureBytes(LocalNode node) {
+    return Directories.listRecursively(node.getDataDirectory()).stream()
+        .mapToLong(path -> path.toFile().length())
+        .sum();
+  }
+}

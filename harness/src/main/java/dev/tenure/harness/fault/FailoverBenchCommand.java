@@ -1,0 +1,165 @@
+package dev.tenure.harness.fault;
+
+import dev.tenure.harness.bench.LoadOptions;
+import dev.tenure.harness.bench.LoadReport;
+import dev.tenure.harness.bench.LoadRun;
+import dev.tenure.harness.cluster.ClusterOptions;
+import dev.tenure.harness.cluster.Directories;
+import dev.tenure.harness.cluster.LocalCluster;
+import dev.tenure.harness.cluster.LocalNode;
+import java.io.IOException;
+import java.net.URI;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ArrayNode;
+import tools.jackson.databind.node.JsonNodeFactory;
+import tools.jackson.databind.node.ObjectNode;
+
+/** {@code tenure fault-run bench}: times one kind of fault repeatedly under a checked load. */
+@Command(
+    name = "bench",
+    description = {
+      "Starts a local cluster, and reports the slowest write in each of several fault trials.",
+      "Each trial has new boards and a new victim. A trial without a fault runs first."
+    })
+final class FailoverBenchCommand implements Callable<Integer> {
+  private static final Duration LOAD_BEFORE_FAULT = Duration.ofSeconds(1);
+  private static final Duration LOAD_AFTER_BUCKET_FAULT = Duration.ofSeconds(5);
+
+  @Option(names = "--fault", description = "One of ${COMPLETION-CANDIDATES}. Default: KILL.")
+  private TrialFault fault = TrialFault.KILL;
+
+  @Option(names = "--fault-duration", description = "Default: that of the fault's target.")
+  private @Nullable Duration faultDuration;
+
+  @Option(names = "--trials", description = "Default: 20.")
+  private int trialCount = 20;
+
+  @Option(names = "--nodes", description = "Default: 3.")
+  private int nodeCount = 3;
+
+  @Option(names = "--latency-profile", description = "The bucket's: s3 (default) or none.")
+  private String latencyProfile = "s3";
+
+  @Option(names = "--node-java-options", description = "Default: -Xmx12g.")
+  private String nodeJavaOptions = "-Xmx12g";
+
+  @Option(names = "--node-argument", description = "Passed to each node. Repeatable.")
+  private List<String> nodeArguments = List.of();
+
+  @Option(names = "--directory", description = "Where to create the run's directory.")
+  private Path parentDirectory = Path.of(System.getProperty("java.io.tmpdir"));
+
+  @Option(names = "--json", description = "Print JSON, with each trial's full report.")
+  private boolean json;
+
+  @Mixin private final LoadOptions load = new LoadOptions();
+
+  private boolean allTrialsClean = true;
+
+  @Override
+  public Integer call() throws IOException {
+    load.validate();
+    if (trialCount < 1 || nodeCount < 2) {
+      throw new IllegalArgumentException("--trials must be at least 1, and --nodes at least 2");
+    }
+    Path directory =
+        Files.createTempDirectory(Files.createDirectories(parentDirectory), "tenure-failover-");
+    ClusterOptions options =
+        new ClusterOptions(directory)
+            .setNodeCount(nodeCount)
+            .setNodeJavaOptions(nodeJavaOptions)
+            .setToolJavaOptions("-Xmx4g")
+            .setSeparateGroupIds(PrivateNamespaces.isAvailable())
+            .addNodeArguments(nodeArguments.toArray(String[]::new));
+    ObjectNode result = JsonNodeFactory.instance.objectNode().put("fault", fault.name());
+    try (LocalCluster cluster = LocalCluster.start(options)) {
+      // The first run only warms the nodes' compilers.
+      runTrial(cluster, TrialFault.NONE, 0);
+      result.set("reference", runTrial(cluster, TrialFault.NONE, 0));
+      ArrayNode trials = result.putArray("trials");
+      for (int index = 0; index < trialCount; index++) {
+        trials.add(runTrial(cluster, fault, index));
+      }
+      List<Double> sorted =
+          trials.valueStream().map(trial -> trial.at("/slowestWrite/millis").asDouble()).sorted().toList();
+      result
+          .putObject("slowestWriteMillis")
+          .put("median", sorted.get((trialCount - 1) / 2))
+          .put("p95", sorted.get(Math.ceilDiv(trialCount * 95, 100) - 1))
+          .put("max", sorted.getLast());
+    }
+    System.out.println(json ? result : "slowest write, ms: " + result.get("slowestWriteMillis"));
+    if (!allTrialsClean) {
+      System.err.println("a trial had violations or unconfirmed writes; logs: " + directory);
+      return 1;
+    }
+    Directories.deleteRecursively(directory);
+    return 0;
+  }
+
+  private JsonNode runTrial(LocalCluster cluster, TrialFault trialFault, int trialIndex) {
+    LocalNode victim = cluster.getNodes().get(trialIndex % nodeCount);
+    var target = new TrialFault.Target(cluster, victim, new PeerFirewall(), latencyProfile);
+    target.setBucketFaults();
+    cluster.waitUntilHealthy();
+    List<URI> urls =
+        cluster.getNodeUrls().stream()
+            .filter(url -> !(fault.excludesVictimAsGateway() && url.equals(victim.getUrl())))
+            .toList();
+    Duration duration = faultDuration != null ? faultDuration : trialFault.getDefaultDuration();
+    Duration loadDuration = LOAD_BEFORE_FAULT.plus(duration);
+    if (trialFault == TrialFault.OUTAGE || trialFault == TrialFault.LONG_OUTAGE) {
+      loadDuration = loadDuration.plus(LOAD_AFTER_BUCKET_FAULT);
+    }
+    LoadRun run = LoadRun.start(load, () -> urls, loadDuration, Instant.EPOCH);
+    long faultStartNanos = run.waitForMeasurementStartNanos() + LOAD_BEFORE_FAULT.toNanos();
+    TrialFault.sleepUntil(faultStartNanos);
+    trialFault.inject(target, faultStartNanos + duration.toNanos());
+    target.setBucketFaults();
+    LoadReport report = run.waitForReport();
+
+    target.firewall().heal();
+    if (victim.isPaused()) {
+      victim.resume();
+    }
+    cluster.startStoppedNodes();
+    allTrialsClean &= report.isClean();
+    return describeTrial(trialFault, report, victim, LOAD_BEFORE_FAULT.plus(duration));
+  }
+
+  private static JsonNode describeTrial(
+      TrialFault trialFault, LoadReport report, LocalNode victim, Duration faultEnd) {
+    ObjectNode trial = report.toJson().put("victim", victim.getName());
+    double otherOwnersMillis =
+        (double) report.statistics().getLatenciesWithoutOwner(victim.getName()).getValueAtPercentile(99) / 1000;
+    double slowestMillis = trial.at("/slowestWrite/millis").asDouble();
+    double slowestEndMillis = trial.at("/slowestWrite/scheduledAtMillis").asDouble() + slowestMillis;
+    trial.put("otherOwnersP99Millis", otherOwnersMillis);
+    trial.put("slowestWriteEndAfterFaultMillis", Math.round(slowestEndMillis) - faultEnd.toMillis());
+    System.err.printf(
+        "%s: slowest %.0f ms, p99 %s ms, other owners' p99 %s ms, %s epoch changes (p99 %s ms),"
+            + " %s disconnects, %s failed, %s skipped, %s violations%n",
+        trialFault,
+        slowestMillis,
+        trial.at("/confirmMillis/p99"),
+        otherOwnersMillis,
+        trial.get("epochChanges"),
+        trial.at("/epochChangeMillis/p99"),
+        trial.get("disconnects"),
+        trial.get("failedWrites"),
+        trial.get("skippedWrites"),
+        trial.get("violations"));
+    trial.path("violationDescriptions").forEach(text -> System.err.println("  " + text.asString()));
+    return trial;
+  }
+}

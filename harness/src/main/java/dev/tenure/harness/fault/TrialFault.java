@@ -1,0 +1,93 @@
+package dev.tenure.harness.fault;
+
+import dev.tenure.harness.cluster.LocalCluster;
+import dev.tenure.harness.cluster.LocalNode;
+import dev.tenure.harness.cluster.Polling;
+import java.time.Duration;
+
+/** The faults that the failover benchmark times, with the targets of docs/performance.md. */
+enum TrialFault {
+  /** No fault: the reference for the latency ratios. */
+  NONE(5),
+  /** F1. */
+  KILL(5),
+  /** F2. */
+  PAUSE(6),
+  /** F2. */
+  PARTITION(6),
+  /** F3: no client connects to the victim, so the other owners' boards lose only a follower. */
+  DEAD_FOLLOWER(5),
+  /** F3. */
+  SLOW_FOLLOWER(6),
+  /** F4. */
+  OUTAGE(25),
+  /** F5. */
+  LONG_OUTAGE(120),
+  /** F6. */
+  CONFLICTS(40),
+  /** F8. */
+  ROLLING_RESTART(40),
+  /** F8. */
+  ADD_NODE(40);
+
+  /** What a fault acts on. */
+  record Target(LocalCluster cluster, LocalNode victim, PeerFirewall firewall, String latencyProfile) {
+    void setBucketFaults(String... rules) {
+      cluster.getEmulator().setFaults(BucketFaults.combineRules(latencyProfile, rules));
+    }
+  }
+
+  private final Duration defaultDuration;
+
+  TrialFault(int defaultSeconds) {
+    this.defaultDuration = Duration.ofSeconds(defaultSeconds);
+  }
+
+  Duration getDefaultDuration() {
+    return defaultDuration;
+  }
+
+  boolean excludesVictimAsGateway() {
+    return this == DEAD_FOLLOWER || this == SLOW_FOLLOWER;
+  }
+
+  /** Starts the fault, and returns at {@code endNanos} or when its steps are done, if later. */
+  void inject(Target target, long endNanos) {
+    switch (this) {
+      case NONE -> {}
+      case KILL, DEAD_FOLLOWER -> target.victim().kill();
+      case PAUSE -> target.victim().pause();
+      case PARTITION -> target.firewall().isolate(target.victim(), target.cluster().getNodes());
+      case SLOW_FOLLOWER -> stallRepeatedly(target.victim(), endNanos);
+      case OUTAGE, LONG_OUTAGE -> target.setBucketFaults(BucketFaults.Outage.ERROR.toRule());
+      case CONFLICTS ->
+          target.setBucketFaults(
+              BucketFaults.SPURIOUS_CONFLICTS, BucketFaults.createLeaseConflictRuns(10));
+      case ROLLING_RESTART -> {
+        for (LocalNode node : target.cluster().getNodes()) {
+          node.terminate();
+          target.cluster().startStoppedNodes();
+        }
+      }
+      case ADD_NODE -> {
+        target.cluster().createNode();
+        target.cluster().startStoppedNodes();
+      }
+    }
+    sleepUntil(endNanos);
+  }
+
+  static void sleepUntil(long nanos) {
+    Polling.sleep(Duration.ofNanos(Math.max(0, nanos - System.nanoTime())));
+  }
+
+  /** Each stall is too short for a revocation. */
+  private static void stallRepeatedly(LocalNode node, long endNanos) {
+    while (System.nanoTime() < endNanos) {
+      node.pause();
+      Polling.sleep(Duration.ofMillis(200));
+      node.resume();
+      Polling.sleep(Duration.ofMillis(100));
+    }
+  }
+}

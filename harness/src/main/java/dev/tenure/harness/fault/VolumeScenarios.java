@@ -1,0 +1,185 @@
+package dev.tenure.harness.fault;
+
+import dev.tenure.api.ObjectId;
+import dev.tenure.client.ObjectListener;
+import dev.tenure.client.Reply;
+import dev.tenure.client.TenureClient;
+import dev.tenure.client.transport.ObjectUris;
+import dev.tenure.harness.BoardMessages;
+import dev.tenure.harness.cluster.LocalNode;
+import dev.tenure.harness.cluster.LoopbackHttp;
+import dev.tenure.harness.cluster.Polling;
+import dev.tenure.harness.fault.BucketFaults.Outage;
+import java.io.UncheckedIOException;
+import java.net.URI;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/** Scenarios that need much data, many boards or many activations. */
+final class VolumeScenarios {
+  private static final int MIB = 1 << 20;
+
+  private VolumeScenarios() {}
+
+  static List<Scenario> list() {
+    return List.of(
+        Scenario.create(
+                "evict-and-wake",
+                "Boards are released and activated again many times, with a crash in between.",
+                VolumeScenarios::evictAndWake)
+            .withNodeArguments("--idle-timeout", "1s"),
+        Scenario.create(
+            "large-tail",
+            "An owner dies with a large tail outside the bucket, and a recoverer dies part-way.",
+            VolumeScenarios::recoverLargeTail),
+        Scenario.create(
+            "long-history",
+            "A board with 200,000 writes is restored for clients that give up after 50 ms.",
+            VolumeScenarios::restoreLongHistory),
+        Scenario.create(
+            "mass-activation",
+            "2,000 boards open at once on a throttled bucket, and nobody is fenced.",
+            VolumeScenarios::activateManyBoards),
+        Scenario.create(
+            "bounded-disks",
+            "Journals are trimmed across crashes: disk use stays far below the bytes written.",
+            VolumeScenarios::boundDiskUse),
+        Scenario.create(
+                "full-disk",
+                "One node's disk fills up, and another node is then killed.",
+                VolumeScenarios::fillDisk)
+            .withNamespaces());
+  }
+
+  private static void evictAndWake(FaultContext context) {
+    for (int count = 0; count < 5; count++) {
+      long epochChangeCount = context.getCounters().epochChanges().sum();
+      context.getWorkload().setSuspended(true);
+      // Around the idle timeout, so that some calls arrive during a release.
+      context.runLoad(count == 0 ? 5 : context.random.nextDouble(1, 2.5));
+      context.getWorkload().setSuspended(false);
+      context.waitForProgress();
+      if (count == 0) {
+        context.expect(
+            context.getCounters().epochChanges().sum() > epochChangeCount, "no board was released");
+      } else if (count == 2) {
+        RestartScenarios.crashAndRestartOwner(context);
+      }
+    }
+  }
+
+  private static void recoverLargeTail(FaultContext context) {
+    try (var board = new BulkBoard(context, "large-tail")) {
+      LocalNode owner = context.cluster.findOwner(board.getId());
+      context.setBucketFaults(
+          Outage.WRITES.toRuleForKeys("logs/"), Outage.WRITES.toRuleForKeys("history/"));
+      board.write(60, MIB);
+      context.kill(owner);
+      context.setBucketFaults("{\"latencyMillis\": 500}");
+      context.runLoad(3);
+      LocalNode recoverer = context.pickNodeOtherThan(owner);
+      context.kill(recoverer);
+      context.wipe(owner);
+      context.start(recoverer);
+      board.checkShapes();
+      context.start(owner);
+    }
+  }
+
+  private static void restoreLongHistory(FaultContext context) {
+    try (var board = new BulkBoard(context, "long-history")) {
+      board.write(200_000, 200);
+      LocalNode owner = context.cluster.findOwner(board.getId());
+      context.killAndWipe(owner);
+      URI shape =
+          URI.create(context.pickOwner().getUrl() + ObjectUris.buildPath(board.getId()) + "/shapes/0");
+      Polling.waitUntil(
+          "a request with a 50 ms timeout is answered",
+          RecordedWorkload.PROGRESS_TIMEOUT,
+          () -> isAnsweredWithin(shape, Duration.ofMillis(50)));
+      board.checkShapes();
+      context.start(owner);
+    }
+  }
+
+  private static boolean isAnsweredWithin(URI uri, Duration timeout) {
+    try {
+      return LoopbackHttp.send("GET", uri, "", timeout).statusCode() == 200;
+    } catch (UncheckedIOException e) {
+      return false;
+    }
+  }
+
+  private static void activateManyBoards(FaultContext context) {
+    context.setBucketFaults("{\"maxWritesPerSecond\": 500}");
+    try (TenureClient client = TenureClient.builder(context.cluster::getNodeUrls).build()) {
+      var replies = new ArrayList<CompletableFuture<Reply>>();
+      byte[] increment = BoardMessages.encode(BoardMessages.INCREMENT_COUNTER, "votes");
+      long incarnationCount = context.cluster.listIncarnations().size();
+      List<String> incarnations = context.cluster.listIncarnations();
+      for (int index = 0; index < 2000; index++) {
+        var id = new ObjectId(BoardMessages.TYPE, "new-" + index);
+        replies.add(client.connect(id, new ObjectListener() {}).send(increment));
+      }
+      Polling.waitUntil(
+          "all new boards answer",
+          RecordedWorkload.PROGRESS_TIMEOUT,
+          () -> replies.stream().allMatch(CompletableFuture::isDone));
+      context.expect(
+          replies.stream()
+              .allMatch(reply -> !reply.isCompletedExceptionally() && reply.join().getText().equals("1")),
+          "the first increment of a new board did not return 1");
+      context.expect(incarnations.equals(context.cluster.listIncarnations()), "a node was fenced");
+    }
+  }
+
+  private static void boundDiskUse(FaultContext context) {
+    int roundCount = 3;
+    int roundMebibytes = 300;
+    try (var board = new BulkBoard(context, "bulk")) {
+      for (int count = 0; count < roundCount; count++) {
+        board.write(roundMebibytes, MIB);
+        RestartScenarios.crashAndRestartOwner(context);
+      }
+      board.checkShapes();
+    }
+    long maxBytes = (long) roundCount * roundMebibytes * MIB / 3;
+    for (LocalNode node : context.getRunningNodes()) {
+      Polling.waitUntil(
+          "the disk of " + node + " holds less than " + maxBytes + " bytes",
+          RecordedWorkload.PROGRESS_TIMEOUT,
+          () -> DiskFaults.measureBytes(node) < maxBytes);
+    }
+  }
+
+  private static void fillDisk(FaultContext context) {
+    LocalNode node = context.pickOwner();
+    context.terminate(node);
+    String disk = node.getDataDirectory().toString();
+    PrivateNamespaces.runCommand("mount", "-t", "tmpfs", "-o", "size=256m", "tmpfs", disk);
+    try (var board = new BulkBoard(context, "bulk")) {
+      context.start(node);
+      context.waitUntilHealthy();
+      context.log("fill the disk of " + node);
+      PrivateNamespaces.runCommand("sh", "-c", "cat /dev/zero > \"$0\"/filler || true", disk);
+      board.write(150, MIB);
+      context.waitForProgress();
+      LocalNode other = context.pickNodeOtherThan(node);
+      context.kill(other);
+      context.start(other);
+      context.waitForProgress();
+      board.checkShapes();
+      context.log("free the disk of " + node);
+      PrivateNamespaces.runCommand("rm", disk + "/filler");
+      context.waitUntilHealthy();
+      context.terminate(node);
+    } finally {
+      node.kill();
+      PrivateNamespaces.runCommand("umount", disk);
+    }
+    context.wipe(node);
+    context.start(node);
+  }
+}
