@@ -2,6 +2,7 @@ package dev.tenure.cli;
 
 import dev.tenure.cli.admin.DrainCommand;
 import dev.tenure.cli.dev.DevCommand;
+import dev.tenure.harness.fault.FaultRunCommand;
 import dev.tenure.cli.doctor.DoctorCommand;
 import dev.tenure.cli.emulator.EmulatorCommand;
 import dev.tenure.cli.node.NodeCommand;
@@ -39,6 +40,7 @@ import picocli.CommandLine.UnmatchedArgumentException;
       EmulatorCommand.class,
       BenchCommand.class,
       BenchMergeCommand.class,
+      FaultRunCommand.class,
       DoctorCommand.class,
       CommandLine.HelpCommand.class,
     })

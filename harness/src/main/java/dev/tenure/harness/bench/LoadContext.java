@@ -36,6 +36,7 @@ final class LoadContext {
 
   private final Histogram confirmLatencies = statistics.getHistogram(LoadStatistics.CONFIRM);
   private final Histogram seenLatencies = statistics.getHistogram(LoadStatistics.SEEN);
+  private final Histogram epochChangeLatencies = statistics.getHistogram(LoadStatistics.EPOCH_CHANGE);
   private final Histogram sendLags = statistics.getHistogram(LoadStatistics.SEND_LAG);
 
   // Not from the seed: a second run on the same boards must not repeat the ids of the first.
@@ -91,6 +92,13 @@ final class LoadContext {
             new LoadStatistics.SlowestWrite(
                 latencyMicros, offsetNanos / 1_000_000, board.getName());
       }
+    }
+  }
+
+  void recordEpochChange(long scheduledNanos) {
+    statistics.increment(Counter.EPOCH_CHANGES);
+    if (isMeasured(scheduledNanos)) {
+      epochChangeLatencies.recordValue(toMicros(System.nanoTime() - scheduledNanos));
     }
   }
 

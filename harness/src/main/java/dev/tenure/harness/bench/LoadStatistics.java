@@ -17,6 +17,10 @@ public final class LoadStatistics {
   static final String CONFIRM = "confirm";
   static final String SEEN = "seen";
   static final String OPEN = "open";
+
+  /** The latency of each writer's first write in a new epoch: the stall of a board that moved. */
+  static final String EPOCH_CHANGE = "epochChange";
+
   static final String SEND_LAG = "sendLag";
 
   /** The prefix of the histogram of the boards that one node owned first. */

@@ -239,7 +239,7 @@ final class Participant implements SessionListener {
       case CallResult.Success(Position position, byte[] _) -> {
         long previousEpoch = checker.getLastConfirmed().epoch();
         if (previousEpoch != 0 && previousEpoch != position.epoch()) {
-          context.statistics.increment(Counter.EPOCH_CHANGES);
+          context.recordEpochChange(write.scheduledNanos());
         }
         checker.addConfirmation(position, write.operation(), write.bodyHash());
       }

@@ -72,8 +72,8 @@ public final class HistoryChecker {
     return List.copyOf(violations);
   }
 
-  /** Returns a violation of {@code promise} unless {@code entries} are the board's final state. */
-  public List<Violation> checkFinalState(Promise promise, Map<String, String> entries) {
+  /** Returns a violation unless {@code entries} are the board's final state. */
+  public List<Violation> checkFinalState(Map<String, String> entries) {
     violations.clear();
     Map<String, String> expected = model.getEntries("", Long.MAX_VALUE);
     var actual = new TreeMap<>(entries);
@@ -81,7 +81,7 @@ public final class HistoryChecker {
       expected.keySet().removeIf(key -> !key.startsWith(UNIQUE_KEY_PREFIX));
       actual.keySet().retainAll(expected.keySet());
     }
-    findDifference(expected, actual).ifPresent(text -> report(promise, "final state: %s", text));
+    findDifference(expected, actual).ifPresent(text -> report(Promise.P1_DURABLE, "final state: %s", text));
     return List.copyOf(violations);
   }
 
@@ -219,7 +219,8 @@ public final class HistoryChecker {
     }
   }
 
-  private static Optional<String> findDifference(
+  /** Describes how two states differ, if they do. */
+  public static Optional<String> findDifference(
       Map<String, String> expected, Map<String, String> actual) {
     var keys = new TreeSet<>(expected.keySet());
     keys.addAll(actual.keySet());

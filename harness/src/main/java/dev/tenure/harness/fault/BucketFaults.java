@@ -1,5 +1,6 @@
 package dev.tenure.harness.fault;
 
+import java.util.Locale;
 import dev.tenure.harness.cluster.LocalCluster;
 import dev.tenure.harness.cluster.LocalNode;
 
@@ -28,11 +29,15 @@ final class BucketFaults {
     }
 
     String toRuleForNode(LocalNode node) {
-      return toRule(", \"nodes\": [\"" + node.getName() + "\"]");
+      return toRule(", " + formatNodeFilter(node));
+    }
+
+    String toRuleForNodeAndKeys(LocalNode node, String keyPrefix) {
+      return toRule(", " + formatNodeFilter(node) + ", " + formatKeyFilter(keyPrefix));
     }
 
     private String toRule(String filter) {
-      return "{\"outage\": \"" + name().toLowerCase(java.util.Locale.ROOT) + "\"" + filter + "}";
+      return "{\"outage\": \"" + name().toLowerCase(Locale.ROOT) + "\"" + filter + "}";
     }
   }
 
@@ -51,8 +56,16 @@ final class BucketFaults {
 
   /** Every lease write of {@code node} gets no answer, and is evaluated after the delay. */
   static String createLateLeaseWrites(LocalNode node, int delaySeconds) {
-    return "{\"delayedApplyRate\": 1, \"delayedApplyMillis\": %d, \"nodes\": [\"%s\"], %s}"
-        .formatted(delaySeconds * 1000, node.getName(), formatKeyFilter("leases/"));
+    return "{\"delayedApplyRate\": 1, \"delayedApplyMillis\": %d, %s, %s}"
+        .formatted(delaySeconds * 1000, formatNodeFilter(node), formatKeyFilter("leases/"));
+  }
+
+  static String createIgnoredPreconditions(LocalNode node) {
+    return "{\"preconditions\": \"ignored\", " + formatNodeFilter(node) + "}";
+  }
+
+  private static String formatNodeFilter(LocalNode node) {
+    return "\"nodes\": [\"" + node.getName() + "\"]";
   }
 
   private static String formatKeyFilter(String keyPrefix) {

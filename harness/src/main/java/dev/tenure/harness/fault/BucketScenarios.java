@@ -167,7 +167,7 @@ final class BucketScenarios {
   private static void startAgainstBrokenStore(FaultContext context) {
     LocalNode node = context.cluster.createNode();
     context.setBucketFaults(
-        "{\"preconditions\": \"ignored\", \"nodes\": [\"" + node.getName() + "\"]}");
+        BucketFaults.createIgnoredPreconditions(node));
     context.expectStartRefused(node, "If-");
   }
 }

@@ -1,5 +1,6 @@
 package dev.tenure.harness.fault;
 
+import java.util.Collections;
 import dev.tenure.harness.check.Violation;
 import dev.tenure.harness.cluster.LocalCluster;
 import dev.tenure.harness.cluster.LocalNode;
@@ -132,7 +133,7 @@ final class FaultContext implements AutoCloseable {
   List<LocalNode> killAll() {
     checkNoNodeExited();
     var nodes = new ArrayList<>(getRunningNodes());
-    java.util.Collections.shuffle(nodes, random);
+    Collections.shuffle(nodes, random);
     log("kill -9 " + nodes);
     stoppedNodes.addAll(nodes);
     cluster.killAllNodes();

@@ -29,6 +29,7 @@ import picocli.CommandLine.Parameters;
     subcommands = FailoverBenchCommand.class)
 public final class FaultRunCommand implements Callable<Integer> {
   private static final int MAX_PRINTED_VIOLATIONS = 8;
+  private static final List<Scenario> SCENARIOS = Stream.of(BucketScenarios.list(), RestartScenarios.list(), PeerScenarios.list(), VolumeScenarios.list()).flatMap(List::stream).toList();
   private static final List<String> SHORT_SET =
       List.of(
           "wipe-in-outage",
@@ -72,7 +73,7 @@ public final class FaultRunCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException {
     if (list) {
-      listScenarios()
+      SCENARIOS
           .forEach(scenario -> System.out.printf("%-27s %s%n", scenario.name(), scenario.description()));
       return 0;
     }
@@ -105,11 +106,11 @@ public final class FaultRunCommand implements Callable<Integer> {
   private Stream<Scenario> resolveName(String name) {
     return switch (name) {
       case "short" -> SHORT_SET.stream().flatMap(this::resolveName);
-      case "all" -> listScenarios().stream();
+      case "all" -> SCENARIOS.stream();
       case "random-mix" -> Stream.of(RandomMix.createScenario(duration));
       default ->
           Stream.of(
-              listScenarios().stream()
+              SCENARIOS.stream()
                   .filter(scenario -> scenario.name().equals(name))
                   .findFirst()
                   .orElseThrow(
@@ -117,9 +118,6 @@ public final class FaultRunCommand implements Callable<Integer> {
     };
   }
 
-  private static List<Scenario> listScenarios() {
-    return SCENARIOS;
-  }
 
   /** Returns whether the scenario passed. */
   private static synchronized boolean printResult(ScenarioRunner.Result result) {

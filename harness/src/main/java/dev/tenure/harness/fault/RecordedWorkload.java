@@ -32,7 +32,7 @@ import java.util.function.Supplier;
  */
 final class RecordedWorkload implements AutoCloseable {
   /** How long the cluster may take to answer once the faults have ended. */
-  static final Duration PROGRESS_TIMEOUT = Duration.ofSeconds(120);
+  static final Duration PROGRESS_TIMEOUT = Duration.ofMinutes(2);
 
   private static final int BOARD_COUNT = 12;
   private static final int SOCKETS_PER_BOARD = 2;
@@ -43,7 +43,7 @@ final class RecordedWorkload implements AutoCloseable {
   private final EventLoopGroup group = new MultiThreadIoEventLoopGroup(1, NioIoHandler.newFactory());
   private final EventLoop eventLoop = group.next();
   private final Supplier<List<URI>> nodeUrls;
-  private final WorkloadCounters counters = new WorkloadCounters();
+  private final WorkloadCounters counters;
   private final List<BoardRecord> boards = new ArrayList<>();
   private final List<SocketClient> sockets = new ArrayList<>();
   private final List<Thread> httpThreads = new ArrayList<>();
@@ -54,7 +54,8 @@ final class RecordedWorkload implements AutoCloseable {
   private volatile boolean aborted;
 
   @SuppressWarnings("FutureReturnValueIgnored") // The periodic task ends with the event loop.
-  RecordedWorkload(String boardPrefix, Supplier<List<URI>> nodeUrls, int callsPerSecond) {
+  RecordedWorkload(String boardPrefix, Supplier<List<URI>> nodeUrls, int callsPerSecond, WorkloadCounters counters) {
+this.counters = counters;
     this.nodeUrls = nodeUrls;
     this.callsPerSecond = callsPerSecond;
     for (int index = 0; index < BOARD_COUNT; index++) {
@@ -70,9 +71,6 @@ final class RecordedWorkload implements AutoCloseable {
     return boards;
   }
 
-  WorkloadCounters getCounters() {
-    return counters;
-  }
 
   /** Stops or restarts new calls. The sockets stay open. */
   void setSuspended(boolean newSuspended) {
@@ -125,6 +123,7 @@ final class RecordedWorkload implements AutoCloseable {
   /** Ends all clients. Their unanswered writes are recorded as failed. */
   @Override
   public void close() {
+    if (aborted) { return; }
     stopping = true;
     aborted = true;
     eventLoop.execute(() -> sockets.forEach(SocketClient::close));

@@ -1,5 +1,7 @@
 package dev.tenure.harness.fault;
 
+import dev.tenure.harness.cluster.Polling;
+import java.util.ArrayList;
 import static dev.tenure.harness.fault.FaultContext.LEASE_SECONDS;
 
 import dev.tenure.harness.cluster.LocalNode;
@@ -169,7 +171,7 @@ final class RestartScenarios {
     LocalNode rolledBack = context.pickOwner();
     Path snapshot = DiskFaults.copyDisk(rolledBack);
     context.runLoad(LEASE_SECONDS * 0.5);
-    List<LocalNode> nodes = new java.util.ArrayList<>(killAllInOutage(context));
+    List<LocalNode> nodes = new ArrayList<>(killAllInOutage(context));
     nodes.remove(rolledBack);
     nodes.addFirst(rolledBack);
     rolledBack.setDataDirectory(snapshot);

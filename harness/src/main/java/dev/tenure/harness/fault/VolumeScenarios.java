@@ -117,11 +117,10 @@ final class VolumeScenarios {
     try (TenureClient client = TenureClient.builder(context.cluster::getNodeUrls).build()) {
       var replies = new ArrayList<CompletableFuture<Reply>>();
       byte[] increment = BoardMessages.encode(BoardMessages.INCREMENT_COUNTER, "votes");
-      long incarnationCount = context.cluster.listIncarnations().size();
       List<String> incarnations = context.cluster.listIncarnations();
       for (int index = 0; index < 2000; index++) {
         var id = new ObjectId(BoardMessages.TYPE, "new-" + index);
-        replies.add(client.connect(id, new ObjectListener() {}).send(increment));
+        replies.add(client.connect(id).send(increment));
       }
       Polling.waitUntil(
           "all new boards answer",

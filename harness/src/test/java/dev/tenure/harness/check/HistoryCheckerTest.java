@@ -107,9 +107,9 @@ class HistoryCheckerTest {
   }
 
   @Test
-  void reportsARestoredStateThatLacksAWrite() {
+  void reportsAFinalStateThatLacksAWrite() {
     assertThat(checkFinalState(false, Map.of(UNIQUE_KEY, "a", "counter/0", "1")))
-        .containsExactly(Promise.P5_RESTORABLE);
+        .containsExactly(Promise.P1_DURABLE);
   }
 
   @Test
@@ -123,7 +123,7 @@ class HistoryCheckerTest {
     assertThat(check(true)).isEmpty();
     assertThat(check(false)).contains(Promise.P1_DURABLE, Promise.P4_NO_SILENT_LOSS);
     assertThat(checkFinalState(true, Map.of(UNIQUE_KEY, "a"))).isEmpty();
-    assertThat(checkFinalState(true, Map.of())).containsExactly(Promise.P5_RESTORABLE);
+    assertThat(checkFinalState(true, Map.of())).containsExactly(Promise.P1_DURABLE);
   }
 
   private List<Promise> check(boolean lossDeclared) {
@@ -133,7 +133,7 @@ class HistoryCheckerTest {
 
   private List<Promise> checkFinalState(boolean lossDeclared, Map<String, String> entries) {
     return new HistoryChecker("board", events, lossDeclared)
-        .checkFinalState(Promise.P5_RESTORABLE, entries).stream().map(Violation::promise).toList();
+        .checkFinalState(entries).stream().map(Violation::promise).toList();
   }
 
   private static Event confirm(
