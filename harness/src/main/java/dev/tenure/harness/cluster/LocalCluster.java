@@ -1,5 +1,6 @@
 package dev.tenure.harness.cluster;
 
+import java.time.Duration;
 import dev.tenure.api.ObjectId;
 import dev.tenure.client.transport.ObjectUris;
 import java.io.IOException;
@@ -21,6 +22,7 @@ import java.util.concurrent.CopyOnWriteArrayList;
 public final class LocalCluster implements AutoCloseable {
   public static final String KEY_PREFIX = "test/";
   public static final String BUCKET_URL = "s3://tenure/test";
+  private static final Duration SETTLE_TIMEOUT = Duration.ofMinutes(2);
 
   private final ClusterOptions options;
   private final PortBlock portBlock = PortBlock.reserve();
@@ -104,11 +106,7 @@ public final class LocalCluster implements AutoCloseable {
    */
   public HttpResponse<String> sendRequest(
       String method, ObjectId objectId, String path, String body, String... headers) {
-    LocalNode gateway =
-        nodes.stream()
-            .filter(node -> node.isRunning() && !node.isPaused())
-            .findFirst()
-            .orElseThrow(() -> new IllegalStateException("no node is running"));
+    LocalNode gateway = getFirstResponsiveNode();
     URI uri = URI.create(gateway.getUrl() + ObjectUris.buildPath(objectId) + path);
     return LoopbackHttp.send(method, uri, body, headers);
   }
@@ -122,6 +120,41 @@ public final class LocalCluster implements AutoCloseable {
             .firstValue("Tenure-Owner")
             .orElseThrow(
                 () -> new IllegalStateException(objectId + " did not answer: " + response.body())));
+  }
+
+  /**
+   * Waits until the nodes that are running and not paused are ready, hold the only leases, and have
+   * full ensembles. The cluster then survives the loss of any one disk in a bucket outage.
+   */
+  public void waitUntilHealthy() {
+    Polling.waitUntil(
+        "all logs are drained or have their full ensemble",
+        SETTLE_TIMEOUT,
+        () -> {
+          List<LocalNode> responsive = getResponsiveNodes();
+          return responsive.stream().allMatch(LocalNode::isReady)
+              && FleetView.fetch(getFirstResponsiveNode()).isHealthy(responsive);
+        });
+  }
+
+  /** Waits until each node has, at some moment, no write that is missing from the bucket. */
+  public void waitUntilUploaded() {
+    for (LocalNode node : getResponsiveNodes()) {
+      Polling.waitUntil(
+          node + " has uploaded its log",
+          SETTLE_TIMEOUT,
+          () -> node.fetchAdminJson("/api/node").findPath("unuploadedBytes").asLong(-1) == 0);
+    }
+  }
+
+  /** Returns the ids of the listed incarnations, which change when a node is fenced. */
+  public List<String> listIncarnations() {
+    return FleetView.fetch(getFirstResponsiveNode()).listIncarnations();
+  }
+
+  /** Returns each responsive node's view of the fleet, for a failure report. */
+  public List<String> describeNodes() {
+    return getResponsiveNodes().stream().map(node -> node + ": " + FleetView.fetch(node).json()).toList();
   }
 
   /** Runs {@code tenure ARGUMENTS} with the test credentials. */
@@ -150,6 +183,14 @@ public final class LocalCluster implements AutoCloseable {
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
+  }
+
+  private List<LocalNode> getResponsiveNodes() {
+    return nodes.stream().filter(node -> node.isRunning() && !node.isPaused()).toList();
+  }
+
+  private LocalNode getFirstResponsiveNode() {
+    return getResponsiveNodes().stream().findFirst().orElseThrow(() -> new IllegalStateException("no node is running"));
   }
 
   private void killProcesses() {

@@ -1,5 +1,7 @@
 package dev.tenure.harness.cluster;
 
+import tools.jackson.databind.json.JsonMapper;
+import tools.jackson.databind.JsonNode;
 import java.net.URI;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -80,6 +82,10 @@ public final class LocalNode extends ServerProcess {
     ports = allocatePorts(portBlock);
     List.of(oldPorts.client(), oldPorts.peer(), oldPorts.admin()).forEach(portBlock::releasePort);
     name = "node-" + index + "-r" + ++renameCount;
+  }
+
+  public JsonNode fetchAdminJson(String path) {
+    return JsonMapper.shared().readTree(LoopbackHttp.sendExpectingSuccess("GET", getAdminUrl().resolve(path), ""));
   }
 
   public String fetchMetrics() {

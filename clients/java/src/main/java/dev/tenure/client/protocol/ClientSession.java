@@ -162,7 +162,10 @@ public final class ClientSession {
           completeWrite(number, position, new CallResult.Success(position, reply));
       case ServerFrame.Change change -> {
         observePosition(change.position());
-        mirrors.applyChange(change);
+        if (!mirrors.applyChange(change)) {
+          // Prefixes catch up together, from the oldest of their positions.
+          return;
+        }
       }
       case ServerFrame.EphemeralFrom _,
           ServerFrame.Message _,

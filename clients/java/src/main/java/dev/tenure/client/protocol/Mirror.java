@@ -23,6 +23,7 @@ public final class Mirror {
   private final NavigableMap<String, byte[]> entries = new TreeMap<>();
   private Position position;
   private boolean live;
+  private boolean superseded;
 
   Mirror(String prefix, Position position, boolean retainsValues) {
     this.prefix = prefix;
@@ -60,9 +61,19 @@ public final class Mirror {
     live = false;
   }
 
-  void apply(ServerFrame.Change change) {
-    if (change.position().sequence() <= position.sequence()) {
-      return;
+  /** A State has begun to replace this mirror, or its subscription has ended. It stays readable. */
+  void markSuperseded() {
+    superseded = true;
+  }
+
+  boolean isSuperseded() {
+    return superseded;
+  }
+
+  /** Returns whether {@code change} was new to this mirror and touched its prefix. */
+  boolean apply(ServerFrame.Change change) {
+    if (superseded || change.position().sequence() <= position.sequence()) {
+      return false;
     }
     boolean affected = false;
     for (ChangeOperation operation : change.operations()) {
@@ -77,6 +88,7 @@ public final class Mirror {
     if (affected || live) {
       position = change.position();
     }
+    return affected;
   }
 
   private boolean isAffectedBy(ChangeOperation operation) {

@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
  * The mirrors of one session, by prefix.
  *
  * <p>Invariant: a State replaces a mirror only with its last piece, so a connection that breaks in
- * the middle of a transfer leaves the previous mirror intact.
+ * the middle of a transfer leaves the previous entries readable.
  *
  * <p>Thread: the session's.
  */
@@ -33,6 +33,10 @@ final class MirrorSet {
   boolean applyState(ServerFrame.State piece) {
     if (piece.first()) {
       complete.values().forEach(Mirror::markCatchingUp);
+      Mirror previous = complete.get(piece.prefix());
+      if (previous != null) {
+        previous.markSuperseded();
+      }
       loading.put(piece.prefix(), new Mirror(piece.prefix(), piece.position(), retainsValues));
     }
     Mirror mirror = loading.get(piece.prefix());
@@ -47,10 +51,13 @@ final class MirrorSet {
     return true;
   }
 
-  void applyChange(ServerFrame.Change change) {
+  /** Returns false if every mirror that {@code change} touches has it already. */
+  boolean applyChange(ServerFrame.Change change) {
+    boolean isNew = false;
     for (Mirror mirror : complete.values()) {
-      mirror.apply(change);
+      isNew |= mirror.apply(change);
     }
+    return isNew;
   }
 
   /** Returns false if there is no mirror of the prefix. */
@@ -76,7 +83,7 @@ final class MirrorSet {
   /** Returns what a Hello presents. An omitted mirror is replaced by a State. */
   List<ClientFrame.Mirror> listPositions() {
     return complete.values().stream()
-        .limit(Limits.MAX_SUBSCRIPTIONS)
+        .filter(mirror -> !mirror.isSuperseded()).limit(Limits.MAX_SUBSCRIPTIONS)
         .map(mirror -> new ClientFrame.Mirror(mirror.getPrefix(), mirror.getPosition()))
         .toList();
   }

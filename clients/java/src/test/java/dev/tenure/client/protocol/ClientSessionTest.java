@@ -182,14 +182,13 @@ class ClientSessionTest {
   }
 
   @Test
-  void keepsTheOldMirrorWhenAStateTransferBreaks() {
+  void keepsTheOldEntriesReadableWhenAStateTransferBreaks() {
     connect();
     loadMirror("shape/", 4, "shape/a");
     session.handleFrame(
         new ServerFrame.State("shape/", new Position(1, 9), true, false, List.of()));
 
-    assertThat(connect().mirrors())
-        .containsExactly(new ClientFrame.Mirror("shape/", new Position(1, 4)));
+    assertThat(connect().mirrors()).isEmpty();
     assertThat(session.findMirror("shape/").getEntries()).containsOnlyKeys("shape/a");
   }
 
