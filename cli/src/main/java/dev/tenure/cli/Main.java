@@ -8,6 +8,7 @@ import dev.tenure.cli.emulator.EmulatorCommand;
 import dev.tenure.cli.node.NodeCommand;
 import dev.tenure.harness.bench.BenchCommand;
 import dev.tenure.harness.bench.BenchMergeCommand;
+import dev.tenure.harness.fault.FaultRunCommand;
 import dev.tenure.node.config.OperatorException;
 import dev.tenure.node.config.OptionSources;
 import dev.tenure.node.config.OptionTypes;

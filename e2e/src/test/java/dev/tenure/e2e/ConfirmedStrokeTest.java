@@ -1,6 +1,5 @@
 package dev.tenure.e2e;
 
-import java.util.function.Supplier;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -20,6 +19,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -57,9 +57,11 @@ class ConfirmedStrokeTest {
     cluster = LocalCluster.start(new ClusterOptions(directory).setNodeCount(nodeCount));
     cluster.waitUntilHealthy();
     LocalNode owner = cluster.findOwner(BOARD);
-    LocalNode other = cluster.getNodes().stream().filter(node -> !node.equals(owner)).findFirst().get();
+    LocalNode other =
+        cluster.getNodes().stream().filter(node -> !node.equals(owner)).findFirst().get();
     // The first user's socket is on the owner, and moves to another node when that one dies.
-    ObjectConnection first = connect(() -> List.of(owner.isRunning() ? owner.getUrl() : other.getUrl()));
+    ObjectConnection first =
+        connect(() -> List.of(owner.isRunning() ? owner.getUrl() : other.getUrl()));
     ObjectConnection second = connect(() -> List.of(other.getUrl()));
     Position beforeOutage = drawStrokes("before", first, second).join();
     assertShapesAreSeen(beforeOutage, first, second);
@@ -103,12 +105,14 @@ class ConfirmedStrokeTest {
   @Test
   void runsBothBenchmarkProfilesWithoutAViolation() {
     cluster = LocalCluster.start(new ClusterOptions(directory));
-    String urls = cluster.getNodeUrls().stream().map(URI::toString).collect(Collectors.joining(","));
+    String urls =
+        cluster.getNodeUrls().stream().map(URI::toString).collect(Collectors.joining(","));
     for (String profile : List.of("simple", "whiteboard")) {
       String options = " --rate 300 --boards 60 --warm-up 1s --duration 2s --pacing sleep --json";
       JsonNode report =
           cluster
-              .runCommand(("bench --url " + urls + " --profile " + profile + options).split(" ", -1))
+              .runCommand(
+                  ("bench --url " + urls + " --profile " + profile + options).split(" ", -1))
               .requireSuccess()
               .parseJson();
       assertThat(report.get("violations").asLong()).isZero();
@@ -130,7 +134,8 @@ class ConfirmedStrokeTest {
       for (int point = 0; point < 10; point++) {
         String text = "(" + point + ")";
         expectedShapes.merge(BoardMessages.SHAPE_PREFIX + id, text, String::concat);
-        byte[] payload = BoardMessages.encode(BoardMessages.APPEND_TO_SHAPE, id, text.getBytes(UTF_8));
+        byte[] payload =
+            BoardMessages.encode(BoardMessages.APPEND_TO_SHAPE, id, text.getBytes(UTF_8));
         lastPosition =
             lastPosition.thenCombine(
                 users[stroke % users.length].send(payload), ConfirmedStrokeTest::selectLater);

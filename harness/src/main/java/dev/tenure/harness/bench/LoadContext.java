@@ -36,7 +36,8 @@ final class LoadContext {
 
   private final Histogram confirmLatencies = statistics.getHistogram(LoadStatistics.CONFIRM);
   private final Histogram seenLatencies = statistics.getHistogram(LoadStatistics.SEEN);
-  private final Histogram epochChangeLatencies = statistics.getHistogram(LoadStatistics.EPOCH_CHANGE);
+  private final Histogram epochChangeLatencies =
+      statistics.getHistogram(LoadStatistics.EPOCH_CHANGE);
   private final Histogram sendLags = statistics.getHistogram(LoadStatistics.SEND_LAG);
 
   // Not from the seed: a second run on the same boards must not repeat the ids of the first.

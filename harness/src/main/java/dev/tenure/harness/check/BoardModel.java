@@ -58,7 +58,8 @@ final class BoardModel {
   }
 
   /** Returns the first write in the sequence range that changed a key under {@code prefix}. */
-  Optional<Event.Confirmed> findFirstChange(String prefix, long afterSequence, long throughSequence) {
+  Optional<Event.Confirmed> findFirstChange(
+      String prefix, long afterSequence, long throughSequence) {
     if (throughSequence <= afterSequence) {
       return Optional.empty();
     }

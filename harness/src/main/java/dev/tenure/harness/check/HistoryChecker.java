@@ -1,6 +1,5 @@
 package dev.tenure.harness.check;
 
-import org.jspecify.annotations.Nullable;
 import dev.tenure.api.Position;
 import dev.tenure.harness.check.Violation.Promise;
 import java.util.ArrayList;
@@ -13,6 +12,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Checks what the clients of one board recorded against the promises.
@@ -81,7 +81,8 @@ public final class HistoryChecker {
       expected.keySet().removeIf(key -> !key.startsWith(UNIQUE_KEY_PREFIX));
       actual.keySet().retainAll(expected.keySet());
     }
-    findDifference(expected, actual).ifPresent(text -> report(Promise.P1_DURABLE, "final state: %s", text));
+    findDifference(expected, actual)
+        .ifPresent(text -> report(Promise.P1_DURABLE, "final state: %s", text));
     return List.copyOf(violations);
   }
 
@@ -185,7 +186,9 @@ public final class HistoryChecker {
       if (write == null) {
         report(Promise.P6_ONCE, "no write was confirmed at the position of %s", change);
       } else if (!write.position().equals(change.position())
-          || !model.findChange(change.position().sequence()).equals(Optional.of(change.mutation()))) {
+          || !model
+              .findChange(change.position().sequence())
+              .equals(Optional.of(change.mutation()))) {
         report(Promise.P3_UNIQUE_POSITIONS, "%s and %s", write, change);
       }
     }

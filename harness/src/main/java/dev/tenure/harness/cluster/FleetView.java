@@ -27,7 +27,8 @@ record FleetView(JsonNode json) {
   boolean isHealthy(List<LocalNode> nodes) {
     List<JsonNode> leases = json.path("leases").valueStream().toList();
     Set<String> names = nodes.stream().map(LocalNode::getName).collect(Collectors.toSet());
-    Set<JsonNode> diskIds = leases.stream().map(lease -> lease.path("diskId")).collect(Collectors.toSet());
+    Set<JsonNode> diskIds =
+        leases.stream().map(lease -> lease.path("diskId")).collect(Collectors.toSet());
     int ensembleSize = Math.min(FULL_ENSEMBLE_SIZE, nodes.size());
     return json.path("errors").isEmpty()
         && json.path("unreachableNodes").isEmpty()
@@ -43,10 +44,15 @@ record FleetView(JsonNode json) {
             .valueStream()
             .allMatch(
                 disk ->
-                    diskIds.contains(disk.path("diskId")) || disk.path("nodeName").asString().isEmpty());
+                    diskIds.contains(disk.path("diskId"))
+                        || disk.path("nodeName").asString().isEmpty());
   }
 
   List<String> listIncarnations() {
-    return json.path("leases").valueStream().map(lease -> lease.path("incarnation").toString()).sorted().toList();
+    return json.path("leases")
+        .valueStream()
+        .map(lease -> lease.path("incarnation").toString())
+        .sorted()
+        .toList();
   }
 }

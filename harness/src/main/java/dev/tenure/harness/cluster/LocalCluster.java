@@ -1,6 +1,5 @@
 package dev.tenure.harness.cluster;
 
-import java.time.Duration;
 import dev.tenure.api.ObjectId;
 import dev.tenure.client.transport.ObjectUris;
 import java.io.IOException;
@@ -8,6 +7,7 @@ import java.io.UncheckedIOException;
 import java.net.URI;
 import java.net.http.HttpResponse;
 import java.nio.file.Files;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -154,7 +154,9 @@ public final class LocalCluster implements AutoCloseable {
 
   /** Returns each responsive node's view of the fleet, for a failure report. */
   public List<String> describeNodes() {
-    return getResponsiveNodes().stream().map(node -> node + ": " + FleetView.fetch(node).json()).toList();
+    return getResponsiveNodes().stream()
+        .map(node -> node + ": " + FleetView.fetch(node).json())
+        .toList();
   }
 
   /** Runs {@code tenure ARGUMENTS} with the test credentials. */
@@ -190,7 +192,9 @@ public final class LocalCluster implements AutoCloseable {
   }
 
   private LocalNode getFirstResponsiveNode() {
-    return getResponsiveNodes().stream().findFirst().orElseThrow(() -> new IllegalStateException("no node is running"));
+    return getResponsiveNodes().stream()
+        .findFirst()
+        .orElseThrow(() -> new IllegalStateException("no node is running"));
   }
 
   private void killProcesses() {

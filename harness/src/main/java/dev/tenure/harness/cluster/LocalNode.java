@@ -1,11 +1,11 @@
 package dev.tenure.harness.cluster;
 
-import tools.jackson.databind.json.JsonMapper;
-import tools.jackson.databind.JsonNode;
 import java.net.URI;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.json.JsonMapper;
 
 /** One node of a {@link LocalCluster}. Its name, ports and disk may change while it is stopped. */
 public final class LocalNode extends ServerProcess {
@@ -85,7 +85,8 @@ public final class LocalNode extends ServerProcess {
   }
 
   public JsonNode fetchAdminJson(String path) {
-    return JsonMapper.shared().readTree(LoopbackHttp.sendExpectingSuccess("GET", getAdminUrl().resolve(path), ""));
+    return JsonMapper.shared()
+        .readTree(LoopbackHttp.sendExpectingSuccess("GET", getAdminUrl().resolve(path), ""));
   }
 
   public String fetchMetrics() {

@@ -1,8 +1,8 @@
 package dev.tenure.harness.fault;
 
-import java.util.Locale;
 import dev.tenure.harness.cluster.LocalCluster;
 import dev.tenure.harness.cluster.LocalNode;
+import java.util.Locale;
 
 /** Rules for the emulator's fault injection, as JSON objects. */
 final class BucketFaults {

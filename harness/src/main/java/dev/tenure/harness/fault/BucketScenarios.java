@@ -101,7 +101,8 @@ final class BucketScenarios {
           context.runLoad(LEASE_SECONDS * 1.5);
           context.setBucketFaults(Outage.WRITES.toRule());
           context.runLoad(LEASE_SECONDS * 1.5);
-          context.setBucketFaults(BucketFaults.THROTTLING, Outage.ERROR.toRuleForNode(context.pickOwner()));
+          context.setBucketFaults(
+              BucketFaults.THROTTLING, Outage.ERROR.toRuleForNode(context.pickOwner()));
           context.runLoad(LEASE_SECONDS * 0.3);
           context.setBucketFaults(BucketFaults.THROTTLING);
           context.runLoad(LEASE_SECONDS);
@@ -166,8 +167,7 @@ final class BucketScenarios {
 
   private static void startAgainstBrokenStore(FaultContext context) {
     LocalNode node = context.cluster.createNode();
-    context.setBucketFaults(
-        BucketFaults.createIgnoredPreconditions(node));
+    context.setBucketFaults(BucketFaults.createIgnoredPreconditions(node));
     context.expectStartRefused(node, "If-");
   }
 }

@@ -91,7 +91,11 @@ final class FailoverBenchCommand implements Callable<Integer> {
         trials.add(runTrial(cluster, fault, index));
       }
       List<Double> sorted =
-          trials.valueStream().map(trial -> trial.at("/slowestWrite/millis").asDouble()).sorted().toList();
+          trials
+              .valueStream()
+              .map(trial -> trial.at("/slowestWrite/millis").asDouble())
+              .sorted()
+              .toList();
       result
           .putObject("slowestWriteMillis")
           .put("median", sorted.get((trialCount - 1) / 2))
@@ -141,11 +145,18 @@ final class FailoverBenchCommand implements Callable<Integer> {
       TrialFault trialFault, LoadReport report, LocalNode victim, Duration faultEnd) {
     ObjectNode trial = report.toJson().put("victim", victim.getName());
     double otherOwnersMillis =
-        (double) report.statistics().getLatenciesWithoutOwner(victim.getName()).getValueAtPercentile(99) / 1000;
+        (double)
+                report
+                    .statistics()
+                    .getLatenciesWithoutOwner(victim.getName())
+                    .getValueAtPercentile(99)
+            / 1000;
     double slowestMillis = trial.at("/slowestWrite/millis").asDouble();
-    double slowestEndMillis = trial.at("/slowestWrite/scheduledAtMillis").asDouble() + slowestMillis;
+    double slowestEndMillis =
+        trial.at("/slowestWrite/scheduledAtMillis").asDouble() + slowestMillis;
     trial.put("otherOwnersP99Millis", otherOwnersMillis);
-    trial.put("slowestWriteEndAfterFaultMillis", Math.round(slowestEndMillis) - faultEnd.toMillis());
+    trial.put(
+        "slowestWriteEndAfterFaultMillis", Math.round(slowestEndMillis) - faultEnd.toMillis());
     System.err.printf(
         "%s: slowest %.0f ms, p99 %s ms, other owners' p99 %s ms, %s epoch changes (p99 %s ms),"
             + " %s disconnects, %s failed, %s skipped, %s violations%n",

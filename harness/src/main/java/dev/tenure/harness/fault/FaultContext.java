@@ -1,6 +1,5 @@
 package dev.tenure.harness.fault;
 
-import java.util.Collections;
 import dev.tenure.harness.check.Violation;
 import dev.tenure.harness.cluster.LocalCluster;
 import dev.tenure.harness.cluster.LocalNode;
@@ -8,6 +7,7 @@ import dev.tenure.harness.cluster.Polling;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -219,7 +219,9 @@ final class FaultContext implements AutoCloseable {
     workload.finish();
     checks.checkRound(workload);
     workload.close();
-    log("round %d checked; %d writes so far".formatted(roundNumber, counters.confirmedWrites().sum()));
+    log(
+        "round %d checked; %d writes so far"
+            .formatted(roundNumber, counters.confirmedWrites().sum()));
   }
 
   void checkNoNodeExited() {

@@ -29,7 +29,14 @@ import picocli.CommandLine.Parameters;
     subcommands = FailoverBenchCommand.class)
 public final class FaultRunCommand implements Callable<Integer> {
   private static final int MAX_PRINTED_VIOLATIONS = 8;
-  private static final List<Scenario> SCENARIOS = Stream.of(BucketScenarios.list(), RestartScenarios.list(), PeerScenarios.list(), VolumeScenarios.list()).flatMap(List::stream).toList();
+  private static final List<Scenario> SCENARIOS =
+      Stream.of(
+              BucketScenarios.list(),
+              RestartScenarios.list(),
+              PeerScenarios.list(),
+              VolumeScenarios.list())
+          .flatMap(List::stream)
+          .toList();
   private static final List<String> SHORT_SET =
       List.of(
           "wipe-in-outage",
@@ -73,8 +80,8 @@ public final class FaultRunCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException {
     if (list) {
-      SCENARIOS
-          .forEach(scenario -> System.out.printf("%-27s %s%n", scenario.name(), scenario.description()));
+      SCENARIOS.forEach(
+          scenario -> System.out.printf("%-27s %s%n", scenario.name(), scenario.description()));
       return 0;
     }
     if (parallelism < 1 || callsPerSecond < 1) {
@@ -91,7 +98,8 @@ public final class FaultRunCommand implements Callable<Integer> {
         if (scenario.needsNamespaces() && !PrivateNamespaces.isAvailable()) {
           System.out.printf("SKIP %-27s needs bin/fault-run as root, with nft%n", scenario.name());
         } else {
-          outcomes.add(CompletableFuture.supplyAsync(() -> printResult(runner.run(scenario)), executor));
+          outcomes.add(
+              CompletableFuture.supplyAsync(() -> printResult(runner.run(scenario)), executor));
         }
       }
     }
@@ -114,10 +122,10 @@ public final class FaultRunCommand implements Callable<Integer> {
                   .filter(scenario -> scenario.name().equals(name))
                   .findFirst()
                   .orElseThrow(
-                      () -> new IllegalArgumentException("no scenario '" + name + "'; see --list")));
+                      () ->
+                          new IllegalArgumentException("no scenario '" + name + "'; see --list")));
     };
   }
-
 
   /** Returns whether the scenario passed. */
   private static synchronized boolean printResult(ScenarioRunner.Result result) {
@@ -133,8 +141,11 @@ public final class FaultRunCommand implements Callable<Integer> {
         counters.epochChanges().sum(),
         counters.disconnects().sum());
     if (!violations.isEmpty()) {
-      violations.stream().limit(MAX_PRINTED_VIOLATIONS).forEach(each -> System.out.println("  " + each));
-      System.out.printf("  %d violations; logs and records: %s%n", violations.size(), result.directory());
+      violations.stream()
+          .limit(MAX_PRINTED_VIOLATIONS)
+          .forEach(each -> System.out.println("  " + each));
+      System.out.printf(
+          "  %d violations; logs and records: %s%n", violations.size(), result.directory());
     }
     return violations.isEmpty();
   }

@@ -49,7 +49,8 @@ final class HttpBoardClient {
     Position position = response == null ? null : observePosition(response).orElse(null);
     if (response != null && position != null) {
       boolean absent =
-          response.statusCode() == 404 || (BoardRecord.isCounter(key) && response.body().equals("0"));
+          response.statusCode() == 404
+              || (BoardRecord.isCounter(key) && response.body().equals("0"));
       String value = absent ? null : response.body();
       board.add(new Event.Read(NAME, key, sentNanos, System.nanoTime(), position, value));
     }
@@ -133,7 +134,9 @@ final class HttpBoardClient {
       return position;
     }
     JsonNode surviving =
-        status == 409 ? JsonMapper.shared().readTree(response.body()).get("survivingPosition") : null;
+        status == 409
+            ? JsonMapper.shared().readTree(response.body()).get("survivingPosition")
+            : null;
     if (surviving != null) {
       lastPosition = Position.START;
       board.add(new Event.Diverged(NAME, System.nanoTime(), Position.parse(surviving.asString())));

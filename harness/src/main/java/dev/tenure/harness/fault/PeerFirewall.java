@@ -53,7 +53,8 @@ final class PeerFirewall {
     String rule =
         "add rule TABLE incoming meta mark %d tcp dport %d %s"
             .formatted(source.getGroupId(), target.getPeerPort(), action);
-    PrivateNamespaces.runCommand("nft", ((active ? "" : CREATE_TABLE) + rule).replace("TABLE", table));
+    PrivateNamespaces.runCommand(
+        "nft", ((active ? "" : CREATE_TABLE) + rule).replace("TABLE", table));
     active = true;
   }
 }

@@ -35,9 +35,9 @@ final class PeerScenarios {
                 PeerScenarios::cutOneLink)
             .withNamespaces(),
         Scenario.create(
-                "idle-ensemble-change",
-                "Both followers are replaced without any load; then an owner's disk is lost.",
-                PeerScenarios::replaceFollowersWhileIdle),
+            "idle-ensemble-change",
+            "Both followers are replaced without any load; then an owner's disk is lost.",
+            PeerScenarios::replaceFollowersWhileIdle),
         Scenario.create(
             "stalled-uploads",
             "Both followers are replaced while no segment can be uploaded; then the owner is lost.",

@@ -1,5 +1,6 @@
 package dev.tenure.harness.fault;
 
+import dev.tenure.harness.BoardMessages;
 import dev.tenure.harness.check.Event;
 import dev.tenure.harness.check.HistoryChecker;
 import dev.tenure.harness.check.Violation;
@@ -9,6 +10,7 @@ import dev.tenure.harness.cluster.LocalCluster;
 import dev.tenure.harness.cluster.LocalNode;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -16,6 +18,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.json.JsonMapper;
 
 /**
  * Collects the violations of one scenario: first from the clients' record and the live boards, then
@@ -81,7 +84,7 @@ final class PromiseChecks {
     if (verification.exitCode() != 0) {
       add(new Violation(Promise.P5_RESTORABLE, "verify failed: " + verification));
     }
-    Map<String, Map<String, String>> restored = BucketExport.readBoards(cluster, directory);
+    Map<String, Map<String, String>> restored = exportCheckedBoards();
     finalStates.forEach(
         (name, expected) ->
             HistoryChecker.findDifference(expected, restored.getOrDefault(name, Map.of()))
@@ -97,6 +100,26 @@ final class PromiseChecks {
           .findFirst()
           .ifPresent(line -> add(new Violation(Promise.LIVENESS, node + " logged: " + line)));
     }
+  }
+
+  private Map<String, Map<String, String>> exportCheckedBoards() {
+    var arguments = new ArrayList<>(List.of("export"));
+    finalStates.keySet().forEach(name -> arguments.add(BoardMessages.TYPE + "/" + name));
+    CommandResult export = cluster.runBucketCommand(arguments.toArray(String[]::new));
+    if (export.exitCode() != 0) {
+      add(new Violation(Promise.P5_RESTORABLE, "export failed: " + export.errorOutput()));
+    }
+    var boards = new TreeMap<String, Map<String, String>>();
+    for (String line : export.output().lines().toList()) {
+      JsonNode board = JsonMapper.shared().readTree(line);
+      var entries = new TreeMap<String, String>();
+      for (JsonNode entry : board.required("entries")) {
+        String value = new String(entry.required("base64").binaryValue(), StandardCharsets.UTF_8);
+        entries.put(entry.required("key").asString(), value);
+      }
+      boards.put(board.required("name").asString(), entries);
+    }
+    return boards;
   }
 
   void saveRecord(BoardRecord board) {

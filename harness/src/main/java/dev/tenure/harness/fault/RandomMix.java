@@ -26,7 +26,9 @@ final class RandomMix {
 
   static Scenario createScenario(Duration duration) {
     return Scenario.create(
-            "random-mix", "Random faults within the budget.", context -> new RandomMix(context).run(duration))
+            "random-mix",
+            "Random faults within the budget.",
+            context -> new RandomMix(context).run(duration))
         .withNodeCount(NODE_COUNT)
         .withNodeArguments("--idle-timeout", "2s");
   }
@@ -68,8 +70,12 @@ final class RandomMix {
     return switch (context.random.nextInt(9)) {
       case 0, 1 -> new String[] {outage.toRule()};
       case 2 -> new String[] {outage.toRuleForNode(context.pickOwner())};
-      case 3 -> new String[] {outage.toRuleForKeys(context.pickAny(List.of("logs/", "heads/", "leases/")))};
-      case 4 -> new String[] {BucketFaults.SPURIOUS_CONFLICTS, BucketFaults.createLeaseConflictRuns(3)};
+      case 3 ->
+          new String[] {
+            outage.toRuleForKeys(context.pickAny(List.of("logs/", "heads/", "leases/")))
+          };
+      case 4 ->
+          new String[] {BucketFaults.SPURIOUS_CONFLICTS, BucketFaults.createLeaseConflictRuns(3)};
       case 5 -> new String[] {BucketFaults.AMBIGUOUS_WRITES, BucketFaults.DAMAGED_READS};
       case 6 -> new String[] {BucketFaults.THROTTLING};
       default -> new String[0];

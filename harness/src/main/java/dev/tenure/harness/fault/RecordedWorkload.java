@@ -40,7 +40,8 @@ final class RecordedWorkload implements AutoCloseable {
   private static final int READ_PERCENTAGE = 20;
   private static final Duration HTTP_INTERVAL = Duration.ofMillis(150);
 
-  private final EventLoopGroup group = new MultiThreadIoEventLoopGroup(1, NioIoHandler.newFactory());
+  private final EventLoopGroup group =
+      new MultiThreadIoEventLoopGroup(1, NioIoHandler.newFactory());
   private final EventLoop eventLoop = group.next();
   private final Supplier<List<URI>> nodeUrls;
   private final WorkloadCounters counters;
@@ -54,8 +55,12 @@ final class RecordedWorkload implements AutoCloseable {
   private volatile boolean aborted;
 
   @SuppressWarnings("FutureReturnValueIgnored") // The periodic task ends with the event loop.
-  RecordedWorkload(String boardPrefix, Supplier<List<URI>> nodeUrls, int callsPerSecond, WorkloadCounters counters) {
-this.counters = counters;
+  RecordedWorkload(
+      String boardPrefix,
+      Supplier<List<URI>> nodeUrls,
+      int callsPerSecond,
+      WorkloadCounters counters) {
+    this.counters = counters;
     this.nodeUrls = nodeUrls;
     this.callsPerSecond = callsPerSecond;
     for (int index = 0; index < BOARD_COUNT; index++) {
@@ -70,7 +75,6 @@ this.counters = counters;
   List<BoardRecord> getBoards() {
     return boards;
   }
-
 
   /** Stops or restarts new calls. The sockets stay open. */
   void setSuspended(boolean newSuspended) {
@@ -112,7 +116,10 @@ this.counters = counters;
         for (String prefix : List.of(BoardMessages.SHAPE_PREFIX, BoardMessages.COUNTER_PREFIX)) {
           CompletableFuture<MirrorSnapshot> mirror = connection.readMirror(prefix);
           Polling.waitUntil(board.getId() + " is read", PROGRESS_TIMEOUT, mirror::isDone);
-          mirror.join().entries().forEach((key, value) -> entries.put(key, new String(value, UTF_8)));
+          mirror
+              .join()
+              .entries()
+              .forEach((key, value) -> entries.put(key, new String(value, UTF_8)));
         }
         states.put(board.getId().name(), entries);
       }
@@ -123,7 +130,9 @@ this.counters = counters;
   /** Ends all clients. Their unanswered writes are recorded as failed. */
   @Override
   public void close() {
-    if (aborted) { return; }
+    if (aborted) {
+      return;
+    }
     stopping = true;
     aborted = true;
     eventLoop.execute(() -> sockets.forEach(SocketClient::close));

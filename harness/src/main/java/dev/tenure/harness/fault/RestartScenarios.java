@@ -1,12 +1,12 @@
 package dev.tenure.harness.fault;
 
-import dev.tenure.harness.cluster.Polling;
-import java.util.ArrayList;
 import static dev.tenure.harness.fault.FaultContext.LEASE_SECONDS;
 
 import dev.tenure.harness.cluster.LocalNode;
+import dev.tenure.harness.cluster.Polling;
 import dev.tenure.harness.fault.BucketFaults.Outage;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 
 /** Scenarios in which processes end and return, with their disks or without. */
@@ -33,7 +33,8 @@ final class RestartScenarios {
             .withNodeArguments("--recovery-grace", GRACE_SECONDS + "s"),
         Scenario.create(
             "swapped-disks",
-            "All nodes die in an outage, and return with new names and ports and each other's disks.",
+            "All nodes die in an outage, and return with new names and ports and each other's"
+                + " disks.",
             RestartScenarios::swapAllDisks),
         Scenario.create(
             "subset-returns",
@@ -64,14 +65,16 @@ final class RestartScenarios {
             "The whole fleet shuts down and is rebuilt from the bucket alone, twice.",
             RestartScenarios::rebuildFromBucket),
         Scenario.create(
-            "declared-loss",
-            "Beyond the budget: all disks are lost in an outage. The loss is recorded and told.",
-            context -> loseAllDisks(context, false))
+                "declared-loss",
+                "Beyond the budget: all disks are lost in an outage. The loss is recorded and"
+                    + " told.",
+                context -> loseAllDisks(context, false))
             .withNodeArguments("--recovery-grace", "5s"),
         Scenario.create(
-            "late-salvage",
-            "Beyond the budget: the lost disks return after the loss, and their writes are salvaged.",
-            context -> loseAllDisks(context, true))
+                "late-salvage",
+                "Beyond the budget: the lost disks return after the loss, and their writes are"
+                    + " salvaged.",
+                context -> loseAllDisks(context, true))
             .withNodeArguments("--recovery-grace", "5s"));
   }
 
@@ -231,7 +234,9 @@ final class RestartScenarios {
       Polling.waitUntil(
           "the loss record lists salvaged writes",
           RecordedWorkload.PROGRESS_TIMEOUT,
-          () -> context.checks.listLosses().findValues("salvageKeys").stream().anyMatch(keys -> !keys.isEmpty()));
+          () ->
+              context.checks.listLosses().findValues("salvageKeys").stream()
+                  .anyMatch(keys -> !keys.isEmpty()));
     }
   }
 }

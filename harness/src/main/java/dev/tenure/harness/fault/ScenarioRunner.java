@@ -84,7 +84,10 @@ record ScenarioRunner(
     }
     try {
       Files.writeString(
-          directory.resolve("steps.log"), line, StandardOpenOption.CREATE, StandardOpenOption.APPEND);
+          directory.resolve("steps.log"),
+          line,
+          StandardOpenOption.CREATE,
+          StandardOpenOption.APPEND);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

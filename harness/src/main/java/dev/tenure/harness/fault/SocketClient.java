@@ -1,6 +1,5 @@
 package dev.tenure.harness.fault;
 
-import java.util.function.Consumer;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.tenure.api.Position;
@@ -19,6 +18,7 @@ import io.netty.channel.EventLoop;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 
 /**
  * A subscribed tenure.v1 client that records every call and every frame.
@@ -177,7 +177,8 @@ final class SocketClient implements SessionListener {
     if (piece.first()) {
       loadingStates.remove(piece.prefix());
     }
-    Map<String, String> entries = loadingStates.computeIfAbsent(piece.prefix(), _ -> new HashMap<>());
+    Map<String, String> entries =
+        loadingStates.computeIfAbsent(piece.prefix(), _ -> new HashMap<>());
     piece.entries().forEach(entry -> entries.put(entry.key(), new String(entry.value(), UTF_8)));
     if (piece.last()) {
       loadingStates.remove(piece.prefix());

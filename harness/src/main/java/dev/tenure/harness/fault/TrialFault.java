@@ -31,7 +31,8 @@ enum TrialFault {
   ADD_NODE(40);
 
   /** What a fault acts on. */
-  record Target(LocalCluster cluster, LocalNode victim, PeerFirewall firewall, String latencyProfile) {
+  record Target(
+      LocalCluster cluster, LocalNode victim, PeerFirewall firewall, String latencyProfile) {
     void setBucketFaults(String... rules) {
       cluster.getEmulator().setFaults(BucketFaults.combineRules(latencyProfile, rules));
     }

@@ -1,7 +1,6 @@
 package dev.tenure.harness.fault;
 
 import dev.tenure.api.ObjectId;
-import dev.tenure.client.ObjectListener;
 import dev.tenure.client.Reply;
 import dev.tenure.client.TenureClient;
 import dev.tenure.client.transport.ObjectUris;
@@ -94,7 +93,8 @@ final class VolumeScenarios {
       LocalNode owner = context.cluster.findOwner(board.getId());
       context.killAndWipe(owner);
       URI shape =
-          URI.create(context.pickOwner().getUrl() + ObjectUris.buildPath(board.getId()) + "/shapes/0");
+          URI.create(
+              context.pickOwner().getUrl() + ObjectUris.buildPath(board.getId()) + "/shapes/0");
       Polling.waitUntil(
           "a request with a 50 ms timeout is answered",
           RecordedWorkload.PROGRESS_TIMEOUT,
@@ -128,7 +128,8 @@ final class VolumeScenarios {
           () -> replies.stream().allMatch(CompletableFuture::isDone));
       context.expect(
           replies.stream()
-              .allMatch(reply -> !reply.isCompletedExceptionally() && reply.join().getText().equals("1")),
+              .allMatch(
+                  reply -> !reply.isCompletedExceptionally() && reply.join().getText().equals("1")),
           "the first increment of a new board did not return 1");
       context.expect(incarnations.equals(context.cluster.listIncarnations()), "a node was fenced");
     }

@@ -45,7 +45,8 @@ class HistoryCheckerTest {
 
   @Test
   void reportsAWriteThatIsMissingFromAState() {
-    events.add(new Event.State("late", 40, Position.parse("1.3"), "shape/", Map.of("shape/0", "b")));
+    events.add(
+        new Event.State("late", 40, Position.parse("1.3"), "shape/", Map.of("shape/0", "b")));
     assertThat(check(false)).containsExactly(Promise.P1_DURABLE);
   }
 

@@ -83,7 +83,8 @@ final class MirrorSet {
   /** Returns what a Hello presents. An omitted mirror is replaced by a State. */
   List<ClientFrame.Mirror> listPositions() {
     return complete.values().stream()
-        .filter(mirror -> !mirror.isSuperseded()).limit(Limits.MAX_SUBSCRIPTIONS)
+        .filter(mirror -> !mirror.isSuperseded())
+        .limit(Limits.MAX_SUBSCRIPTIONS)
         .map(mirror -> new ClientFrame.Mirror(mirror.getPrefix(), mirror.getPosition()))
         .toList();
   }

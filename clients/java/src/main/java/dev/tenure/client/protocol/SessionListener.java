@@ -6,7 +6,10 @@ import dev.tenure.wire.ServerFrame;
 
 /** Events of a {@link ClientSession}, delivered on the session's thread. */
 public interface SessionListener {
-  /** Receives every frame but a repeated Change, after the session has updated its mirrors and completed its calls. */
+  /**
+   * Receives every frame but a repeated Change, after the session has updated its mirrors and
+   * completed its calls.
+   */
   default void onFrame(ServerFrame frame) {}
 
   /** The socket is lost. Writes are queued until the next one opens. */
