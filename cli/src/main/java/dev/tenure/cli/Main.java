@@ -2,7 +2,6 @@ package dev.tenure.cli;
 
 import dev.tenure.cli.admin.DrainCommand;
 import dev.tenure.cli.dev.DevCommand;
-import dev.tenure.harness.fault.FaultRunCommand;
 import dev.tenure.cli.doctor.DoctorCommand;
 import dev.tenure.cli.emulator.EmulatorCommand;
 import dev.tenure.cli.node.NodeCommand;
