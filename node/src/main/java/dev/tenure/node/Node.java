@@ -1,6 +1,7 @@
 package dev.tenure.node;
 
 import dev.tenure.core.CoreNode;
+import dev.tenure.core.activation.ObjectCommand;
 import dev.tenure.core.cluster.DiskIdentity;
 import dev.tenure.core.model.Peer;
 import dev.tenure.core.port.Ports;
@@ -10,11 +11,14 @@ import dev.tenure.node.admin.BucketStatus;
 import dev.tenure.node.admin.FleetCollector;
 import dev.tenure.node.admin.FleetStatus;
 import dev.tenure.node.admin.NodeStatus;
+import dev.tenure.node.admin.ObjectRequest;
 import dev.tenure.node.app.ApplicationJar;
 import dev.tenure.node.config.HostPort;
 import dev.tenure.node.config.NodeConfig;
 import dev.tenure.node.config.OperatorException;
 import dev.tenure.node.gateway.Gateway;
+import dev.tenure.wire.ErrorCode;
+import dev.tenure.wire.HostError;
 import java.io.IOException;
 import java.util.List;
 import java.util.Objects;
@@ -187,6 +191,23 @@ public final class Node implements AdminBackend {
     }
     return CompletableFuture.completedFuture(current.fleet())
         .thenComposeAsync(FleetCollector::collectStatus, adapters.loop());
+  }
+
+  @Override
+  public CompletableFuture<ObjectCommand.Result> executeCommand(ObjectRequest request) {
+    Running current = running;
+    if (current == null) {
+      HostError error = HostError.of(ErrorCode.UNAVAILABLE, "the node is waiting for the bucket");
+      return CompletableFuture.completedFuture(new ObjectCommand.Failed(error));
+    }
+    return adapters
+        .loop()
+        .startOperation(
+            onResult ->
+                current
+                    .core()
+                    .getObjectHost()
+                    .execute(request.objectId(), request.command(), onResult));
   }
 
   private <T> CompletableFuture<T> callOnLoop(Supplier<T> task) {

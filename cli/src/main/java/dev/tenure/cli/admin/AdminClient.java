@@ -12,19 +12,19 @@ import tools.jackson.core.JacksonException;
 import tools.jackson.databind.json.JsonMapper;
 
 /** Calls a node's admin port. */
-record AdminClient(URI url, AdminTokenOption token) {
-  static final String DEFAULT_URL = "http://127.0.0.1:7012";
+public record AdminClient(URI url, AdminTokenOption token) {
+  public static final String DEFAULT_URL = "http://127.0.0.1:7012";
   private static final Duration CONNECT_TIMEOUT = Duration.ofSeconds(5);
   private static final int MAX_EXCERPT_LENGTH = 200;
 
-  AdminClient {
+  public AdminClient {
     if (!url.toString().matches("https?://.+") || url.getHost() == null) {
       throw new IllegalArgumentException(
           "the admin URL is '%s', but must be like %s".formatted(url, DEFAULT_URL));
     }
   }
 
-  <T> T sendRequest(String method, String path, Duration timeout, Class<T> type)
+  public <T> T sendRequest(String method, String path, Duration timeout, Class<T> type)
       throws InterruptedException {
     HttpRequest.Builder request =
         HttpRequest.newBuilder(url.resolve(path))

@@ -162,8 +162,14 @@ final class ClaimedObject<R extends ResidentObject> implements OwnedObject {
 
   @Override
   public void findSurvivingPosition(Position position, Consumer<HistoryResult<Position>> callback) {
-    read(
-        (reader, history, next) -> reader.findSurvivingPosition(history, position, next), callback);
+    this.<Position>read(
+        (reader, history, next) -> reader.findSurvivingPosition(history, position, next),
+        result ->
+            callback.accept(
+                result instanceof Failure<Position> failure
+                        && failure.cause() == HistoryResult.Cause.EXPIRED
+                    ? new Success<>(getClaim().findSurvivingPosition(position))
+                    : result));
   }
 
   @Override
@@ -531,7 +537,7 @@ final class ClaimedObject<R extends ResidentObject> implements OwnedObject {
 
   private void handleDeleted(boolean isWritten) {
     host.recordEvent("object_deleted");
-    ObjectEraser.eraseRemains(host, key, () -> {});
+    ObjectEraser.eraseRemains(host, key, _ -> {});
     end(isWritten);
   }
 

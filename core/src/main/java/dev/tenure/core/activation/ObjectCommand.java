@@ -20,7 +20,7 @@ public sealed interface ObjectCommand {
   record DeliverSalvage(List<byte[]> records) implements ObjectCommand {}
 
   /** Repeats the key operations of encoded records as new writes, whatever was written since. */
-  record ApplyRecords(List<byte[]> records) implements ObjectCommand {}
+  record ApplySalvage() implements ObjectCommand {}
 
   sealed interface Result {}
 
@@ -36,8 +36,10 @@ public sealed interface ObjectCommand {
       case Restore(HistoryPoint.AtTime(long timeMillis)) ->
           writer.writeByte(1).writeLong(timeMillis);
       case Delete _ -> writer.writeByte(2);
-      case DeliverSalvage(List<byte[]> records) -> writeRecords(writer.writeByte(3), records);
-      case ApplyRecords(List<byte[]> records) -> writeRecords(writer.writeByte(4), records);
+      case DeliverSalvage(List<byte[]> records) ->
+          Fields.writeList(
+              writer.writeByte(3), records, (record, target) -> target.writeBytes(record));
+      case ApplySalvage _ -> writer.writeByte(4);
     }
   }
 
@@ -48,7 +50,7 @@ public sealed interface ObjectCommand {
       case 1 -> new Restore(new HistoryPoint.AtTime(reader.readLong()));
       case 2 -> new Delete();
       case 3 -> new DeliverSalvage(Fields.readList(reader, ByteReader::readBytes));
-      case 4 -> new ApplyRecords(Fields.readList(reader, ByteReader::readBytes));
+      case 4 -> new ApplySalvage();
       default -> throw new MalformedDataException("unknown object command tag " + tag);
     };
   }
@@ -60,9 +62,5 @@ public sealed interface ObjectCommand {
       byteCount += records.get(count).length + Integer.BYTES;
     }
     return count;
-  }
-
-  private static void writeRecords(ByteWriter writer, List<byte[]> records) {
-    Fields.writeList(writer, records, (record, target) -> target.writeBytes(record));
   }
 }

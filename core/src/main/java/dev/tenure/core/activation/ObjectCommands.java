@@ -17,6 +17,7 @@ import dev.tenure.core.history.HistoryResult.Failure;
 import dev.tenure.core.history.HistoryResult.Success;
 import dev.tenure.core.history.HistoryStore;
 import dev.tenure.core.history.Pending;
+import dev.tenure.core.history.SalvageStore;
 import dev.tenure.core.history.StoredHead;
 import dev.tenure.core.model.IncarnationId;
 import dev.tenure.core.model.Member;
@@ -31,6 +32,7 @@ import dev.tenure.wire.ErrorCode;
 import dev.tenure.wire.HostError;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -96,6 +98,11 @@ final class ObjectCommands<R extends ResidentObject> {
       Consumer<Result> callback) {
     switch (result) {
       case Failure<StoredHead> failure -> callback.accept(toResult(failure));
+      case Success<StoredHead>(StoredHead stored)
+          when command instanceof ObjectCommand.Delete
+              && stored.head().id() == null
+              && stored.etag() != null ->
+          eraseRemains(id, callback);
       case Success<StoredHead>(StoredHead stored) when stored.head().id() == null ->
           callback.accept(
               new Failed(HostError.of(ErrorCode.NOT_FOUND, "object " + id + " does not exist")));
@@ -119,10 +126,16 @@ final class ObjectCommands<R extends ResidentObject> {
                   && !isDeletedSince(current, stored.head())) {
                 handleHead(id, new ObjectCommand.Delete(), current, callback);
               } else {
-                ObjectEraser.eraseRemains(
-                    host, key, () -> callback.accept(new Done(Position.START)));
+                eraseRemains(id, callback);
               }
             });
+  }
+
+  private void eraseRemains(ObjectId id, Consumer<Result> callback) {
+    ObjectEraser.eraseRemains(
+        host,
+        ObjectKey.of(id),
+        withValue(callback, _ -> callback.accept(new Done(Position.START))));
   }
 
   private static boolean isDeletedSince(HistoryResult<StoredHead> current, Head earlier) {
@@ -180,15 +193,25 @@ final class ObjectCommands<R extends ResidentObject> {
                   old -> edit(object, StateEdit.createRestore(old.state().snapshot()), callback)));
       case ObjectCommand.Delete _ -> {
         object.delete();
-        reportEnding(object, callback);
+        reportEnding(
+            object,
+            result -> {
+              if (result instanceof Done) {
+                eraseRemains(object.getId(), callback);
+              } else {
+                callback.accept(result);
+              }
+            });
       }
-      case ObjectCommand.ApplyRecords(List<byte[]> records) ->
-          decodeRecords(
-              records,
-              callback,
-              decoded -> edit(object, StateEdit.createReplay(decoded), callback));
+      case ObjectCommand.ApplySalvage _ ->
+          new SalvageStore(host.urgentStore())
+              .readSalvagedWrites(
+                  withValue(callback, writes -> applySalvage(object, writes, callback)));
       case ObjectCommand.DeliverSalvage(List<byte[]> records) ->
-          decodeRecords(records, callback, decoded -> deliverSalvage(object, decoded, callback));
+          host.urgentStore()
+              .compute(
+                  () -> records.stream().map(WriteRecord::decode).toList(),
+                  withValue(callback, decoded -> deliverSalvage(object, decoded, callback)));
     }
   }
 
@@ -202,12 +225,7 @@ final class ObjectCommands<R extends ResidentObject> {
 
   private void deliverSalvage(
       ClaimedObject<R> object, List<WriteRecord> records, Consumer<Result> callback) {
-    History history = object.getHistory();
-    List<WriteRecord> missing =
-        records.stream()
-            .filter(record -> record.position().epoch() > object.getClaim().deletedEpoch())
-            .filter(record -> !history.isKnownToContain(record.position()))
-            .toList();
+    List<WriteRecord> missing = selectLost(object, records);
     var outcome = new Pending<Result>();
     outcome.await(callback);
     Runnable onDelivered = () -> outcome.complete(new Done(object.getLastPosition()));
@@ -231,11 +249,28 @@ final class ObjectCommands<R extends ResidentObject> {
                     .orElseGet(() -> createUnknown(object.getId()))));
   }
 
-  private void decodeRecords(
-      List<byte[]> records, Consumer<Result> onFailure, Consumer<List<WriteRecord>> next) {
-    host.urgentStore()
-        .compute(
-            () -> records.stream().map(WriteRecord::decode).toList(), withValue(onFailure, next));
+  private void applySalvage(
+      ClaimedObject<R> object,
+      Map<ObjectKey, List<WriteRecord>> writes,
+      Consumer<Result> callback) {
+    List<WriteRecord> lost = selectLost(object, writes.getOrDefault(object.getKey(), List.of()));
+    if (lost.isEmpty()) {
+      callback.accept(
+          new Failed(
+              HostError.of(
+                  ErrorCode.NOT_FOUND, "object " + object.getId() + " has no salvaged writes")));
+    } else {
+      edit(object, StateEdit.createReplay(lost), callback);
+    }
+  }
+
+  /** Drops the records that are in the history after all, or are from before a deletion. */
+  private static List<WriteRecord> selectLost(ClaimedObject<?> object, List<WriteRecord> records) {
+    History history = object.getHistory();
+    return records.stream()
+        .filter(record -> record.position().epoch() > object.getClaim().deletedEpoch())
+        .filter(record -> !history.isKnownToContain(record.position()))
+        .toList();
   }
 
   private static <T> Consumer<HistoryResult<T>> withValue(

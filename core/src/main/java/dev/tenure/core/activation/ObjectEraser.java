@@ -1,9 +1,14 @@
 package dev.tenure.core.activation;
 
+import static dev.tenure.core.history.HistoryResult.chain;
+
+import dev.tenure.core.history.Head;
 import dev.tenure.core.history.HistoryCollector;
+import dev.tenure.core.history.HistoryResult;
 import dev.tenure.core.history.HistoryResult.Success;
 import dev.tenure.core.history.HistoryStore;
-import dev.tenure.core.history.StoredHead;
+import dev.tenure.core.history.Parallel;
+import dev.tenure.core.history.SalvageStore;
 import dev.tenure.core.model.Member;
 import dev.tenure.core.model.ObjectKey;
 import dev.tenure.core.model.Peer;
@@ -11,9 +16,14 @@ import dev.tenure.core.peer.Service;
 import dev.tenure.core.port.PeerNetwork;
 import dev.tenure.wire.ByteWriter;
 import java.util.List;
+import java.util.function.Consumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
-/** Removes what a deleted object leaves outside its head. */
+/** Removes what a deleted object leaves outside its head and the logs. It can be repeated. */
 final class ObjectEraser {
+  private static final Logger LOGGER = LoggerFactory.getLogger(ObjectEraser.class);
+
   private ObjectEraser() {}
 
   static void registerHandler(HostContext<?> host) {
@@ -24,10 +34,9 @@ final class ObjectEraser {
             (_, message) -> host.images().removeImage(ObjectKey.read(message)));
   }
 
-  /**
-   * Asks every node to drop its image, and deletes the blobs that the current head does not use.
-   */
-  static void eraseRemains(HostContext<?> host, ObjectKey objectKey, Runnable onDone) {
+  /** Erases images, blobs and salvaged writes. It reports the current head, or what is damaged. */
+  static void eraseRemains(
+      HostContext<?> host, ObjectKey objectKey, Consumer<HistoryResult<Head>> callback) {
     host.images().removeImage(objectKey);
     var message = new ByteWriter();
     objectKey.write(message);
@@ -35,15 +44,26 @@ final class ObjectEraser {
     host.node()
         .messenger()
         .multicast(peers, PeerNetwork.Lane.FORWARDING, Service.IMAGE_REMOVAL, message);
+    Consumer<HistoryResult<Head>> onResult =
+        result -> {
+          if (result instanceof HistoryResult.Failure<Head> failure) {
+            LOGGER.error("cannot erase deleted object {}: {}", objectKey, failure.message());
+          }
+          callback.accept(result);
+        };
     HistoryStore store = host.backgroundStore();
     store.readHead(
         objectKey,
-        result -> {
-          if (result instanceof Success<StoredHead>(StoredHead stored)) {
-            new HistoryCollector(store).collectGarbage(objectKey, stored.head(), _ -> onDone.run());
-          } else {
-            onDone.run();
-          }
-        });
+        chain(
+            onResult,
+            stored ->
+                Parallel.<HistoryCollector.Collected, List<Boolean>, Head>join(
+                    next ->
+                        new HistoryCollector(store).collectGarbage(objectKey, stored.head(), next),
+                    next ->
+                        new SalvageStore(store)
+                            .eraseWrites(objectKey, stored.head().claim().deletedEpoch(), next),
+                    onResult,
+                    (_, _) -> onResult.accept(new Success<>(stored.head())))));
   }
 }

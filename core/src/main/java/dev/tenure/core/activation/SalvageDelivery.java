@@ -1,6 +1,7 @@
 package dev.tenure.core.activation;
 
 import dev.tenure.api.ObjectId;
+import dev.tenure.core.history.Head;
 import dev.tenure.core.history.HistoryResult;
 import dev.tenure.core.history.HistoryResult.Success;
 import dev.tenure.core.history.StoredHead;
@@ -8,7 +9,6 @@ import dev.tenure.core.model.ObjectKey;
 import dev.tenure.wire.HostError;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
-import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -47,14 +47,24 @@ final class SalvageDelivery {
             objectKey,
             result -> {
               switch (result) {
-                case Success<StoredHead>(StoredHead stored) -> deliverBatch(stored.head().id());
+                case Success<StoredHead>(StoredHead stored) -> handleHead(stored.head());
                 case HistoryResult.Failure<StoredHead> failure -> retryLater(failure.message());
               }
             });
   }
 
-  private void deliverBatch(@Nullable ObjectId id) {
-    if (id == null || remainingRecords.isEmpty()) {
+  private void handleHead(Head head) {
+    ObjectId id = head.id();
+    Runnable deliver = id == null ? onDone : () -> deliverBatch(id);
+    if (head.claim().deletedEpoch() == 0) {
+      deliver.run();
+    } else {
+      ObjectEraser.eraseRemains(host, objectKey, _ -> deliver.run());
+    }
+  }
+
+  private void deliverBatch(ObjectId id) {
+    if (remainingRecords.isEmpty()) {
       onDone.run();
       return;
     }

@@ -2,7 +2,6 @@ package dev.tenure.core.activation;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.tenure.api.Position;
 import dev.tenure.core.history.Head;
 import dev.tenure.core.history.HistoryConfig;
 import dev.tenure.core.history.HistoryResult;
@@ -25,13 +24,12 @@ record Takeover(HostContext<?> host, HistoryStore store, ObjectKey objectKey, He
    * head is stale, because the owner checkpointed and raised its floor after the head was read.
    */
   void fetchTail(Consumer<HistoryResult<Tail>> callback) {
-    var after = new Position(head.epoch(), head.getLastPosition().sequence());
     int chunkBytes = host.config().history().chunkBytes();
     host.cluster()
         .fetchTail(
             requireNonNull(head.owner()),
             objectKey,
-            after,
+            head.getTailStart(),
             records -> store.compute(() -> Tail.decode(head, records, chunkBytes), callback));
   }
 

@@ -40,6 +40,22 @@ public record Claim(
         new Takeovers(Fields.readCount(reader), reader.readVarint()));
   }
 
+  /**
+   * Judges a position that is older than both the epoch table and the retained history: only a
+   * deletion or a declared loss can have removed it.
+   */
+  public Position findSurvivingPosition(Position position) {
+    if (position.epoch() <= deletedEpoch) {
+      return Position.START;
+    }
+    return losses.stream()
+        .filter(loss -> loss.epoch() == position.epoch())
+        .map(LossEntry::survivingPosition)
+        .filter(surviving -> surviving.sequence() < position.sequence())
+        .findFirst()
+        .orElse(position);
+  }
+
   Claim raiseEpoch(@Nullable IncarnationId newOwner) {
     return new Claim(newOwner, epoch + 1, deletedEpoch, losses, takeovers);
   }

@@ -38,6 +38,11 @@ public record Head(
     return manifest.getLast().position();
   }
 
+  /** Returns the position after which the owner's log holds the tail. */
+  public Position getTailStart() {
+    return new Position(epoch(), getLastPosition().sequence());
+  }
+
   /** Returns the next revision, which holds {@code newManifest} and has the same claim. */
   public Head advance(Manifest newManifest, int addedSchemaVersion) {
     return new Head(

@@ -107,10 +107,7 @@ public final class HistoryCollector {
         objectKey,
         manifest.index(),
         entries -> {
-          List<IndexEntry> retained =
-              entries.stream()
-                  .filter(entry -> entry.last().sequence() > manifest.getStart().sequence())
-                  .toList();
+          List<IndexEntry> retained = manifest.dropExpired(entries);
           for (IndexEntry entry : retained) {
             reachable.add(entry.id());
             addSnapshot.accept(entry.base());

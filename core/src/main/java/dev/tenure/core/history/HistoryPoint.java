@@ -1,11 +1,28 @@
 package dev.tenure.core.history;
 
 import dev.tenure.api.Position;
+import java.time.OffsetDateTime;
+import java.time.format.DateTimeParseException;
 
 /** Selects a prefix of an object's history. */
 public sealed interface HistoryPoint {
   /** Whether a write is in the prefix. It is true up to some write and false after it. */
   boolean includes(Mark mark);
+
+  /** Parses {@code EPOCH.SEQUENCE} or an ISO 8601 time with an offset. */
+  static HistoryPoint parse(String text) {
+    try {
+      return text.matches("[0-9.]+")
+          ? new AtPosition(Position.parse(text))
+          : new AtTime(OffsetDateTime.parse(text).toInstant().toEpochMilli());
+    } catch (DateTimeParseException | ArithmeticException | IllegalArgumentException e) {
+      throw new IllegalArgumentException(
+          "expected a position such as 3.1200, or a time with a zone such as 2027-01-31T09:00:00Z,"
+              + " got: "
+              + text,
+          e);
+    }
+  }
 
   /** The writes that are not after {@code position} in epoch or in sequence. */
   record AtPosition(Position position) implements HistoryPoint {
@@ -19,7 +36,7 @@ public sealed interface HistoryPoint {
   record AtTime(long timeMillis) implements HistoryPoint {
     @Override
     public boolean includes(Mark mark) {
-      return mark.timeMillis() <= timeMillis;
+      return mark.sequence() == 0 || mark.timeMillis() <= timeMillis;
     }
   }
 }

@@ -52,19 +52,23 @@ public record Manifest(
     long snapshotBytes = snapshot == null ? 0 : snapshot.byteCount();
     long recordBytes = estimateBytesAfter(sequence) + addedBytes;
     return recordBytes >= Math.max(config.minSnapshotIntervalBytes(), snapshotBytes)
-        || countEntriesAfter(sequence)
+        || selectAfter(index, sequence).size()
             >= config.maxChunkCount() + snapshotBytes / config.chunkBytes();
-  }
-
-  long countEntriesAfter(long sequence) {
-    return index.stream().filter(entry -> entry.last().sequence() > sequence).count();
   }
 
   /** Returns the manifest without the records up to {@code newCut}, a permanent snapshot. */
   public Manifest cutAt(SnapshotRef newCut) {
-    List<IndexEntry> remaining =
-        index.stream().filter(entry -> entry.last().sequence() > newCut.mark().sequence()).toList();
+    List<IndexEntry> remaining = selectAfter(index, newCut.mark().sequence());
     return new Manifest(newCut, remaining, snapshot, permanentSnapshot, inline, epochs);
+  }
+
+  /** Returns the entries that have records after the cut. A page may list earlier ones. */
+  List<IndexEntry> dropExpired(List<IndexEntry> entries) {
+    return selectAfter(entries, getStart().sequence());
+  }
+
+  static List<IndexEntry> selectAfter(List<IndexEntry> entries, long sequence) {
+    return entries.stream().filter(entry -> entry.last().sequence() > sequence).toList();
   }
 
   void write(ByteWriter writer) {

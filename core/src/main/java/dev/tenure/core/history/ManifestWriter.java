@@ -150,8 +150,7 @@ public final class ManifestWriter {
   /** Moves the oldest entries of each full level into a page, which joins the level above. */
   private void foldIndex(long snapshotSequence) {
     int pageSize = config.pageEntryCount();
-    long recentCount =
-        index.stream().filter(entry -> entry.last().sequence() > snapshotSequence).count();
+    long recentCount = Manifest.selectAfter(index, snapshotSequence).size();
     long keptCount = Math.min(recentCount, (long) MAX_RECENT_PAGE_COUNT * pageSize);
     int levelEnd = index.size();
     for (int level = 0; levelEnd > 0; level++, keptCount = 0) {

@@ -1,5 +1,6 @@
 package dev.tenure.node.admin;
 
+import dev.tenure.core.activation.ObjectCommand;
 import java.util.concurrent.CompletableFuture;
 
 /** What the admin port needs of the node. Its methods are called on any thread. */
@@ -11,6 +12,9 @@ public interface AdminBackend {
 
   /** Starts the clean shutdown, if it has not started, and completes when it has ended. */
   CompletableFuture<DrainResult> drain();
+
+  /** Runs a command on the object's owner. The core bounds the wait. */
+  CompletableFuture<ObjectCommand.Result> executeCommand(ObjectRequest request);
 
   /** The end of a shutdown. The process exits afterwards. */
   record DrainResult(String name, boolean diskSafeToDiscard) {}

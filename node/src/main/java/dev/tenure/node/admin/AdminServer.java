@@ -2,10 +2,13 @@ package dev.tenure.node.admin;
 
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
+import dev.tenure.core.activation.ObjectCommand;
 import dev.tenure.node.config.HostPort;
 import dev.tenure.node.config.OperatorException;
+import dev.tenure.wire.HostError;
 import java.io.IOException;
 import java.io.InputStream;
+import java.net.URI;
 import java.nio.charset.StandardCharsets;
 import java.util.Map;
 import java.util.Objects;
@@ -47,7 +50,11 @@ public final class AdminServer implements AutoCloseable {
   }
 
   /** A public route reveals nothing about the cluster, and needs no token. */
-  private record Route(String method, boolean isPublic, Callable<Response> handler) {}
+  private record Route(String method, boolean isPublic, Handler handler) {}
+
+  private interface Handler {
+    Response handle(URI uri) throws Exception;
+  }
 
   public AdminServer(
       HostPort address, Optional<String> token, AdminBackend backend, NodeMetrics metrics) {
@@ -80,24 +87,26 @@ public final class AdminServer implements AutoCloseable {
         createFileRoute("/admin.css", "admin.css", "text/css"),
         createFileRoute("/admin.js", "admin.js", "text/javascript"),
         createFileRoute("/plot.js", "plot.js", "text/javascript"),
-        Map.entry("/live", new Route("GET", true, () -> checkLiveness(status))),
-        Map.entry("/ready", new Route("GET", true, () -> checkReadiness(status))),
-        Map.entry("/metrics", new Route("GET", false, () -> scrapeMetrics(metrics, status))),
+        Map.entry("/live", new Route("GET", true, _ -> checkLiveness(status))),
+        Map.entry("/ready", new Route("GET", true, _ -> checkReadiness(status))),
+        Map.entry("/metrics", new Route("GET", false, _ -> scrapeMetrics(metrics, status))),
         createJsonRoute("GET", "/api/node", status),
         createJsonRoute("GET", "/api/fleet", () -> waitForAnswer(backend.fetchFleetStatus())),
         createJsonRoute("GET", "/api/latency", metrics::getRecentLatencies),
+        Map.entry(
+            ObjectRequest.PATH, new Route("POST", false, uri -> executeCommand(backend, uri))),
         // The node bounds this wait with its shutdown timeout.
         createJsonRoute("POST", "/api/drain", () -> backend.drain().get()));
   }
 
   private static Map.Entry<String, Route> createJsonRoute(
       String method, String path, Callable<?> source) {
-    return Map.entry(path, new Route(method, false, () -> Response.createJson(source.call())));
+    return Map.entry(path, new Route(method, false, _ -> Response.createJson(source.call())));
   }
 
   private static Map.Entry<String, Route> createFileRoute(String path, String name, String type) {
-    Callable<Response> handler =
-        () -> {
+    Handler handler =
+        _ -> {
           try (InputStream file =
               Objects.requireNonNull(AdminServer.class.getResourceAsStream(name), name)) {
             return new Response(200, type + "; charset=utf-8", file.readAllBytes());
@@ -115,6 +124,23 @@ public final class AdminServer implements AutoCloseable {
     return status.call().ready()
         ? Response.createText(200, "ready")
         : Response.createText(503, "not ready");
+  }
+
+  private static Response executeCommand(AdminBackend backend, URI uri)
+      throws InterruptedException, ExecutionException {
+    ObjectRequest request;
+    try {
+      request = ObjectRequest.parse(uri);
+    } catch (IllegalArgumentException e) {
+      return Response.createText(400, String.valueOf(e.getMessage()));
+    }
+    return switch (backend.executeCommand(request).get()) {
+      case ObjectCommand.Done done ->
+          Response.createJson(
+              new ObjectRequest.Answer(request.objectId().toString(), done.position().toString()));
+      case ObjectCommand.Failed(HostError error) ->
+          Response.createText(error.getHttpStatus(), error.code() + ": " + error.message());
+    };
   }
 
   private static Response scrapeMetrics(NodeMetrics metrics, Callable<NodeStatus> status)
@@ -160,7 +186,7 @@ public final class AdminServer implements AutoCloseable {
       return Response.createText(refusal.get().status(), refusal.get().reason());
     }
     try {
-      return route.handler().call();
+      return route.handler().handle(exchange.getRequestURI());
     } catch (TimeoutException e) {
       return Response.createText(503, "the core loop does not answer");
     } catch (Exception e) {

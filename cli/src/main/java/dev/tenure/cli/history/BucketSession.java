@@ -1,0 +1,203 @@
+package dev.tenure.cli.history;
+
+import dev.tenure.api.ObjectId;
+import dev.tenure.core.bucket.BucketClient;
+import dev.tenure.core.cluster.DiskIdentity;
+import dev.tenure.core.history.BucketHistories;
+import dev.tenure.core.history.BucketHistories.StoredObject;
+import dev.tenure.core.history.HistoryKeys;
+import dev.tenure.core.history.HistoryPoint;
+import dev.tenure.core.history.HistoryReader;
+import dev.tenure.core.history.HistoryResult;
+import dev.tenure.core.history.HistoryResult.Failure;
+import dev.tenure.core.history.HistoryResult.Success;
+import dev.tenure.core.history.HistoryStore;
+import dev.tenure.core.history.StoredHead;
+import dev.tenure.core.model.ObjectKey;
+import dev.tenure.core.port.Bucket;
+import dev.tenure.core.state.ObjectState;
+import dev.tenure.node.config.OperatorException;
+import dev.tenure.node.loop.CoreLoop;
+import dev.tenure.node.s3.BucketOptions;
+import dev.tenure.node.s3.S3Config;
+import dev.tenure.node.s3.S3Store;
+import java.security.SecureRandom;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Blocking access to the core's history classes, for the commands that need only the bucket. The
+ * core retries forever; a session gives up when the bucket keeps failing.
+ *
+ * <p>Thread: any but the loop's.
+ */
+final class BucketSession implements AutoCloseable {
+  static final int MAX_CONCURRENT_REQUESTS = 256;
+  private static final long OUTAGE_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(30);
+  private static final long REFUSAL_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(2);
+  private static final long POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+  private static final int MAX_READ_ATTEMPTS = 5;
+
+  /** A history read failed for a reason that repeating it does not change. */
+  static final class HistoryException extends OperatorException {
+    private static final long serialVersionUID = 1L;
+
+    HistoryException(String message) {
+      super(message);
+    }
+  }
+
+  private final S3Config config;
+  private final S3Store s3Store;
+  private final CoreLoop loop;
+  private final BucketClient bucket;
+  private final HistoryStore store;
+  private final BucketHistories histories;
+  private volatile @Nullable String outage;
+
+  private BucketSession(S3Config config) {
+    this.config = config;
+    s3Store = new S3Store(config, "cli");
+    loop = CoreLoop.start("cli");
+    var random = new SecureRandom();
+    Bucket port = s3Store.openBucket("cli", MAX_CONCURRENT_REQUESTS, loop);
+    bucket =
+        new BucketClient(
+            port, loop, random, MAX_CONCURRENT_REQUESTS, BucketClient.Urgency.BACKGROUND);
+    store = new HistoryStore(bucket, loop, random);
+    histories = new BucketHistories(store);
+    loop.execute(() -> watchFailures(loop.getMonotonicNanos()));
+  }
+
+  static BucketSession openForImport(BucketOptions options) {
+    return new BucketSession(options.toConfig());
+  }
+
+  /**
+   * Opens a bucket that Tenure has written to, so that a mistyped prefix does not pass as empty.
+   */
+  static BucketSession open(BucketOptions options) {
+    var session = new BucketSession(options.toConfig());
+    try {
+      session.checkNotEmpty();
+      return session;
+    } catch (OperatorException e) {
+      session.close();
+      throw e;
+    }
+  }
+
+  HistoryStore getStore() {
+    return store;
+  }
+
+  HistoryReader getReader() {
+    return new HistoryReader(store);
+  }
+
+  /** Runs an operation on the loop, and waits for its result. */
+  <T> T await(Consumer<Consumer<T>> operation) {
+    return waitForResult(loop.startOperation(operation));
+  }
+
+  <T> T waitForResult(CompletableFuture<T> result) {
+    while (true) {
+      try {
+        return result.get(1, TimeUnit.SECONDS);
+      } catch (TimeoutException e) {
+        if (outage != null) {
+          throw new OperatorException(outage, e);
+        }
+      } catch (InterruptedException | ExecutionException e) {
+        throw new OperatorException("the bucket operation was interrupted", e);
+      }
+    }
+  }
+
+  /** Like {@link #await}, and throws a {@link HistoryException} for a failure. */
+  <T> T read(Consumer<Consumer<HistoryResult<T>>> operation) {
+    return switch (await(operation)) {
+      case Success<T>(T value) -> value;
+      case Failure<T> failure -> throw new HistoryException(failure.message());
+    };
+  }
+
+  StoredHead readHead(ObjectKey objectKey) {
+    return read(callback -> store.readHead(objectKey, callback));
+  }
+
+  /**
+   * Applies {@code reader} to an object, if it exists. A failure is repeated while the head keeps
+   * changing, because a running cluster deletes superseded snapshots.
+   */
+  <T> Optional<T> readObject(ObjectKey objectKey, Function<StoredObject, T> reader) {
+    for (int attempt = 1; ; attempt++) {
+      StoredObject object = read(callback -> histories.readObject(objectKey, callback));
+      try {
+        return object.head().id() == null ? Optional.empty() : Optional.of(reader.apply(object));
+      } catch (HistoryException e) {
+        if (attempt == MAX_READ_ATTEMPTS
+            || readHead(objectKey).head().revision() == object.head().revision()) {
+          throw e;
+        }
+      }
+    }
+  }
+
+  /** Like {@link #readObject}, and throws if the object does not exist. */
+  <T> T readExisting(ObjectId id, Function<StoredObject, T> reader) {
+    return readObject(ObjectKey.of(id), reader)
+        .orElseThrow(() -> new HistoryException("object " + id + " does not exist"));
+  }
+
+  /** Returns the state at {@code point}, or the latest one if that is null. */
+  ObjectState readState(StoredObject object, @Nullable HistoryPoint point) {
+    return read(
+        callback -> {
+          if (point == null) {
+            getReader().readLatestState(object.history(), callback);
+          } else {
+            getReader().readState(object.history(), point, callback);
+          }
+        });
+  }
+
+  CompletableFuture<Bucket.Page> listHeads(String startAfter) {
+    return loop.startOperation(
+        callback -> bucket.listPage(HistoryKeys.HEAD_PREFIX, startAfter, callback));
+  }
+
+  @Override
+  public void close() {
+    s3Store.close();
+    loop.close();
+  }
+
+  private void checkNotEmpty() {
+    Optional<Bucket.Found> cluster =
+        await(callback -> bucket.get(DiskIdentity.CLUSTER_KEY, callback));
+    if (cluster.isEmpty() && waitForResult(listHeads("")).entries().isEmpty()) {
+      throw new OperatorException(
+          config.url() + " holds no cluster and no objects; check --bucket");
+    }
+  }
+
+  private void watchFailures(long healthyNanos) {
+    long nowNanos = loop.getMonotonicNanos();
+    Bucket.Failure failure =
+        bucket.getConsecutiveFailureCount() == 0 ? null : bucket.getLastFailure();
+    if (failure != null) {
+      boolean isRefusal = failure.status() >= 400 && failure.status() <= 404;
+      if (nowNanos - healthyNanos >= (isRefusal ? REFUSAL_TIMEOUT_NANOS : OUTAGE_TIMEOUT_NANOS)) {
+        outage = "requests to %s keep failing: %s".formatted(config.url(), failure.reason());
+      }
+    }
+    loop.schedule(POLL_NANOS, () -> watchFailures(failure == null ? nowNanos : healthyNanos));
+  }
+}

@@ -1,0 +1,37 @@
+package dev.tenure.cli.history;
+
+import dev.tenure.api.ObjectId;
+import dev.tenure.core.history.HistoryPoint;
+import picocli.CommandLine.ITypeConverter;
+import picocli.CommandLine.TypeConversionException;
+
+/** Parses the arguments that name an object or a point in its history. */
+final class Converters {
+  static final String POINT_LABEL = "TIME|POSITION";
+  static final String POINT_HELP =
+      "A position such as 3.1200, or a time such as 2027-01-31T09:00:00Z.";
+
+  private Converters() {}
+
+  static final class ToObjectId implements ITypeConverter<ObjectId> {
+    @Override
+    public ObjectId convert(String text) {
+      try {
+        return ObjectId.parse(text);
+      } catch (IllegalArgumentException e) {
+        throw new TypeConversionException(e.getMessage());
+      }
+    }
+  }
+
+  static final class ToPoint implements ITypeConverter<HistoryPoint> {
+    @Override
+    public HistoryPoint convert(String text) {
+      try {
+        return HistoryPoint.parse(text);
+      } catch (IllegalArgumentException e) {
+        throw new TypeConversionException(e.getMessage());
+      }
+    }
+  }
+}

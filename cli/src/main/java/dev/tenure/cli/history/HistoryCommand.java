@@ -1,0 +1,93 @@
+package dev.tenure.cli.history;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.tenure.api.ObjectId;
+import dev.tenure.core.history.BucketHistories.StoredObject;
+import dev.tenure.core.history.History;
+import dev.tenure.core.history.HistoryPoint;
+import dev.tenure.core.history.HistoryReader;
+import dev.tenure.core.history.Mark;
+import dev.tenure.core.state.WriteRecord;
+import dev.tenure.node.s3.BucketOptions;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** Prints a range of one object's writes. */
+@Command(name = "history", description = "List an object's writes, oldest first.")
+public final class HistoryCommand implements Runnable {
+  private static final long PAGE_BYTES = 8 << 20;
+
+  @Mixin private BucketOptions bucket = new BucketOptions();
+  @Mixin private Output output = new Output();
+
+  @Parameters(
+      paramLabel = "TYPE/NAME",
+      converter = Converters.ToObjectId.class,
+      description = "The object.")
+  private @Nullable ObjectId id;
+
+  @Option(
+      names = "--after",
+      paramLabel = Converters.POINT_LABEL,
+      converter = Converters.ToPoint.class,
+      description = {Converters.POINT_HELP, "0.0 is the start. Default: the last writes."})
+  private @Nullable HistoryPoint after;
+
+  @Option(
+      names = "--limit",
+      paramLabel = "N",
+      description = "The most writes to show; 0 shows all. Default: 50.")
+  private long limit = 50;
+
+  @Override
+  public void run() {
+    if (limit < 0) {
+      throw new IllegalArgumentException("--limit must be >= 0, got " + limit);
+    }
+    try (var session = BucketSession.open(bucket)) {
+      History history = session.readExisting(requireNonNull(id), StoredObject::history);
+      long sequence = findStart(session, history);
+      long remainingCount = history.getLast().sequence() - sequence;
+      long lastSequence =
+          sequence + (limit == 0 ? remainingCount : Math.min(limit, remainingCount));
+      try (Output.Listing listing = output.startListing()) {
+        while (sequence < lastSequence) {
+          sequence = printPage(session, history, sequence, lastSequence, listing);
+        }
+      }
+    }
+  }
+
+  private long findStart(BucketSession session, History history) {
+    Mark start = history.manifest().getStart();
+    HistoryPoint point = after;
+    if (point == null) {
+      return Math.max(start.sequence(), limit == 0 ? 0 : history.getLast().sequence() - limit);
+    }
+    HistoryReader.Prefix prefix =
+        session.read(callback -> session.getReader().findPrefix(history, point, callback));
+    return prefix.last().sequence();
+  }
+
+  private static long printPage(
+      BucketSession session,
+      History history,
+      long afterSequence,
+      long lastSequence,
+      Output.Listing listing) {
+    List<WriteRecord> records =
+        session.read(
+            callback ->
+                session.getReader().readRecords(history, afterSequence, PAGE_BYTES, callback));
+    records.stream()
+        .limit(lastSequence - afterSequence)
+        .map(WriteView::create)
+        .forEach(write -> listing.add(write, write.describe()));
+    return afterSequence + records.size();
+  }
+}

@@ -1,0 +1,122 @@
+package dev.tenure.cli.history;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.tenure.core.history.HistoryConfig;
+import dev.tenure.core.history.HistoryResult;
+import dev.tenure.core.history.ObjectImporter;
+import dev.tenure.core.history.ObjectImporter.Outcome;
+import dev.tenure.core.history.ObjectImporter.Source;
+import dev.tenure.core.model.ObjectKey;
+import dev.tenure.node.config.OperatorException;
+import dev.tenure.node.s3.BucketOptions;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.Callable;
+import java.util.concurrent.atomic.AtomicLong;
+import org.agrona.collections.LongHashSet;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Parameters;
+
+/** Creates objects from a file. It reads the file twice, so that a bad file changes nothing. */
+@Command(
+    name = "import",
+    description =
+        "Create objects from a JSON Lines file, straight in the bucket. Run it again to resume.")
+public final class ImportCommand implements Callable<Integer> {
+  private record Report(
+      long created, long alreadyImported, long failed, List<ObjectScan.ObjectError> errors) {}
+
+  @Mixin private BucketOptions bucket = new BucketOptions();
+  @Mixin private Output output = new Output();
+
+  @Parameters(paramLabel = "FILE", description = "A file in the format that export writes.")
+  private @Nullable Path file;
+
+  private final AtomicLong createdCount = new AtomicLong();
+  private final AtomicLong skippedCount = new AtomicLong();
+
+  @Override
+  public Integer call() throws IOException {
+    Path path = requireNonNull(file);
+    if (!Files.isRegularFile(path)) {
+      throw new OperatorException(path + " is not a regular file");
+    }
+    try (var session = BucketSession.openForImport(bucket)) {
+      long objectCount = checkFile(path);
+      var scan = new ObjectScan(session, output.getErr());
+      importFile(path, objectCount, session, scan);
+      output.print(
+          new Report(
+              createdCount.get(), skippedCount.get(), scan.getErrorCount(), scan.getErrors()),
+          "%s objects created, %s already imported, %d failed"
+              .formatted(createdCount, skippedCount, scan.getErrorCount()));
+      return scan.getExitCode();
+    }
+  }
+
+  private long checkFile(Path path) throws IOException {
+    double fileBytes = Files.size(path);
+    var keyHashes = new LongHashSet();
+    try (var reader = openFile(path);
+        var progress = new Progress(output.getErr(), "check")) {
+      for (var source = reader.readObject(); source.isPresent(); source = reader.readObject()) {
+        if (!keyHashes.add(ObjectKey.of(source.get().id()).high())) {
+          throw reader.createError("object " + source.get().id() + " occurs twice");
+        }
+        progress.countObject(reader.getByteOffset() / fileBytes);
+      }
+    }
+    return keyHashes.size();
+  }
+
+  private void importFile(Path path, long objectCount, BucketSession session, ObjectScan scan)
+      throws IOException {
+    var importer = new ObjectImporter(session.getStore(), HistoryConfig.createDefault());
+    var memory = new MemoryBudget();
+    var doneCount = new AtomicLong();
+    try (var reader = openFile(path);
+        var progress = new Progress(output.getErr(), "import");
+        var workers = new Workers()) {
+      for (var next = reader.readObject(); next.isPresent(); next = reader.readObject()) {
+        Source source = next.get();
+        Runnable freeMemory = memory.reserve(source.getByteCount());
+        workers.submit(
+            () -> {
+              try {
+                countResult(
+                    source,
+                    session.await(callback -> importer.importObject(source, callback)),
+                    scan);
+                progress.countObject(doneCount.incrementAndGet() / (double) objectCount);
+              } finally {
+                freeMemory.run();
+              }
+            });
+      }
+    }
+  }
+
+  private void countResult(Source source, HistoryResult<Outcome> result, ObjectScan scan) {
+    String object = source.id().toString();
+    switch (result) {
+      case HistoryResult.Failure<Outcome> failure -> scan.addError(object, failure.message());
+      case HistoryResult.Success<Outcome>(Outcome outcome) -> {
+        switch (outcome) {
+          case CREATED -> createdCount.incrementAndGet();
+          case ALREADY_IMPORTED -> skippedCount.incrementAndGet();
+          case CONFLICT ->
+              scan.addError(object, "exists with other content; delete it first to replace it");
+        }
+      }
+    }
+  }
+
+  private static ObjectFileReader openFile(Path path) throws IOException {
+    return new ObjectFileReader(path.toString(), Files.newInputStream(path));
+  }
+}

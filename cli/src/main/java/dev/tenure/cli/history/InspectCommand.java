@@ -1,0 +1,144 @@
+package dev.tenure.cli.history;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.tenure.api.ObjectId;
+import dev.tenure.core.history.BucketHistories.StoredObject;
+import dev.tenure.core.history.Head;
+import dev.tenure.core.history.History;
+import dev.tenure.core.history.HistoryKeys;
+import dev.tenure.core.history.HistoryPoint;
+import dev.tenure.core.model.IncarnationId;
+import dev.tenure.core.state.Entry;
+import dev.tenure.core.state.ObjectState;
+import dev.tenure.node.s3.BucketOptions;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** Shows one object's head and state. */
+@Command(name = "inspect", description = "Show an object's owner, history, losses and keys.")
+public final class InspectCommand implements Runnable {
+  private static final int PREVIEW_BYTES = 48;
+
+  private record Loss(IncarnationId incarnation, long epoch, String survivingPosition) {}
+
+  private record Key(String key, String position, int bytes, byte[] base64) {}
+
+  private record Report(
+      String object,
+      String headKey,
+      @Nullable IncarnationId owner,
+      long epoch,
+      String lastPosition,
+      String checkpointedPosition,
+      String retainedAfter,
+      long historyBytes,
+      List<Loss> losses,
+      String position,
+      int schemaVersion,
+      int keyCount,
+      long stateBytes,
+      List<Key> keys) {}
+
+  @Mixin private BucketOptions bucket = new BucketOptions();
+  @Mixin private Output output = new Output();
+
+  @Parameters(
+      paramLabel = "TYPE/NAME",
+      converter = Converters.ToObjectId.class,
+      description = "The object.")
+  private @Nullable ObjectId id;
+
+  @Option(
+      names = "--at",
+      paramLabel = Converters.POINT_LABEL,
+      converter = Converters.ToPoint.class,
+      description = Converters.POINT_HELP)
+  private @Nullable HistoryPoint point;
+
+  @Option(names = "--prefix", paramLabel = "KEY", description = "Only keys that start with this.")
+  private String prefix = "";
+
+  @Option(names = "--limit", paramLabel = "N", description = "The most keys to show. Default: 20.")
+  private int limit = 20;
+
+  @Override
+  public void run() {
+    if (limit < 0) {
+      throw new IllegalArgumentException("--limit must be >= 0, got " + limit);
+    }
+    try (var session = BucketSession.open(bucket)) {
+      Report report =
+          session.readExisting(
+              requireNonNull(id), object -> createReport(object, session.readState(object, point)));
+      output.print(report, describe(report).toArray(String[]::new));
+    }
+  }
+
+  private Report createReport(StoredObject object, ObjectState state) {
+    var keys = new ArrayList<Key>();
+    for (Iterator<Entry> entries = state.scanPrefix(prefix);
+        entries.hasNext() && keys.size() < limit; ) {
+      Entry entry = entries.next();
+      keys.add(
+          new Key(entry.key(), entry.position().toString(), entry.value().length, entry.value()));
+    }
+    Head head = object.head();
+    History history = object.history();
+    return new Report(
+        String.valueOf(head.id()),
+        HistoryKeys.getHeadKey(history.objectKey()),
+        head.owner(),
+        head.epoch(),
+        history.getLast().position().toString(),
+        head.getLastPosition().toString(),
+        head.manifest().getStart().position().toString(),
+        history.estimateBytesAfter(0),
+        head.claim().losses().stream()
+            .map(
+                loss ->
+                    new Loss(loss.incarnation(), loss.epoch(), loss.survivingPosition().toString()))
+            .toList(),
+        state.getPosition().toString(),
+        state.getSchemaVersion(),
+        state.getEntryCount(),
+        state.getStorageByteSize(),
+        keys);
+  }
+
+  private static List<String> describe(Report report) {
+    var lines = new ArrayList<String>();
+    lines.add("object   %s (%s)".formatted(report.object, report.headKey));
+    lines.add(
+        "owner    %s, epoch %d".formatted(Objects.toString(report.owner, "none"), report.epoch));
+    lines.add(
+        "history  after %s through %s, checkpointed through %s, %d bytes"
+            .formatted(
+                report.retainedAfter,
+                report.lastPosition,
+                report.checkpointedPosition,
+                report.historyBytes));
+    for (Loss loss : report.losses) {
+      lines.add(
+          "loss     epoch %d may have lost writes after %s (log %s)"
+              .formatted(loss.epoch, loss.survivingPosition, loss.incarnation));
+    }
+    lines.add(
+        "state    at %s: %d keys, %d bytes, schema version %d"
+            .formatted(report.position, report.keyCount, report.stateBytes, report.schemaVersion));
+    for (Key key : report.keys) {
+      String preview =
+          new String(key.base64, 0, Math.min(PREVIEW_BYTES, key.bytes), StandardCharsets.UTF_8);
+      lines.add("  %s  (%s, %d bytes)  %s".formatted(key.key, key.position, key.bytes, preview));
+    }
+    return lines;
+  }
+}

@@ -1,0 +1,34 @@
+package dev.tenure.cli.history;
+
+import java.util.concurrent.Semaphore;
+import java.util.function.Supplier;
+
+/**
+ * Bounds the object state that concurrent tasks hold. An object larger than the budget runs alone.
+ *
+ * <p>Thread: any.
+ */
+final class MemoryBudget {
+  /** Stored bytes, decoded records and the state of one object are in memory together. */
+  private static final int COPY_COUNT = 8;
+
+  private final int capacityKib =
+      (int) Math.min(1 << 20, Runtime.getRuntime().maxMemory() / COPY_COUNT >> 10);
+  private final Semaphore freeKib = new Semaphore(capacityKib, true);
+
+  /** Waits until {@code byteCount} fits, and returns the action that frees it. */
+  Runnable reserve(long byteCount) {
+    int kib = (int) Math.min(capacityKib, byteCount >> 10);
+    freeKib.acquireUninterruptibly(kib);
+    return () -> freeKib.release(kib);
+  }
+
+  <T> T runWithin(long byteCount, Supplier<T> task) {
+    Runnable release = reserve(byteCount);
+    try {
+      return task.get();
+    } finally {
+      release.run();
+    }
+  }
+}

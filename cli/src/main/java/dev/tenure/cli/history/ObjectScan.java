@@ -1,0 +1,109 @@
+package dev.tenure.cli.history;
+
+import dev.tenure.api.ObjectId;
+import dev.tenure.core.history.Head;
+import dev.tenure.core.history.HistoryKeys;
+import dev.tenure.core.model.ObjectKey;
+import dev.tenure.core.port.Bucket;
+import java.io.PrintWriter;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+
+/** Visits objects concurrently, and collects the errors of those that cannot be read. */
+final class ObjectScan {
+  private static final int MAX_REPORTED_ERRORS = 1000;
+
+  /** An object that could not be processed. {@code object} is its name, or its head's key. */
+  record ObjectError(String object, String error) {}
+
+  private final BucketSession session;
+  private final PrintWriter errorOutput;
+  private final List<ObjectError> errors = new ArrayList<>();
+  private long errorCount;
+
+  ObjectScan(BucketSession session, PrintWriter errorOutput) {
+    this.session = session;
+    this.errorOutput = errorOutput;
+  }
+
+  /** Visits {@code objects}, each of which must exist, or every head if the list is empty. */
+  void visit(List<ObjectId> objects, String label, Consumer<ObjectKey> visitor) {
+    try (var progress = new Progress(errorOutput, label);
+        var workers = new Workers()) {
+      if (objects.isEmpty()) {
+        visitAllHeads(workers, progress, visitor);
+      }
+      for (ObjectId id : new LinkedHashSet<>(objects)) {
+        workers.submit(() -> runChecked(id.toString(), () -> visitExisting(id, visitor)));
+      }
+    }
+  }
+
+  synchronized void addError(String object, String message) {
+    errorCount++;
+    if (errors.size() < MAX_REPORTED_ERRORS) {
+      errors.add(new ObjectError(object, message));
+    }
+    errorOutput.println(Output.escape(object + ": " + message));
+  }
+
+  synchronized long getErrorCount() {
+    return errorCount;
+  }
+
+  /** Returns the first errors. All of them have been printed on standard error. */
+  synchronized List<ObjectError> getErrors() {
+    return List.copyOf(errors);
+  }
+
+  int getExitCode() {
+    return getErrorCount() == 0 ? 0 : 1;
+  }
+
+  private void visitExisting(ObjectId id, Consumer<ObjectKey> visitor) {
+    Head head = session.readHead(ObjectKey.of(id)).head();
+    if (head.id() == null) {
+      throw new BucketSession.HistoryException(
+          head.revision() == 0 ? "does not exist" : "was deleted");
+    }
+    visitor.accept(ObjectKey.of(id));
+  }
+
+  private void visitAllHeads(Workers workers, Progress progress, Consumer<ObjectKey> visitor) {
+    Bucket.Page page = session.waitForResult(session.listHeads(""));
+    while (true) {
+      List<Bucket.Entry> entries = page.entries();
+      Optional<CompletableFuture<Bucket.Page>> nextPage =
+          page.truncated()
+              ? Optional.of(session.listHeads(entries.getLast().key()))
+              : Optional.empty();
+      for (Bucket.Entry entry : entries) {
+        HistoryKeys.parseHeadKey(entry.key())
+            .ifPresent(
+                key ->
+                    workers.submit(
+                        () -> {
+                          runChecked(entry.key(), () -> visitor.accept(key));
+                          // Keys are hashes in ascending order, so their value is the progress.
+                          progress.countObject((key.high() >>> 11) / (double) (1L << 53));
+                        }));
+      }
+      if (nextPage.isEmpty()) {
+        return;
+      }
+      page = session.waitForResult(nextPage.get());
+    }
+  }
+
+  private void runChecked(String object, Runnable task) {
+    try {
+      task.run();
+    } catch (BucketSession.HistoryException e) {
+      addError(object, String.valueOf(e.getMessage()));
+    }
+  }
+}

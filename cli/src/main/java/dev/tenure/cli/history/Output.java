@@ -1,0 +1,88 @@
+package dev.tenure.cli.history;
+
+import static java.util.Objects.requireNonNull;
+
+import java.io.PrintWriter;
+import java.time.Instant;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Spec;
+import tools.jackson.databind.json.JsonMapper;
+
+/** The {@code --json} option, and printing in the form that it selects. */
+final class Output {
+  @Spec(Spec.Target.MIXEE)
+  private @Nullable CommandSpec command;
+
+  @Option(names = "--json", description = "Print JSON.")
+  private boolean isJson;
+
+  /**
+   * Prints the items of a JSON array, or one line for each, as they arrive.
+   *
+   * <p>Thread: any.
+   */
+  final class Listing implements AutoCloseable {
+    private boolean isEmpty = true;
+
+    synchronized void add(Object item, String line) {
+      if (isJson) {
+        getOut().write((isEmpty ? "[\n" : ",\n") + JsonMapper.shared().writeValueAsString(item));
+      } else {
+        getOut().write(escape(line) + "\n");
+      }
+      isEmpty = false;
+    }
+
+    @Override
+    public synchronized void close() {
+      if (isJson) {
+        getOut().println(isEmpty ? "[]" : "\n]");
+      }
+      getOut().flush();
+    }
+  }
+
+  Listing startListing() {
+    return new Listing();
+  }
+
+  /** Prints {@code document} as JSON, or else {@code lines}. */
+  void print(Object document, String... lines) {
+    if (isJson) {
+      getOut().println(JsonMapper.shared().writeValueAsString(document));
+    } else {
+      Arrays.stream(lines).map(Output::escape).forEach(getOut()::println);
+    }
+    getOut().flush();
+  }
+
+  PrintWriter getOut() {
+    return requireNonNull(command).commandLine().getOut();
+  }
+
+  PrintWriter getErr() {
+    return requireNonNull(command).commandLine().getErr();
+  }
+
+  static String formatTime(long timeMillis) {
+    return Instant.ofEpochMilli(timeMillis).toString();
+  }
+
+  /** Keeps names and keys from forging lines or sending commands to the terminal. */
+  static String escape(String text) {
+    var escaped = new StringBuilder(text.length());
+    text.chars()
+        .forEach(
+            unit -> {
+              if (Character.isISOControl(unit)) {
+                escaped.append('\\').append("u%04x".formatted(unit));
+              } else {
+                escaped.append((char) unit);
+              }
+            });
+    return escaped.toString();
+  }
+}

@@ -1,0 +1,41 @@
+package dev.tenure.cli.history;
+
+import dev.tenure.api.ObjectId;
+import dev.tenure.cli.admin.AdminClient;
+import dev.tenure.node.admin.ObjectRequest;
+import dev.tenure.node.config.AdminTokenOption;
+import java.net.URI;
+import java.net.URLEncoder;
+import java.nio.charset.StandardCharsets;
+import java.time.Duration;
+import java.util.Map;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** The options of a command that runs on an object's owner, reached through any node. */
+final class OwnerOptions {
+  private static final Duration TIMEOUT = Duration.ofSeconds(90);
+
+  @Option(
+      names = "--admin-url",
+      paramLabel = "URL",
+      description = "The admin port of any node. Default: " + AdminClient.DEFAULT_URL + ".")
+  private URI adminUrl = URI.create(AdminClient.DEFAULT_URL);
+
+  @Mixin private AdminTokenOption token = new AdminTokenOption();
+
+  ObjectRequest.Answer runCommand(ObjectId id, String command, Map<String, String> parameters)
+      throws InterruptedException {
+    var path =
+        new StringBuilder(
+            ObjectRequest.PATH + "?command=" + command + "&object=" + encode(id.toString()));
+    parameters.forEach(
+        (name, value) -> path.append('&').append(name).append('=').append(encode(value)));
+    return new AdminClient(adminUrl, token)
+        .sendRequest("POST", path.toString(), TIMEOUT, ObjectRequest.Answer.class);
+  }
+
+  private static String encode(String text) {
+    return URLEncoder.encode(text, StandardCharsets.UTF_8);
+  }
+}

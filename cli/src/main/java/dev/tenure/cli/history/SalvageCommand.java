@@ -1,0 +1,107 @@
+package dev.tenure.cli.history;
+
+import dev.tenure.api.ObjectId;
+import dev.tenure.api.Position;
+import dev.tenure.core.history.BucketHistories.StoredObject;
+import dev.tenure.core.history.SalvageMarks;
+import dev.tenure.core.history.SalvageStore;
+import dev.tenure.core.model.ObjectKey;
+import dev.tenure.core.state.ObjectState;
+import dev.tenure.core.state.WriteRecord;
+import dev.tenure.node.admin.ObjectRequest;
+import dev.tenure.node.s3.BucketOptions;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** Shows the writes that were salvaged after a declared loss (R11), and applies kept ones. */
+@Command(
+    name = "salvage",
+    description =
+        "List writes that were salvaged after a loss, or apply those that an object kept.")
+public final class SalvageCommand implements Callable<Integer> {
+  private enum Status {
+    /** It is in the history, or has been applied as a new write. */
+    APPLIED,
+    KEPT
+  }
+
+  private record Item(String object, Status status, WriteView write) {}
+
+  @Mixin private BucketOptions bucket = new BucketOptions();
+  @Mixin private OwnerOptions owner = new OwnerOptions();
+  @Mixin private Output output = new Output();
+
+  @Parameters(
+      arity = "0..1",
+      paramLabel = "TYPE/NAME",
+      converter = Converters.ToObjectId.class,
+      description = "Default: all objects.")
+  private @Nullable ObjectId id;
+
+  @Option(
+      names = "--apply",
+      description =
+          "Apply the object's kept writes on top of its current state, through --admin-url.")
+  private boolean appliesWrites;
+
+  @Override
+  public Integer call() throws InterruptedException {
+    if (!appliesWrites) {
+      listWrites();
+    } else if (id == null) {
+      throw new IllegalArgumentException("--apply needs a TYPE/NAME");
+    } else {
+      ObjectRequest.Answer answer = owner.runCommand(id, "salvage", Map.of());
+      output.print(
+          answer,
+          "%s has all its salvaged writes, at position %s".formatted(id, answer.position()));
+    }
+    return 0;
+  }
+
+  private void listWrites() {
+    try (var session = BucketSession.open(bucket);
+        Output.Listing listing = output.startListing()) {
+      Map<ObjectKey, List<WriteRecord>> writes =
+          session.read(new SalvageStore(session.getStore())::readSalvagedWrites);
+      writes.forEach(
+          (key, records) -> {
+            if (id == null || key.equals(ObjectKey.of(id))) {
+              for (Item item :
+                  session
+                      .readObject(key, object -> createItems(session, object, records))
+                      .orElse(List.of())) {
+                listing.add(
+                    item, "%-7s %s  %s".formatted(item.status, item.object, item.write.describe()));
+              }
+            }
+          });
+    }
+  }
+
+  private static List<Item> createItems(
+      BucketSession session, StoredObject object, List<WriteRecord> records) {
+    ObjectState state = session.readState(object, null);
+    var items = new ArrayList<Item>();
+    for (WriteRecord record : records) {
+      Position position = record.position();
+      if (position.epoch() > object.head().claim().deletedEpoch()) {
+        boolean isApplied =
+            object.history().isKnownToContain(position) || SalvageMarks.isApplied(state, position);
+        items.add(
+            new Item(
+                String.valueOf(object.head().id()),
+                isApplied ? Status.APPLIED : Status.KEPT,
+                WriteView.create(record)));
+      }
+    }
+    return items;
+  }
+}

@@ -1,0 +1,89 @@
+package dev.tenure.cli.history;
+
+import dev.tenure.api.ObjectId;
+import dev.tenure.api.Position;
+import dev.tenure.core.history.BucketHistories.StoredObject;
+import dev.tenure.core.history.History;
+import dev.tenure.core.history.HistoryVerifier;
+import dev.tenure.core.state.ObjectState;
+import dev.tenure.node.s3.BucketOptions;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.Callable;
+import java.util.concurrent.atomic.AtomicLong;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Parameters;
+
+/** Checks that objects can be restored from the bucket alone (P5). */
+@Command(
+    name = "verify",
+    description = "Restore objects from the bucket alone, and check contiguity and checksums.")
+public final class VerifyCommand implements Callable<Integer> {
+  private record Report(
+      boolean ok,
+      long verifiedObjects,
+      long writes,
+      long writesOnlyInSegments,
+      long failedObjects,
+      List<ObjectScan.ObjectError> errors) {}
+
+  @Mixin private BucketOptions bucket = new BucketOptions();
+  @Mixin private Output output = new Output();
+
+  @Parameters(
+      paramLabel = "TYPE/NAME",
+      converter = Converters.ToObjectId.class,
+      description = "Default: all objects.")
+  private List<ObjectId> objects = new ArrayList<>();
+
+  private final AtomicLong objectCount = new AtomicLong();
+  private final AtomicLong writeCount = new AtomicLong();
+  private final AtomicLong tailWriteCount = new AtomicLong();
+  private final MemoryBudget memory = new MemoryBudget();
+
+  @Override
+  public Integer call() {
+    try (var session = BucketSession.open(bucket)) {
+      var scan = new ObjectScan(session, output.getErr());
+      scan.visit(
+          objects, "verify", key -> session.readObject(key, object -> verify(session, object)));
+      var report =
+          new Report(
+              scan.getErrorCount() == 0,
+              objectCount.get(),
+              writeCount.get(),
+              tailWriteCount.get(),
+              scan.getErrorCount(),
+              scan.getErrors());
+      output.print(
+          report,
+          "%d objects verified, with %d writes (%d only in segments); %d objects failed"
+              .formatted(
+                  report.verifiedObjects,
+                  report.writes,
+                  report.writesOnlyInSegments,
+                  report.failedObjects));
+      return scan.getExitCode();
+    }
+  }
+
+  private Position verify(BucketSession session, StoredObject object) {
+    History history = object.history();
+    try {
+      memory.<ObjectState>runWithin(
+          history.estimateRestoreBytes(),
+          () ->
+              session.read(
+                  callback -> HistoryVerifier.verify(session.getStore(), history, callback)));
+    } catch (BucketSession.HistoryException e) {
+      throw new BucketSession.HistoryException(
+          "cannot restore " + object.head().id() + ": " + e.getMessage());
+    }
+    long lastSequence = history.getLast().sequence();
+    objectCount.incrementAndGet();
+    writeCount.addAndGet(lastSequence - history.manifest().getStart().sequence());
+    tailWriteCount.addAndGet(lastSequence - history.manifest().getLast().sequence());
+    return history.getLast().position();
+  }
+}

@@ -1,0 +1,49 @@
+package dev.tenure.cli.history;
+
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicReference;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Runs blocking tasks on virtual threads, a bounded number at a time. The first exception stops
+ * further submissions, and is thrown to the submitting thread.
+ *
+ * <p>Thread: one thread submits and closes.
+ */
+final class Workers implements AutoCloseable {
+  private final ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor();
+  private final Semaphore permits = new Semaphore(BucketSession.MAX_CONCURRENT_REQUESTS);
+  private final AtomicReference<@Nullable Throwable> failure = new AtomicReference<>();
+
+  void submit(Runnable task) {
+    permits.acquireUninterruptibly();
+    throwFailure();
+    executor.execute(
+        () -> {
+          try {
+            task.run();
+          } catch (RuntimeException | Error e) {
+            failure.compareAndSet(null, e);
+          } finally {
+            permits.release();
+          }
+        });
+  }
+
+  /** Waits for all tasks. */
+  @Override
+  public void close() {
+    executor.close();
+    throwFailure();
+  }
+
+  private void throwFailure() {
+    switch (failure.getAndSet(null)) {
+      case null -> {}
+      case RuntimeException exception -> throw exception;
+      case Throwable error -> throw new IllegalStateException("a task failed", error);
+    }
+  }
+}

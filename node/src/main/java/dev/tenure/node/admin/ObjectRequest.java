@@ -1,0 +1,40 @@
+package dev.tenure.node.admin;
+
+import dev.tenure.api.ObjectId;
+import dev.tenure.core.activation.ObjectCommand;
+import dev.tenure.core.history.HistoryPoint;
+import io.netty.handler.codec.http.QueryStringDecoder;
+import java.net.URI;
+import java.util.List;
+import java.util.Map;
+
+/** An operator's command on one object, as the admin port takes it in a URL. */
+public record ObjectRequest(ObjectId objectId, ObjectCommand command) {
+  public static final String PATH = "/api/object";
+
+  /** {@code position} is the end of the object's history after the command. */
+  public record Answer(String object, String position) {}
+
+  /** Parses {@code ?object=TYPE/NAME&command=restore|delete|salvage[&at=TIME|POSITION]}. */
+  static ObjectRequest parse(URI uri) {
+    Map<String, List<String>> parameters = new QueryStringDecoder(uri).parameters();
+    ObjectCommand command =
+        switch (getParameter(parameters, "command")) {
+          case "restore" ->
+              new ObjectCommand.Restore(HistoryPoint.parse(getParameter(parameters, "at")));
+          case "delete" -> new ObjectCommand.Delete();
+          case "salvage" -> new ObjectCommand.ApplySalvage();
+          default ->
+              throw new IllegalArgumentException("command must be restore, delete or salvage");
+        };
+    return new ObjectRequest(ObjectId.parse(getParameter(parameters, "object")), command);
+  }
+
+  private static String getParameter(Map<String, List<String>> parameters, String name) {
+    List<String> values = parameters.getOrDefault(name, List.of());
+    if (values.size() != 1) {
+      throw new IllegalArgumentException("expected exactly one query parameter " + name);
+    }
+    return values.getFirst();
+  }
+}
