@@ -13,7 +13,7 @@ final class MemoryBudget {
   private static final int COPY_COUNT = 8;
 
   private final int capacityKib =
-      (int) Math.min(1 << 20, Runtime.getRuntime().maxMemory() / COPY_COUNT >> 10);
+      (int) Math.min(1 << 20, Runtime.getRuntime().maxMemory() / COPY_COUNT / 1024);
   private final Semaphore freeKib = new Semaphore(capacityKib, true);
 
   /** Waits until {@code byteCount} fits, and returns the action that frees it. */

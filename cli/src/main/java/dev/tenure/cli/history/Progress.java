@@ -1,7 +1,9 @@
 package dev.tenure.cli.history;
 
+import java.io.Console;
 import java.io.PrintWriter;
 import java.util.Locale;
+import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 
 /**
@@ -15,7 +17,8 @@ final class Progress implements AutoCloseable {
 
   private final PrintWriter output;
   private final String label;
-  private final boolean isTerminal = System.console() != null;
+  private final boolean isTerminal =
+      Optional.ofNullable(System.console()).filter(Console::isTerminal).isPresent();
   private final long intervalNanos = TimeUnit.MILLISECONDS.toNanos(isTerminal ? 500 : 10_000);
   private final long startNanos = System.nanoTime();
   private long lastPrintNanos = startNanos;

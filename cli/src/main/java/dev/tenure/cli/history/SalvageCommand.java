@@ -53,22 +53,20 @@ public final class SalvageCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws InterruptedException {
-    if (!appliesWrites) {
-      listWrites();
-    } else if (id == null) {
-      throw new IllegalArgumentException("--apply needs a TYPE/NAME");
-    } else {
-      ObjectRequest.Answer answer = owner.runCommand(id, "salvage", Map.of());
-      output.print(
-          answer,
-          "%s has all its salvaged writes, at position %s".formatted(id, answer.position()));
+        try (var session = BucketSession.open(bucket)) {
+      if (appliesWrites) {
+        if (id == null) {
+          throw new IllegalArgumentException("--apply needs a TYPE/NAME");
+        }
+        owner.runCommand(id, "salvage", Map.of());
+      }
+      listWrites(session);
     }
     return 0;
   }
 
-  private void listWrites() {
-    try (var session = BucketSession.open(bucket);
-        Output.Listing listing = output.startListing()) {
+  private void listWrites(BucketSession session) {
+    try (Output.Listing listing = output.startListing()) {
       Map<ObjectKey, List<WriteRecord>> writes =
           session.read(new SalvageStore(session.getStore())::readSalvagedWrites);
       writes.forEach(

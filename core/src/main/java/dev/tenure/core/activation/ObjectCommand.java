@@ -19,7 +19,7 @@ public sealed interface ObjectCommand {
   /** Passes encoded salvaged records to the application (R11). */
   record DeliverSalvage(List<byte[]> records) implements ObjectCommand {}
 
-  /** Repeats the key operations of encoded records as new writes, whatever was written since. */
+  /** Applies the salvaged records that the object kept, whatever was written since. */
   record ApplySalvage() implements ObjectCommand {}
 
   sealed interface Result {}

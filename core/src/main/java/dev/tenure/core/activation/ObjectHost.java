@@ -130,8 +130,8 @@ public final class ObjectHost<R extends ResidentObject>
     continueDrain();
   }
 
-  /** Deletes all images, to make room on a full disk. */
-  public void evictImages() {
+  @Override
+  public void handleDiskFull() {
     host.images().evictAll();
   }
 

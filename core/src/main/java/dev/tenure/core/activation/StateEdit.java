@@ -2,6 +2,8 @@ package dev.tenure.core.activation;
 
 import dev.tenure.api.Position;
 import dev.tenure.core.history.HostWrites;
+import dev.tenure.core.history.SalvageMarks;
+import dev.tenure.core.state.Operation;
 import dev.tenure.core.state.Operation.Delete;
 import dev.tenure.core.state.Operation.KeyOperation;
 import dev.tenure.core.state.Operation.Put;
@@ -10,6 +12,7 @@ import dev.tenure.core.state.WriteRecord;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.TreeMap;
 
 /**
  * A change that an operator makes to a stopped object. Its records enter the history in the CAS
@@ -47,15 +50,22 @@ interface StateEdit {
     };
   }
 
-  /** Repeats the changes of {@code records} to the application's keys. */
+  /** Repeats the key operations of those salvaged {@code records} that are not applied yet. */
   static StateEdit createReplay(List<WriteRecord> records) {
     return (current, epoch, timeMillis) -> {
-      List<KeyOperation> operations =
-          records.stream()
-              .flatMap(record -> record.operations().stream())
+      var operations = new ArrayList<Operation>();
+      var lastPositions = new TreeMap<Long, Position>();
+      for (WriteRecord record : records) {
+        if (!SalvageMarks.isApplied(current, record.position())) {
+          record.operations().stream()
               .filter(KeyOperation.class::isInstance)
-              .map(KeyOperation.class::cast)
-              .toList();
+              .forEach(operations::add);
+          lastPositions.put(record.position().epoch(), record.position());
+        }
+      }
+      lastPositions
+          .values()
+          .forEach(last -> operations.addAll(SalvageMarks.markApplied(current, last)));
       var first = new Position(epoch, current.getPosition().sequence() + 1);
       return HostWrites.createRecords(
           first, timeMillis, "tenure:salvage", current.getSchemaVersion(), operations);

@@ -2,6 +2,7 @@ package dev.tenure.core.actor;
 
 import dev.tenure.api.Position;
 import dev.tenure.core.history.HistoryResult;
+import dev.tenure.core.history.SalvageMarks;
 import dev.tenure.core.state.Operation;
 import dev.tenure.core.state.WriteRecord;
 import java.util.List;
@@ -84,6 +85,6 @@ final class SalvageCheck {
     List<Operation> operations = record.operations();
     return operations.stream().anyMatch(Operation.KeyOperation.class::isInstance)
         && !(operations.getLast() instanceof Operation.SystemPut put
-            && put.key().startsWith(SystemKeys.SALVAGE_PREFIX));
+            && put.key().startsWith(SalvageMarks.PREFIX));
   }
 }

@@ -3,6 +3,7 @@ package dev.tenure.core.actor;
 import dev.tenure.api.Principal;
 import dev.tenure.api.Salvage;
 import dev.tenure.api.Write;
+import dev.tenure.core.history.SalvageMarks;
 import dev.tenure.core.state.ClientWindow;
 import dev.tenure.core.state.ObjectState;
 import dev.tenure.core.state.Operation;
@@ -40,7 +41,7 @@ record SalvageWork(
       runtime.emit(_ -> onDone.run());
       return;
     }
-    String keptKey = markKey + "/kept";
+    String keptKey = SalvageMarks.getKeptKey(fresh.getFirst().position().epoch());
     int schemaVersion = runtime.getDefinition().schemaVersion();
     var salvage =
         new Delivered(
@@ -61,7 +62,8 @@ record SalvageWork(
       transaction.commit();
       new Reapply(fresh, 0, onDone).run(runtime);
     } else {
-      transaction.applyUnchecked(new Operation.SystemPut(keptKey, Bytes.EMPTY));
+      long firstKept = SystemKeys.getNumber(state, keptKey, fresh.getFirst().position().sequence());
+      transaction.applyUnchecked(SystemKeys.putNumber(keptKey, firstKept));
       transaction.applyUnchecked(createMark(fresh.getLast()));
       transaction.commit();
       runtime.emit(_ -> onDone.run());
@@ -76,7 +78,7 @@ record SalvageWork(
   }
 
   private static String getMarkKey(WriteRecord record) {
-    return SystemKeys.SALVAGE_PREFIX + record.position().epoch();
+    return SalvageMarks.getDeliveredKey(record.position().epoch());
   }
 
   private static Operation createMark(WriteRecord record) {

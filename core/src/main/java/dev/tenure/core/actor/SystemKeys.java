@@ -22,9 +22,6 @@ final class SystemKeys {
   /** Followed by a sender: the order of the last message that was applied. */
   static final String INBOX_PREFIX = "inbox/";
 
-  /** Followed by an epoch: its last salvaged sequence that was delivered. */
-  static final String SALVAGE_PREFIX = "salvage/";
-
   private SystemKeys() {}
 
   static Operation.SystemPut putNumber(String key, long value) {

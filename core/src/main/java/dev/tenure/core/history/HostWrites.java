@@ -2,7 +2,6 @@ package dev.tenure.core.history;
 
 import dev.tenure.api.Position;
 import dev.tenure.core.state.Operation;
-import dev.tenure.core.state.Operation.KeyOperation;
 import dev.tenure.core.state.WriteRecord;
 import dev.tenure.wire.Limits;
 import java.util.ArrayList;
@@ -20,7 +19,7 @@ public final class HostWrites {
       long timeMillis,
       String principal,
       int schemaVersion,
-      List<? extends KeyOperation> operations) {
+      List<? extends Operation> operations) {
     var records = new ArrayList<WriteRecord>();
     int start = 0;
     do {
@@ -40,12 +39,12 @@ public final class HostWrites {
     return records;
   }
 
-  private static long estimateBytes(KeyOperation operation) {
+  private static long estimateBytes(Operation operation) {
     return switch (operation) {
       case Operation.Put put -> 8L + put.key().length() + put.value().length;
       case Operation.Append append -> 8L + append.key().length() + append.suffix().length;
       case Operation.Delete delete -> 8L + delete.key().length();
-      case Operation.DeleteRange _ -> 2L * Limits.MAX_KEY_BYTES;
+      default -> 2L * Limits.MAX_KEY_BYTES;
     };
   }
 }
