@@ -1,21 +1,21 @@
 package dev.tenure.cli;
 
-import dev.tenure.cli.history.DeleteCommand;
-import dev.tenure.cli.history.RestoreCommand;
-import dev.tenure.cli.history.SalvageCommand;
 import dev.tenure.cli.admin.DrainCommand;
 import dev.tenure.cli.dev.DevCommand;
 import dev.tenure.cli.doctor.DoctorCommand;
 import dev.tenure.cli.emulator.EmulatorCommand;
-import dev.tenure.cli.node.NodeCommand;
 import dev.tenure.cli.history.CollectCommand;
+import dev.tenure.cli.history.DeleteCommand;
 import dev.tenure.cli.history.ExportCommand;
 import dev.tenure.cli.history.HistoryCommand;
 import dev.tenure.cli.history.ImportCommand;
 import dev.tenure.cli.history.InspectCommand;
 import dev.tenure.cli.history.ListCommand;
 import dev.tenure.cli.history.LossesCommand;
+import dev.tenure.cli.history.RestoreCommand;
+import dev.tenure.cli.history.SalvageCommand;
 import dev.tenure.cli.history.VerifyCommand;
+import dev.tenure.cli.node.NodeCommand;
 import dev.tenure.harness.bench.BenchCommand;
 import dev.tenure.harness.bench.BenchMergeCommand;
 import dev.tenure.harness.fault.FaultRunCommand;
@@ -64,7 +64,6 @@ import picocli.CommandLine.UnmatchedArgumentException;
       DeleteCommand.class,
       SalvageCommand.class,
       CollectCommand.class,
-
       CommandLine.HelpCommand.class,
     })
 public final class Main {

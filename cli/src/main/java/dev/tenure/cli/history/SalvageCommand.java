@@ -8,7 +8,6 @@ import dev.tenure.core.history.SalvageStore;
 import dev.tenure.core.model.ObjectKey;
 import dev.tenure.core.state.ObjectState;
 import dev.tenure.core.state.WriteRecord;
-import dev.tenure.node.admin.ObjectRequest;
 import dev.tenure.node.s3.BucketOptions;
 import java.util.ArrayList;
 import java.util.List;
@@ -53,7 +52,7 @@ public final class SalvageCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws InterruptedException {
-        try (var session = BucketSession.open(bucket)) {
+    try (var session = BucketSession.open(bucket)) {
       if (appliesWrites) {
         if (id == null) {
           throw new IllegalArgumentException("--apply needs a TYPE/NAME");
