@@ -15,6 +15,7 @@ import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
@@ -107,10 +108,15 @@ public final class ObjectStore implements Closeable {
         fileNumbers.add(Long.parseLong(path.getFileName().toString().replace(".objects", "")));
       }
     }
+    Map<String, StoredObject> replayed = new HashMap<>();
     for (long fileNumber : fileNumbers.isEmpty() ? List.of(1L) : fileNumbers) {
       LogFile file = openFile(fileNumber);
-      file.scan((record, offset, _) -> updateIndex(record, file, offset));
+      file.scan((record, offset, _) -> updateIndex(replayed, record, file, offset));
     }
+    // Inserting in key order avoids most cache misses (journal/emulator.md).
+    replayed.entrySet().parallelStream()
+        .sorted(Map.Entry.comparingByKey())
+        .forEachOrdered(entry -> index.put(entry.getKey(), entry.getValue()));
     blobs.retainOnly(
         index.values().stream()
             .map(object -> object.version.blobId())
@@ -197,17 +203,17 @@ public final class ObjectStore implements Closeable {
     if (file.getSize() >= logFileBytes) {
       file = openFile(lastFileNumber + 1);
     }
-    updateIndex(record, file, file.append(encoded));
+    updateIndex(index, record, file, file.append(encoded));
   }
 
-  private void updateIndex(LogRecord record, LogFile file, int offset) {
+  private void updateIndex(Map<String, StoredObject> target, LogRecord record, LogFile file, int offset) {
     ObjectVersion version = record.version();
     StoredObject previous;
     if (version == null) {
-      previous = index.remove(record.key());
+      previous = target.remove(record.key());
     } else {
       previous =
-          index.put(record.key(), new StoredObject(version, file, offset, record.getLength()));
+          target.put(record.key(), new StoredObject(version, file, offset, record.getLength()));
       liveRecordBytes += record.getLength();
     }
     if (previous != null) {
