@@ -206,7 +206,8 @@ public final class ObjectStore implements Closeable {
     updateIndex(index, record, file, file.append(encoded));
   }
 
-  private void updateIndex(Map<String, StoredObject> target, LogRecord record, LogFile file, int offset) {
+  private void updateIndex(
+      Map<String, StoredObject> target, LogRecord record, LogFile file, int offset) {
     ObjectVersion version = record.version();
     StoredObject previous;
     if (version == null) {
