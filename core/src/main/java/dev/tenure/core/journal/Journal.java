@@ -223,7 +223,8 @@ final class Journal {
           failure.cause(),
           failure.reason());
     }
-    failing = true;
+    // A spare that cannot be allocated is tried again when the current file is full.
+    failing |= current == null;
     context.events().recordEvent("journal_write_failed");
     if (failure.cause() == Disk.Cause.FULL) {
       onDiskFull.run();
@@ -236,6 +237,8 @@ final class Journal {
               RETRY_NANOS,
               () -> {
                 backingOff = false;
+                // Only a write ends the failure, so one is made even if no entry waits.
+                allCopies.get().stream().findAny().ifPresent(dirtyCopies::add);
                 startWrite();
               });
     }

@@ -2,6 +2,7 @@ package dev.tenure.core.recovery;
 
 import dev.tenure.core.journal.LogCopy;
 import dev.tenure.core.lease.Lease;
+import dev.tenure.core.lease.LeaseDirectory.Observation;
 import dev.tenure.core.lease.StoredLease;
 import dev.tenure.core.log.EntryRun;
 import dev.tenure.core.log.LogPoint;
@@ -64,8 +65,12 @@ final class SealService {
     if (lease.state() == Lease.State.ACTIVE) {
       throw new InvariantViolationException("seal of active lease " + lease.incarnation());
     }
-    // This stops the owner first, if it is this process.
-    context.leases().observe(revoked);
+    // This stops the owner first, if it is this process. A repeated request is no evidence that
+    // the lease is unchanged, so it must not postpone the next read.
+    Observation known = context.leases().find(lease.incarnation());
+    if (known == null || known.getLease().counter() < lease.counter()) {
+      context.leases().observe(revoked);
+    }
     context.copies().seal(lease.incarnation());
     List<LogCopy> copies = context.copies().getCopies(lease.incarnation());
     boolean complete = false;
