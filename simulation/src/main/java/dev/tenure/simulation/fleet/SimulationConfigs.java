@@ -69,6 +69,8 @@ public final class SimulationConfigs {
   }
 
   private static ActivationConfig drawActivationConfig(World world) {
+    // Inline records stay in memory when an object hibernates, so they are small with that limit.
+    boolean isMemoryShort = world.drawChance(0.15);
     return new ActivationConfig(
         Duration.ofMillis(drawOneOf(world, 300, 1500, 4000)),
         Duration.ofSeconds(drawOneOf(world, 2, 10)),
@@ -76,11 +78,11 @@ public final class SimulationConfigs {
         Duration.ofMillis(drawOneOf(world, 0, 300, 2000)),
         null,
         drawOneOf(world, 500, 4 << 10, 1 << 20),
-        1L << 30,
+        isMemoryShort ? 32 << 10 : 1 << 30,
         drawOneOf(world, 0, 4 << 10, 1 << 20, 1 << 20),
         new HistoryConfig(
-            drawOneOf(world, 0, 600, 32 << 10),
-            drawOneOf(world, 0, 2 << 10, 1 << 20),
+            isMemoryShort ? 0 : drawOneOf(world, 0, 600, 32 << 10),
+            isMemoryShort ? 0 : drawOneOf(world, 0, 2 << 10, 1 << 20),
             drawOneOf(world, 1 << 10, 1 << 20),
             drawOneOf(world, 1 << 10, 1 << 20),
             drawOneOf(world, 1 << 10, 8 << 10),

@@ -54,6 +54,8 @@ public final class Workload {
     timer.cancel();
     for (HttpClient client : httpClients) {
       fleet.runUntil(client + " has its answer", () -> !client.isBusy(), timeout);
+      client.read(_ -> {});
+      fleet.runUntil(client + " reads again", () -> !client.isBusy(), timeout);
     }
     for (SocketClient socket : sockets) {
       fleet.runUntil(socket + " has its answers", () -> socket.getPendingCallCount() == 0, timeout);
