@@ -82,7 +82,12 @@ class ConfirmedStrokeTest {
 
   @Test
   void keepsEveryConfirmedStrokeWhenTheOnlyNodeAndItsDiskAreLost() {
-    cluster = LocalCluster.start(new ClusterOptions(directory).setNodeCount(1));
+    // No disk of the old log is left, so its lease must run out before the takeover.
+    cluster =
+        LocalCluster.start(
+            new ClusterOptions(directory)
+                .setNodeCount(1)
+                .addNodeArguments("--lease-duration", "5s"));
     LocalNode node = cluster.getNodes().getFirst();
     ObjectConnection first = connect(cluster::getNodeUrls);
     ObjectConnection second = connect(cluster::getNodeUrls);
