@@ -1,0 +1,68 @@
+import { existsSync } from 'node:fs';
+import { delimiter, join } from 'node:path';
+import { chromium, type Browser, type Page } from 'playwright-core';
+import { expect } from 'vitest';
+
+export type Coordinates = readonly [x: number, y: number];
+
+/** Returns the browser that `CHROMIUM` names, or else `chromium` from `PATH`. */
+export function findChromium(): string | undefined {
+  const candidates = process.env.PATH?.split(delimiter).map((directory) =>
+    join(directory, 'chromium'),
+  );
+  return process.env.CHROMIUM ?? candidates?.find(existsSync);
+}
+
+export function launchChromium(): Promise<Browser> {
+  return chromium.launch({
+    executablePath: findChromium(),
+    args: ['--disable-quic', '--no-first-run'],
+  });
+}
+
+/** One browser tab with the whiteboard page, driven through the mouse and the keyboard. */
+export class BoardTab {
+  readonly scriptErrors: Error[] = [];
+
+  private constructor(readonly page: Page) {
+    page.on('pageerror', (error) => this.scriptErrors.push(error));
+  }
+
+  static async open(browser: Browser, url: string): Promise<BoardTab> {
+    const tab = new BoardTab(await browser.newPage({ viewport: { width: 1280, height: 760 } }));
+    await tab.page.goto(url);
+    return tab;
+  }
+
+  async waitUntilConfirmed(): Promise<void> {
+    await expect.poll(() => this.page.getAttribute('#status', 'data-state')).toBe('saved');
+  }
+
+  async drag(
+    tool: 'Pen' | 'Eraser',
+    ...[start, ...rest]: [Coordinates, ...Coordinates[]]
+  ): Promise<void> {
+    await this.page.getByText(tool, { exact: true }).click();
+    await this.page.mouse.move(...start);
+    await this.page.mouse.down();
+    for (const coordinates of rest) {
+      await this.page.mouse.move(...coordinates, { steps: 3 });
+    }
+    await this.page.mouse.up();
+  }
+
+  async addNote(coordinates: Coordinates, text: string): Promise<void> {
+    await this.page.getByText('Note', { exact: true }).click();
+    await this.page.mouse.click(...coordinates);
+    await this.page.keyboard.insertText(text);
+    await this.page.keyboard.press('Enter');
+  }
+
+  /** Returns the path data of a layer's strokes, sorted. */
+  async readStrokes(layer: 'confirmed' | 'pending' | 'past'): Promise<string[]> {
+    const paths = this.page.locator(`#${layer}-shapes .stroke`);
+    return (
+      await paths.evaluateAll((all) => all.map((path) => path.getAttribute('d') ?? ''))
+    ).sort();
+  }
+}

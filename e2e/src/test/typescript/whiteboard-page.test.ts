@@ -1,0 +1,112 @@
+import type { Browser } from 'playwright-core';
+import { afterAll, beforeAll, describe, expect, test } from 'vitest';
+import { BoardTab, findChromium, launchChromium } from './board-tab.js';
+import { DevCluster } from './dev-cluster.js';
+
+describe.skipIf(findChromium() === undefined)('the whiteboard page in Chromium', () => {
+  const cluster = new DevCluster();
+  let browser: Browser;
+
+  beforeAll(async () => {
+    await cluster.start();
+    browser = await launchChromium();
+  });
+
+  afterAll(async () => {
+    await cluster.stop();
+    await browser.close();
+  });
+
+  async function openTab(
+    nodeUrl: string | undefined,
+    board: string,
+    name: string,
+  ): Promise<BoardTab> {
+    const tab = await BoardTab.open(
+      browser,
+      `${nodeUrl ?? ''}/?${new URLSearchParams({ board, name }).toString()}`,
+    );
+    await tab.waitUntilConfirmed();
+    return tab;
+  }
+
+  test('shares cursors, notes and votes, and shows markup as text', async () => {
+    const markup = '<img src=x onerror=alert(1)>';
+    const author = await openTab(cluster.urls[0], markup, markup);
+    const reader = await openTab(cluster.urls[1], markup, 'reader');
+
+    await author.addNote([400, 300], markup);
+    await author.page.mouse.move(200, 200);
+    await reader.page.locator('#confirmed-shapes .note button').click();
+
+    await expect.poll(() => author.page.textContent('#confirmed-shapes .note button')).toBe('▲ 1');
+    for (const selector of [
+      '#board-name',
+      '#confirmed-shapes .note p',
+      '.cursor',
+      '#participants',
+    ]) {
+      expect(await reader.page.textContent(selector)).toContain(markup);
+    }
+    expect(await reader.page.locator('img').count()).toBe(0);
+    await author.page.close();
+    await expect
+      .poll(() => reader.page.locator('#participants li').allTextContents())
+      .toEqual(['reader']);
+  });
+
+  test('erases a stroke, which the history slider still shows', async () => {
+    const tab = await openTab(cluster.urls[2], 'history', 'author');
+    await tab.drag('Pen', [300, 300], [500, 300]);
+    await tab.waitUntilConfirmed();
+    const drawn = await tab.readStrokes('confirmed');
+    const sequence = await tab.page.getAttribute('#history', 'max');
+    expect(drawn).toHaveLength(1);
+
+    await tab.drag('Eraser', [400, 200], [400, 400]);
+    await expect.poll(() => tab.readStrokes('confirmed')).toEqual([]);
+    await tab.page.fill('#history', sequence ?? '');
+    await expect.poll(() => tab.readStrokes('past')).toEqual(drawn);
+    expect(await tab.page.isDisabled('#width')).toBe(true);
+
+    await tab.page.click('#go-live');
+    expect(await tab.page.isEnabled('#width')).toBe(true);
+    expect(tab.scriptErrors).toEqual([]);
+  });
+
+  test('keeps every stroke when the owner and its disk are lost in a bucket outage', async () => {
+    const { owner } = await cluster.locateObject('board/crash/shapes');
+    const survivorUrl = cluster.urls.find((url) => url !== owner.url);
+    const onOwner = await openTab(owner.url, 'crash', 'first');
+    const onSurvivor = await openTab(survivorUrl, 'crash', 'second');
+    const tabs = [onOwner, onSurvivor];
+    const drawInBothTabs = (y: number) =>
+      Promise.all(
+        tabs.map((tab, index) => tab.drag('Pen', [200, y + 20 * index], [500, y], [700, y + 50])),
+      );
+
+    await cluster.setBucketFaults({ outage: 'error' });
+    await drawInBothTabs(200);
+    await Promise.all(tabs.map((tab) => tab.waitUntilConfirmed()));
+    await expect.poll(() => onOwner.readStrokes('confirmed')).toHaveLength(2);
+
+    cluster.crashNodeAndWipeDisk(owner);
+    await drawInBothTabs(400);
+    const pending = (await Promise.all(tabs.map((tab) => tab.readStrokes('pending')))).flat();
+    const expected = [...(await onOwner.readStrokes('confirmed')), ...pending].sort();
+    expect(pending).toHaveLength(2);
+    await cluster.setBucketFaults({});
+
+    for (const tab of [...tabs, await openTab(survivorUrl, 'crash', 'third')]) {
+      await tab.waitUntilConfirmed();
+      await expect.poll(() => tab.readStrokes('confirmed')).toEqual(expected);
+      expect(await tab.readStrokes('pending')).toEqual([]);
+      expect(cluster.getNode(await tab.page.textContent('#owner')).name).not.toBe(owner.name);
+      expect(await tab.page.isHidden('#notice')).toBe(true);
+      expect(tab.scriptErrors).toEqual([]);
+    }
+    // The tab's own node is dead, so this is a cross-origin request.
+    await onOwner.page.fill('#history', '1');
+    await expect.poll(() => onOwner.readStrokes('past')).toHaveLength(1);
+  });
+});
