@@ -28,7 +28,7 @@ function connect(name: string, token: ClientOptions['token'], urls = cluster.url
 }
 
 test.for([
-  ['no token', () => '', 'unauthorized'],
+  ['no token', (): string => '', 'unauthorized'],
   [
     'a token signed with another key',
     () => signToken('a', 'editor', '1h', `other-${KEY}`),

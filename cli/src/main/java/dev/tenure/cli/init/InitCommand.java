@@ -1,0 +1,45 @@
+package dev.tenure.cli.init;
+
+import dev.tenure.node.config.OperatorException;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+import picocli.CommandLine.Spec;
+
+/** {@code tenure init}. */
+@Command(name = "init", description = "Creates a Maven project with one object and its test.")
+@SuppressWarnings("NullAway.Init") // picocli sets the fields.
+public final class InitCommand implements Callable<Integer> {
+  @Spec CommandSpec spec;
+
+  @Parameters(paramLabel = "DIRECTORY", description = "A new or empty directory. Its name becomes the artifact id.")
+  Path directory;
+
+  @Option(names = "--package", paramLabel = "NAME", description = "The Java package and group id. Default: ${DEFAULT-VALUE}.")
+  String packageName = "com.example";
+
+  @Override
+  public Integer call() throws IOException {
+    String home = System.getProperty("tenure.home");
+    if (home == null) {
+      throw new OperatorException("the property tenure.home is not set; run bin/tenure");
+    }
+    var generator = new ProjectGenerator(directory, packageName, Path.of(home, "lib"));
+    generator.writeProject();
+    spec.commandLine()
+        .getOut()
+        .printf(
+            """
+            Created %s. In that directory, run:
+              export JAVA_HOME=%s
+              mvn package
+              tenure dev --app target/%s.jar
+            """,
+            directory, System.getProperty("java.home"), generator.getArtifactId());
+    return 0;
+  }
+}

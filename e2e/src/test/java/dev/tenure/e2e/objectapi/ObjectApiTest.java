@@ -1,0 +1,196 @@
+package dev.tenure.e2e.objectapi;
+
+import static dev.tenure.e2e.objectapi.ProbeCluster.TIMEOUT;
+import static dev.tenure.e2e.objectapi.ProbeCluster.toProbeId;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tenure.api.Codec;
+import dev.tenure.client.ObjectConnection;
+import dev.tenure.client.ObjectListener;
+import dev.tenure.client.TenureClient;
+import dev.tenure.e2e.objectapi.application.ProbeVersion1;
+import dev.tenure.e2e.objectapi.application.ProbeVersion2;
+import dev.tenure.harness.cluster.LocalNode;
+import dev.tenure.harness.cluster.Polling;
+import dev.tenure.wire.ServerFrame;
+import java.io.IOException;
+import java.net.URI;
+import java.net.http.HttpResponse;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.MethodOrderer;
+import org.junit.jupiter.api.Order;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestMethodOrder;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Uses each feature of the object API through real clients, across a crash of the owner. */
+@Timeout(180)
+@TestMethodOrder(MethodOrderer.OrderAnnotation.class)
+class ObjectApiTest {
+  @TempDir static Path directory;
+  private static ProbeCluster cluster;
+
+  @BeforeAll
+  static void startCluster() throws IOException {
+    cluster = new ProbeCluster(directory, ProbeVersion1.class);
+  }
+
+  @AfterAll
+  static void stopCluster() {
+    cluster.close();
+  }
+
+  @Test
+  void keepsTypedValuesAndHistory() {
+    HttpResponse<String> first = cluster.postCommand("values", "put color red", "Authorization", "Bearer writer");
+    String position = first.headers().firstValue("Tenure-Position").orElseThrow();
+    Polling.waitUntil("the clock advances", TIMEOUT, () -> Instant.now().minusMillis(1).isAfter(Instant.parse(first.body())));
+    cluster.runCommand("values", "put-profile profile ada");
+    assertThat(cluster.runCommand("values", "get-position color")).isEqualTo(position);
+    cluster.runCommand("values", "put color blue");
+
+    cluster.crashOwner("values");
+
+    assertThat(cluster.runCommand("values", "get-profile profile")).isEqualTo("ada");
+    assertThat(cluster.runCommand("values", "read-at-position color " + position)).isEqualTo("red");
+    assertThat(cluster.runCommand("values", "read-at-time color " + first.body())).isEqualTo("red");
+    assertThat(cluster.runCommand("values", "list-writes")).isEqualTo(position + " writer");
+    assertThat(cluster.runCommand("values", "get-setting greeting")).isEqualTo("hello");
+    assertThat(cluster.runCommand("values", "get-secret API_KEY")).isEqualTo("hidden-value");
+    assertThat(cluster.postCommand("values", "put a b", "Authorization", "Bearer stranger").statusCode()).isEqualTo(403);
+  }
+
+  @Test
+  void copiesAndDeletesObjects() {
+    String position = cluster.postCommand("original", "put color red").headers().firstValue("Tenure-Position").orElseThrow();
+    assertThat(cluster.runCommand("copy", "copy original")).isEqualTo(position);
+    cluster.runCommand("original", "delete-object");
+
+    cluster.crashOwner("copy");
+
+    assertThat(cluster.readKey("copy", "color")).isEqualTo("red");
+    assertThat(cluster.readKey("original", "color")).isEmpty();
+    assertThat(cluster.postCommand("original", "read-at-position color " + position).body()).isNotEqualTo("red");
+  }
+
+  @Test
+  void finishesAlarmsOutboxAndTasksOfAnObjectThatNobodyOpens() throws IOException {
+    Path taskInput = directory.resolve("task-input");
+    cluster.runCommand("sender", "set-alarm cancelled 3000");
+    cluster.runCommand("sender", "delete-alarm cancelled");
+    cluster.runCommand("sender", "set-alarm woken 4000");
+    cluster.runCommand("sender", "start-task read " + taskInput);
+    var expectedInbox = new StringBuilder();
+    for (int number = 0; number < 20; number++) {
+      cluster.runCommand("sender", "send receiver " + number);
+      expectedInbox.append(number).append(';');
+    }
+
+    cluster.crashOwner("sender");
+    Files.move(Files.writeString(directory.resolve("staged"), "done"), taskInput);
+
+    cluster.waitUntilKeyEquals("receiver", "inbox", expectedInbox.toString());
+    cluster.waitUntilKeyEquals("woken", "inbox", "alarm;");
+    cluster.waitUntilKeyEquals("sender", "tasks", "done;");
+    assertThat(cluster.readKey("sender", "alarms")).isEqualTo("woken;");
+    assertThat(cluster.runCommand("sender", "call receiver ping")).isEqualTo("probe/sender sent ping");
+  }
+
+  @Test
+  void resumesConnectionsWithTheirTagsAttachmentsAndPresence() throws Exception {
+    LocalNode owner = cluster.nodes.findOwner(toProbeId("room"));
+    List<URI> gatewayUrls = cluster.nodes.getNodeUrls().stream().filter(url -> !url.equals(owner.getUrl())).toList();
+    var redEvents = new RecordingListener();
+    var blueEvents = new RecordingListener();
+    try (var client = TenureClient.builder(gatewayUrls).setTokenSupplier(() -> "member").build()) {
+      ObjectConnection red = client.connect(toProbeId("room"), "?team=red", redEvents);
+      ObjectConnection blue = client.connect(toProbeId("room"), "?team=blue", blueEvents);
+      blue.send(encode("put before 1")).get();
+      String attachment = red.query(new byte[0]).get().getText();
+
+      cluster.crashOwner("room");
+
+      assertThat(red.query(new byte[0]).get().getText()).isEqualTo(attachment);
+      blue.send(encode("broadcast red hello")).get();
+      blue.sendEphemeral("cursor", encode("here"));
+      redEvents.waitUntilReceived("message hello", "ephemeral here", "joined blue");
+      var position = blue.send(encode("put after 2")).get().position();
+      assertThat(red.readMirror("", position).get().entries()).containsKeys("before", "after");
+      assertThat(blueEvents.events).doesNotContain("message hello", "disconnected");
+      assertThat(cluster.readKey("room", "resumed")).startsWith("member;member;");
+      blue.close();
+      cluster.waitUntilKeyEquals("room", "closed", "member;");
+    }
+  }
+
+  @Test
+  void confinesAFailingHandlerToItsObject() {
+    assertThat(cluster.postCommand("failing", "throw victim rolled-back").body()).contains("handler_failed", "probe/failing");
+    assertThat(cluster.postCommand("failing", "put-oversized big").body()).contains("too_large");
+    cluster.runCommand("failing", "send victim committed");
+    cluster.waitUntilKeyEquals("victim", "inbox", "committed;");
+    assertThat(cluster.readKey("failing", "victim")).isEmpty();
+
+    var blocked = CompletableFuture.supplyAsync(() -> cluster.postCommand("blocked", "block"));
+    for (int index = 0; !blocked.isDone(); index++) {
+      cluster.runCommand("neighbor-" + index % 12, "put key value");
+    }
+    assertThat(blocked.join().body()).contains("handler_timeout", "probe/blocked");
+    cluster.runCommand("blocked", "put key value");
+  }
+
+  @Test
+  @Order(Integer.MAX_VALUE)
+  void migratesOnceAfterADeployment() throws IOException {
+    cluster.runCommand("old", "put color red");
+
+    cluster.nodes.killAllNodes();
+    cluster.writeApplicationJar(ProbeVersion2.class);
+    cluster.nodes.startStoppedNodes();
+
+    assertThat(cluster.readKey("old", "migrations")).isEqualTo("from 1;");
+    cluster.crashOwner("old");
+    assertThat(cluster.readKey("old", "migrations")).isEqualTo("from 1;");
+    assertThat(cluster.readKey("new", "migrations")).isEmpty();
+  }
+
+  private static byte[] encode(String text) {
+    return Codec.STRING.encode(text);
+  }
+
+  private static final class RecordingListener implements ObjectListener {
+    final List<String> events = new CopyOnWriteArrayList<>();
+
+    @Override
+    public void onMessage(byte[] payload) {
+      events.add("message " + Codec.STRING.decode(payload));
+    }
+
+    @Override
+    public void onEphemeral(ServerFrame.EphemeralFrom message) {
+      events.add("ephemeral " + Codec.STRING.decode(message.payload()));
+    }
+
+    @Override
+    public void onPresence(ServerFrame.Presence presence) {
+      events.add((presence.joined() ? "joined " : "left ") + Codec.STRING.decode(presence.info()));
+    }
+
+    @Override
+    public void onDisconnected(String reason) {
+      events.add("disconnected");
+    }
+
+    void waitUntilReceived(String... expected) {
+      Polling.waitUntil("the events include " + List.of(expected), TIMEOUT, () -> events.containsAll(List.of(expected)));
+    }
+  }
+}
