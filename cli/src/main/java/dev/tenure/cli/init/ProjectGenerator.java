@@ -26,7 +26,7 @@ final class ProjectGenerator {
       List.of("tenure-api", "tenure-testkit", "tenure-simulation", "tenure-core", "tenure-wire", "tenure-client");
 
   /** The test kit's libraries. The template names each one's version as {@code @ARTIFACT@}. */
-  private static final List<String> CENTRAL_ARTIFACTS = List.of("jackson-databind", "zstd-jni", "slf4j-api");
+  private static final List<String> CENTRAL_ARTIFACTS = List.of("agrona", "jackson-databind", "zstd-jni", "slf4j-api");
 
   private final Path directory;
   private final String artifactId;
