@@ -255,8 +255,7 @@ export class TenureClient extends Emitter<ClientEvents> {
   #handleWelcome(frame: FrameOfType<'welcome'>): void {
     const wasConnected = this.#welcome !== undefined;
     this.#welcome = frame;
-    // The new owner announces every participant again.
-    this.#clearPresence();
+    this.#forgetAttachment();
     if (!wasConnected) {
       this.emit('status', { status: this.status });
     }
@@ -291,8 +290,7 @@ export class TenureClient extends Emitter<ClientEvents> {
     this.#writes.rewind();
     this.#queries.rewind();
     this.#unsentEphemerals.clear();
-    this.#mirrors.forEach((mirror) => (mirror.isSynced = false));
-    this.#clearPresence();
+    this.#forgetAttachment();
     this.emit('status', { status: this.status, error });
   }
 
@@ -316,7 +314,9 @@ export class TenureClient extends Emitter<ClientEvents> {
     this.emit('presence', { participant, joined });
   }
 
-  #clearPresence(): void {
+  /** The next owner syncs every mirror and announces every participant again. */
+  #forgetAttachment(): void {
+    this.#mirrors.forEach((mirror) => (mirror.isSynced = false));
     this.#participants.forEach((participant) => this.#updatePresence(participant, false));
   }
 
