@@ -25,6 +25,7 @@
     <module>examples/counter</module>
     <module>examples/yjs</module>
     <module>simulation</module>
+    <module>testkit</module>
     <module>harness</module>
     <module>cli</module>
     <module>e2e</module>

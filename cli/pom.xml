@@ -34,6 +34,13 @@
       <groupId>ch.qos.logback</groupId>
       <artifactId>logback-classic</artifactId>
     </dependency>
+    <!-- tenure init copies it into new projects. -->
+    <dependency>
+      <groupId>dev.tenure</groupId>
+      <artifactId>tenure-testkit</artifactId>
+      <version>${project.version}</version>
+      <scope>runtime</scope>
+    </dependency>
   </dependencies>
 
   <build>

@@ -316,7 +316,7 @@ export class TenureClient extends Emitter<ClientEvents> {
 
   /** The next owner syncs every mirror and announces every participant again. */
   #forgetAttachment(): void {
-    this.#mirrors.forEach((mirror) => (mirror.isSynced = false));
+    this.#mirrors.forEach((mirror) => mirror.markDetached());
     this.#participants.forEach((participant) => this.#updatePresence(participant, false));
   }
 

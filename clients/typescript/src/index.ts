@@ -3,7 +3,7 @@ export { TenureClient } from './client.js';
 export { RejectedError, TenureError, type Outcome } from './errors.js';
 export type { ClientEvents, Owner, Participant, Status } from './events.js';
 export { LIMITS } from './limits.js';
-export { compareKeys, type Mirror, type MirrorEvents } from './mirror.js';
+export type { Mirror, MirrorEvents } from './mirror.js';
 export type { ClientOptions, ExpiringToken, TokenProvider } from './options.js';
 export { formatPosition, type Position } from './position.js';
 export type { Result } from './write-queue.js';

@@ -31,7 +31,8 @@ export class MirrorState extends Emitter<MirrorEvents> implements Mirror {
   entries = new Map<string, Uint8Array>();
   position: Position | undefined;
   isSynced = false;
-  #incomingEntries = new Map<string, Uint8Array>();
+  /** Defined from the first piece of a state until its last. */
+  #incomingEntries: Map<string, Uint8Array> | undefined;
   readonly #closeSignal: AbortSignal;
 
   constructor(
@@ -61,7 +62,7 @@ export class MirrorState extends Emitter<MirrorEvents> implements Mirror {
 
   applyState(frame: FrameOfType<'state'>): void {
     this.isSynced = false;
-    if (frame.first) {
+    if (frame.first || this.#incomingEntries === undefined) {
       this.#incomingEntries = new Map();
     }
     for (const [key, value] of frame.entries) {
@@ -76,7 +77,7 @@ export class MirrorState extends Emitter<MirrorEvents> implements Mirror {
   applyChange({ position, operations }: FrameOfType<'change'>): void {
     // A connection's changes cover all of its prefixes, so another mirror's catch-up can repeat
     // writes that this one has, or skip writes that it lacks.
-    if (this.position === undefined || position.sequence <= this.position.sequence) {
+    if (this.position === undefined || position.sequence <= this.position.sequence || this.#incomingEntries !== undefined) {
       return;
     }
     const keys: string[] = [];
@@ -97,6 +98,12 @@ export class MirrorState extends Emitter<MirrorEvents> implements Mirror {
     this.emit('synced', position);
   }
 
+  /** The attachment has ended. The next one continues from `position`. */
+  markDetached(): void {
+    this.isSynced = false;
+    this.#incomingEntries = undefined;
+  }
+
   /** Discards the content, after the history that it came from was lost. */
   clear(): void {
     this.#replaceEntries(new Map(), undefined);
@@ -105,7 +112,7 @@ export class MirrorState extends Emitter<MirrorEvents> implements Mirror {
   #replaceEntries(entries: Map<string, Uint8Array>, position: Position | undefined): void {
     this.entries = entries;
     this.position = position;
-    this.#incomingEntries = new Map();
+    this.#incomingEntries = undefined;
     this.emit('reset', undefined);
   }
 
@@ -113,7 +120,7 @@ export class MirrorState extends Emitter<MirrorEvents> implements Mirror {
     if (operation.type === 'deleteRange') {
       const { fromKey, toKey } = operation;
       for (const key of this.entries.keys()) {
-        if (compareKeys(key, fromKey) >= 0 && (toKey === '' || compareKeys(key, toKey) < 0)) {
+        if (key >= fromKey && (toKey === '' || key < toKey)) {
           this.entries.delete(key);
           changedKeys.push(key);
         }
@@ -152,13 +159,4 @@ function appendBytes(value: Uint8Array | undefined, suffix: Uint8Array): Uint8Ar
   }
   appended.set(suffix, value.length);
   return appended;
-}
-
-/** Orders keys as the host does, by code point. The `<` operator orders by UTF-16 code unit. */
-export function compareKeys(left: string, right: string): number {
-  let index = 0;
-  while (index < left.length && left.charCodeAt(index) === right.charCodeAt(index)) {
-    index++;
-  }
-  return (left.codePointAt(index) ?? -1) - (right.codePointAt(index) ?? -1);
 }

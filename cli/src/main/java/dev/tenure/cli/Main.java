@@ -19,6 +19,7 @@ import dev.tenure.cli.node.NodeCommand;
 import dev.tenure.harness.bench.BenchCommand;
 import dev.tenure.harness.bench.BenchMergeCommand;
 import dev.tenure.harness.fault.FaultRunCommand;
+import dev.tenure.cli.init.InitCommand;
 import dev.tenure.node.config.OperatorException;
 import dev.tenure.node.config.OptionSources;
 import dev.tenure.node.config.OptionTypes;
@@ -64,6 +65,7 @@ import picocli.CommandLine.UnmatchedArgumentException;
       DeleteCommand.class,
       SalvageCommand.class,
       CollectCommand.class,
+      InitCommand.class,
       CommandLine.HelpCommand.class,
     })
 public final class Main {

@@ -20,7 +20,7 @@ import java.util.Map;
  * A shared board: opaque shapes under {@code shape/ID}, and counters under {@code counter/ID}. The
  * host provides confirmation, fan-out, cursors and history, so the board keeps no state in fields.
  */
-@ObjectType("board")
+@ObjectType(value = "board", access = BoardAccess.class)
 public final class Board implements DurableObject {
   private static final String SHAPE_PREFIX = "shape/";
   private static final String COUNTER_PREFIX = "counter/";
@@ -49,6 +49,7 @@ public final class Board implements DurableObject {
 
   @Override
   public void onMessage(Connection connection, Message message) {
+    BoardAccess.requireEditor(connection.getPrincipal());
     Command command = Command.decode(message.payload());
     switch (command.operation()) {
       case Command.PUT_SHAPE -> storage.put(SHAPE_PREFIX + command.id(), command.body());
@@ -73,6 +74,9 @@ public final class Board implements DurableObject {
 
   @Override
   public Response onRequest(Request request) {
+    if (!isRead(request)) {
+      BoardAccess.requireEditor(context.getPrincipal());
+    }
     List<String> segments = request.getPathSegments();
     if (segments.equals(List.of("shapes"))) {
       return handleShapeListRequest(request);
@@ -117,7 +121,7 @@ public final class Board implements DurableObject {
 
   /** Lists the current shapes, or with {@code ?at=SEQUENCE} those just after that write. */
   private Response handleShapeListRequest(Request request) {
-    if (!request.method().equals("GET") && !request.method().equals("HEAD")) {
+    if (!isRead(request)) {
       return refuseMethod("GET, HEAD");
     }
     String sequence = request.getQueryParameter("at").orElse(null);
@@ -161,6 +165,10 @@ public final class Board implements DurableObject {
     long value = readCounter(id) + 1;
     storage.put(COUNTER_PREFIX + id, value, Codec.LONG);
     return value;
+  }
+
+  private static boolean isRead(Request request) {
+    return request.method().equals("GET") || request.method().equals("HEAD");
   }
 
   private static void announce(Connection connection, String displayName) {

@@ -1,0 +1,118 @@
+package dev.tenure.testkit;
+
+import dev.tenure.api.ObjectId;
+import dev.tenure.api.Principal;
+import dev.tenure.core.actor.Application;
+import dev.tenure.core.endpoint.Invocation;
+import dev.tenure.core.endpoint.Outcome;
+import dev.tenure.simulation.fleet.Fleet;
+import dev.tenure.simulation.fleet.SimulatedNode;
+import dev.tenure.simulation.fleet.SimulationConfigs;
+import dev.tenure.simulation.port.BucketStore;
+import dev.tenure.simulation.port.World;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+
+/** The simulated nodes behind a {@link TestHost}. Invariant: between calls, all are ready. */
+final class TestCluster {
+  record Answer(Outcome.Final outcome, String ownerName) {}
+
+  private static final int NODE_COUNT = 3;
+  private static final long SEED = 1;
+  private static final Duration TIMEOUT = Duration.ofMinutes(5);
+  private static final Duration DELIVERY_TIME = Duration.ofMillis(100);
+  private static final Duration REATTACHMENT_TIME = Duration.ofSeconds(2);
+
+  private final Fleet fleet;
+  private Application application;
+
+  TestCluster(Application initialApplication) {
+    application = initialApplication;
+    var world = new World(SEED, null);
+    fleet = new Fleet(world, new BucketStore(world), SimulationConfigs.createDefaultConfig(), _ -> application);
+    for (int index = 0; index < NODE_COUNT; index++) {
+      fleet.addNode("");
+    }
+    fleet.runUntilSettled(TIMEOUT);
+  }
+
+  Fleet getFleet() {
+    return fleet;
+  }
+
+  Application getApplication() {
+    return application;
+  }
+
+  Instant getTime() {
+    return Instant.ofEpochMilli(fleet.getWorld().getWallMillis());
+  }
+
+  /** Starts {@code operation}, and runs the simulation until it reports its result. */
+  <T> T waitForResult(String description, Consumer<Consumer<T>> operation) {
+    var results = new ArrayList<T>();
+    operation.accept(results::add);
+    waitUntil(description, () -> !results.isEmpty());
+    return results.getFirst();
+  }
+
+  void waitUntil(String description, BooleanSupplier condition) {
+    fleet.runUntil(description, condition, TIMEOUT);
+  }
+
+  /** Runs long enough for output that is on its way to reach the clients. */
+  void deliverOutput() {
+    fleet.runFor(DELIVERY_TIME);
+  }
+
+  /** Runs long enough for a closed socket's node and owner to learn of it. */
+  void deliverSocketClose() {
+    fleet.runFor(REATTACHMENT_TIME);
+  }
+
+  Answer submitRequest(ObjectId objectId, Invocation.Http request) {
+    SimulatedNode gateway = fleet.getNodes().getFirst();
+    return waitForResult(
+        objectId + " answers",
+        callback ->
+            gateway.getLoop().runTask(
+                () -> gateway.getCore().getRouter().submitRequest(objectId, request, (outcome, owner) -> callback.accept(new Answer(outcome, owner)))));
+  }
+
+  /** Returns the owner, and activates the object with a HEAD request if necessary. */
+  SimulatedNode findOwner(ObjectId objectId) {
+    var request = new Invocation.Http(Principal.SYSTEM, "HEAD", "/", "", List.of(), new byte[0], null, null);
+    Answer answer = submitRequest(objectId, request);
+    return fleet.getNodes().stream()
+        .filter(node -> node.toString().equals(answer.ownerName()))
+        .findFirst()
+        .orElseThrow(() -> new IllegalStateException(objectId + " has no owner: " + answer.outcome()));
+  }
+
+  /** Kills {@code node}, and starts it again with an empty disk. */
+  void replaceNode(SimulatedNode node) {
+    node.kill();
+    fleet.runFor(REATTACHMENT_TIME);
+    node.setDirectory(fleet.createDataDirectory());
+    startNode(node);
+  }
+
+  void deploy(Application newApplication) {
+    application = newApplication;
+    for (SimulatedNode node : fleet.getNodes()) {
+      node.shutDown(() -> {});
+      waitUntil(node + " has shut down", () -> !node.isRunning());
+      startNode(node);
+    }
+  }
+
+  private void startNode(SimulatedNode node) {
+    node.start();
+    fleet.runUntilSettled(TIMEOUT);
+    fleet.runFor(REATTACHMENT_TIME);
+  }
+}

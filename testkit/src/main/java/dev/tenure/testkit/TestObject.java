@@ -1,0 +1,105 @@
+package dev.tenure.testkit;
+
+import dev.tenure.api.AccessRequest;
+import dev.tenure.api.AccessRule;
+import dev.tenure.api.Codec;
+import dev.tenure.api.ObjectId;
+import dev.tenure.api.Position;
+import dev.tenure.api.Principal;
+import dev.tenure.api.Request;
+import dev.tenure.core.endpoint.Invocation;
+import dev.tenure.core.endpoint.Outcome;
+import dev.tenure.core.routing.Router;
+import dev.tenure.wire.ErrorCode;
+import dev.tenure.wire.HostError;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Objects;
+
+/** A client's view of one object. Refusals and host errors throw {@link CallFailedException}. */
+public final class TestObject {
+  private final TestCluster cluster;
+  private final ObjectId id;
+  private final String token;
+
+  TestObject(TestCluster cluster, ObjectId id, String token) {
+    this.cluster = cluster;
+    this.id = id;
+    this.token = token;
+  }
+
+  /** Returns a view whose requests and connections give {@code newToken} to the access rule. */
+  public TestObject withToken(String newToken) {
+    return new TestObject(cluster, id, newToken);
+  }
+
+  /** Sends a request without a body. {@code target} is a path with an optional query. */
+  public TestResponse sendRequest(String method, String target) {
+    return sendRequest(method, target, "");
+  }
+
+  public TestResponse sendRequest(String method, String target, String body) {
+    return sendRequest(Request.of(method, target, Codec.STRING.encode(body)));
+  }
+
+  public TestResponse sendRequest(Request request) {
+    var invocation =
+        new Invocation.Http(
+            authorize(request, false),
+            request.method(),
+            request.path(),
+            request.query(),
+            List.copyOf(request.headers().entrySet()),
+            request.body().clone(),
+            request.getHeader("idempotency-key").orElse(null),
+            request.getHeader("tenure-last-position").map(Position::parse).orElse(null));
+    return switch (cluster.submitRequest(id, invocation).outcome()) {
+      case Outcome.Answered answered -> {
+        var headers = new LinkedHashMap<String, String>();
+        answered.headers().forEach(header -> headers.put(header.getKey(), header.getValue()));
+        yield new TestResponse(answered.status(), headers, answered.body(), answered.position());
+      }
+      case Outcome.Failed failed -> throw new CallFailedException(failed.error());
+      case Outcome.Diverged diverged ->
+          throw createException(ErrorCode.HISTORY_DIVERGED, "the history continues from " + diverged.survivingPosition());
+    };
+  }
+
+  /** Opens a {@code tenure.v1} connection. */
+  public TestConnection connect() {
+    return connect("");
+  }
+
+  /** Opens a {@code tenure.v1} connection. {@code target} is a path, a query with its ?, or both. */
+  public TestConnection connect(String target) {
+    Request request = Request.of("GET", target, new byte[0]);
+    Principal principal = authorize(request, true);
+    return new TestConnection(
+        cluster, id, hello -> new Router.SessionRequest(id, principal, request.path(), request.query(), hello));
+  }
+
+  /**
+   * Kills the node that owns the object, and wipes its disk. The object continues on another node
+   * as a new instance in a new epoch, without a call of {@code onDeactivate}.
+   */
+  public void forceFailover() {
+    cluster.replaceNode(cluster.findOwner(id));
+  }
+
+  private Principal authorize(Request request, boolean isWebSocket) {
+    AccessRule rule =
+        cluster.getApplication().findDefinition(id.type())
+            .map(definition -> Objects.requireNonNullElseGet(definition.accessRule(), AccessRule.Public::new))
+            .orElseThrow(() -> createException(ErrorCode.UNKNOWN_TYPE, "the host has no object type " + id.type()));
+    var withoutBody = new Request(request.method(), request.path(), request.query(), request.headers(), new byte[0]);
+    return switch (rule.authorize(new AccessRequest(id, withoutBody, token, isWebSocket, cluster.getTime()))) {
+      case AccessRule.Allowed(Principal principal) -> principal;
+      case AccessRule.Denied(boolean isAuthenticated, String reason) ->
+          throw createException(isAuthenticated ? ErrorCode.FORBIDDEN : ErrorCode.UNAUTHORIZED, reason);
+    };
+  }
+
+  private static CallFailedException createException(ErrorCode code, String message) {
+    return new CallFailedException(HostError.of(code, message));
+  }
+}
