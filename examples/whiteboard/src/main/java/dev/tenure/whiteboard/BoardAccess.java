@@ -58,11 +58,6 @@ public final class BoardAccess implements AccessRule {
     return false;
   }
 
-  @Override
-  public boolean mayBlock() {
-    return false;
-  }
-
   private static Decision checkClaims(TokenVerifier.Claims claims, AccessRequest request) {
     Instant expiry = Instant.ofEpochSecond(claims.exp());
     if (!expiry.isAfter(request.time())) {
