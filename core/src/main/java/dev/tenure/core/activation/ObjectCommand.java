@@ -40,6 +40,8 @@ public sealed interface ObjectCommand {
           Fields.writeList(
               writer.writeByte(3), records, (record, target) -> target.writeBytes(record));
       case ApplySalvage _ -> writer.writeByte(4);
+      case Restore(HistoryPoint.AtSequence(long sequence)) ->
+          writer.writeByte(5).writeVarint(sequence);
     }
   }
 
@@ -51,6 +53,7 @@ public sealed interface ObjectCommand {
       case 2 -> new Delete();
       case 3 -> new DeliverSalvage(Fields.readList(reader, ByteReader::readBytes));
       case 4 -> new ApplySalvage();
+      case 5 -> new Restore(new HistoryPoint.AtSequence(reader.readVarint()));
       default -> throw new MalformedDataException("unknown object command tag " + tag);
     };
   }

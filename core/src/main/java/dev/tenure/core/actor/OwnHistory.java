@@ -56,8 +56,7 @@ record OwnHistory(ObjectRuntime runtime) implements History {
 
   @Override
   public Pending<State> readStateAtSequence(long sequence) {
-    var bound = new Position(runtime.getEpoch(), sequence);
-    return readState(new HistoryPoint.AtPosition(bound), found -> found.sequence() == sequence);
+    return readState(new HistoryPoint.AtSequence(sequence), found -> found.sequence() == sequence);
   }
 
   @Override

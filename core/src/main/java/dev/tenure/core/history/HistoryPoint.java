@@ -32,6 +32,14 @@ public sealed interface HistoryPoint {
     }
   }
 
+  /** The writes up to {@code sequence}, whatever their epochs. */
+  record AtSequence(long sequence) implements HistoryPoint {
+    @Override
+    public boolean includes(Mark mark) {
+      return mark.sequence() <= sequence;
+    }
+  }
+
   /** The writes before the first one that is stamped later than {@code timeMillis}. */
   record AtTime(long timeMillis) implements HistoryPoint {
     @Override
