@@ -1,15 +1,14 @@
 // Prints a token for the whiteboard. A real deployment signs the same claims in its login service.
+import { readFileSync } from 'node:fs';
 import { SignJWT } from 'jose';
 
-const [user, board, role, lifetime = '1h'] = process.argv.slice(2);
-const key = process.env.TENURE_SECRET_WHITEBOARD_KEY;
-if (!key || !['editor', 'viewer'].includes(role)) {
-  console.error(
-    'Usage: TENURE_SECRET_WHITEBOARD_KEY=KEY node sign-token.mjs USER BOARD editor|viewer [LIFETIME]',
-  );
+const [keyFile, user, board, role, lifetime = '1h'] = process.argv.slice(2);
+if (!['editor', 'viewer'].includes(role)) {
+  console.error('Usage: node sign-token.mjs KEY_FILE USER BOARD editor|viewer [LIFETIME]');
   process.exit(2);
 }
+const key = new TextEncoder().encode(readFileSync(keyFile, 'utf8').trim());
 const token = new SignJWT({ sub: user, board, role })
   .setProtectedHeader({ alg: 'HS256' })
   .setExpirationTime(lifetime);
-console.log(await token.sign(new TextEncoder().encode(key)));
+console.log(await token.sign(key));

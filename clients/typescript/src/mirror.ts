@@ -77,7 +77,11 @@ export class MirrorState extends Emitter<MirrorEvents> implements Mirror {
   applyChange({ position, operations }: FrameOfType<'change'>): void {
     // A connection's changes cover all of its prefixes, so another mirror's catch-up can repeat
     // writes that this one has, or skip writes that it lacks.
-    if (this.position === undefined || position.sequence <= this.position.sequence || this.#incomingEntries !== undefined) {
+    if (
+      this.position === undefined ||
+      position.sequence <= this.position.sequence ||
+      this.#incomingEntries !== undefined
+    ) {
       return;
     }
     const keys: string[] = [];

@@ -26,7 +26,7 @@ interface ClusterFile {
 
 /** Runs `tenure dev` as a user does, and injects faults through what `cluster.json` describes. */
 export class DevCluster {
-  readonly #directory = mkdtempSync(join(tmpdir(), 'tenure-web-'));
+  readonly directory = mkdtempSync(join(tmpdir(), 'tenure-web-'));
   #process: ChildProcess | undefined;
   #output = '';
 
@@ -38,15 +38,12 @@ export class DevCluster {
     return this.nodes.map(({ url }) => url);
   }
 
-  async start(
-    devArguments: string[] = [],
-    environment: Record<string, string> = {},
-  ): Promise<void> {
+  async start(devArguments: string[] = []): Promise<void> {
     const basePort = String(await findFreePortRange());
     const child = spawn(
       TENURE_COMMAND,
-      ['dev', '--data-dir', this.#directory, '--base-port', basePort, ...devArguments],
-      { env: { ...process.env, TENURE_JAVA_OPTS: '-Xmx1g', ...environment } },
+      ['dev', '--data-dir', this.directory, '--base-port', basePort, ...devArguments],
+      { env: { ...process.env, TENURE_JAVA_OPTS: '-Xmx1g' } },
     );
     this.#process = child;
     for (const stream of [child.stdout, child.stderr]) {
@@ -57,7 +54,7 @@ export class DevCluster {
         if (child.exitCode !== null) {
           throw new Error(`tenure dev exited with code ${child.exitCode}:\n${this.#output}`);
         }
-        return existsSync(join(this.#directory, 'cluster.json'));
+        return existsSync(join(this.directory, 'cluster.json'));
       },
       { timeout: 170_000 },
     );
@@ -101,11 +98,11 @@ export class DevCluster {
       this.#process.kill('SIGTERM');
       await once(this.#process, 'exit');
     }
-    rmSync(this.#directory, { recursive: true, force: true });
+    rmSync(this.directory, { recursive: true, force: true });
   }
 
   #readClusterFile(): ClusterFile {
-    return JSON.parse(readFileSync(join(this.#directory, 'cluster.json'), 'utf8')) as ClusterFile;
+    return JSON.parse(readFileSync(join(this.directory, 'cluster.json'), 'utf8')) as ClusterFile;
   }
 }
 

@@ -8,18 +8,22 @@ import { ROOT_DIRECTORY } from './dev-cluster.js';
 const GLOBALS = "declare const client: import('@tenure/client').TenureClient;";
 
 function writeSnippetFiles(outputDirectory: string): string[] {
-  const pages = readdirSync(join(ROOT_DIRECTORY, 'docs')).filter((name) => name.endsWith('.md'));
-  return ['README.md', ...pages.map((name) => join('docs', name))].flatMap((page) => {
-    const markdown = readFileSync(join(ROOT_DIRECTORY, page), 'utf8');
-    return Array.from(
-      markdown.matchAll(/^```(?:ts|typescript)\n(.*?)^```/gms),
-      ([, code = ''], index) => {
-        const path = join(outputDirectory, `${basename(page, '.md')}-${index + 1}.mts`);
-        writeFileSync(path, code);
-        return path;
-      },
-    );
-  });
+  const pages = ['.', 'docs'].flatMap((directory) =>
+    readdirSync(join(ROOT_DIRECTORY, directory)).map((name) => join(directory, name)),
+  );
+  return pages
+    .filter((page) => page.endsWith('.md'))
+    .flatMap((page) => {
+      const markdown = readFileSync(join(ROOT_DIRECTORY, page), 'utf8');
+      return Array.from(
+        markdown.matchAll(/^```(?:ts|typescript)\n(.*?)^```/gms),
+        ([, code = ''], index) => {
+          const path = join(outputDirectory, `${basename(page, '.md')}-${index + 1}.mts`);
+          writeFileSync(path, code);
+          return path;
+        },
+      );
+    });
 }
 
 test('every TypeScript snippet of the documentation passes the strict type check', () => {

@@ -1,4 +1,5 @@
 import { execFileSync } from 'node:child_process';
+import { writeFileSync } from 'node:fs';
 import { join } from 'node:path';
 import { decodeText, TenureClient, type ClientOptions } from '@tenure/client';
 import { afterAll, beforeAll, expect, onTestFinished, test } from 'vitest';
@@ -10,15 +11,19 @@ const KEY = 'a-signing-key-for-this-test-only-0123456789';
 const INCREMENT = encodeCommand('incrementCounter', 'votes');
 const cluster = new DevCluster();
 
-beforeAll(() => cluster.start([], { TENURE_SECRET_WHITEBOARD_KEY: KEY }));
+beforeAll(() => cluster.start(['--', '--secret-file', `WHITEBOARD_KEY=${writeKeyFile(KEY)}`]));
 afterAll(() => cluster.stop());
+
+function writeKeyFile(key: string): string {
+  const path = join(cluster.directory, `${key}.key`);
+  writeFileSync(path, `${key}\n`);
+  return path;
+}
 
 function signToken(board: string, role: string, lifetime = '1h', key = KEY): string {
   const script = join(ROOT_DIRECTORY, 'examples/whiteboard/sign-token.mjs');
-  const env = { TENURE_SECRET_WHITEBOARD_KEY: key };
-  return execFileSync(process.execPath, [script, `${role}-user`, board, role, lifetime], { env })
-    .toString()
-    .trim();
+  const scriptArguments = [script, writeKeyFile(key), `${role}-user`, board, role, lifetime];
+  return execFileSync(process.execPath, scriptArguments).toString().trim();
 }
 
 function connect(name: string, token: ClientOptions['token'], urls = cluster.urls): TenureClient {

@@ -33,7 +33,12 @@ final class TestCluster {
   TestCluster(Application initialApplication) {
     application = initialApplication;
     var world = new World(SEED, null);
-    fleet = new Fleet(world, new BucketStore(world), SimulationConfigs.createDefaultConfig(), _ -> application);
+    fleet =
+        new Fleet(
+            world,
+            new BucketStore(world),
+            SimulationConfigs.createDefaultConfig(),
+            _ -> application);
     for (int index = 0; index < NODE_COUNT; index++) {
       fleet.addNode("");
     }
@@ -79,18 +84,29 @@ final class TestCluster {
     return waitForResult(
         objectId + " answers",
         callback ->
-            gateway.getLoop().runTask(
-                () -> gateway.getCore().getRouter().submitRequest(objectId, request, (outcome, owner) -> callback.accept(new Answer(outcome, owner)))));
+            gateway
+                .getLoop()
+                .runTask(
+                    () ->
+                        gateway
+                            .getCore()
+                            .getRouter()
+                            .submitRequest(
+                                objectId,
+                                request,
+                                (outcome, owner) -> callback.accept(new Answer(outcome, owner)))));
   }
 
   /** Returns the owner, and activates the object with a HEAD request if necessary. */
   SimulatedNode findOwner(ObjectId objectId) {
-    var request = new Invocation.Http(Principal.SYSTEM, "HEAD", "/", "", List.of(), new byte[0], null, null);
+    var request =
+        new Invocation.Http(Principal.SYSTEM, "HEAD", "/", "", List.of(), new byte[0], null, null);
     Answer answer = submitRequest(objectId, request);
     return fleet.getNodes().stream()
         .filter(node -> node.toString().equals(answer.ownerName()))
         .findFirst()
-        .orElseThrow(() -> new IllegalStateException(objectId + " has no owner: " + answer.outcome()));
+        .orElseThrow(
+            () -> new IllegalStateException(objectId + " has no owner: " + answer.outcome()));
   }
 
   /** Kills {@code node}, and starts it again with an empty disk. */

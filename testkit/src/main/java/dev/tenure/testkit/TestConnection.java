@@ -31,14 +31,18 @@ public final class TestConnection implements AutoCloseable {
   private final Map<Long, byte[]> presenceByConnection = new LinkedHashMap<>();
 
   TestConnection(
-      TestCluster cluster, ObjectId objectId, Function<ClientFrame.Hello, Router.SessionRequest> requestFactory) {
+      TestCluster cluster,
+      ObjectId objectId,
+      Function<ClientFrame.Hello, Router.SessionRequest> requestFactory) {
     this.cluster = cluster;
     // Entering through another node lets the socket survive a failover, which runs onResume.
     SimulatedNode owner = cluster.findOwner(objectId);
     var client = new SimulatedClient(cluster.getFleet(), requestFactory, new FrameRecorder());
     client.setNodeFilter(node -> !node.equals(owner));
     session = client.getSession();
-    cluster.waitUntil("the connection is attached", () -> session.isAttached() || session.getTerminalError() != null);
+    cluster.waitUntil(
+        "the connection is attached",
+        () -> session.isAttached() || session.getTerminalError() != null);
     client.setNodeFilter(_ -> true);
     HostError error = session.getTerminalError();
     if (error != null) {
@@ -106,7 +110,8 @@ public final class TestConnection implements AutoCloseable {
         case ServerFrame.Message message -> messages.add(message.payload());
         case ServerFrame.Welcome _ -> presenceByConnection.clear();
         case ServerFrame.Presence presence ->
-            presenceByConnection.compute(presence.connectionId(), (_, _) -> presence.joined() ? presence.info() : null);
+            presenceByConnection.compute(
+                presence.connectionId(), (_, _) -> presence.joined() ? presence.info() : null);
         default -> {}
       }
     }

@@ -60,7 +60,8 @@ public final class TestHost {
   /** The settings and secrets of a {@link TestHost}. */
   public static final class Builder {
     private final Class<?>[] objectClasses;
-    private final Map<String, String> settings = new LinkedHashMap<>(Map.of("tenure.loopback", "true"));
+    private final Map<String, String> settings =
+        new LinkedHashMap<>(Map.of("tenure.loopback", "true"));
     private final Map<String, String> secrets = new LinkedHashMap<>();
 
     private Builder(Class<?>[] objectClasses) {
@@ -79,7 +80,8 @@ public final class TestHost {
 
     public TestHost start() {
       var environment = new HostEnvironment(settings, secrets);
-      return new TestHost(new TestCluster(Application.fromClasses("test", environment, objectClasses)));
+      return new TestHost(
+          new TestCluster(Application.fromClasses("test", environment, objectClasses)));
     }
   }
 }

@@ -61,7 +61,9 @@ public final class TestObject {
       }
       case Outcome.Failed failed -> throw new CallFailedException(failed.error());
       case Outcome.Diverged diverged ->
-          throw createException(ErrorCode.HISTORY_DIVERGED, "the history continues from " + diverged.survivingPosition());
+          throw createException(
+              ErrorCode.HISTORY_DIVERGED,
+              "the history continues from " + diverged.survivingPosition());
     };
   }
 
@@ -70,12 +72,16 @@ public final class TestObject {
     return connect("");
   }
 
-  /** Opens a {@code tenure.v1} connection. {@code target} is a path, a query with its ?, or both. */
+  /**
+   * Opens a {@code tenure.v1} connection. {@code target} is a path, a query with its ?, or both.
+   */
   public TestConnection connect(String target) {
     Request request = Request.of("GET", target, new byte[0]);
     Principal principal = authorize(request, true);
     return new TestConnection(
-        cluster, id, hello -> new Router.SessionRequest(id, principal, request.path(), request.query(), hello));
+        cluster,
+        id,
+        hello -> new Router.SessionRequest(id, principal, request.path(), request.query(), hello));
   }
 
   /**
@@ -88,14 +94,25 @@ public final class TestObject {
 
   private Principal authorize(Request request, boolean isWebSocket) {
     AccessRule rule =
-        cluster.getApplication().findDefinition(id.type())
-            .map(definition -> Objects.requireNonNullElseGet(definition.accessRule(), AccessRule.Public::new))
-            .orElseThrow(() -> createException(ErrorCode.UNKNOWN_TYPE, "the host has no object type " + id.type()));
-    var withoutBody = new Request(request.method(), request.path(), request.query(), request.headers(), new byte[0]);
-    return switch (rule.authorize(new AccessRequest(id, withoutBody, token, isWebSocket, cluster.getTime()))) {
+        cluster
+            .getApplication()
+            .findDefinition(id.type())
+            .map(
+                definition ->
+                    Objects.requireNonNullElseGet(definition.accessRule(), AccessRule.Public::new))
+            .orElseThrow(
+                () ->
+                    createException(
+                        ErrorCode.UNKNOWN_TYPE, "the host has no object type " + id.type()));
+    var withoutBody =
+        new Request(
+            request.method(), request.path(), request.query(), request.headers(), new byte[0]);
+    return switch (rule.authorize(
+        new AccessRequest(id, withoutBody, token, isWebSocket, cluster.getTime()))) {
       case AccessRule.Allowed(Principal principal) -> principal;
       case AccessRule.Denied(boolean isAuthenticated, String reason) ->
-          throw createException(isAuthenticated ? ErrorCode.FORBIDDEN : ErrorCode.UNAUTHORIZED, reason);
+          throw createException(
+              isAuthenticated ? ErrorCode.FORBIDDEN : ErrorCode.UNAUTHORIZED, reason);
     };
   }
 

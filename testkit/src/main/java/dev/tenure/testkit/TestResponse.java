@@ -5,7 +5,8 @@ import dev.tenure.api.Position;
 import java.util.Map;
 
 /** An object's HTTP response, and the position of the write that it made or last saw. */
-public record TestResponse(int status, Map<String, String> headers, byte[] body, Position position) {
+public record TestResponse(
+    int status, Map<String, String> headers, byte[] body, Position position) {
   public String getText() {
     return Codec.STRING.decode(body);
   }

@@ -108,9 +108,12 @@ class TestHostTest {
   @Test
   void reportsAFailedHandlerAndRollsItBack() {
     assertThatThrownBy(() -> recorder.connect().send("not a number"))
-        .isInstanceOfSatisfying(CallFailedException.class, error -> assertThat(error.getCode()).isEqualTo("handler_failed"));
+        .isInstanceOfSatisfying(
+            CallFailedException.class,
+            error -> assertThat(error.getCode()).isEqualTo("handler_failed"));
     assertThat(readEvents()).isEmpty();
-    assertThatThrownBy(() -> host.getObject("other", "a").connect()).hasMessageContaining("unknown_type");
+    assertThatThrownBy(() -> host.getObject("other", "a").connect())
+        .hasMessageContaining("unknown_type");
   }
 
   @Test

@@ -16,10 +16,15 @@ import picocli.CommandLine.Spec;
 public final class InitCommand implements Callable<Integer> {
   @Spec CommandSpec spec;
 
-  @Parameters(paramLabel = "DIRECTORY", description = "A new or empty directory. Its name becomes the artifact id.")
+  @Parameters(
+      paramLabel = "DIRECTORY",
+      description = "A new or empty directory. Its name becomes the artifact id.")
   Path directory;
 
-  @Option(names = "--package", paramLabel = "NAME", description = "The Java package and group id. Default: ${DEFAULT-VALUE}.")
+  @Option(
+      names = "--package",
+      paramLabel = "NAME",
+      description = "The Java package and group id. Default: ${DEFAULT-VALUE}.")
   String packageName = "com.example";
 
   @Override

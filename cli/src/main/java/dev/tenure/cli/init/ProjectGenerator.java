@@ -23,10 +23,17 @@ import javax.lang.model.SourceVersion;
 final class ProjectGenerator {
   private static final Pattern ARTIFACT_ID_PATTERN = Pattern.compile("[A-Za-z0-9][A-Za-z0-9_.-]*");
   private static final List<String> COPIED_ARTIFACTS =
-      List.of("tenure-api", "tenure-testkit", "tenure-simulation", "tenure-core", "tenure-wire", "tenure-client");
+      List.of(
+          "tenure-api",
+          "tenure-testkit",
+          "tenure-simulation",
+          "tenure-core",
+          "tenure-wire",
+          "tenure-client");
 
   /** The test kit's libraries. The template names each one's version as {@code @ARTIFACT@}. */
-  private static final List<String> CENTRAL_ARTIFACTS = List.of("agrona", "jackson-databind", "zstd-jni", "slf4j-api");
+  private static final List<String> CENTRAL_ARTIFACTS =
+      List.of("agrona", "jackson-databind", "zstd-jni", "slf4j-api");
 
   private final Path directory;
   private final String artifactId;
@@ -62,7 +69,8 @@ final class ProjectGenerator {
     writeTemplate("pom.xml", "pom.xml", variables);
     writeTemplate("gitignore", ".gitignore", variables);
     writeTemplate("Counter.java", "src/main/java/" + packagePath + "/Counter.java", variables);
-    writeTemplate("CounterTest.java", "src/test/java/" + packagePath + "/CounterTest.java", variables);
+    writeTemplate(
+        "CounterTest.java", "src/test/java/" + packagePath + "/CounterTest.java", variables);
     Path jarDirectory = Files.createDirectories(directory.resolve("lib"));
     for (var jar : jars.entrySet()) {
       Files.copy(jar.getValue(), jarDirectory.resolve(jar.getKey() + ".jar"));
@@ -71,7 +79,8 @@ final class ProjectGenerator {
 
   private void checkArguments() throws IOException {
     if (!SourceVersion.isName(packageName) || !packageName.matches("[A-Za-z0-9_.]+")) {
-      throw new OperatorException("--package must be an ASCII Java package name, got: " + packageName);
+      throw new OperatorException(
+          "--package must be an ASCII Java package name, got: " + packageName);
     }
     if (!ARTIFACT_ID_PATTERN.matcher(artifactId).matches()) {
       throw new OperatorException(
@@ -102,10 +111,15 @@ final class ProjectGenerator {
     throw new OperatorException("%s has no jar of %s".formatted(libraryDirectory, artifact));
   }
 
-  private void writeTemplate(String templateName, String relativePath, Map<String, String> variables) throws IOException {
+  private void writeTemplate(
+      String templateName, String relativePath, Map<String, String> variables) throws IOException {
     String text;
-    try (InputStream template = ProjectGenerator.class.getResourceAsStream(templateName + ".template")) {
-      text = new String(Objects.requireNonNull(template, templateName).readAllBytes(), StandardCharsets.UTF_8);
+    try (InputStream template =
+        ProjectGenerator.class.getResourceAsStream(templateName + ".template")) {
+      text =
+          new String(
+              Objects.requireNonNull(template, templateName).readAllBytes(),
+              StandardCharsets.UTF_8);
     }
     for (var variable : variables.entrySet()) {
       text = text.replace("@" + variable.getKey() + "@", variable.getValue());

@@ -13,10 +13,15 @@ record JavaSnippet(String code) {
 
   private static final Pattern BLOCK = Pattern.compile("(?ms)^```java\\n(.*?)^```");
   private static final Pattern TYPE_DECLARATION =
-      Pattern.compile("(?m)^(?:(?:public|final|abstract|sealed) )*(?:class|record|interface|enum) (\\w+)");
+      Pattern.compile(
+          "(?m)^(?:(?:public|final|abstract|sealed) )*(?:class|record|interface|enum) (\\w+)");
 
   static List<JavaSnippet> readAll(Path page) throws IOException {
-    return BLOCK.matcher(Files.readString(page)).results().map(match -> new JavaSnippet(match.group(1))).toList();
+    return BLOCK
+        .matcher(Files.readString(page))
+        .results()
+        .map(match -> new JavaSnippet(match.group(1)))
+        .toList();
   }
 
   /** Returns the name of the first type that is declared without indentation. */

@@ -30,13 +30,16 @@ class JavaSnippetsTest {
       import java.net.URI; import java.time.*; import java.util.*; import java.util.concurrent.*;
       import org.junit.jupiter.api.Test;
       """;
-  private static final String FIELDS = "ObjectContext context; Storage storage; Connection connection;";
-  private static final Pattern MEMBER = Pattern.compile("(?m)^(@Override|@Test|public |private |static ).*[({;]|^@Override");
+  private static final String FIELDS =
+      "ObjectContext context; Storage storage; Connection connection;";
+  private static final Pattern MEMBER =
+      Pattern.compile("(?m)^(@Override|@Test|public |private |static ).*[({;]|^@Override");
 
   static List<Path> findPagesWithSnippets() throws IOException {
     var pages = new ArrayList<Path>();
-    try (Stream<Path> files = Files.list(ROOT_DIRECTORY.resolve("docs"))) {
-      for (Path file : Stream.concat(Stream.of(ROOT_DIRECTORY.resolve("README.md")), files).toList()) {
+    try (Stream<Path> rootFiles = Files.list(ROOT_DIRECTORY);
+        Stream<Path> files = Files.list(ROOT_DIRECTORY.resolve("docs"))) {
+      for (Path file : Stream.concat(rootFiles, files).toList()) {
         if (file.toString().endsWith(".md") && !JavaSnippet.readAll(file).isEmpty()) {
           pages.add(file);
         }
@@ -51,11 +54,15 @@ class JavaSnippetsTest {
     var arguments = new ArrayList<>(List.of("-proc:none", "-d", directory.toString()));
     for (JavaSnippet snippet : JavaSnippet.readAll(page)) {
       String name = snippet.findTypeName().orElse("Snippet" + arguments.size());
-      arguments.add(Files.writeString(directory.resolve(name + ".java"), createSource(snippet, name)).toString());
+      arguments.add(
+          Files.writeString(directory.resolve(name + ".java"), createSource(snippet, name))
+              .toString());
     }
     var messages = new ByteArrayOutputStream();
 
-    int exitCode = ToolProvider.getSystemJavaCompiler().run(null, messages, messages, arguments.toArray(String[]::new));
+    int exitCode =
+        ToolProvider.getSystemJavaCompiler()
+            .run(null, messages, messages, arguments.toArray(String[]::new));
 
     assertThat(exitCode).as("%s:%n%s", page, messages.toString(StandardCharsets.UTF_8)).isZero();
   }
@@ -64,12 +71,15 @@ class JavaSnippetsTest {
     if (snippet.code().startsWith("package ")) {
       return snippet.code();
     }
-    String imports = snippet.code().lines().filter(line -> line.startsWith("import ")).collect(joining("\n"));
+    String imports =
+        snippet.code().lines().filter(line -> line.startsWith("import ")).collect(joining("\n"));
     String body = snippet.code().replaceAll("(?m)^import .*$", "");
     if (snippet.findTypeName().isPresent()) {
       return IMPORTS + imports + body;
     }
-    String members = MEMBER.matcher(body).find() ? body : "void run() throws Exception {\n" + body + "}";
-    return "%s%s\nclass %s implements DurableObject { %s\n%s}".formatted(IMPORTS, imports, className, FIELDS, members);
+    String members =
+        MEMBER.matcher(body).find() ? body : "void run() throws Exception {\n" + body + "}";
+    return "%s%s\nclass %s implements DurableObject { %s\n%s}"
+        .formatted(IMPORTS, imports, className, FIELDS, members);
   }
 }

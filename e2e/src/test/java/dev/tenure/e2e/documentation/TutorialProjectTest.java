@@ -21,9 +21,14 @@ class TutorialProjectTest {
   @Test
   void buildsAndRunsTheGeneratedProjectWithTheTutorialsFiles() throws Exception {
     Path project = directory.resolve("tasks");
-    var options = new ClusterOptions(directory.resolve("cluster")).setNodeCount(0).setApplicationJar(project.resolve("target/tasks.jar"));
+    var options =
+        new ClusterOptions(directory.resolve("cluster"))
+            .setNodeCount(0)
+            .setApplicationJar(project.resolve("target/tasks.jar"));
     try (var cluster = LocalCluster.start(options)) {
-      assertThat(cluster.runCommand("init", project.toString(), "--package", "not.a.class").exitCode()).isOne();
+      assertThat(
+              cluster.runCommand("init", project.toString(), "--package", "not.a.class").exitCode())
+          .isOne();
       assertThat(project).doesNotExist();
       assertThat(cluster.runCommand("init", project.toString()).exitCode()).isZero();
       assertThat(cluster.runCommand("init", project.toString()).exitCode()).isOne();
@@ -38,7 +43,8 @@ class TutorialProjectTest {
 
       cluster.createNode();
       cluster.startStoppedNodes();
-      assertThat(cluster.sendRequest("POST", new ObjectId("counter", "visits"), "", "").body()).isEqualTo("1\n");
+      assertThat(cluster.sendRequest("POST", new ObjectId("counter", "visits"), "", "").body())
+          .isEqualTo("1\n");
     }
   }
 
@@ -46,7 +52,9 @@ class TutorialProjectTest {
     for (JavaSnippet snippet : JavaSnippet.readAll(ROOT_DIRECTORY.resolve("docs/tutorial.md"))) {
       String name = snippet.findTypeName().orElseThrow();
       String sourceSet = name.endsWith("Test") ? "test" : "main";
-      Files.writeString(project.resolve("src/%s/java/com/example/%s.java".formatted(sourceSet, name)), snippet.code());
+      Files.writeString(
+          project.resolve("src/%s/java/com/example/%s.java".formatted(sourceSet, name)),
+          snippet.code());
     }
   }
 }

@@ -50,9 +50,13 @@ class ObjectApiTest {
 
   @Test
   void keepsTypedValuesAndHistory() {
-    HttpResponse<String> first = cluster.postCommand("values", "put color red", "Authorization", "Bearer writer");
+    HttpResponse<String> first =
+        cluster.postCommand("values", "put color red", "Authorization", "Bearer writer");
     String position = first.headers().firstValue("Tenure-Position").orElseThrow();
-    Polling.waitUntil("the clock advances", TIMEOUT, () -> Instant.now().minusMillis(1).isAfter(Instant.parse(first.body())));
+    Polling.waitUntil(
+        "the clock advances",
+        TIMEOUT,
+        () -> Instant.now().minusMillis(1).isAfter(Instant.parse(first.body())));
     cluster.runCommand("values", "put-profile profile ada");
     assertThat(cluster.runCommand("values", "get-position color")).isEqualTo(position);
     cluster.runCommand("values", "put color blue");
@@ -65,12 +69,21 @@ class ObjectApiTest {
     assertThat(cluster.runCommand("values", "list-writes")).isEqualTo(position + " writer");
     assertThat(cluster.runCommand("values", "get-setting greeting")).isEqualTo("hello");
     assertThat(cluster.runCommand("values", "get-secret API_KEY")).isEqualTo("hidden-value");
-    assertThat(cluster.postCommand("values", "put a b", "Authorization", "Bearer stranger").statusCode()).isEqualTo(403);
+    assertThat(
+            cluster
+                .postCommand("values", "put a b", "Authorization", "Bearer stranger")
+                .statusCode())
+        .isEqualTo(403);
   }
 
   @Test
   void copiesAndDeletesObjects() {
-    String position = cluster.postCommand("original", "put color red").headers().firstValue("Tenure-Position").orElseThrow();
+    String position =
+        cluster
+            .postCommand("original", "put color red")
+            .headers()
+            .firstValue("Tenure-Position")
+            .orElseThrow();
     assertThat(cluster.runCommand("copy", "copy original")).isEqualTo(position);
     cluster.runCommand("original", "delete-object");
 
@@ -78,7 +91,8 @@ class ObjectApiTest {
 
     assertThat(cluster.readKey("copy", "color")).isEqualTo("red");
     assertThat(cluster.readKey("original", "color")).isEmpty();
-    assertThat(cluster.postCommand("original", "read-at-position color " + position).body()).isNotEqualTo("red");
+    assertThat(cluster.postCommand("original", "read-at-position color " + position).body())
+        .isNotEqualTo("red");
   }
 
   @Test
@@ -101,13 +115,15 @@ class ObjectApiTest {
     cluster.waitUntilKeyEquals("woken", "inbox", "alarm;");
     cluster.waitUntilKeyEquals("sender", "tasks", "done;");
     assertThat(cluster.readKey("sender", "alarms")).isEqualTo("woken;");
-    assertThat(cluster.runCommand("sender", "call receiver ping")).isEqualTo("probe/sender sent ping");
+    assertThat(cluster.runCommand("sender", "call receiver ping"))
+        .isEqualTo("probe/sender sent ping");
   }
 
   @Test
   void resumesConnectionsWithTheirTagsAttachmentsAndPresence() throws Exception {
     LocalNode owner = cluster.nodes.findOwner(toProbeId("room"));
-    List<URI> gatewayUrls = cluster.nodes.getNodeUrls().stream().filter(url -> !url.equals(owner.getUrl())).toList();
+    List<URI> gatewayUrls =
+        cluster.nodes.getNodeUrls().stream().filter(url -> !url.equals(owner.getUrl())).toList();
     var redEvents = new RecordingListener();
     var blueEvents = new RecordingListener();
     try (var client = TenureClient.builder(gatewayUrls).setTokenSupplier(() -> "member").build()) {
@@ -133,7 +149,8 @@ class ObjectApiTest {
 
   @Test
   void confinesAFailingHandlerToItsObject() {
-    assertThat(cluster.postCommand("failing", "throw victim rolled-back").body()).contains("handler_failed", "probe/failing");
+    assertThat(cluster.postCommand("failing", "throw victim rolled-back").body())
+        .contains("handler_failed", "probe/failing");
     assertThat(cluster.postCommand("failing", "put-oversized big").body()).contains("too_large");
     cluster.runCommand("failing", "send victim committed");
     cluster.waitUntilKeyEquals("victim", "inbox", "committed;");
@@ -190,7 +207,10 @@ class ObjectApiTest {
     }
 
     void waitUntilReceived(String... expected) {
-      Polling.waitUntil("the events include " + List.of(expected), TIMEOUT, () -> events.containsAll(List.of(expected)));
+      Polling.waitUntil(
+          "the events include " + List.of(expected),
+          TIMEOUT,
+          () -> events.containsAll(List.of(expected)));
     }
   }
 }

@@ -3,6 +3,9 @@ package dev.tenure.e2e.objectapi;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tenure.api.ObjectId;
+import dev.tenure.e2e.objectapi.application.Probe;
+import dev.tenure.e2e.objectapi.application.ProbeAccess;
+import dev.tenure.e2e.objectapi.application.ProbeTasks;
 import dev.tenure.harness.cluster.ClusterOptions;
 import dev.tenure.harness.cluster.LocalCluster;
 import dev.tenure.harness.cluster.LocalNode;
@@ -16,9 +19,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.zip.ZipEntry;
 import java.util.zip.ZipOutputStream;
-import dev.tenure.e2e.objectapi.application.Probe;
-import dev.tenure.e2e.objectapi.application.ProbeAccess;
-import dev.tenure.e2e.objectapi.application.ProbeTasks;
 
 /** Three node processes that host {@code Probe}, with shorthands for its commands. */
 final class ProbeCluster implements AutoCloseable {

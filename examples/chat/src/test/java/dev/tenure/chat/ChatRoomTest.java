@@ -38,7 +38,11 @@ class ChatRoomTest {
     author.send("new");
 
     host.advanceTime(ChatRoom.POST_LIFETIME.minusMinutes(5));
-    assertThat(author.readMirror("post/").values()).map(Codec.STRING::decode).singleElement().asString().contains("new");
+    assertThat(author.readMirror("post/").values())
+        .map(Codec.STRING::decode)
+        .singleElement()
+        .asString()
+        .contains("new");
     host.advanceTime(Duration.ofMinutes(10));
     assertThat(author.readMirror("post/")).isEmpty();
   }

@@ -24,7 +24,8 @@ class BoardTest {
 
     assertThat(board.sendRequest("GET", "/shapes/%22a%2F").status()).isEqualTo(404);
     assertThat(board.sendRequest("GET", "/shapes").getText()).isEqualTo("{}");
-    assertThat(board.sendRequest("GET", "/shapes?at=" + sequence).getText()).isEqualTo("{\"\\\"a/\":\"b25l\"}");
+    assertThat(board.sendRequest("GET", "/shapes?at=" + sequence).getText())
+        .isEqualTo("{\"\\\"a/\":\"b25l\"}");
   }
 
   @Test
@@ -34,8 +35,10 @@ class BoardTest {
     connection.send(encodeCommand(Command.APPEND_TO_SHAPE, "3"));
     board.sendRequest("POST", "/counters/x");
 
-    assertThat(connection.send(encodeCommand(Command.INCREMENT_COUNTER, "")).getText()).isEqualTo("2");
-    assertThat(connection.query(encodeCommand(Command.GET_SHAPE, "")).payload()).containsExactly(1, '1', '2', '3');
+    assertThat(connection.send(encodeCommand(Command.INCREMENT_COUNTER, "")).getText())
+        .isEqualTo("2");
+    assertThat(connection.query(encodeCommand(Command.GET_SHAPE, "")).payload())
+        .containsExactly(1, '1', '2', '3');
     assertThat(connection.readMirror("shape/")).containsOnlyKeys("shape/x");
     connection.send(encodeCommand(Command.DELETE_SHAPE, ""));
     assertThat(connection.query(encodeCommand(Command.GET_SHAPE, "")).payload()).containsExactly(0);
@@ -45,15 +48,18 @@ class BoardTest {
   @ValueSource(strings = {"", "01", "0100", "010278", "0101ff", "050178", "ff0178"})
   void refusesAMalformedWrite(String payloadHex) {
     TestConnection connection = board.connect();
-    assertThatThrownBy(() -> connection.send(HexFormat.of().parseHex(payloadHex))).hasMessageContaining("bad_request");
+    assertThatThrownBy(() -> connection.send(HexFormat.of().parseHex(payloadHex)))
+        .hasMessageContaining("bad_request");
     assertThat(connection.readMirror("shape/")).isEmpty();
   }
 
   @Test
   void admitsNobodyBeyondLoopbackUnlessConfigured() {
     var builder = TestHost.builder(Board.class).setSetting("tenure.loopback", "false");
-    assertThatThrownBy(() -> builder.start().getObject("board", "a").connect()).hasMessageContaining("WHITEBOARD_KEY");
-    TestObject publicBoard = builder.setSetting("whiteboard.access", "public").start().getObject("board", "a");
+    assertThatThrownBy(() -> builder.start().getObject("board", "a").connect())
+        .hasMessageContaining("WHITEBOARD_KEY");
+    TestObject publicBoard =
+        builder.setSetting("whiteboard.access", "public").start().getObject("board", "a");
     assertThat(publicBoard.sendRequest("GET", "/counters/x").getText()).isEqualTo("0");
   }
 

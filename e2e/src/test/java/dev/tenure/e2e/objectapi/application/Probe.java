@@ -40,18 +40,31 @@ public abstract class Probe implements DurableObject {
     String[] words = splitCommand(request.body());
     return switch (words[0]) {
       case "call" ->
-          context.call(toProbeId(words[1]), encode(words[2])).respondWith(reply -> Response.bytes(200, reply));
+          context
+              .call(toProbeId(words[1]), encode(words[2]))
+              .respondWith(reply -> Response.bytes(200, reply));
       case "copy" ->
-          context.copyFrom(toProbeId(words[1])).respondWith(position -> Response.text(200, position.toString()));
+          context
+              .copyFrom(toProbeId(words[1]))
+              .respondWith(position -> Response.text(200, position.toString()));
       case "read-at-position" ->
-          context.getHistory().readStateAt(Position.parse(words[2]))
+          context
+              .getHistory()
+              .readStateAt(Position.parse(words[2]))
               .respondWith(state -> Response.text(200, readText(state.storage(), words[1])));
       case "read-at-time" ->
-          context.getHistory().readStateAt(Instant.parse(words[2]))
+          context
+              .getHistory()
+              .readStateAt(Instant.parse(words[2]))
               .respondWith(state -> Response.text(200, readText(state.storage(), words[1])));
       case "list-writes" ->
-          context.getHistory().readWrites(0, 1).respondWith(
-                  writes -> Response.text(200, writes.getFirst().position() + " " + writes.getFirst().principal()));
+          context
+              .getHistory()
+              .readWrites(0, 1)
+              .respondWith(
+                  writes ->
+                      Response.text(
+                          200, writes.getFirst().position() + " " + writes.getFirst().principal()));
       default -> Response.text(200, runCommand(words[0], words[1], words[2]));
     };
   }
@@ -121,7 +134,8 @@ public abstract class Probe implements DurableObject {
       case "put" -> storage.put(key, value, Codec.STRING);
       case "put-profile" -> storage.put(key, new Profile(value, 7), profileCodec);
       case "put-oversized" -> storage.put(key, new byte[9 << 20]);
-      case "set-alarm" -> context.setAlarm(key, context.getTime().plusMillis(Long.parseLong(value)));
+      case "set-alarm" ->
+          context.setAlarm(key, context.getTime().plusMillis(Long.parseLong(value)));
       case "delete-alarm" -> context.deleteAlarm(key);
       case "send" -> context.send(toProbeId(key), encode(value));
       case "start-task" -> context.startTask(key, encode(value));

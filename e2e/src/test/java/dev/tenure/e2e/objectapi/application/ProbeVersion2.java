@@ -4,7 +4,11 @@ import dev.tenure.api.ObjectContext;
 import dev.tenure.api.ObjectType;
 
 /** A later deployment of {@link Probe}, which records its migration. */
-@ObjectType(value = "probe", schemaVersion = 2, access = ProbeAccess.class, tasks = ProbeTasks.class)
+@ObjectType(
+    value = "probe",
+    schemaVersion = 2,
+    access = ProbeAccess.class,
+    tasks = ProbeTasks.class)
 public final class ProbeVersion2 extends Probe {
   public ProbeVersion2(ObjectContext context) {
     super(context);
