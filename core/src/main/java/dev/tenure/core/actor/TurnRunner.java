@@ -164,7 +164,7 @@ final class TurnRunner {
         && runsOnDeactivate
         && host.isActive()
         && dropped.prepareDeactivation(host.getScheduler().getWallMillis())) {
-      host.getScheduler().submitTurn(new DeactivationTurn(dropped));
+      host.getScheduler().submitTurn(new DeactivationTurn(host, dropped));
     }
   }
 
@@ -234,16 +234,5 @@ final class TurnRunner {
       tasks.forEach(Runnable::run);
     }
     requestTurn();
-  }
-
-  /** Runs {@code onDeactivate}. Its runtime has a private state, and its output is dropped. */
-  private record DeactivationTurn(ObjectRuntime runtime) implements Turn {
-    @Override
-    public void run() {
-      runtime.invokeAndCommit("onDeactivate", Principal.SYSTEM, true, DurableObject::onDeactivate);
-    }
-
-    @Override
-    public void complete() {}
   }
 }

@@ -1,0 +1,163 @@
+package dev.tenure.simulation.actor;
+
+import dev.tenure.api.Codec;
+import dev.tenure.api.DurableObject;
+import dev.tenure.api.ObjectContext;
+import dev.tenure.api.ObjectId;
+import dev.tenure.api.Position;
+import dev.tenure.api.Principal;
+import dev.tenure.core.CoreConfig;
+import dev.tenure.core.actor.ActorConfig;
+import dev.tenure.core.actor.Application;
+import dev.tenure.core.actor.ObjectDefinition;
+import dev.tenure.core.endpoint.Invocation;
+import dev.tenure.core.endpoint.Outcome;
+import dev.tenure.simulation.fleet.Fleet;
+import dev.tenure.simulation.fleet.SimulatedNode;
+import dev.tenure.simulation.fleet.SimulationConfigs;
+import dev.tenure.simulation.port.BucketStore;
+import dev.tenure.simulation.port.World;
+import dev.tenure.wire.ClientFrame;
+import dev.tenure.wire.HostError;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.BooleanSupplier;
+import java.util.function.Function;
+
+/** A simulated fleet that hosts one type, {@code test}, with the steps of the API's scenarios. */
+final class ObjectFleet {
+  static final ObjectId FIRST = new ObjectId("test", "first");
+  static final ObjectId SECOND = new ObjectId("test", "second");
+
+  private static final Duration TIMEOUT = Duration.ofMinutes(15);
+
+  final World world;
+  final Fleet fleet;
+  private int keyCount;
+
+  /** An HTTP answer or a host error. The body of an error is its code and its message. */
+  record Answer(int status, String body, Position position) {}
+
+  ObjectFleet(long seed, ActorConfig config, ObjectDefinition definition) {
+    CoreConfig base = SimulationConfigs.createDefaultConfig();
+    world = new World(seed, Boolean.getBoolean("tenure.simulation.trace") ? System.out : null);
+    fleet =
+        new Fleet(
+            world,
+            new BucketStore(world),
+            new CoreConfig(base.cluster(), base.activation(), config, base.routing()),
+            _ -> Application.of(definition));
+    for (int index = 0; index < 3; index++) {
+      fleet.addNode("zone-" + index);
+    }
+    fleet.runUntilSettled(TIMEOUT);
+  }
+
+  static ObjectFleet start(Function<ObjectContext, DurableObject> factory) {
+    return new ObjectFleet(1, ActorConfig.createDefault(), ObjectDefinition.of("test", factory));
+  }
+
+  static byte[] toBytes(String text) {
+    return Codec.STRING.encode(text);
+  }
+
+  static String toText(byte[] bytes) {
+    return Codec.STRING.decode(bytes);
+  }
+
+  Answer get(ObjectId objectId, String path) {
+    return request(objectId, "GET", path, null, null);
+  }
+
+  /** Runs a command once, under a new idempotency key. */
+  Answer post(ObjectId objectId, String command) {
+    return request(objectId, "POST", command, "key-" + keyCount++, null);
+  }
+
+  /** Sends a request whose body is {@code command}, again as long as the node is at fault. */
+  Answer request(
+      ObjectId objectId, String method, String command, String key, Position lastPosition) {
+    for (int attempt = 0; ; attempt++) {
+      List<Answer> answers = submit(objectId, method, command, key, lastPosition);
+      waitUntil("the request is answered", () -> !answers.isEmpty());
+      Answer answer = answers.getFirst();
+      if (answer.status() < 503 || answer.body().startsWith("quarantined") || attempt == 20) {
+        return answer;
+      }
+      runFor(Duration.ofMillis(200));
+    }
+  }
+
+  /** Sends one request, and returns the list that its answer will be added to. */
+  List<Answer> submit(
+      ObjectId objectId, String method, String command, String key, Position lastPosition) {
+    waitUntil("a node is ready", () -> !fleet.getReadyNodes().isEmpty());
+    var answers = new ArrayList<Answer>();
+    var http =
+        new Invocation.Http(
+            Principal.named("user"), method, "/", "", List.of(), toBytes(command), key, lastPosition);
+    world.drawElement(fleet.getReadyNodes()).submitRequest(objectId, http, outcome -> answers.add(toAnswer(outcome)));
+    return answers;
+  }
+
+  /** Connects through a node that does not own {@code objectId}, and so outlives its owner. */
+  TestSocket connect(ObjectId objectId, ClientFrame.Hello hello) {
+    SimulatedNode owner = findOwner(objectId);
+    SimulatedNode gateway = fleet.getReadyNodes().stream().filter(node -> !node.equals(owner)).findFirst().orElseThrow();
+    return new TestSocket(this, gateway, objectId, hello);
+  }
+
+  TestSocket connect(ObjectId objectId, String clientId) {
+    return connect(objectId, new ClientFrame.Hello(clientId, "", Position.START, 0, 0, List.of()));
+  }
+
+  SimulatedNode findOwner(ObjectId objectId) {
+    if (findResidentOwner(objectId).isEmpty()) {
+      get(objectId, "get");
+    }
+    return findResidentOwner(objectId).orElseThrow();
+  }
+
+  Optional<SimulatedNode> findResidentOwner(ObjectId objectId) {
+    return fleet.getReadyNodes().stream()
+        .filter(node -> node.getCore().getObjectHost().findResident(objectId) != null)
+        .findFirst();
+  }
+
+  /** Kills the owner, and waits until a new process on its disk is part of the fleet. */
+  void restartOwner(ObjectId objectId) {
+    SimulatedNode owner = findOwner(objectId);
+    owner.kill();
+    runFor(Duration.ofSeconds(2));
+    owner.start();
+    waitUntilSettled();
+  }
+
+  long getEventCount(String eventName) {
+    return world.getEventCounts().getOrDefault(eventName, 0L);
+  }
+
+  void waitUntilSettled() {
+    fleet.runUntilSettled(TIMEOUT);
+  }
+
+  void waitUntil(String description, BooleanSupplier condition) {
+    fleet.runUntil(description, condition, TIMEOUT);
+  }
+
+  void runFor(Duration duration) {
+    fleet.runFor(duration);
+  }
+
+  private static Answer toAnswer(Outcome.Final outcome) {
+    return switch (outcome) {
+      case Outcome.Answered answered ->
+          new Answer(answered.status(), toText(answered.body()), answered.position());
+      case Outcome.Failed(HostError error, Position position) ->
+          new Answer(error.getHttpStatus(), error.code() + ": " + error.message(), position);
+      case Outcome.Diverged(Position surviving) -> new Answer(409, "history_diverged", surviving);
+    };
+  }
+}

@@ -1,0 +1,107 @@
+package dev.tenure.simulation.actor;
+
+import dev.tenure.api.Connection;
+import dev.tenure.api.Position;
+import dev.tenure.wire.ChangeOperation;
+import dev.tenure.wire.ClientFrame;
+import dev.tenure.wire.ServerFrame;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+import static dev.tenure.simulation.actor.ObjectFleet.FIRST;
+import static org.assertj.core.api.Assertions.assertThat;
+
+/** How a subscription starts, resumes (R15) and treats a slow reader. */
+class SubscriptionTest {
+  private final ObjectFleet fleet =
+      ObjectFleet.start(
+          context ->
+              new ScriptedObject(context) {
+                @Override
+                public void onOpen(Connection connection) {
+                  connection.subscribe("s/");
+                }
+              });
+
+  @Test
+  void restrictsChangesToThePrefix() {
+    TestSocket socket = fleet.connect(FIRST, "client");
+    socket.send("put other 1");
+    socket.send("put other 2;put s/a 1");
+    socket.send("clear");
+
+    List<ServerFrame.Change> changes = socket.getFrames(ServerFrame.Change.class);
+    assertThat(changes).hasSize(2);
+    assertThat(changes.getFirst().operations()).hasSize(1);
+    assertThat(changes.getLast().operations()).containsExactly(new ChangeOperation.DeleteRange("s/", "s0"));
+  }
+
+  @Test
+  void resumesByChangesIfTheyAreShorterThanTheState() {
+    fleet.post(FIRST, "fill s/large 500000");
+    Position mirrored = fleet.post(FIRST, "put s/a 1").position();
+    Position missed = fleet.post(FIRST, "append s/a 2").position();
+
+    TestSocket socket = resume(mirrored);
+
+    assertThat(socket.getFrames(ServerFrame.State.class)).isEmpty();
+    assertThat(socket.getFrames(ServerFrame.Change.class)).extracting(ServerFrame.Change::position).containsExactly(missed);
+  }
+
+  @Test
+  void resumesByStateIfItIsShorterThanTheChanges() {
+    Position mirrored = fleet.post(FIRST, "put s/a 1").position();
+    for (int count = 0; count < 20; count++) {
+      fleet.post(FIRST, "fill s/a 1000");
+    }
+
+    TestSocket socket = resume(mirrored);
+
+    assertThat(socket.getFrames(ServerFrame.Change.class)).isEmpty();
+    assertThat(socket.getFrames(ServerFrame.State.class)).hasSize(1);
+  }
+
+  @Test
+  void streamsALargeStateAtTheReadersPaceAndThenTheChangesSince() {
+    for (int index = 0; index < 30; index++) {
+      fleet.post(FIRST, "fill s/" + index + " 500000");
+    }
+    TestSocket socket = fleet.connect(FIRST, "client");
+    socket.setClientReading(false);
+    socket.waitFor(ServerFrame.State.class);
+    Position later = fleet.post(FIRST, "put s/9 changed").position();
+    fleet.runFor(Duration.ofSeconds(1));
+    assertThat(socket.getFrames(ServerFrame.State.class)).hasSizeLessThan(15);
+
+    socket.setClientReading(true);
+
+    assertThat(socket.waitFor(ServerFrame.Change.class).position()).isEqualTo(later);
+    assertThat(socket.getFrames(ServerFrame.State.class).stream().flatMap(state -> state.entries().stream()))
+        .hasSize(30)
+        .allMatch(entry -> entry.value().length == 500_000);
+    assertThat(socket.frames.get(socket.frames.size() - 2)).isInstanceOf(ServerFrame.Synced.class);
+  }
+
+  @Test
+  void dropsASlowReaderAndNoOneElse() {
+    TestSocket slow = fleet.connect(FIRST, "slow");
+    TestSocket writer = fleet.connect(FIRST, "writer");
+    slow.waitFor(ServerFrame.Synced.class);
+    slow.setClientReading(false);
+
+    for (int count = 0; count < 24; count++) {
+      assertThat(writer.send("fill s/a 1000000")).isInstanceOf(ServerFrame.Confirm.class);
+    }
+
+    assertThat(slow.waitFor(ServerFrame.Close.class).error().code()).isEqualTo("slow_reader");
+    assertThat(writer.getFrames(ServerFrame.Change.class)).hasSize(24);
+  }
+
+  private TestSocket resume(Position position) {
+    var mirrors = List.of(new ClientFrame.Mirror("s/", position));
+    TestSocket socket = fleet.connect(FIRST, new ClientFrame.Hello("client", "", position, 0, 0, mirrors));
+    socket.waitFor(ServerFrame.Synced.class);
+    return socket;
+  }
+}

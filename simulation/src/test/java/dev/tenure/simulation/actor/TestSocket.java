@@ -1,0 +1,122 @@
+package dev.tenure.simulation.actor;
+
+import dev.tenure.api.ObjectId;
+import dev.tenure.api.Principal;
+import dev.tenure.core.endpoint.PlainMessage;
+import dev.tenure.core.routing.ClientSession;
+import dev.tenure.core.routing.ClientSocket;
+import dev.tenure.core.routing.EncodedFrame;
+import dev.tenure.core.routing.Router;
+import dev.tenure.simulation.fleet.SimulatedNode;
+import dev.tenure.simulation.port.SimulatedProcess;
+import dev.tenure.wire.ClientFrame;
+import dev.tenure.wire.ServerFrame;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Predicate;
+
+/** A WebSocket without a client library, which records every frame that it receives. */
+final class TestSocket implements ClientSocket {
+  final List<ServerFrame> frames = new ArrayList<>();
+  final List<String> plainMessages = new ArrayList<>();
+  int closeCode;
+
+  private final ObjectFleet fleet;
+  private final SimulatedProcess loop;
+  private ClientSession session;
+  private long nextNumber;
+  private boolean isReading = true;
+  private long unreadBytes;
+
+  /** Opens a plain socket if {@code hello} is null. */
+  TestSocket(ObjectFleet fleet, SimulatedNode gateway, ObjectId objectId, ClientFrame.Hello hello) {
+    this.fleet = fleet;
+    this.loop = gateway.getLoop();
+    this.nextNumber = hello == null ? 1 : hello.confirmedThrough() + 1;
+    var request = new Router.SessionRequest(objectId, Principal.named("user"), "", "", hello);
+    loop.runTask(() -> session = gateway.getCore().getRouter().openSession(request, this));
+  }
+
+  void write(ClientFrame frame) {
+    loop.runTask(() -> session.handleFrame(frame));
+  }
+
+  void writePlain(String text) {
+    loop.runTask(() -> session.handlePlainMessage(new PlainMessage(ObjectFleet.toBytes(text), true)));
+  }
+
+  /** Sends {@code command} as the next Send without waiting, and returns its number. */
+  long startSend(String command) {
+    write(new ClientFrame.Send(nextNumber, 0, ObjectFleet.toBytes(command)));
+    return nextNumber++;
+  }
+
+  /** Sends {@code command}, and returns its Confirm or Reject. */
+  ServerFrame send(String command) {
+    return waitForAnswer(startSend(command));
+  }
+
+  ServerFrame waitForAnswer(long number) {
+    return waitFor(
+        ServerFrame.class,
+        frame ->
+            (frame instanceof ServerFrame.Confirm confirm && confirm.number() == number)
+                || (frame instanceof ServerFrame.Reject reject && reject.number() == number));
+  }
+
+  <T extends ServerFrame> T waitFor(Class<T> type) {
+    return waitFor(type, _ -> true);
+  }
+
+  <T extends ServerFrame> T waitFor(Class<T> type, Predicate<T> filter) {
+    fleet.waitUntil("a " + type.getSimpleName() + " arrives", () -> getFrames(type).stream().anyMatch(filter));
+    return getFrames(type).stream().filter(filter).findFirst().orElseThrow();
+  }
+
+  <T extends ServerFrame> List<T> getFrames(Class<T> type) {
+    return frames.stream().filter(type::isInstance).map(type::cast).toList();
+  }
+
+  List<String> getMessages() {
+    return getFrames(ServerFrame.Message.class).stream().map(frame -> ObjectFleet.toText(frame.payload())).toList();
+  }
+
+  /** Stops or resumes taking bytes off the socket, as a slow client does. */
+  void setClientReading(boolean reading) {
+    isReading = reading;
+    reportBytes(0);
+  }
+
+  void disconnect() {
+    loop.runTask(() -> session.handleClosed());
+  }
+
+  @Override
+  public void sendFrame(EncodedFrame frame) {
+    frames.add(frame.decode());
+    reportBytes(frame.length());
+  }
+
+  @Override
+  public void sendPlainMessage(PlainMessage message) {
+    plainMessages.add(ObjectFleet.toText(message.payload()));
+    reportBytes(message.payload().length);
+  }
+
+  @Override
+  public void setReading(boolean reading) {}
+
+  @Override
+  public void close(int statusCode, String reason) {
+    closeCode = statusCode;
+  }
+
+  private void reportBytes(long byteCount) {
+    unreadBytes += byteCount;
+    if (isReading) {
+      long readBytes = unreadBytes;
+      unreadBytes = 0;
+      loop.post(0, () -> session.handleBytesWritten(readBytes));
+    }
+  }
+}

@@ -1,0 +1,166 @@
+package dev.tenure.simulation.actor;
+
+import dev.tenure.api.Position;
+import dev.tenure.core.actor.ActorConfig;
+import dev.tenure.core.actor.ObjectDefinition;
+import dev.tenure.simulation.fleet.SimulatedNode;
+import dev.tenure.simulation.port.BucketFaults;
+import dev.tenure.wire.ClientFrame;
+import dev.tenure.wire.HostError;
+import dev.tenure.wire.ServerFrame;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+import static dev.tenure.simulation.actor.ObjectFleet.FIRST;
+import static dev.tenure.simulation.actor.ObjectFleet.SECOND;
+import static dev.tenure.simulation.actor.ObjectFleet.toBytes;
+import static dev.tenure.simulation.actor.ObjectFleet.toText;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tenure.simulation.actor.ObjectFleet.Answer;
+
+/** Rollback, limits, deduplication (R16) and divergence (R15). */
+class TransactionTest {
+  private final ObjectFleet fleet = ObjectFleet.start(ScriptedObject::new);
+
+  @Test
+  void rollsBackWritesAndOutputAndDiscardsTheInstanceWhenAHandlerThrows() {
+    TestSocket socket = fleet.connect(FIRST, "client");
+    socket.send("put a 1;count-in-field");
+
+    for (String failure : List.of("throw", "error")) {
+      var reject = (ServerFrame.Reject) socket.send("put a 2;tag t;broadcast lost;close;" + failure);
+      assertThat(reject.code()).isEqualTo("handler_failed");
+      assertThat(reject.message()).contains("onMessage of test/first").doesNotContain("secret");
+    }
+
+    assertThat(getReply(socket.send("count-in-field"))).isEqualTo("1");
+    assertThat(getReply(socket.send("describe-connection"))).isEqualTo("[]");
+    assertThat(fleet.get(FIRST, "get").body()).isEqualTo("a=1");
+    assertThat(socket.getMessages()).isEmpty();
+  }
+
+  @Test
+  void refusesWritesInReadOnlyHandlers() {
+    TestSocket socket = fleet.connect(FIRST, "client");
+    socket.write(new ClientFrame.Query(7, toBytes("put a 1")));
+
+    assertThat(socket.waitFor(ServerFrame.QueryError.class).id()).isEqualTo(7);
+    assertThat(fleet.get(FIRST, "put a 1").status()).isEqualTo(500);
+    assertThat(fleet.get(FIRST, "get")).isEqualTo(new Answer(200, "", Position.START));
+  }
+
+  @Test
+  void refusesOversizedKeysValuesAndTransactions() {
+    for (String script :
+        List.of("put " + "é".repeat(513) + " 1", "fill a 8388609", "fill a 7000000;fill b 7000000")) {
+      assertThat(fleet.post(FIRST, script).body()).startsWith("too_large: test/first");
+    }
+    assertThat(fleet.get(FIRST, "get").body()).isEmpty();
+  }
+
+  @Test
+  void refusesGrowthBeyondTheStateLimitAndStillAllowsShrinking() {
+    var config = ActorConfig.create(10_000, Duration.ofSeconds(10));
+    var small = new ObjectFleet(1, config, ObjectDefinition.of("test", ScriptedObject::new));
+    small.post(FIRST, "fill a 9000");
+
+    assertThat(small.post(FIRST, "fill b 2000").body()).startsWith("limit_exceeded: test/first");
+    assertThat(small.post(SECOND, "fill b 2000").status()).isEqualTo(200);
+    assertThat(small.post(FIRST, "fill a 7000;fill b 2000").status()).isEqualTo(200);
+  }
+
+  @Test
+  void repeatsTheFirstAnswerToAnIdempotencyKeyAfterFailover() {
+    Answer applied = fleet.request(FIRST, "POST", "append a x;get", "one", null);
+    Answer refused = fleet.request(FIRST, "POST", "refuse", "two", null);
+    fleet.restartOwner(FIRST);
+
+    assertThat(refused.status()).isEqualTo(418);
+    assertThat(refused.body()).contains("\"teapot\"", "no coffee");
+    assertThat(fleet.request(FIRST, "POST", "append a x;get", "one", null)).isEqualTo(applied);
+    assertThat(fleet.request(FIRST, "POST", "append a y", "two", null)).isEqualTo(refused);
+    assertThat(fleet.get(FIRST, "get").body()).isEqualTo("a=x");
+  }
+
+  @Test
+  void repeatsTheOutcomesOfResentMessagesAfterFailover() {
+    TestSocket first = fleet.connect(FIRST, "client");
+    var confirm = (ServerFrame.Confirm) first.send("append a x;get");
+    ServerFrame reject = first.send("refuse");
+    fleet.restartOwner(FIRST);
+
+    TestSocket second = fleet.connect(FIRST, "client");
+    assertThat(second.send("append a x;get")).usingRecursiveComparison().isEqualTo(confirm);
+    assertThat(second.send("refuse")).isEqualTo(reject);
+    assertThat(getReply(second.send("get"))).isEqualTo("a=x");
+  }
+
+  @Test
+  void asksForAResendInsteadOfApplyingAMessageAfterAGap() {
+    TestSocket socket = fleet.connect(FIRST, "client");
+    socket.send("append a 1");
+    fleet.restartOwner(FIRST);
+    var hello = new ClientFrame.Hello("client", "", Position.START, 0, 0, List.of());
+    TestSocket next = fleet.connect(FIRST, hello);
+    next.write(new ClientFrame.Send(3, 0, toBytes("append a 3")));
+
+    fleet.waitUntil("the gap is reported", () -> next.closeCode != 0 || !next.getFrames(ServerFrame.Retry.class).isEmpty());
+    assertThat(fleet.get(FIRST, "get").body()).isEqualTo("a=1");
+  }
+
+  @Test
+  void answersUnknownToAResendThatMayHaveOutlivedItsDeduplicationState() {
+    long ageMillis = Duration.ofHours(13).toMillis();
+    TestSocket socket =
+        fleet.connect(FIRST, new ClientFrame.Hello("old", "", Position.START, 0, ageMillis, List.of()));
+    socket.startSend("put a 1");
+
+    HostError error = socket.waitFor(ServerFrame.Close.class).error();
+    assertThat(error.code()).isEqualTo("deduplication_expired");
+    assertThat(error.outcome().getWireName()).isEqualTo("unknown");
+    assertThat(fleet.get(FIRST, "get").body()).isEmpty();
+  }
+
+  @Test
+  void runsNothingForAClientWhosePositionIsNotInTheHistory() {
+    Position written = fleet.post(FIRST, "put a 1").position();
+    var lost = new Position(written.epoch(), written.sequence() + 1);
+    TestSocket socket = fleet.connect(FIRST, new ClientFrame.Hello("client", "", lost, 0, 0, List.of()));
+    socket.startSend("put a 2");
+
+    assertThat(socket.waitFor(ServerFrame.Diverged.class).survivingPosition()).isEqualTo(written);
+    assertThat(fleet.request(FIRST, "POST", "put a 3", null, lost))
+        .isEqualTo(new Answer(409, "history_diverged", written));
+    assertThat(fleet.request(FIRST, "GET", "get", null, written).body()).isEqualTo("a=1");
+  }
+
+  @Test
+  void holdsAllOutputWhileNeitherAFollowerNorTheBucketAnswers() {
+    fleet.post(FIRST, "put a 1");
+    SimulatedNode owner = fleet.findOwner(FIRST);
+    var socket = new TestSocket(fleet, owner, FIRST, new ClientFrame.Hello("c", "", Position.START, 0, 0, List.of()));
+    socket.send("subscribe a");
+    socket.frames.clear();
+    owner.getBucketFaults().outage = BucketFaults.Outage.ERROR;
+    List<Runnable> resumers =
+        fleet.fleet.getNodes().stream().filter(node -> !node.equals(owner)).map(node -> node.suspend(false)).toList();
+
+    socket.write(new ClientFrame.Query(1, toBytes("get")));
+    fleet.runFor(Duration.ofMillis(100));
+    long number = socket.startSend("put a 2;broadcast hello");
+    fleet.runFor(Duration.ofMillis(500));
+    assertThat(socket.frames).isEmpty();
+
+    resumers.forEach(Runnable::run);
+    socket.waitForAnswer(number);
+    assertThat(socket.frames)
+        .extracting(frame -> frame.getClass().getSimpleName())
+        .containsExactly("Answer", "Change", "Message", "Confirm");
+  }
+
+  private static String getReply(ServerFrame frame) {
+    return toText(((ServerFrame.Confirm) frame).reply());
+  }
+}
