@@ -11,7 +11,8 @@ import net.jqwik.api.Provide;
 class KeyRangeTest {
   @Provide
   Arbitrary<String> boundaryKeys() {
-    return Arbitraries.of(0, (int) 'a', (int) 'b', 0xd7ff, 0xe000, 0xffff, 0x10000, 0x103ff, 0x10ffff)
+    return Arbitraries.of(
+            0, (int) 'a', (int) 'b', 0xd7ff, 0xe000, 0xffff, 0x10000, 0x103ff, 0x10ffff)
         .map(codePoint -> Character.toString(codePoint))
         .list()
         .ofMaxSize(2)
@@ -23,7 +24,8 @@ class KeyRangeTest {
       @ForAll("boundaryKeys") String prefix, @ForAll("boundaryKeys") String key) {
     KeyRange range = KeyRange.withPrefix(prefix);
     boolean isInRange =
-        key.compareTo(range.start()) >= 0 && (range.end() == null || key.compareTo(range.end()) < 0);
+        key.compareTo(range.start()) >= 0
+            && (range.end() == null || key.compareTo(range.end()) < 0);
     assertThat(isInRange).isEqualTo(key.startsWith(prefix));
   }
 }

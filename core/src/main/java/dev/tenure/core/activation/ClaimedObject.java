@@ -174,7 +174,7 @@ final class ClaimedObject<R extends ResidentObject> implements OwnedObject {
 
   @Override
   public long estimateBytesAfter(long sequence) {
-    return getHistory().estimateBytesAfter(sequence);
+    return getHistory().interpolateBytesAfter(sequence);
   }
 
   @Override

@@ -64,7 +64,7 @@ public interface OwnedObject {
    */
   void findSurvivingPosition(Position position, Consumer<HistoryResult<Position>> callback);
 
-  /** Returns an upper estimate of the bytes of the records after {@code sequence}. */
+  /** Returns an estimate of the bytes of the records after {@code sequence}. */
   long estimateBytesAfter(long sequence);
 
   /**

@@ -1,7 +1,7 @@
 package dev.tenure.core.actor;
 
+import dev.tenure.api.Position;
 import dev.tenure.core.endpoint.SessionOutput;
-import dev.tenure.core.history.HistoryResult;
 import dev.tenure.core.port.Cancellable;
 import dev.tenure.core.state.StateSnapshot;
 import dev.tenure.core.state.WriteRecord;
@@ -12,21 +12,21 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Sends the changes from a client's mirror up to a snapshot, and then Synced. If the history is
- * unavailable or slow, as in a bucket outage, it sends the snapshot instead.
+ * Sends the changes from a client's mirror up to a snapshot, and then Synced. It sends the snapshot
+ * instead if the changes turn out to be longer, or if the history is slow, as in a bucket outage.
  *
  * <p>Thread: the loop.
  */
 final class ChangeTransfer implements SessionBacklog.Transfer {
   private static final long READ_TIMEOUT_NANOS = Duration.ofMillis(500).toNanos();
-  private static final int PIECES_PER_READ = 16;
 
   private final Actor actor;
   private final SessionBacklog backlog;
   private final List<String> prefixes;
   private final StateSnapshot snapshot;
-  private final ArrayDeque<WriteRecord> records = new ArrayDeque<>();
-  private long sentSequence;
+  private final ArrayDeque<ServerFrame.Change> changes = new ArrayDeque<>();
+  private long readSequence;
+  private long readBytes;
   private boolean isReading;
   private @Nullable StateTransfer fallback;
 
@@ -39,7 +39,7 @@ final class ChangeTransfer implements SessionBacklog.Transfer {
     this.actor = actor;
     this.backlog = backlog;
     this.prefixes = prefixes;
-    this.sentSequence = afterSequence;
+    this.readSequence = afterSequence;
     this.snapshot = snapshot;
   }
 
@@ -48,55 +48,60 @@ final class ChangeTransfer implements SessionBacklog.Transfer {
     if (fallback != null) {
       return fallback.sendPiece(output);
     }
-    long endSequence = snapshot.getPosition().sequence();
     long remainingBytes = actor.getHost().getConfig().pieceBytes();
-    while (sentSequence < endSequence && remainingBytes > 0 && !records.isEmpty()) {
-      WriteRecord record = records.remove();
-      sentSequence = record.position().sequence();
-      ServerFrame.Change change = Subscriptions.createChange(record, prefixes);
-      if (change != null) {
-        output.sendFrame(change);
-        remainingBytes -= Subscriptions.getByteCount(change);
-      }
+    while (remainingBytes > 0 && !changes.isEmpty()) {
+      remainingBytes -= Subscriptions.getByteCount(changes.element());
+      output.sendFrame(changes.remove());
     }
-    if (sentSequence == endSequence) {
-      prefixes.forEach(
-          prefix -> output.sendFrame(new ServerFrame.Synced(prefix, snapshot.getPosition())));
-      return SessionBacklog.Progress.DONE;
-    }
-    if (!records.isEmpty()) {
+    if (!changes.isEmpty()) {
       return SessionBacklog.Progress.MORE;
     }
+    Position end = snapshot.getPosition();
+    if (readSequence == end.sequence()) {
+      prefixes.forEach(prefix -> output.sendFrame(new ServerFrame.Synced(prefix, end)));
+      return SessionBacklog.Progress.DONE;
+    }
     if (!isReading) {
-      readRecords();
+      readPage();
     }
     return SessionBacklog.Progress.WAITING;
   }
 
-  private void readRecords() {
+  private void readPage() {
     isReading = true;
-    ActorHost host = actor.getHost();
-    host.recordEvent("subscription_read_changes");
-    Cancellable timeout = host.getScheduler().schedule(READ_TIMEOUT_NANOS, this::fallBack);
+    Cancellable timeout =
+        actor.getHost().getScheduler().schedule(READ_TIMEOUT_NANOS, this::fallBack);
     actor
-        .getOwned()
-        .readRecords(
-            sentSequence,
-            (long) PIECES_PER_READ * host.getConfig().pieceBytes(),
-            result -> {
+        .getSessions()
+        .getChangePages()
+        .readAfter(
+            readSequence,
+            () -> fallback == null,
+            page -> {
               timeout.cancel();
               isReading = false;
-              if (result instanceof HistoryResult.Success<List<WriteRecord>>(List<WriteRecord> page)
-                  && !page.isEmpty()) {
-                records.addAll(page);
-                backlog.scheduleFlush();
-              } else {
-                fallBack();
-              }
+              addPage(page);
             });
   }
 
+  private void addPage(List<WriteRecord> page) {
+    long missingCount = snapshot.getPosition().sequence() - readSequence;
+    for (WriteRecord record : page.subList(0, (int) Math.min(page.size(), missingCount))) {
+      readSequence = record.position().sequence();
+      ServerFrame.Change change = Subscriptions.createChange(record, prefixes);
+      if (change != null) {
+        changes.add(change);
+        readBytes += Subscriptions.getByteCount(change);
+      }
+    }
+    if (page.isEmpty() || readBytes > snapshot.getStorageByteSize()) {
+      fallBack();
+    }
+    backlog.scheduleFlush();
+  }
+
   private void fallBack() {
+    changes.clear();
     if (fallback == null) {
       actor.getHost().recordEvent("subscription_fell_back_to_state");
       fallback = new StateTransfer(prefixes, snapshot, actor.getHost().getConfig());

@@ -33,6 +33,7 @@ final class DeactivationTurn implements Turn {
 
   @Override
   public void handleDetached(Runnable interruptThread) {
-    timeout = host.getScheduler().schedule(host.getConfig().handlerTimeout().toNanos(), interruptThread);
+    timeout =
+        host.getScheduler().schedule(host.getConfig().handlerTimeout().toNanos(), interruptThread);
   }
 }

@@ -32,6 +32,7 @@ final class SessionTable {
   private @Nullable List<Session> acceptedView;
   private @Nullable List<SubscriberGroup> subscriberView;
   private @Nullable EphemeralRelay relay;
+  private @Nullable ChangePageCache changePages;
 
   private record SubscriberGroup(List<String> prefixes, List<Session> members) {}
 
@@ -160,6 +161,13 @@ final class SessionTable {
       relay = new EphemeralRelay(this, actor.getHost().getScheduler());
     }
     return relay;
+  }
+
+  ChangePageCache getChangePages() {
+    if (changePages == null) {
+      changePages = new ChangePageCache(actor);
+    }
+    return changePages;
   }
 
   int getCount() {

@@ -1,12 +1,9 @@
 package dev.tenure.core.actor;
 
-import dev.tenure.api.DurableObject;
-import dev.tenure.api.Principal;
 import dev.tenure.core.activation.OwnedObject;
 import dev.tenure.core.history.HistoryPoint;
 import dev.tenure.core.history.HistoryResult;
 import dev.tenure.core.history.RestoredState;
-import dev.tenure.core.port.Turn;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;

@@ -63,6 +63,25 @@ public record History(ObjectKey objectKey, Manifest manifest, List<RecordRun> re
     return byteCount;
   }
 
+  /**
+   * Returns the bytes of the records after {@code sequence}, if those of a run have equal sizes.
+   */
+  public long interpolateBytesAfter(long sequence) {
+    double byteCount = 0;
+    for (IndexEntry entry : manifest.index()) {
+      byteCount += entry.byteCount() * getShareAfter(sequence, entry.previous(), entry.last());
+    }
+    for (RecordRun run : getRunsInMemory()) {
+      byteCount += run.length() * getShareAfter(sequence, run.previous(), run.last());
+    }
+    return (long) byteCount;
+  }
+
+  private static double getShareAfter(long sequence, Mark previous, Mark last) {
+    double recordCount = Math.max(1, last.sequence() - previous.sequence());
+    return Math.clamp((last.sequence() - sequence) / recordCount, 0, 1);
+  }
+
   /** Returns the runs that follow the index, which need no bucket request. */
   List<RecordRun> getRunsInMemory() {
     var runs = new ArrayList<>(List.of(manifest.inline()));

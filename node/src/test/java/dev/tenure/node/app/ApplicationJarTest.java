@@ -52,7 +52,8 @@ class ApplicationJarTest {
     assertLoadFails(Files.writeString(directory.resolve("text.jar"), "text"), "text.jar");
     assertLoadFails(writeJar(), "no class has the annotation @ObjectType");
     assertLoadFails(writeJar(Valid.class, Duplicate.class), "defined twice: valid");
-    assertLoadFails(writeJar(Unconstructible.class), "needs a constructor that takes ObjectContext");
+    assertLoadFails(
+        writeJar(Unconstructible.class), "needs a constructor that takes ObjectContext");
   }
 
   private static void assertLoadFails(Path path, String expectedMessage) {

@@ -1,5 +1,10 @@
 package dev.tenure.simulation.actor;
 
+import static dev.tenure.simulation.actor.ObjectFleet.FIRST;
+import static dev.tenure.simulation.actor.ObjectFleet.SECOND;
+import static dev.tenure.simulation.actor.ObjectFleet.toBytes;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import dev.tenure.api.Alarm;
 import dev.tenure.api.ObjectContext;
 import dev.tenure.api.ObjectId;
@@ -10,22 +15,15 @@ import dev.tenure.core.actor.ActorConfig;
 import dev.tenure.core.actor.ObjectDefinition;
 import dev.tenure.simulation.fleet.SimulatedNode;
 import dev.tenure.wire.ServerFrame;
+import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.TreeMap;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
-
-import static dev.tenure.simulation.actor.ObjectFleet.FIRST;
-import static dev.tenure.simulation.actor.ObjectFleet.SECOND;
-import static dev.tenure.simulation.actor.ObjectFleet.toBytes;
-import static dev.tenure.simulation.actor.ObjectFleet.toText;
-import static org.assertj.core.api.Assertions.assertThat;
-
-import java.io.IOException;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
-import java.util.stream.LongStream;
 
 /** Alarms, the outbox and tasks, which make progress without a client. */
 class BackgroundWorkTest {
@@ -71,7 +69,8 @@ class BackgroundWorkTest {
     assertThat(firingDelaysMillis).isEmpty();
 
     fleet.waitUntil("both alarms fire", () -> firingDelaysMillis.size() == 2);
-    fleet.waitUntil("the index is empty", () -> fleet.fleet.getBucket().listKeys("wakeups/").isEmpty());
+    fleet.waitUntil(
+        "the index is empty", () -> fleet.fleet.getBucket().listKeys("wakeups/").isEmpty());
 
     assertThat(firingDelaysMillis).allMatch(delay -> delay >= 0 && delay < 1000);
     assertThat(fleet.get(FIRST, "get").body()).isEqualTo("alarm-a=1 alarm-b=1");
@@ -126,7 +125,8 @@ class BackgroundWorkTest {
     fleet.post(FIRST, "put a 1;alarm a 300;send second append a 1");
     TestSocket socket = fleet.connect(FIRST, "client");
 
-    assertThat(socket.send("send second append a 2;delete-object")).isInstanceOf(ServerFrame.Confirm.class);
+    assertThat(socket.send("send second append a 2;delete-object"))
+        .isInstanceOf(ServerFrame.Confirm.class);
 
     assertThat(socket.waitFor(ServerFrame.Close.class).error().code()).isEqualTo("object_deleted");
     assertThat(fleet.get(FIRST, "get").body()).isEmpty();
@@ -155,7 +155,9 @@ class BackgroundWorkTest {
           "send %s append from-%s %d,;alarm %d %d;task %d"
               .formatted(receiver, sender, step, step, random.nextInt(100), step);
       assertThat(fleet.post(new ObjectId("test", sender), script).status()).isEqualTo(200);
-      expected.computeIfAbsent(receiver, _ -> new TreeMap<>()).merge("from-" + sender, step + ",", String::concat);
+      expected
+          .computeIfAbsent(receiver, _ -> new TreeMap<>())
+          .merge("from-" + sender, step + ",", String::concat);
       expected.computeIfAbsent(sender, _ -> new TreeMap<>()).put("alarm-" + step, "1");
       expected.get(sender).put("task-" + step, "x");
       fleet.runFor(Duration.ofNanos(fleet.world.drawNanos(0.01, 20)));
@@ -164,12 +166,14 @@ class BackgroundWorkTest {
       }
     }
     fleet.runFor(Duration.ofMinutes(4));
-    fleet.waitUntil("the index is empty", () -> fleet.fleet.getBucket().listKeys("wakeups/").isEmpty());
+    fleet.waitUntil(
+        "the index is empty", () -> fleet.fleet.getBucket().listKeys("wakeups/").isEmpty());
 
     expected.forEach(
         (name, entries) ->
             assertThat(fleet.get(new ObjectId("test", name), "get").body().split(" ", -1))
-                .containsExactly(entries.entrySet().stream().map(String::valueOf).toArray(String[]::new)));
+                .containsExactly(
+                    entries.entrySet().stream().map(String::valueOf).toArray(String[]::new)));
   }
 
   private static void interruptNode(ObjectFleet fleet, int faultIndex) {

@@ -1,54 +1,69 @@
 package dev.tenure.simulation.actor;
 
-import dev.tenure.api.Connection;
-import dev.tenure.api.Position;
-import dev.tenure.api.RefusedException;
-import dev.tenure.wire.ClientFrame;
-import dev.tenure.wire.ServerFrame;
-import java.util.ArrayList;
-import java.util.List;
-import org.junit.jupiter.api.Test;
-
 import static dev.tenure.simulation.actor.ObjectFleet.FIRST;
 import static dev.tenure.simulation.actor.ObjectFleet.toBytes;
 import static dev.tenure.simulation.actor.ObjectFleet.toText;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tenure.api.Connection;
+import dev.tenure.api.ObjectContext;
+import dev.tenure.api.Position;
+import dev.tenure.api.RefusedException;
+import dev.tenure.core.activation.ActivationConfig;
+import dev.tenure.core.actor.ActorConfig;
+import dev.tenure.core.actor.ObjectDefinition;
+import dev.tenure.wire.ClientFrame;
+import dev.tenure.wire.ServerFrame;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
 /** Tags, attachments, presence, ephemeral frames, plain sockets and hibernation. */
 class ConnectionTest {
+  private static final int MEMORY_LIMIT_BYTES = 1 << 20;
+
   private final List<String> calls = new ArrayList<>();
   private final ObjectFleet fleet =
-      ObjectFleet.start(
-          context ->
-              new ScriptedObject(context) {
-                @Override
-                public void onActivate() {
-                  calls.add("activate");
-                }
+      new ObjectFleet(
+          1,
+          ActivationConfig.create(Duration.ofMinutes(1), null, MEMORY_LIMIT_BYTES, 1L << 30),
+          ActorConfig.createDefault(),
+          ObjectDefinition.of("test", Recording::new));
 
-                @Override
-                public void onDeactivate() {
-                  calls.add("deactivate");
-                }
+  private final class Recording extends ScriptedObject {
+    Recording(ObjectContext context) {
+      super(context);
+    }
 
-                @Override
-                public void onOpen(Connection connection) {
-                  if (storage.containsKey("locked")) {
-                    throw new RefusedException("locked", "the object is locked");
-                  }
-                  calls.add("open");
-                }
+    @Override
+    public void onActivate() {
+      calls.add("activate");
+    }
 
-                @Override
-                public void onResume(Connection connection) {
-                  calls.add("resume");
-                }
+    @Override
+    public void onDeactivate() {
+      calls.add("deactivate");
+    }
 
-                @Override
-                public void onClose(Connection connection) {
-                  calls.add("close");
-                }
-              });
+    @Override
+    public void onOpen(Connection connection) {
+      if (storage.containsKey("locked")) {
+        throw new RefusedException("locked", "the object is locked");
+      }
+      calls.add("open");
+    }
+
+    @Override
+    public void onResume(Connection connection) {
+      calls.add("resume");
+    }
+
+    @Override
+    public void onClose(Connection connection) {
+      calls.add("close");
+    }
+  }
 
   @Test
   void keepsTagsAttachmentAndSubscriptionsAcrossFailover() {
@@ -72,7 +87,7 @@ class ConnectionTest {
   @Test
   void leavesMemoryWhileItsSocketsStayOpen() {
     TestSocket socket = fleet.connect(FIRST, "client");
-    socket.send("tag editor;subscribe a;put a 1");
+    socket.send("tag editor;subscribe a;put a 1;fill ballast " + MEMORY_LIMIT_BYTES * 9 / 10);
     calls.clear();
     fleet.waitUntil("the object hibernates", () -> calls.contains("deactivate"));
     socket.frames.clear();
@@ -82,7 +97,7 @@ class ConnectionTest {
     socket.waitFor(ServerFrame.Message.class);
     assertThat(fleet.getEventCount("object_hibernated")).isEqualTo(1);
     assertThat(socket.frames).hasSize(2).first().isInstanceOf(ServerFrame.Change.class);
-    assertThat(fleet.get(FIRST, "get").body()).isEqualTo("a=12");
+    assertThat(fleet.get(FIRST, "get").body()).startsWith("a=12 ballast=");
     assertThat(calls).containsExactly("deactivate", "activate");
   }
 
@@ -98,8 +113,11 @@ class ConnectionTest {
     subject.disconnect();
 
     for (TestSocket observer : List.of(early, late)) {
-      assertThat(observer.waitFor(ServerFrame.Presence.class, frame -> !frame.joined()).connectionId()).isEqualTo(subjectId);
-      assertThat(toText(observer.getFrames(ServerFrame.Presence.class).getFirst().info())).isEqualTo("red");
+      assertThat(
+              observer.waitFor(ServerFrame.Presence.class, frame -> !frame.joined()).connectionId())
+          .isEqualTo(subjectId);
+      assertThat(toText(observer.getFrames(ServerFrame.Presence.class).getFirst().info()))
+          .isEqualTo("red");
     }
     assertThat(calls).containsOnlyOnce("close");
   }

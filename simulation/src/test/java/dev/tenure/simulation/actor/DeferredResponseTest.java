@@ -1,23 +1,22 @@
 package dev.tenure.simulation.actor;
 
-import dev.tenure.api.History;
-import dev.tenure.api.ObjectContext;
-import dev.tenure.api.Pending;
-import dev.tenure.api.Position;
-import dev.tenure.api.Request;
-import dev.tenure.api.Response;
-import dev.tenure.simulation.fleet.SimulatedNode;
-import dev.tenure.wire.ServerFrame;
-import java.time.Instant;
-import org.junit.jupiter.api.Test;
-
 import static dev.tenure.simulation.actor.ObjectFleet.FIRST;
 import static dev.tenure.simulation.actor.ObjectFleet.SECOND;
 import static dev.tenure.simulation.actor.ObjectFleet.toBytes;
 import static dev.tenure.simulation.actor.ObjectFleet.toText;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tenure.api.History;
+import dev.tenure.api.ObjectContext;
+import dev.tenure.api.Pending;
+import dev.tenure.api.Position;
+import dev.tenure.api.Request;
+import dev.tenure.api.Response;
 import dev.tenure.simulation.actor.ObjectFleet.Answer;
+import dev.tenure.simulation.fleet.SimulatedNode;
+import dev.tenure.wire.ServerFrame;
+import java.time.Instant;
+import org.junit.jupiter.api.Test;
 
 /** Calls, history reads and copies, whose results arrive in a later transaction. */
 class DeferredResponseTest {
@@ -33,15 +32,32 @@ class DeferredResponseTest {
       String[] words = toText(request.body()).split(" ", 2);
       History history = context.getHistory();
       return switch (words[0]) {
-        case "call" -> context.call(SECOND, toBytes(words[1])).respondWith(
-            reply -> Response.text(200, "replied " + toText(reply)),
-            failure -> Response.text(200, "failed " + failure.code()));
+        case "call" ->
+            context
+                .call(SECOND, toBytes(words[1]))
+                .respondWith(
+                    reply -> Response.text(200, "replied " + toText(reply)),
+                    failure -> Response.text(200, "failed " + failure.code()));
         case "at" -> respond(history.readStateAt(Position.parse(words[1])));
         case "at-sequence" -> respond(history.readStateAtSequence(Long.parseLong(words[1])));
-        case "at-time" -> respond(history.readStateAt(Instant.ofEpochMilli(Long.parseLong(words[1]))));
-        case "writes" -> history.readWrites(Long.parseLong(words[1]), 2).respondWith(
-            writes -> Response.text(200, writes.stream().map(write -> write.position() + " " + write.principal()).toList().toString()));
-        case "copy" -> context.copyFrom(FIRST).respondWith(position -> Response.text(200, position + " " + storage.getKeyCount()));
+        case "at-time" ->
+            respond(history.readStateAt(Instant.ofEpochMilli(Long.parseLong(words[1]))));
+        case "writes" ->
+            history
+                .readWrites(Long.parseLong(words[1]), 2)
+                .respondWith(
+                    writes ->
+                        Response.text(
+                            200,
+                            writes.stream()
+                                .map(write -> write.position() + " " + write.principal())
+                                .toList()
+                                .toString()));
+        case "copy" ->
+            context
+                .copyFrom(FIRST)
+                .respondWith(
+                    position -> Response.text(200, position + " " + storage.getKeyCount()));
         case "count-keys" -> Response.text(200, "" + storage.getKeyCount());
         default -> super.onRequest(request);
       };
@@ -76,9 +92,11 @@ class DeferredResponseTest {
     assertThat(fleet.get(FIRST, "at-time " + timeMillis).body()).isEqualTo("a=1");
     assertThat(fleet.get(FIRST, "at-sequence " + second.sequence()).body()).isEqualTo("a=12");
     assertThat(fleet.get(FIRST, "at-sequence 0").body()).isEmpty();
-    assertThat(fleet.get(FIRST, "at " + new Position(first.epoch(), second.sequence())).status()).isEqualTo(404);
+    assertThat(fleet.get(FIRST, "at " + new Position(first.epoch(), second.sequence())).status())
+        .isEqualTo(404);
     assertThat(fleet.get(FIRST, "at-sequence 99").status()).isEqualTo(404);
-    assertThat(fleet.get(FIRST, "writes 0").body()).isEqualTo("[%s user, %s user]".formatted(first, second));
+    assertThat(fleet.get(FIRST, "writes 0").body())
+        .isEqualTo("[%s user, %s user]".formatted(first, second));
     assertThat(fleet.get(FIRST, "writes " + third.sequence()).body()).isEqualTo("[]");
   }
 

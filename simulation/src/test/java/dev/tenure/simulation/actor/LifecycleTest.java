@@ -1,5 +1,11 @@
 package dev.tenure.simulation.actor;
 
+import static dev.tenure.simulation.actor.ObjectFleet.FIRST;
+import static dev.tenure.simulation.actor.ObjectFleet.SECOND;
+import static dev.tenure.simulation.actor.ObjectFleet.toBytes;
+import static dev.tenure.simulation.actor.ObjectFleet.toText;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import dev.tenure.api.ObjectContext;
 import dev.tenure.api.Position;
 import dev.tenure.api.Request;
@@ -15,12 +21,6 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-
-import static dev.tenure.simulation.actor.ObjectFleet.FIRST;
-import static dev.tenure.simulation.actor.ObjectFleet.SECOND;
-import static dev.tenure.simulation.actor.ObjectFleet.toBytes;
-import static dev.tenure.simulation.actor.ObjectFleet.toText;
-import static org.assertj.core.api.Assertions.assertThat;
 
 /** Migration, salvage (R11) and quarantine. */
 class LifecycleTest {
@@ -53,12 +53,14 @@ class LifecycleTest {
   void migratesInStepsOnceAndServesNothingUntilTheMigrationSucceeds() {
     ObjectFleet fleet = ObjectFleet.start(ScriptedObject::new);
     fleet.post(FIRST, "put old/a 1;put old/b 2");
-    fleet.fleet.setApplicationFactory(_ -> Application.of(new ObjectDefinition("test", 2, Migrating::new, null, null)));
+    fleet.fleet.setApplicationFactory(
+        _ -> Application.of(new ObjectDefinition("test", 2, Migrating::new, null, null)));
     fleet.fleet.getNodes().forEach(SimulatedNode::kill);
     fleet.fleet.getNodes().forEach(SimulatedNode::start);
     failsMigration = true;
 
-    assertThat(fleet.get(FIRST, "get").body()).startsWith("handler_failed: onMigrate of test/first");
+    assertThat(fleet.get(FIRST, "get").body())
+        .startsWith("handler_failed: onMigrate of test/first");
     failsMigration = false;
     fleet.restartOwner(FIRST);
     assertThat(fleet.get(FIRST, "get").body()).isEqualTo("new/a=1 new/b=2");
@@ -119,7 +121,9 @@ class LifecycleTest {
       fleet.post(FIRST, "append a x");
       fleet.submit(FIRST, "POST", "put poison 1", null, null);
       fleet.runFor(Duration.ofSeconds(3));
-      fleet.fleet.getNodes().stream().filter(node -> !node.isRunning()).forEach(SimulatedNode::start);
+      fleet.fleet.getNodes().stream()
+          .filter(node -> !node.isRunning())
+          .forEach(SimulatedNode::start);
       fleet.waitUntilSettled();
     }
 
@@ -160,8 +164,15 @@ class LifecycleTest {
   private static void deliverSalvage(ObjectFleet fleet, List<WriteRecord> records) {
     SimulatedNode owner = fleet.findOwner(FIRST);
     var isDone = new boolean[1];
-    owner.getLoop().runTask(
-        () -> owner.getCore().getObjectHost().findResident(FIRST).deliverSalvage(records, () -> isDone[0] = true));
+    owner
+        .getLoop()
+        .runTask(
+            () ->
+                owner
+                    .getCore()
+                    .getObjectHost()
+                    .findResident(FIRST)
+                    .deliverSalvage(records, () -> isDone[0] = true));
     fleet.waitUntil("the salvage is delivered", () -> isDone[0]);
   }
 }

@@ -7,6 +7,7 @@ import dev.tenure.api.ObjectId;
 import dev.tenure.api.Position;
 import dev.tenure.api.Principal;
 import dev.tenure.core.CoreConfig;
+import dev.tenure.core.activation.ActivationConfig;
 import dev.tenure.core.actor.ActorConfig;
 import dev.tenure.core.actor.Application;
 import dev.tenure.core.actor.ObjectDefinition;
@@ -41,13 +42,18 @@ final class ObjectFleet {
   record Answer(int status, String body, Position position) {}
 
   ObjectFleet(long seed, ActorConfig config, ObjectDefinition definition) {
+    this(seed, ActivationConfig.createDefault(), config, definition);
+  }
+
+  ObjectFleet(
+      long seed, ActivationConfig activation, ActorConfig config, ObjectDefinition definition) {
     CoreConfig base = SimulationConfigs.createDefaultConfig();
     world = new World(seed, Boolean.getBoolean("tenure.simulation.trace") ? System.out : null);
     fleet =
         new Fleet(
             world,
             new BucketStore(world),
-            new CoreConfig(base.cluster(), base.activation(), config, base.routing()),
+            new CoreConfig(base.cluster(), activation, config, base.routing()),
             _ -> Application.of(definition));
     for (int index = 0; index < 3; index++) {
       fleet.addNode("zone-" + index);
@@ -97,15 +103,28 @@ final class ObjectFleet {
     var answers = new ArrayList<Answer>();
     var http =
         new Invocation.Http(
-            Principal.named("user"), method, "/", "", List.of(), toBytes(command), key, lastPosition);
-    world.drawElement(fleet.getReadyNodes()).submitRequest(objectId, http, outcome -> answers.add(toAnswer(outcome)));
+            Principal.named("user"),
+            method,
+            "/",
+            "",
+            List.of(),
+            toBytes(command),
+            key,
+            lastPosition);
+    world
+        .drawElement(fleet.getReadyNodes())
+        .submitRequest(objectId, http, outcome -> answers.add(toAnswer(outcome)));
     return answers;
   }
 
   /** Connects through a node that does not own {@code objectId}, and so outlives its owner. */
   TestSocket connect(ObjectId objectId, ClientFrame.Hello hello) {
     SimulatedNode owner = findOwner(objectId);
-    SimulatedNode gateway = fleet.getReadyNodes().stream().filter(node -> !node.equals(owner)).findFirst().orElseThrow();
+    SimulatedNode gateway =
+        fleet.getReadyNodes().stream()
+            .filter(node -> !node.equals(owner))
+            .findFirst()
+            .orElseThrow();
     return new TestSocket(this, gateway, objectId, hello);
   }
 

@@ -1,5 +1,8 @@
 package dev.tenure.simulation.actor;
 
+import static dev.tenure.simulation.actor.ObjectFleet.toBytes;
+import static dev.tenure.simulation.actor.ObjectFleet.toText;
+
 import dev.tenure.api.Connection;
 import dev.tenure.api.DurableObject;
 import dev.tenure.api.KeyRange;
@@ -12,9 +15,6 @@ import dev.tenure.api.Response;
 import dev.tenure.api.Storage;
 import dev.tenure.api.StorageView;
 import java.util.ArrayList;
-
-import static dev.tenure.simulation.actor.ObjectFleet.toBytes;
-import static dev.tenure.simulation.actor.ObjectFleet.toText;
 
 /**
  * An object that runs the commands in its input, separated by semicolons, and answers with the
@@ -98,7 +98,8 @@ class ScriptedObject implements DurableObject {
       case "close" -> connection.close(4000, "done");
       case "broadcast" -> context.broadcast(toBytes(words[1]));
       case "broadcast-to" -> context.broadcastToTag(words[1], toBytes(words[2]));
-      case "alarm" -> context.setAlarm(words[1], context.getTime().plusSeconds(Long.parseLong(words[2])));
+      case "alarm" ->
+          context.setAlarm(words[1], context.getTime().plusSeconds(Long.parseLong(words[2])));
       case "cancel" -> context.deleteAlarm(words[1]);
       case "send" -> context.send(new ObjectId("test", words[1]), toBytes(words[2]));
       case "task" -> context.startTask(words[1], new byte[0]);

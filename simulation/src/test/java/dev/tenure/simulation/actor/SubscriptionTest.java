@@ -1,5 +1,8 @@
 package dev.tenure.simulation.actor;
 
+import static dev.tenure.simulation.actor.ObjectFleet.FIRST;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import dev.tenure.api.Connection;
 import dev.tenure.api.Position;
 import dev.tenure.wire.ChangeOperation;
@@ -8,9 +11,6 @@ import dev.tenure.wire.ServerFrame;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-
-import static dev.tenure.simulation.actor.ObjectFleet.FIRST;
-import static org.assertj.core.api.Assertions.assertThat;
 
 /** How a subscription starts, resumes (R15) and treats a slow reader. */
 class SubscriptionTest {
@@ -34,7 +34,8 @@ class SubscriptionTest {
     List<ServerFrame.Change> changes = socket.getFrames(ServerFrame.Change.class);
     assertThat(changes).hasSize(2);
     assertThat(changes.getFirst().operations()).hasSize(1);
-    assertThat(changes.getLast().operations()).containsExactly(new ChangeOperation.DeleteRange("s/", "s0"));
+    assertThat(changes.getLast().operations())
+        .containsExactly(new ChangeOperation.DeleteRange("s/", "s0"));
   }
 
   @Test
@@ -43,10 +44,13 @@ class SubscriptionTest {
     Position mirrored = fleet.post(FIRST, "put s/a 1").position();
     Position missed = fleet.post(FIRST, "append s/a 2").position();
 
-    TestSocket socket = resume(mirrored);
-
-    assertThat(socket.getFrames(ServerFrame.State.class)).isEmpty();
-    assertThat(socket.getFrames(ServerFrame.Change.class)).extracting(ServerFrame.Change::position).containsExactly(missed);
+    for (TestSocket socket : List.of(resume(mirrored), resume(mirrored))) {
+      assertThat(socket.getFrames(ServerFrame.State.class)).isEmpty();
+      assertThat(socket.getFrames(ServerFrame.Change.class))
+          .extracting(ServerFrame.Change::position)
+          .containsExactly(missed);
+    }
+    assertThat(fleet.getEventCount("subscription_read_changes")).isEqualTo(1);
   }
 
   @Test
@@ -77,7 +81,9 @@ class SubscriptionTest {
     socket.setClientReading(true);
 
     assertThat(socket.waitFor(ServerFrame.Change.class).position()).isEqualTo(later);
-    assertThat(socket.getFrames(ServerFrame.State.class).stream().flatMap(state -> state.entries().stream()))
+    assertThat(
+            socket.getFrames(ServerFrame.State.class).stream()
+                .flatMap(state -> state.entries().stream()))
         .hasSize(30)
         .allMatch(entry -> entry.value().length == 500_000);
     assertThat(socket.frames.get(socket.frames.size() - 2)).isInstanceOf(ServerFrame.Synced.class);
@@ -100,7 +106,8 @@ class SubscriptionTest {
 
   private TestSocket resume(Position position) {
     var mirrors = List.of(new ClientFrame.Mirror("s/", position));
-    TestSocket socket = fleet.connect(FIRST, new ClientFrame.Hello("client", "", position, 0, 0, mirrors));
+    TestSocket socket =
+        fleet.connect(FIRST, new ClientFrame.Hello("client", "", position, 0, 0, mirrors));
     socket.waitFor(ServerFrame.Synced.class);
     return socket;
   }

@@ -42,7 +42,8 @@ final class TestSocket implements ClientSocket {
   }
 
   void writePlain(String text) {
-    loop.runTask(() -> session.handlePlainMessage(new PlainMessage(ObjectFleet.toBytes(text), true)));
+    loop.runTask(
+        () -> session.handlePlainMessage(new PlainMessage(ObjectFleet.toBytes(text), true)));
   }
 
   /** Sends {@code command} as the next Send without waiting, and returns its number. */
@@ -69,7 +70,8 @@ final class TestSocket implements ClientSocket {
   }
 
   <T extends ServerFrame> T waitFor(Class<T> type, Predicate<T> filter) {
-    fleet.waitUntil("a " + type.getSimpleName() + " arrives", () -> getFrames(type).stream().anyMatch(filter));
+    fleet.waitUntil(
+        "a " + type.getSimpleName() + " arrives", () -> getFrames(type).stream().anyMatch(filter));
     return getFrames(type).stream().filter(filter).findFirst().orElseThrow();
   }
 
@@ -78,7 +80,9 @@ final class TestSocket implements ClientSocket {
   }
 
   List<String> getMessages() {
-    return getFrames(ServerFrame.Message.class).stream().map(frame -> ObjectFleet.toText(frame.payload())).toList();
+    return getFrames(ServerFrame.Message.class).stream()
+        .map(frame -> ObjectFleet.toText(frame.payload()))
+        .toList();
   }
 
   /** Stops or resumes taking bytes off the socket, as a slow client does. */

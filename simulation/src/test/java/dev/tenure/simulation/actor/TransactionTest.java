@@ -1,8 +1,15 @@
 package dev.tenure.simulation.actor;
 
+import static dev.tenure.simulation.actor.ObjectFleet.FIRST;
+import static dev.tenure.simulation.actor.ObjectFleet.SECOND;
+import static dev.tenure.simulation.actor.ObjectFleet.toBytes;
+import static dev.tenure.simulation.actor.ObjectFleet.toText;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import dev.tenure.api.Position;
 import dev.tenure.core.actor.ActorConfig;
 import dev.tenure.core.actor.ObjectDefinition;
+import dev.tenure.simulation.actor.ObjectFleet.Answer;
 import dev.tenure.simulation.fleet.SimulatedNode;
 import dev.tenure.simulation.port.BucketFaults;
 import dev.tenure.wire.ClientFrame;
@@ -11,14 +18,6 @@ import dev.tenure.wire.ServerFrame;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-
-import static dev.tenure.simulation.actor.ObjectFleet.FIRST;
-import static dev.tenure.simulation.actor.ObjectFleet.SECOND;
-import static dev.tenure.simulation.actor.ObjectFleet.toBytes;
-import static dev.tenure.simulation.actor.ObjectFleet.toText;
-import static org.assertj.core.api.Assertions.assertThat;
-
-import dev.tenure.simulation.actor.ObjectFleet.Answer;
 
 /** Rollback, limits, deduplication (R16) and divergence (R15). */
 class TransactionTest {
@@ -30,7 +29,8 @@ class TransactionTest {
     socket.send("put a 1;count-in-field");
 
     for (String failure : List.of("throw", "error")) {
-      var reject = (ServerFrame.Reject) socket.send("put a 2;tag t;broadcast lost;close;" + failure);
+      var reject =
+          (ServerFrame.Reject) socket.send("put a 2;tag t;broadcast lost;close;" + failure);
       assertThat(reject.code()).isEqualTo("handler_failed");
       assertThat(reject.message()).contains("onMessage of test/first").doesNotContain("secret");
     }
@@ -54,7 +54,8 @@ class TransactionTest {
   @Test
   void refusesOversizedKeysValuesAndTransactions() {
     for (String script :
-        List.of("put " + "é".repeat(513) + " 1", "fill a 8388609", "fill a 7000000;fill b 7000000")) {
+        List.of(
+            "put " + "é".repeat(513) + " 1", "fill a 8388609", "fill a 7000000;fill b 7000000")) {
       assertThat(fleet.post(FIRST, script).body()).startsWith("too_large: test/first");
     }
     assertThat(fleet.get(FIRST, "get").body()).isEmpty();
@@ -106,7 +107,9 @@ class TransactionTest {
     TestSocket next = fleet.connect(FIRST, hello);
     next.write(new ClientFrame.Send(3, 0, toBytes("append a 3")));
 
-    fleet.waitUntil("the gap is reported", () -> next.closeCode != 0 || !next.getFrames(ServerFrame.Retry.class).isEmpty());
+    fleet.waitUntil(
+        "the gap is reported",
+        () -> next.closeCode != 0 || !next.getFrames(ServerFrame.Retry.class).isEmpty());
     assertThat(fleet.get(FIRST, "get").body()).isEqualTo("a=1");
   }
 
@@ -114,7 +117,8 @@ class TransactionTest {
   void answersUnknownToAResendThatMayHaveOutlivedItsDeduplicationState() {
     long ageMillis = Duration.ofHours(13).toMillis();
     TestSocket socket =
-        fleet.connect(FIRST, new ClientFrame.Hello("old", "", Position.START, 0, ageMillis, List.of()));
+        fleet.connect(
+            FIRST, new ClientFrame.Hello("old", "", Position.START, 0, ageMillis, List.of()));
     socket.startSend("put a 1");
 
     HostError error = socket.waitFor(ServerFrame.Close.class).error();
@@ -127,7 +131,8 @@ class TransactionTest {
   void runsNothingForAClientWhosePositionIsNotInTheHistory() {
     Position written = fleet.post(FIRST, "put a 1").position();
     var lost = new Position(written.epoch(), written.sequence() + 1);
-    TestSocket socket = fleet.connect(FIRST, new ClientFrame.Hello("client", "", lost, 0, 0, List.of()));
+    TestSocket socket =
+        fleet.connect(FIRST, new ClientFrame.Hello("client", "", lost, 0, 0, List.of()));
     socket.startSend("put a 2");
 
     assertThat(socket.waitFor(ServerFrame.Diverged.class).survivingPosition()).isEqualTo(written);
@@ -140,12 +145,17 @@ class TransactionTest {
   void holdsAllOutputWhileNeitherAFollowerNorTheBucketAnswers() {
     fleet.post(FIRST, "put a 1");
     SimulatedNode owner = fleet.findOwner(FIRST);
-    var socket = new TestSocket(fleet, owner, FIRST, new ClientFrame.Hello("c", "", Position.START, 0, 0, List.of()));
+    var socket =
+        new TestSocket(
+            fleet, owner, FIRST, new ClientFrame.Hello("c", "", Position.START, 0, 0, List.of()));
     socket.send("subscribe a");
     socket.frames.clear();
     owner.getBucketFaults().outage = BucketFaults.Outage.ERROR;
     List<Runnable> resumers =
-        fleet.fleet.getNodes().stream().filter(node -> !node.equals(owner)).map(node -> node.suspend(false)).toList();
+        fleet.fleet.getNodes().stream()
+            .filter(node -> !node.equals(owner))
+            .map(node -> node.suspend(false))
+            .toList();
 
     socket.write(new ClientFrame.Query(1, toBytes("get")));
     fleet.runFor(Duration.ofMillis(100));
