@@ -68,8 +68,8 @@ final class BlobCodec {
         });
   }
 
-  static byte[] encodePart(ObjectKey objectKey, BlobId id, byte[] part) {
-    return PART.wrap(startBlob(objectKey, id, part.length).writeBytes(part));
+  static byte[] encodePart(ObjectKey objectKey, BlobId id, int partIndex, byte[] part) {
+    return PART.wrap(startBlob(objectKey, id, part.length).writeVarint(partIndex).writeBytes(part));
   }
 
   static SnapshotPart decodePart(ObjectKey objectKey, BlobId id, int partIndex, byte[] stored) {
@@ -80,6 +80,10 @@ final class BlobCodec {
         stored,
         reader -> {
           checkId(reader, id);
+          long storedIndex = reader.readVarint();
+          if (storedIndex != partIndex) {
+            throw new MalformedDataException("it holds part " + storedIndex);
+          }
           return SnapshotPart.decode(reader.readBytes());
         });
   }

@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -137,12 +138,12 @@ public final class ManifestWriter {
 
   private SnapshotRef addSnapshot(List<Supplier<byte[]>> parts, Mark mark, long byteCount) {
     BlobId id = store.createBlobId(baseRevision);
-    for (int partIndex = 0; partIndex < parts.size(); partIndex++) {
+    for (int partIndex : IntStream.range(0, parts.size()).toArray()) {
       Supplier<byte[]> part = parts.get(partIndex);
       uploads.add(
           new Upload(
               HistoryKeys.getPartKey(objectKey, id, partIndex),
-              () -> BlobCodec.encodePart(objectKey, id, part.get())));
+              () -> BlobCodec.encodePart(objectKey, id, partIndex, part.get())));
     }
     return new SnapshotRef(id, mark, parts.size(), byteCount);
   }

@@ -1,0 +1,186 @@
+package dev.tenure.simulation.objects;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tenure.api.ObjectId;
+import dev.tenure.api.Position;
+import dev.tenure.client.protocol.SessionListener;
+import dev.tenure.core.activation.ActivationConfig;
+import dev.tenure.core.endpoint.Outcome;
+import dev.tenure.core.history.Head;
+import dev.tenure.simulation.fleet.SimulatedClient;
+import dev.tenure.simulation.fleet.SimulatedNode;
+import dev.tenure.simulation.port.BucketFaults;
+import dev.tenure.wire.ErrorCode;
+import dev.tenure.wire.HostError;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class ActivationScenarioTest {
+  private static final ObjectId ID = NoteFleet.getId(0);
+  private static final String LARGE_VALUE = "x".repeat(400_000);
+
+  @Test
+  void opensAndReleasesASmallObjectWithOneGetAndTwoPuts() {
+    var notes = new NoteFleet(3);
+    notes.put(ID, "a", "1");
+    notes.waitUntilReleased();
+
+    assertThat(notes.countRequests(() -> notes.put(ID, "b", "2")))
+        .isEqualTo(Map.of("GET heads", 1L, "PUT heads", 1L));
+    assertThat(notes.countRequests(notes::waitUntilReleased)).isEqualTo(Map.of("PUT heads", 1L));
+
+    assertThat(notes.access.readHead(ID).head().getLastPosition()).isEqualTo(new Position(2, 2));
+    assertThat(notes.access.verify(ID)).isEqualTo(Map.of("a", "1", "b", "2"));
+  }
+
+  @Test
+  void reopensFromItsImageWithoutReadingBlobs() {
+    var notes = new NoteFleet(3);
+    IntStream.range(0, 5).forEach(index -> notes.put(ID, "k" + index, LARGE_VALUE));
+    notes.waitUntilReleased();
+    notes.fleet.runFor(Duration.ofSeconds(1));
+
+    assertThat(notes.countRequests(() -> assertThat(notes.get(ID, "k4")).isEqualTo(LARGE_VALUE)))
+        .doesNotContainKey("GET history");
+  }
+
+  @Test
+  void rollsAnOldImageForwardAfterARestart() {
+    var notes = new NoteFleet(3);
+    notes.put(ID, "large", LARGE_VALUE);
+    SimulatedNode first = notes.findOwner(ID);
+    notes.shutDown(first);
+    notes.put(ID, "later", "1");
+    notes.waitUntilReleased();
+    first.start();
+    notes.fleet.runUntilSettled(NoteFleet.TIMEOUT);
+    notes.fleet.runFor(Duration.ofSeconds(15));
+    long imageCount = notes.getEventCount("image_used");
+
+    assertThat(notes.get(ID, "later")).isEqualTo("1");
+
+    assertThat(notes.findOwner(ID)).isSameAs(first);
+    assertThat(notes.getEventCount("image_used")).isEqualTo(imageCount + 1);
+  }
+
+  @Test
+  void refusesADamagedObjectByNameAndServesItOnceItIsRepaired() {
+    var notes = new NoteFleet(3, ActivationConfig.create(Duration.ofSeconds(1), null, 1L << 30, 0));
+    notes.put(ID, "large", LARGE_VALUE);
+    notes.waitUntilReleased();
+    String key = notes.access.listBlobs(ID).getFirst();
+    byte[] intact = notes.access.bucket.getBody(key);
+    notes.access.overwrite(key, Arrays.copyOf(intact, intact.length - 1));
+
+    HostError error = ((Outcome.Failed) notes.request(ID, "GET", "large", "", null)).error();
+
+    assertThat(error.hasCode(ErrorCode.CORRUPT_DATA)).isTrue();
+    assertThat(error.message()).contains(key);
+    notes.access.overwrite(key, intact);
+    notes.fleet.runFor(Duration.ofSeconds(2));
+    assertThat(notes.get(ID, "large")).isEqualTo(LARGE_VALUE);
+  }
+
+  @Test
+  void checkpointsAnObjectWhoseRecordsAreLarge() {
+    var notes = new NoteFleet(3);
+    IntStream.range(0, 25).forEach(_ -> notes.put(ID, "large", LARGE_VALUE));
+
+    notes.fleet.runFor(Duration.ofSeconds(1));
+
+    Head head = notes.access.readHead(ID).head();
+    assertThat(head.owner()).isNotNull();
+    assertThat(head.getLastPosition().sequence()).isGreaterThan(20);
+  }
+
+  @Test
+  void keepsIdleObjectsThroughALongBucketOutage() {
+    var notes = new NoteFleet(3);
+    notes.put(ID, "a", "1");
+
+    notes
+        .fleet
+        .getNodes()
+        .forEach(node -> node.getBucketFaults().outage = BucketFaults.Outage.ERROR);
+    notes.fleet.runFor(Duration.ofMinutes(2));
+    notes.fleet.getNodes().forEach(node -> node.getBucketFaults().clear());
+    notes.fleet.runFor(Duration.ofSeconds(5));
+
+    assertThat(notes.put(ID, "a", "2")).isEqualTo(new Position(1, 2));
+  }
+
+  @Test
+  void staysWithinItsMemoryLimitByReleasingIdleObjects() {
+    long limitBytes = 4 << 20;
+    var notes = new NoteFleet(1, ActivationConfig.create(Duration.ofHours(1), null, limitBytes, 0));
+    for (int index = 0; index < 30; index++) {
+      notes.put(NoteFleet.getId(index), "large", LARGE_VALUE);
+      notes.fleet.runFor(Duration.ofSeconds(1));
+      assertThat(NoteFleet.getStatus(notes.fleet.getNodes().getFirst()).memoryBytes())
+          .isLessThan(limitBytes);
+    }
+
+    assertThat(notes.get(NoteFleet.getId(0), "large")).isEqualTo(LARGE_VALUE);
+  }
+
+  @Test
+  void refusesAnActivationWhileBusyObjectsFillTheMemory() {
+    var notes = new NoteFleet(1, ActivationConfig.create(Duration.ofHours(1), null, 300_000, 0));
+    notes.put(ID, "large", LARGE_VALUE);
+    notes.fleet.runFor(Duration.ofMillis(300));
+
+    Outcome.Final outcome = notes.request(NoteFleet.getId(1), "PUT", "a", "1", null);
+
+    assertThat(((Outcome.Failed) outcome).error().hasCode(ErrorCode.OVERLOADED)).isTrue();
+    notes.waitUntilReleased();
+    assertThat(notes.put(NoteFleet.getId(1), "a", "1")).isEqualTo(new Position(1, 1));
+  }
+
+  @Test
+  void hibernatesAnObjectWithAnIdleSocketAndKeepsItsSubscription() {
+    var notes =
+        new NoteFleet(1, ActivationConfig.create(Duration.ofHours(1), null, 300_000, 1 << 20));
+    SimulatedClient client = notes.subscribe(ID, new SessionListener() {});
+    notes.put(ID, "large", LARGE_VALUE);
+    notes.fleet.runFor(Duration.ofSeconds(5));
+    assertThat(NoteFleet.getStatus(notes.fleet.getNodes().getFirst()).memoryBytes())
+        .isLessThan(50_000);
+
+    assertThat(notes.put(ID, "a", "1").epoch()).isEqualTo(1);
+
+    notes.fleet.runFor(Duration.ofSeconds(1));
+    assertThat(NoteFleet.readMirror(client)).isEqualTo(Map.of("large", LARGE_VALUE, "a", "1"));
+  }
+
+  @Test
+  void cutsTheHistoryOfAResidentObjectAtItsRetention() {
+    var notes =
+        new NoteFleet(
+            1, ActivationConfig.create(Duration.ofHours(1), Duration.ofSeconds(10), 1L << 30, 0));
+    for (int count = 0; count < 100; count++) {
+      notes.put(ID, "large", LARGE_VALUE);
+      notes.fleet.runFor(Duration.ofMillis(500));
+    }
+
+    assertThat(notes.access.readHead(ID).head().manifest().getStart().sequence())
+        .isBetween(40L, 80L);
+    assertThat(notes.access.listBlobs(ID)).hasSizeLessThan(10);
+    assertThat(notes.access.verify(ID)).isEqualTo(Map.of("large", LARGE_VALUE));
+  }
+
+  @Test
+  void verifiesWritesThatAreOnlyInSegmentsWithEveryNodeDead() {
+    var notes = new NoteFleet(3);
+    notes.put(ID, "a", "1");
+    notes.fleet.runFor(Duration.ofSeconds(3));
+
+    notes.fleet.getNodes().forEach(SimulatedNode::kill);
+
+    assertThat(notes.access.readHead(ID).head().getLastPosition()).isEqualTo(Position.START);
+    assertThat(notes.access.verify(ID)).isEqualTo(Map.of("a", "1"));
+  }
+}

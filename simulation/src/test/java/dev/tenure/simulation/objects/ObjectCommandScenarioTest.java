@@ -1,0 +1,164 @@
+package dev.tenure.simulation.objects;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tenure.api.ObjectId;
+import dev.tenure.api.Position;
+import dev.tenure.client.protocol.SessionListener;
+import dev.tenure.core.activation.ObjectCommand.ApplySalvage;
+import dev.tenure.core.activation.ObjectCommand.Delete;
+import dev.tenure.core.activation.ObjectCommand.Done;
+import dev.tenure.core.activation.ObjectCommand.Restore;
+import dev.tenure.core.endpoint.Outcome;
+import dev.tenure.core.history.HistoryPoint;
+import dev.tenure.core.history.LossEntry;
+import dev.tenure.core.history.SalvageStore;
+import dev.tenure.core.history.StoredHead;
+import dev.tenure.core.model.ObjectKey;
+import dev.tenure.core.state.WriteRecord;
+import dev.tenure.simulation.fleet.DataDirectory;
+import dev.tenure.simulation.fleet.SimulatedClient;
+import dev.tenure.simulation.fleet.SimulatedNode;
+import dev.tenure.simulation.port.BucketFaults;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class ObjectCommandScenarioTest {
+  private static final ObjectId ID = NoteFleet.getId(0);
+  private static final ObjectId OTHER_ID = NoteFleet.getId(1);
+
+  private final NoteFleet notes = new NoteFleet(3);
+
+  @Test
+  void restoresAsANewWriteThatSubscribersSee() {
+    Position good = notes.put(ID, "a", "good");
+    notes.put(ID, "a", "bad");
+    Position last = notes.put(ID, "b", "extra");
+    SimulatedClient client = notes.subscribe(ID, new SessionListener() {});
+
+    assertThat(notes.execute(ID, new Restore(new HistoryPoint.AtPosition(good))))
+        .isEqualTo(new Done(new Position(1, 4)));
+
+    notes.fleet.runFor(Duration.ofSeconds(2));
+    assertThat(NoteFleet.readMirror(client)).isEqualTo(Map.of("a", "good"));
+    assertThat(notes.request(ID, "GET", "a", "", last)).isInstanceOf(Outcome.Answered.class);
+    assertThat(notes.execute(ID, new Restore(new HistoryPoint.AtPosition(last))))
+        .isInstanceOf(Done.class);
+    assertThat(notes.access.verify(ID)).isEqualTo(Map.of("a", "bad", "b", "extra"));
+  }
+
+  @Test
+  void restoresMoreThanOneTransactionHoldsInOneHeadWrite() {
+    String value = "x".repeat(2 << 20);
+    IntStream.range(0, 10).forEach(index -> notes.put(ID, "k" + index, value));
+    long timeMillis = notes.world.getWallMillis();
+    notes.fleet.runFor(Duration.ofSeconds(1));
+    IntStream.range(0, 10).forEach(index -> notes.put(ID, "k" + index, ""));
+    notes.fleet.runFor(Duration.ofSeconds(1));
+
+    Map<String, Long> requests =
+        notes.countRequests(
+            () -> notes.execute(ID, new Restore(new HistoryPoint.AtTime(timeMillis))));
+
+    assertThat(requests).containsEntry("PUT heads", 1L);
+    assertThat(notes.access.verify(ID).values()).hasSize(10).containsOnly(value);
+  }
+
+  @Test
+  void changesNothingForAnUnknownPositionOrObject() {
+    notes.put(ID, "a", "1");
+    var restore = new Restore(new HistoryPoint.AtPosition(new Position(7, 1)));
+
+    assertThat(notes.execute(ID, restore))
+        .asString()
+        .contains("position 7.1 is not in the history");
+    assertThat(notes.execute(OTHER_ID, restore)).asString().contains("does not exist");
+
+    assertThat(notes.put(ID, "a", "2")).isEqualTo(new Position(1, 2));
+    assertThat(notes.access.readHead(OTHER_ID)).isEqualTo(StoredHead.ABSENT);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void erasesAnObjectAndNeverReusesItsEpochs(boolean isResident) {
+    Position old = notes.put(ID, "secret", "x".repeat(2 << 20));
+    notes.waitUntilReleased();
+    if (isResident) {
+      notes.put(ID, "secret", "y");
+    }
+    long epoch = notes.access.readHead(ID).head().epoch();
+
+    assertThat(notes.execute(ID, new Delete())).isEqualTo(new Done(Position.START));
+
+    assertThat(notes.access.listBlobs(ID)).isEmpty();
+    assertThat(notes.access.readHead(ID).head().id()).isNull();
+    notes.fleet.runFor(Duration.ofSeconds(1));
+    assertThat(notes.fleet.getNodes())
+        .allMatch(node -> NoteFleet.getStatus(node).imageBytes() == 0);
+    assertThat(notes.put(ID, "a", "1")).isEqualTo(new Position(epoch + 1, 1));
+    assertThat(notes.get(ID, "secret")).isEmpty();
+    assertThat(notes.request(ID, "GET", "a", "", old))
+        .isEqualTo(new Outcome.Diverged(Position.START));
+  }
+
+  @Test
+  void appliesKeptSalvagedWritesOnce() {
+    loseWritesAndSalvageThem();
+    assertThat(notes.get(ID, "lost")).isEmpty();
+
+    assertThat(notes.execute(ID, new ApplySalvage())).isInstanceOf(Done.class);
+    assertThat(notes.get(ID, "lost")).isEqualTo("salvaged");
+
+    notes.put(ID, "lost", "overwritten");
+    assertThat(notes.execute(ID, new ApplySalvage())).isInstanceOf(Done.class);
+    assertThat(notes.get(ID, "lost")).isEqualTo("overwritten");
+  }
+
+  @Test
+  void erasesOnlyTheDeletedObjectFromSalvage() {
+    loseWritesAndSalvageThem();
+
+    notes.execute(ID, new Delete());
+
+    Map<ObjectKey, List<WriteRecord>> salvaged =
+        notes.access.read(new SalvageStore(notes.access.store)::readSalvagedWrites);
+    assertThat(salvaged).containsOnlyKeys(ObjectKey.of(OTHER_ID));
+  }
+
+  /** Loses every disk during a bucket outage, writes again, and then brings the disks back. */
+  private void loseWritesAndSalvageThem() {
+    List<ObjectId> ids = List.of(ID, OTHER_ID);
+    List<SimulatedNode> nodes = notes.fleet.getNodes();
+    ids.forEach(id -> notes.put(id, "a", "1"));
+    notes.fleet.runFor(Duration.ofSeconds(3));
+    nodes.forEach(node -> node.getBucketFaults().outage = BucketFaults.Outage.ERROR);
+    ids.forEach(id -> notes.put(id, "lost", "salvaged"));
+    List<DataDirectory> oldDisks = nodes.stream().map(SimulatedNode::getDirectory).toList();
+    nodes.forEach(SimulatedNode::kill);
+    notes.fleet.runFor(Duration.ofSeconds(5));
+    for (SimulatedNode node : nodes) {
+      node.getBucketFaults().clear();
+      node.setDirectory(notes.fleet.createDataDirectory());
+      node.start();
+    }
+    notes.fleet.runFor(Duration.ofMinutes(12));
+    ids.forEach(id -> notes.put(id, "a", "2"));
+    assertThat(notes.access.readHead(ID).head().claim().losses())
+        .extracting(LossEntry::survivingPosition)
+        .containsExactly(new Position(1, 1));
+
+    for (DataDirectory disk : oldDisks) {
+      SimulatedNode returned = notes.fleet.addNode("zone-0");
+      returned.kill();
+      returned.setDirectory(disk);
+      returned.start();
+    }
+    notes.fleet.runFor(Duration.ofMinutes(1));
+    assertThat(notes.getEventCount("salvage_uploaded")).isPositive();
+  }
+}

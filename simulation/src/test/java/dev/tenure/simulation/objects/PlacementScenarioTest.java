@@ -1,0 +1,129 @@
+package dev.tenure.simulation.objects;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tenure.api.ObjectId;
+import dev.tenure.core.activation.ActivationConfig;
+import dev.tenure.core.endpoint.Outcome;
+import dev.tenure.simulation.fleet.SimulatedNode;
+import dev.tenure.wire.HostError;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class PlacementScenarioTest {
+  private static final ActivationConfig NEVER_IDLE =
+      ActivationConfig.create(Duration.ofDays(1), null, 1L << 30, 0);
+
+  @Test
+  void givesANewNodeItsShareAtABoundedRateAndThenStopsMoving() {
+    var notes = new NoteFleet(3, NEVER_IDLE);
+    openObjects(notes, 600);
+    notes.fleet.runFor(Duration.ofSeconds(40));
+    assertThat(notes.getEventCount("object_handed_over")).isZero();
+
+    SimulatedNode added = notes.fleet.addNode("zone-0");
+    notes.fleet.runFor(Duration.ofSeconds(10));
+    assertThat(notes.getEventCount("object_handed_over")).isLessThanOrEqualTo(3 * 4 * 10);
+    notes.fleet.runFor(Duration.ofMinutes(2));
+
+    int addedCount = NoteFleet.getStatus(added).residentCount();
+    assertThat(addedCount).isBetween(110, 151);
+    notes.fleet.runFor(Duration.ofMinutes(5));
+    assertThat(notes.getEventCount("object_handed_over")).isEqualTo(addedCount);
+    IntStream.range(0, 600)
+        .forEach(
+            index -> assertThat(notes.get(NoteFleet.getId(index), "index")).isEqualTo("" + index));
+  }
+
+  @Test
+  void movesTheNeighboursOfAHotObjectAway() {
+    var notes = new NoteFleet(3, NEVER_IDLE);
+    openObjects(notes, 30);
+    ObjectId hot = NoteFleet.getId(0);
+    SimulatedNode owner = notes.findOwner(hot);
+    notes.fleet.runFor(Duration.ofSeconds(30));
+
+    for (int millis = 0; millis < 25_000; millis += 10) {
+      IntStream.range(0, 15).forEach(_ -> notes.submit(hot, "GET", "index", "", null, _ -> {}));
+      notes.fleet.runFor(Duration.ofMillis(10));
+    }
+
+    assertThat(notes.findOwner(hot)).isSameAs(owner);
+    assertThat(NoteFleet.getStatus(owner).residentCount()).isEqualTo(1);
+    assertThat(notes.put(hot, "a", "1").epoch()).isEqualTo(1);
+  }
+
+  @Test
+  void spreadsADeadNodesObjectsOverTheFleet() {
+    var notes = new NoteFleet(5, NEVER_IDLE);
+    openObjects(notes, 200);
+    SimulatedNode dead = notes.fleet.getNodes().getFirst();
+    List<SimulatedNode> others = notes.fleet.getNodes().subList(1, 5);
+    List<Integer> before =
+        others.stream().map(node -> NoteFleet.getStatus(node).residentCount()).toList();
+
+    dead.kill();
+    IntStream.range(0, 200)
+        .forEach(
+            index -> assertThat(notes.get(NoteFleet.getId(index), "index")).isEqualTo("" + index));
+
+    for (int index = 0; index < others.size(); index++) {
+      assertThat(NoteFleet.getStatus(others.get(index)).residentCount() - before.get(index))
+          .isBetween(2, 25);
+    }
+  }
+
+  @Test
+  void handsTheStateOverDirectlyInADrain() {
+    var notes = new NoteFleet(3, NEVER_IDLE);
+    ObjectId id = NoteFleet.getId(0);
+    String value = "x".repeat(1 << 20);
+    IntStream.range(0, 6).forEach(index -> notes.put(id, "k" + index, value));
+
+    Map<String, Long> requests =
+        notes.countRequests(
+            () -> {
+              notes.shutDown(notes.findOwner(id));
+              notes.fleet.runFor(Duration.ofSeconds(1));
+            });
+
+    assertThat(requests).doesNotContainKey("GET history");
+    assertThat(NoteFleet.getStatus(notes.findOwner(id)).memoryBytes()).isGreaterThan(6 << 20);
+    assertThat(notes.get(id, "k5")).isEqualTo(value);
+    assertThat(notes.access.readHead(id).head().epoch()).isEqualTo(2);
+  }
+
+  @Test
+  void neverPlacesAnObjectOnCodeOlderThanItsSchemaVersion() {
+    var notes = new NoteFleet(2, NEVER_IDLE);
+    notes.fleet.setApplicationFactory(_ -> NoteFleet.createApplication(2));
+    SimulatedNode upgraded = notes.fleet.addNode("zone-2");
+    notes.fleet.runUntilSettled(NoteFleet.TIMEOUT);
+    notes.fleet.runFor(Duration.ofSeconds(5));
+    openObjects(notes, 20);
+    ObjectId id =
+        IntStream.range(0, 20)
+            .mapToObj(NoteFleet::getId)
+            .filter(each -> notes.findOwner(each) == upgraded)
+            .findFirst()
+            .orElseThrow();
+
+    notes.shutDown(upgraded);
+    HostError error = ((Outcome.Failed) notes.request(id, "GET", "index", "", null)).error();
+
+    assertThat(error.isRetryable()).isTrue();
+    assertThat(notes.access.readHead(id).head().owner()).isNull();
+    SimulatedNode replacement = notes.fleet.addNode("zone-2");
+    notes.fleet.runFor(Duration.ofSeconds(5));
+    assertThat(notes.get(id, "index")).isNotEmpty();
+    assertThat(notes.findOwner(id)).isSameAs(replacement);
+  }
+
+  private static void openObjects(NoteFleet notes, int count) {
+    IntStream.range(0, count)
+        .forEach(index -> notes.put(NoteFleet.getId(index), "index", "" + index));
+  }
+}
