@@ -19,6 +19,7 @@ import dev.tenure.cli.init.InitCommand;
 import dev.tenure.cli.node.NodeCommand;
 import dev.tenure.harness.bench.BenchCommand;
 import dev.tenure.harness.bench.BenchMergeCommand;
+import dev.tenure.harness.bench.LocalBenchCommand;
 import dev.tenure.harness.fault.FaultRunCommand;
 import dev.tenure.node.config.OperatorException;
 import dev.tenure.node.config.OptionSources;
@@ -52,6 +53,7 @@ import picocli.CommandLine.UnmatchedArgumentException;
       EmulatorCommand.class,
       BenchCommand.class,
       BenchMergeCommand.class,
+      LocalBenchCommand.class,
       FaultRunCommand.class,
       DoctorCommand.class,
       VerifyCommand.class,

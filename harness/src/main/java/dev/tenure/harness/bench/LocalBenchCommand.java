@@ -1,0 +1,135 @@
+package dev.tenure.harness.bench;
+
+import dev.tenure.harness.cluster.ClusterOptions;
+import dev.tenure.harness.cluster.Directories;
+import dev.tenure.harness.cluster.LocalCluster;
+import dev.tenure.harness.cluster.ServerProcess;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+import java.util.Locale;
+import java.util.concurrent.Callable;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ObjectNode;
+
+/** {@code tenure bench-local}: measures loads on a fresh local cluster, with what they cost. */
+@Command(
+    name = "bench-local",
+    description =
+        "Starts a local cluster, runs loads on it, and reports CPU and bucket requests too.")
+public final class LocalBenchCommand implements Callable<Integer> {
+  @Option(
+      names = "--rates",
+      split = ",",
+      converter = LoadOptions.RateConverter.class,
+      description = "Loads to run one after another on the same cluster, instead of --rate.")
+  private @Nullable List<Integer> rates;
+
+  @Option(names = "--duration", description = "Length of each measurement. Default: 10s.")
+  private Duration duration = Duration.ofSeconds(10);
+
+  @Option(names = "--nodes", description = "Default: 3.")
+  private int nodeCount = 3;
+
+  @Option(names = "--latency-profile", description = "The bucket's: s3 (default) or none.")
+  private String latencyProfile = "s3";
+
+  @Option(names = "--node-java-options", description = "Default: -Xmx16g.")
+  private String nodeJavaOptions = "-Xmx16g";
+
+  @Option(names = "--node-argument", description = "Passed to each node. Repeatable.")
+  private List<String> nodeArguments = List.of();
+
+  @Option(names = "--json", description = "Print each load's full report as a line of JSON.")
+  private boolean json;
+
+  @Mixin private final LoadOptions load = new LoadOptions();
+
+  private record Usage(double nodeCpuSeconds, double emulatorCpuSeconds, long putAndListCount) {}
+
+  @Override
+  public Integer call() throws IOException, InterruptedException {
+    load.validate();
+    Path directory = Files.createTempDirectory("tenure-bench-");
+    ClusterOptions options =
+        new ClusterOptions(directory)
+            .setNodeCount(nodeCount)
+            .setNodeJavaOptions(nodeJavaOptions)
+            .setToolJavaOptions("-Xmx4g")
+            .addNodeArguments(nodeArguments.toArray(String[]::new));
+    try (LocalCluster cluster = LocalCluster.start(options)) {
+      cluster.getEmulator().setFaults("{\"latencyProfile\": \"%s\"}".formatted(latencyProfile));
+      cluster.waitUntilHealthy();
+      for (int rate : rates == null ? List.of(load.rate) : rates) {
+        load.rate = rate;
+        if (!measureLoad(cluster)) {
+          System.err.println("a load had violations or unconfirmed writes; logs: " + directory);
+          return 1;
+        }
+      }
+    }
+    Directories.deleteRecursively(directory);
+    return 0;
+  }
+
+  private boolean measureLoad(LocalCluster cluster) throws InterruptedException {
+    LoadRun run = LoadRun.start(load, cluster::getNodeUrls, duration, Instant.EPOCH);
+    long startNanos = run.waitForMeasurementStartNanos();
+    Usage before = measureUsageAt(cluster, startNanos);
+    Usage after = measureUsageAt(cluster, startNanos + duration.toNanos());
+    LoadReport report = run.waitForReport();
+    ObjectNode result = report.toJson();
+    double writeCount = Math.max(1, result.get("measuredWrites").asLong());
+    double cpuSeconds = after.nodeCpuSeconds() - before.nodeCpuSeconds();
+    result.put("rate", load.isClosedLoop() ? "max" : Integer.toString(load.rate));
+    result.put("cpuMicrosPerWrite", 1e6 * cpuSeconds / writeCount);
+    result.put(
+        "emulatorCores",
+        1000 * (after.emulatorCpuSeconds() - before.emulatorCpuSeconds()) / duration.toMillis());
+    result.put(
+        "putsAndListsPer1000Writes",
+        1000 * (after.putAndListCount() - before.putAndListCount()) / writeCount);
+    System.out.println(json ? result : formatLine(result));
+    return report.isClean();
+  }
+
+  private static Usage measureUsageAt(LocalCluster cluster, long timeNanos)
+      throws InterruptedException {
+    TimeUnit.NANOSECONDS.sleep(timeNanos - System.nanoTime());
+    double nodeCpuSeconds =
+        cluster.getNodes().stream().mapToDouble(LocalBenchCommand::getCpuSeconds).sum();
+    JsonNode methods = cluster.getEmulator().fetchStats().path("methods");
+    return new Usage(
+        nodeCpuSeconds,
+        getCpuSeconds(cluster.getEmulator()),
+        methods.at("/PUT/requests").asLong(0) + methods.at("/LIST/requests").asLong(0));
+  }
+
+  private static double getCpuSeconds(ServerProcess process) {
+    return process.getCpuTime().toMillis() / 1000.0;
+  }
+
+  private static String formatLine(ObjectNode result) {
+    return String.format(
+        Locale.ROOT,
+        "%s: %.0f/s, p50/p99/p99.9/max %.2f/%.2f/%.1f/%.0f ms, seen p99 %.1f, CPU %.1f us, PUT"
+            + " %.2f/1000",
+        result.get("rate").asString(),
+        result.get("writesPerSecond").asDouble(),
+        result.at("/confirmMillis/p50").asDouble(),
+        result.at("/confirmMillis/p99").asDouble(),
+        result.at("/confirmMillis/p999").asDouble(),
+        result.at("/confirmMillis/max").asDouble(),
+        result.at("/seenMillis/p99").asDouble(),
+        result.get("cpuMicrosPerWrite").asDouble(),
+        result.get("putsAndListsPer1000Writes").asDouble());
+  }
+}
