@@ -12,6 +12,9 @@ import java.util.random.RandomGenerator;
 final class DiskFaults {
   private static final int FLIPPED_BYTES_PER_FILE = 8;
 
+  /** A node refuses to start if this file is damaged, which for the cluster is a lost disk. */
+  private static final String IDENTITY_FILE = "disk.json";
+
   private DiskFaults() {}
 
   /** Copies the disk of a stopped or paused node, as a volume snapshot would. */
@@ -26,7 +29,8 @@ final class DiskFaults {
     int corruptedCount = 0;
     try {
       for (Path file : Directories.listRecursively(node.getDataDirectory().resolve(subdirectory))) {
-        byte[] bytes = Files.isRegularFile(file) ? Files.readAllBytes(file) : new byte[0];
+        boolean holdsData = Files.isRegularFile(file) && !file.endsWith(IDENTITY_FILE);
+        byte[] bytes = holdsData ? Files.readAllBytes(file) : new byte[0];
         int writtenLength = bytes.length;
         while (writtenLength > 0 && bytes[writtenLength - 1] == 0) {
           writtenLength--;

@@ -90,11 +90,14 @@ final class FaultContext implements AutoCloseable {
     setBucketFaults();
   }
 
-  /** Returns a running node that owns a board under load. */
+  /** Returns the owner of a random board under load, or any running node if no owner is. */
   LocalNode pickOwner() {
-    List<String> names = workload.getBoards().stream().map(BoardRecord::getOwnerName).toList();
     List<LocalNode> nodes = getRunningNodes();
-    List<LocalNode> owners = nodes.stream().filter(node -> names.contains(node.getName())).toList();
+    List<LocalNode> owners =
+        workload.getBoards().stream()
+            .flatMap(
+                board -> nodes.stream().filter(node -> node.getName().equals(board.getOwnerName())))
+            .toList();
     return pickAny(owners.isEmpty() ? nodes : owners);
   }
 

@@ -16,7 +16,6 @@ final class PeerFirewall {
       add table TABLE
       add chain TABLE outgoing { type filter hook output priority 0; }
       add chain TABLE incoming { type filter hook input priority 0; }
-      add rule TABLE outgoing meta mark set meta skgid
       """;
 
   private final String table = "inet tenure" + TABLE_COUNT.incrementAndGet();
@@ -51,7 +50,10 @@ final class PeerFirewall {
 
   private void addRule(LocalNode source, LocalNode target, String action) {
     String rule =
-        "add rule TABLE incoming meta mark %d tcp dport %d %s"
+        """
+        add rule TABLE outgoing meta skgid %1$d meta mark set %1$d
+        add rule TABLE incoming meta mark %1$d tcp dport %2$d %3$s
+        """
             .formatted(source.getGroupId(), target.getPeerPort(), action);
     PrivateNamespaces.runCommand(
         "nft", ((active ? "" : CREATE_TABLE) + rule).replace("TABLE", table));
