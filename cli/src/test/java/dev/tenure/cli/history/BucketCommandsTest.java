@@ -1,0 +1,156 @@
+package dev.tenure.cli.history;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tenure.cli.Main;
+import dev.tenure.emulator.Emulator;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.StringWriter;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.json.JsonMapper;
+
+/** Runs the commands that need no node against an emulator in this process. */
+class BucketCommandsTest {
+  private record Result(int exitCode, String output, String errorOutput) {
+    JsonNode parseJson() {
+      return JsonMapper.shared().readTree(output);
+    }
+  }
+
+  @TempDir private Path directory;
+  private Emulator emulator;
+
+  @BeforeEach
+  void startEmulator() throws IOException {
+    emulator =
+        Emulator.startWithDirectory(
+            new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),
+            directory.resolve("bucket"));
+  }
+
+  @AfterEach
+  void stopEmulator() throws IOException {
+    emulator.close();
+  }
+
+  @Test
+  void exportsWhatItImportedDespiteBucketFaults() throws IOException {
+    Path file = writeBoards("boards.jsonl", 40, "v");
+    Files.writeString(file, createLine("large", "x".repeat(3 << 20)), StandardOpenOption.APPEND);
+    emulator.setFaults("{\"spurious409Rate\": 0.2, \"spurious412Rate\": 0.2}");
+
+    assertThat(run("import", "--json", file.toString()).parseJson().path("created").asInt())
+        .isEqualTo(41);
+
+    assertThat(run("verify", "--json").parseJson().path("verifiedObjects").asInt()).isEqualTo(41);
+    assertThat(run("list", "--json", "--prefix", "board/b1").parseJson()).hasSize(11);
+    Path exported = directory.resolve("exported.jsonl");
+    assertThat(run("export", "--output", exported.toString()).exitCode()).isZero();
+    assertThat(
+            run("import", "--json", exported.toString())
+                .parseJson()
+                .path("alreadyImported")
+                .asInt())
+        .isEqualTo(41);
+    assertThat(run("export", "--output", exported.toString()).errorOutput())
+        .contains("exists already");
+  }
+
+  @Test
+  void resumesAnImportAndNeverOverwrites() throws IOException {
+    run("import", writeBoards("part.jsonl", 5, "v").toString());
+
+    JsonNode resumed =
+        run("import", "--json", writeBoards("all.jsonl", 12, "v").toString()).parseJson();
+    Result conflicting = run("import", writeBoards("other.jsonl", 1, "changed").toString());
+
+    assertThat(resumed.path("alreadyImported").asInt()).isEqualTo(5);
+    assertThat(resumed.path("created").asInt()).isEqualTo(7);
+    assertThat(conflicting.exitCode()).isEqualTo(1);
+    assertThat(conflicting.errorOutput()).contains("board/b0: exists with other content");
+    assertThat(run("inspect", "board/b0").output()).contains("shape/a  (1.1, 2 bytes)  v0");
+  }
+
+  @Test
+  void importsNothingFromAFileWithAnErrorAtItsEnd() throws IOException {
+    Path file = writeBoards("boards.jsonl", 3, "v");
+    Files.writeString(file, createLine("b1", "again"), StandardOpenOption.APPEND);
+
+    assertThat(run("import", file.toString()).errorOutput())
+        .contains("line 4: object board/b1 occurs twice");
+
+    Result verified = run("verify");
+    assertThat(verified.exitCode()).isEqualTo(1);
+    assertThat(verified.errorOutput()).contains("holds no cluster and no objects");
+  }
+
+  @Test
+  void printsControlCharactersInNamesAsEscapes() throws IOException {
+    run(
+        "import",
+        Files.writeString(directory.resolve("names.jsonl"), createLine("a\\nb\\u001b[2J", "v"))
+            .toString());
+
+    assertThat(run("list").output()).containsOnlyOnce("\n").doesNotContain("\033");
+    assertThat(run("list", "--json").parseJson().path(0).path("name").asString())
+        .isEqualTo("a\nb\033[2J");
+  }
+
+  @Test
+  void reportsMissingObjectsAndBadArguments() throws IOException {
+    run("import", writeBoards("boards.jsonl", 1, "v").toString());
+
+    assertThat(run("losses", "--json").output()).isEqualToIgnoringNewLines("[]");
+    assertThat(run("verify", "board/absent").exitCode()).isEqualTo(1);
+    assertThat(run("history", "board/absent").errorOutput()).contains("does not exist");
+    assertThat(run("inspect", "board/b0", "--at", "2.1").errorOutput())
+        .contains("not in the history");
+    assertThat(run("inspect", "board/b0", "--at", "2027-01-31T09:00").errorOutput())
+        .contains("a time with a zone");
+    assertThat(run("inspect", "no-slash").exitCode()).isEqualTo(2);
+  }
+
+  private Path writeBoards(String fileName, int count, String valuePrefix) throws IOException {
+    String lines =
+        IntStream.range(0, count)
+            .mapToObj(index -> createLine("b" + index, valuePrefix + index))
+            .collect(Collectors.joining());
+    return Files.writeString(directory.resolve(fileName), lines);
+  }
+
+  private static String createLine(String name, String value) {
+    return "{\"type\":\"board\",\"name\":\"%s\",\"entries\":[{\"key\":\"shape/a\",\"text\":\"%s\"}]}\n"
+        .formatted(name, value);
+  }
+
+  private Result run(String... arguments) {
+    var all = new ArrayList<>(List.of(arguments));
+    all.addAll(
+        List.of("--bucket", "s3://tenure/test", "--endpoint", emulator.getEndpoint().toString()));
+    all.addAll(
+        List.of("--region", "us-east-1", "--access-key-id", "test", "--secret-access-key", "test"));
+    var output = new StringWriter();
+    var errorOutput = new StringWriter();
+    int exitCode =
+        Main.createCommandLine(Map.of())
+            .setOut(new PrintWriter(output))
+            .setErr(new PrintWriter(errorOutput))
+            .execute(all.toArray(String[]::new));
+    return new Result(exitCode, output.toString(), errorOutput.toString());
+  }
+}

@@ -1,0 +1,136 @@
+package dev.tenure.cli.history;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.tenure.api.ObjectId;
+import dev.tenure.api.Position;
+import dev.tenure.core.history.ObjectImporter.Source;
+import dev.tenure.core.state.ObjectState;
+import dev.tenure.core.state.Operation;
+import dev.tenure.core.state.Operation.Put;
+import dev.tenure.core.state.WriteRecord;
+import dev.tenure.node.config.OperatorException;
+import java.io.ByteArrayInputStream;
+import java.io.StringWriter;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Optional;
+import java.util.Random;
+import java.util.stream.Stream;
+import net.jqwik.api.ForAll;
+import net.jqwik.api.Property;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class ObjectFileTest {
+  private static final String LINE =
+      "{\"type\":\"board\",\"name\":\"größe\",\"entries\":[{\"key\":\"a\",\"text\":\"é\"}]}";
+
+  @Property(tries = 200)
+  void readsBackWhatItWrites(@ForAll long seed) {
+    var random = new Random(seed);
+    var state = new ObjectState();
+    var operations = new ArrayList<Operation>();
+    for (int count = random.nextInt(10); count > 0; count--) {
+      var value = new byte[random.nextInt(200)];
+      random.nextBytes(value);
+      operations.add(new Put(drawText(random), value));
+    }
+    state.apply(new WriteRecord(new Position(1, 1), 0, "user", 3, operations));
+    var id = new ObjectId("board", "n" + drawText(random));
+    var text = new StringWriter();
+    try (var writer = new ObjectFileWriter(text)) {
+      writer.writeObject(id, state);
+    }
+
+    Source source = readAll(text.toString().getBytes(StandardCharsets.UTF_8)).getFirst();
+
+    assertThat(text.toString()).containsOnlyOnce("\n");
+    assertThat(source.id()).isEqualTo(id);
+    assertThat(source.schemaVersion()).isEqualTo(3);
+    assertThat(source.entries()).hasSize(state.getEntryCount());
+    source.entries().forEach(put -> assertThat(put.value()).isEqualTo(state.getValue(put.key())));
+  }
+
+  @Property(tries = 3000)
+  void reportsAnyBadInputWithTheFileName(@ForAll long seed) {
+    var random = new Random(seed);
+    byte[] bytes = (LINE + "\n" + LINE).getBytes(StandardCharsets.UTF_8);
+    for (int count = 1 + random.nextInt(3); count > 0; count--) {
+      bytes[random.nextInt(bytes.length)] = (byte) random.nextInt();
+    }
+    try {
+      readAll(Arrays.copyOf(bytes, 1 + random.nextInt(bytes.length)));
+    } catch (OperatorException e) {
+      assertThat(e).hasMessageStartingWith("input");
+    }
+  }
+
+  @Test
+  void acceptsTheFormsThatEditorsAndToolsProduce() {
+    List<byte[]> variants =
+        List.of(
+            ((char) 0xfeff + LINE + "\r\n\r\n").getBytes(StandardCharsets.UTF_8),
+            LINE.getBytes(StandardCharsets.UTF_16),
+            ("[\n" + LINE.replace(",", ",\n  ") + "\n]").getBytes(StandardCharsets.UTF_8));
+    for (byte[] variant : variants) {
+      assertThat(readAll(variant))
+          .singleElement()
+          .satisfies(
+              source -> {
+                assertThat(source.id().name()).isEqualTo("größe");
+                assertThat(source.entries().getFirst().value())
+                    .asString(StandardCharsets.UTF_8)
+                    .isEqualTo("é");
+              });
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          "entries"      | "entires"                          | unknown field "entires"
+          "board"        | "Board"                            | object type must match
+          "größe"        | 17                                 | "name" must be a string
+          "text":"é"     | "base64":"a$b"                     | invalid base64
+          "text":"é"     | "text":"a","base64":""             | exactly one of
+          "text":"é"     | "text":"a"},{"key":"a","text":"b"  | key "a" occurs twice
+          "type":"board" | "formatVersion":2,"type":"board"   | format version is 2
+          "type":"board" | "schemaVersion":1.5,"type":"board" | "schemaVersion" must be an integer
+          "type":"board" | "type":"board","type":"note"       | invalid JSON
+          }]}            | }]                                 | invalid JSON
+          """)
+  void namesTheLineAndTheCauseOfAnError(String original, String replacement, String message) {
+    byte[] bytes =
+        (LINE + "\n" + LINE.replace(original, replacement)).getBytes(StandardCharsets.UTF_8);
+
+    assertThatThrownBy(() -> readAll(bytes))
+        .hasMessageStartingWith("input, line 2: ")
+        .hasMessageContaining(message);
+  }
+
+  private static String drawText(Random random) {
+    int[] codePoints = {'a', '"', '\\', '\n', 0, '/', 0xe9, 0x2028, 0x1f600};
+    int[] drawn =
+        random
+            .ints(random.nextInt(8), 0, codePoints.length)
+            .map(index -> codePoints[index])
+            .toArray();
+    return new String(drawn, 0, drawn.length);
+  }
+
+  private static List<Source> readAll(byte[] bytes) {
+    try (var reader = new ObjectFileReader("input", new ByteArrayInputStream(bytes))) {
+      return Stream.generate(reader::readObject)
+          .takeWhile(Optional::isPresent)
+          .map(Optional::get)
+          .toList();
+    }
+  }
+}
