@@ -106,7 +106,7 @@ public final class LocalBenchCommand implements Callable<Integer> {
     TimeUnit.NANOSECONDS.sleep(timeNanos - System.nanoTime());
     double nodeCpuSeconds =
         cluster.getNodes().stream().mapToDouble(LocalBenchCommand::getCpuSeconds).sum();
-    JsonNode methods = cluster.getEmulator().fetchStats().path("methods");
+    JsonNode methods = cluster.getEmulator().fetchStats().required("byMethod");
     return new Usage(
         nodeCpuSeconds,
         getCpuSeconds(cluster.getEmulator()),
