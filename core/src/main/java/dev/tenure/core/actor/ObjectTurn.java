@@ -38,6 +38,7 @@ final class ObjectTurn implements Turn {
   private @Nullable Runnable interruptThread;
   private Cancellable timer = Cancellable.NONE;
   private boolean isAbandoned;
+  private long runNanos;
 
   ObjectTurn(
       TurnRunner runner,
@@ -103,6 +104,15 @@ final class ObjectTurn implements Turn {
   @Override
   public boolean isSlow() {
     return isSlow;
+  }
+
+  @Override
+  public void recordRunNanos(long nanos) {
+    runNanos = nanos;
+  }
+
+  long getRunNanos() {
+    return runNanos;
   }
 
   boolean isDetached() {

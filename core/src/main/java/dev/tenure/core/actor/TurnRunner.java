@@ -83,9 +83,7 @@ final class TurnRunner {
     ObjectRuntime current = getOrCreateRuntime();
     current.setBlocked(abandonedCount >= MAX_ABANDONED_COUNT);
     boolean isSlow = offLoopTurnsLeft > 0;
-    if (isSlow) {
-      lastTurnNanos = host.getScheduler().getMonotonicNanos();
-    }
+
     turn =
         new ObjectTurn(this, host, current, mailbox.take(MAX_ITEMS_PER_TURN), timeMillis, isSlow);
     host.getScheduler().submitTurn(turn);
@@ -95,13 +93,12 @@ final class TurnRunner {
     if (isAborted) {
       return;
     }
-    long nowNanos = host.getScheduler().getMonotonicNanos();
-    if (completed.isSlow() && nowNanos - lastTurnNanos < FAST_TURN_NANOS) {
+    if (completed.isSlow() && completed.getRunNanos() < FAST_TURN_NANOS) {
       offLoopTurnsLeft--;
     } else if (completed.isSlow() || completed.isDetached()) {
       offLoopTurnsLeft = FAST_TURNS_TO_RETURN;
     }
-    lastTurnNanos = nowNanos;
+    lastTurnNanos = host.getScheduler().getMonotonicNanos();
     TurnOutput output = completed.getOutput();
     completed.putBackUnstarted(mailbox);
     host.getCounters().turnTotal++;

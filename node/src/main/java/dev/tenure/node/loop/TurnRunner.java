@@ -119,6 +119,7 @@ final class TurnRunner {
 
   private void runOnPool(Turn turn, ThreadInterrupter interrupter) {
     interrupter.setTarget(Thread.currentThread());
+    long startNanos = System.nanoTime();
     try {
       turn.run();
     } catch (Throwable e) {
@@ -127,8 +128,10 @@ final class TurnRunner {
     } finally {
       interrupter.setTarget(null);
     }
+    long runNanos = System.nanoTime() - startNanos;
     loop.execute(
         () -> {
+          turn.recordRunNanos(runNanos);
           poolTurnCount--;
           completeOffLoopTurn(turn);
           startSlowTurns();
