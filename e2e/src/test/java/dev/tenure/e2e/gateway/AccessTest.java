@@ -1,0 +1,146 @@
+package dev.tenure.e2e.gateway;
+
+import static dev.tenure.e2e.gateway.RawConnection.fetch;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.security.GeneralSecurityException;
+import java.security.KeyStore;
+import javax.net.ssl.SSLContext;
+import javax.net.ssl.TrustManagerFactory;
+
+/** Access rules, token expiry and TLS on the client port. */
+final class AccessTest {
+  private static final String TARGET = "/objects/guarded/a";
+  private static final String PASSWORD = "password";
+
+  @TempDir private static Path directory;
+  private static LocalCluster cluster;
+  private static LocalNode node;
+
+  @BeforeAll
+  static void startCluster() throws IOException {
+    cluster =
+        LocalCluster.start(
+            new ClusterOptions(directory)
+                .setNodeCount(1)
+                .setApplicationJar(EchoApplication.writeJar(directory)));
+    node = cluster.getNodes().getFirst();
+  }
+
+  @AfterAll
+  static void stopCluster() {
+    cluster.close();
+  }
+
+  @Test
+  void refusesEveryKindOfClientBeforeActivatingTheObject() throws IOException {
+    String target = "/objects/guarded/never-activated";
+    assertThat(fetch(node, "GET " + target, "").describeProblem()).isEqualTo("401 unauthorized refused");
+    assertThat(fetch(node, "GET " + target + "?token=banned", "").describeProblem())
+        .isEqualTo("403 forbidden refused");
+    assertThat(fetch(node, "GET " + target + "?token=ada:-1", "").status()).isEqualTo(401);
+    assertThat(fetch(node, "GET " + target + "?token=makes-the-rule-throw", "").describeProblem())
+        .isEqualTo("500 handler_failed refused");
+    try (RawConnection plain = RawConnection.connect(node);
+        RawConnection framed = RawConnection.openSession(node, target, "banned")) {
+      assertThat(plain.requestUpgrade(target).status()).isEqualTo(401);
+      assertThat(framed.readFailure()).isEqualTo("forbidden 1008");
+    }
+
+    assertThat(fetch(node, "GET " + TARGET, "", "Authorization: Bearer ada:9999").status()).isEqualTo(200);
+    assertThat(cluster.runBucketCommand("list", "--json").requireSuccess())
+        .contains("guarded")
+        .doesNotContain("never-activated");
+  }
+
+  @Test
+  void runsFramesThatFollowTheHelloAtOnce() throws IOException {
+    try (RawConnection socket = RawConnection.openWebSocket(node, TARGET, RawConnection.FRAMED)) {
+      socket.writeFrames(RawConnection.createHello("ada:60000"), new ClientFrame.Send(1, 0, new byte[1]));
+      socket.writeFrames(new ClientFrame.Send(2, 0, new byte[1]));
+
+      assertThat(socket.readFrame(ServerFrame.Confirm.class).number()).isEqualTo(1);
+      assertThat(socket.readFrame(ServerFrame.Confirm.class).number()).isEqualTo(2);
+    }
+  }
+
+  @Test
+  void closesASocketAtExpiryUnlessItRefreshes() throws IOException {
+    try (RawConnection refreshed = RawConnection.openWebSocket(node, TARGET, RawConnection.FRAMED)) {
+      refreshed.writeFrames(RawConnection.createHello("ada:1500"), new ClientFrame.Refresh("ada:60000"));
+      refreshed.readFrame(ServerFrame.Welcome.class);
+      try (RawConnection expiring = RawConnection.openSession(node, TARGET, "bob:1500")) {
+        assertThat(expiring.readFailure()).isEqualTo("token_expired 1013");
+      }
+
+      refreshed.writeFrames(new ClientFrame.Query(1, new byte[0]));
+      assertThat(refreshed.readFrame(ServerFrame.Answer.class).reply()).asString().contains("ada:60000");
+      refreshed.writeFrames(new ClientFrame.Refresh("bob:60000"));
+      assertThat(refreshed.readFailure()).isEqualTo("forbidden 1008");
+    }
+  }
+
+  @Test
+  void servesOtherClientsWhileARuleBlocks() throws IOException {
+    try (RawConnection blocked = RawConnection.connect(node)) {
+      blocked.writeRequest("GET " + TARGET + "?token=block", "");
+
+      assertThat(fetch(node, "GET " + TARGET + "?token=ada:9999", "").status()).isEqualTo(200);
+    }
+  }
+
+  @Test
+  void servesHttpAndWebSocketsOverTls() throws Exception {
+    KeyStore keys = generateKeyStore();
+    LocalNode secure = cluster.createNode();
+    secure.setExtraArguments(
+        "--tls-certificate",
+        writePem("CERTIFICATE", keys.getCertificate("node").getEncoded()),
+        "--tls-key",
+        writePem("PRIVATE KEY", keys.getKey("node", PASSWORD.toCharArray()).getEncoded()));
+    secure.start();
+    var trust = TrustManagerFactory.getInstance("PKIX");
+    trust.init(keys);
+    SSLContext tls = SSLContext.getInstance("TLS");
+    tls.init(null, trust.getTrustManagers(), null);
+    Polling.waitUntil("the node is ready", Duration.ofSeconds(60), () -> isReady(tls, secure));
+
+    try (RawConnection socket = connectWithTls(tls, secure)) {
+      assertThat(socket.requestUpgrade("/objects/echo/tls").status()).isEqualTo(101);
+      socket.writeMessage(RawConnection.BINARY, new byte[100_000]);
+      assertThat(socket.readMessage().payload()).hasSize(100_000);
+    }
+    assertThat(secure.isReady()).as("answers without TLS").isFalse();
+  }
+
+  private static boolean isReady(SSLContext tls, LocalNode secure) {
+    try (RawConnection connection = connectWithTls(tls, secure)) {
+      connection.writeRequest("GET /ready", "");
+      return connection.readReply().status() == 200;
+    } catch (IOException _) {
+      return false;
+    }
+  }
+
+  private static RawConnection connectWithTls(SSLContext tls, LocalNode secure) throws IOException {
+    URI url = secure.getUrl();
+    return new RawConnection(tls.getSocketFactory().createSocket(url.getHost(), url.getPort()));
+  }
+
+  private static KeyStore generateKeyStore()
+      throws IOException, InterruptedException, GeneralSecurityException {
+    Path file = directory.resolve("keys.p12");
+    var command = new ArrayList<>(List.of(System.getProperty("java.home") + "/bin/keytool"));
+    command.addAll(List.of("-genkeypair", "-alias", "node", "-keyalg", "EC", "-dname", "CN=localhost"));
+    command.addAll(List.of("-keystore", file.toString(), "-storepass", PASSWORD));
+    assertThat(new ProcessBuilder(command).start().waitFor()).isZero();
+    return KeyStore.getInstance(file.toFile(), PASSWORD.toCharArray());
+  }
+
+  private static String writePem(String label, byte[] content) throws IOException {
+    String text =
+        "-----BEGIN %s-----\n%s\n-----END %s-----\n"
+            .formatted(label, Base64.getMimeEncoder().encodeToString(content), label);
+    return Files.writeString(directory.resolve(label + ".pem"), text).toString();
+  }
+}

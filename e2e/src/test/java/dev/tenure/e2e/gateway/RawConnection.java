@@ -1,0 +1,206 @@
+package dev.tenure.e2e.gateway;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.BufferedInputStream;
+import java.io.DataInputStream;
+import java.io.EOFException;
+import java.net.SocketException;
+import tools.jackson.databind.json.JsonMapper;
+
+/** A blocking client that writes HTTP and WebSocket bytes itself, valid or not. */
+final class RawConnection implements AutoCloseable {
+  static final int TEXT = 0x81;
+  static final int BINARY = 0x82;
+  static final int CLOSE = 0x88;
+  static final int PING = 0x89;
+  static final int PONG = 0x8a;
+  static final String FRAMED = "Sec-WebSocket-Protocol: tenure.v1";
+  private static final int READ_TIMEOUT_MILLIS = 60_000;
+
+  /** Header names are in lower case. */
+  record Reply(int status, Map<String, String> headers, String body) {
+    /** Returns a problem document as "STATUS CODE OUTCOME". */
+    String describeProblem() {
+      assertThat(headers).as(body).containsEntry("content-type", "application/problem+json");
+      var problem = JsonMapper.shared().readTree(body);
+      return "%d %s %s".formatted(status, problem.get("code").asString(), problem.get("outcome").asString());
+    }
+  }
+
+  record WebSocketMessage(int firstByte, byte[] payload) {}
+
+  private final Socket socket;
+  private final DataInputStream input;
+  private final Queue<ServerFrame> frames = new ArrayDeque<>();
+
+  RawConnection(Socket socket) throws IOException {
+    this.socket = socket;
+    socket.setSoTimeout(READ_TIMEOUT_MILLIS);
+    socket.setTcpNoDelay(true);
+    input = new DataInputStream(new BufferedInputStream(socket.getInputStream()));
+  }
+
+  static RawConnection connect(LocalNode node) throws IOException {
+    return new RawConnection(new Socket(node.getUrl().getHost(), node.getUrl().getPort()));
+  }
+
+  /** Sends one request on a connection of its own. */
+  static Reply fetch(LocalNode node, String methodAndTarget, String body, String... headers)
+      throws IOException {
+    try (RawConnection connection = connect(node)) {
+      connection.writeRequest(methodAndTarget, body, headers);
+      return connection.readReply();
+    }
+  }
+
+  static RawConnection openWebSocket(LocalNode node, String target, String... headers)
+      throws IOException {
+    RawConnection connection = connect(node);
+    Reply reply = connection.requestUpgrade(target, headers);
+    assertThat(reply.status()).as(reply.body()).isEqualTo(101);
+    return connection;
+  }
+
+  /** Opens a tenure.v1 socket and sends its Hello. */
+  static RawConnection openSession(LocalNode node, String target, String token) throws IOException {
+    RawConnection connection = openWebSocket(node, target, FRAMED);
+    connection.writeFrames(createHello(token));
+    return connection;
+  }
+
+  static ClientFrame.Hello createHello(String token) {
+    return new ClientFrame.Hello(UUID.randomUUID().toString(), token, Position.START, 0, 0, List.of());
+  }
+
+  Reply requestUpgrade(String target, String... headers) throws IOException {
+    var lines = new ArrayList<>(List.of(headers));
+    lines.addAll(
+        List.of(
+            "Connection: Upgrade",
+            "Upgrade: websocket",
+            "Sec-WebSocket-Version: 13",
+            "Sec-WebSocket-Key: AAAAAAAAAAAAAAAAAAAAAA=="));
+    writeRequest("GET " + target, "", lines.toArray(String[]::new));
+    return readReply();
+  }
+
+  void writeRequest(String methodAndTarget, String body, String... headers) throws IOException {
+    var text = new StringBuilder(methodAndTarget + " HTTP/1.1\r\nHost: localhost\r\n");
+    Arrays.stream(headers).forEach(header -> text.append(header).append("\r\n"));
+    writeText(text + "Content-Length: " + body.length() + "\r\n\r\n" + body);
+  }
+
+  /** Writes one byte for each character. */
+  void writeText(String text) throws IOException {
+    writeBytes(text.getBytes(ISO_8859_1));
+  }
+
+  void writeBytes(byte[] bytes) throws IOException {
+    socket.getOutputStream().write(bytes);
+  }
+
+  Reply readReply() throws IOException {
+    Reply head = readReplyHead();
+    int length = Integer.parseInt(head.headers().getOrDefault("content-length", "0"));
+    return new Reply(head.status(), head.headers(), new String(input.readNBytes(length), ISO_8859_1));
+  }
+
+  Reply readReplyHead() throws IOException {
+    int status = Integer.parseInt(readLine().split(" ", 3)[1]);
+    var headers = new HashMap<String, String>();
+    for (String line = readLine(); !line.isEmpty(); line = readLine()) {
+      String[] parts = line.split(": ", 2);
+      headers.put(parts[0].toLowerCase(Locale.ROOT), parts[1]);
+    }
+    return new Reply(status, headers, "");
+  }
+
+  private String readLine() throws IOException {
+    var line = new StringBuilder();
+    for (int next = input.readUnsignedByte(); next != '\n'; next = input.readUnsignedByte()) {
+      line.append((char) next);
+    }
+    return line.toString().strip();
+  }
+
+  /** Writes a frame header with a mask of zeros, which leaves the payload as it is. */
+  void writeMessageHeader(int firstByte, int length) throws IOException {
+    var header = ByteBuffer.allocate(14).put((byte) firstByte);
+    if (length < 126) {
+      header.put((byte) (0x80 | length));
+    } else if (length <= 0xffff) {
+      header.put((byte) 0xfe).putShort((short) length);
+    } else {
+      header.put((byte) 0xff).putLong(length);
+    }
+    writeBytes(Arrays.copyOf(header.array(), header.position() + 4));
+  }
+
+  void writeMessage(int firstByte, byte[] payload) throws IOException {
+    writeMessageHeader(firstByte, payload.length);
+    writeBytes(payload);
+  }
+
+  void writeFrames(ClientFrame... clientFrames) throws IOException {
+    var writer = new ByteWriter();
+    Arrays.stream(clientFrames).forEach(frame -> ClientFrameCodec.writeFrame(writer, frame));
+    writeMessage(BINARY, writer.toByteArray());
+  }
+
+  WebSocketMessage readMessage() throws IOException {
+    int firstByte = input.readUnsignedByte();
+    int shortLength = input.readUnsignedByte();
+    int length =
+        switch (shortLength) {
+          case 126 -> input.readUnsignedShort();
+          case 127 -> (int) input.readLong();
+          default -> shortLength;
+        };
+    byte[] payload = new byte[length];
+    input.readFully(payload);
+    return new WebSocketMessage(firstByte, payload);
+  }
+
+  /** Skips to the next frame of {@code type}. An unexpected Close fails the test. */
+  <T extends ServerFrame> T readFrame(Class<T> type) throws IOException {
+    while (true) {
+      ServerFrame frame = frames.poll();
+      if (type.isInstance(frame)) {
+        return type.cast(frame);
+      }
+      assertThat(frame instanceof ServerFrame.Close).as("unexpected %s", frame).isFalse();
+      if (frame == null) {
+        WebSocketMessage message = readMessage();
+        assertThat(message.firstByte()).isEqualTo(BINARY);
+        frames.addAll(ServerFrameCodec.decodeAll(message.payload()));
+      }
+    }
+  }
+
+  /** Reads a Close frame and the end of the socket, as "CODE STATUS_CODE". */
+  String readFailure() throws IOException {
+    return readFrame(ServerFrame.Close.class).error().code() + " " + readCloseStatusCode();
+  }
+
+  int readCloseStatusCode() throws IOException {
+    WebSocketMessage message = readMessage();
+    assertThat(message.firstByte()).isEqualTo(CLOSE);
+    return ByteBuffer.wrap(message.payload()).getShort();
+  }
+
+  /** Discards input until the node closes the connection, or throws at the read timeout. */
+  void readUntilClosed() throws IOException {
+    try {
+      input.transferTo(OutputStream.nullOutputStream());
+    } catch (SocketException _) {
+      // A reset is a close as well.
+    }
+  }
+
+  @Override
+  public void close() throws IOException {
+    socket.close();
+  }
+}

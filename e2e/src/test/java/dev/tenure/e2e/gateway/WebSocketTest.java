@@ -1,0 +1,135 @@
+package dev.tenure.e2e.gateway;
+
+import static dev.tenure.e2e.gateway.RawConnection.BINARY;
+import static dev.tenure.e2e.gateway.RawConnection.TEXT;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+/** Both kinds of WebSocket through a node that is not the owner, while owners come and go. */
+final class WebSocketTest {
+  private static LocalCluster cluster;
+
+  private final ObjectId objectId = new ObjectId("echo", UUID.randomUUID().toString());
+  private final String target = "/objects/" + objectId;
+  private LocalNode owner;
+  private LocalNode gateway;
+
+  @BeforeAll
+  static void startCluster(@TempDir Path directory) throws IOException {
+    cluster =
+        LocalCluster.start(
+            new ClusterOptions(directory)
+                .setApplicationJar(EchoApplication.writeJar(directory))
+                .addNodeArguments("--idle-timeout", "1s"));
+  }
+
+  @BeforeEach
+  void findOwnerAndGateway() {
+    cluster.startStoppedNodes();
+    owner = cluster.findOwner(objectId);
+    gateway = cluster.getNodes().stream().filter(node -> !node.equals(owner)).findAny().orElseThrow();
+  }
+
+  @AfterAll
+  static void stopCluster() {
+    cluster.close();
+  }
+
+  private static void writeSends(RawConnection socket, long first, long last) throws IOException {
+    for (long number = first; number <= last; number++) {
+      socket.writeFrames(new ClientFrame.Send(number, 0, new byte[10]));
+    }
+  }
+
+  /** Each reply is the object's message count, so a lost or a repeated write shows. */
+  private static void readConfirms(RawConnection socket, long first, long last) throws IOException {
+    for (long number = first; number <= last; number++) {
+      ServerFrame.Confirm confirm = socket.readFrame(ServerFrame.Confirm.class);
+      assertThat(confirm.number()).isEqualTo(number);
+      assertThat(Codec.LONG.decode(confirm.reply())).isEqualTo(number);
+    }
+  }
+
+  @Test
+  void passesPlainMessagesInOrderAndTheApplicationsClose() throws IOException {
+    try (RawConnection socket = RawConnection.connect(gateway)) {
+      assertThat(socket.requestUpgrade(target, "Sec-WebSocket-Protocol: chat, other").headers())
+          .containsEntry("sec-websocket-protocol", "chat");
+      socket.writeMessage(RawConnection.PING, new byte[] {1});
+      assertThat(socket.readMessage().firstByte()).isEqualTo(RawConnection.PONG);
+      for (int length = 0; length < 1000; length++) {
+        socket.writeMessage(length % 2 == 0 ? BINARY : TEXT, new byte[length]);
+      }
+      socket.writeMessage(TEXT, "close".getBytes(UTF_8));
+
+      for (int length = 0; length < 1000; length++) {
+        RawConnection.WebSocketMessage echo = socket.readMessage();
+        assertThat(echo.firstByte()).isEqualTo(length % 2 == 0 ? BINARY : TEXT);
+        assertThat(echo.payload()).hasSize(length);
+      }
+      assertThat(socket.readCloseStatusCode()).isEqualTo(4000);
+    }
+  }
+
+  @Test
+  void keepsTheFramedSocketAndClosesThePlainOneWhenTheOwnerIsKilled() throws IOException {
+    try (RawConnection framed = RawConnection.openSession(gateway, target, "");
+        RawConnection plain = RawConnection.openWebSocket(gateway, target)) {
+      ServerFrame.Welcome welcome = framed.readFrame(ServerFrame.Welcome.class);
+      assertThat(welcome.ownerUrl()).isEqualTo(cluster.getNode(welcome.ownerName()).getUrl().toString());
+      writeSends(framed, 1, 1000);
+      readConfirms(framed, 1, 10);
+
+      cluster.getNode(welcome.ownerName()).kill();
+      writeSends(framed, 1001, 1100);
+
+      readConfirms(framed, 11, 1100);
+      assertThat(plain.readCloseStatusCode()).isEqualTo(1012);
+    }
+  }
+
+  @Test
+  void movesOnFromAPausedOwner() throws IOException {
+    try (RawConnection socket = RawConnection.openSession(gateway, target, "")) {
+      LocalNode paused = cluster.getNode(socket.readFrame(ServerFrame.Welcome.class).ownerName());
+      paused.pause();
+      writeSends(socket, 1, 10);
+      readConfirms(socket, 1, 10);
+
+      paused.resume();
+      paused.waitUntilReady();
+      assertThat(RawConnection.fetch(paused, "GET " + target, "").body()).isEqualTo("10");
+    }
+  }
+
+  @Test
+  void survivesACleanShutdownOfTheOwnerAndRedirectsItsOwnClients() throws IOException {
+    try (RawConnection forwarded = RawConnection.openSession(gateway, target, "");
+        RawConnection direct = RawConnection.openSession(owner, target, "")) {
+      direct.readFrame(ServerFrame.Welcome.class);
+      writeSends(forwarded, 1, 500);
+
+      assertThat(owner.terminate()).isZero();
+      writeSends(forwarded, 501, 600);
+
+      readConfirms(forwarded, 1, 600);
+      assertThat(direct.readFailure()).isEqualTo("shutting_down 1012");
+    }
+  }
+
+  @Test
+  void keepsASubscriptionWhileItsIdleObjectLeavesMemory() throws IOException {
+    try (RawConnection viewer = RawConnection.openSession(gateway, target, "")) {
+      LocalNode host = cluster.getNode(viewer.readFrame(ServerFrame.Welcome.class).ownerName());
+      Polling.waitUntil(
+          "the object has left memory",
+          Duration.ofSeconds(60),
+          () -> host.sumMetric("tenure_objects_hibernating") > 0);
+
+      try (RawConnection writer = RawConnection.openSession(host, target, "")) {
+        writeSends(writer, 1, 1);
+        assertThat(viewer.readFrame(ServerFrame.Change.class).position().sequence()).isOne();
+      }
+    }
+  }
+}

@@ -1,0 +1,49 @@
+package dev.tenure.node.gateway;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+/** The rules that differ once a node listens beyond loopback, checked without such a listener. */
+final class PublicListenerTest {
+  private static Authorizer.Result authorize(AccessRule rule, boolean isLoopback) {
+    var definition = new ObjectDefinition("note", 1, _ -> new DurableObject() {}, rule, null);
+    var request = new ObjectRequest(new ObjectId("note", "a"), "GET", "", "", List.of(), null, null);
+    var result = new AtomicReference<Authorizer.Result>();
+    try (var authorizer = new Authorizer(Application.of(definition), isLoopback)) {
+      authorizer.authorize(request, "", false, ImmediateEventExecutor.INSTANCE, result::set);
+    }
+    return result.get();
+  }
+
+  private static boolean isAllowed(String origin, boolean isLoopback) {
+    var headers = new DefaultHttpHeaders().add("Origin", origin).add("Host", "node.example:7010");
+    try {
+      return origin.equals(new OriginPolicy(List.of(), isLoopback).checkOrigin(headers));
+    } catch (RequestRejectedException _) {
+      return false;
+    }
+  }
+
+  @Test
+  void servesATypeWithoutAnAccessRuleOnLoopbackOnly() {
+    assertThat(authorize(null, true)).isInstanceOf(Authorizer.Admitted.class);
+    assertThat(authorize(new AccessRule.Public(), false)).isInstanceOf(Authorizer.Admitted.class);
+    assertThat(((Authorizer.Rejected) authorize(null, false)).error().message())
+        .contains("type note has no access rule");
+  }
+
+  @Test
+  void trustsItsOwnHostNameOnlyBeyondLoopback() {
+    assertThat(isAllowed("https://node.example:7010", false)).isTrue();
+    assertThat(isAllowed("https://node.example:7010", true)).isFalse();
+    assertThat(isAllowed("http://localhost:3000", true)).isTrue();
+    assertThat(isAllowed("http://localhost:3000", false)).isFalse();
+    assertThat(isAllowed("http://localhost.other.example", true)).isFalse();
+  }
+
+  @Test
+  void rejectsAnAllowedOriginThatCouldNeverMatch() {
+    assertThatThrownBy(() -> new OriginPolicy(List.of("https://app.example/"), false))
+        .hasMessageContaining("without a path");
+  }
+}
