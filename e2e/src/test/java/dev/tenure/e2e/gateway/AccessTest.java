@@ -1,5 +1,24 @@
 package dev.tenure.e2e.gateway;
 
+import dev.tenure.harness.cluster.ClusterOptions;
+import dev.tenure.harness.cluster.LocalCluster;
+import dev.tenure.harness.cluster.LocalNode;
+import dev.tenure.harness.cluster.Polling;
+import dev.tenure.wire.ClientFrame;
+import dev.tenure.wire.ServerFrame;
+import java.io.IOException;
+import java.net.URI;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Base64;
+import java.util.List;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
 import static dev.tenure.e2e.gateway.RawConnection.fetch;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -48,7 +67,7 @@ final class AccessTest {
     }
 
     assertThat(fetch(node, "GET " + TARGET, "", "Authorization: Bearer ada:9999").status()).isEqualTo(200);
-    assertThat(cluster.runBucketCommand("list", "--json").requireSuccess())
+    assertThat(cluster.runBucketCommand("list", "--json").requireSuccess().output())
         .contains("guarded")
         .doesNotContain("never-activated");
   }

@@ -1,5 +1,23 @@
 package dev.tenure.e2e.gateway;
 
+import dev.tenure.api.AccessRequest;
+import dev.tenure.api.AccessRule;
+import dev.tenure.api.Codec;
+import dev.tenure.api.Connection;
+import dev.tenure.api.DurableObject;
+import dev.tenure.api.Message;
+import dev.tenure.api.ObjectContext;
+import dev.tenure.api.ObjectType;
+import dev.tenure.api.Principal;
+import dev.tenure.api.Request;
+import dev.tenure.api.Response;
+import dev.tenure.api.Storage;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.concurrent.Semaphore;
+
 import java.util.zip.ZipEntry;
 import java.util.zip.ZipOutputStream;
 

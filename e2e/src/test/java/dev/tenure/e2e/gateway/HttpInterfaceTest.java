@@ -1,5 +1,19 @@
 package dev.tenure.e2e.gateway;
 
+import dev.tenure.harness.cluster.ClusterOptions;
+import dev.tenure.harness.cluster.LocalCluster;
+import dev.tenure.harness.cluster.LocalNode;
+import dev.tenure.wire.Limits;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
+import java.util.Base64;
+import java.util.List;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
 import static dev.tenure.e2e.gateway.RawConnection.fetch;
 import static org.assertj.core.api.Assertions.assertThat;
 

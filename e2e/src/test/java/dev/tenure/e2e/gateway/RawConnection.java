@@ -1,5 +1,26 @@
 package dev.tenure.e2e.gateway;
 
+import dev.tenure.api.Position;
+import dev.tenure.harness.cluster.LocalNode;
+import dev.tenure.wire.ByteWriter;
+import dev.tenure.wire.ClientFrame;
+import dev.tenure.wire.ClientFrameCodec;
+import dev.tenure.wire.ServerFrame;
+import dev.tenure.wire.ServerFrameCodec;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.net.Socket;
+import java.nio.ByteBuffer;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Queue;
+import java.util.UUID;
+
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 

@@ -1,5 +1,23 @@
 package dev.tenure.e2e.gateway;
 
+import dev.tenure.api.Codec;
+import dev.tenure.api.ObjectId;
+import dev.tenure.harness.cluster.ClusterOptions;
+import dev.tenure.harness.cluster.LocalCluster;
+import dev.tenure.harness.cluster.LocalNode;
+import dev.tenure.harness.cluster.Polling;
+import dev.tenure.wire.ClientFrame;
+import dev.tenure.wire.ServerFrame;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.UUID;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
 import static dev.tenure.e2e.gateway.RawConnection.BINARY;
 import static dev.tenure.e2e.gateway.RawConnection.TEXT;
 import static java.nio.charset.StandardCharsets.UTF_8;

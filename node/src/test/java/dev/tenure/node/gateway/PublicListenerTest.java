@@ -1,5 +1,16 @@
 package dev.tenure.node.gateway;
 
+import dev.tenure.api.AccessRule;
+import dev.tenure.api.DurableObject;
+import dev.tenure.api.ObjectId;
+import dev.tenure.core.actor.Application;
+import dev.tenure.core.actor.ObjectDefinition;
+import io.netty.handler.codec.http.DefaultHttpHeaders;
+import io.netty.util.concurrent.ImmediateEventExecutor;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicReference;
+import org.junit.jupiter.api.Test;
+
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
