@@ -1,5 +1,8 @@
 package dev.tenure.e2e.gateway;
 
+import static dev.tenure.e2e.gateway.RawConnection.fetch;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import dev.tenure.harness.cluster.ClusterOptions;
 import dev.tenure.harness.cluster.LocalCluster;
 import dev.tenure.harness.cluster.LocalNode;
@@ -10,22 +13,18 @@ import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.security.GeneralSecurityException;
+import java.security.KeyStore;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Base64;
 import java.util.List;
+import javax.net.ssl.SSLContext;
+import javax.net.ssl.TrustManagerFactory;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-
-import static dev.tenure.e2e.gateway.RawConnection.fetch;
-import static org.assertj.core.api.Assertions.assertThat;
-
-import java.security.GeneralSecurityException;
-import java.security.KeyStore;
-import javax.net.ssl.SSLContext;
-import javax.net.ssl.TrustManagerFactory;
 
 /** Access rules, token expiry and TLS on the client port. */
 final class AccessTest {
@@ -54,7 +53,8 @@ final class AccessTest {
   @Test
   void refusesEveryKindOfClientBeforeActivatingTheObject() throws IOException {
     String target = "/objects/guarded/never-activated";
-    assertThat(fetch(node, "GET " + target, "").describeProblem()).isEqualTo("401 unauthorized refused");
+    assertThat(fetch(node, "GET " + target, "").describeProblem())
+        .isEqualTo("401 unauthorized refused");
     assertThat(fetch(node, "GET " + target + "?token=banned", "").describeProblem())
         .isEqualTo("403 forbidden refused");
     assertThat(fetch(node, "GET " + target + "?token=ada:-1", "").status()).isEqualTo(401);
@@ -66,7 +66,8 @@ final class AccessTest {
       assertThat(framed.readFailure()).isEqualTo("forbidden 1008");
     }
 
-    assertThat(fetch(node, "GET " + TARGET, "", "Authorization: Bearer ada:9999").status()).isEqualTo(200);
+    assertThat(fetch(node, "GET " + TARGET, "", "Authorization: Bearer ada:9999").status())
+        .isEqualTo(200);
     assertThat(cluster.runBucketCommand("list", "--json").requireSuccess().output())
         .contains("guarded")
         .doesNotContain("never-activated");
@@ -75,7 +76,8 @@ final class AccessTest {
   @Test
   void runsFramesThatFollowTheHelloAtOnce() throws IOException {
     try (RawConnection socket = RawConnection.openWebSocket(node, TARGET, RawConnection.FRAMED)) {
-      socket.writeFrames(RawConnection.createHello("ada:60000"), new ClientFrame.Send(1, 0, new byte[1]));
+      socket.writeFrames(
+          RawConnection.createHello("ada:60000"), new ClientFrame.Send(1, 0, new byte[1]));
       socket.writeFrames(new ClientFrame.Send(2, 0, new byte[1]));
 
       assertThat(socket.readFrame(ServerFrame.Confirm.class).number()).isEqualTo(1);
@@ -85,15 +87,19 @@ final class AccessTest {
 
   @Test
   void closesASocketAtExpiryUnlessItRefreshes() throws IOException {
-    try (RawConnection refreshed = RawConnection.openWebSocket(node, TARGET, RawConnection.FRAMED)) {
-      refreshed.writeFrames(RawConnection.createHello("ada:1500"), new ClientFrame.Refresh("ada:60000"));
+    try (RawConnection refreshed =
+        RawConnection.openWebSocket(node, TARGET, RawConnection.FRAMED)) {
+      refreshed.writeFrames(
+          RawConnection.createHello("ada:1500"), new ClientFrame.Refresh("ada:60000"));
       refreshed.readFrame(ServerFrame.Welcome.class);
       try (RawConnection expiring = RawConnection.openSession(node, TARGET, "bob:1500")) {
         assertThat(expiring.readFailure()).isEqualTo("token_expired 1013");
       }
 
       refreshed.writeFrames(new ClientFrame.Query(1, new byte[0]));
-      assertThat(refreshed.readFrame(ServerFrame.Answer.class).reply()).asString().contains("ada:60000");
+      assertThat(refreshed.readFrame(ServerFrame.Answer.class).reply())
+          .asString()
+          .contains("ada:60000");
       refreshed.writeFrames(new ClientFrame.Refresh("bob:60000"));
       assertThat(refreshed.readFailure()).isEqualTo("forbidden 1008");
     }
@@ -150,7 +156,8 @@ final class AccessTest {
       throws IOException, InterruptedException, GeneralSecurityException {
     Path file = directory.resolve("keys.p12");
     var command = new ArrayList<>(List.of(System.getProperty("java.home") + "/bin/keytool"));
-    command.addAll(List.of("-genkeypair", "-alias", "node", "-keyalg", "EC", "-dname", "CN=localhost"));
+    command.addAll(
+        List.of("-genkeypair", "-alias", "node", "-keyalg", "EC", "-dname", "CN=localhost"));
     command.addAll(List.of("-keystore", file.toString(), "-storepass", PASSWORD));
     assertThat(new ProcessBuilder(command).start().waitFor()).isZero();
     return KeyStore.getInstance(file.toFile(), PASSWORD.toCharArray());

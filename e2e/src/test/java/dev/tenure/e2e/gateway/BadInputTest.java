@@ -1,10 +1,18 @@
 package dev.tenure.e2e.gateway;
 
+import static dev.tenure.e2e.gateway.RawConnection.BINARY;
+import static dev.tenure.e2e.gateway.RawConnection.FRAMED;
+import static dev.tenure.e2e.gateway.RawConnection.TEXT;
+import static dev.tenure.e2e.gateway.RawConnection.fetch;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.params.provider.Arguments.arguments;
+
 import dev.tenure.harness.cluster.ClusterOptions;
 import dev.tenure.harness.cluster.LocalCluster;
 import dev.tenure.harness.cluster.LocalNode;
 import dev.tenure.harness.cluster.Polling;
 import dev.tenure.wire.ClientFrame;
+import dev.tenure.wire.ClientFrame.Send;
 import dev.tenure.wire.Limits;
 import dev.tenure.wire.ServerFrame;
 import java.io.IOException;
@@ -17,15 +25,6 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-
-import static dev.tenure.e2e.gateway.RawConnection.BINARY;
-import static dev.tenure.e2e.gateway.RawConnection.FRAMED;
-import static dev.tenure.e2e.gateway.RawConnection.TEXT;
-import static dev.tenure.e2e.gateway.RawConnection.fetch;
-import static org.assertj.core.api.Assertions.assertThat;
-import static org.junit.jupiter.params.provider.Arguments.arguments;
-
-import dev.tenure.wire.ClientFrame.Send;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -107,12 +106,15 @@ final class BadInputTest {
     var valid = new Send(1, 0, new byte[1]);
     var oversized = new Send(2, 0, new byte[Limits.MAX_MESSAGE_BYTES + 1]);
     return Stream.of(
-        createCase("protocol_error 1008", socket -> socket.writeMessage(BINARY, new byte[] {99, 0})),
+        createCase(
+            "protocol_error 1008", socket -> socket.writeMessage(BINARY, new byte[] {99, 0})),
         createCase("protocol_error 1008", socket -> socket.writeMessage(BINARY, new byte[] {2, 9})),
         createCase("protocol_error 1008", socket -> socket.writeMessage(TEXT, new byte[] {'a'})),
         createCase("protocol_error 1008", socket -> socket.writeBytes(new byte[] {-126, 0})),
-        createCase("protocol_error 1008", socket -> socket.writeFrames(RawConnection.createHello(""))),
-        createCase("protocol_error 1008", socket -> socket.writeFrames(new Send(9999, 0, new byte[1]))),
+        createCase(
+            "protocol_error 1008", socket -> socket.writeFrames(RawConnection.createHello(""))),
+        createCase(
+            "protocol_error 1008", socket -> socket.writeFrames(new Send(9999, 0, new byte[1]))),
         createCase("too_large 1009", socket -> socket.writeFrames(valid, oversized)),
         createCase("too_large 1009", socket -> socket.writeMessageHeader(BINARY, 1 << 30)),
         createCase(
@@ -180,7 +182,7 @@ final class BadInputTest {
       Polling.waitUntil(
           "the stalled reader is dropped",
           Duration.ofSeconds(60),
-          () -> node.sumMetric("tenure_gateway_slow_reader") == 1);
+          () -> node.sumMetric("tenure_client_slow_readers") == 1);
       stalled.readUntilClosed();
     }
   }

@@ -17,7 +17,6 @@ import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.concurrent.Semaphore;
-
 import java.util.zip.ZipEntry;
 import java.util.zip.ZipOutputStream;
 

@@ -1,5 +1,9 @@
 package dev.tenure.e2e.gateway;
 
+import static dev.tenure.e2e.gateway.RawConnection.fetch;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tenure.e2e.gateway.RawConnection.Reply;
 import dev.tenure.harness.cluster.ClusterOptions;
 import dev.tenure.harness.cluster.LocalCluster;
 import dev.tenure.harness.cluster.LocalNode;
@@ -13,11 +17,6 @@ import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-
-import static dev.tenure.e2e.gateway.RawConnection.fetch;
-import static org.assertj.core.api.Assertions.assertThat;
-
-import dev.tenure.e2e.gateway.RawConnection.Reply;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import tools.jackson.databind.json.JsonMapper;
@@ -64,8 +63,10 @@ final class HttpInterfaceTest {
   @ParameterizedTest
   @ValueSource(strings = {"a%2Fb", "a+b", "a%20b", "%F0%9F%8E%A8", "%2E%2E", "%00%0D%0A", "%25"})
   void keepsEachEncodedNameApart(String name) throws IOException {
-    assertThat(fetch(first, "POST /objects/board/" + name + "/counters/c", "").body()).isEqualTo("1");
-    assertThat(fetch(second, "GET /objects/board/" + name + "/counters/c", "").body()).isEqualTo("1");
+    assertThat(fetch(first, "POST /objects/board/" + name + "/counters/c", "").body())
+        .isEqualTo("1");
+    assertThat(fetch(second, "GET /objects/board/" + name + "/counters/c", "").body())
+        .isEqualTo("1");
   }
 
   @Test
@@ -75,7 +76,8 @@ final class HttpInterfaceTest {
     Reply other = fetch(first, request, "");
     Reply repeated = fetch(second, request, "", "Idempotency-Key: k");
 
-    assertThat(List.of(original.body(), other.body(), repeated.body())).containsExactly("1", "2", "1");
+    assertThat(List.of(original.body(), other.body(), repeated.body()))
+        .containsExactly("1", "2", "1");
     assertThat(repeated.headers().get("tenure-position"))
         .isEqualTo(original.headers().get("tenure-position"));
   }
@@ -91,7 +93,8 @@ final class HttpInterfaceTest {
       assertThat(JsonMapper.shared().readTree(refused.body()).get("survivingPosition").asString())
           .isEqualTo(position);
     }
-    assertThat(fetch(second, request, "", "Tenure-Last-Position: " + position).body()).isEqualTo("2");
+    assertThat(fetch(second, request, "", "Tenure-Last-Position: " + position).body())
+        .isEqualTo("2");
   }
 
   @Test
@@ -99,12 +102,14 @@ final class HttpInterfaceTest {
     String body = "x".repeat(Limits.MAX_MESSAGE_BYTES);
     for (int index = 0; index < 7; index++) {
       LocalNode node = cluster.getNodes().get(index % 2);
-      assertThat(fetch(node, "PUT /objects/board/large/shapes/" + index, body).status()).isEqualTo(204);
+      assertThat(fetch(node, "PUT /objects/board/large/shapes/" + index, body).status())
+          .isEqualTo(204);
     }
 
     String encoded = Base64.getEncoder().encodeToString(body.getBytes(StandardCharsets.UTF_8));
     for (LocalNode node : cluster.getNodes()) {
-      var shapes = JsonMapper.shared().readTree(fetch(node, "GET /objects/board/large/shapes", "").body());
+      var shapes =
+          JsonMapper.shared().readTree(fetch(node, "GET /objects/board/large/shapes", "").body());
       assertThat(shapes.valueStream().map(shape -> shape.asString().equals(encoded)))
           .hasSize(7)
           .containsOnly(true);
@@ -134,7 +139,9 @@ final class HttpInterfaceTest {
   void continuesAnExpectedBody() throws IOException {
     try (RawConnection connection = RawConnection.connect(first)) {
       connection.writeText(
-          "PUT /objects/board/b/shapes/a HTTP/1.1\r\nExpect: 100-continue\r\nContent-Length: 1\r\n\r\n");
+          "PUT /objects/board/b/shapes/a HTTP/1.1\r\n"
+              + "Expect: 100-continue\r\n"
+              + "Content-Length: 1\r\n\r\n");
       assertThat(connection.readReply().status()).isEqualTo(100);
       connection.writeText("x");
       assertThat(connection.readReply().status()).isEqualTo(204);
@@ -145,9 +152,12 @@ final class HttpInterfaceTest {
   void servesHealthChecksAndThePage() throws IOException {
     assertThat(fetch(first, "GET /ready", "").status()).isEqualTo(200);
     assertThat(fetch(first, "GET /live", "").status()).isEqualTo(200);
-    assertThat(fetch(first, "GET /?board=a", "").headers().get("content-type")).startsWith("text/html");
-    assertThat(fetch(first, "POST /", "").describeProblem()).isEqualTo("405 method_not_allowed refused");
-    assertThat(fetch(first, "GET /../dev/tenure/whiteboard/Board.class", "").status()).isEqualTo(404);
+    assertThat(fetch(first, "GET /?board=a", "").headers().get("content-type"))
+        .startsWith("text/html");
+    assertThat(fetch(first, "POST /", "").describeProblem())
+        .isEqualTo("405 method_not_allowed refused");
+    assertThat(fetch(first, "GET /../dev/tenure/whiteboard/Board.class", "").status())
+        .isEqualTo(404);
   }
 
   @Test
@@ -165,12 +175,14 @@ final class HttpInterfaceTest {
         .containsEntry("access-control-allow-origin", "https://app.example")
         .containsEntry("access-control-allow-headers", "idempotency-key");
 
-    assertThat(fetch(first, "POST " + target, "", "Origin: https://other.example").describeProblem())
+    assertThat(
+            fetch(first, "POST " + target, "", "Origin: https://other.example").describeProblem())
         .isEqualTo("403 forbidden refused");
     try (RawConnection connection = RawConnection.connect(first)) {
       assertThat(connection.requestUpgrade(target, "Origin: null", RawConnection.FRAMED).status())
           .isEqualTo(403);
     }
-    assertThat(fetch(first, "POST " + target, "", "Origin: " + second.getUrl()).body()).isEqualTo("1");
+    assertThat(fetch(first, "POST " + target, "", "Origin: " + second.getUrl()).body())
+        .isEqualTo("1");
   }
 }

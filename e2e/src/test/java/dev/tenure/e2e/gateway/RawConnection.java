@@ -1,5 +1,8 @@
 package dev.tenure.e2e.gateway;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import dev.tenure.api.Position;
 import dev.tenure.harness.cluster.LocalNode;
 import dev.tenure.wire.ByteWriter;
@@ -7,9 +10,12 @@ import dev.tenure.wire.ClientFrame;
 import dev.tenure.wire.ClientFrameCodec;
 import dev.tenure.wire.ServerFrame;
 import dev.tenure.wire.ServerFrameCodec;
+import java.io.BufferedInputStream;
+import java.io.DataInputStream;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.net.Socket;
+import java.net.SocketException;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -20,14 +26,6 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Queue;
 import java.util.UUID;
-
-import static java.nio.charset.StandardCharsets.ISO_8859_1;
-import static org.assertj.core.api.Assertions.assertThat;
-
-import java.io.BufferedInputStream;
-import java.io.DataInputStream;
-import java.io.EOFException;
-import java.net.SocketException;
 import tools.jackson.databind.json.JsonMapper;
 
 /** A blocking client that writes HTTP and WebSocket bytes itself, valid or not. */
@@ -46,7 +44,8 @@ final class RawConnection implements AutoCloseable {
     String describeProblem() {
       assertThat(headers).as(body).containsEntry("content-type", "application/problem+json");
       var problem = JsonMapper.shared().readTree(body);
-      return "%d %s %s".formatted(status, problem.get("code").asString(), problem.get("outcome").asString());
+      return "%d %s %s"
+          .formatted(status, problem.get("code").asString(), problem.get("outcome").asString());
     }
   }
 
@@ -92,7 +91,8 @@ final class RawConnection implements AutoCloseable {
   }
 
   static ClientFrame.Hello createHello(String token) {
-    return new ClientFrame.Hello(UUID.randomUUID().toString(), token, Position.START, 0, 0, List.of());
+    return new ClientFrame.Hello(
+        UUID.randomUUID().toString(), token, Position.START, 0, 0, List.of());
   }
 
   Reply requestUpgrade(String target, String... headers) throws IOException {
@@ -125,7 +125,8 @@ final class RawConnection implements AutoCloseable {
   Reply readReply() throws IOException {
     Reply head = readReplyHead();
     int length = Integer.parseInt(head.headers().getOrDefault("content-length", "0"));
-    return new Reply(head.status(), head.headers(), new String(input.readNBytes(length), ISO_8859_1));
+    return new Reply(
+        head.status(), head.headers(), new String(input.readNBytes(length), ISO_8859_1));
   }
 
   Reply readReplyHead() throws IOException {
@@ -194,8 +195,10 @@ final class RawConnection implements AutoCloseable {
       assertThat(frame instanceof ServerFrame.Close).as("unexpected %s", frame).isFalse();
       if (frame == null) {
         WebSocketMessage message = readMessage();
-        assertThat(message.firstByte()).isEqualTo(BINARY);
-        frames.addAll(ServerFrameCodec.decodeAll(message.payload()));
+        if (message.firstByte() != PING) {
+          assertThat(message.firstByte()).isEqualTo(BINARY);
+          frames.addAll(ServerFrameCodec.decodeAll(message.payload()));
+        }
       }
     }
   }

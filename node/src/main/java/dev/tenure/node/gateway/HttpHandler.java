@@ -43,6 +43,10 @@ final class HttpHandler extends ChannelInboundHandlerAdapter implements ClientCo
   private static final int MAX_REQUEST_LINE_BYTES = 16 << 10;
   private static final int MAX_HEADER_BYTES = 32 << 10;
   private static final int MAX_PIECE_BYTES = 256 << 10;
+
+  /** More requests than one read can hold, so that backpressure acts before the codec's limit. */
+  private static final int MAX_PIPELINE_DEPTH = 8192;
+
   private static final long IDLE_TIMEOUT_MILLIS = 620_000;
 
   /** How long input is discarded after an error, so that a reset does not destroy the response. */
@@ -78,7 +82,8 @@ final class HttpHandler extends ChannelInboundHandlerAdapter implements ClientCo
             new HttpDecoderConfig()
                 .setMaxInitialLineLength(MAX_REQUEST_LINE_BYTES)
                 .setMaxHeaderSize(MAX_HEADER_BYTES)
-                .setMaxChunkSize(MAX_PIECE_BYTES));
+                .setMaxChunkSize(MAX_PIECE_BYTES),
+            MAX_PIPELINE_DEPTH);
     connection.channel.pipeline().addLast(connection, codec, handler);
   }
 

@@ -1,5 +1,8 @@
 package dev.tenure.node.gateway;
 
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
 import dev.tenure.api.AccessRule;
 import dev.tenure.api.DurableObject;
 import dev.tenure.api.ObjectId;
@@ -11,14 +14,12 @@ import java.util.List;
 import java.util.concurrent.atomic.AtomicReference;
 import org.junit.jupiter.api.Test;
 
-import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
-
 /** The rules that differ once a node listens beyond loopback, checked without such a listener. */
 final class PublicListenerTest {
   private static Authorizer.Result authorize(AccessRule rule, boolean isLoopback) {
     var definition = new ObjectDefinition("note", 1, _ -> new DurableObject() {}, rule, null);
-    var request = new ObjectRequest(new ObjectId("note", "a"), "GET", "", "", List.of(), null, null);
+    var request =
+        new ObjectRequest(new ObjectId("note", "a"), "GET", "", "", List.of(), null, null);
     var result = new AtomicReference<Authorizer.Result>();
     try (var authorizer = new Authorizer(Application.of(definition), isLoopback)) {
       authorizer.authorize(request, "", false, ImmediateEventExecutor.INSTANCE, result::set);
