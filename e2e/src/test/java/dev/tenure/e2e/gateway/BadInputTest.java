@@ -38,7 +38,7 @@ final class BadInputTest {
   private static LocalNode node;
   private static RawConnection bystander;
 
-  private interface ClientAction {
+  interface ClientAction {
     void perform(RawConnection connection) throws IOException;
   }
 

@@ -38,7 +38,7 @@ final class WebSocketTest {
         LocalCluster.start(
             new ClusterOptions(directory)
                 .setApplicationJar(EchoApplication.writeJar(directory))
-                .addNodeArguments("--idle-timeout", "1s"));
+                .addNodeArguments("--memory-limit", "4MiB"));
   }
 
   @BeforeEach
@@ -140,6 +140,8 @@ final class WebSocketTest {
   void keepsASubscriptionWhileItsIdleObjectLeavesMemory() throws IOException {
     try (RawConnection viewer = RawConnection.openSession(gateway, target, "")) {
       LocalNode host = cluster.getNode(viewer.readFrame(ServerFrame.Welcome.class).ownerName());
+      viewer.writeFrames(new ClientFrame.Send(1, 0, new byte[3_500_000]));
+      viewer.readFrame(ServerFrame.Confirm.class);
       Polling.waitUntil(
           "the object has left memory",
           Duration.ofSeconds(60),
@@ -147,7 +149,7 @@ final class WebSocketTest {
 
       try (RawConnection writer = RawConnection.openSession(host, target, "")) {
         writeSends(writer, 1, 1);
-        assertThat(viewer.readFrame(ServerFrame.Change.class).position().sequence()).isOne();
+        assertThat(viewer.readFrame(ServerFrame.Change.class).position().sequence()).isEqualTo(2);
       }
     }
   }
