@@ -138,10 +138,8 @@ final class HttpInterfaceTest {
   @Test
   void continuesAnExpectedBody() throws IOException {
     try (RawConnection connection = RawConnection.connect(first)) {
-      connection.writeText(
-          "PUT /objects/board/b/shapes/a HTTP/1.1\r\n"
-              + "Expect: 100-continue\r\n"
-              + "Content-Length: 1\r\n\r\n");
+      connection.writeText("PUT /objects/board/b/shapes/a HTTP/1.1\r\nContent-Length: 1\r\n");
+      connection.writeText("Expect: 100-continue\r\n\r\n");
       assertThat(connection.readReply().status()).isEqualTo(100);
       connection.writeText("x");
       assertThat(connection.readReply().status()).isEqualTo(204);
