@@ -8,6 +8,9 @@ import { HistorySlider } from './history-slider.js';
 import { showParticipants } from './participants.js';
 import { installTools } from './tools.js';
 
+const SAVED_DELAY_MILLIS = 200;
+let savedTimer: number | undefined;
+
 /** Reads the role only to disable the tools. The board enforces it. */
 function isViewerToken(token: string): boolean {
   try {
@@ -29,6 +32,22 @@ function describeStatus(client: TenureClient, isViewer: boolean): [state: string
       return pendingCount > 0
         ? ['pending', `${pendingCount} pending`]
         : ['saved', isViewer ? 'View only' : 'All edits confirmed'];
+  }
+}
+
+/** Between two appends of a stroke nothing is pending, so "saved" waits in order not to flicker. */
+function showStatus(state: string, text: string): void {
+  const status = getElement('#status', HTMLElement);
+  const render = () => {
+    savedTimer = undefined;
+    status.dataset.state = state;
+    status.textContent = text;
+  };
+  if (state === 'saved') {
+    savedTimer ??= window.setTimeout(render, SAVED_DELAY_MILLIS);
+  } else {
+    clearTimeout(savedTimer);
+    render();
   }
 }
 
@@ -55,9 +74,7 @@ async function startPage(): Promise<void> {
   const history = new HistorySlider(http, (isPast) => (toolbar.disabled = isViewer || isPast));
 
   const renderStatus = (latencyMillis?: number) => {
-    const [state, text] = describeStatus(client, isViewer);
-    getElement('#status', HTMLElement).dataset.state = state;
-    setText('#status', text);
+    showStatus(...describeStatus(client, isViewer));
     setText('#owner', client.owner?.name ?? 'none');
     setText('#position', formatPosition(client.position));
     history.setLastSequence(client.position.sequence);

@@ -33,7 +33,7 @@ class JavaSnippetsTest {
   private static final String FIELDS =
       "ObjectContext context; Storage storage; Connection connection;";
   private static final Pattern MEMBER =
-      Pattern.compile("(?m)^(@Override|@Test|public |private |static ).*[({;]|^@Override");
+      Pattern.compile("(?m)^(@Override|@Test|public |private |static )");
 
   static List<Path> findPagesWithSnippets() throws IOException {
     var pages = new ArrayList<Path>();
