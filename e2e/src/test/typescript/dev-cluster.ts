@@ -16,6 +16,7 @@ export interface DevNode {
   readonly name: string;
   readonly pid: number;
   readonly url: string;
+  readonly adminUrl: string;
   readonly dataDir: string;
 }
 

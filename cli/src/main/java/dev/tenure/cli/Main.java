@@ -1,5 +1,8 @@
 package dev.tenure.cli;
 
+import dev.tenure.cli.admin.StatusCommand;
+import dev.tenure.cli.admin.GiveUpDiskCommand;
+import dev.tenure.cli.node.AotCacheCommand;
 import dev.tenure.cli.admin.DrainCommand;
 import dev.tenure.cli.dev.DevCommand;
 import dev.tenure.cli.doctor.DoctorCommand;
@@ -49,7 +52,9 @@ import picocli.CommandLine.UnmatchedArgumentException;
     subcommands = {
       DevCommand.class,
       NodeCommand.class,
-      DrainCommand.class,
+      StatusCommand.class,
+ DrainCommand.class,
+ GiveUpDiskCommand.class,
       EmulatorCommand.class,
       BenchCommand.class,
       BenchMergeCommand.class,
@@ -68,7 +73,8 @@ import picocli.CommandLine.UnmatchedArgumentException;
       SalvageCommand.class,
       CollectCommand.class,
       InitCommand.class,
-      CommandLine.HelpCommand.class,
+      AotCacheCommand.class,
+ CommandLine.HelpCommand.class,
     })
 public final class Main {
   private Main() {}
@@ -79,11 +85,11 @@ public final class Main {
 
   public static CommandLine createCommandLine(Map<String, String> environment) {
     var sources = new OptionSources(environment);
-    return OptionTypes.registerConverters(new CommandLine(new Main()))
-        .setDefaultValueProvider(sources)
-        .setOverwrittenOptionsAllowed(true)
-        .setCaseInsensitiveEnumValuesAllowed(true)
-        .setExpandAtFiles(false)
+    return OptionSources.configureParser(new CommandLine(new Main()), sources)
+        
+        
+        
+        
         .setParameterExceptionHandler((error, _) -> reportInvalidArguments(error, sources))
         .setExecutionExceptionHandler(Main::reportFailure);
   }

@@ -1,5 +1,6 @@
 package dev.tenure.cli.admin;
 
+import dev.tenure.cli.history.Output;
 import dev.tenure.node.admin.AdminBackend.DrainResult;
 import dev.tenure.node.config.AdminTokenOption;
 import java.net.URI;
@@ -34,21 +35,15 @@ public final class DrainCommand implements Callable<Integer> {
       description = "How long to wait. The node carries on regardless. Default: 10m.")
   private Duration timeout;
 
-  @Option(names = "--json", description = "Print the result as JSON.")
-  private boolean json;
+  @Mixin private Output output;
 
   @Override
   public Integer call() throws InterruptedException {
     var client = new AdminClient(adminUrl, token);
-    System.err.println("Draining the node at " + adminUrl);
+    output.getErr().println("Draining the node at " + adminUrl);
     DrainResult result = client.sendRequest("POST", "/api/drain", timeout, DrainResult.class);
-    if (json) {
-      System.out.println(JsonMapper.shared().writeValueAsString(result));
-    } else if (result.diskSafeToDiscard()) {
-      System.out.println(result.name() + " has stopped. Its disk is safe to discard.");
-    } else {
-      System.out.println(result.name() + " has stopped, but did not finish. Keep its disk.");
-    }
+    String advice = result.diskSafeToDiscard() ? "Its disk is safe to discard." : "Its shutdown is incomplete, so keep its disk.";
+    output.print(result, result.name() + " has stopped. " + advice);
     return result.diskSafeToDiscard() ? ExitCode.OK : ExitCode.SOFTWARE;
   }
 }

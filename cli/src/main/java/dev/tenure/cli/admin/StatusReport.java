@@ -17,11 +17,11 @@ final class StatusReport {
   private static final String NODE_COLUMNS =
       "NAME,ZONE,STATE,APPLICATION,OBJECTS,CONNECTIONS,LEASE LEFT,WRITES NOT IN BUCKET";
 
-  private final StringBuilder text = new StringBuilder();
+  private final List<String> lines = new ArrayList<>();
 
   private StatusReport() {}
 
-  static String format(FleetStatus fleet) {
+  static List<String> format(FleetStatus fleet) {
     var report = new StatusReport();
     report.addNodes(fleet);
     report.addLeases(fleet);
@@ -29,7 +29,7 @@ final class StatusReport {
     report.addBusiestObjects(fleet);
     report.addLosses(fleet);
     report.addDisks(fleet);
-    return report.text.toString();
+    return report.lines;
   }
 
   private void addNodes(FleetStatus fleet) {
@@ -155,19 +155,17 @@ final class StatusReport {
                 disk ->
                     List.of(disk.diskId(), disk.nodeName(), String.join(", ", disk.reasons()))));
     if (fleet.errors().isEmpty()) {
-      text.append(fleet.losses().isEmpty() ? "No loss is declared. " : "")
-          .append(fleet.neededDisks().isEmpty() ? "Every disk" : "Every other disk")
-          .append(" is safe to discard.\n");
+      lines.add((fleet.losses().isEmpty() ? "No loss is declared. " : "") + (fleet.neededDisks().isEmpty() ? "Every disk" : "Every other disk") + " is safe to discard.");
     } else {
-      text.append("This report is incomplete, so discard no disk:\n");
-      fleet.errors().forEach(error -> text.append("  ").append(escapeText(error)).append('\n'));
+      lines.add("This report is incomplete, so discard no disk:");
+      fleet.errors().forEach(error -> lines.add("  " + error));
     }
   }
 
   private void addTable(String title, String columnNames, Stream<? extends List<?>> cells) {
     List<List<String>> rows = new ArrayList<>();
     rows.add(List.of(columnNames.split(",")));
-    cells.forEach(row -> rows.add(row.stream().map(StatusReport::escapeText).toList()));
+    cells.forEach(row -> rows.add(row.stream().map(String::valueOf).toList()));
     if (rows.size() == 1) {
       return;
     }
@@ -177,19 +175,15 @@ final class StatusReport {
         widths[column] = Math.max(widths[column], row.get(column).length());
       }
     }
-    text.append(title).append('\n');
+    lines.add(title);
     for (List<String> row : rows) {
       String line =
           IntStream.range(0, row.size())
               .mapToObj(column -> String.format("  %-" + widths[column] + "s", row.get(column)))
               .collect(Collectors.joining());
-      text.append(line.stripTrailing()).append('\n');
+      lines.add(line.stripTrailing());
     }
-    text.append('\n');
+    lines.add("");
   }
 
-  /** An object's name must not reach the terminal as a control sequence. */
-  private static String escapeText(Object value) {
-    return value.toString().replaceAll("\\p{Cc}", "?");
-  }
 }

@@ -1,5 +1,8 @@
 package dev.tenure.cli.history;
 
+import java.time.Duration;
+import dev.tenure.node.admin.BucketStatus;
+import dev.tenure.node.admin.BucketStatusReader;
 import dev.tenure.api.ObjectId;
 import dev.tenure.core.bucket.BucketClient;
 import dev.tenure.core.cluster.DiskIdentity;
@@ -37,7 +40,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Thread: any but the loop's.
  */
-final class BucketSession implements AutoCloseable {
+public final class BucketSession implements AutoCloseable {
   static final int MAX_CONCURRENT_REQUESTS = 256;
   private static final long OUTAGE_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(30);
   private static final long REFUSAL_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(2);
@@ -82,7 +85,7 @@ final class BucketSession implements AutoCloseable {
   /**
    * Opens a bucket that Tenure has written to, so that a mistyped prefix does not pass as empty.
    */
-  static BucketSession open(BucketOptions options) {
+  public static BucketSession open(BucketOptions options) {
     var session = new BucketSession(options.toConfig());
     try {
       session.checkNotEmpty();
@@ -91,6 +94,15 @@ final class BucketSession implements AutoCloseable {
       session.close();
       throw e;
     }
+  }
+
+  public BucketClient getBucketClient() {
+    return bucket;
+  }
+
+  public BucketStatus readBucketStatus() {
+    Duration timeout = Duration.ofNanos(OUTAGE_TIMEOUT_NANOS);
+    return await(callback -> BucketStatusReader.readStatus(bucket, loop, timeout, callback));
   }
 
   HistoryStore getStore() {
@@ -102,7 +114,7 @@ final class BucketSession implements AutoCloseable {
   }
 
   /** Runs an operation on the loop, and waits for its result. */
-  <T> T await(Consumer<Consumer<T>> operation) {
+  public <T> T await(Consumer<Consumer<T>> operation) {
     return waitForResult(loop.startOperation(operation));
   }
 

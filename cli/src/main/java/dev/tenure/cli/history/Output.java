@@ -12,7 +12,7 @@ import picocli.CommandLine.Spec;
 import tools.jackson.databind.json.JsonMapper;
 
 /** The {@code --json} option, and printing in the form that it selects. */
-final class Output {
+public final class Output {
   @Spec(Spec.Target.MIXEE)
   private @Nullable CommandSpec command;
 
@@ -50,7 +50,7 @@ final class Output {
   }
 
   /** Prints {@code document} as JSON, or else {@code lines}. */
-  void print(Object document, String... lines) {
+  public void print(Object document, String... lines) {
     if (isJson) {
       getOut().println(JsonMapper.shared().writeValueAsString(document));
     } else {
@@ -63,7 +63,7 @@ final class Output {
     return requireNonNull(command).commandLine().getOut();
   }
 
-  PrintWriter getErr() {
+  public PrintWriter getErr() {
     return requireNonNull(command).commandLine().getErr();
   }
 

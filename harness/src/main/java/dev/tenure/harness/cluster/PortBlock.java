@@ -12,7 +12,7 @@ import java.util.Set;
  * outgoing connection takes the port of a stopped node. A socket on its first port reserves it
  * against other clusters on the machine.
  */
-final class PortBlock implements AutoCloseable {
+public final class PortBlock implements AutoCloseable {
   private static final int FIRST_PORT = 11_000;
   private static final int END_PORT = 21_000;
   private static final int BLOCK_SIZE = 250;
@@ -25,7 +25,7 @@ final class PortBlock implements AutoCloseable {
     this.reservation = reservation;
   }
 
-  static PortBlock reserve() {
+  public static PortBlock reserve() {
     IOException lastFailure = new IOException("no port was tried");
     for (int port = FIRST_PORT; port < END_PORT; port += BLOCK_SIZE) {
       try {
@@ -39,7 +39,7 @@ final class PortBlock implements AutoCloseable {
   }
 
   /** Returns a free port. Released ports are reused as late as possible. */
-  synchronized int allocatePort() {
+  public synchronized int allocatePort() {
     for (int attempt = 0; attempt < BLOCK_SIZE; attempt++) {
       lastOffset = lastOffset % (BLOCK_SIZE - 1) + 1;
       int port = reservation.getLocalPort() + lastOffset;

@@ -1,5 +1,7 @@
 package dev.tenure.node.config;
 
+import static picocli.CommandLine.Help.Visibility.ALWAYS;
+
 import dev.tenure.node.config.OptionTypes.ByteSize;
 import dev.tenure.node.disk.SyncMode;
 import dev.tenure.node.s3.BucketOptions;
@@ -61,6 +63,7 @@ public final class NodeOptions {
   @Option(
       names = "--listen",
       defaultValue = "127.0.0.1:7010",
+      showDefaultValue = ALWAYS,
       paramLabel = "HOST:PORT",
       description = "The address for clients.")
   HostPort listen;
@@ -68,6 +71,7 @@ public final class NodeOptions {
   @Option(
       names = "--peer-listen",
       defaultValue = "127.0.0.1:7011",
+      showDefaultValue = ALWAYS,
       paramLabel = "HOST:PORT",
       description = "The address for other nodes.")
   HostPort peerListen;
@@ -87,6 +91,7 @@ public final class NodeOptions {
   @Option(
       names = "--admin-listen",
       defaultValue = "127.0.0.1:7012",
+      showDefaultValue = ALWAYS,
       paramLabel = "HOST:PORT",
       description = "The address for metrics and operators. Beyond loopback it needs a token.")
   HostPort adminListen;
@@ -114,7 +119,7 @@ public final class NodeOptions {
 
   @Option(
       names = "--setting",
-      split = "\n",
+      split = OptionSources.ENTRY_SEPARATOR,
       hideParamSyntax = true,
       paramLabel = "KEY=VALUE",
       description = "A setting for the application. Repeatable.")
@@ -122,7 +127,7 @@ public final class NodeOptions {
 
   @Option(
       names = "--secret",
-      split = "\n",
+      split = OptionSources.ENTRY_SEPARATOR,
       hideParamSyntax = true,
       paramLabel = "KEY=VALUE",
       description = "A secret for the application. Prefer the variable or the file. Repeatable.")
@@ -130,7 +135,7 @@ public final class NodeOptions {
 
   @Option(
       names = "--secret-file",
-      split = "\n",
+      split = OptionSources.ENTRY_SEPARATOR,
       hideParamSyntax = true,
       paramLabel = "KEY=FILE",
       description = "A secret for the application, read from a file. Repeatable.")
@@ -139,6 +144,7 @@ public final class NodeOptions {
   @Option(
       names = "--lease-duration",
       defaultValue = "30s",
+      showDefaultValue = ALWAYS,
       paramLabel = "DURATION",
       description = "How long the node serves without the bucket. It renews every tenth of this.")
   Duration leaseDuration;
@@ -146,6 +152,7 @@ public final class NodeOptions {
   @Option(
       names = "--recovery-grace",
       defaultValue = "10m",
+      showDefaultValue = ALWAYS,
       paramLabel = "DURATION",
       description = "How long a recovery waits for missing disks before it declares a loss.")
   Duration recoveryGrace;
@@ -153,6 +160,7 @@ public final class NodeOptions {
   @Option(
       names = "--idle-timeout",
       defaultValue = "60s",
+      showDefaultValue = ALWAYS,
       paramLabel = "DURATION",
       description = "How long an unused object stays in memory.")
   Duration idleTimeout;
@@ -178,6 +186,7 @@ public final class NodeOptions {
   @Option(
       names = "--handler-timeout",
       defaultValue = "10s",
+      showDefaultValue = ALWAYS,
       paramLabel = "DURATION",
       description = "How long a handler may run before it is interrupted.")
   Duration handlerTimeout;
@@ -185,6 +194,7 @@ public final class NodeOptions {
   @Option(
       names = "--shutdown-timeout",
       defaultValue = "2m",
+      showDefaultValue = ALWAYS,
       paramLabel = "DURATION",
       description = "How long a clean shutdown may take. After it, the node exits with 1.")
   Duration shutdownTimeout;
@@ -192,6 +202,7 @@ public final class NodeOptions {
   @Option(
       names = "--request-read-timeout",
       defaultValue = "30s",
+      showDefaultValue = ALWAYS,
       paramLabel = "DURATION",
       description = "How long a client may take to send a request.")
   Duration requestReadTimeout;
@@ -199,6 +210,7 @@ public final class NodeOptions {
   @Option(
       names = "--slow-reader-timeout",
       defaultValue = "60s",
+      showDefaultValue = ALWAYS,
       paramLabel = "DURATION",
       description = "How long a client may leave its output unread.")
   Duration slowReaderTimeout;
@@ -206,6 +218,7 @@ public final class NodeOptions {
   @Option(
       names = "--max-connections",
       defaultValue = "100000",
+      showDefaultValue = ALWAYS,
       paramLabel = "N",
       description = "The most client connections.")
   int maxConnections;
@@ -213,6 +226,7 @@ public final class NodeOptions {
   @Option(
       names = "--max-object-state",
       defaultValue = "512MiB",
+      showDefaultValue = ALWAYS,
       paramLabel = "SIZE",
       description = "The largest state of one object.")
   ByteSize maxObjectSize;
@@ -227,6 +241,7 @@ public final class NodeOptions {
   @Option(
       names = "--sync-mode",
       defaultValue = "direct",
+      showDefaultValue = ALWAYS,
       paramLabel = "MODE",
       description = "How the journal is synced: direct or buffered. Both are durable.")
   SyncMode syncMode;
@@ -234,6 +249,7 @@ public final class NodeOptions {
   @Option(
       names = "--log-format",
       defaultValue = "text",
+      showDefaultValue = ALWAYS,
       paramLabel = "FORMAT",
       description = "The format of the log on standard error: text or json.")
   LogFormat logFormat;
@@ -241,6 +257,7 @@ public final class NodeOptions {
   @Option(
       names = "--log-level",
       defaultValue = "info",
+      showDefaultValue = ALWAYS,
       paramLabel = "LEVEL",
       description = "The lowest level that is logged: error, warn, info, debug or trace.")
   Level logLevel;

@@ -1,5 +1,6 @@
 package dev.tenure.node.config;
 
+import picocli.CommandLine;
 import dev.tenure.node.s3.BucketOptions;
 import java.lang.reflect.Field;
 import java.nio.file.Path;
@@ -27,6 +28,10 @@ import picocli.CommandLine.ParameterException;
  */
 public final class OptionSources implements IDefaultValueProvider {
   static final String CONFIG_OPTION = "--config";
+
+  /** Joins the entries of a TOML table. No argument or variable can contain it. */
+  static final String ENTRY_SEPARATOR = "\0";
+
   private static final String VARIABLE_PREFIX = "TENURE_";
   private static final Set<Class<?>> SHARED_MIXINS =
       Set.of(BucketOptions.class, AdminTokenOption.class);
@@ -39,7 +44,17 @@ public final class OptionSources implements IDefaultValueProvider {
     this.environment = environment;
   }
 
-  public static String getVariableName(String optionName) {
+  /** Applies the syntax that all commands share, and {@code sources}, to {@code commandLine}. */
+  public static CommandLine configureParser(CommandLine commandLine, OptionSources sources) {
+    return OptionTypes.registerConverters(commandLine)
+        .setDefaultValueProvider(sources)
+        .setOverwrittenOptionsAllowed(true)
+        .setCaseInsensitiveEnumValuesAllowed(true)
+        .setSplitQuotedStrings(true)
+        .setExpandAtFiles(false);
+  }
+
+  private static String getVariableName(String optionName) {
     return VARIABLE_PREFIX + optionName.substring(2).replace('-', '_').toUpperCase(Locale.ROOT);
   }
 
@@ -59,6 +74,9 @@ public final class OptionSources implements IDefaultValueProvider {
     String variable = getVariableName(name);
     String value = environment.get(variable);
     String source = variable;
+    if (value != null && option.splitRegex().equals(ENTRY_SEPARATOR)) {
+      value = value.replace("\n", ENTRY_SEPARATOR);
+    }
     if (value == null && !name.equals(CONFIG_OPTION)) {
       ConfigFile file = loadConfigFile(option.command());
       if (file != null) {
@@ -66,10 +84,12 @@ public final class OptionSources implements IDefaultValueProvider {
         source = file.getPath().toString();
       }
     }
-    if (value != null) {
-      sourceByOption.put(name, source);
-    }
-    return value;
+    if (value == null) {
+ return null;
+}
+sourceByOption.put(name, source);
+// picocli would expand ${NAME} in the value.
+return value.replace("$", "$$");
   }
 
   private static boolean isConfigurable(OptionSpec option) {

@@ -27,7 +27,7 @@ public final class OptionTypes {
   public record ByteSize(long bytes) {}
 
   /** Registers the converters on {@code commandLine} and its subcommands. */
-  public static CommandLine registerConverters(CommandLine commandLine) {
+  static CommandLine registerConverters(CommandLine commandLine) {
     return commandLine
         .registerConverter(Duration.class, createConverter(OptionTypes::parseDuration))
         .registerConverter(ByteSize.class, createConverter(OptionTypes::parseByteSize))

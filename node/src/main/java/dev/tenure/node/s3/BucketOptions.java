@@ -48,6 +48,11 @@ public final class BucketOptions {
       description = "Allow credentials and region from the container or instance metadata service.")
   private boolean instanceCredentials;
 
+  /** Whether --bucket has a value, for a command that makes it optional. */
+  public boolean isSet() {
+    return bucket != null;
+  }
+
   /**
    * Returns the parsed options.
    *

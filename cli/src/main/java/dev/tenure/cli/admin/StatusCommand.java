@@ -1,0 +1,68 @@
+package dev.tenure.cli.admin;
+
+import dev.tenure.cli.history.BucketSession;
+import dev.tenure.cli.history.Output;
+import dev.tenure.node.admin.FleetStatus;
+import dev.tenure.node.config.AdminTokenOption;
+import dev.tenure.node.s3.BucketOptions;
+import java.net.URI;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.ExitCode;
+import picocli.CommandLine.IModelTransformer;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Model.OptionSpec;
+import picocli.CommandLine.Option;
+
+/** Shows the fleet, through any node or from the bucket alone. */
+@Command(
+    name = "status",
+    modelTransformer = StatusCommand.OptionalBucket.class,
+    description = {
+      "Shows nodes, leases, recoveries, losses, busy objects and the disks to keep.",
+      "With --bucket and no --admin-url it needs no node, and shows what the bucket knows."
+    })
+public final class StatusCommand implements Callable<Integer> {
+  private static final Duration TIMEOUT = Duration.ofSeconds(20);
+
+  @Option(
+      names = "--admin-url",
+      paramLabel = "URL",
+      description = "The admin port of any node. Default: " + AdminClient.DEFAULT_URL + ".")
+  private @Nullable URI adminUrl;
+
+  @Mixin private AdminTokenOption token = new AdminTokenOption();
+  @Mixin private BucketOptions bucket = new BucketOptions();
+  @Mixin private Output output = new Output();
+
+  @Override
+  public Integer call() throws InterruptedException {
+    FleetStatus fleet = adminUrl == null && bucket.isSet() ? readFromBucket() : fetchFromNode();
+    output.print(fleet, StatusReport.format(fleet).toArray(String[]::new));
+    return fleet.errors().isEmpty() ? ExitCode.OK : ExitCode.SOFTWARE;
+  }
+
+  private FleetStatus fetchFromNode() throws InterruptedException {
+    URI url = adminUrl != null ? adminUrl : URI.create(AdminClient.DEFAULT_URL);
+    return new AdminClient(url, token).sendRequest("GET", "/api/fleet", TIMEOUT, FleetStatus.class);
+  }
+
+  private FleetStatus readFromBucket() {
+    try (var session = BucketSession.open(bucket)) {
+      return FleetStatus.create(session.readBucketStatus(), List.of(), List.of());
+    }
+  }
+
+  /** Makes the mixin's --bucket optional for this command. */
+  static final class OptionalBucket implements IModelTransformer {
+    @Override
+    public CommandSpec transform(CommandSpec command) {
+      OptionSpec required = command.findOption("--bucket");
+      return command.remove(required).addOption(required.toBuilder().required(false).build());
+    }
+  }
+}

@@ -1,0 +1,112 @@
+# Set the image and the bucket. The Secret "tenure" holds TENURE_ADMIN_TOKEN, and AWS_*
+# credentials unless the service account has a web identity.
+apiVersion: apps/v1
+kind: StatefulSet
+metadata:
+  name: tenure
+spec:
+  serviceName: tenure-nodes
+  replicas: 3
+  # After a mass restart, a recovery needs the other pods' disks, so none may wait for another.
+  podManagementPolicy: Parallel
+  selector:
+    matchLabels: { app: tenure }
+  template:
+    metadata:
+      labels: { app: tenure }
+    spec:
+      enableServiceLinks: false
+      # Longer than the preStop delay plus --shutdown-timeout.
+      terminationGracePeriodSeconds: 150
+      securityContext:
+        runAsNonRoot: true
+        fsGroup: 10001
+      affinity:
+        podAntiAffinity:
+          requiredDuringSchedulingIgnoredDuringExecution:
+            - topologyKey: kubernetes.io/hostname
+              labelSelector:
+                matchLabels: { app: tenure }
+      topologySpreadConstraints:
+        - topologyKey: topology.kubernetes.io/zone
+          maxSkew: 1
+          whenUnsatisfiable: ScheduleAnyway
+          labelSelector:
+            matchLabels: { app: tenure }
+      containers:
+        - name: tenure
+          image: tenure:0.1.0
+          envFrom:
+            - secretRef: { name: tenure }
+          env:
+            - { name: TENURE_BUCKET, value: 's3://example-bucket/production' }
+            - { name: TENURE_REGION, value: eu-west-1 }
+            - name: TENURE_NAME
+              valueFrom: { fieldRef: { fieldPath: metadata.name } }
+            # Empty unless the cluster copies the node's topology labels to pods.
+            - name: TENURE_ZONE
+              valueFrom: { fieldRef: { fieldPath: "metadata.labels['topology.kubernetes.io/zone']" } }
+            - name: POD_IP
+              valueFrom: { fieldRef: { fieldPath: status.podIP } }
+            - { name: TENURE_ADVERTISE, value: '$(POD_IP):7011' }
+            - { name: TENURE_ADMIN_LISTEN, value: '0.0.0.0:7012' }
+          ports:
+            - { name: client, containerPort: 7010 }
+            - { name: peer, containerPort: 7011 }
+            - { name: admin, containerPort: 7012 }
+          readinessProbe:
+            httpGet: { path: /ready, port: client }
+            periodSeconds: 2
+          # /live does not depend on the bucket, so an outage restarts nothing.
+          livenessProbe:
+            httpGet: { path: /live, port: admin }
+            initialDelaySeconds: 30
+            timeoutSeconds: 10
+            failureThreshold: 6
+          lifecycle:
+            # Time for load balancers to stop sending new connections.
+            preStop:
+              exec: { command: [sleep, '5'] }
+          resources:
+            requests: { cpu: '8', memory: 16Gi }
+            limits: { memory: 16Gi }
+          securityContext:
+            allowPrivilegeEscalation: false
+          volumeMounts:
+            - { name: data, mountPath: /var/lib/tenure }
+  volumeClaimTemplates:
+    - metadata:
+        name: data
+      spec:
+        accessModes: [ReadWriteOnce]
+        resources:
+          requests: { storage: 64Gi }
+---
+apiVersion: v1
+kind: Service
+metadata:
+  name: tenure-nodes
+spec:
+  clusterIP: None
+  publishNotReadyAddresses: true
+  selector: { app: tenure }
+  ports:
+    - { name: admin, port: 7012 }
+---
+apiVersion: v1
+kind: Service
+metadata:
+  name: tenure
+spec:
+  selector: { app: tenure }
+  ports:
+    - { name: client, port: 80, targetPort: client }
+---
+apiVersion: policy/v1
+kind: PodDisruptionBudget
+metadata:
+  name: tenure
+spec:
+  maxUnavailable: 1
+  selector:
+    matchLabels: { app: tenure }

@@ -1,0 +1,136 @@
+package dev.tenure.e2e.operations;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tenure.api.ObjectId;
+import dev.tenure.harness.cluster.ClusterOptions;
+import dev.tenure.harness.cluster.CommandResult;
+import dev.tenure.harness.cluster.LocalCluster;
+import dev.tenure.harness.cluster.LocalNode;
+import dev.tenure.harness.cluster.LoopbackHttp;
+import dev.tenure.harness.cluster.Polling;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.function.Predicate;
+import java.util.regex.MatchResult;
+import java.util.regex.Pattern;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.CleanupMode;
+import org.junit.jupiter.api.io.TempDir;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.json.JsonMapper;
+
+/** The operator's commands and metrics, in the procedures of the runbook. */
+@Timeout(value = 300, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+class OperationsTest {
+  private static final ObjectId BOARD = new ObjectId("board", "line\nbreak");
+  private static final Path ROOT = Path.of(System.getProperty("tenure.root"));
+
+  @TempDir(cleanup = CleanupMode.ON_SUCCESS)
+  private Path directory;
+
+  private LocalCluster cluster;
+  private LocalNode owner;
+  private List<LocalNode> others;
+
+  @BeforeEach
+  void startCluster() {
+    cluster =
+        LocalCluster.start(
+            new ClusterOptions(directory)
+                .addNodeArguments("--lease-duration", "5s", "--log-format", "json"));
+    cluster.waitUntilHealthy();
+    assertThat(cluster.sendRequest("PUT", BOARD, "/shapes/a", "kept").statusCode()).isEqualTo(204);
+    owner = cluster.findOwner(BOARD);
+    others = cluster.getNodes().stream().filter(node -> !node.equals(owner)).toList();
+  }
+
+  @AfterEach
+  void stopCluster() {
+    cluster.close();
+  }
+
+  @Test
+  void showsTheFleetAndDrainsANode() throws IOException {
+    String report = runOnNode("status", others.getFirst()).requireSuccess().output();
+    assertThat(report).contains("node-1", "node-2", "node-3", "ACTIVE", "No loss is declared");
+    assertMonitoringFilesNameExistingMetrics();
+    assertThat(cluster.runBucketCommand("give-up-disk", owner.getName()).errorOutput())
+        .contains("in use by the running node");
+
+    JsonNode result = runOnNode("drain", owner).requireSuccess().parseJson();
+
+    assertThat(result.get("diskSafeToDiscard").asBoolean()).isTrue();
+    assertThat(owner.waitForExit()).isZero();
+    JsonNode fleet = cluster.runBucketCommand("status", "--json").requireSuccess().parseJson();
+    assertThat(fleet.get("neededDisks").findValuesAsString("nodeName"))
+        .containsExactlyInAnyOrder(others.get(0).getName(), others.get(1).getName());
+    owner.wipeDisk();
+    assertThat(cluster.sendRequest("GET", BOARD, "/shapes/a", "").body()).isEqualTo("kept");
+    assertThat(owner.readLog().lines().map(JsonMapper.shared()::readTree))
+        .isNotEmpty()
+        .allSatisfy(line -> assertThat(line.get("node").asString()).isEqualTo(owner.getName()));
+  }
+
+  @Test
+  void showsAStuckRecoveryAndEndsItWhenTheDisksAreGivenUp() {
+    LocalNode survivor = others.getFirst();
+    cluster.getEmulator().setFaults("{\"outage\": \"error\"}");
+    for (LocalNode lost : List.of(owner, others.getLast())) {
+      lost.kill();
+    }
+    JsonNode duringOutage = fetchFleet(survivor);
+    assertThat(duringOutage.get("errors").toString()).contains("the bucket did not answer");
+    assertThat(duringOutage.get("unreachableNodes")).hasSize(2);
+    cluster.getEmulator().clearFaults();
+
+    waitForFleet(survivor, fleet -> fleet.findValues("missingDisks").stream().anyMatch(disks -> disks.size() == 2));
+    assertThat(runOnNode("status", survivor).output())
+        .contains("WAITING FOR DISKS", "(" + owner.getName() + ")");
+    assertThat(cluster.runBucketCommand("give-up-disk", "node-9").exitCode()).isEqualTo(1);
+    for (LocalNode lost : List.of(owner, others.getLast())) {
+      cluster.runBucketCommand("give-up-disk", lost.getName()).requireSuccess();
+    }
+
+    waitForFleet(survivor, fleet -> fleet.get("losses").size() == 2);
+    assertThat(cluster.sendRequest("GET", BOARD, "/shapes", "").statusCode()).isEqualTo(200);
+    assertThat(survivor.sumMetric("tenure_events_total{event=\"loss_declared\"")).isEqualTo(2);
+    assertThat(survivor.readLog()).containsPattern("lease revoked.*cause");
+  }
+
+  private void assertMonitoringFilesNameExistingMetrics() throws IOException {
+    String metrics = owner.fetchMetrics();
+    assertThat(metrics.lines()).allMatch(line -> line.matches("(# \\w+ )?tenure_.*"));
+    for (String file :
+        List.of("deploy/prometheus/alerts.yml", "deploy/grafana/tenure.json", "docs/monitoring.md")) {
+      assertThat(
+              Pattern.compile("tenure_[a-z_]+")
+                  .matcher(Files.readString(ROOT.resolve(file)))
+                  .results()
+                  .map(MatchResult::group))
+          .isNotEmpty()
+          .allSatisfy(name -> assertThat(metrics).as(file).containsPattern("\\b" + name + "\\b"));
+    }
+  }
+
+  private CommandResult runOnNode(String command, LocalNode node) {
+    String json = "--json=" + command.equals("drain");
+    return cluster.runCommand(command, "--admin-url", node.getAdminUrl().toString(), json);
+  }
+
+  private static JsonNode fetchFleet(LocalNode node) {
+    return JsonMapper.shared()
+        .readTree(LoopbackHttp.sendExpectingSuccess("GET", node.getAdminUrl().resolve("/api/fleet"), ""));
+  }
+
+  private static void waitForFleet(LocalNode node, Predicate<JsonNode> condition) {
+    Polling.waitUntil(
+        "the fleet status changes", Duration.ofMinutes(2), () -> condition.test(fetchFleet(node)));
+  }
+}
