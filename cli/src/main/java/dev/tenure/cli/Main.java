@@ -1,9 +1,8 @@
 package dev.tenure.cli;
 
-import dev.tenure.cli.admin.StatusCommand;
-import dev.tenure.cli.admin.GiveUpDiskCommand;
-import dev.tenure.cli.node.AotCacheCommand;
 import dev.tenure.cli.admin.DrainCommand;
+import dev.tenure.cli.admin.GiveUpDiskCommand;
+import dev.tenure.cli.admin.StatusCommand;
 import dev.tenure.cli.dev.DevCommand;
 import dev.tenure.cli.doctor.DoctorCommand;
 import dev.tenure.cli.emulator.EmulatorCommand;
@@ -19,6 +18,7 @@ import dev.tenure.cli.history.RestoreCommand;
 import dev.tenure.cli.history.SalvageCommand;
 import dev.tenure.cli.history.VerifyCommand;
 import dev.tenure.cli.init.InitCommand;
+import dev.tenure.cli.node.AotCacheCommand;
 import dev.tenure.cli.node.NodeCommand;
 import dev.tenure.harness.bench.BenchCommand;
 import dev.tenure.harness.bench.BenchMergeCommand;
@@ -26,7 +26,6 @@ import dev.tenure.harness.bench.LocalBenchCommand;
 import dev.tenure.harness.fault.FaultRunCommand;
 import dev.tenure.node.config.OperatorException;
 import dev.tenure.node.config.OptionSources;
-import dev.tenure.node.config.OptionTypes;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.UncheckedIOException;
@@ -53,8 +52,8 @@ import picocli.CommandLine.UnmatchedArgumentException;
       DevCommand.class,
       NodeCommand.class,
       StatusCommand.class,
- DrainCommand.class,
- GiveUpDiskCommand.class,
+      DrainCommand.class,
+      GiveUpDiskCommand.class,
       EmulatorCommand.class,
       BenchCommand.class,
       BenchMergeCommand.class,
@@ -74,7 +73,7 @@ import picocli.CommandLine.UnmatchedArgumentException;
       CollectCommand.class,
       InitCommand.class,
       AotCacheCommand.class,
- CommandLine.HelpCommand.class,
+      CommandLine.HelpCommand.class,
     })
 public final class Main {
   private Main() {}
@@ -86,10 +85,6 @@ public final class Main {
   public static CommandLine createCommandLine(Map<String, String> environment) {
     var sources = new OptionSources(environment);
     return OptionSources.configureParser(new CommandLine(new Main()), sources)
-        
-        
-        
-        
         .setParameterExceptionHandler((error, _) -> reportInvalidArguments(error, sources))
         .setExecutionExceptionHandler(Main::reportFailure);
   }

@@ -10,7 +10,6 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
-import tools.jackson.databind.json.JsonMapper;
 
 /** Shuts a node down cleanly through its admin port. */
 @Command(
@@ -42,7 +41,10 @@ public final class DrainCommand implements Callable<Integer> {
     var client = new AdminClient(adminUrl, token);
     output.getErr().println("Draining the node at " + adminUrl);
     DrainResult result = client.sendRequest("POST", "/api/drain", timeout, DrainResult.class);
-    String advice = result.diskSafeToDiscard() ? "Its disk is safe to discard." : "Its shutdown is incomplete, so keep its disk.";
+    String advice =
+        result.diskSafeToDiscard()
+            ? "Its disk is safe to discard."
+            : "Its shutdown is incomplete, so keep its disk.";
     output.print(result, result.name() + " has stopped. " + advice);
     return result.diskSafeToDiscard() ? ExitCode.OK : ExitCode.SOFTWARE;
   }

@@ -84,7 +84,8 @@ public final class GiveUpDiskCommand implements Callable<Integer> {
       throw new OperatorException("no open log depends on a disk or node '" + disk + "'");
     }
     if (diskIds.size() > 1) {
-      throw new OperatorException("'%s' has had several disks; name one: %s".formatted(disk, diskIds));
+      throw new OperatorException(
+          "'%s' has had several disks; name one: %s".formatted(disk, diskIds));
     }
     return diskIds.getFirst();
   }
@@ -93,7 +94,9 @@ public final class GiveUpDiskCommand implements Callable<Integer> {
       throws InterruptedException {
     for (Lease lease : leases) {
       if (lease.state() == Lease.State.ACTIVE && lease.owner().diskId().equals(diskId)) {
-        output.getErr().println("Checking that " + lease.owner().name() + " no longer renews its lease");
+        output
+            .getErr()
+            .println("Checking that " + lease.owner().name() + " no longer renews its lease");
         Thread.sleep(Duration.ofMillis(lease.durationMillis() / LEASE_SHARE_DIVISOR));
         if (readOpenLeases(session).stream().anyMatch(later -> isRenewal(lease, later))) {
           throw new OperatorException(

@@ -155,7 +155,10 @@ final class StatusReport {
                 disk ->
                     List.of(disk.diskId(), disk.nodeName(), String.join(", ", disk.reasons()))));
     if (fleet.errors().isEmpty()) {
-      lines.add((fleet.losses().isEmpty() ? "No loss is declared. " : "") + (fleet.neededDisks().isEmpty() ? "Every disk" : "Every other disk") + " is safe to discard.");
+      lines.add(
+          (fleet.losses().isEmpty() ? "No loss is declared. " : "")
+              + (fleet.neededDisks().isEmpty() ? "Every disk" : "Every other disk")
+              + " is safe to discard.");
     } else {
       lines.add("This report is incomplete, so discard no disk:");
       fleet.errors().forEach(error -> lines.add("  " + error));
@@ -185,5 +188,4 @@ final class StatusReport {
     }
     lines.add("");
   }
-
 }

@@ -1,8 +1,5 @@
 package dev.tenure.cli.history;
 
-import java.time.Duration;
-import dev.tenure.node.admin.BucketStatus;
-import dev.tenure.node.admin.BucketStatusReader;
 import dev.tenure.api.ObjectId;
 import dev.tenure.core.bucket.BucketClient;
 import dev.tenure.core.cluster.DiskIdentity;
@@ -19,12 +16,15 @@ import dev.tenure.core.history.StoredHead;
 import dev.tenure.core.model.ObjectKey;
 import dev.tenure.core.port.Bucket;
 import dev.tenure.core.state.ObjectState;
+import dev.tenure.node.admin.BucketStatus;
+import dev.tenure.node.admin.BucketStatusReader;
 import dev.tenure.node.config.OperatorException;
 import dev.tenure.node.loop.CoreLoop;
 import dev.tenure.node.s3.BucketOptions;
 import dev.tenure.node.s3.S3Config;
 import dev.tenure.node.s3.S3Store;
 import java.security.SecureRandom;
+import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;

@@ -1,6 +1,5 @@
 package dev.tenure.e2e.operations;
 
-import java.io.UncheckedIOException;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tenure.api.ObjectId;
@@ -13,6 +12,7 @@ import dev.tenure.harness.cluster.LoopbackHttp;
 import dev.tenure.harness.cluster.Polling;
 import dev.tenure.harness.cluster.PortBlock;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.net.URI;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.FileSystems;
@@ -75,12 +75,20 @@ class DevCommandTest {
     assertThat(jvm.info().command().orElseThrow()).endsWith("/java");
     jvm.destroyForcibly();
     jvm.onExit().join();
-    var restart = new ProcessBuilder(new ArrayList<>(node.get("command").valueStream().map(JsonNode::asString).toList()));
+    var restart =
+        new ProcessBuilder(
+            new ArrayList<>(node.get("command").valueStream().map(JsonNode::asString).toList()));
     restart.command().addAll(List.of("--name", "renamed"));
-    readClusterFile().get("environment").forEachEntry((name, value) -> restart.environment().put(name, value.asString()));
+    readClusterFile()
+        .get("environment")
+        .forEachEntry((name, value) -> restart.environment().put(name, value.asString()));
     Process restarted = startProcess(restart);
-    Polling.waitUntil("the node is ready", TIMEOUT, () -> LoopbackHttp.probe(url.resolve("/ready")));
-    assertThat(LoopbackHttp.send("GET", url.resolve(SHAPE_PATH), "").headers().firstValue("Tenure-Owner"))
+    Polling.waitUntil(
+        "the node is ready", TIMEOUT, () -> LoopbackHttp.probe(url.resolve("/ready")));
+    assertThat(
+            LoopbackHttp.send("GET", url.resolve(SHAPE_PATH), "")
+                .headers()
+                .firstValue("Tenure-Owner"))
         .contains("renamed");
     restarted.destroy();
     assertThat(restarted.onExit().join().exitValue()).isZero();
@@ -97,7 +105,8 @@ class DevCommandTest {
   @Test
   void deploysAndRollsBackUnderWritesWithOldAndNewCodeSideBySide() throws IOException {
     startDev(3);
-    List<URI> urls = readClusterFile().get("nodes").findValuesAsString("url").stream().map(URI::create).toList();
+    List<URI> urls =
+        readClusterFile().get("nodes").findValuesAsString("url").stream().map(URI::create).toList();
     try (TenureClient client = TenureClient.builder(urls).build()) {
       ObjectConnection board = client.connect(new ObjectId("board", "votes"));
       for (String version : List.of("2", "1")) {

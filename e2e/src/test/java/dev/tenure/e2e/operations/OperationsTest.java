@@ -90,7 +90,9 @@ class OperationsTest {
     assertThat(duringOutage.get("unreachableNodes")).hasSize(2);
     cluster.getEmulator().clearFaults();
 
-    waitForFleet(survivor, fleet -> fleet.findValues("missingDisks").stream().anyMatch(disks -> disks.size() == 2));
+    waitForFleet(
+        survivor,
+        fleet -> fleet.findValues("missingDisks").stream().anyMatch(disks -> disks.size() == 2));
     assertThat(runOnNode("status", survivor).output())
         .contains("WAITING FOR DISKS", "(" + owner.getName() + ")");
     assertThat(cluster.runBucketCommand("give-up-disk", "node-9").exitCode()).isEqualTo(1);
@@ -108,7 +110,8 @@ class OperationsTest {
     String metrics = owner.fetchMetrics();
     assertThat(metrics.lines()).allMatch(line -> line.matches("(# \\w+ )?tenure_.*"));
     for (String file :
-        List.of("deploy/prometheus/alerts.yml", "deploy/grafana/tenure.json", "docs/monitoring.md")) {
+        List.of(
+            "deploy/prometheus/alerts.yml", "deploy/grafana/tenure.json", "docs/monitoring.md")) {
       assertThat(
               Pattern.compile("tenure_[a-z_]+")
                   .matcher(Files.readString(ROOT.resolve(file)))
@@ -126,7 +129,8 @@ class OperationsTest {
 
   private static JsonNode fetchFleet(LocalNode node) {
     return JsonMapper.shared()
-        .readTree(LoopbackHttp.sendExpectingSuccess("GET", node.getAdminUrl().resolve("/api/fleet"), ""));
+        .readTree(
+            LoopbackHttp.sendExpectingSuccess("GET", node.getAdminUrl().resolve("/api/fleet"), ""));
   }
 
   private static void waitForFleet(LocalNode node, Predicate<JsonNode> condition) {

@@ -69,7 +69,8 @@ class StoredFormatTest {
     cluster.startStoppedNodes();
 
     assertThat(sendRequest("GET", "small", "/shapes")).isEqualTo("{\"a\":\"Zmlyc3Q=\"}");
-    assertThat(sendRequest("POST", "small", "/counters/votes", "Idempotency-Key", "again")).isEqualTo("2");
+    assertThat(sendRequest("POST", "small", "/counters/votes", "Idempotency-Key", "again"))
+        .isEqualTo("2");
     assertThat(sendRequest("GET", "large", "/shapes/c")).isEqualTo("x".repeat(600_000));
     assertThat(sendRequest("GET", "tail", "/shapes/segment")).isEqualTo("uploaded");
     assertThat(sendRequest("GET", "tail", "/shapes/journal")).isEqualTo("synced");
@@ -83,7 +84,7 @@ class StoredFormatTest {
     node.start();
 
     assertThat(node.waitForExit()).isEqualTo(1);
-    assertThat(node.readLog()).contains("cluster.json", "version 2");
+    assertThat(node.readLog()).contains("cluster.json", "format version is 2");
   }
 
   private String sendRequest(String method, String name, String path, String... headers) {
@@ -93,10 +94,14 @@ class StoredFormatTest {
   private void putObject(String key, byte[] body) throws IOException, InterruptedException {
     HttpRequest request =
         HttpRequest.newBuilder(
-                cluster.getEmulator().getEndpoint().resolve("/tenure/" + LocalCluster.KEY_PREFIX + key))
+                cluster
+                    .getEmulator()
+                    .getEndpoint()
+                    .resolve("/tenure/" + LocalCluster.KEY_PREFIX + key))
             .version(HttpClient.Version.HTTP_1_1)
             .PUT(HttpRequest.BodyPublishers.ofByteArray(body))
             .build();
-    assertThat(httpClient.send(request, HttpResponse.BodyHandlers.discarding()).statusCode()).isEqualTo(200);
+    assertThat(httpClient.send(request, HttpResponse.BodyHandlers.discarding()).statusCode())
+        .isEqualTo(200);
   }
 }

@@ -1,6 +1,5 @@
 package dev.tenure.node.config;
 
-import picocli.CommandLine;
 import dev.tenure.node.s3.BucketOptions;
 import java.lang.reflect.Field;
 import java.nio.file.Path;
@@ -12,6 +11,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
+import picocli.CommandLine;
 import picocli.CommandLine.IDefaultValueProvider;
 import picocli.CommandLine.Model.ArgSpec;
 import picocli.CommandLine.Model.CommandSpec;
@@ -85,11 +85,11 @@ public final class OptionSources implements IDefaultValueProvider {
       }
     }
     if (value == null) {
- return null;
-}
-sourceByOption.put(name, source);
-// picocli would expand ${NAME} in the value.
-return value.replace("$", "$$");
+      return null;
+    }
+    sourceByOption.put(name, source);
+    // picocli would expand ${NAME} in the value.
+    return value.replace("$", "$$");
   }
 
   private static boolean isConfigurable(OptionSpec option) {

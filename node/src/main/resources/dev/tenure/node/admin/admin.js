@@ -77,34 +77,54 @@ function showSummary(fleet, nodes) {
 }
 
 function showFleet(fleet) {
-  const nodes = [...fleet.nodes, ...fleet.unreachableNodes.map((name) => ({ name, unreachable: true }))];
+  const nodes = [
+    ...fleet.nodes,
+    ...fleet.unreachableNodes.map((name) => ({ name, unreachable: true })),
+  ];
   const collectRows = (getRows) =>
     nodes.flatMap((node) => (getRows(node) ?? []).map((row) => ({ ...row, nodeName: node.name })));
   showProblem('bucket', fleet.errors.map((error) => `Incomplete: ${error}.`).join(' '));
   showSummary(fleet, nodes);
-  showTable('nodes', nodes, {
-    Name: (node) => node.name,
-    Zone: (node) => node.zone,
-    State: describeState,
-    Application: (node) => node.applicationVersion,
-    Objects: (node) => node.core?.objects.residentCount,
-    Connections: (node) => node.gateway?.connectionCount,
-    'Lease left': (node) => formatSeconds(getLog(node)?.leaseRemainingMillis),
-    'Writes not in bucket': countWritesNotInBucket,
-    'Disk free': (node) => node.diskTotalBytes && `${Math.round((100 * node.diskUsableBytes) / node.diskTotalBytes)}%`,
-  }, (node) => describeState(node) !== 'ready');
-  showTable('recoveries', collectRows((node) => node.core?.cluster.recoveries), {
-    'Log of': (recovery) => recovery.ownerName,
-    'Run by': (recovery) => recovery.nodeName,
-    Waited: (recovery) => formatSeconds(recovery.waitedMillis),
-    'Waiting for disks': (recovery) => recovery.missingDisks.map((disk) => `${disk.diskId} (${disk.name})`).join(', '),
-  }, (recovery) => recovery.missingDisks.length > 0);
-  showTable('losses', fleet.losses, {
-    Time: (loss) => new Date(loss.timeMillis).toISOString(),
-    'Log of': (loss) => loss.ownerName,
-    'Missing disks': (loss) => loss.missingDiskIds.join(', '),
-    'Salvaged segments': (loss) => loss.salvageKeys.length,
-  }, () => true);
+  showTable(
+    'nodes',
+    nodes,
+    {
+      Name: (node) => node.name,
+      Zone: (node) => node.zone,
+      State: describeState,
+      Application: (node) => node.applicationVersion,
+      Objects: (node) => node.core?.objects.residentCount,
+      Connections: (node) => node.gateway?.connectionCount,
+      'Lease left': (node) => formatSeconds(getLog(node)?.leaseRemainingMillis),
+      'Writes not in bucket': countWritesNotInBucket,
+      'Disk free': (node) =>
+        node.diskTotalBytes && `${Math.round((100 * node.diskUsableBytes) / node.diskTotalBytes)}%`,
+    },
+    (node) => describeState(node) !== 'ready',
+  );
+  showTable(
+    'recoveries',
+    collectRows((node) => node.core?.cluster.recoveries),
+    {
+      'Log of': (recovery) => recovery.ownerName,
+      'Run by': (recovery) => recovery.nodeName,
+      Waited: (recovery) => formatSeconds(recovery.waitedMillis),
+      'Waiting for disks': (recovery) =>
+        recovery.missingDisks.map((disk) => `${disk.diskId} (${disk.name})`).join(', '),
+    },
+    (recovery) => recovery.missingDisks.length > 0,
+  );
+  showTable(
+    'losses',
+    fleet.losses,
+    {
+      Time: (loss) => new Date(loss.timeMillis).toISOString(),
+      'Log of': (loss) => loss.ownerName,
+      'Missing disks': (loss) => loss.missingDiskIds.join(', '),
+      'Salvaged segments': (loss) => loss.salvageKeys.length,
+    },
+    () => true,
+  );
   const objects = collectRows((node) => node.core?.objects.busiestObjects)
     .sort((left, right) => right.requestsPerSecond - left.requestsPerSecond)
     .slice(0, BUSIEST_OBJECT_COUNT);
@@ -114,16 +134,23 @@ function showFleet(fleet) {
     'Requests/s': (object) => object.requestsPerSecond.toFixed(1),
     'State bytes': (object) => object.stateBytes.toLocaleString(),
   });
-  showTable('leases', fleet.leases, {
-    Owner: (lease) => lease.owner,
-    State: (lease) => lease.state,
-    Ensemble: (lease) => lease.ensemble.join(', '),
-    Disk: (lease) => lease.diskId,
-  }, (lease) => lease.state === 'REVOKED');
+  showTable(
+    'leases',
+    fleet.leases,
+    {
+      Owner: (lease) => lease.owner,
+      State: (lease) => lease.state,
+      Ensemble: (lease) => lease.ensemble.join(', '),
+      Disk: (lease) => lease.diskId,
+    },
+    (lease) => lease.state === 'REVOKED',
+  );
 }
 
 function showLatencies(latencies) {
-  const plots = Object.entries(PLOT_TITLES).map(([name, title]) => createPlot(title, latencies[name]));
+  const plots = Object.entries(PLOT_TITLES).map(([name, title]) =>
+    createPlot(title, latencies[name]),
+  );
   document.querySelector('#plots').replaceChildren(...plots);
 }
 

@@ -23,8 +23,12 @@ const toExponent = (millis) => Math.log10(Math.max(millis, MIN_MILLIS));
 function drawSamples(svg, samples, endMillis) {
   const lowest = Math.floor(Math.min(...samples.map((point) => toExponent(point.p50Millis))));
   const highest = Math.floor(Math.max(...samples.map((point) => toExponent(point.maxMillis)))) + 1;
-  const toY = (exponent) => MARGIN + ((HEIGHT - 2 * MARGIN) * (highest - exponent)) / (highest - lowest);
-  const toX = (time) => WIDTH - 2 - ((WIDTH - 2 - AXIS_WIDTH) * Math.min(endMillis - time, WINDOW_MILLIS)) / WINDOW_MILLIS;
+  const toY = (exponent) =>
+    MARGIN + ((HEIGHT - 2 * MARGIN) * (highest - exponent)) / (highest - lowest);
+  const toX = (time) =>
+    WIDTH -
+    2 -
+    ((WIDTH - 2 - AXIS_WIDTH) * Math.min(endMillis - time, WINDOW_MILLIS)) / WINDOW_MILLIS;
   for (let exponent = lowest; exponent <= highest; exponent++) {
     const y = toY(exponent);
     const label = createSvgElement('text', { x: AXIS_WIDTH - 4, y: y + 3, 'text-anchor': 'end' });
@@ -43,7 +47,11 @@ function drawSamples(svg, samples, endMillis) {
 
 export function createPlot(title, points) {
   const samples = points.filter((point) => point.count > 0);
-  const svg = createSvgElement('svg', { viewBox: `0 0 ${WIDTH} ${HEIGHT}`, role: 'img', 'aria-label': title });
+  const svg = createSvgElement('svg', {
+    viewBox: `0 0 ${WIDTH} ${HEIGHT}`,
+    role: 'img',
+    'aria-label': title,
+  });
   const latest = document.createElement('span');
   latest.textContent = 'no samples';
   if (samples.length > 0) {

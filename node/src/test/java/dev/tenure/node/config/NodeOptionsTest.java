@@ -32,7 +32,8 @@ class NodeOptionsTest {
 
   @Test
   void prefersArgumentsThenVariablesThenTheFile() throws IOException {
-    writeConfigFile("lease-duration = '1m'\nidle-timeout = '2m'\nzone = 'file'\nmax-connections = 7");
+    writeConfigFile(
+        "lease-duration = '1m'\nidle-timeout = '2m'\nzone = 'file'\nmax-connections = 7");
     variables.putAll(Map.of("TENURE_IDLE_TIMEOUT", "3m", "TENURE_ZONE", "variable"));
 
     parseOptions("--zone", "earlier", "--zone", "later");
@@ -61,7 +62,8 @@ class NodeOptionsTest {
 
     assertThat(options.allowedOrigins).containsExactly("https://a.example", "https://b.example");
     assertThat(options.settings)
-        .isEqualTo(Map.of("board.title", "a, b = \"c\" ${env:HOME} $$", "quote", "\"", "lines", "1\n2"));
+        .isEqualTo(
+            Map.of("board.title", "a, b = \"c\" ${env:HOME} $$", "quote", "\"", "lines", "1\n2"));
   }
 
   @ParameterizedTest
@@ -129,7 +131,8 @@ class NodeOptionsTest {
   }
 
   private static String formatRow(OptionSpec option) {
-    String defaultValue = Objects.toString(option.defaultValue(), option.required() ? "required" : "");
+    String defaultValue =
+        Objects.toString(option.defaultValue(), option.required() ? "required" : "");
     return "| `%s%s` | %s | %s |"
         .formatted(
             option.longestName(),
