@@ -20,6 +20,7 @@ final class OutputGate {
   private final ArrayDeque<Batch> batches = new ArrayDeque<>(2);
   private long requiredOffset = NO_OFFSET;
   private @Nullable Runnable onEmpty;
+  private @Nullable FanOutRounds rounds;
 
   /** The effects of one turn. {@code threshold} is a log offset or a barrier id. */
   final class Batch {
@@ -44,7 +45,11 @@ final class OutputGate {
 
     void open() {
       isOpen = true;
-      releaseOpenBatches();
+      if (actor.getConnectionCount() < FanOutRounds.MIN_CONNECTION_COUNT) {
+        releaseOpenBatches(null);
+      } else {
+        getRounds().requestRound();
+      }
     }
   }
 
@@ -81,7 +86,7 @@ final class OutputGate {
 
   void runWhenEmpty(Runnable task) {
     onEmpty = task;
-    releaseOpenBatches();
+    releaseOpenBatches(null);
   }
 
   void discard() {
@@ -89,14 +94,28 @@ final class OutputGate {
     onEmpty = null;
   }
 
+  private FanOutRounds getRounds() {
+    if (rounds == null) {
+      rounds = new FanOutRounds(actor, () -> releaseOpenBatches(rounds));
+    }
+    return rounds;
+  }
+
   /** An effect may stop the object, so its batch stays queued until all of them have run. */
-  private void releaseOpenBatches() {
+  private void releaseOpenBatches(@Nullable FanOutRounds round) {
     for (Batch batch = batches.peek(); batch != null && batch.isOpen; batch = batches.peek()) {
       batch.isOpen = false;
       for (int index = 0; index < batch.effects.size(); index++) {
-        batch.effects.get(index).release(actor);
+        if (round == null) {
+          batch.effects.get(index).release(actor);
+        } else {
+          round.release(batch.effects.get(index));
+        }
       }
       batches.poll();
+    }
+    if (round != null) {
+      round.flush();
     }
     Runnable task = onEmpty;
     if (task != null && batches.isEmpty()) {

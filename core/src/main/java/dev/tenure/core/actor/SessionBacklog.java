@@ -1,5 +1,6 @@
 package dev.tenure.core.actor;
 
+import dev.tenure.core.endpoint.ChangeRun;
 import dev.tenure.core.endpoint.PlainMessage;
 import dev.tenure.core.endpoint.SessionOutput;
 import dev.tenure.wire.ErrorCode;
@@ -57,6 +58,14 @@ final class SessionBacklog {
       output.sendFrame(frame);
     } else {
       enqueue(() -> output.sendFrame(frame), payloadBytes);
+    }
+  }
+
+  void sendChanges(ChangeRun run, int payloadBytes) {
+    if (isReady()) {
+      output.sendChanges(run);
+    } else {
+      enqueue(() -> output.sendChanges(run), payloadBytes);
     }
   }
 

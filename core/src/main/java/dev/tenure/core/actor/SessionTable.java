@@ -1,5 +1,6 @@
 package dev.tenure.core.actor;
 
+import dev.tenure.core.endpoint.ChangeRun;
 import dev.tenure.core.endpoint.PlainMessage;
 import dev.tenure.core.endpoint.SessionAttachment;
 import dev.tenure.core.endpoint.SessionOutput;
@@ -25,6 +26,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class SessionTable {
   private static final int MAX_CONNECTION_COUNT = 32_768;
+  private static final int CHANGE_OVERHEAD_BYTES = 64;
 
   private final Actor actor;
   private final Map<Long, Session> sessions = new LinkedHashMap<>(2);
@@ -110,6 +112,34 @@ final class SessionTable {
         }
       }
     }
+  }
+
+  /** Sends {@code records} in runs of about one piece, and returns the number of subscribers. */
+  int publishChanges(List<WriteRecord> records) {
+    int subscriberCount = 0;
+    for (SubscriberGroup group : getSubscriberGroups()) {
+      subscriberCount += group.members().size();
+      var changes = new ArrayList<ServerFrame.Change>();
+      int byteCount = 0;
+      for (int index = 0; index < records.size(); index++) {
+        ServerFrame.Change change =
+            Subscriptions.createChange(records.get(index), group.prefixes());
+        if (change != null) {
+          changes.add(change);
+          byteCount += CHANGE_OVERHEAD_BYTES + Subscriptions.getByteCount(change);
+        }
+        boolean isFull = byteCount >= actor.getHost().getConfig().pieceBytes();
+        if (!changes.isEmpty() && (isFull || index == records.size() - 1)) {
+          var run = new ChangeRun(changes);
+          for (Session member : group.members()) {
+            member.getBacklog().sendChanges(run, byteCount);
+          }
+          changes = new ArrayList<>();
+          byteCount = 0;
+        }
+      }
+    }
+    return subscriberCount;
   }
 
   void broadcast(byte[] payload, Predicate<Session> filter) {

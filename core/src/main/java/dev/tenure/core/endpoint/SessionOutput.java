@@ -8,8 +8,8 @@ import dev.tenure.wire.ServerFrame;
  * passed it through the output gate (R2). No method calls back into the object, and calls after the
  * session has ended are ignored.
  *
- * <p>Fan-out: pass the same frame or message instance to consecutive sessions. It is then encoded
- * once and crosses each peer link once.
+ * <p>Fan-out: pass the same frame, run or message instance to consecutive sessions. It is then
+ * encoded once and crosses each peer link once.
  *
  * <p>Thread: the loop.
  */
@@ -19,6 +19,8 @@ public interface SessionOutput {
    * closes the socket after Diverged.
    */
   void sendFrame(ServerFrame frame);
+
+  void sendChanges(ChangeRun run);
 
   void sendPlainMessage(PlainMessage message);
 

@@ -4,10 +4,13 @@ import dev.tenure.api.Position;
 import dev.tenure.wire.ByteReader;
 import dev.tenure.wire.ServerFrame;
 import dev.tenure.wire.ServerFrameCodec;
+import java.util.Arrays;
+import java.util.List;
 
 /**
- * A server frame in wire format, with the leading fields that a gateway tracks. It is immutable, so
- * that any number of sockets on any thread can share it.
+ * A server frame in wire format, with the leading fields that a gateway tracks; or a run of
+ * Changes, with the position of the last. It is immutable, so that any number of sockets on any
+ * thread can share it.
  *
  * @param type one of the constants of {@link ServerFrameCodec}
  * @param number the number of the Send or the id of the Query that it answers, or 0
@@ -55,7 +58,19 @@ public record EncodedFrame(
         reader.getBuffer(), offset, reader.getIndex() - offset, type, number, prefix, position);
   }
 
-  public ServerFrame decode() {
-    return ServerFrameCodec.readFrame(new ByteReader(buffer, offset, length));
+  /** Wraps all remaining bytes of {@code changes}, without copying them. */
+  static EncodedFrame wrapChanges(ByteReader changes, Position lastPosition) {
+    return new EncodedFrame(
+        changes.getBuffer(),
+        changes.getIndex(),
+        changes.getRemaining(),
+        ServerFrameCodec.CHANGE,
+        0,
+        "",
+        lastPosition);
+  }
+
+  public List<ServerFrame> decodeAll() {
+    return ServerFrameCodec.decodeAll(Arrays.copyOfRange(buffer, offset, offset + length));
   }
 }

@@ -1,5 +1,6 @@
 package dev.tenure.core.routing;
 
+import dev.tenure.core.endpoint.ChangeRun;
 import dev.tenure.wire.ByteReader;
 import dev.tenure.wire.ByteWriter;
 import dev.tenure.wire.ServerFrame;
@@ -18,7 +19,7 @@ final class FrameEncoder {
   private final String ownerName;
   private final String ownerUrl;
   private ByteWriter writer = new ByteWriter();
-  private @Nullable ServerFrame lastFrame;
+  private @Nullable Object lastOutput;
   private @Nullable EncodedFrame lastEncoded;
 
   FrameEncoder(String ownerName, String ownerUrl) {
@@ -26,10 +27,10 @@ final class FrameEncoder {
     this.ownerUrl = ownerUrl;
   }
 
-  @SuppressWarnings("ReferenceEquality") // Comparing contents would cost as much as encoding.
   EncodedFrame encode(ServerFrame frame) {
-    if (frame == lastFrame && lastEncoded != null) {
-      return lastEncoded;
+    EncodedFrame cached = findCached(frame);
+    if (cached != null) {
+      return cached;
     }
     ServerFrameCodec.writeFrame(
         writer,
@@ -37,14 +38,38 @@ final class FrameEncoder {
             ? new ServerFrame.Welcome(
                 welcome.connectionId(), welcome.position(), ownerName, ownerUrl)
             : frame);
-    lastFrame = frame;
-    if (writer.size() > MAX_RETAINED_BUFFER_BYTES) {
-      lastEncoded = EncodedFrame.read(new ByteReader(writer.getBuffer()));
-      writer = new ByteWriter();
-    } else {
-      lastEncoded = EncodedFrame.read(new ByteReader(writer.toByteArray()));
-      writer.truncate(0);
+    return cache(frame, EncodedFrame.read(takeBytes()));
+  }
+
+  EncodedFrame encode(ChangeRun run) {
+    EncodedFrame cached = findCached(run);
+    if (cached != null) {
+      return cached;
     }
-    return lastEncoded;
+    run.changes().forEach(change -> ServerFrameCodec.writeFrame(writer, change));
+    return cache(run, EncodedFrame.wrapChanges(takeBytes(), run.changes().getLast().position()));
+  }
+
+  @SuppressWarnings("ReferenceEquality") // Comparing contents would cost as much as encoding.
+  private @Nullable EncodedFrame findCached(Object output) {
+    return output == lastOutput ? lastEncoded : null;
+  }
+
+  private EncodedFrame cache(Object output, EncodedFrame encoded) {
+    lastOutput = output;
+    lastEncoded = encoded;
+    return encoded;
+  }
+
+  /** Returns the writer's content, and empties it. A large buffer is handed over, not copied. */
+  private ByteReader takeBytes() {
+    if (writer.size() > MAX_RETAINED_BUFFER_BYTES) {
+      var content = new ByteReader(writer.getBuffer(), 0, writer.size());
+      writer = new ByteWriter();
+      return content;
+    }
+    var content = new ByteReader(writer.toByteArray());
+    writer.truncate(0);
+    return content;
   }
 }

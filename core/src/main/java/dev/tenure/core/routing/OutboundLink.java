@@ -1,5 +1,6 @@
 package dev.tenure.core.routing;
 
+import dev.tenure.api.Position;
 import dev.tenure.core.endpoint.Outcome;
 import dev.tenure.core.endpoint.PlainMessage;
 import dev.tenure.core.model.Member;
@@ -111,6 +112,11 @@ final class OutboundLink {
       switch (message) {
         case FRAME -> {
           output = EncodedFrame.read(reader);
+          deliverOutput(id, output);
+        }
+        case CHANGES -> {
+          Position position = reader.readPosition();
+          output = EncodedFrame.wrapChanges(reader.readSlice(reader.readLength()), position);
           deliverOutput(id, output);
         }
         case PLAIN -> {

@@ -10,7 +10,7 @@ enum OwnerMessage {
   LOOKUP_FAILED,
   FRAME,
   PLAIN,
-  /** Delivers the segment's latest FRAME or PLAIN to one more session. */
+  /** Delivers the segment's latest FRAME, CHANGES or PLAIN to one more session. */
   REPEAT,
   PLAIN_ACKNOWLEDGED,
   SAVE_STATE,
@@ -19,5 +19,7 @@ enum OwnerMessage {
   CLOSE,
   /** A piece of a large response body, ahead of its OUTCOME. */
   BODY_PART,
-  OUTCOME
+  OUTCOME,
+  /** One or more Change frames, after the last one's position and their total length. */
+  CHANGES
 }

@@ -1,6 +1,7 @@
 package dev.tenure.core.routing;
 
 import dev.tenure.api.Principal;
+import dev.tenure.core.endpoint.ChangeRun;
 import dev.tenure.core.endpoint.ObjectEndpoint;
 import dev.tenure.core.endpoint.PlainMessage;
 import dev.tenure.core.endpoint.SessionAttachment;
@@ -62,8 +63,16 @@ abstract sealed class OwnerSession implements SessionOutput, Upstream
 
   @Override
   public final void sendFrame(ServerFrame frame) {
+    sendEncoded(context.frameEncoder.encode(frame));
+  }
+
+  @Override
+  public final void sendChanges(ChangeRun run) {
+    sendEncoded(context.frameEncoder.encode(run));
+  }
+
+  private void sendEncoded(EncodedFrame encoded) {
     if (!hasEnded) {
-      EncodedFrame encoded = context.frameEncoder.encode(frame);
       sentTotal += encoded.length();
       transmitFrame(encoded);
     }

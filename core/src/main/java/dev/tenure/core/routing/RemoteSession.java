@@ -1,7 +1,9 @@
 package dev.tenure.core.routing;
 
 import dev.tenure.core.endpoint.PlainMessage;
+import dev.tenure.wire.ByteWriter;
 import dev.tenure.wire.HostError;
+import dev.tenure.wire.ServerFrameCodec;
 
 /** An attachment whose socket is behind an {@link InboundLink}. Thread: the loop. */
 final class RemoteSession extends OwnerSession {
@@ -22,10 +24,16 @@ final class RemoteSession extends OwnerSession {
 
   @Override
   void transmitFrame(EncodedFrame frame) {
-    if (!link.tryRepeat(frame, id)) {
-      link.beginRepeatable(OwnerMessage.FRAME, id, frame)
-          .writeRaw(frame.buffer(), frame.offset(), frame.length());
+    if (link.tryRepeat(frame, id)) {
+      return;
     }
+    ByteWriter writer =
+        frame.type() == ServerFrameCodec.CHANGE
+            ? link.beginRepeatable(OwnerMessage.CHANGES, id, frame)
+                .writePosition(frame.position())
+                .writeVarint(frame.length())
+            : link.beginRepeatable(OwnerMessage.FRAME, id, frame);
+    writer.writeRaw(frame.buffer(), frame.offset(), frame.length());
   }
 
   @Override

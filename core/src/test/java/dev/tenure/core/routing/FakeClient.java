@@ -46,7 +46,7 @@ final class FakeClient implements ClientSocket {
 
   @Override
   public void sendFrame(EncodedFrame frame) {
-    frames.add(frame.decode());
+    frames.addAll(frame.decodeAll());
   }
 
   @Override

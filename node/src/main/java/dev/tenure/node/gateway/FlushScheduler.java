@@ -9,25 +9,27 @@ import java.util.concurrent.TimeUnit;
  * Decides when the WebSockets of one I/O thread are written. A send costs far more than the bytes
  * in it, so a socket is written once for everything that has been queued.
  *
- * <p>Answers to a client's own messages are written at once. Broadcast output is too, until writing
- * it becomes a large share of the thread's time; it is then written in paced rounds, so that a
- * board with a thousand viewers cannot delay the confirmations of other boards.
+ * <p>Answers to a client's own messages are written at once. Broadcast output is written in rounds
+ * of a few sockets at a time, with the thread's other work in between and a pause after a long
+ * round, so that a board with a thousand viewers cannot delay the confirmations of other boards.
  *
  * <p>Thread: the I/O thread.
  */
 final class FlushScheduler {
-  /** A round over fewer sockets is too short to delay anything, and is not followed by a pause. */
-  private static final int MIN_PACED_SOCKETS = 16;
+  private static final int SOCKETS_PER_SLICE = 8;
+  private static final long MAX_PAUSE_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
 
-  private static final int PAUSE_PER_ROUND_DURATION = 3;
-  private static final long MAX_PAUSE_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
+  /** A round that is shorter than this is not followed by a pause. */
+  private static final long MIN_PAUSE_NANOS = TimeUnit.MICROSECONDS.toNanos(500);
 
   private final EventExecutor executor;
   private final Queue<WebSocketWriter> urgent = new ArrayDeque<>();
   private final Queue<WebSocketWriter> broadcast = new ArrayDeque<>();
   private final Runnable flushTask = this::flushDue;
   private boolean isFlushQueued;
-  private boolean isPausing;
+  private boolean isRoundActive;
+  private int remainingInRound;
+  private long roundNanos;
 
   FlushScheduler(EventExecutor executor) {
     this.executor = executor;
@@ -35,7 +37,7 @@ final class FlushScheduler {
 
   void requestFlush(WebSocketWriter writer, boolean isUrgent) {
     (isUrgent ? urgent : broadcast).add(writer);
-    if (!isFlushQueued && (isUrgent || !isPausing)) {
+    if (!isFlushQueued && (isUrgent || !isRoundActive)) {
       // As a task, it runs after the batches from the core loop that have already arrived.
       isFlushQueued = true;
       executor.execute(flushTask);
@@ -44,31 +46,37 @@ final class FlushScheduler {
 
   private void flushDue() {
     isFlushQueued = false;
-    flushAll(urgent);
-    if (isPausing) {
-      return;
-    }
-    if (broadcast.size() < MIN_PACED_SOCKETS) {
-      flushAll(broadcast);
-      return;
-    }
-    long startNanos = System.nanoTime();
-    flushAll(broadcast);
-    long pauseNanos = PAUSE_PER_ROUND_DURATION * (System.nanoTime() - startNanos);
-    isPausing = true;
-    var _ =
-        executor.schedule(
-            this::endPause, Math.min(pauseNanos, MAX_PAUSE_NANOS), TimeUnit.NANOSECONDS);
-  }
-
-  private void endPause() {
-    isPausing = false;
-    flushDue();
-  }
-
-  private static void flushAll(Queue<WebSocketWriter> writers) {
-    for (WebSocketWriter writer; (writer = writers.poll()) != null; ) {
+    for (WebSocketWriter writer; (writer = urgent.poll()) != null; ) {
       writer.flush();
+    }
+    if (!isRoundActive) {
+      startRound();
+    }
+  }
+
+  private void startRound() {
+    remainingInRound = broadcast.size();
+    isRoundActive = remainingInRound > 0;
+    roundNanos = 0;
+    if (isRoundActive) {
+      flushSlice();
+    }
+  }
+
+  private void flushSlice() {
+    long startNanos = System.nanoTime();
+    for (int count = 0; count < SOCKETS_PER_SLICE && remainingInRound > 0; remainingInRound--) {
+      count += broadcast.remove().flush() ? 1 : 0;
+    }
+    roundNanos += System.nanoTime() - startNanos;
+    if (remainingInRound > 0) {
+      // A timer, unlike a task, runs only after the thread has polled its sockets again.
+      var _ = executor.schedule(this::flushSlice, 1, TimeUnit.NANOSECONDS);
+    } else if (roundNanos >= MIN_PAUSE_NANOS) {
+      long pauseNanos = Math.min(roundNanos, MAX_PAUSE_NANOS);
+      var _ = executor.schedule(this::startRound, pauseNanos, TimeUnit.NANOSECONDS);
+    } else {
+      startRound();
     }
   }
 }

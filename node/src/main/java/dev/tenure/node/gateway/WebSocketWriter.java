@@ -91,11 +91,12 @@ final class WebSocketWriter {
     }
   }
 
-  void flush() {
+  /** Writes the queued output, and returns false if there was none. */
+  boolean flush() {
     isFlushRequested = false;
     isUrgentFlushRequested = false;
     if (frames.isEmpty() && plainMessages.isEmpty()) {
-      return;
+      return false;
     }
     int payloadBytes = queuedBytes;
     int messageCount = frames.isEmpty() ? plainMessages.size() : 1;
@@ -115,6 +116,7 @@ final class WebSocketWriter {
     plainMessages.clear();
     queuedBytes = 0;
     write(buffer, buffer.readableBytes(), payloadBytes);
+    return true;
   }
 
   /** RFC 6455, section 5.2. */

@@ -75,8 +75,9 @@ final class SimulatedSocket implements ClientSocket {
     if (!loop.isAlive()) {
       return;
     }
-    ServerFrame decoded = frame.decode();
-    deliverToClient(() -> onFrame.accept(decoded));
+    for (ServerFrame decoded : frame.decodeAll()) {
+      deliverToClient(() -> onFrame.accept(decoded));
+    }
     loop.post(
         latencyNanos, () -> Objects.requireNonNull(session).handleBytesWritten(frame.length()));
   }

@@ -97,7 +97,7 @@ final class TestSocket implements ClientSocket {
 
   @Override
   public void sendFrame(EncodedFrame frame) {
-    frames.add(frame.decode());
+    frames.addAll(frame.decodeAll());
     reportBytes(frame.length());
   }
 
