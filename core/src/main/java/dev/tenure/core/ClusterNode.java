@@ -221,9 +221,8 @@ final class ClusterNode implements Cluster, PeerNetwork.Listener, OwnerLog.Liste
     LOGGER.warn("fenced: incarnation={}, cause={}", log.getIncarnation(), cause);
     context.events().recordEvent("incarnation_fenced");
     endIncarnation(log);
-    if (onLeft == null) {
-      startIncarnation();
-    }
+    // Also while leaving: peers find this disk, and accept this process, only by a member key.
+    startIncarnation();
   }
 
   private Roles getRoles() {

@@ -202,8 +202,14 @@ final class TrackedLog {
         && (!drained || context.membership().getListedMembers().contains(lease.getMember()))
         && isTurnDue(known, firstDelayNanos, standbyDelayNanos)) {
       drain = Step.RUNNING;
-      new LogDrain(context, known.stored(), () -> drain = Step.DONE).start(tails, consumer);
+      new LogDrain(context, known.stored(), this::handleDrainDone).start(tails, consumer);
     }
+  }
+
+  /** A write that lands late can create the member key again, so a later listing is checked. */
+  private void handleDrainDone() {
+    drain = Step.DONE;
+    cluster.scheduler().schedule(cluster.config().getLeaseNanos(), () -> drain = Step.PENDING);
   }
 
   private long getRecoveryDelayNanos() {
