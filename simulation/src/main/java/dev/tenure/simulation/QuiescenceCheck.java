@@ -2,6 +2,7 @@ package dev.tenure.simulation;
 
 import dev.tenure.api.ObjectId;
 import dev.tenure.core.lease.Lease;
+import dev.tenure.core.membership.MemberKeys;
 import dev.tenure.core.model.IncarnationId;
 import dev.tenure.core.segment.Segment;
 import dev.tenure.simulation.check.Checker;
@@ -101,13 +102,14 @@ final class QuiescenceCheck {
       return "the ensemble of " + owner + " is incomplete: " + lease.ensemble();
     } else if (owner != null && owner.getLogStatus().retainedBytes() > 0) {
       return "the floor of " + owner + " is not at the end: " + owner.getLogStatus();
-    } else if (owner == null && lease.state() != Lease.State.DRAINED && isListed(lease)) {
+    } else if (owner == null && lease.state() != Lease.State.DRAINED && wasListed(lease)) {
       return "the lease %s of %s is %s"
           .formatted(lease.incarnation(), lease.owner(), lease.state());
     }
+    // A write that lands late can create a deleted segment again, and nothing looks for those.
     for (String key : fleet.getBucket().listKeys(Segment.getPrefix(lease.incarnation()))) {
       if (!Segment.decode(key, fleet.getBucket().getBody(key)).run().entries().isEmpty()
-          && !fleet.getBucket().wasCreatedAgain(key)) {
+          && !fleet.getBucket().wasDeleted(key)) {
         return "segment " + key + " still holds records";
       }
     }
@@ -117,11 +119,9 @@ final class QuiescenceCheck {
   /**
    * A process that ends before it writes its member key leaves an empty lease that nobody finds.
    */
-  private boolean isListed(Lease lease) {
-    String incarnation = lease.incarnation().toString();
-    return lease.state() != Lease.State.ACTIVE
-        || fleet.getBucket().listKeys("members/").stream()
-            .anyMatch(key -> key.contains(incarnation));
+  private boolean wasListed(Lease lease) {
+    String key = MemberKeys.getKey(lease.getMember());
+    return fleet.getBucket().findBody(key) != null || fleet.getBucket().wasDeleted(key);
   }
 
   private @Nullable String findDiskDefect(SimulatedNode node) {

@@ -51,6 +51,11 @@ public final class SimulateCommand {
     return 0;
   }
 
+  @Command(name = "scale", description = "Counts each node's requests, frames and connections.")
+  void measureScale(@Parameters(paramLabel = "NODE_COUNT") int nodeCount) {
+    new ScaleRun(System.out).run(nodeCount);
+  }
+
   private static void setLogLevel(Level level) {
     ((Logger) LoggerFactory.getLogger(Logger.ROOT_LOGGER_NAME)).setLevel(level);
   }

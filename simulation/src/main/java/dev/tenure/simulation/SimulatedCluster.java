@@ -158,7 +158,7 @@ public final class SimulatedCluster {
   }
 
   public void endBucketOutage() {
-    getNodes().forEach(node -> node.getBucketFaults().outage = BucketFaults.Outage.NONE);
+    getNodes().forEach(node -> node.getBucketFaults().clear());
   }
 
   /** Blocks the links between {@code side} and all other nodes, in both directions. */

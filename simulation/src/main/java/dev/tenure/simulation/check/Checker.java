@@ -55,7 +55,7 @@ public final class Checker {
     return durability.isInBucket(execution);
   }
 
-  /** Whether every write on {@code volume} is also in the bucket or on two other disks. */
+  /** Whether every write on {@code volume} is also in the bucket. */
   public boolean isRedundant(Volume volume) {
     return durability.isRedundant(volume);
   }

@@ -9,10 +9,12 @@ import dev.tenure.simulation.port.World;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.UUID;
 
 /** Faults of disks. Those that destroy data are skipped if they would exceed the fault budget. */
 final class DiskFaults {
-  private record Backup(Map<String, byte[]> journalFiles, Map<String, byte[]> imageFiles) {}
+  private record Backup(
+      Map<String, byte[]> journalFiles, Map<String, byte[]> imageFiles, List<UUID> processIds) {}
 
   private final Fleet fleet;
   private final World world;
@@ -58,13 +60,17 @@ final class DiskFaults {
 
   /**
    * Takes a backup, and restores it later. A rollback that no lease reveals counts as two faults,
-   * so it happens only if the disk holds no write that needs it.
+   * so it happens only if the bucket has all its writes, or every open copy is newer than the
+   * backup.
    */
   void rollBack(SimulatedNode node) {
     DataDirectory directory = node.getDirectory();
     backups.putIfAbsent(
         directory,
-        new Backup(directory.getJournal().copyFiles(), directory.getImages().copyFiles()));
+        new Backup(
+            directory.getJournal().copyFiles(),
+            directory.getImages().copyFiles(),
+            List.copyOf(directory.getProcessIds())));
     schedule.runLater(500, 15_000, () -> restoreBackup(node, directory));
   }
 
@@ -110,7 +116,8 @@ final class DiskFaults {
     Backup backup = backups.remove(directory);
     if (backup != null
         && node.getDirectory().equals(directory)
-        && checker.isRedundant(directory.getJournal())
+        && (checker.isRedundant(directory.getJournal())
+            || !checker.getBudget().hasOpenCopy(backup.processIds()))
         && crashForDamage(node)) {
       directory.getJournal().replaceFiles(backup.journalFiles());
       directory.getImages().replaceFiles(backup.imageFiles());

@@ -26,6 +26,8 @@ public enum Fault {
   BUCKET_OUTAGE,
   BUCKET_ERRORS,
   CONFLICT_RUN,
+  /** One prefix of the bucket is unavailable to some nodes. */
+  PREFIX_OUTAGE,
   CLOCK_JUMP,
   SLOW_TURNS,
   /** Beyond the budget: several disks vanish in a bucket outage, and may return late. */

@@ -92,12 +92,17 @@ public final class FaultInjector {
       case ISOLATION -> {
         List<SimulatedNode> side = drawNodesWith(node, 0.15);
         links.partition(side, true, true);
-        links.startOutage(side, 1000, 20_000);
+        if (world.drawChance(0.5)) {
+          links.startOutage(side, 1000, 20_000);
+        } else {
+          links.startPrefixOutage(side);
+        }
       }
       case LOSSY_NETWORK -> links.degradeNetwork();
       case BUCKET_OUTAGE -> links.startOutage(drawAffectedNodes(node), 200, 20_000);
       case BUCKET_ERRORS -> links.startBucketErrors(drawAffectedNodes(node));
       case CONFLICT_RUN -> links.startConflictRun(node);
+      case PREFIX_OUTAGE -> links.startPrefixOutage(drawAffectedNodes(node));
       case CLOCK_JUMP -> shiftWallClock(node.getLoop());
       case SLOW_TURNS -> slowDownTurns(node.getLoop());
       case MISSING_DISKS -> runInOutage(() -> disks.removeDisks(drawNodesWith(node, 0.8)));

@@ -17,6 +17,9 @@ final class LinkFaults {
           BucketFaults.Outage.RESET,
           BucketFaults.Outage.WRITES);
 
+  private static final List<String> PREFIXES =
+      List.of("leases/", "leases/", "logs/", "logs/", "heads/", "history/", "members/");
+
   private final Fleet fleet;
   private final World world;
   private final FaultSchedule schedule;
@@ -93,8 +96,16 @@ final class LinkFaults {
 
   void startConflictRun(SimulatedNode node) {
     BucketFaults faults = node.getBucketFaults();
-    faults.conflictingPrefix = world.drawElement(List.of("leases/", "heads/", "logs/"));
+    faults.conflictingPrefix = world.drawElement(PREFIXES);
     schedule.runLater(500, 12_000, () -> faults.conflictingPrefix = null);
+  }
+
+  void startPrefixOutage(List<SimulatedNode> nodes) {
+    String prefix = world.drawElement(PREFIXES);
+    world.trace("fault", () -> prefix + " is unavailable for " + nodes);
+    nodes.forEach(node -> node.getBucketFaults().unavailablePrefix = prefix);
+    schedule.runLater(
+        1000, 20_000, () -> nodes.forEach(node -> node.getBucketFaults().unavailablePrefix = null));
   }
 
   private double drawRate() {

@@ -119,7 +119,8 @@ public final class SimulatedNode {
           terminate("exited", true);
           onStopped.run();
         };
-    getLoop().runTask(() -> core.shutDown(() -> getLoop().post(0, exit)));
+    SimulatedProcess loop = getLoop();
+    loop.runTask(() -> core.shutDown(() -> loop.post(0, exit)));
   }
 
   /**

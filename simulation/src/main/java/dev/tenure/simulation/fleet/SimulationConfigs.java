@@ -35,12 +35,16 @@ public final class SimulationConfigs {
 
   /** Returns the default configuration with small journal files, which are held in memory. */
   public static CoreConfig createDefaultConfig() {
+    return createDefaultConfig(ClusterConfig.createDefault().recoveryGrace());
+  }
+
+  public static CoreConfig createDefaultConfig(Duration recoveryGrace) {
     ClusterConfig cluster = ClusterConfig.createDefault();
     return new CoreConfig(
         new ClusterConfig(
             cluster.applicationVersion(),
             cluster.leaseDuration(),
-            cluster.recoveryGrace(),
+            recoveryGrace,
             cluster.suspicionTimeout(),
             cluster.segmentInterval(),
             cluster.maxSegmentBytes(),

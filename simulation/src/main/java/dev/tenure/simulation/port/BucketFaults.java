@@ -30,6 +30,9 @@ public final class BucketFaults {
   /** Every write of a key with this prefix gets a 409. */
   public @Nullable String conflictingPrefix;
 
+  /** Every request for a key with this prefix gets a 503. */
+  public @Nullable String unavailablePrefix;
+
   public int maxPageSize = 1000;
 
   /** Ends every fault. Latency and page size are properties of the store, and stay. */
@@ -41,5 +44,6 @@ public final class BucketFaults {
     delayedApplyRate = 0;
     slowDownRate = 0;
     conflictingPrefix = null;
+    unavailablePrefix = null;
   }
 }

@@ -42,8 +42,8 @@ public final class BucketStore {
     return Objects.requireNonNull(findBody(key), key);
   }
 
-  /** Whether a write has created {@code key} after its deletion, as one that lands late can. */
-  public boolean wasCreatedAgain(String key) {
+  /** Whether {@code key} has ever been deleted. */
+  public boolean wasDeleted(String key) {
     return deletedKeys.contains(key);
   }
 

@@ -48,7 +48,12 @@ public final class SimulatedBucket implements Bucket {
   @Override
   public void list(String prefix, String startAfter, Consumer<ListResult> callback) {
     new Request<>("LIST", prefix, callback, callback::accept)
-        .read(() -> store.list(prefix, startAfter, faults.maxPageSize));
+        .read(
+            () -> {
+              Page page = store.list(prefix, startAfter, faults.maxPageSize);
+              traffic.countListedKeys(page.entries().size());
+              return page;
+            });
   }
 
   @Override
@@ -64,9 +69,8 @@ public final class SimulatedBucket implements Bucket {
     Runnable rejectWith412 = () -> request.respond(new Rejected(412));
     request.start(
         () -> {
-          String conflictingPrefix = faults.conflictingPrefix;
           if (world.drawChance(faults.spurious409Rate)
-              || (conflictingPrefix != null && key.startsWith(conflictingPrefix))) {
+              || hasPrefix(key, faults.conflictingPrefix)) {
             request.respond(new Rejected(409));
           } else if (world.drawChance(faults.spurious412Rate)) {
             rejectWith412.run();
@@ -76,6 +80,10 @@ public final class SimulatedBucket implements Bucket {
                 world.drawChance(0.33) ? rejectWith412 : request::failAmbiguously);
           }
         });
+  }
+
+  private static boolean hasPrefix(String key, @Nullable String prefix) {
+    return prefix != null && key.startsWith(prefix);
   }
 
   private final class Request<T> {
@@ -110,7 +118,8 @@ public final class SimulatedBucket implements Bucket {
             } else if (faults.outage == Outage.RESET) {
               fail(new Failure(0, "connection reset"));
             } else if (faults.outage == Outage.ERROR
-                || (faults.outage == Outage.WRITES && isWrite)) {
+                || (faults.outage == Outage.WRITES && isWrite)
+                || hasPrefix(key, faults.unavailablePrefix)) {
               fail(new Failure(503, "ServiceUnavailable"));
             } else if (world.drawChance(faults.slowDownRate)) {
               fail(new Failure(503, "SlowDown"));

@@ -56,7 +56,7 @@ public final class SimulatedDisk implements Disk {
   public void writeFile(String name, byte[] content, Consumer<Result<Done>> callback) {
     byte[] copy = content.clone();
     submit(() -> createFile(name, copy, false), () -> createFile(name, copy, false), callback);
-    traffic.countDiskWrite();
+    traffic.countOutput();
   }
 
   @Override
@@ -88,7 +88,7 @@ public final class SimulatedDisk implements Disk {
           }
         },
         callback);
-    traffic.countDiskWrite();
+    traffic.countOutput();
   }
 
   @Override

@@ -1,15 +1,16 @@
 package dev.tenure.simulation.port;
 
 import dev.tenure.core.peer.Service;
-import java.util.Collections;
 import java.util.EnumMap;
+import java.util.HashMap;
 import java.util.Map;
 import java.util.TreeMap;
 
 /** Counts the I/O that one node starts, and lets a fault strike right after a chosen one. */
 public final class TrafficCounts {
-  private final Map<String, Long> bucketRequestCounts = new TreeMap<>();
+  private final Map<String, Long> bucketRequestCounts = new HashMap<>();
   private final Map<Service, Long> frameCounts = new EnumMap<>(Service.class);
+  private long listedKeyCount;
   private long openedConnectionCount;
   private int remainingOutputCount;
   private Runnable outputAction = () -> {};
@@ -22,20 +23,23 @@ public final class TrafficCounts {
 
   /** Returns counts by method and first key segment, such as {@code PUT leases}. */
   public Map<String, Long> getBucketRequestCounts() {
-    return Collections.unmodifiableMap(bucketRequestCounts);
+    return new TreeMap<>(bucketRequestCounts);
   }
 
-  public Map<Service, Long> getFrameCounts() {
-    return Collections.unmodifiableMap(frameCounts);
-  }
-
-  public long getOpenedConnectionCount() {
-    return openedConnectionCount;
+  /** Returns all counts by kind, such as {@code bucket PUT leases} or {@code frames APPEND}. */
+  public Map<String, Long> getCounts() {
+    var counts = new TreeMap<String, Long>();
+    bucketRequestCounts.forEach((kind, count) -> counts.put("bucket " + kind, count));
+    frameCounts.forEach((service, count) -> counts.put("frames " + service, count));
+    counts.put("bucket keys listed", listedKeyCount);
+    counts.put("connections opened", openedConnectionCount);
+    return counts;
   }
 
   public void resetCounts() {
     bucketRequestCounts.clear();
     frameCounts.clear();
+    listedKeyCount = 0;
     openedConnectionCount = 0;
   }
 
@@ -46,12 +50,12 @@ public final class TrafficCounts {
     countOutput();
   }
 
-  void countFrame(Service service) {
-    frameCounts.merge(service, 1L, Long::sum);
-    countOutput();
+  void countListedKeys(int keyCount) {
+    listedKeyCount += keyCount;
   }
 
-  void countDiskWrite() {
+  void countFrame(Service service) {
+    frameCounts.merge(service, 1L, Long::sum);
     countOutput();
   }
 
@@ -59,7 +63,7 @@ public final class TrafficCounts {
     openedConnectionCount++;
   }
 
-  private void countOutput() {
+  void countOutput() {
     if (remainingOutputCount > 0 && --remainingOutputCount == 0) {
       outputAction.run();
     }

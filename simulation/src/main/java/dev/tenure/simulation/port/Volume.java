@@ -14,7 +14,7 @@ import java.util.TreeMap;
 public final class Volume {
   static final int SECTOR_BYTES = 512;
 
-  /** Sees bytes when they become durable. */
+  /** Sees the bytes of each write that is synced in full. */
   public interface SyncObserver {
     void handleSynced(Volume volume, byte[] content);
   }
@@ -113,7 +113,6 @@ public final class Volume {
   byte[] syncAndRead(String fileName) {
     byte[] content = getContent(fileName);
     unsyncedSectors.removeIf(sector -> sector.fileName().equals(fileName));
-    observer.handleSynced(this, content);
     return content.clone();
   }
 

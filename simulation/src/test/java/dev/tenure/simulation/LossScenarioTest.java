@@ -1,0 +1,113 @@
+package dev.tenure.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tenure.api.ObjectId;
+import dev.tenure.core.CoreConfig;
+import dev.tenure.core.activation.ActivationConfig;
+import dev.tenure.simulation.check.Observation;
+import dev.tenure.simulation.fleet.DataDirectory;
+import dev.tenure.simulation.fleet.SimulatedNode;
+import dev.tenure.simulation.fleet.SimulationConfigs;
+import dev.tenure.simulation.workload.Ledger;
+import dev.tenure.simulation.workload.SocketClient;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+
+/** Beyond the fault budget: R10, R11, and what R13 and R15 mean after a loss. */
+class LossScenarioTest {
+  private static final long SEED = 1;
+  private static final ObjectId OBJECT_ID = Ledger.getObjectId(0);
+  private static final Duration GRACE = Duration.ofSeconds(40);
+
+  @Test
+  void declaresTheLossAndTellsTheClient() {
+    var cluster = startNodes(ActivationConfig.createDefault());
+    SocketClient socket = cluster.connectSocket(OBJECT_ID);
+    Observation surviving = writeToBucket(cluster, socket);
+    cluster.startBucketOutage();
+    cluster.writeAndWaitForAck(socket);
+    socket.getClient().setNodeFilter(_ -> false);
+
+    replaceAllDisks(cluster);
+    Observation write = cluster.writeAndWaitForAck(OBJECT_ID);
+    socket.getClient().setNodeFilter(_ -> true);
+    cluster.runFor(Duration.ofSeconds(1));
+
+    assertThat(write.execution().getParent()).isEqualTo(surviving.execution());
+    assertThat(socket.getDivergenceCount()).as("divergences").isEqualTo(1);
+    socket.close();
+    cluster.checkFinalState();
+  }
+
+  @Test
+  void appliesSalvageFromADiskThatReturnsLate() {
+    var cluster = startNodes(ActivationConfig.createDefault());
+    cluster.activateObject(OBJECT_ID);
+    cluster.startBucketOutage();
+    Observation write = cluster.writeAndWaitForAck(OBJECT_ID);
+    cluster.runFor(Duration.ofSeconds(1));
+    DataDirectory lateDisk = replaceAllDisks(cluster).getFirst();
+    assertThat(cluster.read(OBJECT_ID).execution().isRoot()).isTrue();
+
+    SimulatedNode lateNode = cluster.getFleet().addNode("zone-0");
+    lateNode.kill();
+    lateNode.setDirectory(lateDisk);
+    lateNode.start();
+    cluster.checkFinalState();
+
+    Observation read = cluster.read(OBJECT_ID);
+    assertThat(read.execution()).isEqualTo(write.execution());
+    assertThat(read.position().epoch()).isGreaterThan(write.position().epoch());
+  }
+
+  @Test
+  void ignoresAnImageOfLostWrites() {
+    // With one byte of memory, an object hibernates, and writes its image, whenever it is idle.
+    var cluster = startNodes(ActivationConfig.create(Duration.ofMinutes(1), null, 1, 1 << 20));
+    SocketClient socket = cluster.connectSocket(OBJECT_ID);
+    Observation surviving = writeToBucket(cluster, socket);
+    cluster.waitUntil(
+        "it is checkpointed",
+        () -> !cluster.getChecker().getCheckpointedExecution(OBJECT_ID).isRoot());
+    SimulatedNode owner = cluster.activateObject(OBJECT_ID);
+    cluster.startBucketOutage();
+    cluster.writeAndWaitForAck(socket);
+    cluster.runFor(Duration.ofSeconds(3));
+    Map<String, byte[]> images = owner.getDirectory().getImages().copyFiles();
+    assertThat(images).hasSize(1);
+
+    for (SimulatedNode node : cluster.getNodes()) {
+      cluster.crashNodeAndWipeDisk(node);
+      node.getDirectory().getImages().replaceFiles(images);
+    }
+    cluster.endBucketOutage();
+    cluster.getNodes().forEach(SimulatedNode::start);
+
+    assertThat(cluster.read(OBJECT_ID).execution()).isEqualTo(surviving.execution());
+  }
+
+  private static SimulatedCluster startNodes(ActivationConfig activation) {
+    CoreConfig defaults = SimulationConfigs.createDefaultConfig(GRACE);
+    return SimulatedCluster.startNodes(
+        3,
+        SEED,
+        new CoreConfig(defaults.cluster(), activation, defaults.actor(), defaults.routing()));
+  }
+
+  private static Observation writeToBucket(SimulatedCluster cluster, SocketClient socket) {
+    Observation write = cluster.writeAndWaitForAck(socket);
+    cluster.waitUntil("the write is in the bucket", () -> cluster.isInBucket(write));
+    return write;
+  }
+
+  private static List<DataDirectory> replaceAllDisks(SimulatedCluster cluster) {
+    List<DataDirectory> removed =
+        cluster.getNodes().stream().map(cluster::crashNodeAndWipeDisk).toList();
+    cluster.endBucketOutage();
+    cluster.getNodes().forEach(SimulatedNode::start);
+    return removed;
+  }
+}

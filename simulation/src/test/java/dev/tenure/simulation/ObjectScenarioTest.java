@@ -1,0 +1,76 @@
+package dev.tenure.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tenure.api.ObjectId;
+import dev.tenure.api.Position;
+import dev.tenure.simulation.check.Command;
+import dev.tenure.simulation.check.Observation;
+import dev.tenure.simulation.fleet.SimulatedNode;
+import dev.tenure.simulation.workload.HttpClient;
+import dev.tenure.simulation.workload.Ledger;
+import dev.tenure.simulation.workload.SocketClient;
+import java.util.ArrayList;
+import org.junit.jupiter.api.Test;
+
+/** Claims, releases and deduplication: R12, R14 and R16. */
+class ObjectScenarioTest {
+  private static final long SEED = 1;
+  private static final ObjectId OBJECT_ID = Ledger.getObjectId(0);
+
+  private final SimulatedCluster cluster = SimulatedCluster.startNodes(3, SEED);
+
+  @Test
+  void idleObjectIsReleasedAndContinuesInANewEpoch() {
+    cluster.writeAndWaitForAck(OBJECT_ID);
+
+    cluster.waitUntil("the object is released", () -> cluster.getEventCount("object_released") > 0);
+
+    assertThat(cluster.writeAndWaitForAck(OBJECT_ID).position()).isEqualTo(new Position(2, 2));
+  }
+
+  @Test
+  void resendAfterFailoverIsAppliedOnce() {
+    SimulatedNode owner = cluster.activateObject(OBJECT_ID);
+    SocketClient socket = cluster.connectSocket(OBJECT_ID);
+    cluster.writeAndWaitForAck(socket);
+    var writes = new ArrayList<Observation>();
+    long appendedEnd = owner.getLogStatus().appendedEnd();
+    socket.write(Command.Kind.WRITE, 0, 0, writes::add);
+    cluster.waitUntil("it is logged", () -> owner.getLogStatus().appendedEnd() > appendedEnd);
+    owner.suspend(true);
+
+    socket.getClient().setNodeFilter(node -> !node.equals(owner));
+    socket.getClient().breakSocket(0);
+    cluster.waitUntil("the resend is confirmed", () -> !writes.isEmpty());
+
+    assertThat(writes.getFirst().position()).isEqualTo(new Position(1, 2));
+  }
+
+  @Test
+  void repeatedIdempotentRequestGetsTheFirstAnswer() {
+    HttpClient client = cluster.createHttpClient(OBJECT_ID);
+
+    Observation third =
+        cluster.waitForAnswer(
+            onAnswer -> client.writeIdempotently(Command.Kind.WRITE, 0, 2, onAnswer));
+
+    assertThat(third.position()).isEqualTo(new Position(1, 1));
+  }
+
+  @Test
+  void rollingRestartThatDiscardsEveryDiskLosesNothing() {
+    SocketClient socket = cluster.connectSocket(OBJECT_ID);
+    for (SimulatedNode node : cluster.getNodes()) {
+      cluster.writeAndWaitForAck(socket);
+      node.shutDown(() -> node.setDirectory(cluster.getFleet().createDataDirectory()));
+      cluster.waitUntil(node + " has left", () -> !node.isRunning());
+      node.start();
+      cluster.waitUntil(node + " is ready", node::isReady);
+    }
+
+    assertThat(cluster.writeAndWaitForAck(socket).position().sequence()).isEqualTo(4);
+    socket.close();
+    cluster.checkFinalState();
+  }
+}

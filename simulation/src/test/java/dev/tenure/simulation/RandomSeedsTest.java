@@ -1,0 +1,48 @@
+package dev.tenure.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.OutputStream;
+import java.io.PrintStream;
+import java.util.HashSet;
+import org.junit.jupiter.api.Test;
+
+class RandomSeedsTest {
+  /** CI sets the variable to 2,000. */
+  private static final int SEED_COUNT =
+      Integer.parseInt(System.getenv().getOrDefault("TENURE_SIMULATION_SEEDS", "200"));
+
+  @Test
+  void everySeedKeepsThePromisesAndTogetherTheyReachTheRarePaths() {
+    SeedBatch batch = SeedBatch.run(1, SEED_COUNT, Runtime.getRuntime().availableProcessors(), 5);
+
+    System.out.println(batch.formatEventCounts() + batch.formatSummary());
+    assertThat(batch.getFailures()).as("replay with bin/simulate replay SEED").isEmpty();
+    assertThat(batch.getSeedCountsByEvent())
+        .containsKeys(
+            "claim_replaced",
+            "client_diverged",
+            "final_segment_adopted",
+            "joint_ensemble",
+            "journal_corrupt",
+            "lease_resumed",
+            "loss_declared",
+            "recovery_raced",
+            "seal_answer_unknown",
+            "simulated_crash_in_recovery",
+            "simulated_lost_sector");
+  }
+
+  @Test
+  void aSeedReplaysExactlyWithOrWithoutATrace() {
+    var digests = new HashSet<Long>();
+    var trace = new PrintStream(OutputStream.nullOutputStream());
+    for (long seed = 1; seed <= 10; seed++) {
+      SeedRun.Result first = SeedRun.run(seed, null);
+
+      assertThat(SeedRun.run(seed, trace)).isEqualTo(first);
+      digests.add(first.digest());
+    }
+    assertThat(digests).hasSize(10);
+  }
+}

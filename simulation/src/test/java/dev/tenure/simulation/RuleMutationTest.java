@@ -1,0 +1,250 @@
+package dev.tenure.simulation;
+
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.tenure.simulation.MutantLoader.Patch;
+import java.lang.reflect.InvocationTargetException;
+import java.util.List;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/**
+ * Shows that the checks detect a broken protocol: each rule is broken by a patch of the core's
+ * source, and a scenario that passes on the real core must then fail with the stated message.
+ */
+class RuleMutationTest {
+  private record Mutation(
+      String name, Class<?> suite, String scenario, String expectedMessage, Patch... patches) {
+    @Override
+    public String toString() {
+      return name;
+    }
+  }
+
+  @ParameterizedTest
+  @MethodSource({"listReplicationMutations", "listRecoveryMutations", "listObjectMutations"})
+  void scenarioFailsWhenTheRuleIsBroken(Mutation mutation) throws Exception {
+    Class<?> suite =
+        new MutantLoader(List.of(mutation.patches())).loadClass(mutation.suite().getName());
+    var constructor = suite.getDeclaredConstructor();
+    var scenario = suite.getDeclaredMethod(mutation.scenario());
+    constructor.setAccessible(true);
+    scenario.setAccessible(true);
+    Object instance = constructor.newInstance();
+
+    assertThatThrownBy(() -> scenario.invoke(instance), mutation.name())
+        .isInstanceOf(InvocationTargetException.class)
+        .cause()
+        .isInstanceOf(AssertionError.class)
+        .hasMessageContaining(mutation.expectedMessage());
+  }
+
+  static List<Mutation> listReplicationMutations() {
+    Class<?> suite = ReplicationScenarioTest.class;
+    return List.of(
+        new Mutation(
+            "R1: one disk commits",
+            suite,
+            "recoversAcknowledgedWriteAfterOwnerLosesItsDiskDuringBucketOutage",
+            "P1:",
+            new Patch("replication.Ensemble", "return second;", "return highest;")),
+        new Mutation(
+            "R2: output does not wait for the commit",
+            suite,
+            "singleNodeAcknowledgesOnlyWhatIsInTheBucket",
+            "P1:",
+            new Patch(
+                "actor.OutputGate",
+                "actor.getHost().addToGateQueue(batch);",
+                "actor.getHost().addToGateQueue(batch); batch.open();")),
+        new Mutation(
+            "R2: a read needs no barrier",
+            suite,
+            "replacedOwnerAnswersNoRead",
+            "P2:",
+            new Patch(
+                "replication.OwnerLog",
+                "Math.min(startedBarrier, ensemble.getQuorumBarrier())",
+                "startedBarrier")),
+        new Mutation(
+            "R3: an expired lease does not pause",
+            suite,
+            "pausesInLongBucketOutageAndResumesInTheSameEpoch",
+            "writes while the lease is expired",
+            new Patch("lease.OwnLease", "return getRemainingNanos() == 0;", "return false;")),
+        new Mutation(
+            "R4: the writer does not recognize its own body",
+            suite,
+            "spuriousConflictsAndUnreportedWritesFenceNobody",
+            "position after one claim",
+            new Patch(
+                "bucket.ConditionalWriter", "Arrays.equals(found.body(), body)", "key.isEmpty()")),
+        new Mutation(
+            "R5: followers wait for the expiry",
+            suite,
+            "takesOverLongBeforeTheLeaseExpires",
+            "failover after a kill",
+            new Patch(
+                "recovery.Revoker",
+                "isOwnerLost() && lease.ensemble()",
+                "false && lease.ensemble()")),
+        new Mutation(
+            "R5: an outage counts toward the expiry",
+            suite,
+            "bucketThatReturnsForOneNodeFirstCausesNoRevocation",
+            "revocations",
+            new Patch(
+                "recovery.Revoker", "context.bucketWorkingNanos().getAsLong()", "Long.MAX_VALUE")),
+        new Mutation(
+            "R6: the ensemble shrinks before its writes are safe",
+            suite,
+            "keepsDeadFollowerInTheEnsembleUntilItsWritesAreUploaded",
+            "P2:",
+            new Patch("replication.Ensemble", ">= committedEnd", ">= 0")),
+        new Mutation(
+            "R7: a later process continues its predecessor's copy",
+            suite,
+            "restartedFollowerConfirmsNoBarrierOfItsPredecessor",
+            "P2:",
+            new Patch(
+                "replication.Follower",
+                "FollowedLog log = logs.get(append.incarnation());",
+                """
+                copies.getCopies(append.incarnation()).forEach(copy ->
+                    logs.putIfAbsent(append.incarnation(), new FollowedLog(owner, copy)));
+                FollowedLog log = logs.get(append.incarnation());\
+                """),
+            new Patch(
+                "replication.OwnerLog",
+                "this.leases = leases;",
+                "this.leases = leases; this.members = membership;"),
+            new Patch(
+                "replication.OwnerLog",
+                "private final CopyStore copies;",
+                "private final CopyStore copies; private final Membership members;"),
+            new Patch(
+                "replication.OwnerLog",
+                "send(remote.getPeer(),",
+                "send(members.findCurrentProcess(remote.getPeer()),"),
+            new Patch(
+                "replication.OwnerLog",
+                "processId().equals(sender.processId())",
+                "diskId().equals(sender.diskId())")));
+  }
+
+  static List<Mutation> listRecoveryMutations() {
+    Class<?> suite = RecoveryScenarioTest.class;
+    return List.of(
+        new Mutation(
+            "R8: one disk of three is a quorum",
+            suite,
+            "waitsForASecondDiskHoweverOldTheLeaseIs",
+            "P2:",
+            new Patch(
+                "recovery.CopyCollector",
+                "getMissingDisks().size() <= 1",
+                "getMissingDisks().size() <= 2")),
+        new Mutation(
+            "R8: a corrupt copy votes",
+            suite,
+            "corruptCopyDoesNotVote",
+            "P2:",
+            new Patch("journal.LogCopy", "return !damaged &&", "return")),
+        new Mutation(
+            "R8: a rolled-back copy votes",
+            suite,
+            "copyThatIsShorterThanTheLeaseSaysDoesNotVote",
+            "P2:",
+            new Patch("journal.LogCopy", ">= expectedEnd", ">= 0")),
+        new Mutation(
+            "R9: the drain deletes the fence",
+            suite,
+            "fenceStopsAnOwnerThatReturnsAfterItsLogIsDrained",
+            "P2:",
+            new Patch("recovery.LogDrain", "key.compareTo(fenceKey) < 0", "true")),
+        new Mutation(
+            "R10: there is no grace period",
+            suite,
+            "waitsForASecondDiskHoweverOldTheLeaseIs",
+            "loss declared within the fault budget",
+            new Patch("recovery.LogRecovery", "cluster.config().recoveryGrace().toNanos()", "0")),
+        new Mutation(
+            "R10: a loss is not declared",
+            LossScenarioTest.class,
+            "declaresTheLossAndTellsTheClient",
+            "P2:",
+            new Patch(
+                "recovery.LogRecovery",
+                "fenceSlots(Verdict.POSSIBLE_LOSS)",
+                "fenceSlots(Verdict.COMPLETE)")),
+        new Mutation(
+            "R11: a late copy is dropped",
+            LossScenarioTest.class,
+            "appliesSalvageFromADiskThatReturnsLate",
+            "was not salvaged",
+            new Patch("recovery.Salvage", ".uploadRun(0);", ".onDone.run();")));
+  }
+
+  static List<Mutation> listObjectMutations() {
+    Class<?> suite = ObjectScenarioTest.class;
+    return List.of(
+        new Mutation(
+            "R12: a claim omits the tail",
+            ReplicationScenarioTest.class,
+            "recoversAcknowledgedWriteAfterOwnerLosesItsDiskDuringBucketOutage",
+            "P2:",
+            new Patch(
+                "activation.Takeover",
+                "Tail.decode(head, records,",
+                "Tail.decode(head, records.subList(0, 0),")),
+        new Mutation(
+            "R12: a claim keeps the epoch",
+            suite,
+            "idleObjectIsReleasedAndContinuesInANewEpoch",
+            "P3:",
+            new Patch("history.Claim", "epoch + 1", "Math.max(1, epoch)")),
+        new Mutation(
+            "R13: an image is used without the epoch table",
+            LossScenarioTest.class,
+            "ignoresAnImageOfLostWrites",
+            "corrupt_data",
+            new Patch("history.History", "return isKnownToContain(position) &&", "return")),
+        new Mutation(
+            "R14: an object is dropped without a checkpoint",
+            suite,
+            "idleObjectIsReleasedAndContinuesInANewEpoch",
+            "P2:",
+            new Patch(
+                "activation.ClaimedObject",
+                "checkpointer.writeCheckpoint(request, isWritten -> handleReleased(isWritten,"
+                    + " last));",
+                "handleReleased(true, null);")),
+        new Mutation(
+            "R15: only the sequence of a position is compared",
+            LossScenarioTest.class,
+            "declaresTheLossAndTellsTheClient",
+            "divergences",
+            new Patch(
+                "history.History",
+                "Position findSurvivingPosition(Position position) {",
+                """
+                Position findSurvivingPosition(Position position) {
+                  if (position.sequence() <= getLast().sequence()) return position;\
+                """)),
+        new Mutation(
+            "R16: a client's state is not in the record",
+            suite,
+            "resendAfterFailoverIsAppliedOnce",
+            "P6:",
+            new Patch(
+                "state.Transaction",
+                "operations.add(operation);",
+                "if (!(operation instanceof Operation.ClientMessage)) operations.add(operation);")),
+        new Mutation(
+            "R16: an idempotency key is not stored",
+            suite,
+            "repeatedIdempotentRequestGetsTheFirstAnswer",
+            "P6:",
+            new Patch("state.Deduplication", "tree.put(key, request.response(), position);", "")));
+  }
+}
