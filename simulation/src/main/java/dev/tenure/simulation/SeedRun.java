@@ -7,6 +7,7 @@ import dev.tenure.simulation.fleet.Fleet;
 import dev.tenure.simulation.fleet.SimulationConfigs;
 import dev.tenure.simulation.port.BucketFaults;
 import dev.tenure.simulation.port.World;
+import dev.tenure.simulation.workload.Operator;
 import dev.tenure.simulation.workload.Workload;
 import java.io.PrintStream;
 import java.time.Duration;
@@ -78,6 +79,9 @@ public final class SeedRun {
     var injector = new FaultInjector(fleet, checker, isBeyondBudget);
     workload.start();
     injector.start();
+    if (world.drawChance(0.3)) {
+      new Operator(fleet, checker).start();
+    }
     fleet.runFor(Duration.ofSeconds(world.getRandom().nextInt(8, isBeyondBudget ? 45 : 30)));
     injector.endFaults();
     fleet.runFor(Duration.ofSeconds(1));

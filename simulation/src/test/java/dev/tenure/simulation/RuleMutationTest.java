@@ -13,7 +13,7 @@ import org.junit.jupiter.params.provider.MethodSource;
  * source, and a scenario that passes on the real core must then fail with the stated message.
  */
 class RuleMutationTest {
-  private record Mutation(
+  record Mutation(
       String name, Class<?> suite, String scenario, String expectedMessage, Patch... patches) {
     @Override
     public String toString() {

@@ -4,6 +4,7 @@ import dev.tenure.core.bucket.BucketClient;
 import dev.tenure.core.history.Head;
 import dev.tenure.core.history.History;
 import dev.tenure.core.history.HistoryKeys;
+import dev.tenure.core.history.HistoryPoint;
 import dev.tenure.core.history.HistoryReader;
 import dev.tenure.core.history.HistoryResult;
 import dev.tenure.core.history.HistoryStore;
@@ -51,9 +52,18 @@ final class BucketInspector {
     return awaitResult(head, callback -> reader.readLatestState(history, callback));
   }
 
+  /** Restores the state at which retention has cut the history, or the empty state. */
+  ObjectState restoreOldestState(ObjectKey objectKey, Head head) {
+    var history = new History(objectKey, head.manifest());
+    var point = new HistoryPoint.AtPosition(head.manifest().getStart().position());
+    return awaitResult(head, callback -> reader.readState(history, point, callback));
+  }
+
   List<WriteRecord> readAllRecords(ObjectKey objectKey, Head head) {
     var history = new History(objectKey, head.manifest());
-    return awaitResult(head, callback -> reader.readRecords(history, 0, Long.MAX_VALUE, callback));
+    long startSequence = head.manifest().getStart().sequence();
+    return awaitResult(
+        head, callback -> reader.readRecords(history, startSequence, Long.MAX_VALUE, callback));
   }
 
   private <T> T awaitResult(Head head, Consumer<Consumer<HistoryResult<T>>> operation) {

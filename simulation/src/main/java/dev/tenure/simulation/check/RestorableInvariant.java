@@ -19,6 +19,8 @@ import org.jspecify.annotations.Nullable;
  * before it. Immutable keys are never rewritten, and heads and leases are never deleted.
  */
 final class RestorableInvariant implements Invariant {
+  private static final String BLOB_PREFIX = "history/";
+
   private final BucketInspector inspector;
   private final ExecutionRegistry registry;
   private final UniquePositionInvariant positions;
@@ -37,12 +39,16 @@ final class RestorableInvariant implements Invariant {
     if (body == null) {
       if (key.startsWith(HistoryKeys.HEAD_PREFIX) || key.startsWith(Lease.PREFIX)) {
         throw new Violation("P5", "%s was deleted", key);
+      } else if (key.startsWith(BLOB_PREFIX)) {
+        // Throws if the current head needed the blob.
+        ObjectKey objectKey = ObjectKey.parse(key.split("/", -1)[1]);
+        inspector.restoreState(objectKey, inspector.readHead(objectKey));
       }
     } else if (key.startsWith(HistoryKeys.HEAD_PREFIX)) {
       ObjectKey objectKey = HistoryKeys.parseHeadKey(key).orElseThrow();
       Head previous = previousBody == null ? Head.ABSENT : Head.decode(objectKey, previousBody);
       checkHeadChange(objectKey, previous, Head.decode(objectKey, body));
-    } else if (key.startsWith("history/") && previousBody != null) {
+    } else if (key.startsWith(BLOB_PREFIX) && previousBody != null) {
       throw new Violation("P5", "%s was rewritten", key);
     }
   }
@@ -52,11 +58,11 @@ final class RestorableInvariant implements Invariant {
     return restoredExecutions.getOrDefault(objectId, registry.resolveMarker(objectId, null));
   }
 
-  /** Replays the whole history from its first record, and compares it with a normal restore. */
+  /** Replays the whole history from its oldest state, and compares it with a normal restore. */
   void checkWholeHistory(ObjectId objectId) {
     ObjectKey objectKey = ObjectKey.of(objectId);
     Head head = inspector.readHead(objectKey);
-    var replayed = new ObjectState();
+    ObjectState replayed = inspector.restoreOldestState(objectKey, head);
     for (WriteRecord record : inspector.readAllRecords(objectKey, head)) {
       replayed.apply(record);
       positions.checkPosition(record.position(), resolveState(objectId, replayed));

@@ -1,5 +1,7 @@
 package dev.tenure.simulation.fault;
 
+import dev.tenure.core.bucket.BucketClient;
+import dev.tenure.core.recovery.AbandonedDisks;
 import dev.tenure.simulation.check.Checker;
 import dev.tenure.simulation.fleet.DataDirectory;
 import dev.tenure.simulation.fleet.Fleet;
@@ -32,8 +34,12 @@ final class DiskFaults {
   }
 
   void wipe(SimulatedNode node) {
+    UUID diskId = node.getDirectory().getDiskId();
     if (crashForDamage(node)) {
       node.setDirectory(fleet.createDataDirectory());
+      if (diskId != null && world.drawChance(0.3)) {
+        schedule.runLater(100, 5000, () -> giveUpDisk(diskId));
+      }
     }
   }
 
@@ -104,6 +110,16 @@ final class DiskFaults {
       if (world.drawChance(0.7)) {
         schedule.runLater(8000, 40_000, () -> replaceDisk(node, removed));
       }
+    }
+  }
+
+  /** Does what {@code tenure give-up-disk} does. For one disk, that must not declare a loss. */
+  private void giveUpDisk(UUID diskId) {
+    for (SimulatedNode node : fleet.getReadyNodes().stream().limit(1).toList()) {
+      BucketClient bucket = node.getCore().getContext().backgroundBucket();
+      node.getLoop()
+          .runTask(
+              () -> AbandonedDisks.giveUpDisk(bucket, diskId, world.getWallMillis(), () -> {}));
     }
   }
 

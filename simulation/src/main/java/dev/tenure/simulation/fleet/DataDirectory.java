@@ -1,16 +1,19 @@
 package dev.tenure.simulation.fleet;
 
+import dev.tenure.core.model.Peer;
 import dev.tenure.simulation.port.Volume;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.UUID;
+import org.jspecify.annotations.Nullable;
 
 /** A node's disk, which can move to another machine, and the processes that have run on it. */
 public final class DataDirectory {
   private final Volume journal;
   private final Volume images;
   private final List<UUID> processIds = new ArrayList<>();
+  private @Nullable UUID diskId;
   private boolean isDamaged;
 
   DataDirectory(Volume journal, Volume images) {
@@ -26,6 +29,11 @@ public final class DataDirectory {
     return images;
   }
 
+  /** Returns null until a process has started on this disk. */
+  public @Nullable UUID getDiskId() {
+    return diskId;
+  }
+
   public List<UUID> getProcessIds() {
     return Collections.unmodifiableList(processIds);
   }
@@ -39,7 +47,8 @@ public final class DataDirectory {
     isDamaged = true;
   }
 
-  void addProcess(UUID processId) {
-    processIds.add(processId);
+  void addProcess(Peer peer) {
+    processIds.add(peer.processId());
+    diskId = peer.diskId();
   }
 }

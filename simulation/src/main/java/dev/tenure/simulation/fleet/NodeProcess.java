@@ -107,7 +107,7 @@ final class NodeProcess {
     World world = fleet.getWorld();
     world.trace(
         loop, () -> "process %s on %s".formatted(processId, node.getDirectory().getJournal()));
-    node.getDirectory().addProcess(processId);
+    node.getDirectory().addProcess(peer);
     endpoint = fleet.getNetwork().addEndpoint(node.getIndex(), peer, loop, node.getTraffic());
     var ports =
         new Ports(

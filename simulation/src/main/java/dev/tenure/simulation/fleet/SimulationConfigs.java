@@ -80,7 +80,7 @@ public final class SimulationConfigs {
         Duration.ofSeconds(drawOneOf(world, 2, 10)),
         Duration.ofMillis(250),
         Duration.ofMillis(drawOneOf(world, 0, 300, 2000)),
-        null,
+        world.drawChance(0.2) ? Duration.ofSeconds(2) : null,
         drawOneOf(world, 500, 4 << 10, 1 << 20),
         isMemoryShort ? 32 << 10 : 1 << 30,
         drawOneOf(world, 0, 4 << 10, 1 << 20, 1 << 20),
