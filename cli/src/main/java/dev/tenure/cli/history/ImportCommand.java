@@ -71,6 +71,9 @@ public final class ImportCommand implements Callable<Integer> {
         progress.countObject(reader.getByteOffset() / fileBytes);
       }
     }
+    if (keyHashes.isEmpty()) {
+      throw new OperatorException(path + " holds no objects");
+    }
     return keyHashes.size();
   }
 

@@ -67,6 +67,7 @@ final class Activation<R extends ResidentObject> {
 
   private boolean hasBaseState;
   private boolean isClaiming;
+  private boolean isSearching = true;
 
   Activation(
       Ownership<R> ownership,
@@ -99,6 +100,11 @@ final class Activation<R extends ResidentObject> {
     return isClaiming;
   }
 
+  /** Whether it still waits for the head, or for the lease of an owner that may be alive. */
+  boolean isSearching() {
+    return isSearching;
+  }
+
   private void handleHead(HistoryResult<StoredHead> result) {
     switch (result) {
       case Success<StoredHead>(StoredHead stored) -> route(stored);
@@ -116,11 +122,13 @@ final class Activation<R extends ResidentObject> {
         host.recordEvent("late_claim");
       }
       Head head = stored.head();
+      isSearching = false;
       claim(stored, Tail.EMPTY, onHead -> onHead.accept(head.advance(head.manifest(), 0)));
       return;
     }
     boolean isMember =
         host.cluster().getMembers().stream().anyMatch(member -> member.incarnation().equals(owner));
+    isSearching = isMember;
     Cancellable prefetch =
         host.scheduler()
             .schedule(isMember ? PREFETCH_DELAY_NANOS : 0, () -> prefetch(stored.head()));
@@ -156,6 +164,7 @@ final class Activation<R extends ResidentObject> {
   }
 
   private void takeOver(StoredHead stored, Verdict verdict) {
+    isSearching = false;
     var takeover = new Takeover(host, store, key, stored.head());
     int inlineBytes = host.config().history().claimInlineBytes();
     takeover.fetchTail(

@@ -1,5 +1,7 @@
 package dev.tenure.core.activation;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.tenure.api.ObjectId;
 import dev.tenure.core.history.StoredHead;
 import dev.tenure.core.model.Member;
@@ -16,6 +18,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -34,6 +37,9 @@ final class Locator<R extends ResidentObject> implements ObjectDirectory<R> {
 
   static final int MAX_HOP = 8;
 
+  /** Far above the 99th percentile of a GET, so that peers are asked only if the bucket fails. */
+  private static final long SEARCH_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(300);
+
   private final Ownership<R> ownership;
   private final HostContext<R> host;
   private final Map<ObjectId, Lookup> lookups = new LinkedHashMap<>();
@@ -41,11 +47,13 @@ final class Locator<R extends ResidentObject> implements ObjectDirectory<R> {
   /** Recent answers that repeat: a damaged object's error, or the target of a handover. */
   private final ExpiringMap<ObjectId, Location<R>> recentAnswers;
 
+  private final OwnerSearch ownerSearch;
   private int waiterCount;
 
   Locator(Ownership<R> ownership) {
     this.ownership = ownership;
     this.host = ownership.getHost();
+    this.ownerSearch = new OwnerSearch(host);
     this.recentAnswers = new ExpiringMap<>(host.scheduler(), Duration.ofSeconds(1));
   }
 
@@ -132,6 +140,7 @@ final class Locator<R extends ResidentObject> implements ObjectDirectory<R> {
     private final Set<Waiter> waiters = new LinkedHashSet<>();
     private Hints hints = Hints.NONE;
     private @Nullable Activation<R> activation;
+    private Cancellable searchTimer = Cancellable.NONE;
 
     Lookup(ObjectId id) {
       this.id = id;
@@ -165,7 +174,21 @@ final class Locator<R extends ResidentObject> implements ObjectDirectory<R> {
         return;
       }
       activation = new Activation<>(ownership, id, key, this::place, this::handleActivation);
+      scheduleSearch();
       activation.start(knownHead, knownState);
+    }
+
+    private void scheduleSearch() {
+      searchTimer =
+          host.scheduler()
+              .schedule(
+                  SEARCH_DELAY_NANOS,
+                  () -> {
+                    if (!waiters.isEmpty() && requireNonNull(activation).isSearching()) {
+                      ownerSearch.findOwner(id, owner -> answerWaiters(new Remote<>(owner, true)));
+                    }
+                    scheduleSearch();
+                  });
     }
 
     private @Nullable Location<R> findAnswerWithoutHead() {
@@ -233,6 +256,11 @@ final class Locator<R extends ResidentObject> implements ObjectDirectory<R> {
 
     void complete(Location<R> location) {
       lookups.remove(id, this);
+      searchTimer.cancel();
+      answerWaiters(location);
+    }
+
+    private void answerWaiters(Location<R> location) {
       List<Waiter> answered = List.copyOf(waiters);
       waiters.clear();
       waiterCount -= answered.size();

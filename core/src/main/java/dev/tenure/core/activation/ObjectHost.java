@@ -81,6 +81,7 @@ public final class ObjectHost<R extends ResidentObject>
         .registerCall(Service.HANDOVER, (_, request, reply) -> handleHandover(request, reply));
     commands.registerHandler();
     ObjectEraser.registerHandler(host);
+    OwnerSearch.registerHandler(host, objectId -> findResident(objectId) != null);
     host.images().loadIndex();
   }
 

@@ -19,5 +19,6 @@ public enum Service {
   ADMIN,
   OBJECT_COMMAND,
   IMAGE_REMOVAL,
-  NODE_STATUS
+  NODE_STATUS,
+  OWNER_SEARCH
 }

@@ -6,8 +6,10 @@ import dev.tenure.api.ObjectId;
 import dev.tenure.core.activation.ActivationConfig;
 import dev.tenure.core.endpoint.Outcome;
 import dev.tenure.simulation.fleet.SimulatedNode;
+import dev.tenure.simulation.port.BucketFaults;
 import dev.tenure.wire.HostError;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
@@ -120,6 +122,51 @@ class PlacementScenarioTest {
     notes.fleet.runFor(Duration.ofSeconds(5));
     assertThat(notes.get(id, "index")).isNotEmpty();
     assertThat(notes.findOwner(id)).isSameAs(replacement);
+  }
+
+  @Test
+  void findsAMovedObjectWithoutTheBucket() {
+    var notes = new NoteFleet(3, NEVER_IDLE);
+    openObjects(notes, 20);
+    SimulatedNode added = notes.fleet.addNode("zone-0");
+    notes.fleet.runUntilSettled(NoteFleet.TIMEOUT);
+    notes.fleet.runFor(Duration.ofSeconds(5));
+
+    notes
+        .fleet
+        .getNodes()
+        .forEach(node -> node.getBucketFaults().outage = BucketFaults.Outage.HANG);
+
+    // The new node is now the placement target of some objects that it does not hold.
+    IntStream.range(0, 20)
+        .forEach(
+            index -> assertThat(notes.get(NoteFleet.getId(index), "index")).isEqualTo("" + index));
+    assertThat(notes.getEventCount("owner_found_by_search")).isPositive();
+    assertThat(NoteFleet.getStatus(added).residentCount()).isZero();
+  }
+
+  @Test
+  void activatesEveryObjectAfterAFullRestartWhileTheBucketThrottles() {
+    var notes = new NoteFleet(3, NEVER_IDLE);
+    openObjects(notes, 2000);
+    notes.fleet.getNodes().forEach(SimulatedNode::kill);
+    for (SimulatedNode node : notes.fleet.getNodes()) {
+      node.getBucketFaults().hasS3Latency = true;
+      node.getBucketFaults().slowDownRate = 0.2;
+      node.start();
+    }
+    notes.fleet.runUntilSettled(NoteFleet.TIMEOUT);
+    var outcomes = new ArrayList<Outcome.Final>();
+
+    IntStream.range(0, 2000)
+        .forEach(
+            index -> notes.submit(NoteFleet.getId(index), "GET", "index", "", null, outcomes::add));
+    notes.waitUntil("every request is answered", () -> outcomes.size() == 2000);
+
+    assertThat(outcomes)
+        .allMatch(
+            outcome -> outcome instanceof Outcome.Answered answer && answer.body().length > 0);
+    assertThat(notes.fleet.getBucket().listKeys("leases/")).hasSize(6);
   }
 
   private static void openObjects(NoteFleet notes, int count) {
