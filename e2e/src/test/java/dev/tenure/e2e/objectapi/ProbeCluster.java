@@ -3,6 +3,7 @@ package dev.tenure.e2e.objectapi;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tenure.api.ObjectId;
+import dev.tenure.e2e.ApplicationJars;
 import dev.tenure.e2e.objectapi.application.Probe;
 import dev.tenure.e2e.objectapi.application.ProbeAccess;
 import dev.tenure.e2e.objectapi.application.ProbeTasks;
@@ -17,8 +18,6 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.zip.ZipEntry;
-import java.util.zip.ZipOutputStream;
 
 /** Three node processes that host {@code Probe}, with shorthands for its commands. */
 final class ProbeCluster implements AutoCloseable {
@@ -44,15 +43,7 @@ final class ProbeCluster implements AutoCloseable {
   void writeApplicationJar(Class<? extends Probe> version) throws IOException {
     var classes = new ArrayList<>(List.of(Probe.class.getNestMembers()));
     classes.addAll(List.of(ProbeAccess.class, ProbeTasks.class, version));
-    try (var jar = new ZipOutputStream(Files.newOutputStream(applicationJar))) {
-      for (Class<?> applicationClass : classes) {
-        String entryName = applicationClass.getName().replace('.', '/') + ".class";
-        jar.putNextEntry(new ZipEntry(entryName));
-        try (var classFile = applicationClass.getResourceAsStream("/" + entryName)) {
-          classFile.transferTo(jar);
-        }
-      }
-    }
+    ApplicationJars.writeJar(applicationJar, classes);
   }
 
   static ObjectId toProbeId(String name) {

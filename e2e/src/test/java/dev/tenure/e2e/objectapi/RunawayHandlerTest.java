@@ -1,0 +1,41 @@
+package dev.tenure.e2e.objectapi;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tenure.harness.cluster.ClusterOptions;
+import java.io.IOException;
+import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Handlers that leave their object's state in the middle of a transaction. */
+class RunawayHandlerTest {
+  @Test
+  void rebuildsTheStateAfterAHandlerOverflowsItsStackOrNeverReturns(@TempDir Path directory)
+      throws IOException {
+    var options =
+        new ClusterOptions(directory).setNodeCount(1).addNodeArguments("--handler-timeout", "2s");
+    try (var cluster = new BulkCluster(options)) {
+      cluster.runCommand("runaway", "/put/100");
+
+      for (int count = 0; count < 5; count++) {
+        assertThat(cluster.postCommand("runaway", "/overflow/0").body())
+            .contains("handler_failed", "bulk/runaway");
+        assertThat(cluster.runCommand("runaway", "/put/0")).isEqualTo(100);
+      }
+
+      assertThat(cluster.postCommand("runaway", "/spin/600").body())
+          .contains("handler_timeout", "bulk/runaway");
+      assertThat(cluster.runCommand("runaway", "/put/1")).isEqualTo(101);
+
+      assertThat(cluster.postCommand("runaway", "/spin/600").body()).contains("quarantined");
+      assertThat(cluster.postCommand("runaway", "/put/1").body())
+          .contains("quarantined", "bulk/runaway");
+      assertThat(cluster.runCommand("neighbor", "/put/1")).isEqualTo(1);
+
+      cluster.nodes.killAllNodes();
+      cluster.nodes.startStoppedNodes();
+      assertThat(cluster.runCommand("runaway", "/list/0")).isEqualTo(101);
+    }
+  }
+}
