@@ -17,7 +17,7 @@ interface Effect {
   void release(Actor actor);
 
   /** Logs a record, and shows it to subscribers and to the outbox once it is committed. */
-  record Written(WriteRecord record) implements Effect {
+  record Written(WriteRecord record, boolean hasOutboxEntries) implements Effect {
     @Override
     public void prepare(Actor actor) {
       actor.getGate().requireCommit(actor.getOwned().append(record));
@@ -26,7 +26,9 @@ interface Effect {
     @Override
     public void release(Actor actor) {
       actor.getSessions().publishChange(record);
-      actor.getOutbox().handleCommitted(record);
+      if (hasOutboxEntries) {
+        actor.getOutbox().handleCommitted(record);
+      }
     }
   }
 

@@ -34,6 +34,7 @@ final class HandlerTransaction {
   private boolean isInHandler;
   private boolean isMutating;
   private boolean hasKeyWrite;
+  private boolean hasOutboxEntries;
   private boolean hasCalls;
   private boolean isMigration;
   private boolean continuesMigration;
@@ -75,6 +76,7 @@ final class HandlerTransaction {
     if (operation instanceof Operation.KeyOperation) {
       hasKeyWrite = true;
     } else if (!(operation instanceof Operation.ClientMessage)) {
+      hasOutboxEntries |= operation instanceof Operation.AddOutboxEntry;
       runtime.getOutput().markScheduleChanged();
     }
   }
@@ -112,7 +114,7 @@ final class HandlerTransaction {
   void commit() {
     TurnOutput output = runtime.getOutput();
     if (writes != null) {
-      output.add(new Effect.Written(writes.commit()));
+      output.add(new Effect.Written(writes.commit(), hasOutboxEntries));
       if (hasKeyWrite) {
         runtime.recordKeyWrite();
       }
@@ -143,6 +145,7 @@ final class HandlerTransaction {
     writtenBytes = 0;
     outputBytes = 0;
     hasKeyWrite = false;
+    hasOutboxEntries = false;
     hasCalls = false;
     isMigration = false;
     deletesObject = false;

@@ -161,6 +161,10 @@ final class HostedConnection implements Connection {
     state = restored;
   }
 
+  Session getSession() {
+    return session;
+  }
+
   ConnectionState getState() {
     return state;
   }

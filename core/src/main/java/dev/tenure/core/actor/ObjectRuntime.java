@@ -39,6 +39,10 @@ final class ObjectRuntime {
   private final Map<Session, HostedConnection> connections = new LinkedHashMap<>();
   private final InstanceHolder instanceHolder;
   private ObjectState state;
+
+  /** Saves the cache misses of a lookup in {@code connections}. A removed connection is closed. */
+  private @Nullable HostedConnection lastConnection;
+
   private @Nullable HandlerTransaction transaction;
   private TurnOutput output = new TurnOutput(0);
   private @Nullable Refusal standingRefusal;
@@ -271,7 +275,11 @@ final class ObjectRuntime {
 
   /** Returns the connection of {@code session} unless it is closed or was never accepted. */
   @Nullable HostedConnection findOpenConnection(Session session) {
-    HostedConnection connection = connections.get(session);
+    HostedConnection connection = lastConnection;
+    if (connection == null || !connection.getSession().equals(session)) {
+      connection = connections.get(session);
+      lastConnection = connection;
+    }
     return connection == null || connection.isClosed() ? null : connection;
   }
 

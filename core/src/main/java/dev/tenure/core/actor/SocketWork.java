@@ -48,6 +48,7 @@ final class SocketWork {
               : runtime.invoke("onResume", object -> object.onResume(connection));
       if (refusal != null) {
         runtime.getConnections().remove(session);
+        connection.markRemoved();
         refuse(runtime, refusal);
         return;
       }

@@ -89,12 +89,8 @@ public final class ObjectState extends StateView {
           deduplication.addMessage(principal, message, position, next.clockMillis());
       case Append append -> appendValue(Keys.encode(append.key()), append.suffix(), position);
       case Delete(String key) -> values.remove(Keys.encode(key));
-      case DeleteRange range -> {
-        TreeCursor cursor = openCursor(range.startKey(), range.endKey(), false);
-        while (cursor.advance()) {
-          values.remove(cursor.getKey());
-        }
-      }
+      case DeleteRange(String startKey, String endKey) ->
+          values.removeRange(Keys.encode(startKey), endKey == null ? null : Keys.encode(endKey));
       case IdempotentRequest request ->
           deduplication.addRequest(principal, request, position, next.clockMillis());
       case SetAlarm alarm -> setAlarm(alarm, position);

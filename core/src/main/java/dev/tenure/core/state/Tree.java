@@ -20,7 +20,15 @@ final class Tree {
 
   private static final TreeNode EMPTY_LEAF = new TreeNode(null, true, 0, 0);
 
-  private record Undo(byte[] key, @Nullable Object value, Position position) {}
+  /** A larger range is cut out by whole nodes, which costs a fork in a transaction. */
+  private static final int MAX_SINGLE_REMOVAL_COUNT = 64;
+
+  private sealed interface Undo {}
+
+  private record RestoreEntry(byte[] key, @Nullable Object value, Position position)
+      implements Undo {}
+
+  private record RestoreTree(Tree tree) implements Undo {}
 
   private TreeNode root;
   private Object token = new Object();
@@ -123,8 +131,24 @@ final class Tree {
     modificationCount++;
     root = getPrivateNode(root);
     remove(root, key);
-    while (!root.isLeaf && root.size == 1) {
-      root = getPrivateNode(root.getChild(0));
+    shrinkRoot();
+  }
+
+  /** Removes from {@code startKey} up to, not including, {@code endKey}; null is unbounded. */
+  void removeRange(byte[] startKey, byte @Nullable [] endKey) {
+    var cursor = new TreeCursor(this, startKey, endKey, false);
+    for (int count = 0; cursor.advance(); count++) {
+      if (count == MAX_SINGLE_REMOVAL_COUNT) {
+        if (isRecordingUndo) {
+          undoLog.add(new RestoreTree(fork()));
+        }
+        modificationCount++;
+        root = getPrivateNode(root);
+        cutRange(root, startKey, endKey);
+        shrinkRoot();
+        return;
+      }
+      remove(cursor.getKey());
     }
   }
 
@@ -137,17 +161,78 @@ final class Tree {
     isRecordingUndo = false;
     if (shouldRevert) {
       for (Undo undo : undoLog.reversed()) {
-        if (undo.value() == null) {
-          remove(undo.key());
-        } else {
-          put(undo.key(), undo.value(), undo.position());
-        }
+        revert(undo);
       }
     }
     boolean wasLarge = undoLog.size() > TreeNode.MAX_SIZE;
     undoLog.clear();
     if (wasLarge) {
       undoLog.trimToSize();
+    }
+  }
+
+  private void revert(Undo undo) {
+    switch (undo) {
+      case RestoreEntry(byte[] key, Object value, Position position) -> {
+        if (value == null) {
+          remove(key);
+        } else {
+          put(key, value, position);
+        }
+      }
+      case RestoreTree(Tree tree) -> {
+        modificationCount++;
+        root = tree.root;
+        entryCount = tree.entryCount;
+        byteSize = tree.byteSize;
+      }
+    }
+  }
+
+  private void shrinkRoot() {
+    while (!root.isLeaf && root.size <= 1) {
+      root = root.size == 0 ? EMPTY_LEAF : getPrivateNode(root.getChild(0));
+    }
+  }
+
+  /** Only the two children at the ends of the range are entered; those between are dropped. */
+  private void cutRange(TreeNode node, byte[] startKey, byte @Nullable [] endKey) {
+    if (node.isLeaf) {
+      for (int index = node.size - 1;
+          index >= 0 && node.compareKey(index, startKey) >= 0;
+          index--) {
+        if (endKey == null || node.compareKey(index, endKey) < 0) {
+          subtractSlot(node, index);
+          node.remove(index);
+        }
+      }
+      return;
+    }
+    int firstIndex = node.findChild(startKey);
+    int lastIndex = endKey == null ? node.size - 1 : node.findChild(endKey);
+    for (int index = lastIndex; index >= firstIndex; index--) {
+      if (index > firstIndex && index < lastIndex) {
+        subtractSlot(node, index);
+        node.remove(index);
+      } else {
+        cutRange(getPrivateChild(node, index), startKey, endKey);
+        if (node.getChild(index).size == 0) {
+          node.remove(index);
+        }
+      }
+    }
+  }
+
+  /** Takes the entry or the subtree in a slot out of the totals. */
+  private void subtractSlot(TreeNode node, int index) {
+    if (node.isLeaf) {
+      entryCount--;
+      byteSize -= getEntrySize(node.getKey(index), node.getSlot(index));
+    } else {
+      TreeNode child = node.getChild(index);
+      for (int childIndex = 0; childIndex < child.size; childIndex++) {
+        subtractSlot(child, childIndex);
+      }
     }
   }
 
@@ -169,7 +254,7 @@ final class Tree {
     }
     entryCount++;
     if (isRecordingUndo) {
-      undoLog.add(new Undo(key, null, Position.START));
+      undoLog.add(new RestoreEntry(key, null, Position.START));
     }
     return insert(node, -index - 1, key, value, position);
   }
@@ -225,7 +310,7 @@ final class Tree {
   private void discardValue(TreeNode leaf, int index, byte[] key) {
     byteSize -= getEntrySize(key, leaf.getSlot(index));
     if (isRecordingUndo) {
-      undoLog.add(new Undo(key, leaf.getSlot(index), leaf.getPosition(index)));
+      undoLog.add(new RestoreEntry(key, leaf.getSlot(index), leaf.getPosition(index)));
     }
   }
 

@@ -145,7 +145,7 @@ public final class Bulk implements DurableObject {
     storage.put("key/uncommitted", PAYLOAD);
     long endNanos = System.nanoTime() + Duration.ofSeconds(seconds).toNanos();
     while (System.nanoTime() - endNanos < 0) {
-      Thread.yield();
+      Thread.onSpinWait();
     }
   }
 
