@@ -46,14 +46,12 @@ final class Checkpointer {
    * What one checkpoint does beyond adding the records.
    *
    * @param snapshot if not null, the state after the last record, to be stored
-   * @param wakeUpMillis the time of the wake-up entry to write first, or {@link
-   *     ResidentObject#NO_WAKE_UP}
    */
   record Request(
       HistoryStore store,
       @Nullable StateSnapshot snapshot,
       int inlineBytes,
-      long wakeUpMillis,
+      WakeUpPlan wakeUp,
       boolean isRelease) {}
 
   private final Ownership<?> ownership;
@@ -149,7 +147,11 @@ final class Checkpointer {
     int coveredSchemaVersion = schemaVersion;
     Consumer<Manifest> writeHead =
         manifest -> {
-          Head head = stored.head().advance(manifest, coveredSchemaVersion);
+          Head head =
+              stored
+                  .head()
+                  .advance(manifest, coveredSchemaVersion)
+                  .withIndexedWakeUp(request.wakeUp().indexedMillis());
           replaceHead(request.store(), request.isRelease() ? head.withoutOwner() : head, callback);
         };
     ownership.waitForCommit(lastOffset, () -> upload(request, writeHead));
@@ -168,10 +170,10 @@ final class Checkpointer {
     new ManifestWriter(request.store(), config, objectKey, stored.head())
         .append(uploadingRuns, request.snapshot(), request.inlineBytes(), uploaded::complete);
     Runnable next = () -> uploaded.await(manifest -> applyRetention(request, manifest, callback));
-    if (request.wakeUpMillis() == ResidentObject.NO_WAKE_UP) {
+    if (!request.wakeUp().writesEntry()) {
       next.run();
     } else {
-      host.factory().writeWakeUp(objectId, request.wakeUpMillis(), next);
+      host.factory().writeWakeUp(objectId, request.wakeUp().indexedMillis(), next);
     }
   }
 

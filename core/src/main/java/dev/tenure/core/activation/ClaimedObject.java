@@ -61,7 +61,6 @@ final class ClaimedObject<R extends ResidentObject> implements OwnedObject {
   private @Nullable R resident;
   private @Nullable ObjectState state;
   private long stateBytes;
-  private long indexedWakeUpMillis = ResidentObject.NO_WAKE_UP;
   private boolean isRunning = true;
   private boolean isAborted;
   private boolean isHandover;
@@ -196,9 +195,9 @@ final class ClaimedObject<R extends ResidentObject> implements OwnedObject {
   }
 
   @Override
-  public void checkpoint(Runnable onDone) {
+  public void checkpoint(long firedMillis, Runnable onDone) {
     runCheckpoint(
-        true,
+        firedMillis,
         isWritten -> {
           if (isWritten) {
             onDone.run();
@@ -258,7 +257,7 @@ final class ClaimedObject<R extends ResidentObject> implements OwnedObject {
   /** Checkpoints now if the release would otherwise have to upload blobs. */
   void prepareRelease(Runnable onPrepared) {
     if (checkpointer.needsUploads()) {
-      runCheckpoint(false, _ -> onPrepared.run());
+      runCheckpoint(ResidentObject.NO_WAKE_UP, _ -> onPrepared.run());
     } else {
       onPrepared.run();
     }
@@ -266,7 +265,7 @@ final class ClaimedObject<R extends ResidentObject> implements OwnedObject {
 
   /** Queues a background checkpoint, unless one is queued or running. */
   void requestCheckpoint() {
-    submitBackgroundTask(onEnded -> runCheckpoint(false, _ -> onEnded.run()));
+    submitBackgroundTask(onEnded -> runCheckpoint(ResidentObject.NO_WAKE_UP, _ -> onEnded.run()));
   }
 
   /**
@@ -416,7 +415,7 @@ final class ClaimedObject<R extends ResidentObject> implements OwnedObject {
             });
   }
 
-  private void runCheckpoint(boolean renewsWakeUp, Consumer<Boolean> callback) {
+  private void runCheckpoint(long firedMillis, Consumer<Boolean> callback) {
     if (!isRunning) {
       callback.accept(false);
       return;
@@ -429,23 +428,24 @@ final class ClaimedObject<R extends ResidentObject> implements OwnedObject {
                 callback.accept(isWritten);
               };
           if (checkpointer.isSnapshotDue()) {
-            captureSnapshot(snapshot -> writeCheckpoint(snapshot, renewsWakeUp, finish));
+            captureSnapshot(snapshot -> writeCheckpoint(snapshot, firedMillis, finish));
           } else {
-            writeCheckpoint(Optional.empty(), renewsWakeUp, finish);
+            writeCheckpoint(Optional.empty(), firedMillis, finish);
           }
         });
   }
 
   private void writeCheckpoint(
-      Optional<StateSnapshot> snapshot, boolean renewsWakeUp, Consumer<Boolean> callback) {
+      Optional<StateSnapshot> snapshot, long firedMillis, Consumer<Boolean> callback) {
     if (!isRunning) {
       callback.accept(false);
       return;
     }
-    long wakeUpMillis = takeWakeUp(renewsWakeUp);
+    WakeUpPlan wakeUp = planWakeUp(firedMillis);
     if (checkpointer.getBufferedBytes() == 0
         && snapshot.isEmpty()
-        && wakeUpMillis == ResidentObject.NO_WAKE_UP) {
+        && !wakeUp.writesEntry()
+        && wakeUp.indexedMillis() == getClaim().indexedWakeUpMillis()) {
       callback.accept(true);
       return;
     }
@@ -454,7 +454,7 @@ final class ClaimedObject<R extends ResidentObject> implements OwnedObject {
             host.backgroundStore(),
             snapshot.orElse(null),
             host.config().history().inlineBytes(),
-            wakeUpMillis,
+            wakeUp,
             false),
         isWritten -> {
           if (isWritten) {
@@ -476,15 +476,9 @@ final class ClaimedObject<R extends ResidentObject> implements OwnedObject {
     abortResident();
   }
 
-  /** Returns the time of the wake-up entry that the next checkpoint must write first, if any. */
-  private long takeWakeUp(boolean isRenewal) {
-    if (!isRenewal && checkpointer.getBufferedBytes() == 0) {
-      return ResidentObject.NO_WAKE_UP;
-    }
-    long wakeUpMillis = getResident().getNextWakeUpMillis();
-    boolean isIndexed = !isRenewal && wakeUpMillis == indexedWakeUpMillis;
-    indexedWakeUpMillis = wakeUpMillis;
-    return isIndexed ? ResidentObject.NO_WAKE_UP : wakeUpMillis;
+  private WakeUpPlan planWakeUp(long firedMillis) {
+    return WakeUpPlan.create(
+        getClaim().indexedWakeUpMillis(), firedMillis, getResident().getNextWakeUpMillis());
   }
 
   private void stop(ResidentObject.StopReason reason, Runnable onStopped) {
@@ -517,7 +511,7 @@ final class ClaimedObject<R extends ResidentObject> implements OwnedObject {
                   store,
                   !isHandover && checkpointer.isSnapshotDue() ? last : null,
                   isHandover ? config.claimInlineBytes() : config.inlineBytes(),
-                  takeWakeUp(false),
+                  planWakeUp(ResidentObject.NO_WAKE_UP),
                   true);
           checkpointer.writeCheckpoint(request, isWritten -> handleReleased(isWritten, last));
         });

@@ -78,11 +78,11 @@ public interface OwnedObject {
   void readState(HistoryPoint point, Consumer<HistoryResult<RestoredState>> callback);
 
   /**
-   * Checkpoints every appended record, and writes a new wake-up entry if a wake-up is pending. When
-   * {@code onDone} runs, every wake-up entry of the object that was listed before this call may be
-   * deleted. It never runs if the object stops first.
+   * Checkpoints every appended record. When {@code onDone} runs, a wake-up entry with the time
+   * {@code firedMillis} that was listed before this call may be deleted. It never runs if the
+   * object stops first.
    */
-  void checkpoint(Runnable onDone);
+  void checkpoint(long firedMillis, Runnable onDone);
 
   /** Starts a release (R14), which calls {@link ResidentObject#stop}. */
   void release();

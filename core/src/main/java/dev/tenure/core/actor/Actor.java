@@ -68,7 +68,6 @@ public final class Actor implements ResidentObject, ObjectEndpoint {
 
   @Override
   public SessionInput attachSession(SessionAttachment attachment, SessionOutput output) {
-    requestCount++;
     return sessions.attach(attachment, output);
   }
 
@@ -254,7 +253,7 @@ public final class Actor implements ResidentObject, ObjectEndpoint {
                 admit(work, exchange);
               } else {
                 host.recordEvent("client_diverged");
-                gate.submit(List.of(_ -> exchange.finish(new Outcome.Diverged(surviving))));
+                gate.submit(_ -> exchange.finish(new Outcome.Diverged(surviving)));
               }
             }
             case HistoryResult.Failure<Position> failure ->

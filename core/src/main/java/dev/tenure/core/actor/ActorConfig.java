@@ -8,7 +8,8 @@ import java.time.Duration;
  *
  * @param maxObjectStateBytes bounds an object's storage, and separately its host tables
  * @param maxMailboxCount requests and messages that wait for one object
- * @param maxNodeMailboxBytes bounds the sum of all mailboxes
+ * @param maxMailboxBytes bounds one mailbox, and separately the output at one gate
+ * @param maxNodeMailboxBytes bounds the sum of all mailboxes, and separately of all backlogs
  * @param maxBacklogBytes output that waits for one slow reader before it is dropped
  * @param pieceBytes the size of one piece of a state that is sent to a subscriber or copied
  * @param handlerTimeout after which a handler is interrupted; a tenth later it is abandoned

@@ -12,6 +12,7 @@ interface CallHandler extends Work {
   Exchange exchange();
 
   default void answer(ObjectRuntime runtime, byte[] body) {
+    runtime.getOutput().addBytes(body.length);
     exchange().emitOutcome(runtime, Exchange.createAnswer(body, runtime.getPosition()));
   }
 
@@ -32,7 +33,7 @@ interface CallHandler extends Work {
       case CallWork.OPERATION -> CallWork.read(exchange, reader);
       case DeliveryWork.OPERATION -> DeliveryWork.read(exchange, reader);
       case CopySource.OPERATION -> CopySource.read(exchange, reader);
-      case WakeUpWork.OPERATION -> new WakeUpWork(exchange);
+      case WakeUpWork.OPERATION -> new WakeUpWork(exchange, reader.readVarint());
       default -> throw new MalformedDataException("unknown call operation: " + call.operation());
     };
   }

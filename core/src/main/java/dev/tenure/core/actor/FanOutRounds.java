@@ -64,9 +64,11 @@ final class FanOutRounds {
   }
 
   void release(Effect effect) {
-    if (effect instanceof Effect.Written(WriteRecord record)) {
+    if (effect instanceof Effect.Written(WriteRecord record, boolean hasOutboxEntries)) {
       records.add(record);
-      actor.getOutbox().handleCommitted(record);
+      if (hasOutboxEntries) {
+        actor.getOutbox().handleCommitted(record);
+      }
     } else if (effect instanceof Effect.Frame frame
         && frame.frame() instanceof ServerFrame.Confirm) {
       confirms.add(effect);

@@ -149,7 +149,7 @@ final class HostedConnection implements Connection {
     if (!isClosed()) {
       Effect effect =
           isPlain()
-              ? _ -> session.getBacklog().sendPlainMessage(new PlainMessage(copy, isText))
+              ? _ -> session.getBacklog().sendPlainMessage(new PlainMessage(copy, isText), 1)
               : new Effect.Frame(session, new ServerFrame.Message(copy), copy.length);
       runtime.getTransaction().addOutput(effect, copy.length);
     }

@@ -15,10 +15,13 @@ import org.jspecify.annotations.Nullable;
  */
 final class OutputGate {
   private static final long NO_OFFSET = -1;
+  private static final int EFFECT_OVERHEAD_BYTES = 64;
 
   private final Actor actor;
+  private final long maxHeldBytes;
   private final ArrayDeque<Batch> batches = new ArrayDeque<>(2);
   private long requiredOffset = NO_OFFSET;
+  private long heldBytes;
   private @Nullable Runnable onEmpty;
   private @Nullable FanOutRounds rounds;
 
@@ -27,6 +30,7 @@ final class OutputGate {
     private final List<Effect> effects;
     private final boolean waitsForBarrier;
     private final long threshold;
+    private long byteCount;
     private boolean isOpen;
 
     private Batch(List<Effect> effects, boolean waitsForBarrier, long threshold) {
@@ -55,10 +59,16 @@ final class OutputGate {
 
   OutputGate(Actor actor) {
     this.actor = actor;
+    this.maxHeldBytes = actor.getHost().getConfig().maxMailboxBytes();
+  }
+
+  /** Queues output of the host that no turn produced. */
+  void submit(Effect effect) {
+    submit(List.of(effect), 0);
   }
 
   /** Appends the records among {@code effects}, and queues all of them. */
-  void submit(List<Effect> effects) {
+  void submit(List<Effect> effects, long payloadBytes) {
     if (effects.isEmpty()) {
       return;
     }
@@ -70,6 +80,8 @@ final class OutputGate {
         requiredOffset == NO_OFFSET
             ? new Batch(effects, true, actor.getOwned().getLog().startBarrier())
             : new Batch(effects, false, requiredOffset);
+    batch.byteCount = payloadBytes + (long) effects.size() * EFFECT_OVERHEAD_BYTES;
+    heldBytes += batch.byteCount;
     batches.add(batch);
     actor.getHost().addToGateQueue(batch);
   }
@@ -78,6 +90,11 @@ final class OutputGate {
   void requireCommit(long offset) {
     requiredOffset = offset;
     actor.getHost().getCounters().writeTotal++;
+  }
+
+  /** Reads take no log capacity, so this is what stops them while no barrier completes. */
+  boolean isFull() {
+    return heldBytes > maxHeldBytes;
   }
 
   boolean isEmpty() {
@@ -113,6 +130,11 @@ final class OutputGate {
         }
       }
       batches.poll();
+      boolean wasFull = isFull();
+      heldBytes -= batch.byteCount;
+      if (wasFull) {
+        actor.getRunner().requestTurn();
+      }
     }
     if (round != null) {
       round.flush();

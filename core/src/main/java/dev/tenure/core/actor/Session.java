@@ -99,12 +99,15 @@ final class Session implements SessionInput {
   /** Queues the open, and then the frames that were held. */
   void open(SocketWork.Open work, List<ClientFrame.Mirror> validMirrors) {
     List<Runnable> held = heldInput;
-    heldInput = null;
     if (isEnded || held == null) {
       return;
     }
+    if (!actor.offer(work)) {
+      fail(actor.createOverloadError().withOutcome(dev.tenure.wire.Outcome.UNKNOWN));
+      return;
+    }
+    heldInput = null;
     mirrors = validMirrors;
-    actor.enqueue(work);
     held.forEach(Runnable::run);
   }
 
@@ -239,7 +242,9 @@ final class Session implements SessionInput {
     isEnded = true;
     backlog.discard();
     actor.getSessions().remove(this);
-    actor.enqueue(new SocketWork.Close(this, isReattached));
+    if (heldInput == null) {
+      actor.enqueue(new SocketWork.Close(this, isReattached));
+    }
     return true;
   }
 }

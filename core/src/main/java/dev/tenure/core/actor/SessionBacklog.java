@@ -21,6 +21,9 @@ import org.jspecify.annotations.Nullable;
 final class SessionBacklog {
   private static final int FRAME_OVERHEAD_BYTES = 64;
 
+  /** What a session may hold even when the backlogs of the node are at their limit. */
+  private static final int GUARANTEED_BYTES = 32 << 10;
+
   /** Bounds what one flush sends before other work on the loop gets its turn. */
   private static final int MAX_PIECES_PER_FLUSH = 4;
 
@@ -29,6 +32,7 @@ final class SessionBacklog {
   private final SessionOutput output;
   private @Nullable ArrayDeque<Item> items;
   private long byteCount;
+  private long ownBytes;
   private boolean isFlushScheduled;
   private boolean hasSkippedEphemeral;
 
@@ -45,7 +49,8 @@ final class SessionBacklog {
     Progress sendPiece(SessionOutput output);
   }
 
-  private record Item(Transfer transfer, int byteCount) {}
+  /** {@code ownBytes} is this session's share of a frame that others hold too. */
+  private record Item(Transfer transfer, int byteCount, int ownBytes) {}
 
   SessionBacklog(Actor actor, Session session, SessionOutput output) {
     this.actor = actor;
@@ -54,26 +59,30 @@ final class SessionBacklog {
   }
 
   void sendFrame(ServerFrame frame, int payloadBytes) {
+    sendSharedFrame(frame, payloadBytes, 1);
+  }
+
+  void sendSharedFrame(ServerFrame frame, int payloadBytes, int receiverCount) {
     if (isReady()) {
       output.sendFrame(frame);
     } else {
-      enqueue(() -> output.sendFrame(frame), payloadBytes);
+      enqueue(() -> output.sendFrame(frame), payloadBytes, receiverCount);
     }
   }
 
-  void sendChanges(ChangeRun run, int payloadBytes) {
+  void sendChanges(ChangeRun run, int payloadBytes, int receiverCount) {
     if (isReady()) {
       output.sendChanges(run);
     } else {
-      enqueue(() -> output.sendChanges(run), payloadBytes);
+      enqueue(() -> output.sendChanges(run), payloadBytes, receiverCount);
     }
   }
 
-  void sendPlainMessage(PlainMessage message) {
+  void sendPlainMessage(PlainMessage message, int receiverCount) {
     if (isReady()) {
       output.sendPlainMessage(message);
     } else {
-      enqueue(() -> output.sendPlainMessage(message), message.payload().length);
+      enqueue(() -> output.sendPlainMessage(message), message.payload().length, receiverCount);
     }
   }
 
@@ -99,13 +108,13 @@ final class SessionBacklog {
     if (items == null) {
       action.run();
     } else {
-      enqueue(action, 0);
+      enqueue(action, 0, 1);
     }
   }
 
   void addTransfer(Transfer transfer) {
     boolean wasEmpty = items == null;
-    enqueue(new Item(transfer, FRAME_OVERHEAD_BYTES));
+    enqueue(new Item(transfer, FRAME_OVERHEAD_BYTES, FRAME_OVERHEAD_BYTES));
     if (wasEmpty) {
       flush();
     }
@@ -117,10 +126,11 @@ final class SessionBacklog {
       ArrayDeque<Item> queue = items;
       Item item = queue.element();
       Progress progress = item.transfer().sendPiece(output);
-      if (progress == Progress.WAITING) {
+      if (progress == Progress.WAITING || session.isEnded()) {
         return;
       } else if (progress == Progress.DONE) {
         byteCount -= item.byteCount();
+        addOwnBytes(-item.ownBytes());
         queue.remove();
         if (queue.isEmpty()) {
           items = null;
@@ -157,29 +167,40 @@ final class SessionBacklog {
 
   void discard() {
     items = null;
+    addOwnBytes(-ownBytes);
+  }
+
+  private void addOwnBytes(long difference) {
+    ownBytes += difference;
+    actor.getHost().getCounters().backlogBytes += difference;
   }
 
   private boolean isReady() {
     return items == null && !session.isEnded() && output.isWritable();
   }
 
-  private void enqueue(Runnable action, int payloadBytes) {
+  private void enqueue(Runnable action, int payloadBytes, int receiverCount) {
     Transfer transfer =
         _ -> {
           action.run();
           return Progress.DONE;
         };
-    enqueue(new Item(transfer, payloadBytes + FRAME_OVERHEAD_BYTES));
+    enqueue(
+        new Item(
+            transfer,
+            payloadBytes + FRAME_OVERHEAD_BYTES,
+            payloadBytes / receiverCount + FRAME_OVERHEAD_BYTES));
   }
 
   private void enqueue(Item item) {
     if (session.isEnded()) {
       return;
     }
-    long maxBytes = actor.getHost().getConfig().maxBacklogBytes();
-    if (byteCount > maxBytes) {
+    ActorConfig config = actor.getHost().getConfig();
+    boolean isNodeFull = actor.getHost().getCounters().backlogBytes > config.maxNodeMailboxBytes();
+    if (byteCount > config.maxBacklogBytes() || (isNodeFull && ownBytes > GUARANTEED_BYTES)) {
       actor.getHost().recordEvent("slow_reader_dropped");
-      String message = "the client is more than %d bytes behind".formatted(maxBytes);
+      String message = "the client is %d bytes behind".formatted(byteCount);
       session.fail(HostError.of(ErrorCode.SLOW_READER, message));
       return;
     }
@@ -188,5 +209,6 @@ final class SessionBacklog {
     }
     items.add(item);
     byteCount += item.byteCount();
+    addOwnBytes(item.ownBytes());
   }
 }

@@ -66,7 +66,7 @@ final class SessionOpener {
             checkMirrors(hello.mirrors(), 0);
           } else {
             actor.getHost().recordEvent("client_diverged");
-            actor.getGate().submit(List.of(_ -> session.endAsDiverged(surviving)));
+            actor.getGate().submit(_ -> session.endAsDiverged(surviving));
           }
         });
   }

@@ -108,7 +108,11 @@ final class SessionTable {
       if (change != null) {
         int byteCount = Subscriptions.getByteCount(change);
         for (int index = 0; index < group.members().size(); index++) {
-          group.members().get(index).getBacklog().sendFrame(change, byteCount);
+          group
+              .members()
+              .get(index)
+              .getBacklog()
+              .sendSharedFrame(change, byteCount, group.members().size());
         }
       }
     }
@@ -132,7 +136,7 @@ final class SessionTable {
         if (!changes.isEmpty() && (isFull || index == records.size() - 1)) {
           var run = new ChangeRun(changes);
           for (Session member : group.members()) {
-            member.getBacklog().sendChanges(run, byteCount);
+            member.getBacklog().sendChanges(run, byteCount, group.members().size());
           }
           changes = new ArrayList<>();
           byteCount = 0;
@@ -145,14 +149,12 @@ final class SessionTable {
   void broadcast(byte[] payload, Predicate<Session> filter) {
     var frame = new ServerFrame.Message(payload);
     var message = new PlainMessage(payload, false);
-    for (Session session : getAccepted()) {
-      if (!filter.test(session)) {
-        continue;
-      }
+    List<Session> receivers = getAccepted().stream().filter(filter).toList();
+    for (Session session : receivers) {
       if (session.isPlain()) {
-        session.getBacklog().sendPlainMessage(message);
+        session.getBacklog().sendPlainMessage(message, receivers.size());
       } else {
-        session.getBacklog().sendFrame(frame, payload.length);
+        session.getBacklog().sendSharedFrame(frame, payload.length, receivers.size());
       }
     }
   }

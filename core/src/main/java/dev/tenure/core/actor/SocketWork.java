@@ -84,7 +84,7 @@ final class SocketWork {
       HostedConnection connection = runtime.getConnections().remove(session);
       if (connection != null) {
         connection.markRemoved();
-        boolean hasLeft = !isReattached && connection.getState().presence() != null;
+        boolean hasLeft = connection.getState().presence() != null;
         runtime.emit(new Removed(session, hasLeft));
       }
       return connection;

@@ -75,6 +75,10 @@ final class TurnOutput {
     byteCount += count;
   }
 
+  long getByteCount() {
+    return byteCount;
+  }
+
   void endTurn() {
     isEnded = true;
   }

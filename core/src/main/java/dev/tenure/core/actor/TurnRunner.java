@@ -70,7 +70,7 @@ final class TurnRunner {
 
   void startTurn(long timeMillis) {
     isRequested = false;
-    if (actor.isStopping() || actor.getWakeUpTimer().isErasing()) {
+    if (actor.isStopping() || actor.getWakeUpTimer().isErasing() || actor.getGate().isFull()) {
       return;
     }
     if (isHibernating) {
@@ -106,7 +106,7 @@ final class TurnRunner {
     if (output.hasScheduleChanged()) {
       actor.getWakeUpTimer().refresh(actor.getOwned().getState());
     }
-    actor.getGate().submit(output.takeEffects());
+    actor.getGate().submit(output.takeEffects(), output.getByteCount());
     turn = null;
     resume();
   }

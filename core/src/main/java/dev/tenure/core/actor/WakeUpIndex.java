@@ -100,7 +100,8 @@ final class WakeUpIndex {
       if (!matcher.matches()) {
         continue;
       }
-      long delayMillis = Long.parseLong(matcher.group(1)) - nowMillis;
+      long timeMillis = Long.parseLong(matcher.group(1));
+      long delayMillis = timeMillis - nowMillis;
       if (delayMillis > 2 * getIntervalMillis() || takenKeys.size() >= MAX_TAKEN_COUNT) {
         scheduleScan();
         return;
@@ -111,7 +112,7 @@ final class WakeUpIndex {
             .scheduler()
             .schedule(
                 Duration.ofMillis(Math.max(0, delayMillis)).toNanos(),
-                () -> limiter.submit(onDone -> wakeUp(entry.key(), objectKey, onDone)));
+                () -> limiter.submit(onDone -> wakeUp(entry.key(), timeMillis, objectKey, onDone)));
       }
     }
     if (page.truncated()) {
@@ -131,7 +132,7 @@ final class WakeUpIndex {
     return assignee.peer().processId().equals(context.cluster().getLocalPeer().processId());
   }
 
-  private void wakeUp(String key, ObjectKey objectKey, Runnable onDone) {
+  private void wakeUp(String key, long timeMillis, ObjectKey objectKey, Runnable onDone) {
     Runnable finish =
         () -> {
           takenKeys.remove(key);
@@ -158,7 +159,8 @@ final class WakeUpIndex {
             return;
           }
           host.recordEvent("object_woken_up");
-          var call = new Invocation.Call(WakeUpWork.OPERATION, Bytes.EMPTY, true);
+          byte[] body = new ByteWriter().writeVarint(timeMillis).toByteArray();
+          var call = new Invocation.Call(WakeUpWork.OPERATION, body, true);
           host.callObject(objectId, call, _ -> bucket.delete(key, finish), _ -> finish.run());
         });
   }

@@ -5,7 +5,6 @@ import dev.tenure.core.port.Cancellable;
 import dev.tenure.core.port.Scheduler;
 import dev.tenure.core.state.StateView;
 import java.time.Duration;
-import java.util.List;
 
 /**
  * Follows what an object has to do without a client: fire its alarms, empty its outbox, and erase
@@ -66,12 +65,11 @@ final class WakeUpTimer {
       actor
           .getGate()
           .submit(
-              List.of(
-                  _ -> {
-                    if (!actor.isStopping()) {
-                      actor.getOwned().delete();
-                    }
-                  }));
+              _ -> {
+                if (!actor.isStopping()) {
+                  actor.getOwned().delete();
+                }
+              });
     }
   }
 

@@ -4,9 +4,9 @@ import dev.tenure.core.endpoint.Outcome;
 
 /**
  * The call that a due entry of the {@link WakeUpIndex} causes. It is answered after a checkpoint
- * that holds the firing, and that has written a new entry for whatever is still pending.
+ * that holds the firing, and after which another entry covers whatever is still pending.
  */
-record WakeUpWork(Exchange exchange) implements CallHandler {
+record WakeUpWork(Exchange exchange, long entryMillis) implements CallHandler {
   static final String OPERATION = "wake-up";
 
   @Override
@@ -19,7 +19,7 @@ record WakeUpWork(Exchange exchange) implements CallHandler {
     runtime.emit(
         actor -> {
           if (!actor.isStopping()) {
-            actor.getOwned().checkpoint(() -> exchange.finish(answer));
+            actor.getOwned().checkpoint(entryMillis, () -> exchange.finish(answer));
           }
         });
   }

@@ -15,20 +15,25 @@ import org.jspecify.annotations.Nullable;
  *
  * @param owner null once released
  * @param deletedEpoch the epoch of the last deletion; no write up to it is in the history
+ * @param indexedWakeUpMillis the time of a wake-up entry that exists, or {@link Long#MAX_VALUE}
  */
 public record Claim(
     @Nullable IncarnationId owner,
     long epoch,
     long deletedEpoch,
     List<LossEntry> losses,
-    Takeovers takeovers) {
-  static final Claim NONE = new Claim(null, 0, 0, List.of(), Takeovers.NONE);
+    Takeovers takeovers,
+    long indexedWakeUpMillis) {
+  static final Claim NONE = new Claim(null, 0, 0, List.of(), Takeovers.NONE, Long.MAX_VALUE);
 
   void write(ByteWriter writer) {
     Fields.writeOptional(writer, owner, (value, target) -> target.writeUuid(value.value()));
     writer.writeVarint(epoch).writeVarint(deletedEpoch);
     Fields.writeList(writer, losses, LossEntry::write);
-    writer.writeVarint(takeovers.count()).writeVarint(takeovers.lastMillis());
+    writer
+        .writeVarint(takeovers.count())
+        .writeVarint(takeovers.lastMillis())
+        .writeVarint(indexedWakeUpMillis);
   }
 
   static Claim read(ByteReader reader) {
@@ -37,7 +42,8 @@ public record Claim(
         reader.readVarint(),
         reader.readVarint(),
         Fields.readList(reader, LossEntry::read),
-        new Takeovers(Fields.readCount(reader), reader.readVarint()));
+        new Takeovers(Fields.readCount(reader), reader.readVarint()),
+        reader.readVarint());
   }
 
   /**
@@ -57,25 +63,30 @@ public record Claim(
   }
 
   Claim raiseEpoch(@Nullable IncarnationId newOwner) {
-    return new Claim(newOwner, epoch + 1, deletedEpoch, losses, takeovers);
+    return new Claim(newOwner, epoch + 1, deletedEpoch, losses, takeovers, indexedWakeUpMillis);
   }
 
   Claim release() {
-    return new Claim(null, epoch, deletedEpoch, losses, takeovers);
+    return new Claim(null, epoch, deletedEpoch, losses, takeovers, indexedWakeUpMillis);
   }
 
   Claim takeOver(long nowMillis) {
-    return new Claim(null, epoch, deletedEpoch, losses, takeovers.add(nowMillis));
+    return new Claim(
+        null, epoch, deletedEpoch, losses, takeovers.add(nowMillis), indexedWakeUpMillis);
   }
 
   Claim addLoss(Position survivingPosition, int maxLossCount) {
     var all = new ArrayList<>(losses);
     all.add(new LossEntry(requireNonNull(owner), epoch, survivingPosition));
     var latest = List.copyOf(all.subList(Math.max(0, all.size() - maxLossCount), all.size()));
-    return new Claim(owner, epoch, deletedEpoch, latest, takeovers);
+    return new Claim(owner, epoch, deletedEpoch, latest, takeovers, indexedWakeUpMillis);
+  }
+
+  Claim withIndexedWakeUp(long timeMillis) {
+    return new Claim(owner, epoch, deletedEpoch, losses, takeovers, timeMillis);
   }
 
   Claim delete() {
-    return new Claim(null, epoch, epoch, List.of(), Takeovers.NONE);
+    return new Claim(null, epoch, epoch, List.of(), Takeovers.NONE, Long.MAX_VALUE);
   }
 }

@@ -59,6 +59,10 @@ public record Head(
     return new Head(revision, objectId, claim.raiseEpoch(newOwner), schemaVersion, manifest);
   }
 
+  public Head withIndexedWakeUp(long timeMillis) {
+    return withClaim(claim.withIndexedWakeUp(timeMillis));
+  }
+
   public Head withoutOwner() {
     return withClaim(claim.release());
   }

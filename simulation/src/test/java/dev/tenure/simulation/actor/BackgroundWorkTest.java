@@ -88,6 +88,19 @@ class BackgroundWorkTest {
   }
 
   @Test
+  void keepsOneIndexEntryForAnAlarmThatIsPostponedInEveryActivation() {
+    ObjectFleet fleet = startFleet(1);
+    for (int count = 0; count < 12; count++) {
+      fleet.post(FIRST, "alarm expiry 300");
+      fleet.runFor(Duration.ofSeconds(140));
+      assertThat(fleet.fleet.getBucket().listKeys("wakeups/")).hasSize(1);
+    }
+    assertThat(firingDelaysMillis).isEmpty();
+
+    fleet.waitUntil("the alarm fires", () -> !firingDelaysMillis.isEmpty());
+  }
+
+  @Test
   void retriesAnAlarmWhoseHandlerThrows() {
     ObjectFleet fleet = startFleet(1);
     fleet.post(FIRST, "alarm flaky 1");

@@ -150,12 +150,7 @@ class TransactionTest {
             fleet, owner, FIRST, new ClientFrame.Hello("c", "", Position.START, 0, 0, List.of()));
     socket.send("subscribe a");
     socket.frames.clear();
-    owner.getBucketFaults().outage = BucketFaults.Outage.ERROR;
-    List<Runnable> resumers =
-        fleet.fleet.getNodes().stream()
-            .filter(node -> !node.equals(owner))
-            .map(node -> node.suspend(false))
-            .toList();
+    List<Runnable> resumers = cutOffOwner(owner);
 
     socket.write(new ClientFrame.Query(1, toBytes("get")));
     fleet.runFor(Duration.ofMillis(100));
@@ -168,6 +163,37 @@ class TransactionTest {
     assertThat(socket.frames)
         .extracting(frame -> frame.getClass().getSimpleName())
         .containsExactly("Answer", "Change", "Message", "Confirm");
+  }
+
+  @Test
+  void stopsRunningReadsWhileTheirAnswersCannotLeave() {
+    fleet.post(FIRST, "fill a 4000000");
+    SimulatedNode owner = fleet.findOwner(FIRST);
+    var socket =
+        new TestSocket(
+            fleet, owner, FIRST, new ClientFrame.Hello("c", "", Position.START, 0, 0, List.of()));
+    socket.waitFor(ServerFrame.Welcome.class);
+    List<Runnable> resumers = cutOffOwner(owner);
+
+    for (int id = 1; id <= 20; id++) {
+      socket.write(new ClientFrame.Query(id, toBytes("get")));
+    }
+    fleet.runFor(Duration.ofMillis(500));
+
+    assertThat(owner.getCore().getActorHost().getStatus().mailboxBytes()).isPositive();
+    resumers.forEach(Runnable::run);
+    fleet.waitUntil(
+        "the mailbox is empty",
+        () -> owner.getCore().getActorHost().getStatus().mailboxBytes() == 0);
+  }
+
+  /** Makes the bucket fail and suspends the followers, and returns what resumes them. */
+  private List<Runnable> cutOffOwner(SimulatedNode owner) {
+    owner.getBucketFaults().outage = BucketFaults.Outage.ERROR;
+    return fleet.fleet.getNodes().stream()
+        .filter(node -> !node.equals(owner))
+        .map(node -> node.suspend(false))
+        .toList();
   }
 
   private static String getReply(ServerFrame frame) {
