@@ -1,0 +1,70 @@
+# Activation, handover and placement
+
+## Problem
+
+A cold open has 100 ms at p50, with GETs at 25 ms and PUTs at 40 ms. That allows two sequential requests. A
+failover has three PUTs of recovery before the claim can start, and a moved board may stall 500 ms at p99.
+
+## Cold open
+
+The gateway does not read the head. It sends the request to the placement target, which reads the head and
+claims, and loads the state beside the claim. Reading the head at the gateway first would add a third request.
+
+Three real nodes, the emulator's S3 latencies, imported boards, a first GET through a random node, on a
+machine with a load average of 60 on 32 cores:
+
+| Board | p50, first open | p99 | p50, reopened from an image or the head | p99 |
+|---|---|---|---|---|
+| 1 KB | 111 ms | 251 ms | 90 ms | 265 ms |
+| 100 KB | 109 ms | 309 ms | 104 ms | 222 ms |
+| 1 MB | 113 ms | 258 ms | 96 ms | 442 ms |
+| 50 MB (6 boards) | 301 ms | 399 ms | 127 ms | 184 ms |
+
+The simulation, which has the bucket's latencies and no CPU time, gives p50 76 ms. Size hardly matters up to 1 MB.
+
+The cost of this routing showed only when I went through the outage targets again: with the bucket down, a new
+client could not reach a resident board that had moved off its placement target. A node whose head read takes
+over 300 ms now asks its peers.
+
+## Tail in the claim
+
+Uploading the tail as a chunk puts a PUT before the claim. Simulation, 200 crashes of the owner of a board with a
+200 KB tail, time from the crash to the next answer:
+
+| Tail inline up to | p50 | p99 |
+|---|---|---|
+| 32 KiB | 233 ms | 376 ms |
+| 2 MiB | 188 ms | 368 ms |
+
+At 80 MB/s the bytes cost the same in either request, so the limit is only about the size of the head. The next
+checkpoint moves the records out.
+
+A drain adds the tail and clears the owner in one CAS, and does not load the state or raise the epoch. It starts
+2 s late, because a drain that wins the race makes a waiting client's claim start again.
+
+## Handover
+
+The state is copied while the object runs, and the target treats the copy as an image (R13). There is thus no
+second path for state, and a lost message only means a load from the bucket. The released head travels with the
+notice, which saves the target's GET. A clean shutdown in the simulation, with 101 boards of 100 KB each written
+every 10 ms, took 1.3 s; the slowest write of each board had p50 186 ms and p99 333 ms, and none failed.
+
+## Placement
+
+One number measures load: 1 per object, 1 per 20 requests a second, and 1 per 8 MiB. These weights are guesses.
+Separate bounds for count, rate and memory could undo each other's moves; with one number, a move that leaves its
+target at or below the mean lowers the sum of squares, so a steady load cannot oscillate.
+
+Not built: a bound that each gateway applies to the loads that it has heard of. In a mass activation every node's
+own load is fresher, and so higher, than what it knows of the others, and all would pass their objects on and miss
+their images. Instead a node declares itself overloaded after five seconds above the bound.
+
+In `PlacementScenarioTest`, a fourth node beside three with 600 boards gets 110 to 151 of them, and no board moves
+twice. Zones only break ties: a move prefers the source's zone. Rendezvous order already spreads objects over
+zones in proportion to their nodes.
+
+## Memory
+
+An object with idle sockets keeps its claim and drops only its state. Releasing it would leave its subscribers
+without an owner that knows of them when someone else writes. It hibernates only under memory pressure, because
+waking it may need the bucket.
