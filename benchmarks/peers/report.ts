@@ -1,0 +1,70 @@
+/** Prints the table and the ratios: report.ts RESULTS_DIRECTORY SYSTEM... */
+import { existsSync, readFileSync } from 'node:fs';
+import type { Measurement } from './measurement.ts';
+
+const [directory = '', ...systems] = process.argv.slice(2);
+const measurements = new Map(
+  systems
+    .filter((system) => existsSync(`${directory}/${system}.json`))
+    .map((system) => [
+      system,
+      JSON.parse(readFileSync(`${directory}/${system}.json`, 'utf8')) as Measurement,
+    ]),
+);
+
+function printRow(cells: (string | number)[]): void {
+  console.log(`| ${cells.join(' | ')} |`);
+}
+
+function printRatios(tenure: Measurement, peers: Measurement[]): void {
+  const bestP99Millis = Math.min(...peers.map((peer) => peer.fixedRate.p99Millis));
+  const bestThroughput = Math.max(...peers.map((peer) => peer.saturation.writesPerSecond));
+  const latencyRatio = tenure.fixedRate.p99Millis / bestP99Millis;
+  const throughputRatio = tenure.saturation.writesPerSecond / bestThroughput;
+  console.log(`\nS1: p99 is ${latencyRatio.toFixed(2)} of the best peer's (target: at most 0.4)`);
+  console.log(`S2: ${throughputRatio.toFixed(1)} times the best peer's writes/s (target: 25)`);
+  const etcd = measurements.get('etcd');
+  if (etcd) {
+    const cpuRatio =
+      etcd.saturation.serverCpuMicrosPerWrite / tenure.saturation.serverCpuMicrosPerWrite;
+    console.log(`S3: 1/${cpuRatio.toFixed(1)} of etcd's CPU per write (target: 1/25)`);
+  }
+}
+
+const headings = [
+  'System',
+  'S1 p50, ms',
+  'S1 p99, ms',
+  'S2 writes/s',
+  'In flight',
+  'S3 CPU, µs/write',
+  'Bucket CPU, µs/write',
+  'Failed writes',
+];
+console.log();
+printRow(headings);
+printRow(headings.map(() => '---'));
+for (const [system, { fixedRate, saturation }] of measurements) {
+  printRow([
+    system,
+    fixedRate.p50Millis.toFixed(2),
+    fixedRate.p99Millis.toFixed(2),
+    saturation.writesPerSecond.toFixed(0),
+    saturation.inFlightCount,
+    saturation.serverCpuMicrosPerWrite.toFixed(1),
+    saturation.bucketCpuMicrosPerWrite.toFixed(1),
+    fixedRate.failedWrites + saturation.failedWrites,
+  ]);
+}
+
+const tenure = measurements.get('tenure');
+const peers = [...measurements.values()].filter((measurement) => measurement !== tenure);
+if (tenure && peers.length > 0) {
+  printRatios(tenure, peers);
+}
+console.log(`\nResults and logs: ${directory}`);
+const missingSystems = systems.filter((system) => !measurements.has(system));
+if (missingSystems.length > 0) {
+  console.error(`The ratios are incomplete; not measured: ${missingSystems.join(', ')}`);
+  process.exitCode = 1;
+}

@@ -1,0 +1,44 @@
+/** The board as a SQLite-backed Durable Object. This file runs inside workerd. */
+
+interface ObjectState {
+  storage: { sql: { exec(statement: string, ...bindings: string[]): unknown } };
+  acceptWebSocket(socket: WebSocket): void;
+}
+
+interface Environment {
+  boards: { getByName(name: string): { fetch(request: Request): Promise<Response> } };
+}
+
+declare const WebSocketPair: new () => Record<0 | 1, WebSocket>;
+
+export class Board {
+  readonly #state: ObjectState;
+
+  constructor(state: ObjectState) {
+    this.#state = state;
+    // Appending by row id is SQLite's cheapest insert; the shape id is not indexed.
+    state.storage.sql.exec('CREATE TABLE IF NOT EXISTS shapes (shape TEXT)');
+  }
+
+  fetch(request: Request): Response {
+    if (!request.headers.has('upgrade')) {
+      return new Response('ready');
+    }
+    const sockets = new WebSocketPair();
+    this.#state.acceptWebSocket(sockets[1]);
+    const upgrade = { status: 101, webSocket: sockets[0] };
+    return new Response(null, upgrade);
+  }
+
+  /** workerd's output gate holds the confirmation until the insert is durable. */
+  webSocketMessage(socket: WebSocket, message: string): void {
+    this.#state.storage.sql.exec('INSERT INTO shapes VALUES (?)', message);
+    socket.send(message.slice(0, message.indexOf(' ')));
+  }
+}
+
+export default {
+  fetch(request: Request, environment: Environment): Promise<Response> {
+    return environment.boards.getByName(new URL(request.url).pathname).fetch(request);
+  },
+};

@@ -1,0 +1,116 @@
+import { transformSync } from 'esbuild';
+import { randomBytes } from 'node:crypto';
+import { mkdirSync, readFileSync, writeFileSync } from 'node:fs';
+import type { Peer } from '../load/measure-peer.ts';
+import { fetchText, HOST, MODULES_DIRECTORY, retryUntilSuccess, type Servers } from '../servers.ts';
+
+const CONFIGURATION = `
+using Workerd = import "/workerd/workerd.capnp";
+
+const boards :Workerd.Worker = (
+  compatibilityDate = "2026-01-01",
+  modules = [(name = "board", esModule = embed "board.js")],
+  bindings = [(name = "boards", durableObjectNamespace = "Board")],
+  durableObjectStorage = (localDisk = "do-storage"),
+  durableObjectNamespaces = [
+    (className = "Board", uniqueKey = "boards", enableSql = true, preventEviction = true),
+  ],
+);
+
+const config :Workerd.Config = (
+  sockets = [(name = "clients", service = "boards", http = ())],
+  services = [
+    (name = "boards", worker = .boards),
+    (name = "do-storage", disk = (writable = true)),
+    (name = "internet", network = (allow = [])),
+  ],
+);
+`;
+
+function writeWorker(servers: Servers): void {
+  const source = readFileSync(`${import.meta.dirname}/workerd-board.ts`, 'utf8');
+  const worker = transformSync(source, { loader: 'ts' }).code;
+  writeFileSync(`${servers.dataDirectory}/board.js`, worker);
+  writeFileSync(`${servers.dataDirectory}/boards.capnp`, CONFIGURATION);
+}
+
+/** Returns the client port. */
+async function startInstance(
+  servers: Servers,
+  index: number,
+  modeOption: string,
+  environment: Record<string, string>,
+): Promise<number> {
+  const name = `workerd-${index}`;
+  const port = 8780 + index;
+  mkdirSync(`${servers.dataDirectory}/${name}`);
+  servers.startServer(
+    name,
+    [
+      `${MODULES_DIRECTORY}/@cloudflare/workerd-linux-64/bin/workerd`,
+      'serve',
+      'boards.capnp',
+      '--experimental',
+      `--socket-addr=clients=${HOST}:${port}`,
+      `--directory-path=do-storage=${servers.dataDirectory}/${name}`,
+      modeOption,
+    ],
+    environment,
+  );
+  await retryUntilSuccess(() => fetchText(`http://${HOST}:${port}/ready-${index}`));
+  return port;
+}
+
+/** One process on all cores, with no replication. */
+export async function startWorkerdWithThreads(servers: Servers): Promise<Peer> {
+  writeWorker(servers);
+  const port = await startInstance(servers, 0, '--multithreaded=on', {});
+  return {
+    protocol: 'websocket',
+    ports: [port],
+    generatorCount: 4,
+    sustainsFixedRate: true,
+    inFlightCounts: [512, 4096],
+  };
+}
+
+/** Three instances on a local MinIO, with no added bucket latency. */
+export async function startWorkerdCluster(servers: Servers): Promise<Peer> {
+  writeWorker(servers);
+  const secret = randomBytes(32).toString('hex');
+  const minioAddress = `${HOST}:9000`;
+  mkdirSync(`${servers.dataDirectory}/minio/boards`, { recursive: true });
+  const minioPid = servers.startProcess(
+    'minio',
+    ['minio', 'server', 'minio', '--quiet', '--address', minioAddress],
+    {
+      MINIO_ROOT_USER: 'workerd',
+      MINIO_ROOT_PASSWORD: secret,
+      MINIO_BROWSER: 'off',
+      MINIO_UPDATE: 'off',
+    },
+  );
+  servers.trackProcess('bucket', minioPid);
+  await retryUntilSuccess(() => fetchText(`http://${minioAddress}/minio/health/cluster`));
+
+  const environment = {
+    AWS_ACCESS_KEY_ID: 'workerd',
+    AWS_SECRET_ACCESS_KEY: secret,
+    AWS_REGION: 'us-east-1',
+    AWS_ENDPOINT_URL: `http://${minioAddress}`,
+    WORKERD_CLUSTER_BUCKET: 's3://boards/cluster',
+    WORKERD_CLUSTER_KEY: secret,
+  };
+  const ports = [];
+  for (const index of [0, 1, 2]) {
+    const modeOption = `--cluster-addr=${HOST}:${8790 + index}`;
+    ports.push(await startInstance(servers, index, modeOption, environment));
+  }
+  return {
+    protocol: 'websocket',
+    ports,
+    generatorCount: 2,
+    sustainsFixedRate: false,
+    inFlightCounts: [512, 4096],
+  };
+}
