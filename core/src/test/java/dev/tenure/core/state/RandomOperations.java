@@ -15,7 +15,7 @@ import dev.tenure.core.state.Operation.SystemPut;
 import java.util.random.RandomGenerator;
 
 /** Draws operations over few enough keys that they collide, and enough for a three-level tree. */
-final class RandomOperations {
+public final class RandomOperations {
   /** The characters at which UTF-8 order and UTF-16 order differ, and their neighbours. */
   private static final int[] CODE_POINTS = {
     0, 'a', 'b', '/', 0xe9, 0xd7ff, 0xe000, 0xffff, 0x10000, 0x10ffff
@@ -24,7 +24,7 @@ final class RandomOperations {
   private final RandomGenerator random;
   private final int maxKeyLength;
 
-  RandomOperations(RandomGenerator random) {
+  public RandomOperations(RandomGenerator random) {
     this.random = random;
     this.maxKeyLength = random.nextInt(1, 6);
   }
@@ -48,7 +48,7 @@ final class RandomOperations {
     return choice < 500 ? new Append(drawKey(), drawBytes()) : new Put(drawKey(), drawBytes());
   }
 
-  Operation drawOperation() {
+  public Operation drawOperation() {
     long number = random.nextInt(1, 5);
     return switch (random.nextInt(16)) {
       case 0 -> new SetAlarm(drawKey(), random.nextInt(10), drawBytes());

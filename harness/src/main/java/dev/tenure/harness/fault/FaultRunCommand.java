@@ -2,7 +2,7 @@ package dev.tenure.harness.fault;
 
 import dev.tenure.harness.check.Violation;
 import java.io.IOException;
-import java.net.URI;
+import dev.tenure.harness.cluster.ExternalStore;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -71,8 +71,10 @@ public final class FaultRunCommand implements Callable<Integer> {
   @Option(names = "--directory", description = "Where to create the run's directory.")
   private Path parentDirectory = Path.of(System.getProperty("java.io.tmpdir"));
 
-  @Option(names = "--upstream", description = "An S3 server to use behind the fault injection.")
-  private @Nullable URI upstream;
+  @Option(
+      names = "--store",
+      description = "minio or seaweedfs: start that server, from PATH, behind the fault injection.")
+  private ExternalStore.@Nullable Kind storeKind;
 
   @Option(names = "--verbose", description = "Print each step.")
   private boolean verbose;
@@ -90,7 +92,7 @@ public final class FaultRunCommand implements Callable<Integer> {
     List<Scenario> scenarios = names.stream().flatMap(this::resolveName).distinct().toList();
     Path directory =
         Files.createTempDirectory(Files.createDirectories(parentDirectory), "tenure-faults-");
-    var runner = new ScenarioRunner(directory, seed, callsPerSecond, upstream, verbose);
+    var runner = new ScenarioRunner(directory, seed, callsPerSecond, storeKind, verbose);
     System.out.printf("%d scenarios, --seed %d%n", scenarios.size(), seed);
     var outcomes = new ArrayList<CompletableFuture<Boolean>>();
     try (ExecutorService executor = Executors.newFixedThreadPool(parallelism)) {

@@ -6,7 +6,7 @@ import dev.tenure.harness.cluster.Directories;
 import dev.tenure.harness.cluster.LocalCluster;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.net.URI;
+import dev.tenure.harness.cluster.ExternalStore;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Runs scenarios, each on a cluster of its own. Thread: any number at once. */
 record ScenarioRunner(
-    Path parentDirectory, long seed, int callsPerSecond, @Nullable URI upstream, boolean verbose) {
+    Path parentDirectory, long seed, int callsPerSecond, ExternalStore.@Nullable Kind storeKind, boolean verbose) {
 
   /** {@code directory} holds the logs and the record, and exists only if there are violations. */
   record Result(
@@ -33,13 +33,15 @@ record ScenarioRunner(
     ClusterOptions options =
         new ClusterOptions(directory)
             .setNodeCount(scenario.nodeCount())
-            .setUpstream(upstream)
             .setSeparateGroupIds(PrivateNamespaces.isAvailable())
             .addNodeArguments("--lease-duration", FaultContext.LEASE_SECONDS + "s")
             .addNodeArguments(scenario.nodeArguments().toArray(String[]::new));
     WorkloadCounters counters = new WorkloadCounters();
     List<Violation> violations;
-    try (LocalCluster cluster = LocalCluster.start(options);
+    try (ExternalStore store =
+            storeKind == null ? null : ExternalStore.start(storeKind, directory.resolve("store"));
+        LocalCluster cluster =
+            LocalCluster.start(options.setUpstream(store == null ? null : store.getEndpoint()));
         var context =
             new FaultContext(
                 cluster, directory, seed, callsPerSecond, text -> log(scenario, directory, text))) {
