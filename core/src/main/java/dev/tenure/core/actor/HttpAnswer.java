@@ -6,6 +6,7 @@ import dev.tenure.core.bucket.Json;
 import dev.tenure.core.endpoint.Outcome;
 import dev.tenure.wire.ByteReader;
 import dev.tenure.wire.ByteWriter;
+import dev.tenure.wire.MalformedDataException;
 import java.util.LinkedHashMap;
 import java.util.List;
 
@@ -42,7 +43,11 @@ sealed interface HttpAnswer {
     for (int count = reader.readLength(); count > 0; count--) {
       headers.put(reader.readString(), reader.readString());
     }
-    return new Responded(new Response(status, headers, reader.readBytes()));
+    try {
+      return new Responded(new Response(status, headers, reader.readBytes()));
+    } catch (IllegalArgumentException e) {
+      throw new MalformedDataException("invalid stored response: " + e.getMessage(), e);
+    }
   }
 
   /** A host error carries no status, so a refusal with a status of its own becomes a response. */

@@ -1,10 +1,15 @@
 package dev.tenure.core.bucket;
 
+import com.fasterxml.jackson.annotation.JsonSetter;
+import com.fasterxml.jackson.annotation.Nulls;
 import dev.tenure.wire.MalformedDataException;
+import java.util.UUID;
 import tools.jackson.core.JacksonException;
 import tools.jackson.databind.DeserializationFeature;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.MapperFeature;
+import tools.jackson.databind.cfg.CoercionAction;
+import tools.jackson.databind.cfg.CoercionInputShape;
 import tools.jackson.databind.json.JsonMapper;
 import tools.jackson.databind.node.ObjectNode;
 
@@ -17,6 +22,16 @@ public final class Json {
       JsonMapper.builder()
           .enable(DeserializationFeature.FAIL_ON_MISSING_CREATOR_PROPERTIES)
           .enable(MapperFeature.INFER_RECORD_GETTERS_FROM_COMPONENTS_ONLY)
+          .build();
+
+  /** Refuses a null, unless its record component allows one with {@link JsonSetter}. */
+  private static final JsonMapper STRICT_MAPPER =
+      MAPPER
+          .rebuild()
+          .changeDefaultNullHandling(_ -> JsonSetter.Value.construct(Nulls.FAIL, Nulls.FAIL))
+          .withCoercionConfig(
+              UUID.class,
+              config -> config.setCoercion(CoercionInputShape.EmptyString, CoercionAction.Fail))
           .build();
 
   private Json() {}
@@ -38,7 +53,7 @@ public final class Json {
           || document.required("checksum").asLong() != computeChecksum(valueNode)) {
         throw new MalformedDataException("checksum mismatch");
       }
-      return MAPPER.treeToValue(valueNode, type);
+      return STRICT_MAPPER.treeToValue(valueNode, type);
     } catch (JacksonException | MalformedDataException e) {
       throw new MalformedDataException("cannot read %s: %s".formatted(key, e.getMessage()), e);
     }

@@ -1,5 +1,7 @@
 package dev.tenure.core.lease;
 
+import com.fasterxml.jackson.annotation.JsonSetter;
+import com.fasterxml.jackson.annotation.Nulls;
 import dev.tenure.core.bucket.Json;
 import dev.tenure.core.log.LogPoint;
 import dev.tenure.core.model.IncarnationId;
@@ -37,7 +39,7 @@ public record Lease(
     long settledCopyId,
     LogPoint floor,
     LogPoint uploaded,
-    @Nullable Closure closure) {
+    @JsonSetter(nulls = Nulls.SET) @Nullable Closure closure) {
 
   public static final String PREFIX = "leases/";
   private static final int FORMAT_VERSION = 1;
@@ -102,7 +104,12 @@ public record Lease(
   }
 
   public static Lease decode(String key, byte[] stored) {
-    return Json.decode(key, stored, FORMAT_VERSION, Lease.class);
+    Lease lease = Json.decode(key, stored, FORMAT_VERSION, Lease.class);
+    if (lease.isClosed() != (lease.state == State.CLOSED || lease.state == State.DRAINED)) {
+      throw new MalformedDataException(
+          "cannot read %s: state=%s, closure=%s".formatted(key, lease.state, lease.closure));
+    }
+    return lease;
   }
 
   /** Decodes the result of a read. Leases are never deleted, so a missing one is damage. */

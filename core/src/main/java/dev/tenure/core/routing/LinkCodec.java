@@ -8,6 +8,7 @@ import dev.tenure.core.endpoint.Invocation;
 import dev.tenure.core.endpoint.Outcome;
 import dev.tenure.core.endpoint.PlainMessage;
 import dev.tenure.core.endpoint.SessionAttachment;
+import dev.tenure.core.history.Fields;
 import dev.tenure.core.model.IncarnationId;
 import dev.tenure.wire.ByteReader;
 import dev.tenure.wire.ByteWriter;
@@ -15,6 +16,7 @@ import dev.tenure.wire.ClientFrame;
 import dev.tenure.wire.ClientFrameCodec;
 import dev.tenure.wire.HostError;
 import dev.tenure.wire.MalformedDataException;
+import java.time.DateTimeException;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -47,7 +49,7 @@ final class LinkCodec {
   }
 
   static ObjectId readObjectId(ByteReader reader) {
-    return new ObjectId(reader.readString(), reader.readString());
+    return Fields.readObjectId(reader);
   }
 
   static Hints readHints(ByteReader reader) {
@@ -74,10 +76,14 @@ final class LinkCodec {
     for (Map.Entry<String, String> claim : readPairs(reader)) {
       claims.put(claim.getKey(), claim.getValue());
     }
-    return new Principal(
-        name,
-        claims,
-        reader.readBoolean() ? Instant.ofEpochSecond(reader.readLong(), reader.readInt()) : null);
+    try {
+      return new Principal(
+          name,
+          claims,
+          reader.readBoolean() ? Instant.ofEpochSecond(reader.readLong(), reader.readInt()) : null);
+    } catch (IllegalArgumentException | DateTimeException | ArithmeticException e) {
+      throw new MalformedDataException("invalid principal: " + e.getMessage(), e);
+    }
   }
 
   static void writeAttachment(ByteWriter writer, SessionAttachment attachment) {

@@ -75,7 +75,12 @@ final class FuzzTargets {
         "client-frames",
         Stream.of(
                 new ClientFrame.Hello(
-                    "client", "token", position, 3, 4, List.of(new ClientFrame.Mirror("", position))),
+                    "client",
+                    "token",
+                    position,
+                    3,
+                    4,
+                    List.of(new ClientFrame.Mirror("", position))),
                 new ClientFrame.Send(5, 4, new byte[3]),
                 new ClientFrame.Query(6, new byte[3]),
                 new ClientFrame.Ephemeral("cursor", new byte[3]),
@@ -133,7 +138,9 @@ final class FuzzTargets {
 
   private static EntryRun createRun() {
     var batch = new ByteWriter();
-    Samples.RECORDS.subList(0, 2).forEach(r -> LogEntry.writeRecord(batch, Samples.KEY, r.encode()));
+    Samples.RECORDS
+        .subList(0, 2)
+        .forEach(r -> LogEntry.writeRecord(batch, Samples.KEY, r.encode()));
     return new EntryRun(5, List.of(new LogEntry(batch.getBuffer(), 0, batch.size())));
   }
 
@@ -200,8 +207,7 @@ final class FuzzTargets {
             point,
             new Lease.Closure(2, 2, 5, Verdict.COMPLETE)),
         stored -> {
-          Lease lease =
-              Lease.decode(INCARNATION, Optional.of(new Found(stored, "")));
+          Lease lease = Lease.decode(INCARNATION, Optional.of(new Found(stored, "")));
           lease.dependsOn(2);
           MemberKeys.getKey(lease.getMember());
         });

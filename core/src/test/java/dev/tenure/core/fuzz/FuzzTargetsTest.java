@@ -35,7 +35,8 @@ final class FuzzTargetsTest {
     for (int count = 0; count < MUTATION_COUNT; count++) {
       byte[] seed = target.seeds().get(random.nextInt(target.seeds().size()));
       byte[] input =
-          Arrays.copyOf(seed, random.nextInt(8) == 0 ? 1 + random.nextInt(seed.length) : seed.length);
+          Arrays.copyOf(
+              seed, random.nextInt(8) == 0 ? 1 + random.nextInt(seed.length) : seed.length);
       do {
         input[random.nextInt(input.length)] = (byte) random.nextInt(random.nextBoolean() ? 8 : 256);
       } while (random.nextBoolean());

@@ -1,8 +1,8 @@
 package dev.tenure.harness.fault;
 
 import dev.tenure.harness.check.Violation;
-import java.io.IOException;
 import dev.tenure.harness.cluster.ExternalStore;
+import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;

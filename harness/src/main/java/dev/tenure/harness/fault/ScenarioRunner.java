@@ -3,10 +3,10 @@ package dev.tenure.harness.fault;
 import dev.tenure.harness.check.Violation;
 import dev.tenure.harness.cluster.ClusterOptions;
 import dev.tenure.harness.cluster.Directories;
+import dev.tenure.harness.cluster.ExternalStore;
 import dev.tenure.harness.cluster.LocalCluster;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import dev.tenure.harness.cluster.ExternalStore;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
@@ -17,7 +17,11 @@ import org.jspecify.annotations.Nullable;
 
 /** Runs scenarios, each on a cluster of its own. Thread: any number at once. */
 record ScenarioRunner(
-    Path parentDirectory, long seed, int callsPerSecond, ExternalStore.@Nullable Kind storeKind, boolean verbose) {
+    Path parentDirectory,
+    long seed,
+    int callsPerSecond,
+    ExternalStore.@Nullable Kind storeKind,
+    boolean verbose) {
 
   /** {@code directory} holds the logs and the record, and exists only if there are violations. */
   record Result(
