@@ -33,6 +33,7 @@ import dev.tenure.wire.ServerFrameCodec;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.UUID;
 import java.util.function.Consumer;
@@ -217,7 +218,7 @@ final class FuzzTargets {
     return createJsonTarget(
         "loss-record",
         new LossRecord(INCARNATION, "node-1", 1, Verdict.COMPLETE, 2, List.of(ID), List.of("key")),
-        stored -> LossRecord.decode("key", stored).salvageKeys().forEach(String::chars));
+        stored -> LossRecord.decode("key", stored).salvageKeys().forEach(Objects::requireNonNull));
   }
 
   /** The input is read both as a whole document and as a value with a correct checksum. */

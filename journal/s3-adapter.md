@@ -1,0 +1,49 @@
+# The S3 adapter and the start-up probe
+
+## Problem
+
+R4 needs every call to be exactly one attempt that ends soon. The SDK's defaults retry, which can turn
+a write that succeeded into a 412, and wait 30 s, which is a whole lease. A fixed timeout for the whole
+call does not work either: a lease is 1 KB and a snapshot part is several MB.
+
+## HTTP client
+
+Only the choice was built; the other two were rejected by reasoning.
+
+| Option | Verdict |
+|---|---|
+| The SDK's asynchronous Netty client | It signs on the calling thread, so it needs workers anyway, and then an event loop as well. |
+| `URLConnection` | One keep-alive cache for the process, so no separate pools, and it repeats requests by itself. |
+| The blocking Apache 5 client on platform threads | Chosen. Leases, segments and objects each get a pool. |
+
+A blocking socket write has no timeout, so a watchdog closes the connection of any call that moved no
+byte for 1.5 s. Time before the request is sent (class loading, fetching credentials) has its own
+10 s bound: the first call of a JVM took 1.3 s.
+
+Measured against the emulator on a shared machine: a 500-byte PUT costs 1,900 µs of process CPU over
+the first 20,000 calls and 450 µs over the third 20,000, JIT compilation included. A 16 MB PUT costs
+4 ns a byte and runs at 160 MB/s, in 8 KB writes after a SHA-256 pass; a large GET runs at 465 MB/s.
+That is under 1 µs for a 200-byte record, and twice what one request to S3 carries, so we left it.
+
+## A livelock that only a second store showed
+
+All tests passed on the emulator. On MinIO, the first request after each 412 failed, because MinIO
+closes that connection without announcing it, and the pool hands out the most recent connection first.
+R4 follows every 412 with a read. That read would always get the dead connection, and the write
+would be retried for ever. The adapter now drops the connection of any refused upload. On S3 that
+costs one handshake for each rejection.
+
+## The probe
+
+celld's test is four sequential writes, and after three unclear attempts the node starts with a
+warning. We differ twice. Several stores have passed sequential checks while concurrent writers all
+won, so the probe races. And an unclear answer is never a verdict in either direction: the node waits,
+since it could not get a lease in that outage anyway.
+
+The only evidence for refusing is two different bodies accepted under one precondition. A spurious
+rejection, a lost answer or a late write can hide a winner but cannot add one. The tests run the probe
+through each of those faults, and against ignored and racy preconditions.
+
+Remembering a pass in the data directory would save a restart three round trips, but would miss a store
+that was replaced behind the same address. Instead the checks run in parallel with each other and with
+the rest of the start-up.
