@@ -215,7 +215,7 @@ class RuleMutationTest {
             "idleObjectIsReleasedAndContinuesInANewEpoch",
             "P2:",
             new Patch(
-                "activation.ClaimedObject",
+                "activation.HeadUpdates",
                 "checkpointer.writeCheckpoint(request, isWritten -> handleReleased(isWritten,"
                     + " last));",
                 "handleReleased(true, null);")),

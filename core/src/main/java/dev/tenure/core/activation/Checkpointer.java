@@ -26,6 +26,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -46,13 +47,15 @@ final class Checkpointer {
    * What one checkpoint does beyond adding the records.
    *
    * @param snapshot if not null, the state after the last record, to be stored
+   * @param edits records that are not logged. Readers do not see them until the head holds them.
    */
   record Request(
       HistoryStore store,
       @Nullable StateSnapshot snapshot,
       int inlineBytes,
       WakeUpPlan wakeUp,
-      boolean isRelease) {}
+      boolean isRelease,
+      List<WriteRecord> edits) {}
 
   private final Ownership<?> ownership;
   private final ObjectId objectId;
@@ -79,14 +82,6 @@ final class Checkpointer {
   /** Logs and retains a record, and returns its offset. */
   long append(WriteRecord record) {
     byte[] encoded = record.encode();
-    retain(record, encoded);
-    lastOffset = ownership.getLog().append(objectKey, encoded);
-    firstBufferedOffset = Math.min(firstBufferedOffset, lastOffset);
-    return lastOffset;
-  }
-
-  /** Retains a record without logging it. Only the release that follows makes it durable. */
-  void retain(WriteRecord record, byte[] encoded) {
     if (record.position().epoch() != stored.head().epoch()) {
       throw new InvariantViolationException(
           "record is not of the claimed epoch: id=%s, epoch=%d, position=%s"
@@ -94,6 +89,9 @@ final class Checkpointer {
     }
     buffer.add(record, encoded);
     schemaVersion = Math.max(schemaVersion, record.schemaVersion());
+    lastOffset = ownership.getLog().append(objectKey, encoded);
+    firstBufferedOffset = Math.min(firstBufferedOffset, lastOffset);
+    return lastOffset;
   }
 
   StoredHead getStoredHead() {
@@ -144,7 +142,10 @@ final class Checkpointer {
     firstUploadingOffset = firstBufferedOffset;
     buffer = new RecordBuffer(buffer.getLast(), config.chunkBytes());
     firstBufferedOffset = NO_OFFSET;
-    int coveredSchemaVersion = schemaVersion;
+    var edits = new RecordBuffer(buffer.getLast(), config.chunkBytes());
+    request.edits().forEach(record -> edits.add(record, record.encode()));
+    List<RecordRun> runs = Stream.concat(uploadingRuns.stream(), edits.getRuns().stream()).toList();
+    int coveredSchemaVersion = Math.max(schemaVersion, edits.getSchemaVersion());
     Consumer<Manifest> writeHead =
         manifest -> {
           Head head =
@@ -154,7 +155,7 @@ final class Checkpointer {
                   .withIndexedWakeUp(request.wakeUp().indexedMillis());
           replaceHead(request.store(), request.isRelease() ? head.withoutOwner() : head, callback);
         };
-    ownership.waitForCommit(lastOffset, () -> upload(request, writeHead));
+    ownership.waitForCommit(lastOffset, () -> upload(request, runs, writeHead));
   }
 
   /** Replaces the head with a tombstone. The result is false if another writer has the head. */
@@ -164,11 +165,11 @@ final class Checkpointer {
         lastOffset, () -> replaceHead(store, stored.head().createTombstone(), callback));
   }
 
-  private void upload(Request request, Consumer<Manifest> callback) {
+  private void upload(Request request, List<RecordRun> runs, Consumer<Manifest> callback) {
     HostContext<?> host = ownership.getHost();
     var uploaded = new Pending<Manifest>();
     new ManifestWriter(request.store(), config, objectKey, stored.head())
-        .append(uploadingRuns, request.snapshot(), request.inlineBytes(), uploaded::complete);
+        .append(runs, request.snapshot(), request.inlineBytes(), uploaded::complete);
     Runnable next = () -> uploaded.await(manifest -> applyRetention(request, manifest, callback));
     if (!request.wakeUp().writesEntry()) {
       next.run();

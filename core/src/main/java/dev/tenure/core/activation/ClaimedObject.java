@@ -4,22 +4,19 @@ import static java.util.Objects.requireNonNull;
 
 import dev.tenure.api.ObjectId;
 import dev.tenure.api.Position;
+import dev.tenure.core.activation.HeadUpdates.ReleaseKind;
 import dev.tenure.core.cluster.ReplicatedLog;
 import dev.tenure.core.history.Claim;
 import dev.tenure.core.history.History;
-import dev.tenure.core.history.HistoryConfig;
 import dev.tenure.core.history.HistoryPoint;
-import dev.tenure.core.history.HistoryReader;
 import dev.tenure.core.history.HistoryResult;
 import dev.tenure.core.history.HistoryResult.Failure;
 import dev.tenure.core.history.HistoryResult.Success;
-import dev.tenure.core.history.HistoryStore;
 import dev.tenure.core.history.LossEntry;
 import dev.tenure.core.history.Pending;
 import dev.tenure.core.history.RestoredState;
 import dev.tenure.core.history.StoredHead;
 import dev.tenure.core.model.ObjectKey;
-import dev.tenure.core.model.TaskLimiter;
 import dev.tenure.core.placement.ObjectLoad;
 import dev.tenure.core.port.Cancellable;
 import dev.tenure.core.state.ObjectState;
@@ -37,8 +34,7 @@ import org.slf4j.LoggerFactory;
 /**
  * The life of one claim: running, then stopping, then gone.
  *
- * <p>Invariant (R14): the epoch is never resumed once it stops, and its head operations run one at
- * a time.
+ * <p>Invariant (R14): the epoch is never resumed once it stops.
  *
  * <p>Thread: the event loop.
  */
@@ -55,7 +51,8 @@ final class ClaimedObject<R extends ResidentObject> implements OwnedObject {
   private final ObjectId id;
   private final ObjectKey key;
   private final Checkpointer checkpointer;
-  private final TaskLimiter headOperations = new TaskLimiter(1);
+  private final HeadUpdates updates;
+  private final OwnerHistoryReader reader;
   private final Pending<Ending> ending = new Pending<>();
   private final LoadMeter loadMeter;
   private @Nullable R resident;
@@ -63,7 +60,6 @@ final class ClaimedObject<R extends ResidentObject> implements OwnedObject {
   private long stateBytes;
   private boolean isRunning = true;
   private boolean isAborted;
-  private boolean isHandover;
   private boolean hasBackgroundTask;
 
   ClaimedObject(
@@ -73,6 +69,8 @@ final class ClaimedObject<R extends ResidentObject> implements OwnedObject {
     this.id = id;
     this.key = key;
     this.checkpointer = new Checkpointer(ownership, id, key, stored);
+    this.updates = new HeadUpdates(this, checkpointer, host);
+    this.reader = new OwnerHistoryReader(ownership, checkpointer);
     this.loadMeter = new LoadMeter(host.scheduler().getMonotonicNanos());
     this.state = state;
     this.stateBytes = state.getByteSize();
@@ -116,20 +114,7 @@ final class ClaimedObject<R extends ResidentObject> implements OwnedObject {
 
   @Override
   public void loadState(Runnable onLoaded) {
-    readLatestState(
-        result -> {
-          switch (result) {
-            case Success<ObjectState>(ObjectState loaded) -> {
-              replaceState(loaded);
-              onLoaded.run();
-            }
-            case Failure<ObjectState> failure -> {
-              LOGGER.error("cannot reload object {}: {}", key, failure.message());
-              abortResident();
-              releaseStopped(host.urgentStore());
-            }
-          }
-        });
+    reloadState(onLoaded, _ -> {});
   }
 
   @Override
@@ -161,14 +146,7 @@ final class ClaimedObject<R extends ResidentObject> implements OwnedObject {
 
   @Override
   public void findSurvivingPosition(Position position, Consumer<HistoryResult<Position>> callback) {
-    this.<Position>read(
-        (reader, history, next) -> reader.findSurvivingPosition(history, position, next),
-        result ->
-            callback.accept(
-                result instanceof Failure<Position> failure
-                        && failure.cause() == HistoryResult.Cause.EXPIRED
-                    ? new Success<>(getClaim().findSurvivingPosition(position))
-                    : result));
+    reader.findSurvivingPosition(position, callback);
   }
 
   @Override
@@ -179,24 +157,17 @@ final class ClaimedObject<R extends ResidentObject> implements OwnedObject {
   @Override
   public void readRecords(
       long afterSequence, long maxBytes, Consumer<HistoryResult<List<WriteRecord>>> callback) {
-    read(
-        (reader, history, next) -> reader.readRecords(history, afterSequence, maxBytes, next),
-        callback);
+    reader.readRecords(afterSequence, maxBytes, callback);
   }
 
   @Override
   public void readState(HistoryPoint point, Consumer<HistoryResult<RestoredState>> callback) {
-    this.<ObjectState>read(
-        (reader, history, next) -> reader.readState(history, point, next),
-        HistoryResult.chain(
-            callback,
-            found ->
-                callback.accept(new Success<>(new RestoredState(found.getPosition(), found)))));
+    reader.readState(point, callback);
   }
 
   @Override
   public void checkpoint(long firedMillis, Runnable onDone) {
-    runCheckpoint(
+    updates.runCheckpoint(
         firedMillis,
         isWritten -> {
           if (isWritten) {
@@ -207,65 +178,47 @@ final class ClaimedObject<R extends ResidentObject> implements OwnedObject {
 
   @Override
   public void release() {
-    stop(ResidentObject.StopReason.RELEASED, () -> releaseStopped(host.urgentStore()));
+    release(ReleaseKind.URGENT);
+  }
+
+  void release(ReleaseKind kind) {
+    stop(ResidentObject.StopReason.RELEASED, () -> writeRelease(kind));
   }
 
   @Override
   public void delete() {
-    stop(
-        ResidentObject.StopReason.DELETED,
-        () -> headOperations.submit(_ -> checkpointer.writeTombstone(this::handleDeleted)));
-  }
-
-  void releaseForHandover() {
-    isHandover = true;
-    release();
+    stop(ResidentObject.StopReason.DELETED, updates::writeTombstone);
   }
 
   /** Releases the object, and adds the records of {@code edit} in the same CAS. */
-  void releaseWithEdit(StateEdit edit, Consumer<HistoryResult<Position>> callback) {
-    Consumer<HistoryResult<List<WriteRecord>>> onRecords =
-        result -> {
-          if (result instanceof Success<List<WriteRecord>>(List<WriteRecord> records)) {
-            records.forEach(record -> checkpointer.retain(record, record.encode()));
-            state = null;
-          }
-          releaseStopped(host.urgentStore());
-          HistoryResult.<List<WriteRecord>, Position>chain(
-                  callback, _ -> callback.accept(new Success<>(getLastPosition())))
-              .accept(result);
-        };
+  void releaseWithEdit(StateEdit edit, Consumer<Failure<?>> onFailure) {
     long epoch = getEpoch();
     long nowMillis = host.scheduler().getWallMillis();
-    Consumer<ObjectState> computeRecords =
-        current -> {
-          StateSnapshot snapshot = current.snapshot();
-          host.urgentStore()
-              .compute(() -> edit.createRecords(snapshot, epoch, nowMillis), onRecords);
-        };
+    Consumer<StateSnapshot> applyEdit =
+        last ->
+            host.scheduler()
+                .runInBackground(
+                    () -> edit.createRecords(last, epoch, nowMillis),
+                    records -> updates.writeRelease(ReleaseKind.URGENT, last, records));
     stop(
         ResidentObject.StopReason.RELEASED,
         () -> {
           if (state == null) {
-            readLatestState(HistoryResult.chain(onRecords, computeRecords));
+            reloadState(() -> applyEdit.accept(getState().snapshot()), onFailure);
           } else {
-            computeRecords.accept(state);
+            applyEdit.accept(state.snapshot());
           }
         });
   }
 
-  /** Checkpoints now if the release would otherwise have to upload blobs. */
   void prepareRelease(Runnable onPrepared) {
-    if (checkpointer.needsUploads()) {
-      runCheckpoint(ResidentObject.NO_WAKE_UP, _ -> onPrepared.run());
-    } else {
-      onPrepared.run();
-    }
+    updates.prepareRelease(onPrepared);
   }
 
   /** Queues a background checkpoint, unless one is queued or running. */
   void requestCheckpoint() {
-    submitBackgroundTask(onEnded -> runCheckpoint(ResidentObject.NO_WAKE_UP, _ -> onEnded.run()));
+    submitBackgroundTask(
+        onEnded -> updates.runCheckpoint(ResidentObject.NO_WAKE_UP, _ -> onEnded.run()));
   }
 
   /**
@@ -276,7 +229,7 @@ final class ClaimedObject<R extends ResidentObject> implements OwnedObject {
         onEnded -> {
           if (isStillIdle.test(getResident())) {
             ending.await(_ -> onEnded.run());
-            stop(ResidentObject.StopReason.RELEASED, () -> releaseStopped(host.backgroundStore()));
+            release(ReleaseKind.BACKGROUND);
           } else {
             onEnded.run();
           }
@@ -369,28 +322,22 @@ final class ClaimedObject<R extends ResidentObject> implements OwnedObject {
         loadMeter.getMeasuredNanos());
   }
 
-  private interface HistoryRead<T> {
-    void start(HistoryReader reader, History history, Consumer<HistoryResult<T>> callback);
-  }
-
-  /** Repeats a read that failed while a checkpoint may have deleted the snapshot that it used. */
-  private <T> void read(HistoryRead<T> operation, Consumer<HistoryResult<T>> callback) {
-    long revision = checkpointer.getStoredHead().head().revision();
-    operation.start(
-        new HistoryReader(host.urgentStore()),
-        getHistory(),
+  private void reloadState(Runnable onLoaded, Consumer<Failure<?>> onFailure) {
+    reader.readLatestState(
         result -> {
-          if (result instanceof Failure<T>
-              && revision != checkpointer.getStoredHead().head().revision()) {
-            read(operation, callback);
-          } else {
-            callback.accept(result);
+          switch (result) {
+            case Success<ObjectState>(ObjectState loaded) -> {
+              replaceState(loaded);
+              onLoaded.run();
+            }
+            case Failure<ObjectState> failure -> {
+              LOGGER.error("cannot reload object {}: {}", key, failure.message());
+              onFailure.accept(failure);
+              abortResident();
+              writeRelease(ReleaseKind.URGENT);
+            }
           }
         });
-  }
-
-  private void readLatestState(Consumer<HistoryResult<ObjectState>> callback) {
-    read((_, history, next) -> ownership.getLoader().loadState(history, null, next), callback);
   }
 
   private void submitBackgroundTask(Consumer<Runnable> task) {
@@ -415,72 +362,6 @@ final class ClaimedObject<R extends ResidentObject> implements OwnedObject {
             });
   }
 
-  private void runCheckpoint(long firedMillis, Consumer<Boolean> callback) {
-    if (!isRunning) {
-      callback.accept(false);
-      return;
-    }
-    headOperations.submit(
-        onEnded -> {
-          Consumer<Boolean> finish =
-              isWritten -> {
-                onEnded.run();
-                callback.accept(isWritten);
-              };
-          if (checkpointer.isSnapshotDue()) {
-            captureSnapshot(snapshot -> writeCheckpoint(snapshot, firedMillis, finish));
-          } else {
-            writeCheckpoint(Optional.empty(), firedMillis, finish);
-          }
-        });
-  }
-
-  private void writeCheckpoint(
-      Optional<StateSnapshot> snapshot, long firedMillis, Consumer<Boolean> callback) {
-    if (!isRunning) {
-      callback.accept(false);
-      return;
-    }
-    WakeUpPlan wakeUp = planWakeUp(firedMillis);
-    if (checkpointer.getBufferedBytes() == 0
-        && snapshot.isEmpty()
-        && !wakeUp.writesEntry()
-        && wakeUp.indexedMillis() == getClaim().indexedWakeUpMillis()) {
-      callback.accept(true);
-      return;
-    }
-    checkpointer.writeCheckpoint(
-        new Checkpointer.Request(
-            host.backgroundStore(),
-            snapshot.orElse(null),
-            host.config().history().inlineBytes(),
-            wakeUp,
-            false),
-        isWritten -> {
-          if (isWritten) {
-            host.recordEvent(snapshot.isPresent() ? "checkpoint_with_snapshot" : "checkpoint");
-            callback.accept(true);
-          } else {
-            handleFenced();
-          }
-        });
-  }
-
-  /**
-   * Another node has the head, so this incarnation's log is closed and the incarnation is about to
-   * end. Until then the object stays, and its records hold the floor.
-   */
-  private void handleFenced() {
-    LOGGER.warn("another node has claimed object {}: epoch={}", key, getEpoch());
-    host.recordEvent("checkpoint_fenced");
-    abortResident();
-  }
-
-  private WakeUpPlan planWakeUp(long firedMillis) {
-    return WakeUpPlan.create(
-        getClaim().indexedWakeUpMillis(), firedMillis, getResident().getNextWakeUpMillis());
-  }
-
   private void stop(ResidentObject.StopReason reason, Runnable onStopped) {
     if (isRunning) {
       isRunning = false;
@@ -488,7 +369,7 @@ final class ClaimedObject<R extends ResidentObject> implements OwnedObject {
     }
   }
 
-  private void abortResident() {
+  void abortResident() {
     isRunning = false;
     if (!isAborted) {
       isAborted = true;
@@ -496,46 +377,14 @@ final class ClaimedObject<R extends ResidentObject> implements OwnedObject {
     }
   }
 
-  /** Writes the last head. Later head operations never start, since this one does not end. */
-  private void releaseStopped(HistoryStore store) {
-    headOperations.submit(
-        _ -> {
-          if (ownership.isEnded()) {
-            return;
-          }
-          StateSnapshot last = state == null ? null : state.snapshot();
-          HistoryConfig config = host.config().history();
-          // Clients wait during a handover, so it leaves the uploads to the next owner.
-          var request =
-              new Checkpointer.Request(
-                  store,
-                  !isHandover && checkpointer.isSnapshotDue() ? last : null,
-                  isHandover ? config.claimInlineBytes() : config.inlineBytes(),
-                  planWakeUp(ResidentObject.NO_WAKE_UP),
-                  true);
-          checkpointer.writeCheckpoint(request, isWritten -> handleReleased(isWritten, last));
-        });
-  }
-
-  /**
-   * A replaced head ends the claim too: either the release was applied first, or the log is closed
-   * and its floor can no longer rise.
-   */
-  private void handleReleased(boolean isWritten, @Nullable StateSnapshot last) {
-    host.recordEvent(isWritten ? "object_released" : "release_replaced");
-    if (last != null && !checkpointer.getStoredHead().head().manifest().index().isEmpty()) {
-      host.images().writeImage(key, last);
+  private void writeRelease(ReleaseKind kind) {
+    if (!ownership.isEnded()) {
+      updates.writeRelease(kind, state == null ? null : state.snapshot(), List.of());
     }
-    end(isWritten);
   }
 
-  private void handleDeleted(boolean isWritten) {
-    host.recordEvent("object_deleted");
-    ObjectEraser.eraseRemains(host, key, _ -> {});
-    end(isWritten);
-  }
-
-  private void end(boolean isWritten) {
+  /** Ends the claim once its last CAS is resolved. */
+  void end(boolean isWritten) {
     ownership.removeObject(this);
     ending.complete(new Ending(Optional.of(checkpointer.getStoredHead()).filter(_ -> isWritten)));
   }

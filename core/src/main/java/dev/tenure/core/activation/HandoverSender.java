@@ -133,7 +133,7 @@ final class HandoverSender<R extends ResidentObject> {
                 host.recordEvent("object_handed_over");
                 callback.accept(true);
               });
-          object.releaseForHandover();
+          object.release(HeadUpdates.ReleaseKind.HANDOVER);
         });
   }
 

@@ -217,7 +217,10 @@ final class ObjectCommands<R extends ResidentObject> {
 
   private void edit(ClaimedObject<R> object, StateEdit edit, Consumer<Result> callback) {
     if (object.isRunning()) {
-      object.releaseWithEdit(edit, withValue(callback, _ -> reportEnding(object, callback)));
+      var outcome = new Pending<Result>();
+      outcome.await(callback);
+      object.releaseWithEdit(edit, failure -> outcome.complete(toResult(failure)));
+      reportEnding(object, outcome::complete);
     } else {
       callback.accept(createMoved(object.getId()));
     }

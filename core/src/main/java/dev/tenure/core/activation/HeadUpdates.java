@@ -1,0 +1,172 @@
+package dev.tenure.core.activation;
+
+import dev.tenure.core.history.HistoryConfig;
+import dev.tenure.core.model.TaskLimiter;
+import dev.tenure.core.state.StateSnapshot;
+import dev.tenure.core.state.WriteRecord;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Decides what each of an object's head writes holds, and runs them one at a time.
+ *
+ * <p>Invariant: no checkpoint starts once the object has stopped, and nothing follows the release
+ * or the tombstone.
+ *
+ * <p>Thread: the event loop.
+ */
+final class HeadUpdates {
+  private static final Logger LOGGER = LoggerFactory.getLogger(HeadUpdates.class);
+
+  /** Why an object is released, which decides who waits for the release. */
+  enum ReleaseKind {
+    /** Nobody: the object is idle. */
+    BACKGROUND,
+    URGENT,
+    /** Connected clients, so the uploads are left to the next owner. */
+    HANDOVER
+  }
+
+  private final ClaimedObject<?> object;
+  private final Checkpointer checkpointer;
+  private final HostContext<?> host;
+  private final TaskLimiter queue = new TaskLimiter(1);
+
+  HeadUpdates(ClaimedObject<?> object, Checkpointer checkpointer, HostContext<?> host) {
+    this.object = object;
+    this.checkpointer = checkpointer;
+    this.host = host;
+  }
+
+  /**
+   * Queues a checkpoint. The result is false if the object stops first.
+   *
+   * @param firedMillis the time of a wake-up entry that is about to be deleted, or {@link
+   *     ResidentObject#NO_WAKE_UP}
+   */
+  void runCheckpoint(long firedMillis, Consumer<Boolean> callback) {
+    if (!object.isRunning()) {
+      callback.accept(false);
+      return;
+    }
+    queue.submit(
+        onEnded -> {
+          Consumer<Boolean> finish =
+              isWritten -> {
+                onEnded.run();
+                callback.accept(isWritten);
+              };
+          if (checkpointer.isSnapshotDue()) {
+            object.captureSnapshot(snapshot -> writeCheckpoint(snapshot, firedMillis, finish));
+          } else {
+            writeCheckpoint(Optional.empty(), firedMillis, finish);
+          }
+        });
+  }
+
+  /** Waits for a running checkpoint, and adds one if much is left, so that a release is one CAS. */
+  void prepareRelease(Runnable onPrepared) {
+    queue.submit(
+        onEnded -> {
+          onEnded.run();
+          if (checkpointer.needsUploads()) {
+            runCheckpoint(ResidentObject.NO_WAKE_UP, _ -> onPrepared.run());
+          } else {
+            onPrepared.run();
+          }
+        });
+  }
+
+  /**
+   * Writes the last head of a stopped object. A replaced head ends the claim too: either the
+   * release was applied first, or the log is closed and its floor can no longer rise.
+   *
+   * @param last the state after the last logged record, or null if it is not in memory
+   * @param edits further records, which only this CAS makes durable
+   */
+  void writeRelease(ReleaseKind kind, @Nullable StateSnapshot last, List<WriteRecord> edits) {
+    HistoryConfig config = host.config().history();
+    boolean isHandover = kind == ReleaseKind.HANDOVER;
+    queue.submit(
+        _ -> {
+          boolean storesSnapshot = !isHandover && edits.isEmpty() && checkpointer.isSnapshotDue();
+          var request =
+              new Checkpointer.Request(
+                  kind == ReleaseKind.BACKGROUND ? host.backgroundStore() : host.urgentStore(),
+                  storesSnapshot ? last : null,
+                  isHandover ? config.claimInlineBytes() : config.inlineBytes(),
+                  planWakeUp(ResidentObject.NO_WAKE_UP),
+                  true,
+                  edits);
+          checkpointer.writeCheckpoint(request, isWritten -> handleReleased(isWritten, last));
+        });
+  }
+
+  void writeTombstone() {
+    queue.submit(
+        _ ->
+            checkpointer.writeTombstone(
+                isWritten -> {
+                  host.recordEvent("object_deleted");
+                  ObjectEraser.eraseRemains(host, object.getKey(), _ -> {});
+                  object.end(isWritten);
+                }));
+  }
+
+  private void writeCheckpoint(
+      Optional<StateSnapshot> snapshot, long firedMillis, Consumer<Boolean> callback) {
+    if (!object.isRunning()) {
+      callback.accept(false);
+      return;
+    }
+    WakeUpPlan wakeUp = planWakeUp(firedMillis);
+    if (checkpointer.getBufferedBytes() == 0
+        && snapshot.isEmpty()
+        && !wakeUp.writesEntry()
+        && wakeUp.indexedMillis() == object.getClaim().indexedWakeUpMillis()) {
+      callback.accept(true);
+      return;
+    }
+    int inlineBytes = host.config().history().inlineBytes();
+    checkpointer.writeCheckpoint(
+        new Checkpointer.Request(
+            host.backgroundStore(), snapshot.orElse(null), inlineBytes, wakeUp, false, List.of()),
+        isWritten -> {
+          if (isWritten) {
+            host.recordEvent(snapshot.isPresent() ? "checkpoint_with_snapshot" : "checkpoint");
+            callback.accept(true);
+          } else {
+            handleFenced();
+          }
+        });
+  }
+
+  /**
+   * Another node has the head, so this incarnation's log is closed and the incarnation is about to
+   * end. Until then the object stays, and its records hold the floor.
+   */
+  private void handleFenced() {
+    LOGGER.warn("another node has claimed object {}: epoch={}", object.getKey(), object.getEpoch());
+    host.recordEvent("checkpoint_fenced");
+    object.abortResident();
+  }
+
+  private WakeUpPlan planWakeUp(long firedMillis) {
+    return WakeUpPlan.create(
+        object.getClaim().indexedWakeUpMillis(),
+        firedMillis,
+        object.getResident().getNextWakeUpMillis());
+  }
+
+  private void handleReleased(boolean isWritten, @Nullable StateSnapshot last) {
+    host.recordEvent(isWritten ? "object_released" : "release_replaced");
+    if (last != null && !checkpointer.getStoredHead().head().manifest().index().isEmpty()) {
+      host.images().writeImage(object.getKey(), last);
+    }
+    object.end(isWritten);
+  }
+}

@@ -1,0 +1,81 @@
+package dev.tenure.core.activation;
+
+import dev.tenure.api.Position;
+import dev.tenure.core.history.Head;
+import dev.tenure.core.history.History;
+import dev.tenure.core.history.HistoryPoint;
+import dev.tenure.core.history.HistoryReader;
+import dev.tenure.core.history.HistoryResult;
+import dev.tenure.core.history.HistoryResult.Failure;
+import dev.tenure.core.history.HistoryResult.Success;
+import dev.tenure.core.history.RestoredState;
+import dev.tenure.core.state.ObjectState;
+import dev.tenure.core.state.WriteRecord;
+import java.util.List;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+
+/**
+ * Reads the history of an object on its owner, including the records that are not checkpointed. A
+ * read that fails is repeated if the head has changed, because a checkpoint deletes the snapshot
+ * that it supersedes.
+ *
+ * <p>Thread: the event loop.
+ */
+record OwnerHistoryReader(Ownership<?> ownership, Checkpointer checkpointer) {
+  void findSurvivingPosition(Position position, Consumer<HistoryResult<Position>> callback) {
+    this.<Position>read(
+        (history, next) -> createReader().findSurvivingPosition(history, position, next),
+        result -> {
+          if (result instanceof Failure<Position> failure
+              && failure.cause() == HistoryResult.Cause.EXPIRED) {
+            callback.accept(new Success<>(getHead().claim().findSurvivingPosition(position)));
+          } else {
+            callback.accept(result);
+          }
+        });
+  }
+
+  void readRecords(
+      long afterSequence, long maxBytes, Consumer<HistoryResult<List<WriteRecord>>> callback) {
+    read(
+        (history, next) -> createReader().readRecords(history, afterSequence, maxBytes, next),
+        callback);
+  }
+
+  void readState(HistoryPoint point, Consumer<HistoryResult<RestoredState>> callback) {
+    this.<ObjectState>read(
+        (history, next) -> createReader().readState(history, point, next),
+        HistoryResult.chain(
+            callback,
+            state ->
+                callback.accept(new Success<>(new RestoredState(state.getPosition(), state)))));
+  }
+
+  void readLatestState(Consumer<HistoryResult<ObjectState>> callback) {
+    read((history, next) -> ownership.getLoader().loadState(history, null, next), callback);
+  }
+
+  private <T> void read(
+      BiConsumer<History, Consumer<HistoryResult<T>>> operation,
+      Consumer<HistoryResult<T>> callback) {
+    long revision = getHead().revision();
+    operation.accept(
+        checkpointer.getHistory(),
+        result -> {
+          if (result instanceof Failure<T> && revision != getHead().revision()) {
+            read(operation, callback);
+          } else {
+            callback.accept(result);
+          }
+        });
+  }
+
+  private Head getHead() {
+    return checkpointer.getStoredHead().head();
+  }
+
+  private HistoryReader createReader() {
+    return new HistoryReader(ownership.getHost().urgentStore());
+  }
+}
