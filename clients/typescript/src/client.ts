@@ -42,6 +42,7 @@ export class TenureClient extends Emitter<ClientEvents> {
     this.#connector = new Connector(options, {
       onOpen: (socket, token) => this.#sendHello(socket, token),
       onFrames: (frames, socket) => this.#handleFrames(frames, socket),
+      onRefusal: (error) => this.#terminate(error),
       onDisconnect: (error) => this.#handleDisconnect(error),
     });
   }
@@ -198,30 +199,27 @@ export class TenureClient extends Emitter<ClientEvents> {
           this.#connector.reconnect(new TenureError('protocol_error', 'unknown', message, 1));
         }
         return;
-      case 'change': {
+      case 'change':
         this.#mirrors.forEach((mirror) => mirror.applyChange(frame));
         return;
-      }
-      case 'state': {
+      case 'state':
+        if (frame.first) {
+          this.#markMirrorsUnsynced();
+        }
         this.#getMirrorState(frame.prefix).applyState(frame);
         return;
-      }
-      case 'synced': {
+      case 'synced':
         this.#getMirrorState(frame.prefix).markSynced(frame.position);
         return;
-      }
-      case 'ephemeral': {
+      case 'ephemeral':
         this.emit('ephemeral', frame);
         return;
-      }
-      case 'message': {
+      case 'message':
         this.emit('message', frame.payload);
         return;
-      }
-      case 'presence': {
+      case 'presence':
         this.#updatePresence(frame, frame.joined);
         return;
-      }
       case 'retry':
         this.#writes.rewind(frame.fromNumber);
         {
@@ -235,18 +233,15 @@ export class TenureClient extends Emitter<ClientEvents> {
           this.#pauseRequests(frame.error.retryAfterMillis);
         }
         return;
-      case 'welcome': {
+      case 'welcome':
         this.#handleWelcome(frame);
         return;
-      }
-      case 'diverged': {
+      case 'diverged':
         this.#handleDivergence(frame.survivingPosition);
         return;
-      }
-      case 'close': {
+      case 'close':
         this.#handleClose(frame.error);
         return;
-      }
       case 'pong':
         return;
     }
@@ -316,8 +311,12 @@ export class TenureClient extends Emitter<ClientEvents> {
 
   /** The next owner syncs every mirror and announces every participant again. */
   #forgetAttachment(): void {
-    this.#mirrors.forEach((mirror) => mirror.markDetached());
+    this.#markMirrorsUnsynced();
     this.#participants.forEach((participant) => this.#updatePresence(participant, false));
+  }
+
+  #markMirrorsUnsynced(): void {
+    this.#mirrors.forEach((mirror) => (mirror.isSynced = false));
   }
 
   #getMirrorState(prefix: string): MirrorState {

@@ -7,6 +7,8 @@ export interface ConnectorListener {
   /** A socket is open and needs its Hello. */
   onOpen(socket: FrameSocket, token: string): void;
   onFrames(frames: ServerFrame[], socket: FrameSocket): void;
+  /** The upgrade was refused, and would be refused again. No attempt is scheduled. */
+  onRefusal(error: TenureError): void;
   /** The socket is gone, and the next attempt is scheduled. */
   onDisconnect(error: TenureError): void;
 }
@@ -77,7 +79,8 @@ export class Connector {
           this.#listener.onOpen(socket, token);
         },
         onFrames: (frames) => this.#listener.onFrames(frames, socket),
-        onFailure: (error) => this.reconnect(error),
+        onFailure: (error) =>
+          error.retryAfterMillis > 0 ? this.reconnect(error) : this.#listener.onRefusal(error),
       });
       this.#socket = socket;
     });

@@ -16,7 +16,7 @@ export interface Mirror extends Emitter<MirrorEvents> {
   readonly prefix: string;
   /** Full keys, in no particular order. Callers must not modify the values. */
   readonly entries: ReadonlyMap<string, Uint8Array>;
-  /** The position through which `entries` is complete; undefined before the first state. */
+  /** The position through which `entries` is complete; undefined while a state is awaited. */
   readonly position: Position | undefined;
   readonly isSynced: boolean;
   /** Resolves when `isSynced` is true, and rejects if the client closes first. */
@@ -31,8 +31,7 @@ export class MirrorState extends Emitter<MirrorEvents> implements Mirror {
   entries = new Map<string, Uint8Array>();
   position: Position | undefined;
   isSynced = false;
-  /** Defined from the first piece of a state until its last. */
-  #incomingEntries: Map<string, Uint8Array> | undefined;
+  #incomingEntries = new Map<string, Uint8Array>();
   readonly #closeSignal: AbortSignal;
 
   constructor(
@@ -61,8 +60,8 @@ export class MirrorState extends Emitter<MirrorEvents> implements Mirror {
   }
 
   applyState(frame: FrameOfType<'state'>): void {
-    this.isSynced = false;
-    if (frame.first || this.#incomingEntries === undefined) {
+    if (frame.first) {
+      this.position = undefined;
       this.#incomingEntries = new Map();
     }
     for (const [key, value] of frame.entries) {
@@ -77,11 +76,7 @@ export class MirrorState extends Emitter<MirrorEvents> implements Mirror {
   applyChange({ position, operations }: FrameOfType<'change'>): void {
     // A connection's changes cover all of its prefixes, so another mirror's catch-up can repeat
     // writes that this one has, or skip writes that it lacks.
-    if (
-      this.position === undefined ||
-      position.sequence <= this.position.sequence ||
-      this.#incomingEntries !== undefined
-    ) {
+    if (this.position === undefined || position.sequence <= this.position.sequence) {
       return;
     }
     const keys: string[] = [];
@@ -97,15 +92,11 @@ export class MirrorState extends Emitter<MirrorEvents> implements Mirror {
   }
 
   markSynced(position: Position): void {
-    this.position = position;
+    if (this.position === undefined || position.sequence > this.position.sequence) {
+      this.position = position;
+    }
     this.isSynced = true;
     this.emit('synced', position);
-  }
-
-  /** The attachment has ended. The next one continues from `position`. */
-  markDetached(): void {
-    this.isSynced = false;
-    this.#incomingEntries = undefined;
   }
 
   /** Discards the content, after the history that it came from was lost. */
@@ -116,7 +107,7 @@ export class MirrorState extends Emitter<MirrorEvents> implements Mirror {
   #replaceEntries(entries: Map<string, Uint8Array>, position: Position | undefined): void {
     this.entries = entries;
     this.position = position;
-    this.#incomingEntries = undefined;
+    this.#incomingEntries = new Map();
     this.emit('reset', undefined);
   }
 

@@ -7,6 +7,8 @@ import { readServerFrames, type ServerFrame } from './server-frames.js';
 const SUBPROTOCOL = 'tenure.v1';
 /** Frames are combined into WebSocket messages of up to this size, plus one frame. */
 const BATCH_BYTES = 32 * 1024;
+/** How `ws` reports an upgrade that no retry can fix. A standard WebSocket hides the status. */
+const PERMANENT_REFUSAL = /^Unexpected server response: (400|401|403|404|413|414)$/;
 
 export interface SocketListener {
   onOpen(): void;
@@ -41,7 +43,9 @@ export class FrameSocket {
     this.#socket.onmessage = (event) => this.#receiveMessage(event.data);
     this.#socket.onerror = (event) => {
       const detail = 'message' in event ? String(event.message) : 'network error';
-      this.#fail('connection_lost', `connection to ${url.origin} failed: ${detail}`);
+      const isRefused = PERMANENT_REFUSAL.test(detail);
+      const message = `connection to ${url.origin} failed: ${detail}`;
+      this.#fail(isRefused ? 'upgrade_refused' : 'connection_lost', message, isRefused ? 0 : 1);
     };
     this.#socket.onclose = (event) =>
       this.#fail('connection_lost', `connection to ${url.origin} closed with code ${event.code}`);
@@ -108,8 +112,8 @@ export class FrameSocket {
     return this.#idleCheckCount++ < 2;
   }
 
-  #fail(code: string, message: string): void {
+  #fail(code: string, message: string, retryAfterMillis = 1): void {
     this.close();
-    this.#listener.onFailure(new TenureError(code, 'unknown', message, 1));
+    this.#listener.onFailure(new TenureError(code, 'unknown', message, retryAfterMillis));
   }
 }

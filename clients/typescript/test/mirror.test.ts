@@ -23,7 +23,8 @@ test('shows a state only with its last piece, and discards an interrupted one', 
   const mirror = createMirror('k/old');
   applyState(mirror, ['k/interrupted'], true, false);
   applyState(mirror, ['k/1'], true, false);
-  expect([...mirror.entries.keys()]).toEqual(['k/old']);
+  applyChange(mirror, 6, { type: 'delete', key: 'k/old' });
+  expect([...mirror.entries.keys(), mirror.position]).toEqual(['k/old', undefined]);
   applyState(mirror, ['k/2'], false, true);
   expect([...mirror.entries.keys()]).toEqual(['k/1', 'k/2']);
 });

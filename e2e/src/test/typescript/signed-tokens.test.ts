@@ -48,6 +48,11 @@ test.for([
   });
 });
 
+test('stops reconnecting when the upgrade itself is refused', async () => {
+  const client = connect('a', '', [`${cluster.urls[0] ?? ''}/wrong-prefix`]);
+  await expect(client.send(INCREMENT)).rejects.toMatchObject({ code: 'upgrade_refused' });
+});
+
 test('a viewer follows the board but cannot change it', async () => {
   const token = signToken('shared', 'viewer');
   const viewer = connect('shared', token);

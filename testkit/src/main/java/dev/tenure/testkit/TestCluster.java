@@ -26,9 +26,11 @@ final class TestCluster {
   private static final Duration TIMEOUT = Duration.ofMinutes(5);
   private static final Duration DELIVERY_TIME = Duration.ofMillis(100);
   private static final Duration REATTACHMENT_TIME = Duration.ofSeconds(2);
+  private static final Duration CLOCK_JUMP_DETECTION_TIME = Duration.ofMinutes(1);
 
   private final Fleet fleet;
   private Application application;
+  private long skippedMillis;
 
   TestCluster(Application initialApplication) {
     application = initialApplication;
@@ -54,7 +56,13 @@ final class TestCluster {
   }
 
   Instant getTime() {
-    return Instant.ofEpochMilli(fleet.getWorld().getWallMillis());
+    return Instant.ofEpochMilli(fleet.getWorld().getWallMillis() + skippedMillis);
+  }
+
+  void skipTime(Duration duration) {
+    skippedMillis += duration.toMillis();
+    fleet.getNodes().forEach(node -> node.getLoop().setWallOffsetMillis(skippedMillis));
+    fleet.runFor(CLOCK_JUMP_DETECTION_TIME);
   }
 
   /** Starts {@code operation}, and runs the simulation until it reports its result. */
@@ -128,6 +136,7 @@ final class TestCluster {
 
   private void startNode(SimulatedNode node) {
     node.start();
+    node.getLoop().setWallOffsetMillis(skippedMillis);
     fleet.runUntilSettled(TIMEOUT);
     fleet.runFor(REATTACHMENT_TIME);
   }

@@ -44,10 +44,15 @@ public final class TestHost {
 
   /** Lets {@code duration} pass: alarms fire, retries run, and idle objects leave memory. */
   public void advanceTime(Duration duration) {
-    if (duration.isNegative()) {
-      throw new IllegalArgumentException("duration must not be negative, got " + duration);
-    }
-    cluster.getFleet().runFor(duration);
+    cluster.getFleet().runFor(requireNotNegative(duration));
+  }
+
+  /**
+   * Sets the clock forward at once, then lets a minute pass so that the overdue alarms fire. It
+   * suits days and months, for which {@link #advanceTime} is slow.
+   */
+  public void skipTime(Duration duration) {
+    cluster.skipTime(requireNotNegative(duration));
   }
 
   /** Replaces the code by a rolling restart, with the same settings and secrets. */
@@ -55,6 +60,13 @@ public final class TestHost {
   public final void deploy(Class<? extends DurableObject>... objectClasses) {
     var environment = cluster.getApplication().getEnvironment();
     cluster.deploy(Application.fromClasses("deployed", environment, objectClasses));
+  }
+
+  private static Duration requireNotNegative(Duration duration) {
+    if (duration.isNegative()) {
+      throw new IllegalArgumentException("duration must not be negative, got " + duration);
+    }
+    return duration;
   }
 
   /** The settings and secrets of a {@link TestHost}. */

@@ -85,6 +85,17 @@ class TestHostTest {
   }
 
   @Test
+  void keepsSkippedTimeAcrossAFailover() {
+    host.skipTime(Duration.ofDays(365));
+    recorder.forceFailover();
+    recorder.sendRequest("POST", "/");
+    host.advanceTime(Duration.ofMinutes(2));
+    assertThat(readEvents()).isEmpty();
+    host.skipTime(Duration.ofHours(1));
+    assertThat(readEvents()).isEqualTo("alarm ");
+  }
+
+  @Test
   void resumesAConnectionInANewEpoch() {
     try (TestConnection connection = recorder.connect()) {
       long epoch = connection.send("1").position().epoch();

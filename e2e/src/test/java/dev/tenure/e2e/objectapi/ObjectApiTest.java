@@ -14,7 +14,10 @@ import dev.tenure.harness.cluster.LocalNode;
 import dev.tenure.harness.cluster.Polling;
 import dev.tenure.wire.ServerFrame;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.net.URI;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -155,13 +158,48 @@ class ObjectApiTest {
     cluster.runCommand("failing", "send victim committed");
     cluster.waitUntilKeyEquals("victim", "inbox", "committed;");
     assertThat(cluster.readKey("failing", "victim")).isEmpty();
+  }
 
-    var blocked = CompletableFuture.supplyAsync(() -> cluster.postCommand("blocked", "block"));
-    for (int index = 0; !blocked.isDone(); index++) {
+  @ParameterizedTest
+  @ValueSource(strings = {"block", "spin"})
+  void servesOtherObjectsWhileAHandlerDoesNotReturn(String verb) {
+    var stuck = CompletableFuture.supplyAsync(() -> cluster.postCommand(verb, verb));
+    for (int index = 0; !stuck.isDone(); index++) {
       cluster.runCommand("neighbor-" + index % 12, "put key value");
     }
-    assertThat(blocked.join().body()).contains("handler_timeout", "probe/blocked");
-    cluster.runCommand("blocked", "put key value");
+    assertThat(stuck.join().body()).contains("handler_timeout", "probe/" + verb);
+    cluster.runCommand(verb, "put key value");
+    // Only the end of its process stops the abandoned thread.
+    cluster.crashOwner(verb);
+  }
+
+  @Test
+  void wakesAReleasedObjectForItsAlarm() {
+    cluster.runCommand("sleeper", "set-alarm alarm-witness 6000");
+    Polling.waitUntil(
+        "the idle object is released",
+        TIMEOUT,
+        () -> cluster.nodes.getNodes().stream().anyMatch(node -> node.readLog().contains("deactivated probe/sleeper")));
+    cluster.waitUntilKeyEquals("alarm-witness", "inbox", "alarm;");
+  }
+
+  @Test
+  void quarantinesAnObjectThatKeepsHaltingItsHosts() {
+    cluster.runCommand("bystander", "put color red");
+    Polling.waitUntil(
+        "the object is quarantined",
+        TIMEOUT.multipliedBy(2),
+        () -> {
+          cluster.nodes.startStoppedNodes();
+          try {
+            return cluster.postCommand("halting", "halt").body().contains("quarantined");
+          } catch (UncheckedIOException _) {
+            // The request entered through the owner, which halted.
+            return false;
+          }
+        });
+    cluster.nodes.startStoppedNodes();
+    assertThat(cluster.readKey("bystander", "color")).isEqualTo("red");
   }
 
   @Test

@@ -37,7 +37,7 @@ class ChatRoomTest {
     host.advanceTime(Duration.ofMinutes(10));
     author.send("new");
 
-    host.advanceTime(ChatRoom.POST_LIFETIME.minusMinutes(5));
+    host.skipTime(ChatRoom.POST_LIFETIME.minusMinutes(5));
     assertThat(author.readMirror("post/").values())
         .map(Codec.STRING::decode)
         .singleElement()

@@ -100,6 +100,11 @@ public abstract class Probe implements DurableObject {
   }
 
   @Override
+  public void onDeactivate() {
+    System.out.println("deactivated " + context.getId());
+  }
+
+  @Override
   public void onAlarm(Alarm alarm) {
     if (alarm.attempt() == 1) {
       throw new IllegalStateException("the first attempt fails on purpose");
@@ -151,6 +156,12 @@ public abstract class Probe implements DurableObject {
           LockSupport.park();
         }
       }
+      case "spin" -> {
+        while (true) {
+          Thread.onSpinWait();
+        }
+      }
+      case "halt" -> Runtime.getRuntime().halt(1);
       default -> {
         return runReadCommand(verb, key, profileCodec);
       }
