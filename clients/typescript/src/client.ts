@@ -204,7 +204,7 @@ export class TenureClient extends Emitter<ClientEvents> {
         return;
       case 'state':
         if (frame.first) {
-          this.#markMirrorsUnsynced();
+          this.#mirrors.forEach((mirror) => (mirror.receivesEveryChange = false));
         }
         this.#getMirrorState(frame.prefix).applyState(frame);
         return;
@@ -222,10 +222,8 @@ export class TenureClient extends Emitter<ClientEvents> {
         return;
       case 'retry':
         this.#writes.rewind(frame.fromNumber);
-        {
-          this.#pauseRequests(frame.retryAfterMillis);
-          return;
-        }
+        this.#pauseRequests(frame.retryAfterMillis);
+        return;
       case 'answer':
       case 'queryError':
         this.#queries.applyAnswer(frame);
@@ -311,12 +309,8 @@ export class TenureClient extends Emitter<ClientEvents> {
 
   /** The next owner syncs every mirror and announces every participant again. */
   #forgetAttachment(): void {
-    this.#markMirrorsUnsynced();
+    this.#mirrors.forEach((mirror) => mirror.markUnsynced());
     this.#participants.forEach((participant) => this.#updatePresence(participant, false));
-  }
-
-  #markMirrorsUnsynced(): void {
-    this.#mirrors.forEach((mirror) => (mirror.isSynced = false));
   }
 
   #getMirrorState(prefix: string): MirrorState {

@@ -31,6 +31,8 @@ export class MirrorState extends Emitter<MirrorEvents> implements Mirror {
   entries = new Map<string, Uint8Array>();
   position: Position | undefined;
   isSynced = false;
+  /** Whether a Change for other keys proves that this mirror is complete through its position. */
+  receivesEveryChange = false;
   #incomingEntries = new Map<string, Uint8Array>();
   readonly #closeSignal: AbortSignal;
 
@@ -61,6 +63,7 @@ export class MirrorState extends Emitter<MirrorEvents> implements Mirror {
 
   applyState(frame: FrameOfType<'state'>): void {
     if (frame.first) {
+      this.markUnsynced();
       this.position = undefined;
       this.#incomingEntries = new Map();
     }
@@ -83,7 +86,7 @@ export class MirrorState extends Emitter<MirrorEvents> implements Mirror {
     for (const operation of operations) {
       this.#applyOperation(operation, keys);
     }
-    if (keys.length > 0 || this.isSynced) {
+    if (keys.length > 0 || this.receivesEveryChange) {
       this.position = position;
     }
     if (keys.length > 0) {
@@ -95,8 +98,12 @@ export class MirrorState extends Emitter<MirrorEvents> implements Mirror {
     if (this.position === undefined || position.sequence > this.position.sequence) {
       this.position = position;
     }
-    this.isSynced = true;
+    this.isSynced = this.receivesEveryChange = true;
     this.emit('synced', position);
+  }
+
+  markUnsynced(): void {
+    this.isSynced = this.receivesEveryChange = false;
   }
 
   /** Discards the content, after the history that it came from was lost. */

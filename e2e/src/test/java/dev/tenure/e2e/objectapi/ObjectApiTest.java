@@ -16,8 +16,6 @@ import dev.tenure.wire.ServerFrame;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.URI;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -33,6 +31,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestMethodOrder;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Uses each feature of the object API through real clients, across a crash of the owner. */
 @Timeout(180)
@@ -179,7 +179,9 @@ class ObjectApiTest {
     Polling.waitUntil(
         "the idle object is released",
         TIMEOUT,
-        () -> cluster.nodes.getNodes().stream().anyMatch(node -> node.readLog().contains("deactivated probe/sleeper")));
+        () ->
+            cluster.nodes.getNodes().stream()
+                .anyMatch(node -> node.readLog().contains("deactivated probe/sleeper")));
     cluster.waitUntilKeyEquals("alarm-witness", "inbox", "alarm;");
   }
 

@@ -36,7 +36,8 @@ final class ProbeCluster implements AutoCloseable {
             new ClusterOptions(directory)
                 .setApplicationJar(applicationJar)
                 .addNodeArguments("--setting", "greeting=hello", "--idle-timeout", "1s")
-                .addNodeArguments("--handler-timeout", "3s", "--secret-file", "API_KEY=" + secretFile));
+                .addNodeArguments(
+                    "--handler-timeout", "3s", "--secret-file", "API_KEY=" + secretFile));
   }
 
   /** Packages {@code version} as the jar that nodes load when they next start. */
