@@ -39,7 +39,8 @@ final class FramedSession extends GatewaySession {
   /** The age that the client reported for its resends, until the first answer to a Send. */
   private long initialResendAgeMillis;
 
-  private long unconfirmedSinceNanos;
+  /** When the session last had an answer, or had nothing to wait for. */
+  private long waitingSinceNanos;
 
   /** After a Retry, later Sends that were already on their way are dropped until this one. */
   private long retryFromNumber = NO_RETRY;
@@ -81,16 +82,12 @@ final class FramedSession extends GatewaySession {
       return;
     }
     retryFromNumber = NO_RETRY;
-    if (context.inputBudget.isExhausted()) {
-      context.events.recordEvent("gateway_overloaded");
+    if (!tryAdmit(send.payload())) {
       releaseRefused(send.number());
       HostError error = InputBudget.EXHAUSTED;
       sendGatewayFrame(
           new ServerFrame.Retry(send.number(), error.retryAfterMillis(), error.code()));
       return;
-    }
-    if (sends.isEmpty()) {
-      unconfirmedSinceNanos = context.scheduler.getMonotonicNanos();
     }
     confirmedThrough = Math.max(confirmedThrough, send.confirmedThrough());
     sends.addLast(send);
@@ -99,14 +96,36 @@ final class FramedSession extends GatewaySession {
   }
 
   private void handleQuery(Query query) {
-    if (context.inputBudget.isExhausted()) {
-      context.events.recordEvent("gateway_overloaded");
+    if (!tryAdmit(query.payload())) {
       sendGatewayFrame(new ServerFrame.QueryError(query.id(), InputBudget.EXHAUSTED));
       return;
     }
     queries.addLast(query);
     addHeldBytes(InputBudget.getCost(query.payload()));
     forwardIfAttached(query);
+  }
+
+  private boolean tryAdmit(byte[] payload) {
+    if (sends.isEmpty() && queries.isEmpty()) {
+      waitingSinceNanos = context.scheduler.getMonotonicNanos();
+    }
+    InputBudget budget = context.inputBudget;
+    if (budget.hasRoomFor(payload)
+        && !(budget.isScarce() && getWaitNanos() > InputBudget.STALL_NANOS)) {
+      return true;
+    }
+    context.events.recordEvent("gateway_overloaded");
+    return false;
+  }
+
+  private long getWaitNanos() {
+    return context.scheduler.getMonotonicNanos() - waitingSinceNanos;
+  }
+
+  private void markAnswered() {
+    if (!sends.isEmpty() || !queries.isEmpty()) {
+      waitingSinceNanos = context.scheduler.getMonotonicNanos();
+    }
   }
 
   private void forwardIfAttached(ClientFrame frame) {
@@ -141,6 +160,7 @@ final class FramedSession extends GatewaySession {
     while (!sends.isEmpty() && sends.getFirst().number() <= number) {
       addHeldBytes(-InputBudget.getCost(sends.removeFirst().payload()));
     }
+    markAnswered();
   }
 
   private void releaseRefused(long fromNumber) {
@@ -156,6 +176,7 @@ final class FramedSession extends GatewaySession {
       if (query.id() == id) {
         iterator.remove();
         addHeldBytes(-InputBudget.getCost(query.payload()));
+        markAnswered();
         return;
       }
     }
@@ -165,8 +186,7 @@ final class FramedSession extends GatewaySession {
   Hello createHello() {
     long resendAgeMillis = initialResendAgeMillis;
     if (!sends.isEmpty()) {
-      resendAgeMillis +=
-          (context.scheduler.getMonotonicNanos() - unconfirmedSinceNanos) / 1_000_000;
+      resendAgeMillis += getWaitNanos() / 1_000_000;
     }
     return new Hello(
         clientId, "", lastPosition, confirmedThrough, resendAgeMillis, mirrors.suspendMirrors());

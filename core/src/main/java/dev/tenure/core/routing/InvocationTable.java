@@ -4,6 +4,7 @@ import dev.tenure.api.ObjectId;
 import dev.tenure.core.endpoint.Invocation;
 import dev.tenure.core.endpoint.Outcome;
 import java.util.LinkedHashSet;
+import java.util.Set;
 
 /**
  * Admits invocations and enforces their deadlines. All have the same timeout, so arrival order is
@@ -14,14 +15,20 @@ import java.util.LinkedHashSet;
 final class InvocationTable {
   private final RoutingContext context;
   private final LinkedHashSet<RoutedInvocation> pending = new LinkedHashSet<>();
+  private final Set<ObjectId> stalledObjects = new LinkedHashSet<>();
+  private final long timeoutNanos;
+  private long lastScanNanos;
   private boolean isTimerScheduled;
 
   InvocationTable(RoutingContext context) {
     this.context = context;
+    timeoutNanos = context.config.requestTimeout().toNanos();
+    lastScanNanos = context.scheduler.getMonotonicNanos();
   }
 
   void submit(ObjectId objectId, Invocation invocation, Router.OutcomeCallback callback) {
-    if (context.inputBudget.isExhausted()) {
+    InputBudget budget = context.inputBudget;
+    if (!budget.hasRoomFor(invocation.body()) || (budget.isScarce() && isStalled(objectId))) {
       context.events.recordEvent("gateway_overloaded");
       callback.handleOutcome(new Outcome.Failed(InputBudget.EXHAUSTED, null), "");
       return;
@@ -31,6 +38,26 @@ final class InvocationTable {
     context.inputBudget.add(InputBudget.getCost(invocation.body()));
     scheduleTimer();
     routed.findOwner();
+  }
+
+  /** Whether an invocation of the object is overdue, as of a recent scan. */
+  private boolean isStalled(ObjectId objectId) {
+    long nowNanos = context.scheduler.getMonotonicNanos();
+    if (nowNanos - lastScanNanos >= InputBudget.STALL_NANOS) {
+      lastScanNanos = nowNanos;
+      stalledObjects.clear();
+      for (RoutedInvocation routed : pending) {
+        if (nowNanos - routed.startNanos < InputBudget.STALL_NANOS) {
+          break;
+        }
+        stalledObjects.add(routed.objectId);
+      }
+    }
+    return stalledObjects.contains(objectId);
+  }
+
+  private long getRemainingNanos(RoutedInvocation routed) {
+    return routed.startNanos + timeoutNanos - context.scheduler.getMonotonicNanos();
   }
 
   void remove(RoutedInvocation routed) {
@@ -46,14 +73,13 @@ final class InvocationTable {
   private void scheduleTimer() {
     if (!isTimerScheduled && !pending.isEmpty()) {
       isTimerScheduled = true;
-      long delayNanos = pending.getFirst().deadlineNanos - context.scheduler.getMonotonicNanos();
+      long delayNanos = getRemainingNanos(pending.getFirst());
       context.scheduler.schedule(Math.max(0, delayNanos), this::expireInvocations);
     }
   }
 
   private void expireInvocations() {
-    long nowNanos = context.scheduler.getMonotonicNanos();
-    while (!pending.isEmpty() && pending.getFirst().deadlineNanos - nowNanos <= 0) {
+    while (!pending.isEmpty() && getRemainingNanos(pending.getFirst()) <= 0) {
       pending.getFirst().handleDeadline();
     }
     isTimerScheduled = false;

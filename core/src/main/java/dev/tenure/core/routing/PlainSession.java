@@ -66,6 +66,6 @@ final class PlainSession extends GatewaySession {
   @Override
   boolean isInputWindowFull() {
     return unacknowledged.size()
-        >= (context.inputBudget.isExhausted() ? 1 : MAX_UNACKNOWLEDGED_MESSAGES);
+        >= (context.inputBudget.isScarce() ? 1 : MAX_UNACKNOWLEDGED_MESSAGES);
   }
 }

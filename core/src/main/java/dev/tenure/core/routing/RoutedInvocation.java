@@ -20,7 +20,7 @@ import dev.tenure.wire.HostError;
  */
 final class RoutedInvocation extends RoutedWork {
   final Invocation invocation;
-  final long deadlineNanos;
+  final long startNanos;
   private final InvocationTable table;
   private final Router.OutcomeCallback callback;
   private String ownerName = "";
@@ -38,8 +38,7 @@ final class RoutedInvocation extends RoutedWork {
     this.table = table;
     this.invocation = invocation;
     this.callback = callback;
-    deadlineNanos =
-        context.scheduler.getMonotonicNanos() + context.config.requestTimeout().toNanos();
+    startNanos = context.scheduler.getMonotonicNanos();
   }
 
   @Override

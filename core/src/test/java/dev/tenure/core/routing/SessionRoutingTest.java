@@ -214,6 +214,27 @@ final class SessionRoutingTest {
   }
 
   @Test
+  void keepsRoomForOtherClientsWhileOneIsStalled() {
+    FakeFleet small = createSmallFleet(1, 100L * InputBudget.getCost(new byte[100]));
+    small.object.isAnswering = false;
+    FakeClient stalled = FakeClient.openFramed(small.nodes.getFirst());
+    for (long number = 1; number <= 200; number++) {
+      stalled.sendWrites(number, number);
+      small.runFor(Duration.ofMillis(10));
+    }
+    assertThat(stalled.getFrames(ServerFrame.Retry.class))
+        .extracting(ServerFrame.Retry::fromNumber)
+        .containsExactly(51L);
+
+    small.object.isAnswering = true;
+    FakeClient other = FakeClient.openFramed(small.nodes.getFirst());
+    other.sendWrites(1, 10);
+    small.runUntil(() -> other.getConfirmedNumbers().size() == 10);
+
+    assertThat(other.getFrames(ServerFrame.Retry.class)).isEmpty();
+  }
+
+  @Test
   void releasesSessionsOfAGatewayThatIsGone() {
     openAttachedClient();
     fleet.isBlocked = (sender, receiver) -> sender.equals(gateway) || receiver.equals(gateway);

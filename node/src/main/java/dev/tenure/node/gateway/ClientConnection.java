@@ -114,6 +114,10 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
     }
   }
 
+  boolean isPaused(PauseReason reason) {
+    return pauseReasons.contains(reason);
+  }
+
   /** Reads again whatever paused it, so that a closing connection sees the client's side close. */
   void resumeReading() {
     pauseReasons.clear();

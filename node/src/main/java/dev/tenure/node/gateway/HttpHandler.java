@@ -14,10 +14,12 @@ import io.netty.handler.codec.http.DefaultFullHttpResponse;
 import io.netty.handler.codec.http.DefaultHttpContent;
 import io.netty.handler.codec.http.DefaultHttpResponse;
 import io.netty.handler.codec.http.DefaultLastHttpContent;
+import io.netty.handler.codec.http.EmptyHttpHeaders;
 import io.netty.handler.codec.http.HttpContent;
 import io.netty.handler.codec.http.HttpDecoderConfig;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpHeaderValues;
+import io.netty.handler.codec.http.HttpHeaders;
 import io.netty.handler.codec.http.HttpObject;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpResponseStatus;
@@ -175,29 +177,44 @@ final class HttpHandler extends ChannelInboundHandlerAdapter implements ClientCo
   }
 
   void sendReply(HttpReply reply) {
-    var head = new DefaultHttpResponse(HttpVersion.HTTP_1_1, reply.status(), reply.headers());
-    HttpUtil.setContentLength(head, reply.body().length);
+    HttpHeaders headers =
+        reply.headers().setInt(HttpHeaderNames.CONTENT_LENGTH, reply.body().length);
     if (!isKeepAlive) {
-      head.headers().set(HttpHeaderNames.CONNECTION, HttpHeaderValues.CLOSE);
+      headers.set(HttpHeaderNames.CONNECTION, HttpHeaderValues.CLOSE);
     } else if (request != null && !request.protocolVersion().isKeepAliveDefault()) {
-      head.headers().set(HttpHeaderNames.CONNECTION, HttpHeaderValues.KEEP_ALIVE);
+      headers.set(HttpHeaderNames.CONNECTION, HttpHeaderValues.KEEP_ALIVE);
     }
     // The extra byte stands for the head, so that an empty response is timed as well.
     connection.addUnwrittenBytes(reply.body().length + 1);
-    var _ = connection.channel.write(head, connection.channel.voidPromise());
-    writeBody(reply.body(), 0);
+    writePiece(reply, 0);
   }
 
   /** Writes one piece at a time, so that a large body is not copied whole into socket buffers. */
-  private void writeBody(byte[] bytes, int offset) {
+  private void writePiece(HttpReply reply, int offset) {
+    byte[] bytes = reply.body();
     int length = Math.min(MAX_PIECE_BYTES, bytes.length - offset);
     boolean isLast = offset + length == bytes.length;
     ByteBuf piece = Unpooled.wrappedBuffer(bytes, offset, length);
+    HttpContent content;
+    if (offset == 0 && isLast) {
+      content =
+          new DefaultFullHttpResponse(
+              HttpVersion.HTTP_1_1,
+              reply.status(),
+              piece,
+              reply.headers(),
+              EmptyHttpHeaders.INSTANCE);
+    } else {
+      content = isLast ? new DefaultLastHttpContent(piece) : new DefaultHttpContent(piece);
+      if (offset == 0) {
+        var head = new DefaultHttpResponse(HttpVersion.HTTP_1_1, reply.status(), reply.headers());
+        var _ = connection.channel.write(head);
+      }
+    }
     var _ =
         connection
             .channel
-            .writeAndFlush(
-                isLast ? new DefaultLastHttpContent(piece) : new DefaultHttpContent(piece))
+            .writeAndFlush(content)
             .addListener(
                 write -> {
                   connection.markWritten(isLast ? length + 1 : length);
@@ -206,7 +223,10 @@ final class HttpHandler extends ChannelInboundHandlerAdapter implements ClientCo
                   } else if (isLast) {
                     finishResponse();
                   } else {
-                    connection.channel.eventLoop().execute(() -> writeBody(bytes, offset + length));
+                    connection
+                        .channel
+                        .eventLoop()
+                        .execute(() -> writePiece(reply, offset + length));
                   }
                 });
   }

@@ -189,6 +189,9 @@ final class WebSocketHandler extends SimpleChannelInboundHandler<WebSocketFrame>
       if (helloWaitMillis > connection.context.config.requestReadTimeout().toMillis()) {
         fail(connection.createTimeoutError("a Hello"));
       }
+    } else if (isFramed && connection.isPaused(ClientConnection.PauseReason.SESSION_WINDOW_FULL)) {
+      // The client's own Pings are not being read, and it would take the node for dead.
+      bridge.forwardFrame(new ClientFrame.Ping(0));
     } else if (idleMillis > PING_AFTER_MILLIS && !hasPinged) {
       writer.sendPing();
     }
