@@ -226,7 +226,8 @@ final class OutboundLink {
         return true;
       }
     }
-    return monitor.getSilentTicks() >= LinkTable.SILENCE_TIMEOUT_TICKS;
+    return monitor.getSilentTicks() >= LinkTable.SILENCE_TIMEOUT_TICKS
+        || monitor.isLostToIsolation();
   }
 
   /** Hands back all work except invocations that cannot be repeated, which may yet be answered. */

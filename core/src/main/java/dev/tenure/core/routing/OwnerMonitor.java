@@ -64,6 +64,11 @@ final class OwnerMonitor {
         && Integer.bitCount(silentTicks / UNREACHABLE_TICKS) == 1;
   }
 
+  /** Whether the owner is silent and this node reaches no peer, so that waiting is pointless. */
+  boolean isLostToIsolation() {
+    return isSuspected() && context.cluster.isIsolated();
+  }
+
   int getSilentTicks() {
     return silentTicks;
   }

@@ -56,6 +56,12 @@ abstract sealed class RoutedWork implements EndpointDirectory.Callback
       runLocally(resident);
       return;
     }
+    if (context.cluster.isIsolated()) {
+      // This node still answers pings, so a client that waited here would never try another.
+      context.events.recordEvent("gateway_isolated");
+      fail(HostError.of(ErrorCode.UNAVAILABLE, "this node reaches no peer; use another"));
+      return;
+    }
     Member cachedOwner = context.owners.findOwner(objectId);
     if (cachedOwner == null) {
       hopCount = 0;

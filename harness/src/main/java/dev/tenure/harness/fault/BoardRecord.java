@@ -18,6 +18,7 @@ final class BoardRecord {
   private final ObjectId id;
   private final List<Event> events = new ArrayList<>();
   private final AtomicLong writeCount = new AtomicLong();
+  private long highestEpoch;
   private volatile String ownerName = "";
 
   BoardRecord(String name) {
@@ -35,6 +36,13 @@ final class BoardRecord {
 
   void setOwnerName(String name) {
     ownerName = name;
+  }
+
+  /** Returns whether {@code epoch} follows an earlier one. */
+  synchronized boolean observeEpoch(long epoch) {
+    boolean isChange = highestEpoch != 0 && epoch > highestEpoch;
+    highestEpoch = Math.max(highestEpoch, epoch);
+    return isChange;
   }
 
   synchronized void add(Event event) {

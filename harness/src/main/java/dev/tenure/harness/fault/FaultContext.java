@@ -184,7 +184,7 @@ final class FaultContext implements AutoCloseable {
     steps.run();
     waitForProgress();
     long count = counters.epochChanges().sum() - countBefore;
-    expect(count == 0, count + " sockets saw a new epoch");
+    expect(count == 0, count + " epochs changed");
   }
 
   /** Runs {@code steps}, and expects that no socket closes meanwhile. */

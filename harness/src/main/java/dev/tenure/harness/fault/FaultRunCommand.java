@@ -2,6 +2,7 @@ package dev.tenure.harness.fault;
 
 import dev.tenure.harness.check.Violation;
 import dev.tenure.harness.cluster.ExternalStore;
+import dev.tenure.harness.cluster.ClusterOptions;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -76,6 +77,9 @@ public final class FaultRunCommand implements Callable<Integer> {
       description = "minio or seaweedfs: start that server, from PATH, behind the fault injection.")
   private ExternalStore.@Nullable Kind storeKind;
 
+  @Option(names = "--node-java-options", description = "Default: ${DEFAULT-VALUE}.")
+  private String nodeJavaOptions = ClusterOptions.SMALL_JAVA_OPTIONS;
+
   @Option(names = "--verbose", description = "Print each step.")
   private boolean verbose;
 
@@ -92,7 +96,7 @@ public final class FaultRunCommand implements Callable<Integer> {
     List<Scenario> scenarios = names.stream().flatMap(this::resolveName).distinct().toList();
     Path directory =
         Files.createTempDirectory(Files.createDirectories(parentDirectory), "tenure-faults-");
-    var runner = new ScenarioRunner(directory, seed, callsPerSecond, storeKind, verbose);
+    var runner = new ScenarioRunner(directory, seed, callsPerSecond, storeKind, nodeJavaOptions, verbose);
     System.out.printf("%d scenarios, --seed %d%n", scenarios.size(), seed);
     var outcomes = new ArrayList<CompletableFuture<Boolean>>();
     try (ExecutorService executor = Executors.newFixedThreadPool(parallelism)) {

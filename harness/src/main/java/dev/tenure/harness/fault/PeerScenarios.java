@@ -99,7 +99,7 @@ final class PeerScenarios {
 
   private static void replaceFollowersWhileIdle(FaultContext context) {
     LocalNode owner = context.pickOwner();
-    context.getWorkload().setSuspended(true);
+    context.getWorkload().suspend();
     for (LocalNode follower : context.getRunningNodes()) {
       if (!follower.equals(owner)) {
         context.killAndWipe(follower);
@@ -108,7 +108,7 @@ final class PeerScenarios {
         context.cluster.waitUntilHealthy();
       }
     }
-    context.getWorkload().setSuspended(false);
+    context.getWorkload().resume();
     context.waitForProgress();
     loseOwnerInOutage(context, owner);
   }

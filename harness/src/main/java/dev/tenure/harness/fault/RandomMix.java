@@ -133,9 +133,9 @@ final class RandomMix {
 
   private void releaseIdleBoards() {
     context.log("suspend the load");
-    context.getWorkload().setSuspended(true);
+    context.getWorkload().suspend();
     context.runLoad(context.random.nextDouble(2, 4));
-    context.getWorkload().setSuspended(false);
+    context.getWorkload().resume();
     context.kill(context.pickOwner());
   }
 

@@ -20,6 +20,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
@@ -47,8 +48,10 @@ final class RecordedWorkload implements AutoCloseable {
   private final WorkloadCounters counters;
   private final List<BoardRecord> boards = new ArrayList<>();
   private final List<SocketClient> sockets = new ArrayList<>();
+  private final List<SocketClient> closingSockets = new CopyOnWriteArrayList<>();
   private final List<Thread> httpThreads = new ArrayList<>();
   private final int callsPerSecond;
+  private int socketCount;
   private double dueCallCount;
   private volatile boolean suspended;
   private volatile boolean stopping;
@@ -76,9 +79,22 @@ final class RecordedWorkload implements AutoCloseable {
     return boards;
   }
 
-  /** Stops or restarts new calls. The sockets stay open. */
-  void setSuspended(boolean newSuspended) {
-    suspended = newSuspended;
+  /** Stops new calls, and closes each socket once it has its answers, so the boards become idle. */
+  void suspend() {
+    suspended = true;
+    eventLoop
+        .submit(
+            () -> {
+              closingSockets.addAll(sockets);
+              sockets.clear();
+            })
+        .syncUninterruptibly();
+  }
+
+  /** Continues with new socket clients. */
+  void resume() {
+    eventLoop.submit(this::connectSockets).syncUninterruptibly();
+    suspended = false;
   }
 
   /** Waits until every socket has a write confirmed that was sent after this call. */
@@ -101,9 +117,9 @@ final class RecordedWorkload implements AutoCloseable {
     waitForProgress();
     stopping = true;
     Polling.waitUntil(
-        "the HTTP clients have their answers",
+        "all clients have their answers",
         PROGRESS_TIMEOUT,
-        () -> httpThreads.stream().noneMatch(Thread::isAlive));
+        () -> closingSockets.isEmpty() && httpThreads.stream().noneMatch(Thread::isAlive));
   }
 
   /** Returns each board's entries, as a new subscriber gets them. */
@@ -136,6 +152,7 @@ final class RecordedWorkload implements AutoCloseable {
     stopping = true;
     aborted = true;
     eventLoop.execute(() -> sockets.forEach(SocketClient::close));
+    eventLoop.execute(() -> closingSockets.forEach(SocketClient::close));
     group.shutdownGracefully(0, 5, TimeUnit.SECONDS).syncUninterruptibly();
   }
 
@@ -144,12 +161,14 @@ final class RecordedWorkload implements AutoCloseable {
         new TransportOptions(nodeUrls, () -> "", TransportOptions.DEFAULT_SILENCE_TIMEOUT, null);
     for (BoardRecord board : boards) {
       for (int index = 0; index < SOCKETS_PER_BOARD; index++) {
-        sockets.add(new SocketClient("socket-" + index, board, counters, eventLoop, options));
+        sockets.add(
+            new SocketClient("socket-" + socketCount++, board, counters, eventLoop, options));
       }
     }
   }
 
   private void makeDueCalls() {
+    closingSockets.removeIf(SocketClient::closeIfIdle);
     if (suspended || stopping) {
       return;
     }

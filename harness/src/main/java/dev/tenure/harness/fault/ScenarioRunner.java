@@ -21,6 +21,7 @@ record ScenarioRunner(
     long seed,
     int callsPerSecond,
     ExternalStore.@Nullable Kind storeKind,
+    String nodeJavaOptions,
     boolean verbose) {
 
   /** {@code directory} holds the logs and the record, and exists only if there are violations. */
@@ -37,6 +38,7 @@ record ScenarioRunner(
     ClusterOptions options =
         new ClusterOptions(directory)
             .setNodeCount(scenario.nodeCount())
+            .setNodeJavaOptions(nodeJavaOptions)
             .setSeparateGroupIds(PrivateNamespaces.isAvailable())
             .addNodeArguments("--lease-duration", FaultContext.LEASE_SECONDS + "s")
             .addNodeArguments(scenario.nodeArguments().toArray(String[]::new));

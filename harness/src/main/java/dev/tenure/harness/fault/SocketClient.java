@@ -33,7 +33,6 @@ final class SocketClient implements SessionListener {
   private final WorkloadCounters counters;
   private final SessionDriver driver;
   private final Map<String, Map<String, String>> loadingStates = new HashMap<>();
-  private long lastEpoch;
 
   SocketClient(
       String name,
@@ -75,6 +74,15 @@ final class SocketClient implements SessionListener {
             probe(confirmed);
           }
         });
+  }
+
+  /** Closes the socket if no call is pending, and returns whether it did. */
+  boolean closeIfIdle() {
+    boolean idle = driver.getSession().getPendingCallCount() == 0;
+    if (idle) {
+      close();
+    }
+    return idle;
   }
 
   void close() {
@@ -146,10 +154,9 @@ final class SocketClient implements SessionListener {
               name, mutation, sentNanos, nowNanos, position, new String(reply, UTF_8)));
       counters.confirmedWrites().increment();
       counters.slowestWriteNanos().accumulate(nowNanos - sentNanos);
-      if (lastEpoch != 0 && lastEpoch != position.epoch()) {
+      if (board.observeEpoch(position.epoch())) {
         counters.epochChanges().increment();
       }
-      lastEpoch = position.epoch();
     } else {
       board.add(new Event.Failed(name, mutation, result.toString()));
     }

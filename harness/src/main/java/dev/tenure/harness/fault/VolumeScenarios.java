@@ -55,10 +55,10 @@ final class VolumeScenarios {
   private static void evictAndWake(FaultContext context) {
     for (int count = 0; count < 5; count++) {
       long epochChangeCount = context.getCounters().epochChanges().sum();
-      context.getWorkload().setSuspended(true);
+      context.getWorkload().suspend();
       // Around the idle timeout, so that some calls arrive during a release.
       context.runLoad(count == 0 ? 5 : context.random.nextDouble(1, 2.5));
-      context.getWorkload().setSuspended(false);
+      context.getWorkload().resume();
       context.waitForProgress();
       if (count == 0) {
         context.expect(
