@@ -1,8 +1,8 @@
 package dev.tenure.harness.fault;
 
 import dev.tenure.harness.check.Violation;
-import dev.tenure.harness.cluster.ExternalStore;
 import dev.tenure.harness.cluster.ClusterOptions;
+import dev.tenure.harness.cluster.ExternalStore;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -96,7 +96,8 @@ public final class FaultRunCommand implements Callable<Integer> {
     List<Scenario> scenarios = names.stream().flatMap(this::resolveName).distinct().toList();
     Path directory =
         Files.createTempDirectory(Files.createDirectories(parentDirectory), "tenure-faults-");
-    var runner = new ScenarioRunner(directory, seed, callsPerSecond, storeKind, nodeJavaOptions, verbose);
+    var runner =
+        new ScenarioRunner(directory, seed, callsPerSecond, storeKind, nodeJavaOptions, verbose);
     System.out.printf("%d scenarios, --seed %d%n", scenarios.size(), seed);
     var outcomes = new ArrayList<CompletableFuture<Boolean>>();
     try (ExecutorService executor = Executors.newFixedThreadPool(parallelism)) {
