@@ -12,6 +12,7 @@ import dev.tenure.api.RefusedException;
 import dev.tenure.core.activation.ActivationConfig;
 import dev.tenure.core.actor.ActorConfig;
 import dev.tenure.core.actor.ObjectDefinition;
+import dev.tenure.simulation.fleet.SimulatedNode;
 import dev.tenure.wire.ClientFrame;
 import dev.tenure.wire.ServerFrame;
 import java.time.Duration;
@@ -82,6 +83,34 @@ class ConnectionTest {
     assertThat(tagged.getFrames(ServerFrame.Change.class)).hasSize(1);
     assertThat(other.getMessages()).isEmpty();
     assertThat(calls).containsExactly("activate", "resume", "resume");
+  }
+
+  @Test
+  void restoresAConnectionChangeThatCommittedJustBeforeItsOwnerCrashed() {
+    TestSocket socket = fleet.connect(FIRST, "client");
+    socket.send("get");
+    SimulatedNode owner = fleet.findOwner(FIRST);
+    long writeTotal = owner.getCore().getActorHost().getStatus().writeTotal();
+    long number = socket.startSend("append a x;tag editor");
+    fleet.waitUntil(
+        "the handler has run",
+        () -> owner.getCore().getActorHost().getStatus().writeTotal() > writeTotal);
+    List<Integer> others =
+        fleet.fleet.getNodes().stream()
+            .filter(node -> !node.equals(owner))
+            .map(SimulatedNode::getIndex)
+            .toList();
+    fleet.fleet.getNetwork().blockLinks(others, List.of(owner.getIndex()));
+    fleet.runFor(Duration.ofMillis(5));
+    assertThat(socket.getFrames(ServerFrame.Confirm.class)).hasSize(1);
+    owner.kill();
+    fleet.fleet.getNetwork().unblockLinks();
+
+    assertThat(((ServerFrame.Confirm) socket.waitForAnswer(number)).position().epoch())
+        .isEqualTo(1);
+    assertThat(toText(((ServerFrame.Confirm) socket.send("describe-connection")).reply()))
+        .isEqualTo("[editor]");
+    assertThat(fleet.get(FIRST, "get").body()).isEqualTo("a=x");
   }
 
   @Test

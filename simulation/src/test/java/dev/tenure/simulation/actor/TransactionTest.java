@@ -187,6 +187,40 @@ class TransactionTest {
         () -> owner.getCore().getActorHost().getStatus().mailboxBytes() == 0);
   }
 
+  @Test
+  void appliesExactlyTheConfirmedMessagesWhileTurnsTimeOutAndAreAbandoned() {
+    var config = ActorConfig.create(1 << 20, Duration.ofMillis(100));
+    var slow = new ObjectFleet(1, config, ObjectDefinition.of("test", ScriptedObject::new));
+    TestSocket socket = slow.connect(FIRST, "client");
+    socket.send("tag editor;subscribe a;put a 0");
+    var expected = new StringBuilder("a=0");
+
+    for (int round = 0; round < 60; round++) {
+      slow.findOwner(FIRST).getLoop().setSlowTurnRate(1);
+      long first = socket.startSend("append a ,first" + round);
+      long second = socket.startSend("append a ,second" + round);
+      slow.runFor(Duration.ofMillis(50));
+      slow.findOwner(FIRST).getLoop().setSlowTurnRate(0);
+      if (socket.waitForAnswer(first) instanceof ServerFrame.Confirm) {
+        expected.append(",first").append(round);
+      }
+      if (socket.waitForAnswer(second) instanceof ServerFrame.Confirm) {
+        expected.append(",second").append(round);
+      }
+      slow.runFor(Duration.ofSeconds(2));
+      for (int count = 0; count < 10; count++) {
+        socket.send("get");
+      }
+    }
+
+    assertThat(slow.getEventCount("turn_abandoned")).isPositive();
+    assertThat(socket.getFrames(ServerFrame.Reject.class))
+        .isNotEmpty()
+        .allMatch(reject -> reject.code().equals("handler_timeout"));
+    assertThat(getReply(socket.send("describe-connection"))).isEqualTo("[editor]");
+    assertThat(getReply(socket.send("get"))).isEqualTo(expected.toString());
+  }
+
   /** Makes the bucket fail and suspends the followers, and returns what resumes them. */
   private List<Runnable> cutOffOwner(SimulatedNode owner) {
     owner.getBucketFaults().outage = BucketFaults.Outage.ERROR;
