@@ -28,7 +28,11 @@ public final class SeedRun {
   private static final Duration LONG_GRACE = Duration.ofMinutes(3);
 
   private static final Duration SHORT_GRACE = Duration.ofSeconds(4);
-  private static final Duration PROGRESS_TIMEOUT = Duration.ofSeconds(90);
+  
+  /** These count from the end of the faults, in addition to three lease durations. */
+  private static final Duration ANSWER_TIMEOUT = Duration.ofSeconds(8);
+
+  private static final Duration QUIESCENCE_TIMEOUT = Duration.ofSeconds(60);
 
   /**
    * The outcome of a run.
@@ -87,12 +91,10 @@ public final class SeedRun {
     fleet.runFor(Duration.ofSeconds(1));
 
     // Two damaged members of one ensemble can make a recovery wait for the whole grace period.
-    Duration timeout =
-        checker.getBudget().isLossAllowed()
-            ? PROGRESS_TIMEOUT.plus(config.cluster().recoveryGrace())
-            : PROGRESS_TIMEOUT;
-    workload.finish(timeout);
-    new QuiescenceCheck(fleet, checker, !injector.hasLargeClockJump()).waitAndCheck(timeout);
+    Duration graceWait = checker.getBudget().isLossAllowed() ? config.cluster().recoveryGrace() : Duration.ZERO;
+    Duration recoveryWait = config.cluster().leaseDuration().multipliedBy(3).plus(graceWait);
+    workload.finish(ANSWER_TIMEOUT.plus(recoveryWait));
+    new QuiescenceCheck(fleet, checker, !injector.hasLargeClockJump()).waitAndCheck(QUIESCENCE_TIMEOUT.plus(recoveryWait));
   }
 
   private static void addNodes(Fleet fleet) {

@@ -33,14 +33,17 @@ final class DiskFaults {
     this.processes = processes;
   }
 
-  void wipe(SimulatedNode node) {
+  /** Returns whether the budget allowed it. */
+  boolean wipe(SimulatedNode node) {
     UUID diskId = node.getDirectory().getDiskId();
-    if (crashForDamage(node)) {
+    if (!crashForDamage(node)) {
+      return false;
+    }
       node.setDirectory(fleet.createDataDirectory());
       if (diskId != null && world.drawChance(0.3)) {
         schedule.runLater(100, 5000, () -> giveUpDisk(diskId));
       }
-    }
+    return true;
   }
 
   /** Flips bits in synced data. The last write is spared: damage to it looks like a torn write. */

@@ -9,6 +9,8 @@ public enum Fault {
   MASS_RESTART,
   /** A clean shutdown, after which the disk may be discarded. */
   SHUTDOWN,
+  /** A node leaves for good: by a clean shutdown, or by a crash that counts as a lost disk. */
+  REMOVAL,
   PAUSE,
   WIPED_DISK,
   /** A node loses its disk while the bucket is down. */
@@ -30,6 +32,8 @@ public enum Fault {
   PREFIX_OUTAGE,
   CLOCK_JUMP,
   SLOW_TURNS,
+  /** A node stops uploading and loses a follower, so its copies differ; then it fails itself. */
+  UNEVEN_COPIES,
   /** Beyond the budget: several disks vanish in a bucket outage, and may return late. */
   MISSING_DISKS
 }

@@ -1,5 +1,6 @@
 package dev.tenure.simulation.fault;
 
+import java.util.Set;
 import dev.tenure.core.port.Cancellable;
 import dev.tenure.simulation.check.Checker;
 import dev.tenure.simulation.fleet.Fleet;
@@ -12,10 +13,13 @@ import java.util.List;
 import java.util.Locale;
 
 /**
- * Starts faults at random times. Each run enables only some kinds, so that a rare kind is frequent
- * in some runs, and faults often come in close succession, so that they meet a recovery.
+ * Starts faults at random times. Each run enables only some kinds, so that a rare kind is frequent in some runs. Faults often come in close succession, or right after a protocol step.
  */
 public final class FaultInjector {
+  /** Events after which a node is in the middle of a change that a fault could disturb. */
+  private static final Set<String> TRIGGER_EVENTS =
+      Set.of("joint_ensemble", "ensemble_changed", "lease_revoked", "log_closed", "log_drained", "object_handed_over", "object_claimed_with_tail", "salvage_uploaded");
+
   private final Fleet fleet;
   private final World world;
   private final FaultSchedule schedule;
@@ -24,8 +28,10 @@ public final class FaultInjector {
   private final LinkFaults links;
   private final List<Fault> enabledFaults = new ArrayList<>();
   private final double maxGapMillis;
-  private Cancellable timer = Cancellable.NONE;
+  private final double triggerRate;
+ private Cancellable timer = Cancellable.NONE;
   private boolean hasLargeClockJump;
+ private boolean hasEnded;
 
   public FaultInjector(Fleet fleet, Checker checker, boolean isBeyondBudget) {
     this.fleet = fleet;
@@ -42,6 +48,8 @@ public final class FaultInjector {
       }
     }
     enabledFaults.add(isBeyondBudget ? Fault.MISSING_DISKS : Fault.CRASH);
+    triggerRate = world.drawElement(List.of(0.0, 0.05, 0.2));
+    fleet.getNodes().forEach(node -> node.setEventListener(name -> handleEvent(node, name)));
   }
 
   public void start() {
@@ -49,7 +57,9 @@ public final class FaultInjector {
         world.schedule(
             world.drawNanos(30, maxGapMillis),
             () -> {
-              inject(world.drawElement(enabledFaults));
+              if (!fleet.getRunningNodes().isEmpty()) {
+ inject(world.drawElement(enabledFaults), world.drawElement(fleet.getRunningNodes()));
+}
               start();
             });
   }
@@ -58,6 +68,7 @@ public final class FaultInjector {
   public void endFaults() {
     world.trace("fault", () -> "all faults end");
     timer.cancel();
+ hasEnded = true;
     processes.end();
     schedule.runAllPending();
   }
@@ -67,18 +78,26 @@ public final class FaultInjector {
     return hasLargeClockJump;
   }
 
-  private void inject(Fault fault) {
-    if (fleet.getRunningNodes().isEmpty()) {
+  private void handleEvent(SimulatedNode node, String eventName) {
+    processes.handleEvent(node, eventName);
+    if (!hasEnded && TRIGGER_EVENTS.contains(eventName) && world.drawChance(triggerRate)) {
+      SimulatedNode target = world.drawChance(0.7) ? node : world.drawElement(fleet.getNodes());
+      schedule.runLater(0.01, 200, () -> inject(world.drawElement(enabledFaults), target));
+    }
+  }
+
+  private void inject(Fault fault, SimulatedNode node) {
+    if (hasEnded || !node.isRunning()) {
       return;
     }
-    SimulatedNode node = world.drawElement(fleet.getRunningNodes());
     world.countEvent(node, "fault_" + fault.name().toLowerCase(Locale.ROOT));
     switch (fault) {
       case CRASH -> processes.crash(node);
       case CRASH_DURING_RECOVERY -> processes.armRecoveryCrash(node);
       case MASS_RESTART -> processes.crashAll();
       case SHUTDOWN -> processes.shutDown(node);
-      case PAUSE -> processes.pause(node);
+      case REMOVAL -> removeNode(node);
+ case PAUSE -> processes.pause(node);
       case WIPED_DISK -> disks.wipe(node);
       case WIPED_DISK_IN_OUTAGE -> runInOutage(() -> disks.wipe(node));
       case CORRUPT_DISK -> disks.corrupt(node);
@@ -105,7 +124,19 @@ public final class FaultInjector {
       case PREFIX_OUTAGE -> links.startPrefixOutage(drawAffectedNodes(node));
       case CLOCK_JUMP -> shiftWallClock(node.getLoop());
       case SLOW_TURNS -> slowDownTurns(node.getLoop());
+      case UNEVEN_COPIES -> {
+        links.stallReplication(node);
+        Fault next = world.drawElement(List.of(Fault.WIPED_DISK, Fault.WIPED_DISK, Fault.CRASH, Fault.ISOLATION, Fault.MASS_RESTART));
+        schedule.runLater(300, 5000, () -> inject(next, node));
+        schedule.runLater(300, 5000, () -> inject(world.drawElement(enabledFaults), world.drawElement(fleet.getNodes())));
+      }
       case MISSING_DISKS -> runInOutage(() -> disks.removeDisks(drawNodesWith(node, 0.8)));
+    }
+  }
+
+  private void removeNode(SimulatedNode node) {
+    if (world.drawChance(0.5) ? processes.shutDown(node) : disks.wipe(node)) {
+      processes.preventRestart(node);
     }
   }
 

@@ -108,6 +108,13 @@ final class LinkFaults {
         1000, 20_000, () -> nodes.forEach(node -> node.getBucketFaults().unavailablePrefix = null));
   }
 
+  /** Keeps the segments of {@code node} from the bucket, and its frames from some other nodes. */
+  void stallReplication(SimulatedNode node) {
+    node.getBucketFaults().conflictingPrefix = "logs/";
+    schedule.runLater(3000, 12_000, () -> node.getBucketFaults().conflictingPrefix = null);
+    partition(List.of(node), world.drawChance(0.5), false);
+  }
+
   private double drawRate() {
     return world.drawElement(List.of(0.0, 0.0, 0.1, 0.3));
   }

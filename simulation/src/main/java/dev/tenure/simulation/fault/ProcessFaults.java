@@ -1,5 +1,7 @@
 package dev.tenure.simulation.fault;
 
+import java.util.HashSet;
+import java.util.List;
 import dev.tenure.simulation.fleet.DataDirectory;
 import dev.tenure.simulation.fleet.Fleet;
 import dev.tenure.simulation.fleet.SimulatedNode;
@@ -14,16 +16,15 @@ final class ProcessFaults {
   private final Fleet fleet;
   private final World world;
   private final FaultSchedule schedule;
-  private boolean isRecoveryCrashArmed;
+  private final Set<SimulatedNode> removedNodes = new HashSet<>();
+ private boolean isRecoveryCrashArmed;
   private boolean hasEnded;
 
   ProcessFaults(Fleet fleet, FaultSchedule schedule) {
     this.fleet = fleet;
     this.world = fleet.getWorld();
     this.schedule = schedule;
-    for (SimulatedNode node : fleet.getNodes()) {
-      node.setEventListener(eventName -> handleEvent(node, eventName));
-    }
+    
   }
 
   /** Ends the process, by a kill or a power loss, and starts one again later. */
@@ -40,8 +41,9 @@ final class ProcessFaults {
 
   void crashAll() {
     fleet.getNodes().forEach(this::crash);
-    for (SimulatedNode node : fleet.getNodes()) {
-      SimulatedNode other = world.drawElement(fleet.getNodes());
+    List<SimulatedNode> nodes = fleet.getNodes().stream().filter(node -> !removedNodes.contains(node)).toList();
+    for (SimulatedNode node : nodes) {
+      SimulatedNode other = world.drawElement(nodes);
       DataDirectory directory = node.getDirectory();
       node.setDirectory(other.getDirectory());
       other.setDirectory(directory);
@@ -53,17 +55,27 @@ final class ProcessFaults {
     crash(firstVictim);
   }
 
-  void shutDown(SimulatedNode node) {
-    if (node.isReady()) {
-      node.shutDown(
-          () -> {
-            world.countEvent(node, "simulated_clean_exit");
-            // The fault budget is not charged: nothing may depend on this disk any more.
-            if (world.drawChance(0.5)) {
-              node.setDirectory(fleet.createDataDirectory());
-            }
-            startLater(node);
-          });
+  /** Returns whether the node was ready, and so has started to shut down. */
+  boolean shutDown(SimulatedNode node) {
+    if (!node.isReady()) {
+      return false;
+    }
+    node.shutDown(
+        () -> {
+          world.countEvent(node, "simulated_clean_exit");
+          // The fault budget is not charged: nothing may depend on this disk any more.
+          if (world.drawChance(0.5) || removedNodes.contains(node)) {
+            node.setDirectory(fleet.createDataDirectory());
+          }
+          startLater(node);
+        });
+    return true;
+  }
+
+  /** Keeps the node down once its disk is empty, unless it is the last. */
+  void preventRestart(SimulatedNode node) {
+    if (removedNodes.size() + 1 < fleet.getNodes().size()) {
+      removedNodes.add(node);
     }
   }
 
@@ -80,13 +92,14 @@ final class ProcessFaults {
         world.drawChance(0.5) ? 10 : 1000,
         hasEnded ? 1000 : 15_000,
         () -> {
-          if (!node.isRunning()) {
-            node.start();
+          boolean isGone = removedNodes.contains(node) && node.getDirectory().getDiskId() == null;
+ if (!node.isRunning() && !isGone) {
+ node.start();
           }
         });
   }
 
-  private void handleEvent(SimulatedNode node, String eventName) {
+  void handleEvent(SimulatedNode node, String eventName) {
     if (!isRecoveryCrashArmed || !RECOVERY_EVENTS.contains(eventName) || world.drawChance(0.5)) {
       return;
     }
