@@ -28,7 +28,7 @@ public final class SeedRun {
   private static final Duration LONG_GRACE = Duration.ofMinutes(3);
 
   private static final Duration SHORT_GRACE = Duration.ofSeconds(4);
-  
+
   /** These count from the end of the faults, in addition to three lease durations. */
   private static final Duration ANSWER_TIMEOUT = Duration.ofSeconds(8);
 
@@ -91,10 +91,12 @@ public final class SeedRun {
     fleet.runFor(Duration.ofSeconds(1));
 
     // Two damaged members of one ensemble can make a recovery wait for the whole grace period.
-    Duration graceWait = checker.getBudget().isLossAllowed() ? config.cluster().recoveryGrace() : Duration.ZERO;
+    Duration graceWait =
+        checker.getBudget().isLossAllowed() ? config.cluster().recoveryGrace() : Duration.ZERO;
     Duration recoveryWait = config.cluster().leaseDuration().multipliedBy(3).plus(graceWait);
     workload.finish(ANSWER_TIMEOUT.plus(recoveryWait));
-    new QuiescenceCheck(fleet, checker, !injector.hasLargeClockJump()).waitAndCheck(QUIESCENCE_TIMEOUT.plus(recoveryWait));
+    new QuiescenceCheck(fleet, checker, !injector.hasLargeClockJump())
+        .waitAndCheck(QUIESCENCE_TIMEOUT.plus(recoveryWait));
   }
 
   private static void addNodes(Fleet fleet) {

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tenure.api.ObjectId;
 import dev.tenure.api.Position;
+import dev.tenure.core.lease.Lease;
 import dev.tenure.simulation.check.Command;
 import dev.tenure.simulation.check.Observation;
 import dev.tenure.simulation.fleet.SimulatedNode;
@@ -56,6 +57,26 @@ class ObjectScenarioTest {
             onAnswer -> client.writeIdempotently(Command.Kind.WRITE, 0, 2, onAnswer));
 
     assertThat(third.position()).isEqualTo(new Position(1, 1));
+  }
+
+  @Test
+  void socketLeavesAReleasedObjectWhoseOutputNeverPassesTheGate() {
+    SimulatedNode owner = cluster.activateObject(OBJECT_ID);
+    SocketClient socket = cluster.connectSocket(OBJECT_ID);
+    socket.getClient().setNodeFilter(owner::equals);
+    cluster.writeAndWaitForAck(socket);
+    cluster.isolateNodes(owner);
+    owner.getBucketFaults().unavailablePrefix = Lease.getKey(owner.getLogStatus().incarnation());
+    socket.query();
+    cluster.waitUntil(
+        "the isolated owner releases the object",
+        () -> owner.getCore().getObjectHost().getStatus().residentCount() == 0);
+
+    cluster.healNetwork();
+    cluster.endBucketOutage();
+
+    cluster.waitUntil("the query is answered", () -> socket.getPendingCallCount() == 0);
+    assertThat(cluster.getEventCount("incarnation_fenced")).isEqualTo(1);
   }
 
   @Test

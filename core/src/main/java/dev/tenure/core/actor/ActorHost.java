@@ -17,6 +17,7 @@ import java.util.ArrayDeque;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -116,6 +117,13 @@ public final class ActorHost implements ResidentFactory<Actor>, ClusterListener 
   @Override
   public void handleIncarnationEnded() {
     log = null;
+    // An object that is released while its output waits is aborted by nobody else.
+    Stream.concat(commitQueue.stream(), barrierQueue.stream())
+        .map(OutputGate.Batch::getActor)
+        .filter(Actor::isStopping)
+        .distinct()
+        .toList()
+        .forEach(Actor::abort);
     commitQueue.clear();
     barrierQueue.clear();
     readyRunners.clear();

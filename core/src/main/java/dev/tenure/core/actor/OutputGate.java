@@ -47,6 +47,10 @@ final class OutputGate {
       return threshold;
     }
 
+    Actor getActor() {
+      return actor;
+    }
+
     void open() {
       isOpen = true;
       if (actor.getConnectionCount() < FanOutRounds.MIN_CONNECTION_COUNT) {

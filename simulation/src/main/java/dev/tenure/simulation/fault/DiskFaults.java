@@ -39,10 +39,10 @@ final class DiskFaults {
     if (!crashForDamage(node)) {
       return false;
     }
-      node.setDirectory(fleet.createDataDirectory());
-      if (diskId != null && world.drawChance(0.3)) {
-        schedule.runLater(100, 5000, () -> giveUpDisk(diskId));
-      }
+    node.setDirectory(fleet.createDataDirectory());
+    if (diskId != null && world.drawChance(0.3)) {
+      schedule.runLater(100, 5000, () -> giveUpDisk(diskId));
+    }
     return true;
   }
 

@@ -1,6 +1,5 @@
 package dev.tenure.simulation.fault;
 
-import java.util.Set;
 import dev.tenure.core.port.Cancellable;
 import dev.tenure.simulation.check.Checker;
 import dev.tenure.simulation.fleet.Fleet;
@@ -11,14 +10,24 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.Set;
 
 /**
- * Starts faults at random times. Each run enables only some kinds, so that a rare kind is frequent in some runs. Faults often come in close succession, or right after a protocol step.
+ * Starts faults at random times. Each run enables only some kinds, so that a rare kind is frequent
+ * in some runs. Faults often come in close succession, or right after a protocol step.
  */
 public final class FaultInjector {
   /** Events after which a node is in the middle of a change that a fault could disturb. */
   private static final Set<String> TRIGGER_EVENTS =
-      Set.of("joint_ensemble", "ensemble_changed", "lease_revoked", "log_closed", "log_drained", "object_handed_over", "object_claimed_with_tail", "salvage_uploaded");
+      Set.of(
+          "joint_ensemble",
+          "ensemble_changed",
+          "lease_revoked",
+          "log_closed",
+          "log_drained",
+          "object_handed_over",
+          "object_claimed_with_tail",
+          "salvage_uploaded");
 
   private final Fleet fleet;
   private final World world;
@@ -29,9 +38,9 @@ public final class FaultInjector {
   private final List<Fault> enabledFaults = new ArrayList<>();
   private final double maxGapMillis;
   private final double triggerRate;
- private Cancellable timer = Cancellable.NONE;
+  private Cancellable timer = Cancellable.NONE;
   private boolean hasLargeClockJump;
- private boolean hasEnded;
+  private boolean hasEnded;
 
   public FaultInjector(Fleet fleet, Checker checker, boolean isBeyondBudget) {
     this.fleet = fleet;
@@ -58,8 +67,9 @@ public final class FaultInjector {
             world.drawNanos(30, maxGapMillis),
             () -> {
               if (!fleet.getRunningNodes().isEmpty()) {
- inject(world.drawElement(enabledFaults), world.drawElement(fleet.getRunningNodes()));
-}
+                inject(
+                    world.drawElement(enabledFaults), world.drawElement(fleet.getRunningNodes()));
+              }
               start();
             });
   }
@@ -68,7 +78,7 @@ public final class FaultInjector {
   public void endFaults() {
     world.trace("fault", () -> "all faults end");
     timer.cancel();
- hasEnded = true;
+    hasEnded = true;
     processes.end();
     schedule.runAllPending();
   }
@@ -97,7 +107,7 @@ public final class FaultInjector {
       case MASS_RESTART -> processes.crashAll();
       case SHUTDOWN -> processes.shutDown(node);
       case REMOVAL -> removeNode(node);
- case PAUSE -> processes.pause(node);
+      case PAUSE -> processes.pause(node);
       case WIPED_DISK -> disks.wipe(node);
       case WIPED_DISK_IN_OUTAGE -> runInOutage(() -> disks.wipe(node));
       case CORRUPT_DISK -> disks.corrupt(node);
@@ -126,9 +136,19 @@ public final class FaultInjector {
       case SLOW_TURNS -> slowDownTurns(node.getLoop());
       case UNEVEN_COPIES -> {
         links.stallReplication(node);
-        Fault next = world.drawElement(List.of(Fault.WIPED_DISK, Fault.WIPED_DISK, Fault.CRASH, Fault.ISOLATION, Fault.MASS_RESTART));
+        Fault next =
+            world.drawElement(
+                List.of(
+                    Fault.WIPED_DISK,
+                    Fault.WIPED_DISK,
+                    Fault.CRASH,
+                    Fault.ISOLATION,
+                    Fault.MASS_RESTART));
         schedule.runLater(300, 5000, () -> inject(next, node));
-        schedule.runLater(300, 5000, () -> inject(world.drawElement(enabledFaults), world.drawElement(fleet.getNodes())));
+        schedule.runLater(
+            300,
+            5000,
+            () -> inject(world.drawElement(enabledFaults), world.drawElement(fleet.getNodes())));
       }
       case MISSING_DISKS -> runInOutage(() -> disks.removeDisks(drawNodesWith(node, 0.8)));
     }

@@ -1,11 +1,11 @@
 package dev.tenure.simulation.fault;
 
-import java.util.HashSet;
-import java.util.List;
 import dev.tenure.simulation.fleet.DataDirectory;
 import dev.tenure.simulation.fleet.Fleet;
 import dev.tenure.simulation.fleet.SimulatedNode;
 import dev.tenure.simulation.port.World;
+import java.util.HashSet;
+import java.util.List;
 import java.util.Set;
 
 /** Crashes, pauses and shutdowns. */
@@ -17,14 +17,13 @@ final class ProcessFaults {
   private final World world;
   private final FaultSchedule schedule;
   private final Set<SimulatedNode> removedNodes = new HashSet<>();
- private boolean isRecoveryCrashArmed;
+  private boolean isRecoveryCrashArmed;
   private boolean hasEnded;
 
   ProcessFaults(Fleet fleet, FaultSchedule schedule) {
     this.fleet = fleet;
     this.world = fleet.getWorld();
     this.schedule = schedule;
-    
   }
 
   /** Ends the process, by a kill or a power loss, and starts one again later. */
@@ -41,7 +40,8 @@ final class ProcessFaults {
 
   void crashAll() {
     fleet.getNodes().forEach(this::crash);
-    List<SimulatedNode> nodes = fleet.getNodes().stream().filter(node -> !removedNodes.contains(node)).toList();
+    List<SimulatedNode> nodes =
+        fleet.getNodes().stream().filter(node -> !removedNodes.contains(node)).toList();
     for (SimulatedNode node : nodes) {
       SimulatedNode other = world.drawElement(nodes);
       DataDirectory directory = node.getDirectory();
@@ -93,8 +93,8 @@ final class ProcessFaults {
         hasEnded ? 1000 : 15_000,
         () -> {
           boolean isGone = removedNodes.contains(node) && node.getDirectory().getDiskId() == null;
- if (!node.isRunning() && !isGone) {
- node.start();
+          if (!node.isRunning() && !isGone) {
+            node.start();
           }
         });
   }
