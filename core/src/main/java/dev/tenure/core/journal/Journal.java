@@ -10,6 +10,7 @@ import dev.tenure.wire.ByteWriter;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.SequencedSet;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
@@ -30,7 +31,7 @@ final class Journal {
   private static final long RETRY_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
   private static final byte[] PADDING = new byte[Disk.BLOCK_BYTES];
 
-  private record CopyItem(LogCopy copy, Item item) {}
+  private record CopyItem(LogCopy copy, Item item, boolean relocated) {}
 
   private final ClusterContext context;
   private final Disk disk;
@@ -44,6 +45,7 @@ final class Journal {
   private final ByteWriter buffer = new ByteWriter(16 * Disk.BLOCK_BYTES);
 
   private JournalFiles.@Nullable Spare current;
+  private @Nullable Relocation relocation;
   private String currentName = "";
   private long currentSinceNanos;
   private int filePosition;
@@ -84,12 +86,30 @@ final class Journal {
   /** Deletes obsolete files, and leaves an old file so that its entries can be deleted in time. */
   void collectGarbage() {
     files.deleteObsoleteFiles();
+    if (relocation == null && !failing) {
+      relocation = files.planRelocation(allCopies.get());
+      if (relocation != null) {
+        context.events().recordEvent("journal_relocation");
+      }
+    }
+    continueRelocation();
     if (!writing
         && current != null
         && current.file().hasEntries()
         && context.getNowNanos() - currentSinceNanos > context.config().targetLogAge().toNanos()) {
       retireCurrentFile();
       allCopies.get().stream().findAny().ifPresent(this::markDirty);
+    }
+  }
+
+  private void continueRelocation() {
+    if (relocation == null || writing) {
+      return;
+    }
+    if (relocation.releaseFilesIfComplete()) {
+      relocation = null;
+    } else {
+      markDirty(relocation.getCopy());
     }
   }
 
@@ -140,6 +160,12 @@ final class Journal {
       items.add(createItem(copy, Kind.ENTRIES, run));
       byteCount += run.getWeight() + 2 * JournalFormat.ITEM_BYTES;
     }
+    EntryRun oldRun = relocation == null ? null : relocation.getNextRun();
+    if (relocation != null && oldRun != null && !oldRun.entries().isEmpty()) {
+      LogCopy copy = relocation.getCopy();
+      items.add(new CopyItem(copy, createItem(copy, Kind.ENTRIES, oldRun).item(), true));
+      byteCount += oldRun.getWeight() + JournalFormat.ITEM_BYTES;
+    }
     return byteCount;
   }
 
@@ -150,7 +176,9 @@ final class Journal {
 
   private static CopyItem createItem(LogCopy copy, Kind kind, EntryRun run) {
     return new CopyItem(
-        copy, new Item(kind, copy.getIncarnation(), copy.getCopyId(), copy.getCommitMark(), run));
+        copy,
+        new Item(kind, copy.getIncarnation(), copy.getCopyId(), copy.getCommitMark(), run),
+        false);
   }
 
   private void writeItems(JournalFile file, List<CopyItem> copyItems) {
@@ -194,6 +222,10 @@ final class Journal {
         if (!run.entries().isEmpty()) {
           file.recordEntries(copy, run.getEndOffset());
         }
+        if (copyItem.relocated()) {
+          Objects.requireNonNull(relocation).completeRun(run);
+          continue;
+        }
         // A copy with entries left goes to the back, so that one busy log cannot starve another.
         dirtyCopies.remove(copy);
         if (run.getEndOffset() < copy.getEntries().getEndOffset()) {
@@ -202,6 +234,7 @@ final class Journal {
         copy.recordSync(run.getEndOffset());
       }
     }
+    continueRelocation();
     if (!dirtyCopies.isEmpty()) {
       markDirty(dirtyCopies.getFirst());
     }

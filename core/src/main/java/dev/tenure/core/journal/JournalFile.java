@@ -2,6 +2,7 @@ package dev.tenure.core.journal;
 
 import java.util.HexFormat;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
@@ -51,11 +52,23 @@ public final class JournalFile {
     return !endOffsets.isEmpty();
   }
 
-  boolean isObsolete() {
+  /** Records that later files hold this file's entries of {@code copy}. */
+  void releaseEntries(LogCopy copy) {
+    endOffsets.remove(copy);
+  }
+
+  /** Returns the copies that have entries above their floor in this file. */
+  List<LogCopy> getRetainingCopies() {
     return endOffsets.entrySet().stream()
-        .allMatch(
+        .filter(
             end ->
-                end.getKey().isDropped()
-                    || end.getKey().getEntries().getStartOffset() >= end.getValue());
+                !end.getKey().isDropped()
+                    && end.getKey().getEntries().getStartOffset() < end.getValue())
+        .map(Map.Entry::getKey)
+        .toList();
+  }
+
+  boolean isObsolete() {
+    return getRetainingCopies().isEmpty();
   }
 }

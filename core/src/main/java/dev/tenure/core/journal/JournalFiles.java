@@ -3,6 +3,7 @@ package dev.tenure.core.journal;
 import dev.tenure.core.cluster.ClusterContext;
 import dev.tenure.core.port.Disk;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -14,6 +15,8 @@ import org.jspecify.annotations.Nullable;
  * <p>Thread: the loop.
  */
 final class JournalFiles {
+  private static final int RETIRED_FILE_ALLOWANCE = 2;
+
   record Spare(JournalFile file, int size) {}
 
   private final ClusterContext context;
@@ -84,6 +87,27 @@ final class JournalFiles {
   /** Names the newest file with a synced frame. It holds the marker of every copy, so it stays. */
   void setMarkerFile(JournalFile file) {
     markerFileNumber = file.getNumber();
+  }
+
+  /**
+   * Returns a relocation if the retired files are more than twice the size of the entries that
+   * {@code copies} retain. It picks the smallest copy in the oldest file.
+   */
+  @Nullable Relocation planRelocation(List<LogCopy> copies) {
+    long retainedBytes = copies.stream().mapToLong(copy -> copy.getEntries().getWeight()).sum();
+    long excessFileCount = (long) retiredFiles.size() - RETIRED_FILE_ALLOWANCE;
+    if (excessFileCount * context.config().journalFileBytes() <= 2 * retainedBytes) {
+      return null;
+    }
+    return retiredFiles.stream()
+        .filter(file -> !file.isObsolete())
+        .min(Comparator.comparingLong(JournalFile::getNumber))
+        .flatMap(
+            file ->
+                file.getRetainingCopies().stream()
+                    .min(Comparator.comparingLong(copy -> copy.getEntries().getWeight())))
+        .map(copy -> new Relocation(copy, List.copyOf(retiredFiles)))
+        .orElse(null);
   }
 
   void deleteObsoleteFiles() {

@@ -3,6 +3,7 @@ package dev.tenure.core.journal;
 import dev.tenure.core.cluster.ClusterContext;
 import dev.tenure.core.journal.JournalFormat.Frame;
 import dev.tenure.core.journal.JournalFormat.Item;
+import dev.tenure.core.log.EntryRun;
 import dev.tenure.core.log.EntryWindow;
 import dev.tenure.core.model.IncarnationId;
 import dev.tenure.core.port.Disk;
@@ -38,6 +39,7 @@ final class JournalLoader {
   private final Disk disk;
   private final Consumer<Content> onLoaded;
   private final Map<CopyKey, LogCopy> copies = new LinkedHashMap<>();
+  private final Map<LogCopy, List<EntryRun>> runsByCopy = new LinkedHashMap<>();
   private final List<JournalFile> readFiles = new ArrayList<>();
   private long nextFileNumber = 1;
   private long markerFileNumber;
@@ -68,6 +70,8 @@ final class JournalLoader {
 
   private void readNextFile(Iterator<JournalFile> files) {
     if (!files.hasNext()) {
+      runsByCopy.forEach(JournalLoader::mergeRuns);
+      runsByCopy.clear();
       onLoaded.accept(
           new Content(readFiles, nextFileNumber, markerFileNumber, List.copyOf(copies.values())));
       return;
@@ -118,12 +122,21 @@ final class JournalLoader {
     if (item.kind() != JournalFormat.Kind.ENTRIES) {
       copy.setDamaged(item.kind() == JournalFormat.Kind.DAMAGED_MARKER);
     } else if (!item.run().entries().isEmpty()) {
-      EntryWindow entries = copy.getEntries();
-      if (entries.getWeight() == 0 || startOffset - entries.getEndOffset() > MAX_GAP) {
-        entries.trimBelow(startOffset);
-      }
-      entries.merge(item.run());
+      runsByCopy.computeIfAbsent(copy, _ -> new ArrayList<>()).add(item.run());
       file.recordEntries(copy, item.run().getEndOffset());
+    }
+  }
+
+  /** Runs are not in offset order in the journal, because a relocation repeats old ones. */
+  private static void mergeRuns(LogCopy copy, List<EntryRun> runs) {
+    runs.sort(Comparator.comparingLong(EntryRun::startOffset));
+    EntryWindow entries = copy.getEntries();
+    entries.reset(runs.getFirst().startOffset());
+    for (EntryRun run : runs) {
+      if (run.startOffset() - entries.getEndOffset() > MAX_GAP) {
+        entries.trimBelow(run.startOffset());
+      }
+      entries.merge(run);
     }
   }
 

@@ -56,6 +56,13 @@ public final class EntryWindow {
     other.getRuns(startOffset, Integer.MAX_VALUE).forEach(this::merge);
   }
 
+  /** Discards all entries, and starts at {@code offset}, which may be below the current start. */
+  public void reset(long offset) {
+    entries.clear();
+    weight = 0;
+    startOffset = offset;
+  }
+
   /** Discards the entries below {@code offset}, which may be beyond the end. */
   public void trimBelow(long offset) {
     if (offset <= startOffset) {

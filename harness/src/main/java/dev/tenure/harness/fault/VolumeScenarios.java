@@ -143,6 +143,7 @@ final class VolumeScenarios {
         board.write(roundMebibytes, MIB);
         RestartScenarios.crashAndRestartOwner(context);
       }
+      RestartScenarios.killAllInOutage(context).forEach(context::start);
       board.checkShapes();
     }
     long maxBytes = (long) roundCount * roundMebibytes * MIB / 3;
