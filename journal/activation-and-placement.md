@@ -68,3 +68,6 @@ zones in proportion to their nodes.
 An object with idle sockets keeps its claim and drops only its state. Releasing it would leave its subscribers
 without an owner that knows of them when someone else writes. It hibernates only under memory pressure, because
 waking it may need the bucket.
+
+Refusing activations was not enough: busy objects cannot be evicted and can keep growing, until the JVM exits and the
+next owner does the same. Above 125% of the limit, writes that grow a state are now refused.

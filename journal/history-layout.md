@@ -65,3 +65,18 @@ JSON Lines, one object per line, because an object is the unit that one CAS crea
 whole resume mechanism. Of 54 generated variants of a sample file (encodings, line ends, wrong types, extra and
 missing fields), none was misread: names and text are taken byte for byte, and 17 were refused with line and cause.
 An empty file passed as a successful import, and is now an error.
+
+## Requests under the whiteboard profile
+
+Three real nodes at 2,500 writes/s in all, over ten minutes (1.5 million writes):
+
+| Requests | Count | Per 1,000 writes |
+|---|---|---|
+| Head PUTs | 1,768 | 1.18 |
+| Chunk and snapshot PUTs | 1,149 | 0.77 |
+| Segment and lease PUTs, LISTs | 3,191 | 2.13 |
+
+The last row is 1.77 a second per node whatever the load. At 2,500 writes/s a node that extrapolates to 2.65 per
+1,000, which misses the target of 2.5; at 25,000 a node, to 2.02. The median chunk was about 100 KB compressed, so a
+larger inline limit would gain little. What is left is the checkpoint of every live board each ten minutes, which
+only a longer log would make rarer.

@@ -14,6 +14,7 @@ import dev.tenure.core.state.ObjectState;
 import dev.tenure.node.s3.BucketOptions;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
+import java.util.HexFormat;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Objects;
@@ -26,7 +27,7 @@ import picocli.CommandLine.Parameters;
 /** Shows one object's head and state. */
 @Command(name = "inspect", description = "Show an object's owner, history, losses and keys.")
 public final class InspectCommand implements Runnable {
-  private static final int PREVIEW_BYTES = 48;
+  private static final int PREVIEW_LENGTH = 48;
 
   private record Loss(IncarnationId incarnation, long epoch, String survivingPosition) {}
 
@@ -114,6 +115,17 @@ public final class InspectCommand implements Runnable {
         keys);
   }
 
+  /** Returns the start of a value: as text if it is text, and otherwise in hexadecimal. */
+  private static String formatPreview(byte[] value) {
+    String text = new String(value, StandardCharsets.UTF_8);
+    boolean isText = text.chars().noneMatch(unit -> unit == 0 || unit == 0xfffd);
+    String full =
+        isText
+            ? text
+            : "0x" + HexFormat.of().formatHex(value, 0, Math.min(value.length, PREVIEW_LENGTH));
+    return full.length() <= PREVIEW_LENGTH ? full : full.substring(0, PREVIEW_LENGTH) + "...";
+  }
+
   private static List<String> describe(Report report) {
     var lines = new ArrayList<String>();
     lines.add("object   %s (%s)".formatted(report.object, report.headKey));
@@ -135,8 +147,7 @@ public final class InspectCommand implements Runnable {
         "state    at %s: %d keys, %d bytes, schema version %d"
             .formatted(report.position, report.keyCount, report.stateBytes, report.schemaVersion));
     for (Key key : report.keys) {
-      String preview =
-          new String(key.base64, 0, Math.min(PREVIEW_BYTES, key.bytes), StandardCharsets.UTF_8);
+      String preview = formatPreview(key.base64);
       lines.add("  %s  (%s, %d bytes)  %s".formatted(key.key, key.position, key.bytes, preview));
     }
     return lines;

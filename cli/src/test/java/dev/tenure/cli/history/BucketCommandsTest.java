@@ -2,19 +2,35 @@ package dev.tenure.cli.history;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tenure.api.ObjectId;
+import dev.tenure.api.Position;
 import dev.tenure.cli.Main;
+import dev.tenure.core.history.HistoryKeys;
+import dev.tenure.core.log.EntryRun;
+import dev.tenure.core.log.LogEntry;
+import dev.tenure.core.model.IncarnationId;
+import dev.tenure.core.model.ObjectKey;
+import dev.tenure.core.segment.Segment;
+import dev.tenure.core.state.Operation;
+import dev.tenure.core.state.WriteRecord;
 import dev.tenure.emulator.Emulator;
+import dev.tenure.wire.ByteWriter;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.StringWriter;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.UUID;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
@@ -123,6 +139,51 @@ class BucketCommandsTest {
     assertThat(run("inspect", "board/b0", "--at", "2027-01-31T09:00").errorOutput())
         .contains("a time with a zone");
     assertThat(run("inspect", "no-slash").exitCode()).isEqualTo(2);
+  }
+
+  @Test
+  void listsSalvagedWritesThatNoObjectHasApplied() throws IOException, InterruptedException {
+    run("import", writeBoards("boards.jsonl", 1, "v").toString());
+    var lost =
+        new WriteRecord(new Position(1, 2), 0, "user", 1, List.of(new Operation.Delete("shape/a")));
+    var batch = new ByteWriter();
+    LogEntry.writeRecord(batch, ObjectKey.of(new ObjectId("board", "b0")), lost.encode());
+    var entries = new EntryRun(7, List.of(new LogEntry(batch.getBuffer(), 0, batch.size())));
+    var incarnation = new IncarnationId(new UUID(1, 1));
+    putObject(
+        "losses/" + incarnation + "/salvage-7-8",
+        new Segment(incarnation, 0, Segment.Kind.DATA, entries).encode());
+
+    assertThat(run("salvage").output())
+        .startsWith("KEPT    board/b0  1.2")
+        .contains("delete shape/a");
+    assertThat(run("salvage", "board/other", "--json").parseJson()).isEmpty();
+  }
+
+  @Test
+  void collectsTheUploadsOfALostRaceAndNothingElse() throws IOException, InterruptedException {
+    Path file =
+        Files.writeString(
+            directory.resolve("large.jsonl"), createLine("large", "x".repeat(1 << 20)));
+    run("import", file.toString());
+    String orphanKey =
+        HistoryKeys.getBlobPrefix(ObjectKey.of(new ObjectId("board", "large")))
+            + "0000000000000000-0000000000000001.chunk";
+    putObject(orphanKey, new byte[5]);
+
+    JsonNode report = run("collect", "--json", "--retention", "1s").parseJson();
+
+    assertThat(report.path("deletedBytes").asInt()).isEqualTo(5);
+    assertThat(run("verify").exitCode()).isZero();
+  }
+
+  private void putObject(String key, byte[] body) throws IOException, InterruptedException {
+    URI uri = emulator.getEndpoint().resolve("/tenure/test/" + key);
+    try (var client = HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build()) {
+      client.send(
+          HttpRequest.newBuilder(uri).PUT(HttpRequest.BodyPublishers.ofByteArray(body)).build(),
+          HttpResponse.BodyHandlers.discarding());
+    }
   }
 
   private Path writeBoards(String fileName, int count, String valuePrefix) throws IOException {

@@ -14,7 +14,8 @@ import org.jspecify.annotations.Nullable;
  * @param drainDelay the head start that waiting clients get over the drain of a closed log
  * @param retention history older than this may be removed; null keeps all of it
  * @param checkpointBytes an object checkpoints at this many bytes of records, to keep tails short
- * @param memoryLimitBytes the heap that objects may use; idle ones leave at 80% of it
+ * @param memoryLimitBytes the heap that objects may use; idle ones leave at 80% of it, and none may
+ *     grow above 125%
  * @param imageCapacityBytes the disk space for images; 0 turns them off
  */
 public record ActivationConfig(

@@ -58,6 +58,7 @@ final class ClaimedObject<R extends ResidentObject> implements OwnedObject {
   private @Nullable R resident;
   private @Nullable ObjectState state;
   private long stateBytes;
+  private long memoryBytes;
   private boolean isRunning = true;
   private boolean isAborted;
   private boolean hasBackgroundTask;
@@ -130,6 +131,11 @@ final class ClaimedObject<R extends ResidentObject> implements OwnedObject {
   @Override
   public List<LossEntry> getLosses() {
     return getClaim().losses();
+  }
+
+  @Override
+  public boolean isMemoryExhausted() {
+    return ownership.isMemoryExhausted();
   }
 
   @Override
@@ -302,9 +308,15 @@ final class ClaimedObject<R extends ResidentObject> implements OwnedObject {
     return checkpointer.getFirstUncheckpointedOffset();
   }
 
+  /** Returns the result of the last {@link #measureMemory}. */
   long getMemoryBytes() {
+    return memoryBytes;
+  }
+
+  long measureMemory() {
     long inlineBytes = checkpointer.getStoredHead().head().manifest().inline().length();
-    return FIXED_MEMORY_BYTES + stateBytes + inlineBytes + checkpointer.getBufferedBytes();
+    memoryBytes = FIXED_MEMORY_BYTES + stateBytes + inlineBytes + checkpointer.getBufferedBytes();
+    return memoryBytes;
   }
 
   /** Takes a load sample. */

@@ -36,6 +36,9 @@ public interface OwnedObject {
   /** Replaces the state with an equal one, after a turn that may still touch it was abandoned. */
   void replaceState(ObjectState state);
 
+  /** Whether the node's objects are so far over its memory limit that none may grow. */
+  boolean isMemoryExhausted();
+
   /** Returns how many owners in a row, lately, ended without releasing the object. */
   int getRecentTakeoverCount();
 

@@ -21,6 +21,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class Ownership<R extends ResidentObject> {
   private static final int MAX_CONCURRENT_CHECKPOINTS = 32;
+  private static final double EXHAUSTED_MEMORY_SHARE = 1.25;
 
   private record CommitWaiter(long offset, Runnable onCommitted) {}
 
@@ -74,16 +75,22 @@ final class Ownership<R extends ResidentObject> {
     if (objects.putIfAbsent(object.getId(), object) != null) {
       throw new InvariantViolationException("object is claimed twice: id=" + object.getId());
     }
-    residentBytes += object.getMemoryBytes();
+    residentBytes += object.measureMemory();
   }
 
   void removeObject(ClaimedObject<R> object) {
     objects.remove(object.getId());
+    residentBytes -= object.getMemoryBytes();
   }
 
   /** Returns the heap that objects use, as of the last {@link #measureObjects} or activation. */
   long getMemoryBytes() {
     return residentBytes + loader.getLoadingBytes();
+  }
+
+  /** Busy objects cannot be evicted, so their growth is the last thing to refuse. */
+  boolean isMemoryExhausted() {
+    return residentBytes > host.config().memoryLimitBytes() * EXHAUSTED_MEMORY_SHARE;
   }
 
   /** Whether this node may claim an object that needs {@code addedBytes} of memory. */
@@ -101,7 +108,7 @@ final class Ownership<R extends ResidentObject> {
     residentBytes = 0;
     for (ClaimedObject<R> object : objects.values()) {
       floor = Math.min(floor, object.getFirstUncheckpointedOffset());
-      residentBytes += object.getMemoryBytes();
+      residentBytes += object.measureMemory();
     }
     if (!isEnded) {
       log.advanceFloor(floor);

@@ -52,6 +52,7 @@ final class ObjectRuntime {
   private long lastLogMillis;
   private long quarantineEndMillis;
   private boolean isBlocked;
+  private boolean isMemoryExhausted;
   private volatile String handlerName = "";
   private volatile boolean isTimedOut;
 
@@ -213,6 +214,15 @@ final class ObjectRuntime {
     }
     commitOperations(new Operation.SystemDelete(SystemKeys.INBOX_PREFIX));
     return true;
+  }
+
+  /** Thread: the loop, between turns. */
+  void setMemoryExhausted(boolean isExhausted) {
+    isMemoryExhausted = isExhausted;
+  }
+
+  boolean isMemoryExhausted() {
+    return isMemoryExhausted;
   }
 
   boolean hasFullHostTables() {

@@ -82,6 +82,7 @@ final class TurnRunner {
     }
     ObjectRuntime current = getOrCreateRuntime();
     current.setBlocked(abandonedCount >= MAX_ABANDONED_COUNT);
+    current.setMemoryExhausted(actor.getOwned().isMemoryExhausted());
     boolean isSlow = offLoopTurnsLeft > 0;
 
     turn =

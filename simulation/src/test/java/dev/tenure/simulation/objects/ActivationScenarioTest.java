@@ -141,6 +141,19 @@ class ActivationScenarioTest {
   }
 
   @Test
+  void refusesGrowthButNotReadsWhenABusyObjectExhaustsTheMemory() {
+    var notes = new NoteFleet(1, ActivationConfig.create(Duration.ofHours(1), null, 300_000, 0));
+    notes.put(ID, "large", LARGE_VALUE);
+    notes.fleet.runFor(Duration.ofMillis(300));
+
+    Outcome.Final outcome = notes.request(ID, "PUT", "more", "1", null);
+
+    assertThat(outcome).asString().contains("out of memory");
+    assertThat(notes.get(ID, "large")).isEqualTo(LARGE_VALUE);
+    notes.put(ID, "large", "smaller");
+  }
+
+  @Test
   void hibernatesAnObjectWithAnIdleSocketAndKeepsItsSubscription() {
     var notes =
         new NoteFleet(1, ActivationConfig.create(Duration.ofHours(1), null, 300_000, 1 << 20));
