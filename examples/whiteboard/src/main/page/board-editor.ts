@@ -20,8 +20,8 @@ export class BoardEditor {
   readonly #shapes: Mirror;
   readonly #counters: Mirror;
   readonly #onWriteEvent: (latencyMillis?: number) => void;
-  readonly #confirmedLayer = new ShapeLayer(getElement('#confirmed-shapes', SVGGElement));
-  readonly #pendingLayer = new ShapeLayer(getElement('#pending-shapes', SVGGElement));
+  readonly #confirmedLayer = new ShapeLayer(getElement('#confirmed-shapes', HTMLElement));
+  readonly #pendingLayer = new ShapeLayer(getElement('#pending-shapes', HTMLElement));
   readonly #erasingIds = new Set<string>();
 
   /** `onWriteEvent` runs when a write is queued or settled, with the latency of a confirmed one. */

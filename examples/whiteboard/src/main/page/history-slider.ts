@@ -8,7 +8,7 @@ export class HistorySlider {
   readonly #onModeChange: (isPast: boolean) => void;
   readonly #slider = getElement('#history', HTMLInputElement);
   readonly #liveButton = getElement('#go-live', HTMLButtonElement);
-  readonly #layer = new ShapeLayer(getElement('#past-shapes', SVGGElement));
+  readonly #layer = new ShapeLayer(getElement('#past-shapes', HTMLElement));
   /** Undefined while the live board is shown. */
   #selectedSequence: number | undefined;
   #isLoading = false;

@@ -9,7 +9,7 @@ const MAX_LISTED_PARTICIPANTS = 6;
 
 /** Lists who is on the board, shows their cursors, and publishes this tab's cursor. */
 export function showParticipants(client: TenureClient): void {
-  const board = getElement('#board', SVGSVGElement);
+  const board = getElement('#board', HTMLElement);
   const cursors = new Map<number, SVGGElement>();
   const removeCursor = (connectionId: number) => {
     cursors.get(connectionId)?.remove();
@@ -70,6 +70,6 @@ function createCursor(participant: Participant): SVGGElement {
   label.textContent = name;
   const cursor = createSvgElement('g', { class: 'cursor', fill: getColor(name) ?? '' });
   cursor.append(createSvgElement('path', { d: 'M0 0 L22 14 L11 16 L6 26 Z' }), label);
-  getElement('#cursors', SVGGElement).append(cursor);
+  getElement('#cursors', SVGSVGElement).append(cursor);
   return cursor;
 }

@@ -1,13 +1,16 @@
 import { createSvgElement } from './dom.js';
 import { decodeShape, type Point, type Shape } from './shapes.js';
 
-/** Shows a set of shapes in one SVG group. Every element has its shape's id in `data-id`. */
+/** A browser repaints a whole `svg` element when one shape in it changes, so each holds few. */
+const SHAPES_PER_SVG = 100;
+
+/** Shows a set of shapes in a container. Every element has its shape's id in `data-id`. */
 export class ShapeLayer {
-  readonly #group: SVGGElement;
+  readonly #container: HTMLElement;
   readonly #elements = new Map<string, SVGElement>();
 
-  constructor(group: SVGGElement) {
-    this.#group = group;
+  constructor(container: HTMLElement) {
+    this.#container = container;
   }
 
   getElement(id: string): SVGElement | undefined {
@@ -27,18 +30,25 @@ export class ShapeLayer {
     element.dataset.id = id;
     this.#elements.set(id, element);
     if (previous === undefined) {
-      this.#group.append(element);
+      this.#findSvgWithCapacity().append(element);
     } else {
       previous.replaceWith(element);
     }
   }
 
   replaceShapes(shapes: (readonly [id: string, bytes: Uint8Array])[]): void {
-    this.#group.replaceChildren();
+    this.#container.replaceChildren();
     this.#elements.clear();
     for (const [id, bytes] of shapes.toSorted(([left], [right]) => (left < right ? -1 : 1))) {
       this.setShape(id, bytes);
     }
+  }
+
+  #findSvgWithCapacity(): Element {
+    const last = this.#container.lastElementChild;
+    return last !== null && last.childElementCount < SHAPES_PER_SVG
+      ? last
+      : this.#container.appendChild(createSvgElement('svg', { viewBox: '0 0 1600 900' }));
   }
 }
 

@@ -6,12 +6,13 @@ import type { Point } from './shapes.js';
 const APPEND_INTERVAL_MILLIS = 33;
 const ERASER_STEP_PIXELS = 2;
 
-const board = getElement('#board', SVGSVGElement);
+const board = getElement('#board', HTMLElement);
+const cursorLayer = getElement('#cursors', SVGSVGElement);
 const toolbar = getElement('#toolbar', HTMLFieldSetElement);
 
 export function toBoardPoint(event: MouseEvent): Point {
   return new DOMPoint(event.clientX, event.clientY).matrixTransform(
-    board.getScreenCTM()?.inverse(),
+    cursorLayer.getScreenCTM()?.inverse(),
   );
 }
 

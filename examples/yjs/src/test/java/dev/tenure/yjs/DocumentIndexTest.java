@@ -1,0 +1,62 @@
+package dev.tenure.yjs;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tenure.api.RefusedException;
+import java.util.BitSet;
+import java.util.List;
+import net.jqwik.api.Example;
+import net.jqwik.api.ForAll;
+import net.jqwik.api.Property;
+import net.jqwik.api.constraints.IntRange;
+
+class DocumentIndexTest {
+  private static final byte CLIENT = 7;
+
+  @Property
+  void clockRangesAgreeWithABitSet(@ForAll List<@IntRange(max = 40) Integer> bounds) {
+    var ranges = new ClockRanges();
+    var expected = new BitSet();
+    for (int index = 1; index < bounds.size(); index += 2) {
+      int start = bounds.get(index - 1);
+      int end = start + bounds.get(index) % 6;
+      int previousCount = expected.cardinality();
+      expected.set(start, end);
+      assertThat(ranges.add(start, end)).isEqualTo(expected.cardinality() > previousCount);
+      assertThat(ranges.getFirstAbsentClock()).isEqualTo(expected.nextClearBit(0));
+    }
+  }
+
+  @Property
+  void refusesArbitraryBytesOrEncodesThemAgain(@ForAll byte[] bytes) {
+    Update update;
+    try {
+      update = Update.decode(bytes);
+    } catch (RefusedException e) {
+      assertThat(e).hasMessageStartingWith("malformed Yjs message");
+      return;
+    }
+    assertThat(Update.decode(update.encode())).usingRecursiveComparison().isEqualTo(update);
+  }
+
+  @Example
+  void joinsConsecutiveRunsAndSeparatesThoseAfterAGap() {
+    var index = new DocumentIndex();
+    for (long clock : new long[] {0, 2, 1, 5}) {
+      assertThat(index.add(createUpdate(clock))).isTrue();
+    }
+    assertThat(index.add(createUpdate(1))).isFalse();
+
+    assertThat(index.encodeStateVector()).containsExactly(1, CLIENT, 3);
+    assertThat(index.findMissingUpdates(new byte[] {1, CLIENT, 1}))
+        .map(update -> Update.decode(update.encode()).runs().getFirst())
+        .map(run -> List.of(run.startClock(), run.endClock()))
+        .containsExactly(List.of(1L, 3L), List.of(5L, 6L));
+  }
+
+  /** Returns an update with one garbage-collected struct of length 1. */
+  private static Update createUpdate(long clock) {
+    return new Update(
+        List.of(new Update.Run(CLIENT, clock, clock + 1, 1, new byte[] {0, 1})), List.of());
+  }
+}
