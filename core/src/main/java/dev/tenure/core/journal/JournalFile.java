@@ -16,6 +16,7 @@ public final class JournalFile {
   private final long number;
   private final long salt;
   private final Map<LogCopy, Long> endOffsets = new LinkedHashMap<>();
+  private boolean reusable;
 
   /** {@code salt} is random and starts each frame, so that stored data cannot pass for a frame. */
   public JournalFile(long number, long salt) {
@@ -34,6 +35,15 @@ public final class JournalFile {
 
   String getName() {
     return String.format(Locale.ROOT, "journal-%012d-%016x", number, salt);
+  }
+
+  /** Whether this process allocated the file, with the standard size. */
+  boolean isReusable() {
+    return reusable;
+  }
+
+  void setReusable(boolean reusable) {
+    this.reusable = reusable;
   }
 
   long getNumber() {

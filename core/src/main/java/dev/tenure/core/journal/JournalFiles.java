@@ -2,6 +2,7 @@ package dev.tenure.core.journal;
 
 import dev.tenure.core.cluster.ClusterContext;
 import dev.tenure.core.port.Disk;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -10,20 +11,26 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Allocates journal files ahead of their use, and deletes those that hold nothing above a floor. A
- * sync into a zero-filled file needs no metadata update, which halves its time.
+ * sync into a zero-filled file needs no metadata update, which halves its time. An obsolete file
+ * that is needed again soon is renamed instead, which halves the bytes written; its old frames have
+ * another salt.
  *
  * <p>Thread: the loop.
  */
 final class JournalFiles {
   private static final int RETIRED_FILE_ALLOWANCE = 2;
+  private static final int MAX_REUSABLE_FILES = 16;
 
   record Spare(JournalFile file, int size) {}
+
+  private record ObsoleteFile(JournalFile file, long sinceNanos) {}
 
   private final ClusterContext context;
   private final Disk disk;
   private final Runnable onAllocated;
   private final Consumer<Disk.Failure<?>> onFailure;
   private final List<JournalFile> retiredFiles;
+  private final ArrayDeque<ObsoleteFile> reusableFiles = new ArrayDeque<>();
   private long nextFileNumber;
   private long markerFileNumber;
   private @Nullable Spare spare;
@@ -66,18 +73,33 @@ final class JournalFiles {
     int size = Journal.alignUp(Math.max(minBytes, context.config().journalFileBytes()));
     // The top bit keeps the first byte of a frame distinct from the zeros that fill a file.
     var file = new JournalFile(nextFileNumber++, context.random().nextLong() | Long.MIN_VALUE);
-    disk.allocateFile(
-        file.getName(),
-        size,
+    ObsoleteFile reused = size == getStandardSize() ? reusableFiles.poll() : null;
+    Consumer<Disk.Result<Disk.Done>> onResult =
         result -> {
           allocating = false;
           if (result instanceof Disk.Failure<?> failure) {
+            // A failed operation may have left a file under either name.
+            retire(file);
+            if (reused != null) {
+              deleteFile(reused.file());
+            }
             onFailure.accept(failure);
           } else {
+            file.setReusable(size == getStandardSize());
             spare = new Spare(file, size);
             onAllocated.run();
           }
-        });
+        };
+    if (reused == null) {
+      disk.allocateFile(file.getName(), size, onResult);
+    } else {
+      context.events().recordEvent("journal_file_reused");
+      disk.renameFile(reused.file().getName(), file.getName(), onResult);
+    }
+  }
+
+  private int getStandardSize() {
+    return Journal.alignUp(context.config().journalFileBytes());
   }
 
   void retire(JournalFile file) {
@@ -116,13 +138,26 @@ final class JournalFiles {
             .filter(retired -> retired.getNumber() != markerFileNumber && retired.isObsolete())
             .toList()) {
       retiredFiles.remove(file);
-      disk.deleteFile(
-          file.getName(),
-          result -> {
-            if (result instanceof Disk.Failure<?>) {
-              retire(file);
-            }
-          });
+      if (file.isReusable() && reusableFiles.size() < MAX_REUSABLE_FILES) {
+        reusableFiles.add(new ObsoleteFile(file, context.getNowNanos()));
+      } else {
+        deleteFile(file);
+      }
     }
+    long oldestNanos = context.getNowNanos() - context.config().getLeaseNanos();
+    while (!reusableFiles.isEmpty() && reusableFiles.getFirst().sinceNanos() - oldestNanos < 0) {
+      deleteFile(reusableFiles.remove().file());
+    }
+  }
+
+  private void deleteFile(JournalFile file) {
+    file.setReusable(false);
+    disk.deleteFile(
+        file.getName(),
+        result -> {
+          if (result instanceof Disk.Failure<?>) {
+            retire(file);
+          }
+        });
   }
 }

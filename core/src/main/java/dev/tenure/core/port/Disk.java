@@ -23,9 +23,12 @@ public interface Disk {
 
   /**
    * Creates a file of {@code size} zero bytes atomically, and syncs the file and the directory.
-   * This operation alone is not ordered with the others, and does not delay them.
+   * This operation is not ordered with the others, and does not delay them.
    */
   void allocateFile(String name, int size, Consumer<Result<Done>> callback);
+
+  /** Renames a file that is not in use, and syncs the directory. It is unordered too. */
+  void renameFile(String name, String newName, Consumer<Result<Done>> callback);
 
   /**
    * Writes the first {@code length} bytes of {@code content} into an allocated file, and syncs

@@ -1,6 +1,7 @@
 package dev.tenure.node.disk;
 
 import dev.tenure.core.port.Disk;
+import dev.tenure.node.loop.ThreadClass;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -61,8 +62,10 @@ public final class FileDisk implements Disk, AutoCloseable {
     FileOperations.syncPath(directory);
     this.syncMode = selectSyncMode(directory, syncMode);
     blockWriter = new BlockWriter(this.syncMode);
-    orderedThread = createThread("tenure-disk-" + directory.getFileName());
-    allocationThread = createThread("tenure-allocate-" + directory.getFileName());
+    orderedThread =
+        createThread(ThreadClass.LATENCY_CRITICAL, "tenure-disk-" + directory.getFileName());
+    allocationThread =
+        createThread(ThreadClass.BACKGROUND, "tenure-allocate-" + directory.getFileName());
   }
 
   private static SyncMode selectSyncMode(Path directory, SyncMode requested) {
@@ -74,8 +77,8 @@ public final class FileDisk implements Disk, AutoCloseable {
     return requested;
   }
 
-  private static ExecutorService createThread(String name) {
-    return Executors.newSingleThreadExecutor(Thread.ofPlatform().name(name).daemon().factory());
+  private static ExecutorService createThread(ThreadClass threadClass, String name) {
+    return Executors.newSingleThreadExecutor(threadClass.createFactory(name));
   }
 
   @Override
@@ -114,6 +117,14 @@ public final class FileDisk implements Disk, AutoCloseable {
               path, temporary -> BlockWriter.createZeroFilled(temporary, size, syncMode));
           submitAction(orderedThread, () -> blockWriter.releaseFile(path), _ -> {});
         },
+        callback);
+  }
+
+  @Override
+  public void renameFile(String name, String newName, Consumer<Result<Done>> callback) {
+    submitAction(
+        allocationThread,
+        () -> FileOperations.renameFile(directory.resolve(name), directory.resolve(newName)),
         callback);
   }
 

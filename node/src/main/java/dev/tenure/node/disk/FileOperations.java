@@ -48,12 +48,16 @@ public final class FileOperations {
     Path temporary = path.resolveSibling(path.getFileName() + TEMPORARY_SUFFIX);
     try {
       creator.createAndSync(temporary);
-      Files.move(temporary, path, StandardCopyOption.ATOMIC_MOVE);
+      renameFile(temporary, path);
     } catch (IOException e) {
       temporary.toFile().delete();
       throw e;
     }
-    syncPath(Objects.requireNonNull(path.toAbsolutePath().getParent()));
+  }
+
+  static void renameFile(Path path, Path newPath) throws IOException {
+    Files.move(path, newPath, StandardCopyOption.ATOMIC_MOVE);
+    syncPath(Objects.requireNonNull(newPath.toAbsolutePath().getParent()));
   }
 
   /** Syncs a file, which an earlier process may have left in the page cache, and reads it. */

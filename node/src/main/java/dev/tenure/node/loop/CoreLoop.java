@@ -4,7 +4,6 @@ import dev.tenure.core.port.Cancellable;
 import dev.tenure.core.port.Scheduler;
 import dev.tenure.core.port.Turn;
 import io.netty.channel.EventLoop;
-import io.netty.util.concurrent.FastThreadLocalThread;
 import io.netty.util.concurrent.ScheduledFuture;
 import io.netty.util.internal.ThreadExecutorMap;
 import java.util.ArrayDeque;
@@ -63,7 +62,7 @@ public final class CoreLoop implements Scheduler, Executor, AutoCloseable {
     backgroundPool =
         Executors.newFixedThreadPool(
             Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 2, 8),
-            Thread.ofPlatform().name(name + "-background-", 1).daemon().factory());
+            ThreadClass.BACKGROUND.createFactory(name + "-background"));
   }
 
   /** Starts a loop on a daemon thread. An exception that reaches it halts the process. */
@@ -89,8 +88,8 @@ public final class CoreLoop implements Scheduler, Executor, AutoCloseable {
 
   private void startOwnerThread() {
     Thread previousOwner = owner;
-    Thread thread = new FastThreadLocalThread(() -> runAsOwner(previousOwner), name);
-    thread.setDaemon(true);
+    Thread thread =
+        ThreadClass.LATENCY_CRITICAL.createThread(name, () -> runAsOwner(previousOwner));
     owner = thread;
     eventLoop.setOwner(thread);
     thread.start();

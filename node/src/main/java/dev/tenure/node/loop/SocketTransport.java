@@ -15,7 +15,6 @@ import io.netty.channel.socket.ServerSocketChannel;
 import io.netty.channel.socket.SocketChannel;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.channel.socket.nio.NioSocketChannel;
-import io.netty.util.concurrent.DefaultThreadFactory;
 import java.net.InetSocketAddress;
 
 /** Selects Netty's transport: epoll where it is available, and NIO elsewhere. */
@@ -29,7 +28,9 @@ public final class SocketTransport {
   /** Creates a group of daemon threads, which start on first use. */
   public static EventLoopGroup createEventLoopGroup(String threadName, int threadCount) {
     return new MultiThreadIoEventLoopGroup(
-        threadCount, new DefaultThreadFactory(threadName, true), createIoHandlerFactory());
+        threadCount,
+        ThreadClass.LATENCY_CRITICAL.createFactory(threadName),
+        createIoHandlerFactory());
   }
 
   public static Class<? extends SocketChannel> getChannelClass() {

@@ -1,6 +1,7 @@
 package dev.tenure.node.s3;
 
 import dev.tenure.core.port.Bucket;
+import dev.tenure.node.loop.ThreadClass;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Set;
@@ -57,7 +58,7 @@ public final class S3Bucket implements Bucket {
             WORKER_IDLE_TIMEOUT.toNanos(),
             TimeUnit.NANOSECONDS,
             new SynchronousQueue<>(),
-            Thread.ofPlatform().name("s3-" + poolName + "-", 0).daemon().factory());
+            ThreadClass.BACKGROUND.createFactory("s3-" + poolName));
     requests = CompletableFuture.supplyAsync(requestsFactory, workers);
     this.callbackExecutor = callbackExecutor;
     this.progressTimeoutNanos = progressTimeout.toNanos();

@@ -61,11 +61,29 @@ public final class SimulatedDisk implements Disk {
 
   @Override
   public void allocateFile(String name, int size, Consumer<Result<Done>> callback) {
+    submitUnordered(() -> createFile(name, new byte[size], true), callback);
+  }
+
+  @Override
+  public void renameFile(String name, String newName, Consumer<Result<Done>> callback) {
+    submitUnordered(
+        () -> {
+          if (world.drawChance(volume.failedSyncRate)) {
+            return reportFailedSync();
+          }
+          world.trace(process, () -> "rename " + volume + "/" + name + " to " + newName);
+          volume.renameFile(name, newName);
+          return DONE;
+        },
+        callback);
+  }
+
+  private void submitUnordered(Supplier<Result<Done>> operation, Consumer<Result<Done>> callback) {
     world.schedule(
         4 * drawLatencyNanos(),
         () -> {
           if (process.isAlive()) {
-            Result<Done> result = createFile(name, new byte[size], true);
+            Result<Done> result = operation.get();
             process.post(drawLatencyNanos(), () -> callback.accept(result));
           }
         });

@@ -126,6 +126,12 @@ public final class Volume {
     }
   }
 
+  void renameFile(String fileName, String newName) {
+    byte[] content = getContent(fileName);
+    deleteFile(fileName);
+    createFile(newName, content, true);
+  }
+
   void writeSynced(String fileName, int offset, byte[] bytes) {
     System.arraycopy(bytes, 0, getContent(fileName), offset, bytes.length);
     unsyncedSectors.removeIf(
