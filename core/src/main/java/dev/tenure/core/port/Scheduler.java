@@ -19,9 +19,9 @@ public interface Scheduler {
   Cancellable schedule(long delayNanos, Runnable task);
 
   /**
-   * Runs {@code task} after the events that are ready now and the turns that they submit, before
-   * the loop waits again. This is how output is batched without a delay. Tasks run in order, and
-   * include those that a deferred task adds.
+   * Runs {@code task} after the events or the turns that are ready now, before the loop waits
+   * again. This is how output is batched without a delay. Tasks run in order, and include those
+   * that a deferred task adds.
    */
   void defer(Runnable task);
 

@@ -20,7 +20,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * The loop that runs the core. One iteration handles socket events, tasks from other threads and
- * timers, then turns, then deferred tasks, then flushes.
+ * timers, then deferred tasks, turns, the tasks that those defer, and flushes.
  *
  * <p>Invariant: one thread owns the loop at a time. Turns run only at the top level of an
  * iteration, so that the loop can move to another thread while one of them blocks.
@@ -107,6 +107,8 @@ public final class CoreLoop implements Scheduler, Executor, AutoCloseable {
       }
       while (!eventLoop.isShuttingDown()) {
         eventLoop.poll();
+        // Deferred tasks submit the turns for the input that has just arrived.
+        runTasks(deferredTasks, MAX_DEFERRED_TASKS_PER_ITERATION);
         if (turnRunner.hasTurns() && !turnRunner.runTurns()) {
           return;
         }
