@@ -8,15 +8,15 @@ import dev.tenure.core.history.BucketHistories.StoredObject;
 import dev.tenure.core.history.HistoryPoint;
 import dev.tenure.core.state.ObjectState;
 import dev.tenure.node.config.OperatorException;
+import dev.tenure.node.disk.FileOperations;
 import dev.tenure.node.s3.BucketOptions;
 import java.io.IOException;
 import java.io.Writer;
-import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -89,10 +89,9 @@ public final class ExportCommand implements Callable<Integer> {
     } catch (JacksonException e) {
       throw new OperatorException("cannot write " + partial + ": " + e.getOriginalMessage(), e);
     }
-    try (var channel = FileChannel.open(partial, StandardOpenOption.WRITE)) {
-      channel.force(true);
-    }
+    FileOperations.syncPath(partial);
     Path result = report.failed() == 0 ? Files.move(partial, path) : partial;
+    FileOperations.syncPath(Objects.requireNonNull(result.toAbsolutePath().getParent()));
     output.print(
         report,
         "%d objects exported to %s, %d failed"

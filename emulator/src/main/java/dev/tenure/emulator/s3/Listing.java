@@ -95,7 +95,8 @@ final class Listing {
   private void writeContents(String key, ObjectVersion version) {
     xml.open("Contents")
         .writeElement("Key", formatKey(key))
-        .writeElement("LastModified", Instant.ofEpochMilli(version.modifiedMillis()))
+        // S3 reports whole seconds.
+        .writeElement("LastModified", Instant.ofEpochSecond(version.modifiedMillis() / 1000))
         .writeElement("ETag", version.getEtag())
         .writeElement("Size", version.size())
         .close("Contents");

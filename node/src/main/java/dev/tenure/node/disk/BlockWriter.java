@@ -46,6 +46,10 @@ final class BlockWriter {
 
   /** Tests direct I/O with a temporary file at {@code probePath}. */
   static boolean supportsDirectIo(Path probePath) {
+    // On macOS, O_DSYNC does not flush the device's cache; FileChannel.force does.
+    if (!System.getProperty("os.name").equals("Linux")) {
+      return false;
+    }
     try (var file =
         FileChannel.open(probePath, StandardOpenOption.CREATE, StandardOpenOption.WRITE, DIRECT)) {
       return file.isOpen() && Disk.BLOCK_BYTES % Files.getFileStore(probePath).getBlockSize() == 0;

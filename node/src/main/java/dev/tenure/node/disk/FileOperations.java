@@ -80,17 +80,26 @@ public final class FileOperations {
     }
   }
 
-  /** Creates an absolute path's missing directories, and syncs their parents. */
+  /**
+   * Creates an absolute path's missing directories, and syncs their parents. The nearest existing
+   * one is included, because its creator may have ended before that sync.
+   */
   static void createDirectories(Path directory) throws IOException {
     Path parent = directory.getParent();
-    if (parent != null && !Files.isDirectory(directory)) {
+    if (parent == null) {
+      return;
+    }
+    if (!Files.isDirectory(directory)) {
       createDirectories(parent);
       Files.createDirectories(directory);
+      syncPath(parent);
+    } else if (Files.isWritable(parent) && Files.isReadable(parent)) {
       syncPath(parent);
     }
   }
 
-  static void syncPath(Path path) throws IOException {
+  /** Syncs a file, or the entries of a directory. */
+  public static void syncPath(Path path) throws IOException {
     try (var file = FileChannel.open(path, StandardOpenOption.READ)) {
       file.force(true);
     }

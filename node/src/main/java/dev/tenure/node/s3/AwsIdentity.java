@@ -36,7 +36,10 @@ record AwsIdentity(AwsCredentialsProvider credentials, Region region) {
       // Also covers the STS client's own region lookup and a profile's credential_source.
       System.setProperty(SdkSystemSetting.AWS_EC2_METADATA_DISABLED.property(), "true");
     }
-    return new AwsIdentity(selectCredentials(config), selectRegion(config));
+    Region region = selectRegion(config);
+    // An STS client that finds no region uses the global endpoint, even if another is configured.
+    System.setProperty(SdkSystemSetting.AWS_REGION.property(), region.id());
+    return new AwsIdentity(selectCredentials(config), region);
   }
 
   private static AwsCredentialsProvider selectCredentials(S3Config config) {

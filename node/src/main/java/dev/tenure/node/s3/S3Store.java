@@ -1,5 +1,6 @@
 package dev.tenure.node.s3;
 
+import java.net.URI;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -7,6 +8,7 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
+import java.util.regex.Pattern;
 import software.amazon.awssdk.awscore.defaultsmode.DefaultsMode;
 import software.amazon.awssdk.awscore.retry.AwsRetryStrategy;
 import software.amazon.awssdk.core.checksums.RequestChecksumCalculation;
@@ -14,6 +16,7 @@ import software.amazon.awssdk.core.checksums.ResponseChecksumValidation;
 import software.amazon.awssdk.core.client.config.SdkAdvancedClientOption;
 import software.amazon.awssdk.http.SdkHttpClient;
 import software.amazon.awssdk.http.apache5.Apache5HttpClient;
+import software.amazon.awssdk.http.apache5.ProxyConfiguration;
 import software.amazon.awssdk.services.s3.S3Client;
 import software.amazon.awssdk.services.s3.S3ClientBuilder;
 
@@ -30,6 +33,8 @@ public final class S3Store implements AutoCloseable {
 
   /** Bounds how long a pool keeps using addresses that DNS no longer returns. */
   private static final Duration CONNECTION_LIFETIME = Duration.ofMinutes(5);
+
+  private static final Pattern LOOPBACK_HOST = Pattern.compile("localhost|127[.\\d]+|\\[::1]");
 
   private final S3Config config;
   private final String clientName;
@@ -84,6 +89,7 @@ public final class S3Store implements AutoCloseable {
             .connectionTimeToLive(CONNECTION_LIFETIME)
             .expectContinueEnabled(false)
             .tcpKeepAlive(true)
+            .proxyConfiguration(createProxyConfiguration())
             .build();
     httpClients.add(httpClient);
     S3ClientBuilder builder =
@@ -112,6 +118,16 @@ public final class S3Store implements AutoCloseable {
       builder.endpointOverride(config.endpoint());
     }
     return builder.build();
+  }
+
+  /** The SDK would send even requests for loopback to the proxy in {@code http_proxy}. */
+  private ProxyConfiguration createProxyConfiguration() {
+    URI endpoint = config.endpoint();
+    boolean isLocal = endpoint != null && LOOPBACK_HOST.matcher(endpoint.getHost()).matches();
+    return ProxyConfiguration.builder()
+        .useEnvironmentVariableValues(!isLocal)
+        .useSystemPropertyValues(!isLocal)
+        .build();
   }
 
   /** Fails the calls in flight and closes every pool. */
