@@ -47,3 +47,23 @@ through each of those faults, and against ignored and racy preconditions.
 Remembering a pass in the data directory would save a restart three round trips, but would miss a store
 that was replaced behind the same address. Instead the checks run in parallel with each other and with
 the rest of the start-up.
+
+## Comparing the code with its libraries
+
+We read the file, socket and bucket adapters against what S3, the SDK, Netty and the JDK do. The SDK's
+sources were not available, so two points were settled from its bytecode: that Apache's own retries are
+off, and the second row below.
+
+| Mismatch | How it showed | Fix |
+|---|---|---|
+| The SDK sends requests for loopback to `http_proxy`, so `tenure dev` would fail behind a proxy | A test, which failed before the fix | No proxy for loopback |
+| Without a region in the environment, the SDK's STS client uses the global endpoint, whatever `--region` and `AWS_ENDPOINT_URL_STS` say | A web identity test never reached its local STS | The resolved region is passed on |
+| A data directory that already existed never had its parent synced, nor had a renamed export | Reading | Both are synced |
+| On macOS, `O_DSYNC` does not flush the device | Reading; not run | Direct I/O only on Linux |
+| A full disk is recognized by its error text, which glibc translates | Reading; not run | The launcher sets `LANGUAGE=C` |
+| The admin port sent a body length in answer to `HEAD` | A request | It sends none |
+| The emulator listed times in milliseconds and S3 in seconds, and membership sorts by them | Reading | The emulator uses seconds |
+
+We suspected that `100 Continue` would shift Netty's queue of request methods before a pipelined `HEAD`.
+It does not. One point is left: the Java client resolves host names on its event loop, so a slow
+resolver delays its other connections.

@@ -166,6 +166,10 @@ public final class AdminServer implements AutoCloseable {
       if (response.status() == 401) {
         headers.set("WWW-Authenticate", "Bearer");
       }
+      if (exchange.getRequestMethod().equals("HEAD")) {
+        exchange.sendResponseHeaders(response.status(), -1);
+        return;
+      }
       exchange.sendResponseHeaders(response.status(), response.body().length);
       exchange.getResponseBody().write(response.body());
     }
