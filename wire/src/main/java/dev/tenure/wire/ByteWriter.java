@@ -123,7 +123,9 @@ public final class ByteWriter {
   private void reserve(int byteCount) {
     if (byteCount > buffer.length - size) {
       int doubled = (int) Math.min(Integer.MAX_VALUE - 8, buffer.length * 2L);
-      buffer = Arrays.copyOf(buffer, Math.max(Math.addExact(size, byteCount), doubled));
+      // Without slack, the small field that follows a large one would double the buffer again.
+      int needed = Math.addExact(size, Math.addExact(byteCount, Math.min(byteCount / 16, 1024)));
+      buffer = Arrays.copyOf(buffer, Math.max(needed, doubled));
     }
   }
 }

@@ -4,7 +4,7 @@ import dev.tenure.core.endpoint.PlainMessage;
 
 /**
  * A client's WebSocket, as routing writes to it. No method calls back into routing, and none is
- * called after {@link #close} or {@link ClientSession#handleClosed}.
+ * called after {@link #close}. Calls after the client has closed the socket are ignored.
  *
  * <p>Thread: the loop.
  */

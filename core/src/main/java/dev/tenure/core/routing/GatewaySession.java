@@ -178,12 +178,16 @@ abstract sealed class GatewaySession extends RoutedWork implements ClientSession
   final void close(int statusCode, String reason) {
     if (!isClosed) {
       socket.close(statusCode, reason);
-      handleClosed();
+      end();
     }
   }
 
   @Override
-  public final void handleClosed() {
+  public void handleClosed() {
+    end();
+  }
+
+  final void end() {
     if (isClosed) {
       return;
     }

@@ -86,7 +86,7 @@ final class LinkStream {
   private void flush() {
     if (openSegment != null && !isClosed) {
       int size = openSegment.packet().size();
-      segmentCapacity = MIN_SEGMENT_CAPACITY + Math.min(size, getSegmentBytes());
+      segmentCapacity = MIN_SEGMENT_CAPACITY + (size < getSegmentBytes() ? size : 0);
       backlogBytes += size;
       queued.addLast(openSegment);
       transmitQueued();

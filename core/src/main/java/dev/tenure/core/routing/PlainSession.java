@@ -17,6 +17,7 @@ final class PlainSession extends GatewaySession {
   private static final int MAX_UNACKNOWLEDGED_MESSAGES = 256;
 
   private final Deque<PlainMessage> unacknowledged = new ArrayDeque<>(2);
+  private boolean hasClientClosed;
 
   PlainSession(RoutingContext context, Router.SessionRequest request, ClientSocket socket) {
     super(context, request, socket);
@@ -56,6 +57,20 @@ final class PlainSession extends GatewaySession {
   @Override
   void forwardHeldInput(Upstream target) {
     List.copyOf(unacknowledged).forEach(target::forwardPlainMessage);
+    if (hasClientClosed) {
+      end();
+    }
+  }
+
+  /** What a client sent before its object was found is still delivered, within the timeout. */
+  @Override
+  public void handleClosed() {
+    if (isFinished() || getUpstream() != null || unacknowledged.isEmpty()) {
+      end();
+    } else {
+      hasClientClosed = true;
+      context.scheduler.schedule(context.config.requestTimeout().toNanos(), this::end);
+    }
   }
 
   @Override

@@ -31,6 +31,7 @@ final class FakeNode implements ObjectDirectory<FakeNode.Resident> {
   final Router router;
   ClusterListener listener;
   boolean isPaused;
+  boolean isIsolated;
   int lookupCount;
 
   /** Where this node wrongly believes the object to be, or null if it knows the truth. */
@@ -80,6 +81,10 @@ final class FakeNode implements ObjectDirectory<FakeNode.Resident> {
             ? new Cluster.Closed(Verdict.COMPLETE)
             : new Cluster.Active(fleet.owner.member));
   }
+
+  public boolean isIsolated() {
+ return isIsolated;
+ }
 
   public boolean isPaused() {
     return isPaused;

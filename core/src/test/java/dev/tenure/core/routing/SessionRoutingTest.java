@@ -235,6 +235,17 @@ final class SessionRoutingTest {
   }
 
   @Test
+  void sendsItsClientsElsewhereWhenItReachesNoPeer() {
+    FakeClient client = openAttachedClient();
+    fleet.isBlocked = (_, _) -> true;
+    gateway.isIsolated = true;
+
+    fleet.runUntil(() -> client.closeStatusCode != 0);
+
+    assertThat(client.getFrames(ServerFrame.Close.class).getFirst().error().isRetryable()).isTrue();
+  }
+
+  @Test
   void releasesSessionsOfAGatewayThatIsGone() {
     openAttachedClient();
     fleet.isBlocked = (sender, receiver) -> sender.equals(gateway) || receiver.equals(gateway);

@@ -1,5 +1,8 @@
 package dev.tenure.e2e.gateway;
 
+import dev.tenure.harness.cluster.LoopbackHttp;
+import java.util.stream.LongStream;
+
 import static dev.tenure.e2e.gateway.RawConnection.BINARY;
 import static dev.tenure.e2e.gateway.RawConnection.TEXT;
 import static java.nio.charset.StandardCharsets.UTF_8;
@@ -104,6 +107,36 @@ final class WebSocketTest {
 
       readConfirms(framed, 11, 1100);
       assertThat(plain.readCloseStatusCode()).isEqualTo(1012);
+    }
+  }
+
+  @Test
+  void deliversWhatAPlainClientSentJustBeforeItClosed() throws IOException {
+    String coldTarget = target + "-cold";
+    try (RawConnection socket = RawConnection.openWebSocket(gateway, coldTarget)) {
+      socket.writeMessage(BINARY, new byte[1]);
+      socket.writeMessage(BINARY, new byte[1]);
+      socket.writeMessage(RawConnection.CLOSE, new byte[0]);
+      socket.readUntilClosed();
+    }
+
+    Polling.waitUntil(
+        "both messages are applied",
+        Duration.ofSeconds(60),
+        () -> LoopbackHttp.send("GET", gateway.getUrl().resolve(coldTarget), "").body().equals("2"));
+  }
+
+  @Test
+  void answersEveryFrameOfAVeryLongMessage() throws IOException {
+    try (RawConnection socket = RawConnection.openSession(gateway, target, "")) {
+      socket.writeFrames(
+          LongStream.rangeClosed(1, 20_000)
+              .mapToObj(id -> new ClientFrame.Query(id, new byte[0]))
+              .toArray(ClientFrame[]::new));
+
+      for (long id = 1; id <= 20_000; id++) {
+        assertThat(socket.readFrame(ServerFrame.Answer.class).id()).isEqualTo(id);
+      }
     }
   }
 

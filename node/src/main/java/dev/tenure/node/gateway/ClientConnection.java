@@ -40,8 +40,7 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
 
   enum PauseReason {
     CORE_LOOP_BEHIND,
-    SESSION_WINDOW_FULL,
-    AWAITING_RESULT
+    INPUT_QUEUED
   }
 
   final GatewayContext context;
@@ -114,9 +113,6 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
     }
   }
 
-  boolean isPaused(PauseReason reason) {
-    return pauseReasons.contains(reason);
-  }
 
   /** Reads again whatever paused it, so that a closing connection sees the client's side close. */
   void resumeReading() {

@@ -1,5 +1,7 @@
 package dev.tenure.node.gateway;
 
+import java.util.Arrays;
+
 import dev.tenure.wire.ByteWriter;
 import dev.tenure.wire.ErrorCode;
 import dev.tenure.wire.HostError;
@@ -45,6 +47,7 @@ final class HttpHandler extends ChannelInboundHandlerAdapter implements ClientCo
   private static final int MAX_REQUEST_LINE_BYTES = 16 << 10;
   private static final int MAX_HEADER_BYTES = 32 << 10;
   private static final int MAX_PIECE_BYTES = 256 << 10;
+  private static final int BODY_GROWTH_FACTOR = 4;
 
   /** More requests than one read can hold, so that backpressure acts before the codec's limit. */
   private static final int MAX_PIPELINE_DEPTH = 8192;
@@ -53,6 +56,8 @@ final class HttpHandler extends ChannelInboundHandlerAdapter implements ClientCo
 
   /** How long input is discarded after an error, so that a reset does not destroy the response. */
   private static final long LINGER_MILLIS = 5_000;
+
+  private static final byte[] NO_BODY = new byte[0];
 
   private enum State {
     IDLE,
@@ -66,7 +71,9 @@ final class HttpHandler extends ChannelInboundHandlerAdapter implements ClientCo
   private final Queue<Object> pipelinedInput = new ArrayDeque<>(0);
   private State state = State.IDLE;
   private @Nullable HttpRequest request;
-  private ByteWriter body = new ByteWriter(0);
+  private byte[] body = NO_BODY;
+  private int bodySize;
+  private int maxBodySize;
   private boolean isKeepAlive = true;
   private boolean hasServedRequest;
   private long discardingMillis;
@@ -96,7 +103,7 @@ final class HttpHandler extends ChannelInboundHandlerAdapter implements ClientCo
     }
     if (state == State.RESPONDING || !pipelinedInput.isEmpty()) {
       pipelinedInput.add(input);
-      connection.setPaused(ClientConnection.PauseReason.AWAITING_RESULT, true);
+      connection.setPaused(ClientConnection.PauseReason.INPUT_QUEUED, true);
     } else {
       handleInput(input);
     }
@@ -147,8 +154,8 @@ final class HttpHandler extends ChannelInboundHandlerAdapter implements ClientCo
     }
     long contentLength = HttpUtil.getContentLength(head, 0L);
     checkBodySize(contentLength);
-    // The declared length is only a claim, so it reserves no more than one piece.
-    body = new ByteWriter((int) Math.min(contentLength, MAX_PIECE_BYTES));
+    bodySize = 0;
+    maxBodySize = contentLength > 0 ? (int) contentLength : Limits.MAX_MESSAGE_BYTES;
     if (HttpUtil.is100ContinueExpected(head)) {
       var _ =
           connection.channel.writeAndFlush(
@@ -157,11 +164,18 @@ final class HttpHandler extends ChannelInboundHandlerAdapter implements ClientCo
   }
 
   private void appendContent(HttpContent content) throws RequestRejectedException {
-    checkBodySize((long) body.size() + content.content().readableBytes());
-    body.writeRaw(ByteBufUtil.getBytes(content.content()));
+    int length = content.content().readableBytes();
+    checkBodySize((long) bodySize + length);
+    if (bodySize + length > body.length) {
+      // The declared length is only a claim, so the buffer grows with what has arrived.
+      int capacity = Math.min(maxBodySize, BODY_GROWTH_FACTOR * (bodySize + length));
+      body = Arrays.copyOf(body, Math.max(capacity, bodySize + length));
+    }
+    content.content().readBytes(body, bodySize, length);
+    bodySize += length;
     if (content instanceof LastHttpContent) {
-      byte[] bytes = body.size() == body.getBuffer().length ? body.getBuffer() : body.toByteArray();
-      body = new ByteWriter(0);
+      byte[] bytes = bodySize == body.length ? body : Arrays.copyOf(body, bodySize);
+      body = NO_BODY;
       state = State.RESPONDING;
       new HttpExchange(connection, this, Objects.requireNonNull(request), bytes).start();
     }
@@ -252,7 +266,7 @@ final class HttpHandler extends ChannelInboundHandlerAdapter implements ClientCo
       handleInput(pipelinedInput.remove());
     }
     if (pipelinedInput.isEmpty()) {
-      connection.setPaused(ClientConnection.PauseReason.AWAITING_RESULT, false);
+      connection.setPaused(ClientConnection.PauseReason.INPUT_QUEUED, false);
     }
   }
 
@@ -262,7 +276,7 @@ final class HttpHandler extends ChannelInboundHandlerAdapter implements ClientCo
     isKeepAlive = false;
     if (state == State.IDLE || state == State.READING_BODY) {
       state = State.DISCARDING;
-      body = new ByteWriter(0);
+      body = NO_BODY;
       connection.context.errorTotal.increment();
       sendReply(HttpReply.createProblem(error));
     }
@@ -299,7 +313,7 @@ final class HttpHandler extends ChannelInboundHandlerAdapter implements ClientCo
   public void handlerRemoved(ChannelHandlerContext handlerContext) {
     pipelinedInput.forEach(ReferenceCountUtil::release);
     pipelinedInput.clear();
-    connection.setPaused(ClientConnection.PauseReason.AWAITING_RESULT, false);
+    connection.setPaused(ClientConnection.PauseReason.INPUT_QUEUED, false);
   }
 
   @Override

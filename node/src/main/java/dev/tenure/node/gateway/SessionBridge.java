@@ -16,11 +16,18 @@ import org.jspecify.annotations.Nullable;
  * Joins a WebSocket on an I/O thread to its session on the core loop. Calls in each direction keep
  * their order.
  *
+ * <p>Invariant: a socket has a bounded number of messages on their way to the loop, so a client that
+ * sends millions of tiny ones takes turns with the others.
+ *
  * <p>Thread: the {@link ClientSocket} methods and {@link #session} belong to the core loop, and the
  * rest to the I/O thread.
  */
 final class SessionBridge implements ClientSocket {
+  private static final int MAX_MESSAGES_IN_TRANSIT = 2048;
+  private static final int MESSAGES_PER_RECEIPT = MAX_MESSAGES_IN_TRANSIT / 4;
+
   private final ClientConnection connection;
+  private final Runnable onCapacity;
   private final BatchChannel toCore;
   private final BatchChannel fromCore;
   private final WebSocketWriter writer;
@@ -28,7 +35,12 @@ final class SessionBridge implements ClientSocket {
   private final Consumer<ClientFrame> frameHandler = this::handleFrame;
   private @Nullable ClientSession session;
 
-  SessionBridge(ClientConnection connection) {
+  private int inTransitCount;
+  private boolean isSessionWindowFull;
+
+  /** {@code onCapacity} runs when {@link #hasCapacity} may have become true. */
+  SessionBridge(ClientConnection connection, Runnable onCapacity) {
+    this.onCapacity = onCapacity;
     this.connection = connection;
     toCore = connection.worker.toCore;
     fromCore = connection.worker.fromCore;
@@ -46,10 +58,31 @@ final class SessionBridge implements ClientSocket {
 
   void forwardFrame(ClientFrame frame) {
     toCore.add(frameHandler, frame);
+    countMessage();
   }
 
   void forwardPlainMessage(PlainMessage message) {
     callSession(target -> target.handlePlainMessage(message));
+    countMessage();
+  }
+
+  boolean hasCapacity() {
+    return inTransitCount < MAX_MESSAGES_IN_TRANSIT && !isSessionWindowFull;
+  }
+
+  boolean isSessionWindowFull() {
+    return isSessionWindowFull;
+  }
+
+  private void countMessage() {
+    if (++inTransitCount % MESSAGES_PER_RECEIPT == 0) {
+      toCore.add(() -> fromCore.add(this::handleReceipt));
+    }
+  }
+
+  private void handleReceipt() {
+    inTransitCount -= MESSAGES_PER_RECEIPT;
+    onCapacity.run();
   }
 
   void forwardPrincipal(Principal principal) {
@@ -94,7 +127,7 @@ final class SessionBridge implements ClientSocket {
   @Override
   public void setReading(boolean isReading) {
     fromCore.add(
-        () -> connection.setPaused(ClientConnection.PauseReason.SESSION_WINDOW_FULL, !isReading));
+        () -> { isSessionWindowFull = !isReading; onCapacity.run(); });
   }
 
   @Override

@@ -1,5 +1,8 @@
 package dev.tenure.node.gateway;
 
+import java.util.ArrayDeque;
+import java.util.Queue;
+
 import dev.tenure.api.Principal;
 import dev.tenure.core.endpoint.PlainMessage;
 import dev.tenure.core.routing.CloseCodes;
@@ -50,9 +53,9 @@ final class WebSocketHandler extends SimpleChannelInboundHandler<WebSocketFrame>
   private final SessionBridge bridge;
   private final SocketAuthorization authorization;
 
-  /** What the client sent while its Hello is being authorized, or null at any other time. */
-  private @Nullable List<ClientFrame> earlyFrames;
-
+  private final Queue<ClientFrame> queuedFrames = new ArrayDeque<>(0);
+  private final Queue<PlainMessage> queuedMessages = new ArrayDeque<>(0);
+  private boolean isAuthorizing;
   private boolean hasSession;
   private boolean hasFailed;
   private boolean hasPinged;
@@ -63,8 +66,9 @@ final class WebSocketHandler extends SimpleChannelInboundHandler<WebSocketFrame>
       ClientConnection connection, ObjectRequest request, boolean isFramed, int maxMessageBytes) {
     this.connection = connection;
     this.isFramed = isFramed;
+    isAuthorizing = !isFramed;
     this.maxMessageBytes = maxMessageBytes;
-    bridge = new SessionBridge(connection);
+    bridge = new SessionBridge(connection, this::forwardQueuedInput);
     writer = bridge.getWriter();
     authorization = new SocketAuthorization(connection, request, this::fail);
   }
@@ -84,7 +88,7 @@ final class WebSocketHandler extends SimpleChannelInboundHandler<WebSocketFrame>
     } else {
       connection.markInputComplete();
     }
-    if (hasFailed || writer.isClosing() || message instanceof PongWebSocketFrame) {
+    if (isEnding() || message instanceof PongWebSocketFrame) {
       return;
     }
     byte[] payload = ByteBufUtil.getBytes(message.content());
@@ -92,12 +96,13 @@ final class WebSocketHandler extends SimpleChannelInboundHandler<WebSocketFrame>
     if (message instanceof PingWebSocketFrame) {
       writer.sendPong(payload);
     } else if (!isFramed) {
-      bridge.forwardPlainMessage(new PlainMessage(payload, isText));
+      queuedMessages.add(new PlainMessage(payload, isText));
     } else if (isText) {
       failProtocol("tenure.v1 messages must be binary");
     } else {
       handleFramedMessage(payload);
     }
+    forwardQueuedInput();
   }
 
   private void handleFramedMessage(byte[] payload) {
@@ -115,26 +120,38 @@ final class WebSocketHandler extends SimpleChannelInboundHandler<WebSocketFrame>
         return;
       }
     }
-    for (ClientFrame frame : frames) {
-      handleFrame(frame);
+    queuedFrames.addAll(frames);
+  }
+
+  /** Forwards queued input as far as the session takes it, and reads on only if none is left. */
+  private void forwardQueuedInput() {
+    while (!isEnding() && !isAuthorizing && bridge.hasCapacity() && hasQueuedInput()) {
+      if (isFramed) {
+        handleFrame(queuedFrames.remove());
+      } else {
+        bridge.forwardPlainMessage(queuedMessages.remove());
+      }
     }
+    connection.setPaused(ClientConnection.PauseReason.INPUT_QUEUED, hasQueuedInput() && !isEnding());
+  }
+
+  private boolean hasQueuedInput() {
+    return !queuedFrames.isEmpty() || !queuedMessages.isEmpty();
+  }
+
+  private boolean isEnding() {
+    return hasFailed || writer.isClosing();
   }
 
   private void handleFrame(ClientFrame frame) {
-    if (hasFailed) {
-      return;
-    }
     if (hasSession) {
       if (frame instanceof ClientFrame.Refresh(String token)) {
         authorization.refresh(token, bridge::forwardPrincipal);
       } else {
         bridge.forwardFrame(frame);
       }
-    } else if (earlyFrames != null) {
-      earlyFrames.add(frame);
-      connection.setPaused(ClientConnection.PauseReason.AWAITING_RESULT, true);
     } else if (frame instanceof ClientFrame.Hello hello) {
-      earlyFrames = new ArrayList<>();
+      isAuthorizing = true;
       authorization.authorize(hello.token(), principal -> openSession(principal, hello));
     } else {
       failProtocol("the first frame must be Hello, got " + frame.getClass().getSimpleName());
@@ -142,18 +159,14 @@ final class WebSocketHandler extends SimpleChannelInboundHandler<WebSocketFrame>
   }
 
   void openSession(Principal principal, ClientFrame.@Nullable Hello hello) {
-    if (hasFailed || writer.isClosing() || !connection.channel.isActive()) {
+    if (isEnding() || !connection.channel.isActive()) {
       return;
     }
     hasSession = true;
+    isAuthorizing = false;
     bridge.openSession(authorization.createSessionRequest(principal, hello));
     authorization.setPrincipal(principal);
-    List<ClientFrame> frames = earlyFrames;
-    earlyFrames = null;
-    if (frames != null) {
-      frames.forEach(this::handleFrame);
-      connection.setPaused(ClientConnection.PauseReason.AWAITING_RESULT, false);
-    }
+    forwardQueuedInput();
   }
 
   private void failProtocol(String message) {
@@ -184,15 +197,16 @@ final class WebSocketHandler extends SimpleChannelInboundHandler<WebSocketFrame>
     if (writer.isClosing()) {
       // The client has time to answer once the Close frame has left.
       closingMillis += connection.getUnwrittenBytes() == 0 ? elapsedMillis : 0;
-    } else if (!hasSession && earlyFrames == null) {
+    } else if (!hasSession && !isAuthorizing) {
       helloWaitMillis += elapsedMillis;
       if (helloWaitMillis > connection.context.config.requestReadTimeout().toMillis()) {
         fail(connection.createTimeoutError("a Hello"));
       }
-    } else if (isFramed && connection.isPaused(ClientConnection.PauseReason.SESSION_WINDOW_FULL)) {
+    } else if (isFramed && bridge.isSessionWindowFull()) {
       // The client's own Pings are not being read, and it would take the node for dead.
       bridge.forwardFrame(new ClientFrame.Ping(0));
-    } else if (idleMillis > PING_AFTER_MILLIS && !hasPinged) {
+    }
+    if (idleMillis > PING_AFTER_MILLIS && !hasPinged && !writer.isClosing()) {
       writer.sendPing();
     }
     hasPinged = idleMillis > PING_AFTER_MILLIS;
@@ -209,6 +223,10 @@ final class WebSocketHandler extends SimpleChannelInboundHandler<WebSocketFrame>
   @Override
   public void channelInactive(ChannelHandlerContext handlerContext) {
     authorization.cancel();
+    // A plain client cannot know that its last messages had not been forwarded when it closed.
+    queuedMessages.forEach(bridge::forwardPlainMessage);
+    queuedMessages.clear();
+    queuedFrames.clear();
     bridge.reportClosed();
   }
 
