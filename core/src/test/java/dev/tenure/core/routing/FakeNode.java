@@ -83,8 +83,8 @@ final class FakeNode implements ObjectDirectory<FakeNode.Resident> {
   }
 
   public boolean isIsolated() {
- return isIsolated;
- }
+    return isIsolated;
+  }
 
   public boolean isPaused() {
     return isPaused;

@@ -1,5 +1,8 @@
 package dev.tenure.e2e.gateway;
 
+import static dev.tenure.e2e.gateway.RawConnection.BINARY;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import dev.tenure.harness.cluster.ClusterOptions;
 import dev.tenure.harness.cluster.LocalCluster;
 import dev.tenure.harness.cluster.Polling;
@@ -11,18 +14,20 @@ import java.time.Duration;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-import static dev.tenure.e2e.gateway.RawConnection.BINARY;
-import static org.assertj.core.api.Assertions.assertThat;
-
 /** Sockets during a bucket outage that outlasts the leases. */
 final class PausedFleetTest {
   private static final String TARGET = "/objects/echo/a";
 
   @Test
   void closesNoSocketAndResumesInTheSameEpoch(@TempDir Path directory) throws IOException {
-    ClusterOptions options = new ClusterOptions(directory).setNodeCount(2).setApplicationJar(EchoApplication.writeJar(directory)).addNodeArguments("--lease-duration", "5s");
+    ClusterOptions options =
+        new ClusterOptions(directory)
+            .setNodeCount(2)
+            .setApplicationJar(EchoApplication.writeJar(directory))
+            .addNodeArguments("--lease-duration", "5s");
     try (LocalCluster cluster = LocalCluster.start(options);
-        RawConnection framed = RawConnection.openSession(cluster.getNodes().getFirst(), TARGET, "");
+        RawConnection framed =
+            RawConnection.openSession(cluster.getNodes().getFirst(), TARGET, "");
         RawConnection plain = RawConnection.openWebSocket(cluster.getNodes().getLast(), TARGET)) {
       plain.writeMessage(BINARY, new byte[1]);
       plain.readMessage();

@@ -1,8 +1,5 @@
 package dev.tenure.e2e.gateway;
 
-import dev.tenure.harness.cluster.LoopbackHttp;
-import java.util.stream.LongStream;
-
 import static dev.tenure.e2e.gateway.RawConnection.BINARY;
 import static dev.tenure.e2e.gateway.RawConnection.TEXT;
 import static java.nio.charset.StandardCharsets.UTF_8;
@@ -13,6 +10,7 @@ import dev.tenure.api.ObjectId;
 import dev.tenure.harness.cluster.ClusterOptions;
 import dev.tenure.harness.cluster.LocalCluster;
 import dev.tenure.harness.cluster.LocalNode;
+import dev.tenure.harness.cluster.LoopbackHttp;
 import dev.tenure.harness.cluster.Polling;
 import dev.tenure.wire.ClientFrame;
 import dev.tenure.wire.ServerFrame;
@@ -20,6 +18,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.UUID;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
@@ -123,7 +122,8 @@ final class WebSocketTest {
     Polling.waitUntil(
         "both messages are applied",
         Duration.ofSeconds(60),
-        () -> LoopbackHttp.send("GET", gateway.getUrl().resolve(coldTarget), "").body().equals("2"));
+        () ->
+            LoopbackHttp.send("GET", gateway.getUrl().resolve(coldTarget), "").body().equals("2"));
   }
 
   @Test

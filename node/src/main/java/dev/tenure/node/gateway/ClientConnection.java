@@ -113,7 +113,6 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
     }
   }
 
-
   /** Reads again whatever paused it, so that a closing connection sees the client's side close. */
   void resumeReading() {
     pauseReasons.clear();

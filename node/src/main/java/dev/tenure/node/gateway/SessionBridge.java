@@ -16,8 +16,8 @@ import org.jspecify.annotations.Nullable;
  * Joins a WebSocket on an I/O thread to its session on the core loop. Calls in each direction keep
  * their order.
  *
- * <p>Invariant: a socket has a bounded number of messages on their way to the loop, so a client that
- * sends millions of tiny ones takes turns with the others.
+ * <p>Invariant: a socket has a bounded number of messages on their way to the loop, so a client
+ * that sends millions of tiny ones takes turns with the others.
  *
  * <p>Thread: the {@link ClientSocket} methods and {@link #session} belong to the core loop, and the
  * rest to the I/O thread.
@@ -127,7 +127,10 @@ final class SessionBridge implements ClientSocket {
   @Override
   public void setReading(boolean isReading) {
     fromCore.add(
-        () -> { isSessionWindowFull = !isReading; onCapacity.run(); });
+        () -> {
+          isSessionWindowFull = !isReading;
+          onCapacity.run();
+        });
   }
 
   @Override

@@ -1,8 +1,5 @@
 package dev.tenure.node.gateway;
 
-import java.util.ArrayDeque;
-import java.util.Queue;
-
 import dev.tenure.api.Principal;
 import dev.tenure.core.endpoint.PlainMessage;
 import dev.tenure.core.routing.CloseCodes;
@@ -27,8 +24,9 @@ import io.netty.handler.codec.http.websocketx.PingWebSocketFrame;
 import io.netty.handler.codec.http.websocketx.PongWebSocketFrame;
 import io.netty.handler.codec.http.websocketx.TextWebSocketFrame;
 import io.netty.handler.codec.http.websocketx.WebSocketFrame;
-import java.util.ArrayList;
+import java.util.ArrayDeque;
 import java.util.List;
+import java.util.Queue;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -132,7 +130,8 @@ final class WebSocketHandler extends SimpleChannelInboundHandler<WebSocketFrame>
         bridge.forwardPlainMessage(queuedMessages.remove());
       }
     }
-    connection.setPaused(ClientConnection.PauseReason.INPUT_QUEUED, hasQueuedInput() && !isEnding());
+    connection.setPaused(
+        ClientConnection.PauseReason.INPUT_QUEUED, hasQueuedInput() && !isEnding());
   }
 
   private boolean hasQueuedInput() {
