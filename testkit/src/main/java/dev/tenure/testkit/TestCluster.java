@@ -4,7 +4,7 @@ import dev.tenure.api.ObjectId;
 import dev.tenure.api.Principal;
 import dev.tenure.core.actor.Application;
 import dev.tenure.core.endpoint.Invocation;
-import dev.tenure.core.endpoint.Outcome;
+import dev.tenure.core.endpoint.InvocationResult;
 import dev.tenure.simulation.fleet.Fleet;
 import dev.tenure.simulation.fleet.SimulatedNode;
 import dev.tenure.simulation.fleet.SimulationConfigs;
@@ -19,7 +19,7 @@ import java.util.function.Consumer;
 
 /** The simulated nodes behind a {@link TestHost}. Invariant: between calls, all are ready. */
 final class TestCluster {
-  record Answer(Outcome.Final outcome, String ownerName) {}
+  record Answer(InvocationResult.Final outcome, String ownerName) {}
 
   private static final int NODE_COUNT = 3;
   private static final long SEED = 1;

@@ -8,7 +8,7 @@ import dev.tenure.api.Position;
 import dev.tenure.api.Principal;
 import dev.tenure.api.Request;
 import dev.tenure.core.endpoint.Invocation;
-import dev.tenure.core.endpoint.Outcome;
+import dev.tenure.core.endpoint.InvocationResult;
 import dev.tenure.core.routing.Router;
 import dev.tenure.wire.ErrorCode;
 import dev.tenure.wire.HostError;
@@ -54,13 +54,13 @@ public final class TestObject {
             request.getHeader("idempotency-key").orElse(null),
             request.getHeader("tenure-last-position").map(Position::parse).orElse(null));
     return switch (cluster.submitRequest(id, invocation).outcome()) {
-      case Outcome.Answered answered -> {
+      case InvocationResult.Answered answered -> {
         var headers = new LinkedHashMap<String, String>();
         answered.headers().forEach(header -> headers.put(header.getKey(), header.getValue()));
         yield new TestResponse(answered.status(), headers, answered.body(), answered.position());
       }
-      case Outcome.Failed failed -> throw new CallFailedException(failed.error());
-      case Outcome.Diverged diverged ->
+      case InvocationResult.Failed failed -> throw new CallFailedException(failed.error());
+      case InvocationResult.Diverged diverged ->
           throw createException(
               ErrorCode.HISTORY_DIVERGED,
               "the history continues from " + diverged.survivingPosition());

@@ -4,8 +4,8 @@ import dev.tenure.api.Position;
 import dev.tenure.core.activation.OwnedObject;
 import dev.tenure.core.activation.ResidentObject;
 import dev.tenure.core.endpoint.Invocation;
+import dev.tenure.core.endpoint.InvocationResult;
 import dev.tenure.core.endpoint.ObjectEndpoint;
-import dev.tenure.core.endpoint.Outcome;
 import dev.tenure.core.endpoint.SessionAttachment;
 import dev.tenure.core.endpoint.SessionInput;
 import dev.tenure.core.endpoint.SessionOutput;
@@ -72,9 +72,9 @@ public final class Actor implements ResidentObject, ObjectEndpoint {
   }
 
   @Override
-  public void invoke(Invocation invocation, Consumer<Outcome> callback) {
+  public void invoke(Invocation invocation, Consumer<InvocationResult> callback) {
     if (isStopping()) {
-      callback.accept(new Outcome.NotRun());
+      callback.accept(new InvocationResult.NotRun());
       return;
     }
     var exchange = new Exchange(exchanges, callback);
@@ -85,7 +85,7 @@ public final class Actor implements ResidentObject, ObjectEndpoint {
           admit(CallHandler.decode(exchange, call), exchange);
         } catch (MalformedDataException | IllegalArgumentException e) {
           var error = HostError.of(ErrorCode.PROTOCOL_ERROR, "invalid call: " + e.getMessage());
-          exchange.finish(new Outcome.Failed(error, null));
+          exchange.finish(new InvocationResult.Failed(error, null));
         }
       }
     }
@@ -253,18 +253,18 @@ public final class Actor implements ResidentObject, ObjectEndpoint {
                 admit(work, exchange);
               } else {
                 host.recordEvent("client_diverged");
-                gate.submit(_ -> exchange.finish(new Outcome.Diverged(surviving)));
+                gate.submit(_ -> exchange.finish(new InvocationResult.Diverged(surviving)));
               }
             }
             case HistoryResult.Failure<Position> failure ->
-                exchange.finish(new Outcome.Failed(OwnHistory.toError(failure), null));
+                exchange.finish(new InvocationResult.Failed(OwnHistory.toError(failure), null));
           }
         });
   }
 
   private void admit(Work work, Exchange exchange) {
     if (!offer(work)) {
-      exchange.finish(new Outcome.Failed(createOverloadError(), null));
+      exchange.finish(new InvocationResult.Failed(createOverloadError(), null));
     }
   }
 
@@ -287,7 +287,7 @@ public final class Actor implements ResidentObject, ObjectEndpoint {
   }
 
   private void endClients() {
-    List.copyOf(exchanges).forEach(exchange -> exchange.finish(new Outcome.Interrupted()));
+    List.copyOf(exchanges).forEach(exchange -> exchange.finish(new InvocationResult.Interrupted()));
     sessions.endAll(stopReason == StopReason.DELETED);
   }
 }

@@ -7,8 +7,8 @@ import dev.tenure.core.activation.ResidentFactory;
 import dev.tenure.core.cluster.ClusterListener;
 import dev.tenure.core.cluster.ReplicatedLog;
 import dev.tenure.core.endpoint.Invocation;
+import dev.tenure.core.endpoint.InvocationResult;
 import dev.tenure.core.endpoint.ObjectCaller;
-import dev.tenure.core.endpoint.Outcome;
 import dev.tenure.core.model.InvariantViolationException;
 import dev.tenure.core.model.TaskLimiter;
 import dev.tenure.core.port.Scheduler;
@@ -163,9 +163,9 @@ public final class ActorHost implements ResidentFactory<Actor>, ClusterListener 
             call,
             outcome -> {
               switch (outcome) {
-                case Outcome.Answered answered -> onAnswer.accept(answered.body());
-                case Outcome.Failed failed -> onError.accept(failed.error());
-                case Outcome.Diverged _ ->
+                case InvocationResult.Answered answered -> onAnswer.accept(answered.body());
+                case InvocationResult.Failed failed -> onError.accept(failed.error());
+                case InvocationResult.Diverged _ ->
                     throw new InvariantViolationException("a call has no position: " + target);
               }
             });

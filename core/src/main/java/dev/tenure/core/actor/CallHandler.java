@@ -3,7 +3,7 @@ package dev.tenure.core.actor;
 import dev.tenure.api.ObjectId;
 import dev.tenure.api.Principal;
 import dev.tenure.core.endpoint.Invocation;
-import dev.tenure.core.endpoint.Outcome;
+import dev.tenure.core.endpoint.InvocationResult;
 import dev.tenure.wire.ByteReader;
 import dev.tenure.wire.MalformedDataException;
 
@@ -18,12 +18,13 @@ interface CallHandler extends Work {
 
   @Override
   default void refuse(ObjectRuntime runtime, Refusal refusal) {
-    exchange().emitOutcome(runtime, new Outcome.Failed(refusal.error(), runtime.getPosition()));
+    exchange()
+        .emitOutcome(runtime, new InvocationResult.Failed(refusal.error(), runtime.getPosition()));
   }
 
   @Override
   default void cancel() {
-    exchange().finish(new Outcome.NotRun());
+    exchange().finish(new InvocationResult.NotRun());
   }
 
   /** Decodes a call, or throws {@link MalformedDataException}. */

@@ -2,7 +2,7 @@ package dev.tenure.core.actor;
 
 import dev.tenure.api.Position;
 import dev.tenure.core.endpoint.Invocation;
-import dev.tenure.core.endpoint.Outcome;
+import dev.tenure.core.endpoint.InvocationResult;
 import dev.tenure.core.state.Operation;
 import dev.tenure.core.state.StateSnapshot;
 import dev.tenure.wire.ByteReader;
@@ -62,7 +62,8 @@ record CopySource(Exchange exchange, @Nullable Position position, String startKe
     StateSnapshot snapshot = isCurrent ? current : actor.getPinnedSnapshots().find(position);
     if (snapshot == null) {
       String message = actor.getOwned().getId() + " no longer holds the state that is being copied";
-      exchange.finish(new Outcome.Failed(HostError.of(ErrorCode.UNAVAILABLE, message), null));
+      exchange.finish(
+          new InvocationResult.Failed(HostError.of(ErrorCode.UNAVAILABLE, message), null));
       return;
     }
     actor.getPinnedSnapshots().pin(snapshot);

@@ -4,6 +4,7 @@ import dev.tenure.core.port.Scheduler;
 import dev.tenure.wire.ClientFrame;
 import dev.tenure.wire.ErrorCode;
 import dev.tenure.wire.HostError;
+import dev.tenure.wire.Outcome;
 import dev.tenure.wire.ServerFrame;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -71,9 +72,7 @@ final class EphemeralRelay {
     }
     if (slots.size() == MAX_CHANNELS_PER_SENDER) {
       String message = "a connection uses at most %d ephemeral channels".formatted(slots.size());
-      sender.fail(
-          HostError.of(ErrorCode.LIMIT_EXCEEDED, message)
-              .withOutcome(dev.tenure.wire.Outcome.UNKNOWN));
+      sender.fail(HostError.of(ErrorCode.LIMIT_EXCEEDED, message).withOutcome(Outcome.UNKNOWN));
     } else {
       slots.add(new Slot(sender, frame));
       enqueue(slots.getLast());

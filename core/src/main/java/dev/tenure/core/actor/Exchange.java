@@ -1,7 +1,7 @@
 package dev.tenure.core.actor;
 
 import dev.tenure.api.Position;
-import dev.tenure.core.endpoint.Outcome;
+import dev.tenure.core.endpoint.InvocationResult;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
@@ -13,26 +13,26 @@ import java.util.function.Consumer;
  */
 final class Exchange {
   private final Set<Exchange> openExchanges;
-  private final Consumer<Outcome> callback;
+  private final Consumer<InvocationResult> callback;
 
-  Exchange(Set<Exchange> openExchanges, Consumer<Outcome> callback) {
+  Exchange(Set<Exchange> openExchanges, Consumer<InvocationResult> callback) {
     this.openExchanges = openExchanges;
     this.callback = callback;
     openExchanges.add(this);
   }
 
-  static Outcome createAnswer(byte[] body, Position position) {
-    return new Outcome.Answered(200, List.of(), body, position);
+  static InvocationResult createAnswer(byte[] body, Position position) {
+    return new InvocationResult.Answered(200, List.of(), body, position);
   }
 
-  void finish(Outcome outcome) {
+  void finish(InvocationResult outcome) {
     if (openExchanges.remove(this)) {
       callback.accept(outcome);
     }
   }
 
   /** Finishes through the output gate. Thread: a turn. */
-  void emitOutcome(ObjectRuntime runtime, Outcome outcome) {
+  void emitOutcome(ObjectRuntime runtime, InvocationResult outcome) {
     runtime.emit(_ -> finish(outcome));
   }
 }

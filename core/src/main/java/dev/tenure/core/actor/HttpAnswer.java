@@ -3,7 +3,7 @@ package dev.tenure.core.actor;
 import dev.tenure.api.Position;
 import dev.tenure.api.Response;
 import dev.tenure.core.bucket.Json;
-import dev.tenure.core.endpoint.Outcome;
+import dev.tenure.core.endpoint.InvocationResult;
 import dev.tenure.wire.ByteReader;
 import dev.tenure.wire.ByteWriter;
 import dev.tenure.wire.MalformedDataException;
@@ -51,16 +51,16 @@ sealed interface HttpAnswer {
   }
 
   /** A host error carries no status, so a refusal with a status of its own becomes a response. */
-  default Outcome toOutcome(Position position) {
+  default InvocationResult toOutcome(Position position) {
     return switch (this) {
       case Responded(Response response) ->
-          new Outcome.Answered(
+          new InvocationResult.Answered(
               response.status(),
               List.copyOf(response.headers().entrySet()),
               response.body(),
               position);
       case Refused(Refusal refusal) when refusal.status() == refusal.error().getHttpStatus() ->
-          new Outcome.Failed(refusal.error(), position);
+          new InvocationResult.Failed(refusal.error(), position);
       case Refused(Refusal refusal) -> new Responded(createProblem(refusal)).toOutcome(position);
     };
   }

@@ -4,7 +4,7 @@ import dev.tenure.api.DurableObject;
 import dev.tenure.api.Request;
 import dev.tenure.api.Response;
 import dev.tenure.core.endpoint.Invocation;
-import dev.tenure.core.endpoint.Outcome;
+import dev.tenure.core.endpoint.InvocationResult;
 import dev.tenure.core.state.ObjectState;
 import dev.tenure.core.state.Operation;
 import dev.tenure.core.state.StoredOutcome;
@@ -97,7 +97,8 @@ record HttpWork(Exchange exchange, Invocation.Http http, boolean hasApplied) imp
 
   @Override
   public void cancel() {
-    exchange.finish(hasApplied ? new Outcome.Interrupted() : new Outcome.NotRun());
+    exchange.finish(
+        hasApplied ? new InvocationResult.Interrupted() : new InvocationResult.NotRun());
   }
 
   @Override
@@ -126,7 +127,7 @@ record HttpWork(Exchange exchange, Invocation.Http http, boolean hasApplied) imp
     exchange.emitOutcome(
         runtime,
         stored == null
-            ? new Outcome.Failed(
+            ? new InvocationResult.Failed(
                 HostError.of(ErrorCode.OUTCOME_UNKNOWN, message), runtime.getPosition())
             : HttpAnswer.decode(stored.bytes()).toOutcome(stored.position()));
     return true;

@@ -7,6 +7,7 @@ import dev.tenure.api.Principal;
 import dev.tenure.core.state.Operation;
 import dev.tenure.wire.ErrorCode;
 import dev.tenure.wire.HostError;
+import dev.tenure.wire.Outcome;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -55,7 +56,7 @@ final class ObjectCopy {
             source,
             CopySource.createCall(position, startKey),
             this::decodePiece,
-            error -> result.fail(actor, error.withOutcome(dev.tenure.wire.Outcome.REFUSED)));
+            error -> result.fail(actor, error.withOutcome(Outcome.REFUSED)));
   }
 
   private void decodePiece(byte[] encoded) {

@@ -6,6 +6,7 @@ import dev.tenure.wire.ByteReader;
 import dev.tenure.wire.ByteWriter;
 import dev.tenure.wire.ErrorCode;
 import dev.tenure.wire.HostError;
+import dev.tenure.wire.Outcome;
 
 /**
  * Why a handler's transaction did not apply.
@@ -37,7 +38,7 @@ record Refusal(int status, HostError error, boolean isDeliberate) {
     if (isFull || code.equals(ErrorCode.TOO_LARGE.getCode())) {
       message = objectId + ": " + message;
     }
-    var error = new HostError(code, dev.tenure.wire.Outcome.REFUSED, message, 0);
+    var error = new HostError(code, Outcome.REFUSED, message, 0);
     return new Refusal(refused.getStatus(), error, !isFull);
   }
 
@@ -51,7 +52,7 @@ record Refusal(int status, HostError error, boolean isDeliberate) {
 
   /** Returns this refusal for a request of which an earlier part or attempt may have applied. */
   Refusal withUnknownOutcome() {
-    return new Refusal(status, error.withOutcome(dev.tenure.wire.Outcome.UNKNOWN), isDeliberate);
+    return new Refusal(status, error.withOutcome(Outcome.UNKNOWN), isDeliberate);
   }
 
   private static String truncate(String text) {

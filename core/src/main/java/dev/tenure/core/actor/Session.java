@@ -12,6 +12,7 @@ import dev.tenure.wire.ClientFrame;
 import dev.tenure.wire.ErrorCode;
 import dev.tenure.wire.HostError;
 import dev.tenure.wire.Limits;
+import dev.tenure.wire.Outcome;
 import dev.tenure.wire.ServerFrame;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -103,7 +104,7 @@ final class Session implements SessionInput {
       return;
     }
     if (!actor.offer(work)) {
-      fail(actor.createOverloadError().withOutcome(dev.tenure.wire.Outcome.UNKNOWN));
+      fail(actor.createOverloadError().withOutcome(Outcome.UNKNOWN));
       return;
     }
     heldInput = null;
@@ -161,7 +162,7 @@ final class Session implements SessionInput {
   void fail(HostError error) {
     boolean dropsOutput = !backlog.isEmpty();
     if (end(false)) {
-      output.fail(dropsOutput ? error.withOutcome(dev.tenure.wire.Outcome.UNKNOWN) : error);
+      output.fail(dropsOutput ? error.withOutcome(Outcome.UNKNOWN) : error);
     }
   }
 

@@ -8,6 +8,7 @@ import dev.tenure.wire.ClientFrame;
 import dev.tenure.wire.ErrorCode;
 import dev.tenure.wire.HostError;
 import dev.tenure.wire.MalformedDataException;
+import dev.tenure.wire.Outcome;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
@@ -104,8 +105,7 @@ final class SessionOpener {
                 case HistoryResult.Success<Position>(Position surviving) ->
                     callback.accept(surviving);
                 case HistoryResult.Failure<Position> failure ->
-                    session.fail(
-                        OwnHistory.toError(failure).withOutcome(dev.tenure.wire.Outcome.UNKNOWN));
+                    session.fail(OwnHistory.toError(failure).withOutcome(Outcome.UNKNOWN));
               }
             });
   }

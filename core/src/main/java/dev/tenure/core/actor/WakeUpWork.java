@@ -1,6 +1,6 @@
 package dev.tenure.core.actor;
 
-import dev.tenure.core.endpoint.Outcome;
+import dev.tenure.core.endpoint.InvocationResult;
 
 /**
  * The call that a due entry of the {@link WakeUpIndex} causes. It is answered after a checkpoint
@@ -15,7 +15,7 @@ record WakeUpWork(Exchange exchange, long entryMillis) implements CallHandler {
     if (alarms.hasNext() && alarms.next().timeMillis() <= runtime.getOutput().getTimeMillis()) {
       runtime.getOutput().setFollowUp(AlarmWork.FIRST);
     }
-    Outcome answer = Exchange.createAnswer(Bytes.EMPTY, runtime.getPosition());
+    InvocationResult answer = Exchange.createAnswer(Bytes.EMPTY, runtime.getPosition());
     runtime.emit(
         actor -> {
           if (!actor.isStopping()) {

@@ -9,5 +9,6 @@ public interface ObjectCaller {
    * Reports exactly one outcome within the request timeout, and never inside this call. A failure
    * says whether the call was refused or its outcome is unknown.
    */
-  void callObject(ObjectId objectId, Invocation.Call call, Consumer<Outcome.Final> callback);
+  void callObject(
+      ObjectId objectId, Invocation.Call call, Consumer<InvocationResult.Final> callback);
 }

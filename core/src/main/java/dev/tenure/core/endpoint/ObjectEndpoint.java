@@ -7,7 +7,8 @@ import java.util.function.Consumer;
  * is not visible here.
  *
  * <p>Routing may keep an endpoint after its object has stopped. A stopped endpoint runs nothing: it
- * answers {@link Outcome.NotRun} and detaches new sessions, which it may do inside the call.
+ * answers {@link InvocationResult.NotRun} and detaches new sessions, which it may do inside the
+ * call.
  *
  * <p>Thread: the loop.
  */
@@ -20,5 +21,5 @@ public interface ObjectEndpoint {
   SessionInput attachSession(SessionAttachment attachment, SessionOutput output);
 
   /** Runs an HTTP request or a call, and reports exactly one outcome through the output gate. */
-  void invoke(Invocation invocation, Consumer<Outcome> callback);
+  void invoke(Invocation invocation, Consumer<InvocationResult> callback);
 }

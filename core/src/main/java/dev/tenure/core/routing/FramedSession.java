@@ -9,6 +9,7 @@ import dev.tenure.wire.ClientFrame.Send;
 import dev.tenure.wire.ErrorCode;
 import dev.tenure.wire.HostError;
 import dev.tenure.wire.Limits;
+import dev.tenure.wire.Outcome;
 import dev.tenure.wire.ServerFrame;
 import dev.tenure.wire.ServerFrameCodec;
 import java.util.ArrayDeque;
@@ -218,8 +219,7 @@ final class FramedSession extends GatewaySession {
   public void fail(HostError error) {
     // An earlier owner may have applied the held Sends, whatever the current one says.
     sendGatewayFrame(
-        new ServerFrame.Close(
-            sends.isEmpty() ? error : error.withOutcome(dev.tenure.wire.Outcome.UNKNOWN)));
+        new ServerFrame.Close(sends.isEmpty() ? error : error.withOutcome(Outcome.UNKNOWN)));
     super.fail(error);
   }
 }

@@ -2,7 +2,7 @@ package dev.tenure.core.routing;
 
 import dev.tenure.api.ObjectId;
 import dev.tenure.core.endpoint.Invocation;
-import dev.tenure.core.endpoint.Outcome;
+import dev.tenure.core.endpoint.InvocationResult;
 import java.util.LinkedHashSet;
 import java.util.Set;
 
@@ -30,7 +30,7 @@ final class InvocationTable {
     InputBudget budget = context.inputBudget;
     if (!budget.hasRoomFor(invocation.body()) || (budget.isScarce() && isStalled(objectId))) {
       context.events.recordEvent("gateway_overloaded");
-      callback.handleOutcome(new Outcome.Failed(InputBudget.EXHAUSTED, null), "");
+      callback.handleOutcome(new InvocationResult.Failed(InputBudget.EXHAUSTED, null), "");
       return;
     }
     var routed = new RoutedInvocation(context, this, objectId, invocation, callback);

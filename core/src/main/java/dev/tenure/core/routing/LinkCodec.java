@@ -5,7 +5,7 @@ import dev.tenure.api.Position;
 import dev.tenure.api.Principal;
 import dev.tenure.core.activation.ObjectDirectory.Hints;
 import dev.tenure.core.endpoint.Invocation;
-import dev.tenure.core.endpoint.Outcome;
+import dev.tenure.core.endpoint.InvocationResult;
 import dev.tenure.core.endpoint.PlainMessage;
 import dev.tenure.core.endpoint.SessionAttachment;
 import dev.tenure.core.history.Fields;
@@ -150,39 +150,41 @@ final class LinkCodec {
         readOptionalPosition(reader));
   }
 
-  static void writeOutcome(ByteWriter writer, Outcome outcome) {
+  static void writeOutcome(ByteWriter writer, InvocationResult outcome) {
     switch (outcome) {
-      case Outcome.Answered answered -> {
+      case InvocationResult.Answered answered -> {
         writePairs(writer.writeByte(ANSWERED).writeInt(answered.status()), answered.headers());
         writer.writeBytes(answered.body()).writePosition(answered.position());
       }
-      case Outcome.Failed failed -> {
+      case InvocationResult.Failed failed -> {
         failed.error().writeTo(writer.writeByte(FAILED));
         writeOptionalPosition(writer, failed.position());
       }
-      case Outcome.Diverged(Position position) ->
+      case InvocationResult.Diverged(Position position) ->
           writer.writeByte(DIVERGED).writePosition(position);
-      case Outcome.NotRun _ -> writer.writeByte(NOT_RUN);
-      case Outcome.Interrupted _ -> writer.writeByte(INTERRUPTED);
+      case InvocationResult.NotRun _ -> writer.writeByte(NOT_RUN);
+      case InvocationResult.Interrupted _ -> writer.writeByte(INTERRUPTED);
     }
   }
 
-  static Outcome readOutcome(ByteReader reader) {
+  static InvocationResult readOutcome(ByteReader reader) {
     int tag = reader.readByte();
     return switch (tag) {
       case ANSWERED ->
-          new Outcome.Answered(
+          new InvocationResult.Answered(
               reader.readInt(), readPairs(reader), reader.readBytes(), reader.readPosition());
-      case FAILED -> new Outcome.Failed(HostError.readFrom(reader), readOptionalPosition(reader));
-      case DIVERGED -> new Outcome.Diverged(reader.readPosition());
-      case NOT_RUN -> new Outcome.NotRun();
-      case INTERRUPTED -> new Outcome.Interrupted();
+      case FAILED ->
+          new InvocationResult.Failed(HostError.readFrom(reader), readOptionalPosition(reader));
+      case DIVERGED -> new InvocationResult.Diverged(reader.readPosition());
+      case NOT_RUN -> new InvocationResult.NotRun();
+      case INTERRUPTED -> new InvocationResult.Interrupted();
       default -> throw new MalformedDataException("unknown outcome tag " + tag);
     };
   }
 
-  static Outcome.Answered replaceBody(Outcome.Answered answered, byte[] body) {
-    return new Outcome.Answered(answered.status(), answered.headers(), body, answered.position());
+  static InvocationResult.Answered replaceBody(InvocationResult.Answered answered, byte[] body) {
+    return new InvocationResult.Answered(
+        answered.status(), answered.headers(), body, answered.position());
   }
 
   private static void writeOptionalPosition(ByteWriter writer, @Nullable Position position) {

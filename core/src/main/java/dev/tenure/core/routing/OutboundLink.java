@@ -1,7 +1,7 @@
 package dev.tenure.core.routing;
 
 import dev.tenure.api.Position;
-import dev.tenure.core.endpoint.Outcome;
+import dev.tenure.core.endpoint.InvocationResult;
 import dev.tenure.core.endpoint.PlainMessage;
 import dev.tenure.core.model.Member;
 import dev.tenure.wire.ByteReader;
@@ -176,12 +176,12 @@ final class OutboundLink {
         .writeRaw(reader.getBuffer(), partIndex, partLength);
   }
 
-  private void handleOutcome(long id, Outcome outcome) {
+  private void handleOutcome(long id, InvocationResult outcome) {
     ByteWriter body = partialBodies.remove(id);
     RoutedInvocation routed = invocations.remove(id);
     if (routed != null) {
       routed.handleOutcome(
-          body != null && outcome instanceof Outcome.Answered answered
+          body != null && outcome instanceof InvocationResult.Answered answered
               ? LinkCodec.replaceBody(answered, body.getBuffer())
               : outcome);
     }
@@ -258,7 +258,7 @@ final class OutboundLink {
   private void interruptInvocations(Predicate<RoutedInvocation> filter) {
     for (long id : List.copyOf(invocations.keySet())) {
       if (filter.test(Objects.requireNonNull(invocations.get(id)))) {
-        handleOutcome(id, new Outcome.Interrupted());
+        handleOutcome(id, new InvocationResult.Interrupted());
       }
     }
   }

@@ -1,7 +1,7 @@
 package dev.tenure.core.routing;
 
 import dev.tenure.core.endpoint.Invocation;
-import dev.tenure.core.endpoint.Outcome;
+import dev.tenure.core.endpoint.InvocationResult;
 import dev.tenure.wire.ErrorCode;
 import dev.tenure.wire.HostError;
 import java.util.ArrayDeque;
@@ -19,10 +19,10 @@ final class OutcomeSender {
 
   private static final class Transfer {
     final long id;
-    final Outcome.Answered answered;
+    final InvocationResult.Answered answered;
     int sentBytes;
 
-    Transfer(long id, Outcome.Answered answered) {
+    Transfer(long id, InvocationResult.Answered answered) {
       this.id = id;
       this.answered = answered;
     }
@@ -36,8 +36,8 @@ final class OutcomeSender {
     this.stream = stream;
   }
 
-  void send(long id, Invocation invocation, Outcome outcome) {
-    if (!(outcome instanceof Outcome.Answered answered)
+  void send(long id, Invocation invocation, InvocationResult outcome) {
+    if (!(outcome instanceof InvocationResult.Answered answered)
         || answered.body().length <= stream.getSegmentBytes()) {
       writeOutcome(id, outcome);
     } else if (pendingBodyBytes < MAX_PENDING_BODY_BYTES) {
@@ -50,7 +50,7 @@ final class OutcomeSender {
           HostError.of(
               isRead ? ErrorCode.OVERLOADED : ErrorCode.OUTCOME_UNKNOWN,
               "the owner has too many large responses in progress");
-      writeOutcome(id, new Outcome.Failed(error, answered.position()));
+      writeOutcome(id, new InvocationResult.Failed(error, answered.position()));
     }
   }
 
@@ -77,7 +77,7 @@ final class OutcomeSender {
     }
   }
 
-  private void writeOutcome(long id, Outcome outcome) {
+  private void writeOutcome(long id, InvocationResult outcome) {
     LinkCodec.writeOutcome(stream.beginMessage(OwnerMessage.OUTCOME, id), outcome);
   }
 }

@@ -3,11 +3,12 @@ package dev.tenure.core.routing;
 import dev.tenure.api.ObjectId;
 import dev.tenure.api.Position;
 import dev.tenure.core.endpoint.Invocation;
+import dev.tenure.core.endpoint.InvocationResult;
 import dev.tenure.core.endpoint.ObjectEndpoint;
-import dev.tenure.core.endpoint.Outcome;
 import dev.tenure.core.model.Peer;
 import dev.tenure.wire.ErrorCode;
 import dev.tenure.wire.HostError;
+import dev.tenure.wire.Outcome;
 
 /**
  * One HTTP request or call, from its arrival at the gateway to its single outcome.
@@ -73,15 +74,15 @@ final class RoutedInvocation extends RoutedWork {
     isAttemptOutstanding = false;
   }
 
-  void handleOutcome(Outcome outcome) {
+  void handleOutcome(InvocationResult outcome) {
     if (isFinished) {
       return;
     }
     isAttemptOutstanding = false;
     switch (outcome) {
-      case Outcome.Final result -> finish(result);
-      case Outcome.NotRun _ -> retry();
-      case Outcome.Interrupted _ -> {
+      case InvocationResult.Final result -> finish(result);
+      case InvocationResult.NotRun _ -> retry();
+      case InvocationResult.Interrupted _ -> {
         wasInterrupted = true;
         context.events.recordEvent("invocation_interrupted");
         if (invocation.isRepeatable()) {
@@ -114,17 +115,18 @@ final class RoutedInvocation extends RoutedWork {
   @Override
   void fail(HostError error) {
     ownerName = "";
-    finish(new Outcome.Failed(error, null));
+    finish(new InvocationResult.Failed(error, null));
   }
 
-  private void finish(Outcome.Final outcome) {
+  private void finish(InvocationResult.Final outcome) {
     isFinished = true;
     table.remove(this);
     boolean mayHaveWritten =
         wasInterrupted && !(invocation instanceof Invocation.Http http && http.isReadOnly());
     callback.handleOutcome(
-        mayHaveWritten && outcome instanceof Outcome.Failed(HostError error, Position position)
-            ? new Outcome.Failed(error.withOutcome(dev.tenure.wire.Outcome.UNKNOWN), position)
+        mayHaveWritten
+                && outcome instanceof InvocationResult.Failed(HostError error, Position position)
+            ? new InvocationResult.Failed(error.withOutcome(Outcome.UNKNOWN), position)
             : outcome,
         ownerName);
   }

@@ -6,6 +6,7 @@ import dev.tenure.core.endpoint.ObjectEndpoint;
 import dev.tenure.core.model.Member;
 import dev.tenure.wire.ErrorCode;
 import dev.tenure.wire.HostError;
+import dev.tenure.wire.Outcome;
 
 /**
  * Finds the owner for a session or an invocation: a resident object, the cached owner or the
@@ -106,7 +107,7 @@ abstract sealed class RoutedWork implements EndpointDirectory.Callback
     if (isRetriedHere(error)) {
       retry();
     } else if (!isFinished()) {
-      fail(error.withOutcome(dev.tenure.wire.Outcome.REFUSED));
+      fail(error.withOutcome(Outcome.REFUSED));
     }
   }
 

@@ -8,9 +8,9 @@ import dev.tenure.core.activation.ResidentObject;
 import dev.tenure.core.cluster.ClusterListener;
 import dev.tenure.core.cluster.ReplicatedLog;
 import dev.tenure.core.endpoint.Invocation;
+import dev.tenure.core.endpoint.InvocationResult;
 import dev.tenure.core.endpoint.ObjectCaller;
 import dev.tenure.core.endpoint.ObjectEndpoint;
-import dev.tenure.core.endpoint.Outcome;
 import dev.tenure.core.model.IncarnationId;
 import dev.tenure.wire.ClientFrame;
 import java.util.function.Consumer;
@@ -26,7 +26,7 @@ public final class Router implements ObjectCaller {
   /** Receives the outcome of an invocation. */
   public interface OutcomeCallback {
     /** {@code ownerName} is empty if the outcome does not come from an owner. */
-    void handleOutcome(Outcome.Final outcome, String ownerName);
+    void handleOutcome(InvocationResult.Final outcome, String ownerName);
   }
 
   /**
@@ -95,7 +95,7 @@ public final class Router implements ObjectCaller {
 
   @Override
   public void callObject(
-      ObjectId objectId, Invocation.Call call, Consumer<Outcome.Final> callback) {
+      ObjectId objectId, Invocation.Call call, Consumer<InvocationResult.Final> callback) {
     // Deferred, because the caller is an object, and the callee may be the same one.
     context.scheduler.defer(
         () -> invocations.submit(objectId, call, (outcome, _) -> callback.accept(outcome)));

@@ -3,8 +3,8 @@ package dev.tenure.core.routing;
 import dev.tenure.api.Position;
 import dev.tenure.api.Principal;
 import dev.tenure.core.endpoint.Invocation;
+import dev.tenure.core.endpoint.InvocationResult;
 import dev.tenure.core.endpoint.ObjectEndpoint;
-import dev.tenure.core.endpoint.Outcome;
 import dev.tenure.core.endpoint.PlainMessage;
 import dev.tenure.core.endpoint.SessionAttachment;
 import dev.tenure.core.endpoint.SessionInput;
@@ -82,10 +82,10 @@ final class FakeObject implements ObjectEndpoint {
   }
 
   @Override
-  public void invoke(Invocation invocation, Consumer<Outcome> callback) {
+  public void invoke(Invocation invocation, Consumer<InvocationResult> callback) {
     invocations.add(invocation);
     if (isAnswering) {
-      callback.accept(new Outcome.Answered(200, List.of(), responseBody, Position.START));
+      callback.accept(new InvocationResult.Answered(200, List.of(), responseBody, Position.START));
     }
   }
 

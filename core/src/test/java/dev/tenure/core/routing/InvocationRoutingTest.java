@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tenure.api.Principal;
 import dev.tenure.core.endpoint.Invocation;
-import dev.tenure.core.endpoint.Outcome;
+import dev.tenure.core.endpoint.InvocationResult;
 import dev.tenure.core.port.PeerNetwork;
 import dev.tenure.wire.HostError;
 import java.time.Duration;
@@ -14,10 +14,10 @@ import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 
 final class InvocationRoutingTest {
-  private record Result(Outcome.Final outcome, String ownerName) {
+  private record Result(InvocationResult.Final outcome, String ownerName) {
     /** Returns the error as "CODE OUTCOME". */
     String describeError() {
-      HostError error = ((Outcome.Failed) outcome).error();
+      HostError error = ((InvocationResult.Failed) outcome).error();
       return error.code() + " " + error.outcome().getWireName();
     }
   }
@@ -128,7 +128,7 @@ final class InvocationRoutingTest {
 
     for (int index = 0; index < 100; index++) {
       assertThat(waitForResult(submitRequest("POST", null)).outcome())
-          .isInstanceOf(Outcome.Answered.class);
+          .isInstanceOf(InvocationResult.Answered.class);
     }
 
     assertThat(object.invocations).hasSize(100);
@@ -139,7 +139,7 @@ final class InvocationRoutingTest {
     object.responseBody = new byte[PeerNetwork.MAX_FRAME_BYTES + 12_345];
     fleet.random.nextBytes(object.responseBody);
 
-    var answered = (Outcome.Answered) waitForResult(submitRequest("GET", null)).outcome();
+    var answered = (InvocationResult.Answered) waitForResult(submitRequest("GET", null)).outcome();
 
     assertThat(Arrays.mismatch(answered.body(), object.responseBody)).isEqualTo(-1);
     assertThat(fleet.largestFrameBytes).isLessThan(1 << 20);

@@ -2,7 +2,7 @@ package dev.tenure.node.gateway;
 
 import dev.tenure.api.Principal;
 import dev.tenure.core.endpoint.Invocation;
-import dev.tenure.core.endpoint.Outcome;
+import dev.tenure.core.endpoint.InvocationResult;
 import dev.tenure.core.routing.Router;
 import dev.tenure.node.app.StaticPage;
 import dev.tenure.wire.ErrorCode;
@@ -143,8 +143,8 @@ final class HttpExchange {
         () -> context.getRouter().submitRequest(objectRequest.objectId(), invocation, callback));
   }
 
-  private void sendOutcome(Outcome.Final outcome, String ownerName) {
-    if (!(outcome instanceof Outcome.Answered)) {
+  private void sendOutcome(InvocationResult.Final outcome, String ownerName) {
+    if (!(outcome instanceof InvocationResult.Answered)) {
       context.errorTotal.increment();
     }
     try {

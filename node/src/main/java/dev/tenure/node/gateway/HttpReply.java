@@ -1,7 +1,7 @@
 package dev.tenure.node.gateway;
 
 import dev.tenure.api.Position;
-import dev.tenure.core.endpoint.Outcome;
+import dev.tenure.core.endpoint.InvocationResult;
 import dev.tenure.wire.ErrorCode;
 import dev.tenure.wire.HostError;
 import io.netty.handler.codec.http.DefaultHttpHeaders;
@@ -54,13 +54,14 @@ record HttpReply(HttpResponseStatus status, HttpHeaders headers, byte[] body) {
         HttpResponseStatus.OK, "text/plain; charset=utf-8", text.getBytes(StandardCharsets.UTF_8));
   }
 
-  static HttpReply createFromOutcome(Outcome.Final outcome, String ownerName) {
+  static HttpReply createFromOutcome(InvocationResult.Final outcome, String ownerName) {
     HttpReply reply =
         switch (outcome) {
-          case Outcome.Answered answered -> createAnswer(answered).addPosition(answered.position());
-          case Outcome.Failed failed ->
+          case InvocationResult.Answered answered ->
+              createAnswer(answered).addPosition(answered.position());
+          case InvocationResult.Failed failed ->
               createProblem(failed.error()).addPosition(failed.position());
-          case Outcome.Diverged(Position surviving) ->
+          case InvocationResult.Diverged(Position surviving) ->
               createProblem(
                       HostError.of(
                           ErrorCode.HISTORY_DIVERGED,
@@ -74,7 +75,7 @@ record HttpReply(HttpResponseStatus status, HttpHeaders headers, byte[] body) {
     return reply;
   }
 
-  private static HttpReply createAnswer(Outcome.Answered answered) {
+  private static HttpReply createAnswer(InvocationResult.Answered answered) {
     HttpReply reply = create(HttpResponseStatus.valueOf(answered.status()), answered.body());
     for (Map.Entry<String, String> header : answered.headers()) {
       if (!RESERVED_HEADERS.contains(header.getKey().toLowerCase(Locale.ROOT))) {

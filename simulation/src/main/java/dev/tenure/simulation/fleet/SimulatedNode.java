@@ -3,7 +3,7 @@ package dev.tenure.simulation.fleet;
 import dev.tenure.api.ObjectId;
 import dev.tenure.core.CoreNode;
 import dev.tenure.core.endpoint.Invocation;
-import dev.tenure.core.endpoint.Outcome;
+import dev.tenure.core.endpoint.InvocationResult;
 import dev.tenure.core.port.Cancellable;
 import dev.tenure.core.replication.LogStatus;
 import dev.tenure.core.routing.Router;
@@ -140,10 +140,10 @@ public final class SimulatedNode {
 
   /** Sends an HTTP request to a ready node. The outcome is "unknown" if the process ends first. */
   public void submitRequest(
-      ObjectId objectId, Invocation.Http request, Consumer<Outcome.Final> callback) {
+      ObjectId objectId, Invocation.Http request, Consumer<InvocationResult.Final> callback) {
     var error = HostError.of(ErrorCode.OUTCOME_UNKNOWN, "the connection to the node was lost");
     Cancellable exitListener =
-        addExitListener(() -> callback.accept(new Outcome.Failed(error, null)));
+        addExitListener(() -> callback.accept(new InvocationResult.Failed(error, null)));
     World world = fleet.getWorld();
     Router router = getCore().getRouter();
     Router.OutcomeCallback onOutcome =

@@ -6,7 +6,7 @@ import dev.tenure.api.ObjectId;
 import dev.tenure.api.Position;
 import dev.tenure.api.Principal;
 import dev.tenure.core.endpoint.Invocation;
-import dev.tenure.core.endpoint.Outcome;
+import dev.tenure.core.endpoint.InvocationResult;
 import dev.tenure.simulation.check.Checker;
 import dev.tenure.simulation.check.Command;
 import dev.tenure.simulation.check.Execution;
@@ -120,24 +120,24 @@ public final class HttpClient {
       fleet.getWorld().schedule(fleet.getWorld().drawNanos(20, 500), this::send);
     }
 
-    private void handleOutcome(Outcome.Final outcome) {
+    private void handleOutcome(InvocationResult.Final outcome) {
       fleet.getWorld().trace(name, () -> "receives " + outcome);
       isBusy = false;
       switch (outcome) {
-        case Outcome.Answered answer -> handleAnswer(answer);
-        case Outcome.Diverged _ -> {
+        case InvocationResult.Answered answer -> handleAnswer(answer);
+        case InvocationResult.Diverged _ -> {
           checker.recordDivergence(name);
           lastPosition = null;
           handleFailure(true);
         }
-        case Outcome.Failed(HostError error, _) when error.isRetryable() ->
+        case InvocationResult.Failed(HostError error, _) when error.isRetryable() ->
             handleFailure(error.outcome() == REFUSED);
-        case Outcome.Failed failed ->
+        case InvocationResult.Failed failed ->
             throw new Violation("progress", "a request of %s failed: %s", name, failed);
       }
     }
 
-    private void handleAnswer(Outcome.Answered answer) {
+    private void handleAnswer(InvocationResult.Answered answer) {
       if (lastPosition == null || answer.position().sequence() > lastPosition.sequence()) {
         lastPosition = answer.position();
       }

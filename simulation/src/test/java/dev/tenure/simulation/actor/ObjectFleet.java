@@ -12,7 +12,7 @@ import dev.tenure.core.actor.ActorConfig;
 import dev.tenure.core.actor.Application;
 import dev.tenure.core.actor.ObjectDefinition;
 import dev.tenure.core.endpoint.Invocation;
-import dev.tenure.core.endpoint.Outcome;
+import dev.tenure.core.endpoint.InvocationResult;
 import dev.tenure.simulation.fleet.Fleet;
 import dev.tenure.simulation.fleet.SimulatedNode;
 import dev.tenure.simulation.fleet.SimulationConfigs;
@@ -170,13 +170,14 @@ final class ObjectFleet {
     fleet.runFor(duration);
   }
 
-  private static Answer toAnswer(Outcome.Final outcome) {
+  private static Answer toAnswer(InvocationResult.Final outcome) {
     return switch (outcome) {
-      case Outcome.Answered answered ->
+      case InvocationResult.Answered answered ->
           new Answer(answered.status(), toText(answered.body()), answered.position());
-      case Outcome.Failed(HostError error, Position position) ->
+      case InvocationResult.Failed(HostError error, Position position) ->
           new Answer(error.getHttpStatus(), error.code() + ": " + error.message(), position);
-      case Outcome.Diverged(Position surviving) -> new Answer(409, "history_diverged", surviving);
+      case InvocationResult.Diverged(Position surviving) ->
+          new Answer(409, "history_diverged", surviving);
     };
   }
 }

@@ -6,7 +6,7 @@ import dev.tenure.api.ObjectId;
 import dev.tenure.api.Position;
 import dev.tenure.client.protocol.SessionListener;
 import dev.tenure.core.activation.ActivationConfig;
-import dev.tenure.core.endpoint.Outcome;
+import dev.tenure.core.endpoint.InvocationResult;
 import dev.tenure.core.history.Head;
 import dev.tenure.simulation.fleet.SimulatedClient;
 import dev.tenure.simulation.fleet.SimulatedNode;
@@ -76,7 +76,8 @@ class ActivationScenarioTest {
     byte[] intact = notes.access.bucket.getBody(key);
     notes.access.overwrite(key, Arrays.copyOf(intact, intact.length - 1));
 
-    HostError error = ((Outcome.Failed) notes.request(ID, "GET", "large", "", null)).error();
+    HostError error =
+        ((InvocationResult.Failed) notes.request(ID, "GET", "large", "", null)).error();
 
     assertThat(error.hasCode(ErrorCode.CORRUPT_DATA)).isTrue();
     assertThat(error.message()).contains(key);
@@ -133,9 +134,9 @@ class ActivationScenarioTest {
     notes.put(ID, "large", LARGE_VALUE);
     notes.fleet.runFor(Duration.ofMillis(300));
 
-    Outcome.Final outcome = notes.request(NoteFleet.getId(1), "PUT", "a", "1", null);
+    InvocationResult.Final outcome = notes.request(NoteFleet.getId(1), "PUT", "a", "1", null);
 
-    assertThat(((Outcome.Failed) outcome).error().hasCode(ErrorCode.OVERLOADED)).isTrue();
+    assertThat(((InvocationResult.Failed) outcome).error().hasCode(ErrorCode.OVERLOADED)).isTrue();
     notes.waitUntilReleased();
     assertThat(notes.put(NoteFleet.getId(1), "a", "1")).isEqualTo(new Position(1, 1));
   }
@@ -146,7 +147,7 @@ class ActivationScenarioTest {
     notes.put(ID, "large", LARGE_VALUE);
     notes.fleet.runFor(Duration.ofMillis(300));
 
-    Outcome.Final outcome = notes.request(ID, "PUT", "more", "1", null);
+    InvocationResult.Final outcome = notes.request(ID, "PUT", "more", "1", null);
 
     assertThat(outcome).asString().contains("out of memory");
     assertThat(notes.get(ID, "large")).isEqualTo(LARGE_VALUE);

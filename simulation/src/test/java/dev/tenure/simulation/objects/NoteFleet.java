@@ -19,7 +19,7 @@ import dev.tenure.core.activation.ObjectHost;
 import dev.tenure.core.actor.Application;
 import dev.tenure.core.actor.ObjectDefinition;
 import dev.tenure.core.endpoint.Invocation;
-import dev.tenure.core.endpoint.Outcome;
+import dev.tenure.core.endpoint.InvocationResult;
 import dev.tenure.core.routing.Router;
 import dev.tenure.simulation.fleet.Fleet;
 import dev.tenure.simulation.fleet.SimulatedClient;
@@ -95,7 +95,7 @@ final class NoteFleet {
         expectAnswer(request(id, "GET", key, "", null)).body(), StandardCharsets.UTF_8);
   }
 
-  Outcome.Final request(
+  InvocationResult.Final request(
       ObjectId id, String method, String key, String value, @Nullable Position lastPosition) {
     return await(callback -> submit(id, method, key, value, lastPosition, callback));
   }
@@ -106,7 +106,7 @@ final class NoteFleet {
       String key,
       String value,
       @Nullable Position lastPosition,
-      Consumer<Outcome.Final> callback) {
+      Consumer<InvocationResult.Final> callback) {
     var request =
         new Invocation.Http(
             Principal.ANONYMOUS,
@@ -211,8 +211,8 @@ final class NoteFleet {
     return node.getCore().getObjectHost().findResident(id) != null;
   }
 
-  private static Outcome.Answered expectAnswer(Outcome.Final outcome) {
-    assertThat(outcome).isInstanceOf(Outcome.Answered.class);
-    return (Outcome.Answered) outcome;
+  private static InvocationResult.Answered expectAnswer(InvocationResult.Final outcome) {
+    assertThat(outcome).isInstanceOf(InvocationResult.Answered.class);
+    return (InvocationResult.Answered) outcome;
   }
 }

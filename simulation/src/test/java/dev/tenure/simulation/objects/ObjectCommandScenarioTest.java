@@ -9,7 +9,7 @@ import dev.tenure.core.activation.ObjectCommand.ApplySalvage;
 import dev.tenure.core.activation.ObjectCommand.Delete;
 import dev.tenure.core.activation.ObjectCommand.Done;
 import dev.tenure.core.activation.ObjectCommand.Restore;
-import dev.tenure.core.endpoint.Outcome;
+import dev.tenure.core.endpoint.InvocationResult;
 import dev.tenure.core.history.HistoryPoint;
 import dev.tenure.core.history.LossEntry;
 import dev.tenure.core.history.SalvageStore;
@@ -46,7 +46,8 @@ class ObjectCommandScenarioTest {
 
     notes.fleet.runFor(Duration.ofSeconds(2));
     assertThat(NoteFleet.readMirror(client)).isEqualTo(Map.of("a", "good"));
-    assertThat(notes.request(ID, "GET", "a", "", last)).isInstanceOf(Outcome.Answered.class);
+    assertThat(notes.request(ID, "GET", "a", "", last))
+        .isInstanceOf(InvocationResult.Answered.class);
     assertThat(notes.execute(ID, new Restore(new HistoryPoint.AtPosition(last))))
         .isInstanceOf(Done.class);
     assertThat(notes.access.verify(ID)).isEqualTo(Map.of("a", "bad", "b", "extra"));
@@ -103,7 +104,7 @@ class ObjectCommandScenarioTest {
     assertThat(notes.put(ID, "a", "1")).isEqualTo(new Position(epoch + 1, 1));
     assertThat(notes.get(ID, "secret")).isEmpty();
     assertThat(notes.request(ID, "GET", "a", "", old))
-        .isEqualTo(new Outcome.Diverged(Position.START));
+        .isEqualTo(new InvocationResult.Diverged(Position.START));
   }
 
   @Test

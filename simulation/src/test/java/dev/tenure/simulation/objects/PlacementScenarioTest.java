@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tenure.api.ObjectId;
 import dev.tenure.core.activation.ActivationConfig;
-import dev.tenure.core.endpoint.Outcome;
+import dev.tenure.core.endpoint.InvocationResult;
 import dev.tenure.simulation.fleet.SimulatedNode;
 import dev.tenure.simulation.port.BucketFaults;
 import dev.tenure.wire.HostError;
@@ -114,7 +114,8 @@ class PlacementScenarioTest {
             .orElseThrow();
 
     notes.shutDown(upgraded);
-    HostError error = ((Outcome.Failed) notes.request(id, "GET", "index", "", null)).error();
+    HostError error =
+        ((InvocationResult.Failed) notes.request(id, "GET", "index", "", null)).error();
 
     assertThat(error.isRetryable()).isTrue();
     assertThat(notes.access.readHead(id).head().owner()).isNull();
@@ -156,7 +157,7 @@ class PlacementScenarioTest {
       node.start();
     }
     notes.fleet.runUntilSettled(NoteFleet.TIMEOUT);
-    var outcomes = new ArrayList<Outcome.Final>();
+    var outcomes = new ArrayList<InvocationResult.Final>();
 
     IntStream.range(0, 2000)
         .forEach(
@@ -165,7 +166,8 @@ class PlacementScenarioTest {
 
     assertThat(outcomes)
         .allMatch(
-            outcome -> outcome instanceof Outcome.Answered answer && answer.body().length > 0);
+            outcome ->
+                outcome instanceof InvocationResult.Answered answer && answer.body().length > 0);
     assertThat(notes.fleet.getBucket().listKeys("leases/")).hasSize(6);
   }
 

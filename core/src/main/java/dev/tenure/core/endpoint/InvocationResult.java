@@ -7,9 +7,9 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** What became of one attempt to run an {@link Invocation}. */
-public sealed interface Outcome {
+public sealed interface InvocationResult {
   /** An outcome that is passed on to the caller. */
-  sealed interface Final extends Outcome {}
+  sealed interface Final extends InvocationResult {}
 
   /** The object answered. A call's answer has status 200 and no headers. */
   record Answered(
@@ -23,8 +23,8 @@ public sealed interface Outcome {
   record Diverged(Position survivingPosition) implements Final {}
 
   /** The object stopped before the invocation started. Routing takes it to the next owner. */
-  record NotRun() implements Outcome {}
+  record NotRun() implements InvocationResult {}
 
   /** The object stopped while the invocation's write, if any, was not known to be committed. */
-  record Interrupted() implements Outcome {}
+  record Interrupted() implements InvocationResult {}
 }
