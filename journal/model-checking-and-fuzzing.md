@@ -43,3 +43,6 @@ in them. It found two classes of defect elsewhere, both unchecked exceptions tha
 - A lease or loss record with a null field was accepted, and failed later. 430,000 inputs missed this,
   since byte mutations rarely replace exactly one JSON value. We suspected it from reading the code, and
   seeds with one null field each showed it at once. The mapper now refuses nulls.
+
+After those fixes, `bin/fuzz 120` ran 94 million inputs over the 14 targets, from 1.8 million (`head`)
+to 19.8 million (`bucket-keys`), with no finding.
