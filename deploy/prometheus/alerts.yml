@@ -50,7 +50,9 @@ groups:
           summary: A running node is repeatedly taken for dead.
           runbook: Lost node
       - alert: TenureDiskFull
-        expr: tenure_disk_failing == 1 or tenure_disk_usable_bytes / tenure_disk_size_bytes < 0.05
+        expr: >
+          tenure_disk_failing == 1 or tenure_disk_usable_bytes / tenure_disk_size_bytes < 0.05
+          or increase(tenure_events_total{event="journal_write_failed"}[10m]) > 0
         for: 1m
         labels: { severity: ticket }
         annotations:

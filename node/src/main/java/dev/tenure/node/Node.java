@@ -1,5 +1,7 @@
 package dev.tenure.node;
 
+import dev.tenure.core.bucket.BucketClient;
+import dev.tenure.core.recovery.AbandonedDisks;
 import dev.tenure.core.CoreNode;
 import dev.tenure.core.activation.ObjectCommand;
 import dev.tenure.core.cluster.DiskIdentity;
@@ -130,8 +132,9 @@ public final class Node implements AdminBackend {
         config.createCoreConfig(
             jar.getApplication().getVersion(), adapters.dataDirectory().getTotalBytes());
     var core = new CoreNode(adapters.ports(), peer, coreConfig, jar.getApplication());
-    var fleet =
-        new FleetCollector(core.getContext(), adapters.createAdminBucketClient(), this::getStatus);
+    BucketClient adminBucket = adapters.createAdminBucketClient();
+ AbandonedDisks.reclaimDisk(adminBucket, identity.diskId());
+ var fleet = new FleetCollector(core.getContext(), adminBucket, this::getStatus);
     var started = new Running(core, peer, fleet);
     running = started;
     core.start();

@@ -1,5 +1,6 @@
 package dev.tenure.cli.node;
 
+import java.util.regex.Matcher;
 import ch.qos.logback.classic.spi.ILoggingEvent;
 import ch.qos.logback.classic.spi.ThrowableProxyUtil;
 import ch.qos.logback.core.LayoutBase;
@@ -23,7 +24,9 @@ final class LogLayout extends LayoutBase<ILoggingEvent> {
       DateTimeFormatter.ofPattern("uuuu-MM-dd'T'HH:mm:ss.SSSX").withZone(ZoneOffset.UTC);
   private static final Pattern CONTROL_CHARACTER = Pattern.compile("[\\p{Cc}\\u2028\\u2029]");
 
-  private final LogFormat format;
+  private static final Pattern PLACEHOLDER = Pattern.compile("(?:(\\w+)=)?\\{}");
+
+ private final LogFormat format;
   private final String nodeName;
 
   LogLayout(LogFormat format, String nodeName) {
@@ -61,6 +64,7 @@ final class LogLayout extends LayoutBase<ILoggingEvent> {
     object.put("component", getComponent(event));
     object.put("message", event.getFormattedMessage());
     getFields(event).forEach(object::putIfAbsent);
+ getNamedArguments(event).forEach(object::putIfAbsent);
     if (event.getThrowableProxy() != null) {
       object.put("exception", ThrowableProxyUtil.asString(event.getThrowableProxy()));
     }
@@ -71,6 +75,19 @@ final class LogLayout extends LayoutBase<ILoggingEvent> {
     Map<String, String> fields = new LinkedHashMap<>();
     if (event.getKeyValuePairs() != null) {
       event.getKeyValuePairs().forEach(pair -> fields.put(pair.key, Objects.toString(pair.value)));
+    }
+    return fields;
+  }
+
+  /** Returns the arguments that the message's pattern names, as in {@code cause={}}. */
+  private static Map<String, String> getNamedArguments(ILoggingEvent event) {
+    Map<String, String> fields = new LinkedHashMap<>();
+    Object[] arguments = Objects.requireNonNullElse(event.getArgumentArray(), new Object[0]);
+    Matcher placeholder = PLACEHOLDER.matcher(String.valueOf(event.getMessage()));
+    for (int index = 0; index < arguments.length && placeholder.find(); index++) {
+      if (placeholder.group(1) != null) {
+        fields.put(placeholder.group(1), String.valueOf(arguments[index]));
+      }
     }
     return fields;
   }

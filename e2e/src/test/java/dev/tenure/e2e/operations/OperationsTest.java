@@ -1,5 +1,6 @@
 package dev.tenure.e2e.operations;
 
+import java.net.URI;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tenure.api.ObjectId;
@@ -103,7 +104,11 @@ class OperationsTest {
     waitForFleet(survivor, fleet -> fleet.get("losses").size() == 2);
     assertThat(cluster.sendRequest("GET", BOARD, "/shapes", "").statusCode()).isEqualTo(200);
     assertThat(survivor.sumMetric("tenure_events_total{event=\"loss_declared\"")).isEqualTo(2);
-    assertThat(survivor.readLog()).containsPattern("lease revoked.*cause");
+    assertThat(survivor.readLog()).containsPattern("lease revoked.*\"cause\":\"the lease was not");
+
+    cluster.startStoppedNodes();
+    URI statements = cluster.getEmulator().getEndpoint().resolve("/tenure?list-type=2&prefix=test/abandoned-disks/");
+    Polling.waitUntil("the returned disks are no longer given up", Duration.ofMinutes(2), () -> !LoopbackHttp.sendExpectingSuccess("GET", statements, "").contains("<Key>"));
   }
 
   private void assertMonitoringFilesNameExistingMetrics() throws IOException {

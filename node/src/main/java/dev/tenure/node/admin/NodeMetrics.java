@@ -35,7 +35,7 @@ public final class NodeMetrics implements EventRecorder {
           "lease_revoked",
           "incarnation_fenced",
           "false_suspicion",
-          "journal_corrupt",
+          "journal_corrupt", "journal_write_failed",
           "lease_damaged",
           "segment_damaged",
           "activation_damaged",

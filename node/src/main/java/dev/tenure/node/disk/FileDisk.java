@@ -184,8 +184,13 @@ public final class FileDisk implements Disk, AutoCloseable {
       Executor thread, Callable<T> operation, Consumer<Result<T>> callback) {
     thread.execute(
         () -> {
-          Result<T> result = runOperation(operation);
-          loop.execute(() -> callback.accept(result));
+          try {
+ Result<T> result = runOperation(operation);
+ loop.execute(() -> callback.accept(result));
+} catch (Error e) {
+ // The callback would never run, so the node has to stop.
+ loop.execute(() -> { throw e; });
+}
         });
   }
 

@@ -35,11 +35,17 @@ final class AcceptHandshake extends ChannelInboundHandlerAdapter {
   private @Nullable Future<?> timeout;
   private boolean helloReceived;
 
-  /** The owner of accepted connections. Its methods are called on any thread. */
+  enum Decision {
+ AUTHORIZED,
+ UNPUBLISHED,
+ /** This node is still reading its journal. */
+ NOT_STARTED }
+
+/** The owner of accepted connections. Its methods are called on any thread. */
   interface Target {
     EventLoop selectEventLoop(Purpose purpose);
 
-    void authorizeSender(Hello hello, Consumer<Boolean> onDecision);
+    void authorizeSender(Hello hello, Consumer<Decision> onDecision);
 
     /** Adds the channel's frame handler. It is called on the channel's event loop. */
     void adoptChannel(Channel channel, Hello hello, Purpose purpose);
@@ -124,13 +130,13 @@ final class AcceptHandshake extends ChannelInboundHandlerAdapter {
     }
     EventLoop eventLoop = context.channel().eventLoop();
     target.authorizeSender(
-        hello, authorized -> eventLoop.execute(() -> handleDecision(context, hello, authorized)));
+        hello, decision -> eventLoop.execute(() -> handleDecision(context, hello, decision)));
   }
 
-  private void handleDecision(ChannelHandlerContext context, Hello hello, boolean authorized) {
+  private void handleDecision(ChannelHandlerContext context, Hello hello, Decision decision) {
     Channel channel = context.channel();
-    if (!authorized) {
-      PeerChannels.logRefusal(hello.sender(), "its certificate is not published in members/");
+    if (decision == Decision.UNPUBLISHED) { PeerChannels.logRefusal(hello.sender(), "its certificate is not published in members/"); }
+ if (decision != Decision.AUTHORIZED) {
       PeerChannels.abortChannel(channel);
     } else if (channel.isActive()) {
       context.pipeline().remove(this);

@@ -1,5 +1,6 @@
 package dev.tenure.node.transport;
 
+import dev.tenure.node.transport.AcceptHandshake.Decision;
 import dev.tenure.core.model.Peer;
 import dev.tenure.core.port.PeerNetwork;
 import dev.tenure.node.loop.CoreLoop;
@@ -156,13 +157,13 @@ public final class TlsPeerNetwork implements PeerNetwork, AutoCloseable {
     }
 
     @Override
-    public void authorizeSender(Hello hello, Consumer<Boolean> onDecision) {
+    public void authorizeSender(Hello hello, Consumer<Decision> onDecision) {
       Receiver current = receiver;
-      if (current == null) {
-        onDecision.accept(false);
-      } else {
-        loop.execute(() -> current.listener().authorizePeer(hello.sender(), onDecision));
-      }
+ if (current == null) {
+   onDecision.accept(Decision.NOT_STARTED);
+ } else {
+   loop.execute(() -> current.listener().authorizePeer(hello.sender(), isPublished -> onDecision.accept(isPublished ? Decision.AUTHORIZED : Decision.UNPUBLISHED)));
+ }
     }
 
     @Override
