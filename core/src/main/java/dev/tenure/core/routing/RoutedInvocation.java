@@ -25,6 +25,7 @@ final class RoutedInvocation extends RoutedWork {
   private final InvocationTable table;
   private final Router.OutcomeCallback callback;
   private String ownerName = "";
+ private String lookupFailure = "";
   private boolean isAttemptOutstanding;
   private boolean wasInterrupted;
   private boolean isFinished;
@@ -100,11 +101,16 @@ final class RoutedInvocation extends RoutedWork {
   void handleDeadline() {
     context.events.recordEvent("invocation_deadline_exceeded");
     String message =
-        "%s did not answer within %d ms"
-            .formatted(objectId, context.config.requestTimeout().toMillis());
+        "%s did not answer within %d ms%s".formatted(objectId, context.config.requestTimeout().toMillis(), lookupFailure);
     fail(
         HostError.of(
             isAttemptOutstanding ? ErrorCode.DEADLINE_EXCEEDED : ErrorCode.UNAVAILABLE, message));
+  }
+
+  @Override
+  public void handleLookupFailure(HostError error) {
+    lookupFailure = "; the last lookup failure: " + error.message();
+    super.handleLookupFailure(error);
   }
 
   @Override

@@ -103,7 +103,7 @@ abstract sealed class RoutedWork implements EndpointDirectory.Callback
   }
 
   @Override
-  public final void handleLookupFailure(HostError error) {
+  public void handleLookupFailure(HostError error) {
     if (isRetriedHere(error)) {
       retry();
     } else if (!isFinished()) {
