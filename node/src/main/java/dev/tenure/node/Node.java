@@ -1,12 +1,12 @@
 package dev.tenure.node;
 
-import dev.tenure.core.bucket.BucketClient;
-import dev.tenure.core.recovery.AbandonedDisks;
 import dev.tenure.core.CoreNode;
 import dev.tenure.core.activation.ObjectCommand;
+import dev.tenure.core.bucket.BucketClient;
 import dev.tenure.core.cluster.DiskIdentity;
 import dev.tenure.core.model.Peer;
 import dev.tenure.core.port.Ports;
+import dev.tenure.core.recovery.AbandonedDisks;
 import dev.tenure.node.admin.AdminBackend;
 import dev.tenure.node.admin.AdminServer;
 import dev.tenure.node.admin.BucketStatus;
@@ -133,8 +133,8 @@ public final class Node implements AdminBackend {
             jar.getApplication().getVersion(), adapters.dataDirectory().getTotalBytes());
     var core = new CoreNode(adapters.ports(), peer, coreConfig, jar.getApplication());
     BucketClient adminBucket = adapters.createAdminBucketClient();
- AbandonedDisks.reclaimDisk(adminBucket, identity.diskId());
- var fleet = new FleetCollector(core.getContext(), adminBucket, this::getStatus);
+    AbandonedDisks.reclaimDisk(adminBucket, identity.diskId());
+    var fleet = new FleetCollector(core.getContext(), adminBucket, this::getStatus);
     var started = new Running(core, peer, fleet);
     running = started;
     core.start();

@@ -1,6 +1,5 @@
 package dev.tenure.cli.node;
 
-import java.util.regex.Matcher;
 import ch.qos.logback.classic.spi.ILoggingEvent;
 import ch.qos.logback.classic.spi.ThrowableProxyUtil;
 import ch.qos.logback.core.LayoutBase;
@@ -10,6 +9,7 @@ import java.time.format.DateTimeFormatter;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Objects;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import tools.jackson.databind.json.JsonMapper;
@@ -26,7 +26,7 @@ final class LogLayout extends LayoutBase<ILoggingEvent> {
 
   private static final Pattern PLACEHOLDER = Pattern.compile("(?:(\\w+)=)?\\{}");
 
- private final LogFormat format;
+  private final LogFormat format;
   private final String nodeName;
 
   LogLayout(LogFormat format, String nodeName) {
@@ -64,7 +64,7 @@ final class LogLayout extends LayoutBase<ILoggingEvent> {
     object.put("component", getComponent(event));
     object.put("message", event.getFormattedMessage());
     getFields(event).forEach(object::putIfAbsent);
- getNamedArguments(event).forEach(object::putIfAbsent);
+    getNamedArguments(event).forEach(object::putIfAbsent);
     if (event.getThrowableProxy() != null) {
       object.put("exception", ThrowableProxyUtil.asString(event.getThrowableProxy()));
     }

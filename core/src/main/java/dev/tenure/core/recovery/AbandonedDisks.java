@@ -19,7 +19,9 @@ public final class AbandonedDisks {
     new ConditionalWriter(bucket).write(getKey(diskId), null, body, _ -> onStored.run());
   }
 
-  /** Withdraws the statement about a disk that has returned, so that later recoveries wait for it. */
+  /**
+   * Withdraws the statement about a disk that has returned, so that later recoveries wait for it.
+   */
   public static void reclaimDisk(BucketClient bucket, UUID diskId) {
     String key = getKey(diskId);
     bucket.get(key, found -> found.ifPresent(_ -> bucket.delete(key, () -> {})));

@@ -25,7 +25,7 @@ final class RoutedInvocation extends RoutedWork {
   private final InvocationTable table;
   private final Router.OutcomeCallback callback;
   private String ownerName = "";
- private String lookupFailure = "";
+  private String lookupFailure = "";
   private boolean isAttemptOutstanding;
   private boolean wasInterrupted;
   private boolean isFinished;
@@ -101,7 +101,8 @@ final class RoutedInvocation extends RoutedWork {
   void handleDeadline() {
     context.events.recordEvent("invocation_deadline_exceeded");
     String message =
-        "%s did not answer within %d ms%s".formatted(objectId, context.config.requestTimeout().toMillis(), lookupFailure);
+        "%s did not answer within %d ms%s"
+            .formatted(objectId, context.config.requestTimeout().toMillis(), lookupFailure);
     fail(
         HostError.of(
             isAttemptOutstanding ? ErrorCode.DEADLINE_EXCEEDED : ErrorCode.UNAVAILABLE, message));

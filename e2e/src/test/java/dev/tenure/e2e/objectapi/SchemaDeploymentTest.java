@@ -1,12 +1,12 @@
 package dev.tenure.e2e.objectapi;
 
-import dev.tenure.harness.cluster.Polling;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tenure.e2e.objectapi.application.Probe;
 import dev.tenure.e2e.objectapi.application.ProbeVersion1;
 import dev.tenure.e2e.objectapi.application.ProbeVersion2;
 import dev.tenure.harness.cluster.LocalNode;
+import dev.tenure.harness.cluster.Polling;
 import java.io.IOException;
 import java.net.http.HttpResponse;
 import java.nio.file.Path;
@@ -40,7 +40,8 @@ class SchemaDeploymentTest {
       assertThat(refusal.body()).contains("schema version");
 
       restartNode(cluster, canary, ProbeVersion2.class);
-      assertThat(NAMES).allSatisfy(name -> assertThat(cluster.readKey(name, "color")).isEqualTo("red"));
+      assertThat(NAMES)
+          .allSatisfy(name -> assertThat(cluster.readKey(name, "color")).isEqualTo("red"));
       assertThat(cluster.readKey(migrated.getFirst(), "migrations")).isEqualTo("from 1;");
     }
   }
@@ -51,7 +52,11 @@ class SchemaDeploymentTest {
     cluster.writeApplicationJar(version);
     cluster.nodes.startStoppedNodes();
     cluster.nodes.waitUntilHealthy();
-    Polling.waitUntil("idle objects are released, so that they are placed anew", ProbeCluster.TIMEOUT,
- () -> cluster.nodes.getNodes().stream().allMatch(other -> other.sumMetric("tenure_objects_resident") == 0));
+    Polling.waitUntil(
+        "idle objects are released, so that they are placed anew",
+        ProbeCluster.TIMEOUT,
+        () ->
+            cluster.nodes.getNodes().stream()
+                .allMatch(other -> other.sumMetric("tenure_objects_resident") == 0));
   }
 }

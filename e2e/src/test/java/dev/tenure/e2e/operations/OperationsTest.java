@@ -1,6 +1,5 @@
 package dev.tenure.e2e.operations;
 
-import java.net.URI;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tenure.api.ObjectId;
@@ -11,6 +10,7 @@ import dev.tenure.harness.cluster.LocalNode;
 import dev.tenure.harness.cluster.LoopbackHttp;
 import dev.tenure.harness.cluster.Polling;
 import java.io.IOException;
+import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -107,8 +107,15 @@ class OperationsTest {
     assertThat(survivor.readLog()).containsPattern("lease revoked.*\"cause\":\"the lease was not");
 
     cluster.startStoppedNodes();
-    URI statements = cluster.getEmulator().getEndpoint().resolve("/tenure?list-type=2&prefix=test/abandoned-disks/");
-    Polling.waitUntil("the returned disks are no longer given up", Duration.ofMinutes(2), () -> !LoopbackHttp.sendExpectingSuccess("GET", statements, "").contains("<Key>"));
+    URI statements =
+        cluster
+            .getEmulator()
+            .getEndpoint()
+            .resolve("/tenure?list-type=2&prefix=test/abandoned-disks/");
+    Polling.waitUntil(
+        "the returned disks are no longer given up",
+        Duration.ofMinutes(2),
+        () -> !LoopbackHttp.sendExpectingSuccess("GET", statements, "").contains("<Key>"));
   }
 
   private void assertMonitoringFilesNameExistingMetrics() throws IOException {

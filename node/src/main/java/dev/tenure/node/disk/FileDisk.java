@@ -185,12 +185,15 @@ public final class FileDisk implements Disk, AutoCloseable {
     thread.execute(
         () -> {
           try {
- Result<T> result = runOperation(operation);
- loop.execute(() -> callback.accept(result));
-} catch (Error e) {
- // The callback would never run, so the node has to stop.
- loop.execute(() -> { throw e; });
-}
+            Result<T> result = runOperation(operation);
+            loop.execute(() -> callback.accept(result));
+          } catch (Error e) {
+            // The callback would never run, so the node has to stop.
+            loop.execute(
+                () -> {
+                  throw e;
+                });
+          }
         });
   }
 

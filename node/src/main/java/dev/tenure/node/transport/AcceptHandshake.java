@@ -36,12 +36,13 @@ final class AcceptHandshake extends ChannelInboundHandlerAdapter {
   private boolean helloReceived;
 
   enum Decision {
- AUTHORIZED,
- UNPUBLISHED,
- /** This node is still reading its journal. */
- NOT_STARTED }
+    AUTHORIZED,
+    UNPUBLISHED,
+    /** This node is still reading its journal. */
+    NOT_STARTED
+  }
 
-/** The owner of accepted connections. Its methods are called on any thread. */
+  /** The owner of accepted connections. Its methods are called on any thread. */
   interface Target {
     EventLoop selectEventLoop(Purpose purpose);
 
@@ -135,8 +136,10 @@ final class AcceptHandshake extends ChannelInboundHandlerAdapter {
 
   private void handleDecision(ChannelHandlerContext context, Hello hello, Decision decision) {
     Channel channel = context.channel();
-    if (decision == Decision.UNPUBLISHED) { PeerChannels.logRefusal(hello.sender(), "its certificate is not published in members/"); }
- if (decision != Decision.AUTHORIZED) {
+    if (decision == Decision.UNPUBLISHED) {
+      PeerChannels.logRefusal(hello.sender(), "its certificate is not published in members/");
+    }
+    if (decision != Decision.AUTHORIZED) {
       PeerChannels.abortChannel(channel);
     } else if (channel.isActive()) {
       context.pipeline().remove(this);

@@ -1,10 +1,10 @@
 package dev.tenure.node.transport;
 
-import dev.tenure.node.transport.AcceptHandshake.Decision;
 import dev.tenure.core.model.Peer;
 import dev.tenure.core.port.PeerNetwork;
 import dev.tenure.node.loop.CoreLoop;
 import dev.tenure.node.loop.SocketTransport;
+import dev.tenure.node.transport.AcceptHandshake.Decision;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelInitializer;
@@ -159,11 +159,19 @@ public final class TlsPeerNetwork implements PeerNetwork, AutoCloseable {
     @Override
     public void authorizeSender(Hello hello, Consumer<Decision> onDecision) {
       Receiver current = receiver;
- if (current == null) {
-   onDecision.accept(Decision.NOT_STARTED);
- } else {
-   loop.execute(() -> current.listener().authorizePeer(hello.sender(), isPublished -> onDecision.accept(isPublished ? Decision.AUTHORIZED : Decision.UNPUBLISHED)));
- }
+      if (current == null) {
+        onDecision.accept(Decision.NOT_STARTED);
+      } else {
+        loop.execute(
+            () ->
+                current
+                    .listener()
+                    .authorizePeer(
+                        hello.sender(),
+                        isPublished ->
+                            onDecision.accept(
+                                isPublished ? Decision.AUTHORIZED : Decision.UNPUBLISHED)));
+      }
     }
 
     @Override
