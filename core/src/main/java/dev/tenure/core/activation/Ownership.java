@@ -4,6 +4,7 @@ import dev.tenure.api.ObjectId;
 import dev.tenure.core.cluster.ReplicatedLog;
 import dev.tenure.core.model.InvariantViolationException;
 import dev.tenure.core.model.TaskLimiter;
+import dev.tenure.wire.Limits;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -21,7 +22,6 @@ import org.jspecify.annotations.Nullable;
  */
 final class Ownership<R extends ResidentObject> {
   private static final int MAX_CONCURRENT_CHECKPOINTS = 32;
-  private static final double EXHAUSTED_MEMORY_SHARE = 1.25;
 
   private record CommitWaiter(long offset, Runnable onCommitted) {}
 
@@ -88,9 +88,13 @@ final class Ownership<R extends ResidentObject> {
     return residentBytes + loader.getLoadingBytes();
   }
 
-  /** Busy objects cannot be evicted, so their growth is the last thing to refuse. */
+  /**
+   * Busy objects cannot be evicted, so their growth is the last thing to refuse. The margin over
+   * the limit is a quarter, and at least what one transaction may add.
+   */
   boolean isMemoryExhausted() {
-    return residentBytes > host.config().memoryLimitBytes() * EXHAUSTED_MEMORY_SHARE;
+    long limitBytes = host.config().memoryLimitBytes();
+    return residentBytes - limitBytes > Math.max(limitBytes / 4, Limits.MAX_TRANSACTION_BYTES);
   }
 
   /** Whether this node may claim an object that needs {@code addedBytes} of memory. */

@@ -14,6 +14,7 @@ import dev.tenure.simulation.port.BucketFaults;
 import dev.tenure.wire.ErrorCode;
 import dev.tenure.wire.HostError;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Map;
 import java.util.stream.IntStream;
@@ -145,11 +146,14 @@ class ActivationScenarioTest {
   void refusesGrowthButNotReadsWhenABusyObjectExhaustsTheMemory() {
     var notes = new NoteFleet(1, ActivationConfig.create(Duration.ofHours(1), null, 300_000, 0));
     notes.put(ID, "large", LARGE_VALUE);
-    notes.fleet.runFor(Duration.ofMillis(300));
+    var outcomes = new ArrayList<InvocationResult.Final>();
 
-    InvocationResult.Final outcome = notes.request(ID, "PUT", "more", "1", null);
+    for (int index = 0; index < 10; index++) {
+      outcomes.add(notes.request(ID, "PUT", "k" + index, "x".repeat(2 << 20), null));
+      notes.fleet.runFor(Duration.ofMillis(300));
+    }
 
-    assertThat(outcome).asString().contains("out of memory");
+    assertThat(outcomes.getLast()).asString().contains("out of memory");
     assertThat(notes.get(ID, "large")).isEqualTo(LARGE_VALUE);
     notes.put(ID, "large", "smaller");
   }
