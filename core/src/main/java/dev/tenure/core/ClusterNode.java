@@ -220,6 +220,7 @@ final class ClusterNode implements Cluster, PeerNetwork.Listener, OwnerLog.Liste
     }
     LOGGER.warn("fenced: incarnation={}, cause={}", log.getIncarnation(), cause);
     context.events().recordEvent("incarnation_fenced");
+    getRoles().recovery().handleFenced();
     endIncarnation(log);
     // Also while leaving: peers find this disk, and accept this process, only by a member key.
     startIncarnation();

@@ -17,6 +17,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.OptionalLong;
 import java.util.UUID;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -40,6 +41,7 @@ public final class RecoveryCoordinator {
   private @Nullable IncarnationId localIncarnation;
   private boolean leaving;
   private boolean isolated;
+  private OptionalLong lastFencedNanos = OptionalLong.empty();
 
   public RecoveryCoordinator(RecoveryContext context, LogConsumer consumer) {
     this.context = context;
@@ -61,6 +63,11 @@ public final class RecoveryCoordinator {
   /** Names the one incarnation of this disk that is not revoked, or null for none. */
   public void setLocalIncarnation(@Nullable IncarnationId incarnation) {
     localIncarnation = incarnation;
+  }
+
+  /** Records that a peer has fenced this node's incarnation. */
+  public void handleFenced() {
+    lastFencedNanos = OptionalLong.of(cluster.getNowNanos());
   }
 
   public void beginLeaving() {
@@ -176,6 +183,7 @@ public final class RecoveryCoordinator {
 
   private void updateIsolation(List<Member> successors) {
     boolean seesRenewal = false;
+    int lostCount = 0;
     for (Member member : successors) {
       Revoker revoker = track(member.incarnation()).getRevoker();
       Observation known = context.leases().find(member.incarnation());
@@ -185,7 +193,11 @@ public final class RecoveryCoordinator {
         return;
       }
       seesRenewal |= revoker != null && known != null && revoker.hasRenewedWhileLost(known);
+      lostCount += revoker != null ? 1 : 0;
     }
+    // A fence shows at once that a peer is alive, which two of its renewals show only seconds
+    // later.
+    seesRenewal |= lostCount >= LIVE_SUCCESSOR_COUNT && isRecentlyFenced();
     // Of two nodes that cannot reach each other, the one with the lower disk id keeps serving.
     List<Member> members = context.membership().getActiveMembers();
     boolean winsTie = members.size() == 2 && members.getFirst().peer().equals(cluster.localPeer());
@@ -193,6 +205,12 @@ public final class RecoveryCoordinator {
       cluster.events().recordEvent("node_isolated");
     }
     isolated = seesRenewal && !winsTie;
+  }
+
+  private boolean isRecentlyFenced() {
+    return lastFencedNanos.isPresent()
+        && cluster.getNowNanos() - lastFencedNanos.getAsLong()
+            < cluster.config().getLeaseNanos() / 2;
   }
 
   private void resolveLease(Lease lease, Consumer<Cluster.Resolution> callback) {

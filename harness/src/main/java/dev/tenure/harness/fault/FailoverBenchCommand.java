@@ -7,6 +7,7 @@ import dev.tenure.harness.cluster.ClusterOptions;
 import dev.tenure.harness.cluster.Directories;
 import dev.tenure.harness.cluster.LocalCluster;
 import dev.tenure.harness.cluster.LocalNode;
+import dev.tenure.harness.cluster.Polling;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Files;
@@ -80,6 +81,7 @@ final class FailoverBenchCommand implements Callable<Integer> {
             .setNodeJavaOptions(nodeJavaOptions)
             .setToolJavaOptions("-Xmx4g")
             .setSeparateGroupIds(PrivateNamespaces.isAvailable())
+            .addNodeArguments("--idle-timeout", "1s")
             .addNodeArguments(nodeArguments.toArray(String[]::new));
     ObjectNode result = JsonNodeFactory.instance.objectNode().put("fault", fault.name());
     try (LocalCluster cluster = LocalCluster.start(options)) {
@@ -116,6 +118,16 @@ final class FailoverBenchCommand implements Callable<Integer> {
     var target = new TrialFault.Target(cluster, victim, new PeerFirewall(), latencyProfile);
     target.setBucketFaults();
     cluster.waitUntilHealthy();
+    // Placement follows load, so the boards of the last trial would keep new ones off its
+    // survivors.
+    Polling.waitUntil(
+        "the boards of the last trial are released",
+        RecordedWorkload.PROGRESS_TIMEOUT,
+        () ->
+            cluster.getNodes().stream()
+                .allMatch(
+                    node ->
+                        node.fetchAdminJson("/api/node").findPath("residentCount").asInt(-1) == 0));
     List<URI> urls =
         cluster.getNodeUrls().stream()
             .filter(url -> !(fault.excludesVictimAsGateway() && url.equals(victim.getUrl())))
