@@ -51,7 +51,6 @@ final class ScaleRun {
     measurePhase("steady state", () -> fleet.runFor(WINDOW));
     measurePhase("one node killed, until every object has taken a write", this::killOneNode);
     measurePhase("restart of all nodes, until every object has taken a write", this::restartAll);
-    measurePhase("the minute after that", () -> fleet.runFor(WINDOW));
   }
 
   private void keepWriting(SocketClient socket) {

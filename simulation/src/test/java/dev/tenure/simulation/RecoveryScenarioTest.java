@@ -149,6 +149,42 @@ class RecoveryScenarioTest {
   }
 
   @Test
+  void recovererLearnsThatAnotherNodeHasDrainedTheLog() {
+    String leaseKey = Lease.getKey(owner.getLogStatus().incarnation());
+    cluster.getNodes().forEach(SimulatedNode::kill);
+    // Its own copy then answers "unknown", so the recoverer keeps asking itself.
+    Volume journal = owner.getDirectory().getJournal();
+    journal.replaceFiles(Map.of("disk.json", journal.copyFiles().get("disk.json")));
+    owner.start();
+    cluster.waitUntil("a recovery waits", () -> cluster.getEventCount("recovery_waiting") > 0);
+    cluster.isolateNodes(owner);
+    follower.start();
+    laggingFollower.start();
+    BucketStore bucket = cluster.getFleet().getBucket();
+
+    cluster.runFor(Duration.ofSeconds(40));
+
+    assertThat(Lease.decode(leaseKey, bucket.getBody(leaseKey)).isClosed()).isTrue();
+    assertThat(owner.getCore().getClusterStatus().recoveries()).isEmpty();
+  }
+
+  @Test
+  void removesAMemberKeyThatLandsAfterTheDrain() {
+    var single = SimulatedCluster.startNodes(1, SEED);
+    SimulatedNode node = single.getNodes().getFirst();
+    BucketStore bucket = single.getFleet().getBucket();
+    String memberKey = bucket.listKeys(MemberKeys.PREFIX).getFirst();
+    byte[] body = bucket.getBody(memberKey);
+    node.kill();
+    node.start();
+    single.waitUntil("the member key is deleted", () -> bucket.wasDeleted(memberKey));
+
+    bucket.put(memberKey, null, body);
+
+    single.checkFinalState();
+  }
+
+  @Test
   void massRestartOnSwappedDisksLosesNothing() {
     cluster.startBucketOutage();
     Observation write = cluster.writeAndWaitForAck(OBJECT_ID);

@@ -7,12 +7,10 @@ import dev.tenure.wire.ByteWriter;
  * A request for one write, as clients, alarms and outboxes send it to the simulated application.
  *
  * @param origin names a sequence of commands that must apply once each and in order
- * @param previousNumber the origin's last earlier command that is not refused, or 0
+ * @param number rises within the origin
  * @param argument the alarm's delay in milliseconds, or the index of the outbox target
  */
-public record Command(
-    String origin, long number, long previousNumber, Kind kind, int argument, int paddingBytes) {
-  public static final String OUTBOX_ORIGIN_PREFIX = "outbox-";
+public record Command(String origin, long number, Kind kind, int argument, int paddingBytes) {
 
   public enum Kind {
     WRITE,
@@ -25,12 +23,12 @@ public record Command(
   }
 
   public static Command createWrite(String origin, long number) {
-    return new Command(origin, number, number - 1, Kind.WRITE, 0, 0);
+    return new Command(origin, number, Kind.WRITE, 0, 0);
   }
 
   public byte[] encode() {
     var writer = new ByteWriter().writeString(origin).writeVarint(number);
-    writer.writeVarint(previousNumber).writeString(kind.name());
+    writer.writeString(kind.name());
     return writer.writeInt(argument).writeInt(paddingBytes).toByteArray();
   }
 
@@ -38,7 +36,6 @@ public record Command(
     var reader = new ByteReader(encoded);
     return new Command(
         reader.readString(),
-        reader.readVarint(),
         reader.readVarint(),
         Kind.valueOf(reader.readString()),
         reader.readInt(),

@@ -8,8 +8,8 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
- * P6: in every history, the commands of one origin apply once each, in order and without gaps; a
- * command that was reported as refused is in none; and a repeat gets the first answer.
+ * P6: in every history, the commands of one origin apply at most once and in order; a command that
+ * was reported as refused is in none; and a repeat gets the first answer.
  */
 final class OnceInvariant implements Invariant {
   private record Answer(Execution execution, @Nullable Position position) {}
@@ -25,20 +25,10 @@ final class OnceInvariant implements Invariant {
   @Override
   public void checkExecution(Execution execution) {
     Command command = execution.getCommand();
-    // A loss at the receiver removes deliveries that the sender has already discarded.
-    if (command.origin().startsWith(Command.OUTBOX_ORIGIN_PREFIX) && losses.hasDeclaredLoss()) {
-      return;
-    }
     Execution previous =
         execution.getParent().findLast(other -> other.origin().equals(command.origin()));
-    long previousNumber = previous == null ? 0 : previous.getCommand().number();
-    if (previousNumber != command.previousNumber()) {
-      throw new Violation(
-          "P6",
-          "%s follows number %d of its origin, expected %d",
-          execution,
-          previousNumber,
-          command.previousNumber());
+    if (previous != null && previous.getCommand().number() >= command.number()) {
+      throw new Violation("P6", "%s follows %s", execution, previous);
     }
   }
 

@@ -64,7 +64,7 @@ public final class BucketStore {
     return new Bucket.Found(Arrays.copyOfRange(body, (int) offset, end), object.etag());
   }
 
-  Bucket.PutResult put(String key, @Nullable String expectedEtag, byte[] body) {
+  public Bucket.PutResult put(String key, @Nullable String expectedEtag, byte[] body) {
     StoredObject current = objects.get(key);
     if (!Objects.equals(expectedEtag, current == null ? null : current.etag())) {
       return new Bucket.Rejected(current == null ? 404 : 412);

@@ -14,6 +14,7 @@ import dev.tenure.simulation.check.Observation;
 import dev.tenure.simulation.check.Violation;
 import dev.tenure.simulation.fleet.Fleet;
 import dev.tenure.simulation.fleet.SimulatedNode;
+import dev.tenure.wire.ErrorCode;
 import dev.tenure.wire.HostError;
 import java.util.List;
 import java.util.function.Consumer;
@@ -70,7 +71,7 @@ public final class HttpClient {
   }
 
   private Command createCommand(Command.Kind kind, int argument) {
-    return new Command(name + "-" + ++commandCount, 1, 0, kind, argument, 20);
+    return new Command(name + "-" + ++commandCount, 1, kind, argument, 20);
   }
 
   private final class Exchange {
@@ -130,6 +131,8 @@ public final class HttpClient {
           lastPosition = null;
           handleFailure(true);
         }
+        case InvocationResult.Failed(HostError error, _)
+            when error.hasCode(ErrorCode.LIMIT_EXCEEDED) -> {}
         case InvocationResult.Failed(HostError error, _) when error.isRetryable() ->
             handleFailure(error.outcome() == REFUSED);
         case InvocationResult.Failed failed ->

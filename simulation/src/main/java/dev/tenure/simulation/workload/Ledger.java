@@ -58,19 +58,7 @@ public final class Ledger implements DurableObject {
 
   /** Returns the command that {@code execution} sends through the outbox. */
   public static Command getOutboxCommand(Execution execution) {
-    int targetIndex = execution.getCommand().argument();
-    Execution previous =
-        execution
-            .getParent()
-            .findLast(
-                other -> other.kind() == Command.Kind.SEND && other.argument() == targetIndex);
-    return new Command(
-        Command.OUTBOX_ORIGIN_PREFIX + execution.getObjectId().name(),
-        execution.getId(),
-        previous == null ? 0 : previous.getId(),
-        Command.Kind.WRITE,
-        0,
-        0);
+    return Command.createWrite("outbox-" + execution.getObjectId().name(), execution.getId());
   }
 
   @Override

@@ -29,9 +29,9 @@ public final class SocketClient implements SessionListener {
   private final String name;
   private final ObjectId objectId;
   private final SimulatedClient client;
-  private String origin = "";
+
   private long lastNumber;
-  private long lastAppliedNumber;
+
   private int divergenceCount;
   private @Nullable Execution mirroredExecution;
 
@@ -70,15 +70,9 @@ public final class SocketClient implements SessionListener {
   /** Sends a write. {@code onAcknowledged} runs only if it is confirmed. */
   public void write(
       Command.Kind kind, int argument, int paddingBytes, Consumer<Observation> onAcknowledged) {
-    if (!origin.equals(client.getClientId())) {
-      origin = client.getClientId();
-      lastAppliedNumber = 0;
-    }
-    var command =
-        new Command(origin, ++lastNumber, lastAppliedNumber, kind, argument, paddingBytes);
-    if (kind != Command.Kind.REFUSE) {
-      lastAppliedNumber = lastNumber;
-    }
+
+    var command = new Command(client.getClientId(), ++lastNumber, kind, argument, paddingBytes);
+
     List<Execution> expected = checker.getObservedLeaves(objectId);
     client
         .getSession()
@@ -146,6 +140,8 @@ public final class SocketClient implements SessionListener {
         observe(HexFormat.of().parseHex(error.message()), position, expected, null);
         checker.recordRefusal(command);
       }
+      case CallResult.Rejected(_, HostError error) when error.hasCode(ErrorCode.LIMIT_EXCEEDED) ->
+          checker.recordRefusal(command);
       case CallResult.Failed(HostError error) when error.hasCode(ErrorCode.HISTORY_DIVERGED) -> {
         if (error.outcome() == Outcome.REFUSED) {
           checker.recordRefusal(command);

@@ -6,6 +6,7 @@ import dev.tenure.simulation.check.Checker;
 import dev.tenure.simulation.check.Command;
 import dev.tenure.simulation.check.Execution;
 import dev.tenure.simulation.check.Observation;
+import dev.tenure.simulation.check.Violation;
 import dev.tenure.simulation.fleet.Fleet;
 import dev.tenure.simulation.port.World;
 import java.time.Duration;
@@ -15,6 +16,7 @@ import java.util.List;
 /** Random, uneven traffic on a few objects, with bursts, reconnects and idle periods. */
 public final class Workload {
   private static final int MAX_PENDING_CALLS = 12;
+  private static final int MAX_FINAL_ATTEMPTS = 5;
 
   private final Fleet fleet;
   private final World world;
@@ -73,7 +75,12 @@ public final class Workload {
 
   private Execution writeUntilConfirmed(SocketClient socket, Duration timeout) {
     var confirmed = new ArrayList<Observation>();
-    while (confirmed.isEmpty()) {
+    // A divergence fails one write, and a node that is out of memory rejects writes for a while.
+    for (int attempt = 0; confirmed.isEmpty(); attempt++) {
+      if (attempt == MAX_FINAL_ATTEMPTS) {
+        throw new Violation("progress", "%d writes of %s have failed", attempt, socket);
+      }
+      fleet.runFor(Duration.ofSeconds(attempt));
       socket.write(Command.Kind.WRITE, 0, 0, confirmed::add);
       fleet.runUntil(socket + " writes again", () -> socket.getPendingCallCount() == 0, timeout);
     }
