@@ -21,6 +21,8 @@ machine with a load average of 60 on 32 cores:
 | 50 MB (6 boards) | 301 ms | 399 ms | 127 ms | 184 ms |
 
 The simulation, which has the bucket's latencies and no CPU time, gives p50 76 ms. Size hardly matters up to 1 MB.
+Nor does the number of boards: with 3 million stored, four batches of 500 first opens on fresh nodes gave p50 104, 96,
+87 and 89 ms, and p99 452, 252, 237 and 256 ms (load average 35).
 
 The cost of this routing showed only when I went through the outage targets again: with the bucket down, a new
 client could not reach a resident board that had moved off its placement target. A node whose head read takes
@@ -49,6 +51,12 @@ second path for state, and a lost message only means a load from the bucket. The
 notice, which saves the target's GET. A clean shutdown in the simulation, with 101 boards of 100 KB each written
 every 10 ms, took 1.3 s; the slowest write of each board had p50 186 ms and p99 333 ms, and none failed.
 
+With three real nodes under the whiteboard profile at 2,500 writes/s, I stopped one cleanly (265 boards, 4.6 s) and
+started it again; it had 170 boards back after 40 s, and the moves then stopped. No write failed and no socket closed.
+The 238 writes that crossed a move took p50 148 ms and p99 1,317 ms, which misses the target. The load average was 96,
+and the slowest were in the drain, so this needs measuring on a quiet machine. One suspect is that small heads are
+encoded in the background pool, behind snapshots and images; I have not measured doing that on the loop.
+
 ## Placement
 
 One number measures load: 1 per object, 1 per 20 requests a second, and 1 per 8 MiB. These weights are guesses.
@@ -70,4 +78,5 @@ without an owner that knows of them when someone else writes. It hibernates only
 waking it may need the bucket.
 
 Refusing activations was not enough: busy objects cannot be evicted and can keep growing, until the JVM exits and the
-next owner does the same. Above 125% of the limit, writes that grow a state are now refused.
+next owner does the same. Above 125% of the limit, writes that grow a state are now refused. The first version had no
+minimum margin, so a deliberately tiny limit refused every write.

@@ -80,3 +80,15 @@ The last row is 1.77 a second per node whatever the load. At 2,500 writes/s a no
 1,000, which misses the target of 2.5; at 25,000 a node, to 2.02. The median chunk was about 100 KB compressed, so a
 larger inline limit would gain little. What is left is the checkpoint of every live board each ten minutes, which
 only a longer log would make rarer.
+
+## Three million objects
+
+One run each, with 200-byte boards, the emulator without latency, and a load average of 45 to 95 on 32 cores:
+
+| Command | Time | CPU |
+|---|---|---|
+| `import` (824 MB file; 12 s of it is the check) | 290 s | 1,150 s |
+| `verify` | 290 s | 1,062 s |
+| `export` | 257 s | 1,141 s |
+
+Each is one request per object, at about 10,000 a second. `list` makes the same requests, and was not timed.
