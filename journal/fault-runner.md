@@ -1,0 +1,61 @@
+# The fault runner
+
+**Problem.** The simulation runs the core, but not the sockets, TLS, files, SDK, heap or client timeouts.
+Something has to break real processes and judge the result from the clients' side alone.
+
+## The checker replays instead of searching
+
+A general linearizability search is exponential, and unnecessary here: every answer carries its
+position, and clients resend until they are answered. The confirmed writes are therefore the whole
+history, in a known order. The checker replays them and compares each reply, read, change and state, and
+checks the order against real time, in O(n log n). A write that is applied twice shows as a change at a
+position that nobody had confirmed, and in the counters' replies.
+
+Beyond the budget some outcomes are unknown, so a board with a divergence gets weaker checks. I considered
+reading the true history from the bucket to keep the replay, and rejected it: the system under test would
+supply its own reference.
+
+I first assumed consecutive sequences, which would have made gap detection trivial. The host also logs
+records that change no key, so gaps are found through the replay.
+
+## Partitions
+
+| Option | Why not |
+|---|---|
+| A TCP proxy before each peer port | On loopback and under TLS it cannot tell who is connecting, so it cannot cut one link. |
+| A network namespace for each node | The nodes would listen beyond loopback, which changes their access rules. |
+| One namespace, one group id for each node, nftables | Chosen. The output hook marks packets by group id, and the input hook drops them, so the sender sees only silence. |
+
+It needs root. Without root the three scenarios that use namespaces are reported as skipped.
+
+## What it found
+
+34 of the first 37 scenarios passed at once, with no wrong answer in any. The machine's load average was
+50 to 90 throughout, so the times below are rough.
+
+**An isolated gateway held its clients forever** (`isolated-owner`). The node gave up its boards
+correctly, but went on answering pings while it could reach no owner. Its clients saw a live node and
+waited for the 120 s of the timeout. An isolated node now closes such sockets with `unavailable`.
+
+**Isolation was noticed too late.** With that fixed, the slowest write in a partition took 5.9, 7.5 and
+5.6 s, against about 2.2 s for a paused node. A node declared itself isolated only after two lease
+renewals of a peer, and meanwhile claimed boards that nobody could reach (617 epoch changes in a trial
+that should have had about 330). I first meant to close sockets whenever no peer answers, but that would
+also hit the survivor of a real double crash. Being fenced is proof that a peer is alive, and arrives after
+about 1.2 s. Using it gave 2.1, 2.8 and 2.9 s (at half the rate, on 300 boards).
+
+**A quiet log retained a busy log's journal files** (`bounded-disks`). A node ran out of heap right after
+a restart. My first guess was G1's handling of 1 MiB arrays; with 4 MiB regions it still failed, and the
+collector's log showed 708 MB live a second after the start. Files are shared by all logs, a quiet log
+checkpoints only every 10 minutes, and so its few entries kept every file: 673 MB on disk after 600 MB of
+writes. The loader reads them all. At 15 MB/s that would have been 9 GB, and a crash loop.
+
+| Option | |
+|---|---|
+| Store each copy's floor, and trim while loading | Bounds the heap but not the disk, and changes the format. |
+| Make quiet logs checkpoint early | The quiet log belongs to another node, and it costs bucket requests. |
+| Write the quiet copy's entries again, from memory | Chosen (`Relocation`). It starts when the old files exceed twice the retained bytes, and bounds both. |
+
+**Two failures were the scenarios' own.** `evict-and-wake` expected boards with open sockets to be
+released; they keep their claim by design, so the load now disconnects, and the assertion is unchanged.
+`corrupt-journal` also damaged the disk's identity file, and the node rightly refused to start.
