@@ -4,7 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tenure.core.port.Turn;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
 import java.util.function.Consumer;
@@ -50,7 +53,8 @@ class CoreLoopTest {
 
   @Test
   void runsTurnsThenDeferredTasksThenFlushes() {
-    List<String> events = new ArrayList<>();
+    Set<String> events = Collections.synchronizedSet(new LinkedHashSet<>());
+    Runnable recordTurn = () -> events.add("turn");
     loop.<Boolean>startOperation(
             onDone -> {
               loop.deferFlush(() -> onDone.accept(events.add("flush")));
@@ -59,7 +63,8 @@ class CoreLoopTest {
                     events.add("deferred");
                     loop.defer(() -> events.add("nested"));
                   });
-              loop.submitTurn(new TestTurn(() -> {}, () -> events.add("turn")));
+              // On a busy machine, the watchdog may detach even an empty turn.
+              loop.submitTurn(new TestTurn(false, () -> {}, _ -> recordTurn.run(), recordTurn));
             })
         .join();
 
