@@ -41,7 +41,7 @@ final class TransferableEventLoop extends AbstractScheduledEventExecutor impleme
 
   /** The loop does not wait for I/O while {@code hasOtherWork} is true. */
   TransferableEventLoop(BooleanSupplier hasOtherWork) {
-    ioHandler = SocketTransport.createIoHandlerFactory().newHandler(this);
+    ioHandler = SocketTransport.createTransferableIoHandlerFactory().newHandler(this);
     ioContext =
         new IoHandlerContext() {
           @Override
