@@ -31,6 +31,10 @@ final class Journal {
   private static final long RETRY_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
   private static final byte[] PADDING = new byte[Disk.BLOCK_BYTES];
 
+  /** An experiment, off until it is measured; see journal/batching-delay.md. */
+  private static final long WRITE_DELAY_NANOS =
+      1000 * Long.getLong("tenure.experiment.journalDelayMicros", 0);
+
   private record CopyItem(LogCopy copy, Item item, boolean relocated) {}
 
   private final ClusterContext context;
@@ -75,7 +79,11 @@ final class Journal {
     dirtyCopies.add(copy);
     if (!writeDeferred && !writing) {
       writeDeferred = true;
-      context.scheduler().defer(deferredWrite);
+      if (WRITE_DELAY_NANOS > 0) {
+        context.scheduler().schedule(WRITE_DELAY_NANOS, deferredWrite);
+      } else {
+        context.scheduler().defer(deferredWrite);
+      }
     }
   }
 
