@@ -32,7 +32,11 @@ public final class TenureClient implements AutoCloseable {
   private TenureClient(Builder builder) {
     this.options =
         new TransportOptions(
-            builder.nodeUrls, builder.tokenSupplier, builder.silenceTimeout, builder.sslContext);
+            builder.nodeUrls,
+            builder.tokenSupplier,
+            builder.silenceTimeout,
+            builder.sslContext,
+            builder.movesToOwner);
     this.maxPendingBytes = builder.maxPendingBytes;
     this.eventLoops =
         new MultiThreadIoEventLoopGroup(
@@ -107,6 +111,7 @@ public final class TenureClient implements AutoCloseable {
     private @Nullable SslContext sslContext;
     private long maxPendingBytes = 64L << 20;
     private int threadCount = 1;
+    private boolean movesToOwner;
 
     private Builder(Supplier<List<URI>> nodeUrls) {
       this.nodeUrls = nodeUrls;
@@ -132,6 +137,17 @@ public final class TenureClient implements AutoCloseable {
     /** Bounds each connection's unanswered calls, offline edits included. Default: 64 MiB. */
     public Builder setMaxPendingBytes(long byteCount) {
       maxPendingBytes = requirePositive("maxPendingBytes", byteCount);
+      return this;
+    }
+
+    /**
+     * Makes each connection move to its object's owner, if that node has a {@code --public-url}.
+     * This saves the forwarding hop. It is off by default because it costs a second handshake and
+     * bypasses load balancers. Enable it for long, busy connections that can reach every node; see
+     * journal/moving-to-the-owner.md.
+     */
+    public Builder setMoveToOwner(boolean enabled) {
+      movesToOwner = enabled;
       return this;
     }
 

@@ -91,6 +91,11 @@ public final class LoadOptions {
   @Option(names = "--skip-read-back", description = "Do not read the boards back at the end.")
   boolean skipReadBack;
 
+  @Option(
+      names = "--move-to-owner",
+      description = "Reconnect each socket to the --public-url of its board's owner.")
+  boolean movesToOwner;
+
   @Option(names = "--token", description = "The token that every connection presents.")
   String token = "";
 

@@ -32,7 +32,11 @@ public final class LoadRun {
     this.boardSource = new BoardSource(options);
     var transportOptions =
         new TransportOptions(
-            nodeUrls, () -> options.token, TransportOptions.DEFAULT_SILENCE_TIMEOUT, null);
+            nodeUrls,
+            () -> options.token,
+            TransportOptions.DEFAULT_SILENCE_TIMEOUT,
+            null,
+            options.movesToOwner);
     var factory = new GeneratorFactory(options, transportOptions, boardSource);
     this.profileGenerators = factory.createProfileGenerators(options.warmUp.plus(duration));
     this.hotBoardGenerators = factory.createHotBoardGenerators();

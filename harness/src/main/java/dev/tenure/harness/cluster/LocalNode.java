@@ -109,6 +109,7 @@ public final class LocalNode extends ServerProcess {
     arguments.addAll(List.of("--data-dir", dataDirectory.toString()));
     arguments.addAll(List.of("--app", options.getApplicationJar().toString()));
     arguments.addAll(List.of("--listen", "127.0.0.1:" + ports.client()));
+    arguments.addAll(List.of("--public-url", getUrl().toString()));
     arguments.addAll(List.of("--peer-listen", "127.0.0.1:" + ports.peer()));
     arguments.addAll(List.of("--admin-listen", "127.0.0.1:" + ports.admin()));
     arguments.addAll(options.getNodeArguments());

@@ -158,7 +158,8 @@ final class RecordedWorkload implements AutoCloseable {
 
   private void connectSockets() {
     var options =
-        new TransportOptions(nodeUrls, () -> "", TransportOptions.DEFAULT_SILENCE_TIMEOUT, null);
+        new TransportOptions(
+            nodeUrls, () -> "", TransportOptions.DEFAULT_SILENCE_TIMEOUT, null, false);
     for (BoardRecord board : boards) {
       for (int index = 0; index < SOCKETS_PER_BOARD; index++) {
         sockets.add(

@@ -17,7 +17,6 @@ import io.netty.buffer.ByteBufUtil;
 import io.netty.channel.EventLoop;
 import java.net.URI;
 import java.util.Base64;
-import java.util.List;
 import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.ThreadLocalRandom;
@@ -55,11 +54,11 @@ public final class SessionDriver {
   private final EventLoop eventLoop;
   private final TransportOptions options;
   private final String requestTarget;
+  private final NodeSelector nodeSelector;
   private final ClientSession session;
   private final SilenceDetector silenceDetector;
   private final Runnable flushTask = this::flush;
   private @Nullable WebSocketLink link;
-  private int urlIndex = ThreadLocalRandom.current().nextInt(1 << 20);
   private int failedAttemptCount;
   private boolean flushRequested;
   private boolean stopped;
@@ -78,6 +77,7 @@ public final class SessionDriver {
       boolean retainsValues) {
     this.eventLoop = eventLoop;
     this.options = options;
+    this.nodeSelector = new NodeSelector(options);
     this.requestTarget = requestTarget;
     ClientSession newSession = new ClientSession(new Transport(), listener, retainsValues);
     this.session = newSession;
@@ -98,8 +98,7 @@ public final class SessionDriver {
     if (stopped) {
       return;
     }
-    List<URI> nodeUrls = options.nodeUrls().get();
-    URI nodeUrl = nodeUrls.get(Math.floorMod(urlIndex++, nodeUrls.size()));
+    URI nodeUrl = nodeSelector.selectNextUrl();
     var newLink =
         new WebSocketLink(ObjectUris.buildWebSocketUri(nodeUrl, requestTarget), new LinkHandler());
     link = newLink;
@@ -145,6 +144,13 @@ public final class SessionDriver {
         frame = ServerFrameCodec.readKnownFrame(reader);
       } catch (MalformedDataException e) {
         session.handleProtocolViolation("malformed frame: " + e.getMessage());
+        return;
+      }
+      if (frame instanceof ServerFrame.Welcome welcome
+          && nodeSelector.planMove(welcome.ownerUrl())) {
+        closeLink();
+        session.handleDisconnected("moving to the owner " + welcome.ownerName());
+        start();
         return;
       }
       if (frame instanceof ServerFrame.Confirm

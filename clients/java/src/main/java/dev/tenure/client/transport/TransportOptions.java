@@ -14,12 +14,14 @@ import org.jspecify.annotations.Nullable;
  * @param tokenSupplier called on the event loop for each new socket; returns "" for no token
  * @param silenceTimeout how long a node may send nothing, not even a Pong, while a call is pending
  * @param sslContext for https and wss URLs; null for the JDK's trust store
+ * @param movesToOwner whether to reconnect to the URL that the object's owner announces
  */
 public record TransportOptions(
     Supplier<List<URI>> nodeUrls,
     Supplier<String> tokenSupplier,
     Duration silenceTimeout,
-    @Nullable SslContext sslContext) {
+    @Nullable SslContext sslContext,
+    boolean movesToOwner) {
   public static final Duration DEFAULT_SILENCE_TIMEOUT = Duration.ofMillis(1500);
 
   public TransportOptions {

@@ -1,0 +1,68 @@
+package dev.tenure.client.transport;
+
+import java.net.URI;
+import java.util.List;
+import java.util.concurrent.ThreadLocalRandom;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Selects the node for each socket of one session: the configured URLs in rotation, or the owner.
+ *
+ * <p>Invariant: a move to an owner that sends no Welcome is not repeated, so a client that cannot
+ * reach the owner stays at a configured URL. Thread: the session's event loop.
+ */
+final class NodeSelector {
+  private final TransportOptions options;
+  private int urlIndex = ThreadLocalRandom.current().nextInt(1 << 20);
+  private @Nullable URI currentUrl;
+  private @Nullable URI nextUrl;
+  private @Nullable URI unconfirmedOwnerUrl;
+
+  NodeSelector(TransportOptions options) {
+    this.options = options;
+  }
+
+  URI selectNextUrl() {
+    URI url = nextUrl;
+    nextUrl = null;
+    if (url == null) {
+      List<URI> nodeUrls = options.nodeUrls().get();
+      url = nodeUrls.get(Math.floorMod(urlIndex++, nodeUrls.size()));
+    }
+    currentUrl = ObjectUris.buildWebSocketUri(url, "");
+    return currentUrl;
+  }
+
+  /** Takes the {@code ownerUrl} of a Welcome, and returns whether the socket should move there. */
+  boolean planMove(String ownerUrl) {
+    if (!options.movesToOwner() || currentUrl == null) {
+      return false;
+    }
+    if (currentUrl.equals(unconfirmedOwnerUrl)) {
+      unconfirmedOwnerUrl = null;
+    }
+    URI url = parseOwnerUrl(ownerUrl);
+    if (url == null
+        || url.equals(currentUrl)
+        || url.equals(unconfirmedOwnerUrl)
+        || (usesTls(currentUrl) && !usesTls(url))) {
+      return false;
+    }
+    unconfirmedOwnerUrl = url;
+    nextUrl = url;
+    return true;
+  }
+
+  /** Returns null if {@code ownerUrl} is empty or cannot address a node. */
+  private static @Nullable URI parseOwnerUrl(String ownerUrl) {
+    try {
+      return ObjectUris.buildWebSocketUri(ObjectUris.checkNodeUrl(URI.create(ownerUrl)), "");
+    } catch (IllegalArgumentException e) {
+      return null;
+    }
+  }
+
+  private static boolean usesTls(URI webSocketUrl) {
+    return webSocketUrl.getScheme().equals("wss");
+  }
+}
