@@ -52,9 +52,13 @@ class CoreLoopTest {
   }
 
   @Test
-  void runsTurnsThenDeferredTasksThenFlushes() {
+  void runsDeferredTasksBeforeAndAfterTurnsAndFlushesLast() {
     Set<String> events = Collections.synchronizedSet(new LinkedHashSet<>());
-    Runnable recordTurn = () -> events.add("turn");
+    Runnable recordTurn =
+        () -> {
+          events.add("turn");
+          loop.defer(() -> events.add("output"));
+        };
     loop.<Boolean>startOperation(
             onDone -> {
               loop.deferFlush(() -> onDone.accept(events.add("flush")));
@@ -68,7 +72,7 @@ class CoreLoopTest {
             })
         .join();
 
-    assertThat(events).containsExactly("turn", "deferred", "nested", "flush");
+    assertThat(events).containsExactly("deferred", "nested", "turn", "output", "flush");
   }
 
   @Test
