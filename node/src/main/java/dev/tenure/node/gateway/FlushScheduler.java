@@ -44,6 +44,11 @@ final class FlushScheduler {
     }
   }
 
+  void forget(WebSocketWriter writer) {
+    urgent.removeIf(writer::equals);
+    broadcast.removeIf(writer::equals);
+  }
+
   private void flushDue() {
     isFlushQueued = false;
     for (WebSocketWriter writer; (writer = urgent.poll()) != null; ) {

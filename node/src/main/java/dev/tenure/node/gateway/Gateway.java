@@ -9,6 +9,7 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
+import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
@@ -16,6 +17,7 @@ import io.netty.util.concurrent.EventExecutor;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
@@ -65,7 +67,12 @@ public final class Gateway implements AutoCloseable {
         config.threadCount() == 0
             ? loop.getEventLoop()
             : SocketTransport.createEventLoopGroup("gateway", config.threadCount());
-    group.forEach(executor -> workers.put(executor, new IoWorker(context, executor)));
+    group.forEach(executor -> workers.put(executor, new IoWorker(context, (EventLoop) executor)));
+    if (config.threadCount() > 0) {
+      var loopWorker = new IoWorker(context, loop.getEventLoop());
+      context.placement.start(loopWorker, List.copyOf(workers.values()));
+      workers.put(loop.getEventLoop(), loopWorker);
+    }
     ChannelFuture bound =
         new ServerBootstrap()
             .group(group)
@@ -153,6 +160,7 @@ public final class Gateway implements AutoCloseable {
   @Override
   public void close() {
     markNotReady();
+    context.placement.stop();
     listener.close().awaitUninterruptibly(CLOSE_TIMEOUT_SECONDS, TimeUnit.SECONDS);
     CompletableFuture.allOf(
             workers.values().stream().map(IoWorker::shutDown).toArray(CompletableFuture<?>[]::new))

@@ -27,6 +27,7 @@ final class GatewayContext {
 
   final AtomicLong incompleteInputBytes = new AtomicLong();
   final AtomicLong unwrittenOutputBytes = new AtomicLong();
+  final SocketPlacement placement = new SocketPlacement();
   final AtomicInteger connectionCount = new AtomicInteger();
   final LongAdder requestTotal = new LongAdder();
   final LongAdder errorTotal = new LongAdder();

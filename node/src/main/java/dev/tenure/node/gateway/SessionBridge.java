@@ -8,6 +8,8 @@ import dev.tenure.core.routing.EncodedFrame;
 import dev.tenure.core.routing.Router;
 import dev.tenure.wire.ClientFrame;
 import dev.tenure.wire.HostError;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -19,8 +21,8 @@ import org.jspecify.annotations.Nullable;
  * <p>Invariant: a socket has a bounded number of messages on their way to the loop, so a client
  * that sends millions of tiny ones takes turns with the others.
  *
- * <p>Thread: the {@link ClientSocket} methods and {@link #session} belong to the core loop, and the
- * rest to the I/O thread.
+ * <p>Thread: the {@link ClientSocket} methods {@link #session}, {@link #fromCore} and {@link
+ * #heldCalls} belong to the core loop, and the rest to the I/O thread.
  */
 final class SessionBridge implements ClientSocket {
   private static final int MAX_MESSAGES_IN_TRANSIT = 2048;
@@ -28,12 +30,12 @@ final class SessionBridge implements ClientSocket {
 
   private final ClientConnection connection;
   private final Runnable onCapacity;
-  private final BatchChannel toCore;
-  private final BatchChannel fromCore;
   private final WebSocketWriter writer;
   private final Consumer<EncodedFrame> frameWriter;
   private final Consumer<ClientFrame> frameHandler = this::handleFrame;
   private @Nullable ClientSession session;
+  private BatchChannel fromCore;
+  private @Nullable List<Runnable> heldCalls;
 
   private int inTransitCount;
   private boolean isSessionWindowFull;
@@ -42,8 +44,7 @@ final class SessionBridge implements ClientSocket {
   SessionBridge(ClientConnection connection, Runnable onCapacity) {
     this.onCapacity = onCapacity;
     this.connection = connection;
-    toCore = connection.worker.toCore;
-    fromCore = connection.worker.fromCore;
+    fromCore = connection.getWorker().fromCore;
     writer = new WebSocketWriter(connection, this::reportWritten);
     frameWriter = writer::sendFrame;
   }
@@ -53,11 +54,14 @@ final class SessionBridge implements ClientSocket {
   }
 
   void openSession(Router.SessionRequest request) {
-    toCore.add(() -> session = connection.context.getRouter().openSession(request, this));
+    connection
+        .getWorker()
+        .toCore
+        .add(() -> session = connection.context.getRouter().openSession(request, this));
   }
 
   void forwardFrame(ClientFrame frame) {
-    toCore.add(frameHandler, frame);
+    connection.getWorker().toCore.add(frameHandler, frame);
     countMessage();
   }
 
@@ -76,7 +80,7 @@ final class SessionBridge implements ClientSocket {
 
   private void countMessage() {
     if (++inTransitCount % MESSAGES_PER_RECEIPT == 0) {
-      toCore.add(() -> fromCore.add(this::handleReceipt));
+      connection.getWorker().toCore.add(() -> callSocket(this::handleReceipt));
     }
   }
 
@@ -93,6 +97,41 @@ final class SessionBridge implements ClientSocket {
     callSession(target -> target.fail(error));
   }
 
+  /** Runs {@code onHeld} after the last call that the core loop has made on this thread. */
+  void holdOutput(Runnable onHeld) {
+    connection
+        .getWorker()
+        .toCore
+        .add(
+            () -> {
+              fromCore.add(onHeld);
+              heldCalls = new ArrayList<>();
+            });
+  }
+
+  /** Delivers the held calls, and all later ones, to the connection's current worker. */
+  void releaseOutput() {
+    IoWorker worker = connection.getWorker();
+    worker.toCore.add(
+        () -> {
+          fromCore = worker.fromCore;
+          Objects.requireNonNull(heldCalls).forEach(fromCore::add);
+          heldCalls = null;
+        });
+  }
+
+  private void callSocket(Runnable call) {
+    callSocket(Runnable::run, call);
+  }
+
+  private <T> void callSocket(Consumer<T> action, T argument) {
+    if (heldCalls == null) {
+      fromCore.add(action, argument);
+    } else {
+      heldCalls.add(() -> action.accept(argument));
+    }
+  }
+
   void reportClosed() {
     callSession(ClientSession::handleClosed);
   }
@@ -102,12 +141,15 @@ final class SessionBridge implements ClientSocket {
   }
 
   private void callSession(Consumer<ClientSession> call) {
-    toCore.add(
-        () -> {
-          if (session != null) {
-            call.accept(session);
-          }
-        });
+    connection
+        .getWorker()
+        .toCore
+        .add(
+            () -> {
+              if (session != null) {
+                call.accept(session);
+              }
+            });
   }
 
   private void handleFrame(ClientFrame frame) {
@@ -116,17 +158,17 @@ final class SessionBridge implements ClientSocket {
 
   @Override
   public void sendFrame(EncodedFrame frame) {
-    fromCore.add(frameWriter, frame);
+    callSocket(frameWriter, frame);
   }
 
   @Override
   public void sendPlainMessage(PlainMessage message) {
-    fromCore.add(writer::sendPlainMessage, message);
+    callSocket(writer::sendPlainMessage, message);
   }
 
   @Override
   public void setReading(boolean isReading) {
-    fromCore.add(
+    callSocket(
         () -> {
           isSessionWindowFull = !isReading;
           onCapacity.run();
@@ -135,6 +177,6 @@ final class SessionBridge implements ClientSocket {
 
   @Override
   public void close(int statusCode, String reason) {
-    fromCore.add(() -> writer.close(statusCode, reason));
+    callSocket(() -> writer.close(statusCode, reason));
   }
 }

@@ -8,6 +8,7 @@ import dev.tenure.wire.HostError;
 import io.netty.util.concurrent.Future;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -24,7 +25,7 @@ final class SocketAuthorization {
   private final ClientConnection connection;
   private final ObjectRequest request;
   private final Consumer<HostError> onFailure;
-  private String principalName = "";
+  private @Nullable Principal currentPrincipal;
   private @Nullable Future<?> expiryTimer;
   private @Nullable String waitingToken;
   private boolean isChecking;
@@ -61,7 +62,7 @@ final class SocketAuthorization {
         token,
         principal -> {
           // The name scopes deduplication, so it cannot change under unconfirmed Sends.
-          if (!principal.name().equals(principalName)) {
+          if (!principal.name().equals(Objects.requireNonNull(currentPrincipal).name())) {
             onFailure.accept(
                 HostError.of(ErrorCode.FORBIDDEN, "the refreshed token names another principal"));
             return;
@@ -77,9 +78,17 @@ final class SocketAuthorization {
   }
 
   void setPrincipal(Principal principal) {
-    principalName = principal.name();
+    currentPrincipal = principal;
+    startExpiryTimer();
+  }
+
+  boolean isChecking() {
+    return isChecking;
+  }
+
+  void startExpiryTimer() {
     cancel();
-    Instant expiresAt = principal.expiresAt();
+    Instant expiresAt = Objects.requireNonNull(currentPrincipal).expiresAt();
     Instant now = Instant.now();
     if (expiresAt != null
         && expiresAt.isBefore(now.plus(MAX_EXPIRY_DELAY))

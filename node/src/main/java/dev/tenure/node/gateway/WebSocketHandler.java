@@ -215,6 +215,25 @@ final class WebSocketHandler extends SimpleChannelInboundHandler<WebSocketFrame>
   }
 
   @Override
+  public void moveTo(IoWorker target) {
+    if (isMovable()) {
+      new SocketMove(connection, this, bridge, target).start();
+    }
+  }
+
+  boolean isMovable() {
+    return hasSession && !isEnding() && !authorization.isChecking() && connection.isSettled();
+  }
+
+  void suspendTimers() {
+    authorization.cancel();
+  }
+
+  void resumeTimers() {
+    authorization.startExpiryTimer();
+  }
+
+  @Override
   public void shutDown() {
     fail(HostError.of(ErrorCode.SHUTTING_DOWN, "the node is shutting down; reconnect to another"));
   }

@@ -87,7 +87,7 @@ final class WebSocketWriter {
     } else if (isUrgent ? !isUrgentFlushRequested : !isFlushRequested) {
       isFlushRequested = true;
       isUrgentFlushRequested = isUrgent;
-      connection.worker.flushes.requestFlush(this, isUrgent);
+      connection.getWorker().flushes.requestFlush(this, isUrgent);
     }
   }
 
