@@ -72,6 +72,8 @@ class ReplicationScenarioTest {
     SimulatedNode owner = cluster.activateObject(OBJECT_ID);
     SimulatedNode follower = cluster.getFollowers(owner).getFirst();
     SimulatedNode otherFollower = cluster.getFollowers(owner).getLast();
+    // A log with a tail is drained later, so the owner keeps its member key.
+    cluster.writeAndWaitForAck(OBJECT_ID);
     owner.getBucketFaults().unavailablePrefix = Lease.PREFIX;
     cluster.runFor(Duration.ofSeconds(5));
     cluster.isolateNodes(owner);
@@ -138,12 +140,12 @@ class ReplicationScenarioTest {
 
     for (int index = 0; index < 10; index++) {
       assertThat(cluster.writeAndWaitForAck(Ledger.getObjectId(index)).position())
-          .as("position after one claim")
+          .as("position without a false conflict")
           .isEqualTo(new Position(1, 1));
       cluster.runFor(Duration.ofSeconds(3));
     }
 
-    assertThat(cluster.getEventCount("incarnation_fenced")).as("fenced incarnations").isZero();
+    assertThat(cluster.getEventCount("incarnation_fenced")).as("fences by a false conflict").isZero();
   }
 
   @Test
@@ -180,6 +182,30 @@ class ReplicationScenarioTest {
     follower.start();
 
     assertThat(cluster.read(OBJECT_ID).position()).isEqualTo(write.position());
+  }
+
+  @Test
+  void oldEnsembleAloneCommitsNothingWhileAChangeIsUnresolved() {
+    var cluster = SimulatedCluster.startNodes(2, SEED);
+    SimulatedNode owner = cluster.activateObject(OBJECT_ID);
+    SimulatedNode follower = cluster.getFollowers(owner).getFirst();
+    Runnable resume = follower.suspend(false);
+    Observation write = cluster.writeAndWaitForAck(OBJECT_ID, owner);
+    owner.getBucketFaults().appliedThenFailedRate = 1;
+    cluster.waitUntil(
+        "the lease drops the stalled follower",
+        () -> cluster.getChecker().getBudget().getLeases().stream().anyMatch(lease -> lease.ensemble().size() == 1));
+    cluster.startBucketOutage();
+    resume.run();
+
+    cluster.createHttpClient(OBJECT_ID, owner).writeOnce(Command.Kind.WRITE, 0);
+    cluster.runFor(Duration.ofSeconds(2));
+    follower.kill();
+    cluster.crashNodeAndWipeDisk(owner);
+    cluster.endBucketOutage();
+    owner.start();
+
+    assertThat(cluster.read(OBJECT_ID).execution()).isEqualTo(write.execution());
   }
 
   @Test

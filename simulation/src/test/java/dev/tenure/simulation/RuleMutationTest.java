@@ -1,5 +1,11 @@
 package dev.tenure.simulation;
 
+import dev.tenure.core.journal.CopyStore;
+import dev.tenure.core.membership.Membership;
+import dev.tenure.core.state.Operation;
+import dev.tenure.api.Position;
+import dev.tenure.core.history.Tail;
+import dev.tenure.core.model.Verdict;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tenure.simulation.MutantLoader.Patch;
@@ -76,7 +82,7 @@ class RuleMutationTest {
             "R4: the writer does not recognize its own body",
             suite,
             "spuriousConflictsAndUnreportedWritesFenceNobody",
-            "position after one claim",
+            "a false conflict",
             new Patch(
                 "bucket.ConditionalWriter", "Arrays.equals(found.body(), body)", "key.isEmpty()")),
         new Mutation(
@@ -101,6 +107,12 @@ class RuleMutationTest {
             "keepsDeadFollowerInTheEnsembleUntilItsWritesAreUploaded",
             "P2:",
             new Patch("replication.Ensemble", ">= committedEnd", ">= 0")),
+        new Mutation(
+            "R6: there is no joint quorum",
+            suite,
+            "oldEnsembleAloneCommitsNothingWhileAChangeIsUnresolved",
+            "P2:",
+            new Patch("replication.Ensemble", "return isJoint() ?", "return false ?")),
         new Mutation(
             "R7: a later process continues its predecessor's copy",
             suite,

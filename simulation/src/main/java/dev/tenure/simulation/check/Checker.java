@@ -55,11 +55,6 @@ public final class Checker {
     return durability.isInBucket(execution);
   }
 
-  /** Whether every write on {@code volume} is also in the bucket. */
-  public boolean isRedundant(Volume volume) {
-    return durability.isRedundant(volume);
-  }
-
   public List<ObjectId> getObjectIds() {
     return registry.getObjectIds();
   }

@@ -72,14 +72,6 @@ final class DurableInvariant implements Invariant, Volume.SyncObserver {
     return volumesByExecution.getOrDefault(execution.getId(), Set.of()).contains(volume);
   }
 
-  /** Whether each write that {@code volume} has synced is in the bucket. */
-  boolean isRedundant(Volume volume) {
-    return volumesByExecution.entrySet().stream()
-        .allMatch(
-            entry ->
-                !entry.getValue().contains(volume) || executionsInBucket.contains(entry.getKey()));
-  }
-
   private static void findMarkers(byte[] content, IntConsumer onMarker) {
     var buffer = ByteBuffer.wrap(content);
     for (int index = 0; index + MARKER_BYTES <= content.length; index++) {

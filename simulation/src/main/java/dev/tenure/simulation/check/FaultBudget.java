@@ -34,14 +34,6 @@ public final class FaultBudget implements Invariant {
     return leases.values().stream().noneMatch(lease -> isExceeded(lease, processIds));
   }
 
-  /** Whether a log that is still open has a copy that one of {@code processIds} opened. */
-  public boolean hasOpenCopy(Collection<UUID> processIds) {
-    return leases.values().stream()
-        .filter(lease -> !lease.isClosed())
-        .flatMap(lease -> lease.ensemble().stream())
-        .anyMatch(copy -> processIds.contains(copy.peer().processId()));
-  }
-
   public void recordDamage(Collection<UUID> processIds) {
     damagedProcessIds.addAll(processIds);
     if (!allowsDamage(List.of())) {

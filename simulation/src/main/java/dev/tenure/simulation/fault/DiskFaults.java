@@ -1,5 +1,7 @@
 package dev.tenure.simulation.fault;
 
+import dev.tenure.core.lease.Lease;
+import dev.tenure.core.replication.LogStatus;
 import dev.tenure.core.bucket.BucketClient;
 import dev.tenure.core.recovery.AbandonedDisks;
 import dev.tenure.simulation.check.Checker;
@@ -69,8 +71,7 @@ final class DiskFaults {
 
   /**
    * Takes a backup, and restores it later. A rollback that no lease reveals counts as two faults,
-   * so it happens only if the bucket has all its writes, or every open copy is newer than the
-   * backup.
+   * and is skipped.
    */
   void rollBack(SimulatedNode node) {
     DataDirectory directory = node.getDirectory();
@@ -135,12 +136,26 @@ final class DiskFaults {
     Backup backup = backups.remove(directory);
     if (backup != null
         && node.getDirectory().equals(directory)
-        && (checker.isRedundant(directory.getJournal())
-            || !checker.getBudget().hasOpenCopy(backup.processIds()))
+        && checker.getBudget().getLeases().stream().allMatch(lease -> revealsRollback(lease, backup))
         && crashForDamage(node)) {
       directory.getJournal().replaceFiles(backup.journalFiles());
       directory.getImages().replaceFiles(backup.imageFiles());
     }
+  }
+
+  /** Whether {@code lease} states the whole length of each copy of its log that is in the backup. */
+  private boolean revealsRollback(Lease lease, Backup backup) {
+    long appendedEnd =
+        fleet.getReadyNodes().stream()
+            .map(SimulatedNode::getLogStatus)
+            .filter(log -> log.incarnation().equals(lease.incarnation()))
+            .mapToLong(LogStatus::appendedEnd)
+            .findAny()
+            .orElse(Long.MAX_VALUE);
+    return lease.isClosed()
+        || lease.ensemble().stream()
+            .filter(copy -> backup.processIds().contains(copy.peer().processId()))
+            .allMatch(copy -> copy.syncedEnd() >= appendedEnd);
   }
 
   private boolean crashForDamage(SimulatedNode node) {
