@@ -145,7 +145,9 @@ class ReplicationScenarioTest {
       cluster.runFor(Duration.ofSeconds(3));
     }
 
-    assertThat(cluster.getEventCount("incarnation_fenced")).as("fences by a false conflict").isZero();
+    assertThat(cluster.getEventCount("incarnation_fenced"))
+        .as("fences by a false conflict")
+        .isZero();
   }
 
   @Test
@@ -194,7 +196,9 @@ class ReplicationScenarioTest {
     owner.getBucketFaults().appliedThenFailedRate = 1;
     cluster.waitUntil(
         "the lease drops the stalled follower",
-        () -> cluster.getChecker().getBudget().getLeases().stream().anyMatch(lease -> lease.ensemble().size() == 1));
+        () ->
+            cluster.getChecker().getBudget().getLeases().stream()
+                .anyMatch(lease -> lease.ensemble().size() == 1));
     cluster.startBucketOutage();
     resume.run();
 

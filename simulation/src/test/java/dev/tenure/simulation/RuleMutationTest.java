@@ -1,11 +1,5 @@
 package dev.tenure.simulation;
 
-import dev.tenure.core.journal.CopyStore;
-import dev.tenure.core.membership.Membership;
-import dev.tenure.core.state.Operation;
-import dev.tenure.api.Position;
-import dev.tenure.core.history.Tail;
-import dev.tenure.core.model.Verdict;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tenure.simulation.MutantLoader.Patch;

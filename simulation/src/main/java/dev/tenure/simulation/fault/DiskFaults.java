@@ -1,9 +1,9 @@
 package dev.tenure.simulation.fault;
 
-import dev.tenure.core.lease.Lease;
-import dev.tenure.core.replication.LogStatus;
 import dev.tenure.core.bucket.BucketClient;
+import dev.tenure.core.lease.Lease;
 import dev.tenure.core.recovery.AbandonedDisks;
+import dev.tenure.core.replication.LogStatus;
 import dev.tenure.simulation.check.Checker;
 import dev.tenure.simulation.fleet.DataDirectory;
 import dev.tenure.simulation.fleet.Fleet;
@@ -136,14 +136,17 @@ final class DiskFaults {
     Backup backup = backups.remove(directory);
     if (backup != null
         && node.getDirectory().equals(directory)
-        && checker.getBudget().getLeases().stream().allMatch(lease -> revealsRollback(lease, backup))
+        && checker.getBudget().getLeases().stream()
+            .allMatch(lease -> revealsRollback(lease, backup))
         && crashForDamage(node)) {
       directory.getJournal().replaceFiles(backup.journalFiles());
       directory.getImages().replaceFiles(backup.imageFiles());
     }
   }
 
-  /** Whether {@code lease} states the whole length of each copy of its log that is in the backup. */
+  /**
+   * Whether {@code lease} states the whole length of each copy of its log that is in the backup.
+   */
   private boolean revealsRollback(Lease lease, Backup backup) {
     long appendedEnd =
         fleet.getReadyNodes().stream()
