@@ -26,11 +26,25 @@ records that change no key, so gaps are found through the replay.
 | A network namespace for each node | The nodes would listen beyond loopback, which changes their access rules. |
 | One namespace, one group id for each node, nftables | Chosen. The output hook marks packets by group id, and the input hook drops them, so the sender sees only silence. |
 
-It needs root. Without root the three scenarios that use namespaces are reported as skipped.
+It needs root. Without root the four scenarios that use namespaces are reported as skipped.
+
+## Can it fail?
+
+The checker's unit tests passed, so I expected a broken build to fail too. I patched one rule at a time in
+the real jar, and two of three mutants survived:
+
+| Mutant | First result | Why | After |
+|---|---|---|---|
+| Output does not wait for the commit | caught by `single-node` (P4) | | |
+| Deduplication state is not in the record | survived `paused-owner` | A write is applied but unconfirmed for about a millisecond, and at 400 calls/s a fault rarely hits that. | Half of the sockets now leave right after one write in eight, for up to 1.5 s. Caught by `swapped-disks` (P6). |
+| A read needs no barrier | survived `paused-owner` | Presumably the resumed owner learns of its fence before it serves a read. | The new `unaware-owner` cuts an owner off from its peers and the bucket. Caught: the old owner told clients that their newer positions had diverged (P4). |
+
+Reconnecting at once after the write did not catch the second mutant: the resend reached the same owner,
+which still had the state in memory.
 
 ## What it found
 
-34 of the first 37 scenarios passed at once, with no wrong answer in any. The machine's load average was
+The first full run passed 34 of 37 scenarios, with no wrong answer in any. The machine's load average was
 50 to 90 throughout, so the times below are rough.
 
 **An isolated gateway held its clients forever** (`isolated-owner`). The node gave up its boards
@@ -43,6 +57,12 @@ renewals of a peer, and meanwhile claimed boards that nobody could reach (617 ep
 that should have had about 330). I first meant to close sockets whenever no peer answers, but that would
 also hit the survivor of a real double crash. Being fenced is proof that a peer is alive, and arrives after
 about 1.2 s. Using it gave 2.1, 2.8 and 2.9 s (at half the rate, on 300 boards).
+
+**A node without peers and bucket held its clients forever** (`unaware-owner`). It sees neither a renewal
+nor its own fence. It now counts as isolated once its lease has expired. Releasing its objects was not
+enough to free their local sockets, because their output never passes the gate, so the gateway closes all
+of its sockets itself. Those clients still wait for one lease duration. Acting sooner would release every
+object whenever a short bucket outage coincides with a second of peer silence.
 
 **A quiet log retained a busy log's journal files** (`bounded-disks`). A node ran out of heap right after
 a restart. My first guess was G1's handling of 1 MiB arrays; with 4 MiB regions it still failed, and the

@@ -141,7 +141,12 @@ final class ClusterNode implements Cluster, PeerNetwork.Listener, OwnerLog.Liste
 
   @Override
   public boolean isIsolated() {
-    return roles != null && roles.recovery().isIsolated();
+    if (roles == null) {
+      return false;
+    }
+    // Without the bucket a node sees no renewal, but with no peer either it can serve nobody.
+    boolean cutOff = serving && log != null && log.isPaused() && roles.recovery().isEveryPeerLost();
+    return cutOff || roles.recovery().isIsolated();
   }
 
   @Override
@@ -270,6 +275,9 @@ final class ClusterNode implements Cluster, PeerNetwork.Listener, OwnerLog.Liste
       log.tick();
     }
     loaded.recovery().tick();
+    if (isIsolated()) {
+      listeners.forEach(ClusterListener::handleIsolation);
+    }
     if (++tickCount % TICKS_PER_GARBAGE_COLLECTION == 0) {
       loaded.copies().collectGarbage();
       loaded.follower().forgetDroppedCopies();

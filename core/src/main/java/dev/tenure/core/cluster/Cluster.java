@@ -23,7 +23,10 @@ public interface Cluster {
    */
   List<Member> getMembers();
 
-  /** Whether this node reaches none of the peers that it sees renewing. It then holds no object. */
+  /**
+   * Whether this node reaches no peer, and either sees them renewing or has an expired lease. It
+   * then holds no object.
+   */
   boolean isIsolated();
 
   /**

@@ -18,6 +18,9 @@ public interface ClusterListener {
 
   default void handleMembersChanged() {}
 
+  /** Repeated on every tick while {@link Cluster#isIsolated} holds. */
+  default void handleIsolation() {}
+
   /** The journal found the disk full, so caches on it should be evicted. */
   default void handleDiskFull() {}
 }

@@ -41,6 +41,7 @@ public final class RecoveryCoordinator {
   private @Nullable IncarnationId localIncarnation;
   private boolean leaving;
   private boolean isolated;
+  private boolean everyPeerLost;
   private OptionalLong lastFencedNanos = OptionalLong.empty();
 
   public RecoveryCoordinator(RecoveryContext context, LogConsumer consumer) {
@@ -76,6 +77,11 @@ public final class RecoveryCoordinator {
 
   public boolean isIsolated() {
     return isolated;
+  }
+
+  /** Whether there are other active members, and all that this node watches are silent. */
+  public boolean isEveryPeerLost() {
+    return everyPeerLost;
   }
 
   /** Whether a log other than this node's current one depends on its disk. */
@@ -184,6 +190,7 @@ public final class RecoveryCoordinator {
   private void updateIsolation(List<Member> successors) {
     boolean seesRenewal = false;
     int lostCount = 0;
+    everyPeerLost = false;
     for (Member member : successors) {
       Revoker revoker = track(member.incarnation()).getRevoker();
       Observation known = context.leases().find(member.incarnation());
@@ -195,6 +202,7 @@ public final class RecoveryCoordinator {
       seesRenewal |= revoker != null && known != null && revoker.hasRenewedWhileLost(known);
       lostCount += revoker != null ? 1 : 0;
     }
+    everyPeerLost = lostCount > 0;
     // A fence shows at once that a peer is alive, which two of its renewals show only seconds
     // later.
     seesRenewal |= lostCount >= LIVE_SUCCESSOR_COUNT && isRecentlyFenced();

@@ -41,7 +41,6 @@ abstract sealed class GatewaySession extends RoutedWork implements ClientSession
 
   GatewaySession(RoutingContext context, Router.SessionRequest request, ClientSocket socket) {
     super(context, request.objectId());
-    context.sessionCount++;
     this.socket = socket;
     connectionId = context.random.nextLong(1, MAX_CONNECTION_ID);
     principal = request.principal();
@@ -192,7 +191,7 @@ abstract sealed class GatewaySession extends RoutedWork implements ClientSession
       return;
     }
     isClosed = true;
-    context.sessionCount--;
+    context.sessions.remove(this);
     context.inputBudget.add(-heldBytes);
     Upstream attached = upstream;
     upstream = null;

@@ -48,19 +48,22 @@ abstract sealed class RoutedWork implements EndpointDirectory.Callback
     return error.isRetryable() && !error.hasCode(ErrorCode.QUARANTINED);
   }
 
+  /** An isolated node still answers pings, so a client that waited here would try no other. */
+  final void failIfIsolated() {
+    if (!isFinished() && context.cluster.isIsolated()) {
+      context.events.recordEvent("gateway_isolated");
+      fail(HostError.of(ErrorCode.UNAVAILABLE, "this node reaches no peer; use another"));
+    }
+  }
+
   final void findOwner() {
+    failIfIsolated();
     if (isFinished()) {
       return;
     }
     ObjectEndpoint resident = context.directory.findResident(objectId);
     if (resident != null) {
       runLocally(resident);
-      return;
-    }
-    if (context.cluster.isIsolated()) {
-      // This node still answers pings, so a client that waited here would never try another.
-      context.events.recordEvent("gateway_isolated");
-      fail(HostError.of(ErrorCode.UNAVAILABLE, "this node reaches no peer; use another"));
       return;
     }
     Member cachedOwner = context.owners.findOwner(objectId);

@@ -13,6 +13,7 @@ import dev.tenure.core.endpoint.ObjectCaller;
 import dev.tenure.core.endpoint.ObjectEndpoint;
 import dev.tenure.core.model.IncarnationId;
 import dev.tenure.wire.ClientFrame;
+import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -72,6 +73,11 @@ public final class Router implements ObjectCaller {
               }
 
               @Override
+              public void handleIsolation() {
+                List.copyOf(context.sessions).forEach(RoutedWork::failIfIsolated);
+              }
+
+              @Override
               public void handleLeaseRevoked(IncarnationId incarnation) {
                 context.links.handleLeaseRevoked(incarnation);
               }
@@ -84,6 +90,7 @@ public final class Router implements ObjectCaller {
         request.hello() == null
             ? new PlainSession(context, request, socket)
             : new FramedSession(context, request, request.hello(), socket);
+    context.sessions.add(session);
     session.findOwner();
     return session;
   }
@@ -103,7 +110,7 @@ public final class Router implements ObjectCaller {
 
   public Status getStatus() {
     return new Status(
-        context.sessionCount,
+        context.sessions.size(),
         invocations.size(),
         context.inputBudget.getUsedBytes(),
         context.owners.size(),

@@ -6,6 +6,8 @@ import dev.tenure.core.cluster.ReplicatedLog;
 import dev.tenure.core.model.Member;
 import dev.tenure.core.port.EventRecorder;
 import dev.tenure.core.port.Scheduler;
+import java.util.LinkedHashSet;
+import java.util.Set;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
@@ -25,7 +27,7 @@ final class RoutingContext {
   final InputBudget inputBudget;
   final OwnerCache owners = new OwnerCache();
   final LinkTable links;
-  int sessionCount;
+  final Set<GatewaySession> sessions = new LinkedHashSet<>();
   private @Nullable ReplicatedLog log;
 
   RoutingContext(NodeContext node, RoutingConfig config, EndpointDirectory<?> directory) {

@@ -3,12 +3,18 @@ package dev.tenure.e2e.gateway;
 import static dev.tenure.e2e.gateway.RawConnection.fetch;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tenure.api.ObjectId;
+import dev.tenure.client.ObjectConnection;
+import dev.tenure.client.ObjectListener;
+import dev.tenure.client.Reply;
+import dev.tenure.client.TenureClient;
 import dev.tenure.harness.cluster.ClusterOptions;
 import dev.tenure.harness.cluster.LocalCluster;
 import dev.tenure.harness.cluster.LocalNode;
 import dev.tenure.harness.cluster.Polling;
 import dev.tenure.wire.ClientFrame;
 import dev.tenure.wire.ServerFrame;
+import io.netty.handler.ssl.SslContextBuilder;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Files;
@@ -16,9 +22,12 @@ import java.nio.file.Path;
 import java.security.GeneralSecurityException;
 import java.security.KeyStore;
 import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Base64;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.TrustManagerFactory;
 import org.junit.jupiter.api.AfterAll;
@@ -136,6 +145,42 @@ final class AccessTest {
       assertThat(socket.readMessage().payload()).hasSize(100_000);
     }
     assertThat(secure.isReady()).as("answers without TLS").isFalse();
+    URI secureUrl = URI.create("https://localhost:" + secure.getUrl().getPort());
+    try (TenureClient client =
+        TenureClient.builder(List.of(secureUrl))
+            .setSslContext(SslContextBuilder.forClient().trustManager(trust).build())
+            .build()) {
+      Reply reply =
+          client.connect(new ObjectId("echo", "tls")).send(new byte[1]).get(60, TimeUnit.SECONDS);
+      assertThat(reply.position().sequence()).isPositive();
+    }
+  }
+
+  @Test
+  void javaClientReconnectsWithANewTokenAfterExpiryAndRefreshesIt() throws Exception {
+    var tokens = new ArrayDeque<>(List.of("ada:1500", "ada:60000"));
+    var disconnected = new CompletableFuture<String>();
+    var listener =
+        new ObjectListener() {
+          @Override
+          public void onDisconnected(String reason) {
+            disconnected.complete(reason);
+          }
+        };
+    try (TenureClient client =
+        TenureClient.builder(List.of(node.getUrl()))
+            .setTokenSupplier(() -> tokens.size() > 1 ? tokens.remove() : tokens.element())
+            .build()) {
+      ObjectConnection connection = client.connect(new ObjectId("guarded", "java"), listener);
+      assertThat(disconnected.get(60, TimeUnit.SECONDS)).contains("token_expired");
+      assertThat(connection.query(new byte[0]).join().getText()).contains("ada:60000");
+
+      connection.refreshToken("ada:70000");
+      Polling.waitUntil(
+          "the object sees the refreshed token",
+          Duration.ofSeconds(60),
+          () -> connection.query(new byte[0]).join().getText().contains("ada:70000"));
+    }
   }
 
   private static boolean isReady(SSLContext tls, LocalNode secure) {

@@ -47,7 +47,8 @@ public final class FaultRunCommand implements Callable<Integer> {
           "rolling-replacement",
           "declared-loss",
           "paused-owner",
-          "isolated-owner");
+          "isolated-owner",
+          "unaware-owner");
 
   @Parameters(
       paramLabel = "SCENARIO",

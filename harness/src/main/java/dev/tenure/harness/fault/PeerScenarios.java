@@ -27,7 +27,12 @@ final class PeerScenarios {
         Scenario.create(
                 "isolated-owner",
                 "An owner loses all peers, and keeps the bucket and its clients.",
-                PeerScenarios::isolateOwner)
+                context -> isolateNode(context, context.pickOwner()))
+            .withNamespaces(),
+        Scenario.create(
+                "unaware-owner",
+                "An owner loses its peers and the bucket, keeps its clients, and is replaced.",
+                PeerScenarios::cutOffOwner)
             .withNamespaces(),
         Scenario.create(
                 "partial-partitions",
@@ -69,13 +74,19 @@ final class PeerScenarios {
     context.waitForProgress();
   }
 
-  private static void isolateOwner(FaultContext context) {
-    LocalNode owner = context.pickOwner();
+  private static void isolateNode(FaultContext context, LocalNode owner) {
     context.log("isolate " + owner);
     context.firewall.isolate(owner, context.getRunningNodes());
     context.waitForProgress();
     context.runLoad(LEASE_SECONDS * 1.5);
     context.waitForProgress();
+  }
+
+  /** Nothing tells the owner of its takeover, so only the read barrier prevents a stale read. */
+  private static void cutOffOwner(FaultContext context) {
+    LocalNode owner = context.pickOwner();
+    context.setBucketFaults(Outage.HANG.toRuleForNode(owner));
+    isolateNode(context, owner);
   }
 
   private static void cutOneLink(FaultContext context) {

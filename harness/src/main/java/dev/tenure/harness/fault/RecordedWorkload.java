@@ -163,7 +163,8 @@ final class RecordedWorkload implements AutoCloseable {
     for (BoardRecord board : boards) {
       for (int index = 0; index < SOCKETS_PER_BOARD; index++) {
         sockets.add(
-            new SocketClient("socket-" + socketCount++, board, counters, eventLoop, options));
+            new SocketClient(
+                "socket-" + socketCount++, board, counters, eventLoop, options, index > 0));
       }
     }
   }

@@ -18,6 +18,7 @@ import io.netty.channel.EventLoop;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Consumer;
 
 /**
@@ -27,19 +28,31 @@ import java.util.function.Consumer;
  */
 final class SocketClient implements SessionListener {
   private static final int MAX_PENDING_CALLS = 1000;
+  private static final int WRITES_PER_RECONNECT = 8;
+  private static final long MAX_OFFLINE_MILLIS = 1500;
 
   private final String name;
   private final BoardRecord board;
   private final WorkloadCounters counters;
+  private final EventLoop eventLoop;
+  private final boolean dropsSockets;
   private final SessionDriver driver;
   private final Map<String, Map<String, String>> loadingStates = new HashMap<>();
 
+  /**
+   * With {@code dropsSockets}, the client sometimes leaves right after a write, so that it resends
+   * one that was applied, perhaps to the next owner. Faults alone hit that millisecond too rarely
+   * to test deduplication.
+   */
   SocketClient(
       String name,
       BoardRecord board,
       WorkloadCounters counters,
       EventLoop eventLoop,
-      TransportOptions options) {
+      TransportOptions options,
+      boolean dropsSockets) {
+    this.eventLoop = eventLoop;
+    this.dropsSockets = dropsSockets;
     this.name = name;
     this.board = board;
     this.counters = counters;
@@ -59,6 +72,13 @@ final class SocketClient implements SessionListener {
         read(board.drawKeyToRead());
       } else {
         write(board.drawMutation(), _ -> {});
+        if (dropsSockets
+            && driver.getSession().isAttached()
+            && ThreadLocalRandom.current().nextInt(WRITES_PER_RECONNECT) == 0) {
+          // Queued behind the task that flushes the write.
+          eventLoop.execute(
+              () -> driver.reconnect(ThreadLocalRandom.current().nextLong(MAX_OFFLINE_MILLIS)));
+        }
       }
     }
   }
@@ -105,7 +125,9 @@ final class SocketClient implements SessionListener {
 
   @Override
   public void onDisconnected(String reason) {
-    counters.disconnects().increment();
+    if (!reason.equals(SessionDriver.RECONNECT_REASON)) {
+      counters.disconnects().increment();
+    }
   }
 
   @Override
@@ -153,7 +175,7 @@ final class SocketClient implements SessionListener {
           new Event.Confirmed(
               name, mutation, sentNanos, nowNanos, position, new String(reply, UTF_8)));
       counters.confirmedWrites().increment();
-      counters.slowestWriteNanos().accumulate(nowNanos - sentNanos);
+      counters.slowestWriteNanos().accumulate(dropsSockets ? 0 : nowNanos - sentNanos);
       if (board.observeEpoch(position.epoch())) {
         counters.epochChanges().increment();
       }

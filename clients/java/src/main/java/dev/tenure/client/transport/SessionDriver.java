@@ -33,6 +33,9 @@ import org.jspecify.annotations.Nullable;
  */
 @SuppressWarnings("FutureReturnValueIgnored") // Scheduled tasks check whether they still apply.
 public final class SessionDriver {
+  /** What {@link SessionListener#onDisconnected} gets after {@link #reconnect}. */
+  public static final String RECONNECT_REASON = "a reconnect was requested";
+
   /** Below the margin of a message over the largest payload, so that any frame may follow. */
   private static final int BATCH_BYTES = 60 * 1024;
 
@@ -104,6 +107,14 @@ public final class SessionDriver {
     link = newLink;
     silenceDetector.start();
     newLink.connect(eventLoop, options.sslContext());
+  }
+
+  /** Closes the socket, and opens another after the delay. Pending calls are resent. */
+  public void reconnect(long delayMillis) {
+    if (link != null) {
+      scheduleReconnect(delayMillis);
+      session.handleDisconnected(RECONNECT_REASON);
+    }
   }
 
   /** Closes the socket and fails the pending calls. */
