@@ -12,13 +12,13 @@ import dev.tenure.core.history.HistoryResult;
 import dev.tenure.core.history.HistoryResult.Failure;
 import dev.tenure.core.history.HistoryResult.Success;
 import dev.tenure.core.history.HistoryStore;
-import dev.tenure.core.history.Pending;
 import dev.tenure.core.history.StoredHead;
 import dev.tenure.core.history.Tail;
 import dev.tenure.core.model.IncarnationId;
 import dev.tenure.core.model.InvariantViolationException;
 import dev.tenure.core.model.Member;
 import dev.tenure.core.model.ObjectKey;
+import dev.tenure.core.model.Pending;
 import dev.tenure.core.model.Verdict;
 import dev.tenure.core.port.Cancellable;
 import dev.tenure.core.state.ObjectState;
@@ -49,9 +49,14 @@ final class Activation<R extends ResidentObject> {
   /** A lease that takes longer than this to resolve is probably being recovered. */
   private static final long PREFETCH_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
 
-  /** Decides where an unowned object goes. An empty result means this node. */
   interface Placer<R> {
-    Optional<Location<R>> place(int schemaVersion, long restoreBytes);
+    /**
+     * Decides where an unowned object goes. An empty result means this node.
+     *
+     * @param isPrefetched whether this node has started to load the state, and so keeps the object
+     *     if it can, although load reports may have changed the target since
+     */
+    Optional<Location<R>> place(int schemaVersion, long restoreBytes, boolean isPrefetched);
   }
 
   private final Ownership<R> ownership;
@@ -128,6 +133,14 @@ final class Activation<R extends ResidentObject> {
     }
     boolean isMember =
         host.cluster().getMembers().stream().anyMatch(member -> member.incarnation().equals(owner));
+    if (!isMember
+        && !hasBaseState
+        && placer.place(stored.head().schemaVersion(), 0, false).orElse(null)
+            instanceof Remote<R> target) {
+      // The target prefetches during the recovery only if it gets the request now.
+      callback.accept(target);
+      return;
+    }
     isSearching = isMember;
     Cancellable prefetch =
         host.scheduler()
@@ -156,7 +169,7 @@ final class Activation<R extends ResidentObject> {
   private void prefetch(Head head) {
     var history = new History(key, head.manifest());
     if (hasBaseState
-        || placer.place(head.schemaVersion(), history.estimateRestoreBytes()).isPresent()) {
+        || placer.place(head.schemaVersion(), history.estimateRestoreBytes(), false).isPresent()) {
       return;
     }
     host.recordEvent("state_prefetched");
@@ -201,7 +214,8 @@ final class Activation<R extends ResidentObject> {
     var history = new History(key, stored.head().manifest(), tail.runs());
     int schemaVersion = Math.max(stored.head().schemaVersion(), tail.schemaVersion());
     Optional<Location<R>> elsewhere =
-        placer.place(schemaVersion, hasBaseState ? 0 : history.estimateRestoreBytes());
+        placer.place(
+            schemaVersion, hasBaseState ? 0 : history.estimateRestoreBytes(), hasBaseState);
     IncarnationId incarnation = ownership.getLog().getIncarnation();
     if (elsewhere.isPresent() && !incarnation.equals(stored.head().owner())) {
       callback.accept(elsewhere.get());

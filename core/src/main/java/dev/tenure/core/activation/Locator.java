@@ -201,13 +201,14 @@ final class Locator<R extends ResidentObject> implements ObjectDirectory<R> {
       if (recent != null || hints.hopCount() > 0) {
         return recent;
       }
-      return place(0, 0).filter(location -> location instanceof Remote<R>).orElse(null);
+      return place(0, 0, false).filter(location -> location instanceof Remote<R>).orElse(null);
     }
 
-    private Optional<Location<R>> place(int schemaVersion, long restoreBytes) {
+    private Optional<Location<R>> place(
+        int schemaVersion, long restoreBytes, boolean isPrefetched) {
       int localVersion = host.factory().getSchemaVersions().getOrDefault(id.type(), -1);
       boolean canHost = localVersion >= schemaVersion && ownership.canAccept(restoreBytes);
-      if (canHost && hints.hopCount() >= FINAL_HOP) {
+      if (canHost && (isPrefetched || hints.hopCount() >= FINAL_HOP)) {
         return Optional.empty();
       }
       Placement placement = host.placement();

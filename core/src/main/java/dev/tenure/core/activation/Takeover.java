@@ -7,9 +7,9 @@ import dev.tenure.core.history.HistoryConfig;
 import dev.tenure.core.history.HistoryResult;
 import dev.tenure.core.history.HistoryStore;
 import dev.tenure.core.history.ManifestWriter;
-import dev.tenure.core.history.Pending;
 import dev.tenure.core.history.Tail;
 import dev.tenure.core.model.ObjectKey;
+import dev.tenure.core.model.Pending;
 import dev.tenure.core.model.Verdict;
 import java.util.function.Consumer;
 

@@ -146,6 +146,10 @@ public final class BucketClient {
         _ -> onDeleted.run());
   }
 
+  public Urgency getUrgency() {
+    return urgency;
+  }
+
   /** Returns the number of attempts that failed since the last one that was answered. */
   public int getConsecutiveFailureCount() {
     return consecutiveFailureCount;

@@ -7,6 +7,7 @@ import dev.tenure.core.history.HistoryResult.Failure;
 import dev.tenure.core.history.HistoryResult.Success;
 import dev.tenure.core.model.IncarnationId;
 import dev.tenure.core.model.ObjectKey;
+import dev.tenure.core.model.Pending;
 import dev.tenure.core.segment.SegmentReader;
 import java.util.HashMap;
 import java.util.List;

@@ -77,14 +77,14 @@ public final class HistoryStore {
                 decodeHead(objectKey, found, current -> callback.accept(new Replaced(current)));
           }
         };
-    scheduler.runInBackground(
+    runOffLoop(
         () -> head.encode(objectKey, writerId),
         body -> writer.write(HistoryKeys.getHeadKey(objectKey), expected.etag(), body, onOutcome));
   }
 
   /** Runs {@code work} off the loop, and reports malformed data as a failure. */
   public <T> void compute(Supplier<T> work, Consumer<HistoryResult<T>> callback) {
-    scheduler.<HistoryResult<T>>runInBackground(
+    this.<HistoryResult<T>>runOffLoop(
         () -> {
           try {
             return new Success<>(work.get());
@@ -142,7 +142,16 @@ public final class HistoryStore {
           }
           onCreated.run();
         };
-    scheduler.runInBackground(encoder, body -> writer.write(key, null, body, onOutcome));
+    runOffLoop(encoder, body -> writer.write(key, null, body, onOutcome));
+  }
+
+  /** Work for a hedged client, which clients wait for, does not queue behind checkpoints. */
+  private <T> void runOffLoop(Supplier<T> work, Consumer<T> onResult) {
+    if (bucket.getUrgency() == BucketClient.Urgency.HEDGED) {
+      scheduler.runUrgently(work, onResult);
+    } else {
+      scheduler.runInBackground(work, onResult);
+    }
   }
 
   private <T> void readBlob(

@@ -2,6 +2,7 @@ package dev.tenure.core.history;
 
 import dev.tenure.core.history.HistoryResult.Failure;
 import dev.tenure.core.history.HistoryResult.Success;
+import dev.tenure.core.model.Pending;
 import java.util.List;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;

@@ -124,10 +124,10 @@ public final class LeaseDirectory {
   }
 
   /** Tells {@code peers} about a version, which saves each of them a read. */
-  public void announce(StoredLease stored, Iterable<Peer> peers) {
+  public void announce(StoredLease stored, Iterable<Peer> peers, Lane lane) {
     context
         .messenger()
-        .multicast(peers, Lane.REPLICATION, Service.LEASE_NOTICE, stored.write(new ByteWriter()));
+        .multicast(peers, lane, Service.LEASE_NOTICE, stored.write(new ByteWriter()));
   }
 
   private void decode(

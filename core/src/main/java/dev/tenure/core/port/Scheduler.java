@@ -28,6 +28,11 @@ public interface Scheduler {
   /** Runs CPU-heavy {@code work} on immutable input off the loop, then {@code onResult} on it. */
   <T> void runInBackground(Supplier<T> work, Consumer<T> onResult);
 
+  /** Like {@link #runInBackground}, for work that clients wait for: it has a queue of its own. */
+  default <T> void runUrgently(Supplier<T> work, Consumer<T> onResult) {
+    runInBackground(work, onResult);
+  }
+
   /**
    * Runs application code. {@link Turn#run} may block or spin without delaying the loop or other
    * turns by more than a few milliseconds. The caller submits one turn per object at a time.

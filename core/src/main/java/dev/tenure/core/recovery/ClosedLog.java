@@ -6,6 +6,7 @@ import dev.tenure.core.log.EntryWindow;
 import dev.tenure.core.log.LogEntry;
 import dev.tenure.core.log.LogPoint;
 import dev.tenure.core.log.RecordIndex;
+import dev.tenure.core.model.Pending;
 import dev.tenure.core.port.Cancellable;
 import dev.tenure.core.segment.Segment;
 import dev.tenure.core.segment.SegmentScan;
@@ -30,11 +31,14 @@ final class ClosedLog {
   private final ClusterContext cluster;
   private final Lease lease;
   private final EntryWindow entries;
+  private final Pending<RecordIndex> localIndex;
   private final List<Consumer<RecordIndex>> waiters = new ArrayList<>();
   private Cancellable pending = Cancellable.NONE;
   private @Nullable RecordIndex index;
 
-  ClosedLog(RecoveryContext context, Lease closed) {
+  /** {@code localIndex} covers any number of entries from the floor on. */
+  ClosedLog(RecoveryContext context, Lease closed, Pending<RecordIndex> localIndex) {
+    this.localIndex = localIndex;
     this.context = context;
     this.cluster = context.cluster();
     this.lease = closed;
@@ -67,7 +71,9 @@ final class ClosedLog {
               .getRun(lease.floor().offset(), Integer.MAX_VALUE)
               .entries()
               .subList(0, entryCount);
-      cluster.scheduler().runInBackground(() -> new RecordIndex(covered), this::publishIndex);
+      localIndex.await(
+          known ->
+              cluster.scheduler().runUrgently(() -> known.resizeTo(covered), this::publishIndex));
       return;
     }
     cluster.events().recordEvent("tail_filled_from_segments");

@@ -65,7 +65,9 @@ final class CopyCollector {
           .messenger()
           .call(
               peer,
-              Lane.BULK,
+              // The first reply is usually a few entries, and a BULK connection may need a
+              // handshake.
+              cursor == 0 ? Lane.REPLICATION : Lane.BULK,
               Service.SEAL,
               SealService.encodeRequest(revoked, fromOffset),
               CALL_TIMEOUT_NANOS,

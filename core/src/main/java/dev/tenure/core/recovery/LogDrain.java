@@ -7,7 +7,6 @@ import dev.tenure.core.lease.Lease;
 import dev.tenure.core.lease.StoredLease;
 import dev.tenure.core.membership.MemberKeys;
 import dev.tenure.core.model.Countdown;
-import dev.tenure.core.model.Member;
 import dev.tenure.core.model.ObjectKey;
 import dev.tenure.core.port.Bucket;
 import dev.tenure.core.segment.Segment;
@@ -68,13 +67,7 @@ final class LogDrain {
             current -> {
               if (current.lease().equals(drained)) {
                 cluster.events().recordEvent("log_drained");
-                context
-                    .leases()
-                    .announce(
-                        current,
-                        context.membership().getActiveMembers().stream()
-                            .map(Member::peer)
-                            .toList());
+                context.announceLease(current);
               }
               deleteSegments();
             });

@@ -3,7 +3,6 @@ package dev.tenure.core.recovery;
 import dev.tenure.core.cluster.ClusterContext;
 import dev.tenure.core.lease.Lease;
 import dev.tenure.core.lease.StoredLease;
-import dev.tenure.core.model.Member;
 import dev.tenure.core.model.Peer;
 import dev.tenure.core.model.Verdict;
 import dev.tenure.core.port.Cancellable;
@@ -179,13 +178,7 @@ final class LogRecovery implements Cancellable {
                     closure.verdict(),
                     getStatus().waitedMillis());
                 cluster.events().recordEvent("log_closed");
-                context
-                    .leases()
-                    .announce(
-                        current,
-                        context.membership().getActiveMembers().stream()
-                            .map(Member::peer)
-                            .toList());
+                context.announceLease(current);
               } else {
                 cluster.events().recordEvent("recovery_raced");
               }

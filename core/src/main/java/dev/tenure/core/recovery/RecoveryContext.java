@@ -2,10 +2,17 @@ package dev.tenure.core.recovery;
 
 import dev.tenure.core.cluster.ClusterContext;
 import dev.tenure.core.journal.CopyStore;
+import dev.tenure.core.lease.Lease;
 import dev.tenure.core.lease.LeaseDirectory;
+import dev.tenure.core.lease.StoredLease;
 import dev.tenure.core.membership.FailureDetector;
 import dev.tenure.core.membership.Membership;
+import dev.tenure.core.model.Member;
+import dev.tenure.core.model.Peer;
+import dev.tenure.core.port.PeerNetwork.Lane;
+import java.util.List;
 import java.util.function.LongSupplier;
+import java.util.stream.Stream;
 
 /**
  * What the steps of revocation and recovery share.
@@ -18,4 +25,27 @@ public record RecoveryContext(
     Membership membership,
     FailureDetector detector,
     CopyStore copies,
-    LongSupplier bucketWorkingNanos) {}
+    LongSupplier bucketWorkingNanos) {
+  /**
+   * Announces a version after ACTIVE that this node has written. The ensemble hears first, and the
+   * other members after the deferred seal requests, on the connections that forwarding keeps open.
+   * DRAINED matters only to holders of a copy; any other node that tracks the log polls for it.
+   */
+  void announceLease(StoredLease stored) {
+    Lease lease = stored.lease();
+    List<Peer> ensemble =
+        lease.ensemble().stream()
+            .flatMap(copy -> Stream.of(copy.peer(), membership.findCurrentProcess(copy.peer())))
+            .distinct()
+            .toList();
+    leases.announce(stored, ensemble, Lane.REPLICATION);
+    if (lease.state() != Lease.State.DRAINED) {
+      List<Peer> others =
+          membership.getActiveMembers().stream()
+              .map(Member::peer)
+              .filter(peer -> !ensemble.contains(peer))
+              .toList();
+      cluster.scheduler().defer(() -> leases.announce(stored, others, Lane.FORWARDING));
+    }
+  }
+}

@@ -114,6 +114,8 @@ public final class RecoveryCoordinator {
 
   public void fetchTail(
       IncarnationId incarnation, ObjectKey key, Position after, Consumer<List<byte[]>> callback) {
+    // A log that is loaded here is freed when its lease is seen DRAINED, which tracking polls for.
+    track(incarnation);
     tails.fetchTail(incarnation, key, after, callback);
   }
 
@@ -243,6 +245,9 @@ public final class RecoveryCoordinator {
     if (!context.copies().getCopies(incarnation).isEmpty()) {
       context.copies().seal(incarnation);
       track(incarnation);
+      if (lease.state() == Lease.State.REVOKED) {
+        var _ = tails.indexLocalEntries(lease);
+      }
     }
     if (lease.state() == Lease.State.DRAINED) {
       tails.handleDrained(incarnation);

@@ -4,7 +4,6 @@ import dev.tenure.core.cluster.ClusterContext;
 import dev.tenure.core.lease.Lease;
 import dev.tenure.core.lease.LeaseDirectory.Observation;
 import dev.tenure.core.lease.StoredLease;
-import dev.tenure.core.model.Member;
 import dev.tenure.core.model.Peer;
 import dev.tenure.core.peer.Service;
 import dev.tenure.core.port.Cancellable;
@@ -178,13 +177,7 @@ final class Revoker {
                         cause);
                     cluster.events().recordEvent("lease_revoked");
                     context.detector().recordRevocation(revoked.getMember());
-                    context
-                        .leases()
-                        .announce(
-                            current,
-                            context.membership().getListedMembers().stream()
-                                .map(Member::peer)
-                                .toList());
+                    context.announceLease(current);
                   }
                 });
   }

@@ -57,7 +57,7 @@ final class SlotFence implements Cancellable {
     boolean isLast = entries.findGap(run.getEndOffset()) == run.getEndOffset();
     Segment.Kind kind = isLast ? Segment.Kind.getFinalKind(verdict) : Segment.Kind.RECOVERED;
     var segment = new Segment(incarnation, next.slot(), kind, run);
-    context.scheduler().runInBackground(segment::encode, body -> uploadSegment(segment, body));
+    context.scheduler().runUrgently(segment::encode, body -> uploadSegment(segment, body));
   }
 
   @Override

@@ -5,10 +5,12 @@ import dev.tenure.core.cluster.ClusterContext;
 import dev.tenure.core.lease.Lease;
 import dev.tenure.core.lease.LeaseDirectory;
 import dev.tenure.core.lease.StoredLease;
+import dev.tenure.core.log.LogEntry;
 import dev.tenure.core.log.RecordIndex;
 import dev.tenure.core.model.IncarnationId;
 import dev.tenure.core.model.ObjectKey;
 import dev.tenure.core.model.Peer;
+import dev.tenure.core.model.Pending;
 import dev.tenure.core.peer.Service;
 import dev.tenure.core.port.Cancellable;
 import dev.tenure.core.port.PeerNetwork.Lane;
@@ -48,6 +50,7 @@ final class TailService {
   private final RecoveryContext context;
   private final ClusterContext cluster;
   private final Map<IncarnationId, ClosedLog> closedLogs = new HashMap<>();
+  private final Map<IncarnationId, Pending<RecordIndex>> localIndexes = new HashMap<>();
   private final Map<IncarnationId, Set<Peer>> failedServers = new HashMap<>();
 
   TailService(RecoveryContext context) {
@@ -72,14 +75,36 @@ final class TailService {
     }
     ClosedLog log = closedLogs.get(closed.incarnation());
     if (log == null) {
-      log = new ClosedLog(context, closed);
+      log = new ClosedLog(context, closed, indexLocalEntries(closed));
       closedLogs.put(closed.incarnation(), log);
       log.load();
     }
     log.getIndex(callback);
   }
 
+  /**
+   * Indexes this disk's entries of a log that is no longer active, once. Called at the revocation,
+   * it overlaps the recovery's bucket requests, and leaves few entries to index at the close.
+   */
+  Pending<RecordIndex> indexLocalEntries(Lease lease) {
+    return localIndexes.computeIfAbsent(
+        lease.incarnation(),
+        incarnation -> {
+          long floorOffset = lease.floor().offset();
+          List<LogEntry> entries =
+              context
+                  .copies()
+                  .mergeEntries(incarnation, floorOffset)
+                  .getRun(floorOffset, Integer.MAX_VALUE)
+                  .entries();
+          var index = new Pending<RecordIndex>();
+          cluster.scheduler().runUrgently(() -> new RecordIndex(entries), index::complete);
+          return index;
+        });
+  }
+
   void handleDrained(IncarnationId incarnation) {
+    localIndexes.remove(incarnation);
     failedServers.remove(incarnation);
     ClosedLog log = closedLogs.remove(incarnation);
     if (log != null) {

@@ -252,7 +252,8 @@ public final class OwnerLog implements ReplicatedLog, OwnLease.Holder, SegmentUp
     if (stopped) {
       return;
     }
-    leases.announce(stored, ensemble.getRemotes().stream().map(Replica::getPeer).toList());
+    leases.announce(
+        stored, ensemble.getRemotes().stream().map(Replica::getPeer).toList(), Lane.REPLICATION);
     if (ensemble.handleLeasePublished()) {
       context.events().recordEvent("ensemble_changed");
       LOGGER.info(

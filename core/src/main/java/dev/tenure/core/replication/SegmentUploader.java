@@ -67,14 +67,17 @@ final class SegmentUploader {
     appendedWeight += weight;
   }
 
-  /** Starts an upload if one is {@code urgent}, the interval has passed or a segment is full. */
+  /**
+   * Starts an upload if one is {@code urgent}, the interval has passed or a quarter of a full
+   * segment waits. A recovery has to upload what waits before any object is claimed.
+   */
   void uploadIfDue(boolean urgent) {
     if (uploading || stopped || uploaded.offset() == entries.getEndOffset()) {
       return;
     }
     long nowNanos = context.getNowNanos();
     if (urgent
-        || getUnuploadedBytes() >= context.config().maxSegmentBytes()
+        || getUnuploadedBytes() >= context.config().maxSegmentBytes() / 4
         || nowNanos - lastUploadStartNanos >= context.config().segmentInterval().toNanos()) {
       uploading = true;
       lastUploadStartNanos = nowNanos;

@@ -85,7 +85,7 @@ public final class SegmentScan implements Cancellable {
       bucket.get(
           Segment.getKey(incarnation, slot),
           found ->
-              scheduler.runInBackground(
+              scheduler.runUrgently(
                   () -> decodeSlot(slot, found), content -> handleSlot(slot, content)));
     }
   }

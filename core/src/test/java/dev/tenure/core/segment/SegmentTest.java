@@ -53,6 +53,27 @@ class SegmentTest {
 
   @Example
   void aTailHoldsOneEpochOfOneObjectAfterASequence() {
+    List<byte[]> tail =
+        new RecordIndex(createEntries()).getTail(FIRST_OBJECT, new Position(2, 5), Long.MAX_VALUE);
+
+    assertThat(tail.stream().map(record -> new ByteReader(record).readPosition()))
+        .containsExactly(new Position(2, 6), new Position(2, 7));
+  }
+
+  @Example
+  void aResizedIndexEqualsANewOneAndLeavesTheOriginalUnchanged() {
+    List<LogEntry> entries = createEntries();
+    var original = new RecordIndex(entries.subList(0, 4));
+
+    for (int entryCount = 0; entryCount <= entries.size(); entryCount++) {
+      List<LogEntry> resized = entries.subList(0, entryCount);
+      assertThat(original.resizeTo(resized).getRecords(FIRST_OBJECT))
+          .containsExactlyElementsOf(new RecordIndex(resized).getRecords(FIRST_OBJECT));
+    }
+    assertThat(original.getRecords(FIRST_OBJECT)).hasSize(4);
+  }
+
+  private static List<LogEntry> createEntries() {
     var entries = new ArrayList<LogEntry>();
     for (int sequence = 1; sequence <= 9; sequence++) {
       var batch = new ByteWriter();
@@ -63,11 +84,7 @@ class SegmentTest {
       entries.add(new LogEntry(batch.getBuffer(), 0, batch.size()));
     }
 
-    List<byte[]> tail =
-        new RecordIndex(entries).getTail(FIRST_OBJECT, new Position(2, 5), Long.MAX_VALUE);
-
-    assertThat(tail.stream().map(record -> new ByteReader(record).readPosition()))
-        .containsExactly(new Position(2, 6), new Position(2, 7));
+    return entries;
   }
 
   private static Segment createSegment(Segment.Kind kind, List<byte[]> payloads) {

@@ -43,6 +43,7 @@ public final class CoreLoop implements Scheduler, Executor, AutoCloseable {
   private final TransferableEventLoop eventLoop;
   private final TurnRunner turnRunner;
   private final ExecutorService backgroundPool;
+  private final ExecutorService urgentPool;
   private @Nullable Thread owner;
   private long iterationTotal;
 
@@ -59,10 +60,13 @@ public final class CoreLoop implements Scheduler, Executor, AutoCloseable {
     this.onFatalError = onFatalError;
     eventLoop = new TransferableEventLoop(this::hasWork);
     turnRunner = new TurnRunner(name, eventLoop, this::startOwnerThread, this::fail);
+    int threadCount = Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 2, 8);
     backgroundPool =
         Executors.newFixedThreadPool(
-            Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 2, 8),
-            ThreadClass.BACKGROUND.createFactory(name + "-background"));
+            threadCount, ThreadClass.BACKGROUND.createFactory(name + "-background"));
+    urgentPool =
+        Executors.newFixedThreadPool(
+            threadCount, Thread.ofPlatform().name(name + "-urgent-", 1).daemon().factory());
   }
 
   /** Starts a loop on a daemon thread. An exception that reaches it halts the process. */
@@ -123,6 +127,7 @@ public final class CoreLoop implements Scheduler, Executor, AutoCloseable {
       turnRunner.stop();
       eventLoop.terminate();
       backgroundPool.shutdownNow();
+      urgentPool.shutdownNow();
     }
   }
 
@@ -201,7 +206,16 @@ public final class CoreLoop implements Scheduler, Executor, AutoCloseable {
 
   @Override
   public <T> void runInBackground(Supplier<T> work, Consumer<T> onResult) {
-    backgroundPool.execute(
+    runInPool(backgroundPool, work, onResult);
+  }
+
+  @Override
+  public <T> void runUrgently(Supplier<T> work, Consumer<T> onResult) {
+    runInPool(urgentPool, work, onResult);
+  }
+
+  private <T> void runInPool(ExecutorService pool, Supplier<T> work, Consumer<T> onResult) {
+    pool.execute(
         () ->
             runGuarded(
                 () -> {

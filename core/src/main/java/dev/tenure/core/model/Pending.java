@@ -1,4 +1,4 @@
-package dev.tenure.core.history;
+package dev.tenure.core.model;
 
 import java.util.ArrayList;
 import java.util.List;
