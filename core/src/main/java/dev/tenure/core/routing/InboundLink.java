@@ -13,6 +13,7 @@ import dev.tenure.wire.ByteWriter;
 import dev.tenure.wire.ClientFrame;
 import dev.tenure.wire.ClientFrameCodec;
 import dev.tenure.wire.HostError;
+import dev.tenure.wire.ServerFrameCodec;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
@@ -156,7 +157,10 @@ final class InboundLink {
   /** Starts a message that carries {@code output}, which {@link #tryRepeat} can then refer to. */
   ByteWriter beginRepeatable(OwnerMessage message, long id, Object output) {
     lastOutput = output;
-    lastOutputSegment = beginMessage(message, id);
+    boolean isEphemeral =
+        output instanceof EncodedFrame frame && frame.type() == ServerFrameCodec.EPHEMERAL_FROM;
+    lastOutputSegment =
+        isEphemeral ? stream.beginDelayedMessage(message, id) : beginMessage(message, id);
     return lastOutputSegment;
   }
 

@@ -32,11 +32,14 @@ final class LinkStream {
   private final Deque<Segment> inFlight = new ArrayDeque<>();
   private final Deque<Segment> queued = new ArrayDeque<>();
   private final Runnable flushTask = this::flush;
+  private final Runnable delayedFlushTask = this::handleDelayedFlush;
   private long ownerId;
   private LinkPath path;
   private boolean isClosed;
 
   private @Nullable Segment openSegment;
+  private boolean isFlushRequested;
+  private boolean isDelayedFlushScheduled;
   private int segmentCapacity = MIN_SEGMENT_CAPACITY;
   private long createdSequence;
   private long transmittedSequence;
@@ -67,13 +70,38 @@ final class LinkStream {
 
   /** Starts a message, which the caller completes before any other call. */
   ByteWriter beginMessage(Enum<?> tag, long id) {
+    ByteWriter packet = writeMessageHeader(tag, id);
+    if (!isFlushRequested) {
+      isFlushRequested = true;
+      context.scheduler.defer(flushTask);
+    }
+    return packet;
+  }
+
+  /**
+   * Starts a message that is sent with the next one from {@link #beginMessage}, or after at most
+   * {@link EncodedFrame#EPHEMERAL_DELAY_NANOS}.
+   */
+  ByteWriter beginDelayedMessage(Enum<?> tag, long id) {
+    if (!isDelayedFlushScheduled) {
+      isDelayedFlushScheduled = true;
+      context.scheduler.schedule(EncodedFrame.EPHEMERAL_DELAY_NANOS, delayedFlushTask);
+    }
+    return writeMessageHeader(tag, id);
+  }
+
+  private void handleDelayedFlush() {
+    isDelayedFlushScheduled = false;
+    flush();
+  }
+
+  private ByteWriter writeMessageHeader(Enum<?> tag, long id) {
     if (openSegment != null && openSegment.packet().size() >= getSegmentBytes()) {
       flush();
     }
     if (openSegment == null) {
       LinkHeader header = createHeader(Kind.DATA, ++createdSequence);
       openSegment = new Segment(header, header.write(new ByteWriter(segmentCapacity)));
-      context.scheduler.defer(flushTask);
     }
     return LinkCodec.writeTag(openSegment.packet(), tag).writeVarint(id);
   }
@@ -92,6 +120,7 @@ final class LinkStream {
       transmitQueued();
     }
     openSegment = null;
+    isFlushRequested = false;
   }
 
   private void transmitQueued() {

@@ -92,6 +92,22 @@ final class SessionRoutingTest {
   }
 
   @Test
+  void holdsAnEphemeralFrameUntilOtherOutputOrItsDelay() {
+    FakeClient client = openAttachedClient();
+    var cursor = new ServerFrame.EphemeralFrom(7, "cursor", new byte[16]);
+    Duration delay = Duration.ofNanos(EncodedFrame.EPHEMERAL_DELAY_NANOS);
+
+    object.broadcast(cursor);
+    assertThat(fleet.runUntil(() -> client.frames.size() == 2))
+        .isBetween(delay, delay.plusMillis(1));
+
+    object.broadcast(cursor);
+    object.broadcast(new ServerFrame.Change(new Position(1, 1), List.of()));
+    assertThat(fleet.runUntil(() -> client.frames.size() == 4)).isLessThan(Duration.ofMillis(1));
+    assertThat(client.frames.getLast()).isInstanceOf(ServerFrame.Change.class);
+  }
+
+  @Test
   void forgetsAMirrorThatWasStillCatchingUp() {
     var mirrors = new MirrorTracker(List.of(new ClientFrame.Mirror("a/", new Position(1, 3))));
     assertThat(mirrors.suspendMirrors()).hasSize(1);

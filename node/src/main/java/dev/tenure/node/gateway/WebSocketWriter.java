@@ -17,6 +17,7 @@ import java.nio.CharBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import java.util.function.LongConsumer;
 
 /**
@@ -47,6 +48,7 @@ final class WebSocketWriter {
   private int unreportedBytes;
   private boolean isUrgentFlushRequested;
   private boolean isFlushRequested;
+  private boolean isDelayedFlushScheduled;
   private boolean isClosing;
 
   /** {@code onWritten} receives the bytes of frames and plain payloads that have been written. */
@@ -56,9 +58,38 @@ final class WebSocketWriter {
   }
 
   void sendFrame(EncodedFrame frame) {
-    if (!isClosing) {
-      frames.add(frame);
+    if (isClosing) {
+      return;
+    }
+    frames.add(frame);
+    if (frame.type() == ServerFrameCodec.EPHEMERAL_FROM
+        && queuedBytes + frame.length() < MAX_FLUSH_BYTES) {
+      queuedBytes += frame.length();
+      requestDelayedFlush();
+    } else {
       handleQueued(frame.length(), !isBroadcast(frame));
+    }
+  }
+
+  /** Lets an ephemeral frame wait for other output, because a packet costs more than its bytes. */
+  private void requestDelayedFlush() {
+    if (!isFlushRequested && !isDelayedFlushScheduled) {
+      isDelayedFlushScheduled = true;
+      var _ =
+          connection
+              .channel
+              .eventLoop()
+              .schedule(
+                  this::handleDelayedFlush,
+                  EncodedFrame.EPHEMERAL_DELAY_NANOS,
+                  TimeUnit.NANOSECONDS);
+    }
+  }
+
+  private void handleDelayedFlush() {
+    isDelayedFlushScheduled = false;
+    if (!frames.isEmpty()) {
+      handleQueued(0, false);
     }
   }
 
