@@ -76,6 +76,10 @@ writes. The loader reads them all. At 15 MB/s that would have been 9 GB, and a c
 | Make quiet logs checkpoint early | The quiet log belongs to another node, and it costs bucket requests. |
 | Write the quiet copy's entries again, from memory | Chosen (`Relocation`). It starts when the old files exceed twice the retained bytes, and bounds both. |
 
+**Boards moved as a long outage ended** (`long-outage`, in one of three runs). Four epochs changed with no
+fence and no closed socket, which leaves only rebalancing; I did not catch it in the act. The backlog that
+runs after a pause looks like load, so a node now moves nothing for 30 s after one.
+
 **Two failures were the scenarios' own.** `evict-and-wake` expected boards with open sockets to be
 released; they keep their claim by design, so the load now disconnects, and the assertion is unchanged.
 `corrupt-journal` also damaged the disk's identity file, and the node rightly refused to start.

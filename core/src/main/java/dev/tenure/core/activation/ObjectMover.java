@@ -36,6 +36,9 @@ final class ObjectMover<R extends ResidentObject> {
 
   private double localLoad;
 
+  /** The backlog of a pause is not load, so nothing moves for a while after one (F5). */
+  private long earliestMoveNanos;
+
   ObjectMover(Ownership<R> ownership, Locator<R> locator) {
     this.ownership = ownership;
     this.host = ownership.getHost();
@@ -43,6 +46,7 @@ final class ObjectMover<R extends ResidentObject> {
     this.rebalancer =
         new Rebalancer(host.config().placement(), host.cluster().getLocalPeer().zone());
     this.decliningMembers = new ExpiringMap<>(host.scheduler(), Duration.ofSeconds(5));
+    this.earliestMoveNanos = host.scheduler().getMonotonicNanos();
   }
 
   double getLocalLoad() {
@@ -60,7 +64,11 @@ final class ObjectMover<R extends ResidentObject> {
     localLoad = loads.stream().mapToDouble(ObjectLoad::getLoad).sum();
     reportLoad();
     List<Rebalancer.Move> moves = rebalancer.planMoves(loads, host.placement().listCandidates());
+    if (ownership.getLog().isPaused()) {
+      earliestMoveNanos = nowNanos + host.config().placement().minResidency().toNanos();
+    }
     if (!movingObjects.isEmpty()
+        || nowNanos - earliestMoveNanos < 0
         || ownership.getLog().isPaused()
         || host.node().objectBucket().getConsecutiveFailureCount() > 0) {
       return;
