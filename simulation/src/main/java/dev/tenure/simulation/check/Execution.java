@@ -55,11 +55,6 @@ public final class Execution {
     return Objects.requireNonNull(parent, "the root has no parent");
   }
 
-  /** Returns the number of writes up to and including this one. */
-  public int getDepth() {
-    return depth;
-  }
-
   public Command getCommand() {
     return command;
   }
