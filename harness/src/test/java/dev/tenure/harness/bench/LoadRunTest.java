@@ -39,7 +39,7 @@ class LoadRunTest {
     "SIMPLE, REUSES_POSITION, confirmation at",
     "SIMPLE, SKIPS_CONFIRMATION, answer out of order",
     "WHITEBOARD, LOSES_WRITE, the state at",
-    "WHITEBOARD, REUSES_POSITION, change at",
+    "WHITEBOARD, REUSES_POSITION, differ from the confirmed writes",
     "WHITEBOARD, SKIPS_CHANGE, differ from the confirmed writes"
   })
   void reportsTheDefectOfAServer(LoadOptions.Profile profile, Defect defect, String description) {
