@@ -1,0 +1,21 @@
+import type { Random } from './random.js';
+import type { BoardRecord } from './record.js';
+
+export interface ClientOptions {
+  name: string;
+  board: BoardRecord;
+  nodeUrls: string[];
+  random: Random;
+  /** After this much silence the client tries another node. */
+  timeoutMillis: number;
+}
+
+export interface Client {
+  readonly options: ClientOptions;
+  /** Does the periodic work, and may start a request if `mayStartRequest`. Never blocks. */
+  runStep(mayStartRequest: boolean): void;
+  /** Returns when the newest of the answered writes was first sent. */
+  getLastAnsweredSendTime(): number;
+  hasPendingRequests(): boolean;
+  closeConnection(): void;
+}

@@ -1,0 +1,224 @@
+import { execFile, spawn, type ChildProcess } from 'node:child_process';
+import { once } from 'node:events';
+import { closeSync, existsSync, openSync, readFileSync, rmSync } from 'node:fs';
+import { join } from 'node:path';
+import { sendHttpRequest } from './http.js';
+import { logStep, waitUntil } from './wait.js';
+
+export const LEASE_MILLIS = 8000;
+
+export interface ClusterNode {
+  name: string;
+  /** Undefined while the node is stopped on purpose. */
+  pid?: number;
+  url: string;
+  adminUrl: string;
+  dataDir: string;
+  command: [string, ...string[]];
+  /** Undefined for the first process, which is a child of `tenure dev`. */
+  child?: ChildProcess;
+}
+
+interface ClusterFile {
+  bucket: { url: string; endpoint: string };
+  environment: Record<string, string>;
+  nodes: ClusterNode[];
+}
+
+interface NodeStatus {
+  ready: boolean;
+  core: {
+    diskId: string;
+    cluster: { log?: { ensemble: string[]; uploadedEnd: number; committedEnd: number } };
+  };
+}
+
+interface FleetStatus {
+  leases: { state: string }[];
+  neededDisks: { diskId: string }[];
+}
+
+/** The processes of one `tenure dev`, and those that replace its nodes. */
+export class Cluster {
+  readonly nodes: ClusterNode[];
+  readonly errors: string[] = [];
+
+  private constructor(
+    private readonly directory: string,
+    private readonly dev: ChildProcess,
+    private readonly file: ClusterFile,
+  ) {
+    this.nodes = file.nodes;
+  }
+
+  static async startDev(directory: string, nodeCount: number, basePort: number): Promise<Cluster> {
+    const dev = spawnLogged(
+      [
+        ...['bin/tenure', 'dev', '--nodes', String(nodeCount), '--base-port', String(basePort)],
+        ...['--data-dir', directory, '--', '--lease-duration', `${LEASE_MILLIS}ms`],
+        ...['--idle-timeout', '2s'],
+      ],
+      { TENURE_JAVA_OPTS: process.env.TENURE_JAVA_OPTS ?? '-Xmx2g' },
+      join(directory, 'dev.log'),
+    );
+    process.on('exit', () => dev.kill());
+    const path = join(directory, 'cluster.json');
+    await waitUntil(`${path} exists`, () => {
+      if (dev.exitCode !== null) throw new Error(`tenure dev failed; see ${directory}/dev.log`);
+      return existsSync(path);
+    });
+    const file = JSON.parse(readFileSync(path, 'utf8')) as ClusterFile;
+    const cluster = new Cluster(directory, dev, file);
+    process.on('exit', () => {
+      for (const node of file.nodes) cluster.signalNode(node, 'SIGKILL');
+    });
+    return cluster;
+  }
+
+  async stopDev(): Promise<void> {
+    await this.killNodes(this.nodes);
+    this.dev.kill();
+    if (this.dev.exitCode === null) await once(this.dev, 'exit');
+  }
+
+  startNode(node: ClusterNode, ...options: string[]): void {
+    logStep(`start ${node.name} on ${node.dataDir} ${options.join(' ')}`);
+    node.child = spawnLogged(
+      [...node.command, '--data-dir', node.dataDir, ...options],
+      this.file.environment,
+      join(this.directory, `${node.name}.restarts.log`),
+    );
+    node.pid = node.child.pid;
+  }
+
+  signalNode(node: ClusterNode, signal: NodeJS.Signals): void {
+    if (node.pid === undefined) return;
+    if (isRunning(node.pid)) process.kill(node.pid, signal);
+    else this.reportExit(node);
+  }
+
+  async killNodes(nodes: ClusterNode[]): Promise<void> {
+    await Promise.all(nodes.map((node) => this.stopNode(node, 'SIGKILL')));
+  }
+
+  /** Sends SIGTERM, after which the disk may be discarded. */
+  async shutDownNode(node: ClusterNode): Promise<void> {
+    await this.stopNode(node, 'SIGTERM');
+    if (node.child && node.child.exitCode !== 0) {
+      throw new Error(`${node.name} exited with ${String(node.child.exitCode)} after SIGTERM`);
+    }
+  }
+
+  wipeDisk(node: ClusterNode): void {
+    logStep(`wipe ${node.dataDir}`);
+    rmSync(node.dataDir, { recursive: true, force: true });
+  }
+
+  async setBucketFaults(faults: object): Promise<void> {
+    const body = JSON.stringify({ latencyProfile: 's3', ...faults });
+    logStep(`bucket faults ${body}`);
+    const response = await fetch(`${this.file.bucket.endpoint}/_faults`, { method: 'PUT', body });
+    if (!response.ok) throw new Error(`faults ${body} are refused: ${await response.text()}`);
+  }
+
+  async waitUntilReady(): Promise<void> {
+    await waitUntil('all nodes are ready', async () =>
+      (await this.getStatuses()).every((status) => status?.ready),
+    );
+  }
+
+  /** Waits until no log depends on a disk that is gone, which renews the fault budget. */
+  async waitUntilRepaired(): Promise<void> {
+    await waitUntil('all logs are active and have full ensembles', async () => {
+      const statuses = await this.getStatuses();
+      const ensembleSize = Math.min(3, this.nodes.length);
+      const isFull = (status?: NodeStatus) =>
+        status?.ready && status.core.cluster.log?.ensemble.length === ensembleSize;
+      if (!statuses.every(isFull)) return false;
+      const fleet = await getJson<FleetStatus>(this.nodes[0]?.adminUrl ?? '', '/api/fleet');
+      const diskIds = statuses.map((status) => status?.core.diskId);
+      return (
+        fleet?.leases.filter(({ state }) => state === 'ACTIVE').length === this.nodes.length &&
+        fleet.neededDisks.every(({ diskId }) => diskIds.includes(diskId))
+      );
+    });
+  }
+
+  /** Waits until the bucket has every write that was committed before the call. */
+  async waitUntilUploaded(): Promise<void> {
+    await Promise.all(
+      this.nodes.map(async ({ name, adminUrl }) => {
+        let committedEnd: number | undefined;
+        await waitUntil(`${name} has uploaded its log`, async () => {
+          const log = (await getJson<NodeStatus>(adminUrl, '/api/node'))?.core.cluster.log;
+          if (!log) return false;
+          committedEnd = Math.min(committedEnd ?? Infinity, log.committedEnd);
+          return log.uploadedEnd >= committedEnd;
+        });
+      }),
+    );
+  }
+
+  /** Runs a command that needs only the bucket, and returns its output also if it exits with 1. */
+  runBucketCommand(...commandArguments: string[]): Promise<string> {
+    const { bucket, environment } = this.file;
+    return new Promise((resolve, reject) => {
+      execFile(
+        this.nodes[0]?.command[0] ?? '',
+        [...commandArguments, '--bucket', bucket.url, '--endpoint', bucket.endpoint, '--json'],
+        { env: { ...process.env, ...environment }, maxBuffer: 2 ** 29 },
+        (error, output) => {
+          if (error && output === '') reject(new Error(error.message));
+          else resolve(output);
+        },
+      );
+    });
+  }
+
+  private async stopNode(node: ClusterNode, signal: NodeJS.Signals): Promise<void> {
+    const pid = node.pid;
+    if (pid === undefined) return;
+    logStep(`${signal} ${node.name}`);
+    this.signalNode(node, signal);
+    await waitUntil(`${node.name} has exited`, () => !isRunning(pid));
+    node.pid = undefined;
+  }
+
+  private getStatuses(): Promise<(NodeStatus | undefined)[]> {
+    for (const node of this.nodes) {
+      if (node.pid !== undefined && !isRunning(node.pid)) {
+        this.reportExit(node);
+        this.startNode(node);
+      }
+    }
+    return Promise.all(this.nodes.map((node) => getJson<NodeStatus>(node.adminUrl, '/api/node')));
+  }
+
+  private reportExit(node: ClusterNode): void {
+    this.errors.push(`${node.name} exited by itself with code ${String(node.child?.exitCode)}`);
+    node.pid = undefined;
+  }
+}
+
+async function getJson<T>(origin: string, path: string): Promise<T | undefined> {
+  const response = await sendHttpRequest(origin, { method: 'GET', path, timeoutMillis: 10_000 });
+  return response?.status === 200 ? (JSON.parse(response.body.toString()) as T) : undefined;
+}
+
+function spawnLogged(command: string[], environment: object, logPath: string): ChildProcess {
+  const log = openSync(logPath, 'a');
+  const child = spawn(command[0] ?? '', command.slice(1), {
+    env: { ...process.env, ...environment },
+    stdio: ['ignore', log, log],
+  });
+  closeSync(log);
+  return child;
+}
+
+function isRunning(pid: number): boolean {
+  try {
+    return process.kill(pid, 0);
+  } catch {
+    return false;
+  }
+}

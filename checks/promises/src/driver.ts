@@ -1,0 +1,90 @@
+import { setTimeout as sleep } from 'node:timers/promises';
+import { countLosses, readFinalState, readHistories } from './bucket.js';
+import type { Cluster } from './cluster.js';
+import { EPISODES, exceedBudget, UNRELIABLE_BUCKET, type Episode } from './faults.js';
+import { Load } from './load.js';
+import { Random } from './random.js';
+import { createBoardRecord, type RunRecord } from './record.js';
+import { BOARD_NAMES } from './requests.js';
+import { logStep } from './wait.js';
+
+/** Runs the load and the faults, destroys all nodes and disks, and returns the record. */
+export async function recordRun(
+  cluster: Cluster,
+  seed: number,
+  durationMillis: number,
+): Promise<RunRecord> {
+  const run: RunRecord = {
+    boards: BOARD_NAMES.map(createBoardRecord),
+    lossCountWithinBudget: 0,
+    finalLossCount: 0,
+    verifyErrors: [],
+    clusterErrors: cluster.errors,
+  };
+  const nodeUrls = cluster.nodes.map(({ url }) => url);
+  const load = new Load(run.boards, nodeUrls, seed);
+  try {
+    await injectFaults(cluster, load, run, new Random(seed, 'faults'), durationMillis);
+    await load.finishRequests(run.lossWindow);
+    await load.readAllBoards();
+    await cluster.waitUntilUploaded();
+  } catch (error) {
+    logStep(String(error));
+    run.clusterErrors.push(String(error));
+    load.stopClients();
+  }
+
+  logStep('== restore from the bucket alone');
+  await cluster.killNodes(cluster.nodes);
+  await cluster.setBucketFaults({ latencyProfile: 'none' });
+  await readFinalState(cluster, run);
+  if (run.clusterErrors.length === 0) {
+    await serveFromEmptyDisks(cluster, load).catch((error: unknown) => {
+      run.clusterErrors.push(String(error));
+    });
+  }
+  // Last, because an activation after a declared loss appends a record without operations.
+  await readHistories(cluster, run.boards);
+  return run;
+}
+
+async function serveFromEmptyDisks(cluster: Cluster, load: Load): Promise<void> {
+  for (const node of cluster.nodes) {
+    cluster.wipeDisk(node);
+    cluster.startNode(node, '--recovery-grace', '1s');
+  }
+  await load.readAllBoards();
+  await cluster.waitUntilUploaded();
+  await cluster.killNodes(cluster.nodes);
+}
+
+async function injectFaults(
+  cluster: Cluster,
+  load: Load,
+  run: RunRecord,
+  random: Random,
+  durationMillis: number,
+): Promise<void> {
+  const startEpisode = async (name: string): Promise<Episode> => {
+    await cluster.waitUntilRepaired();
+    await load.waitForProgress();
+    logStep(`== ${name}`);
+    const bucketFaults = random.drawBoolean(0.5) ? UNRELIABLE_BUCKET : {};
+    await cluster.setBucketFaults(bucketFaults);
+    await sleep(random.drawInteger(1500));
+    return { cluster, load, random, bucketFaults, victim: random.drawItem(cluster.nodes) };
+  };
+
+  const deadline = performance.now() + durationMillis;
+  do {
+    for (const [name, runEpisode] of random.shuffleItems(Object.entries(EPISODES))) {
+      await runEpisode(await startEpisode(name));
+    }
+  } while (performance.now() < deadline);
+
+  const episode = await startEpisode('loss beyond the budget');
+  run.lossCountWithinBudget = await countLosses(cluster);
+  await cluster.waitUntilRepaired();
+  run.lossWindow = await exceedBudget(episode);
+  await load.waitForProgress();
+}

@@ -1,0 +1,154 @@
+// Each episode starts on a repaired cluster, and ends with all nodes started and no bucket outage.
+import { setTimeout as sleep } from 'node:timers/promises';
+import { LEASE_MILLIS, type Cluster, type ClusterNode } from './cluster.js';
+import type { Load } from './load.js';
+import type { Random } from './random.js';
+import { logStep, waitUntil } from './wait.js';
+
+export interface Episode {
+  cluster: Cluster;
+  load: Load;
+  random: Random;
+  victim: ClusterNode;
+  /** The bucket's faults outside an outage. */
+  bucketFaults: object;
+}
+
+const OUTAGES = ['error', 'hang', 'reset', 'writes'];
+
+export const UNRELIABLE_BUCKET = {
+  spurious409Rate: 0.1,
+  spurious412Rate: 0.1,
+  appliedThenFailedRate: 0.1,
+  delayedApplyRate: 0.05,
+  truncatedBodyRate: 0.03,
+  maxListKeys: 2,
+};
+
+/** Faults that damage at most one disk. */
+export const EPISODES: Record<string, (episode: Episode) => Promise<void>> = {
+  kill: async ({ cluster, random, victim }) => {
+    await cluster.killNodes([victim]);
+    await sleep(random.drawInteger(2000));
+    if (random.drawBoolean(0.5)) cluster.wipeDisk(victim);
+    cluster.startNode(victim);
+  },
+
+  pause: async ({ cluster, random, victim }) => {
+    await pauseNode(cluster, victim, 3000 + random.drawInteger(LEASE_MILLIS));
+  },
+
+  'clean-replacement': async ({ cluster, victim }) => {
+    await cluster.shutDownNode(victim);
+    cluster.wipeDisk(victim);
+    cluster.startNode(victim);
+  },
+
+  'mass-restart': async ({ cluster, random, victim }) => {
+    await cluster.killNodes(cluster.nodes);
+    cluster.wipeDisk(victim);
+    await startOnSwappedDisks(cluster, random);
+  },
+
+  'short-outage': (episode) => loseNodeInOutage(episode, LEASE_MILLIS / 2),
+
+  'long-outage': (episode) => loseNodeInOutage(episode, LEASE_MILLIS * 1.5),
+
+  // The last writes are then on exactly two disks, and one of those is wiped.
+  'minimal-quorum': async (episode) => {
+    const { cluster, random, victim } = episode;
+    await startOutage(episode);
+    await cluster.killNodes([drawOtherNode(episode)]);
+    await sleep(2000);
+    await cluster.killNodes(cluster.nodes);
+    cluster.wipeDisk(victim);
+    await cluster.setBucketFaults(episode.bucketFaults);
+    await startOnSwappedDisks(cluster, random);
+  },
+
+  // A second node dies while it recovers the paused node's log, or hands objects over to it.
+  'interrupted-takeover': async (episode) => {
+    const { cluster, random, victim } = episode;
+    const other = drawOtherNode(episode);
+    const pause = pauseNode(cluster, victim, 4000);
+    if (random.drawBoolean(0.3)) cluster.signalNode(other, 'SIGTERM');
+    await sleep(900 + random.drawInteger(1200));
+    await cluster.killNodes([other]);
+    if (random.drawBoolean(0.5)) cluster.wipeDisk(other);
+    cluster.startNode(other);
+    await pause;
+  },
+};
+
+/**
+ * Removes every disk that holds the last confirmed writes, lets the loss be declared, and then
+ * returns the disks. Half of the boards get no traffic until then, so that salvage applies to them.
+ */
+export async function exceedBudget(episode: Episode): Promise<{ start: number; end: number }> {
+  const { cluster, load, victim: survivor } = episode;
+  const start = performance.now();
+  await cluster.waitUntilUploaded();
+  await startOutage(episode);
+  await cluster.killNodes([survivor]);
+  await sleep(2500);
+  await cluster.killNodes(cluster.nodes);
+  load.suspendBoards();
+  await sleep(1000);
+  const end = performance.now();
+
+  const lateNodes = cluster.nodes.filter((node) => node !== survivor);
+  const lateDisks = lateNodes.map((node) => ({ node, dataDir: node.dataDir }));
+  for (const node of lateNodes) node.dataDir += '-replacement';
+  await cluster.setBucketFaults(episode.bucketFaults);
+  for (const node of cluster.nodes) cluster.startNode(node, '--recovery-grace', '3s');
+  await cluster.waitUntilReady();
+  await load.waitForProgress();
+
+  for (const { node, dataDir } of lateDisks) {
+    await cluster.shutDownNode(node);
+    node.dataDir = dataDir;
+    cluster.startNode(node);
+    await cluster.waitUntilReady();
+  }
+  await waitUntil('a write is salvaged', async () => {
+    return (await cluster.runBucketCommand('salvage')).includes('position');
+  });
+  load.resumeBoards();
+  return { start, end };
+}
+
+async function loseNodeInOutage(episode: Episode, outageMillis: number): Promise<void> {
+  const { cluster, random, victim } = episode;
+  const killAfterMillis = random.drawInteger(outageMillis);
+  await startOutage(episode);
+  await sleep(killAfterMillis);
+  await cluster.killNodes([victim]);
+  cluster.wipeDisk(victim);
+  await sleep(outageMillis - killAfterMillis);
+  await cluster.setBucketFaults(episode.bucketFaults);
+  cluster.startNode(victim);
+}
+
+async function startOutage({ cluster, random }: Episode): Promise<void> {
+  await cluster.setBucketFaults({ outage: random.drawItem(OUTAGES) });
+}
+
+async function pauseNode(cluster: Cluster, node: ClusterNode, millis: number): Promise<void> {
+  logStep(`SIGSTOP ${node.name} for ${millis} ms`);
+  cluster.signalNode(node, 'SIGSTOP');
+  await sleep(millis);
+  cluster.signalNode(node, 'SIGCONT');
+}
+
+async function startOnSwappedDisks(cluster: Cluster, random: Random): Promise<void> {
+  const dataDirs = random.shuffleItems(cluster.nodes.map(({ dataDir }) => dataDir));
+  for (const [index, node] of random.shuffleItems(cluster.nodes).entries()) {
+    node.dataDir = dataDirs[index] ?? node.dataDir;
+    cluster.startNode(node);
+    await sleep(random.drawInteger(1500));
+  }
+}
+
+function drawOtherNode({ cluster, random, victim }: Episode): ClusterNode {
+  return random.drawItem(cluster.nodes.filter((node) => node !== victim));
+}

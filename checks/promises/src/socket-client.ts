@@ -1,0 +1,294 @@
+import { randomUUID } from 'node:crypto';
+import WebSocket from 'ws';
+import type { Client, ClientOptions } from './client.js';
+import { computeDigest } from './digest.js';
+import { CLIENT_FRAME, encodeBoardPayload, encodeFrame, FrameReader } from './frames.js';
+import { SERVER_FRAME } from './frames.js';
+import { Mirrors } from './mirrors.js';
+import { getLastPosition, observePosition, startSession } from './record.js';
+import type { Entries, Position, Session, WriteKind } from './record.js';
+import { COUNTER_PREFIX, createCounterEntries, createWrite } from './requests.js';
+import { drawReadKey, drawWriteKind, getId, type PendingWrite } from './requests.js';
+
+const OPERATION_CODES: Record<WriteKind, number> = {
+  put: 1,
+  append: 2,
+  delete: 3,
+  increment: 4,
+  invalid: 99,
+};
+const MAX_PENDING_COUNT = 200;
+const PING_INTERVAL_MILLIS = 500;
+
+interface Connection {
+  socket: WebSocket;
+  createdAt: number;
+  lastInputAt: number;
+  lastPingAt: number;
+  connectionId?: number;
+  nextNumber: number;
+  /** When the socket will be cut. Until then answers are recorded, but treated as lost. */
+  disconnectAt?: number;
+}
+
+/** A tenure.v1 client. It drops answers and sockets on purpose, so that applied writes are resent. */
+export class SocketClient implements Client {
+  private clientId = randomUUID();
+  private session: Session;
+  private mirrors: Mirrors;
+  private confirmedThrough = 0;
+  /** The Sends from number `confirmedThrough + 1` on. */
+  private pendingWrites: PendingWrite[] = [];
+  private readonly pendingQueries = new Map<number, { key: string; sentAt: number }>();
+  private nextQueryId = 1;
+  private connection?: Connection;
+  private resumeAt = 0;
+  private lastAnsweredSendTime = 0;
+
+  constructor(
+    readonly options: ClientOptions,
+    private readonly isSubscribed: boolean,
+  ) {
+    this.session = startSession(options.board, options.name);
+    this.mirrors = new Mirrors(options.board, this.session);
+  }
+
+  runStep(mayStartRequest: boolean): void {
+    const { board, random, timeoutMillis } = this.options;
+    const now = performance.now();
+    const connection = this.connection;
+    if (!connection) {
+      if (now >= this.resumeAt) this.openConnection();
+      return;
+    }
+    if (now > (connection.disconnectAt ?? connection.lastInputAt + timeoutMillis)) {
+      this.closeConnection();
+      return;
+    }
+    if (connection.socket.readyState !== WebSocket.OPEN) return;
+    if (now > Math.max(connection.lastInputAt, connection.lastPingAt) + PING_INTERVAL_MILLIS) {
+      connection.lastPingAt = now;
+      connection.socket.send(encodeFrame(CLIENT_FRAME.ping, [1]));
+    }
+    if (mayStartRequest) {
+      const burstCount = random.drawBoolean(0.02) ? 30 : 1;
+      const writeCount = Math.min(burstCount, MAX_PENDING_COUNT - this.pendingWrites.length);
+      for (let index = 0; index < writeCount; index++) {
+        this.pendingWrites.push(createWrite(board, this.session, drawWriteKind(random), random));
+      }
+      if (random.drawBoolean(0.4) && this.pendingQueries.size < MAX_PENDING_COUNT) {
+        this.pendingQueries.set(this.nextQueryId, { key: drawReadKey(random), sentAt: now });
+        this.sendQuery(this.nextQueryId++);
+      }
+      if (random.drawBoolean(0.003)) connection.disconnectAt ??= now + random.drawInteger(400);
+    }
+    if (now >= this.resumeAt) this.sendWrites(connection);
+  }
+
+  getLastAnsweredSendTime(): number {
+    return this.lastAnsweredSendTime;
+  }
+
+  hasPendingRequests(): boolean {
+    return this.pendingWrites.length + this.pendingQueries.size > 0;
+  }
+
+  closeConnection(): void {
+    this.connection?.socket.terminate();
+    this.connection = undefined;
+    this.mirrors.suspendAll();
+    this.resumeAt = performance.now() + this.options.random.drawInteger(400);
+  }
+
+  private openConnection(): void {
+    const { board, nodeUrls, random } = this.options;
+    const query = this.isSubscribed ? '' : '?subscribe=false';
+    const path = `/objects/board/${encodeURIComponent(board.name)}${query}`;
+    const socket = new WebSocket(random.drawItem(nodeUrls) + path, 'tenure.v1');
+    const now = performance.now();
+    const connection: Connection = {
+      socket,
+      createdAt: now,
+      lastInputAt: now,
+      lastPingAt: now,
+      nextNumber: this.confirmedThrough + 1,
+    };
+    this.connection = connection;
+    const handleClose = () => {
+      if (this.connection === connection) this.closeConnection();
+    };
+    socket.on('error', handleClose).on('close', handleClose);
+    socket.on('open', () => this.sendHello(socket));
+    socket.on('message', (message: Buffer) => this.handleMessage(connection, message));
+  }
+
+  private sendHello(socket: WebSocket): void {
+    const oldest = this.pendingWrites[0]?.write;
+    const resendAgeMillis = oldest?.mayBeApplied ? Math.ceil(performance.now() - oldest.sentAt) : 0;
+    const mirrors = this.mirrors.listPositions();
+    socket.send(
+      encodeFrame(CLIENT_FRAME.hello, [
+        this.clientId,
+        '',
+        getLastPosition(this.session),
+        this.confirmedThrough,
+        resendAgeMillis,
+        mirrors.length,
+        ...mirrors.flat(),
+      ]),
+    );
+    for (const id of this.pendingQueries.keys()) this.sendQuery(id);
+  }
+
+  private sendWrites(connection: Connection): void {
+    const firstIndex = Math.max(0, connection.nextNumber - this.confirmedThrough - 1);
+    connection.nextNumber = this.confirmedThrough + firstIndex + 1;
+    for (const { write, body } of this.pendingWrites.slice(firstIndex)) {
+      const payload = encodeBoardPayload(OPERATION_CODES[write.kind], getId(write.key), body);
+      write.mayBeApplied = true;
+      connection.socket.send(
+        encodeFrame(CLIENT_FRAME.send, [connection.nextNumber++, this.confirmedThrough, payload]),
+      );
+    }
+  }
+
+  private sendQuery(id: number): void {
+    const key = this.pendingQueries.get(id)?.key;
+    if (key === undefined) return;
+    const payload = encodeBoardPayload(key.startsWith(COUNTER_PREFIX) ? 6 : 5, getId(key));
+    this.connection?.socket.send(encodeFrame(CLIENT_FRAME.query, [id, payload]));
+  }
+
+  private handleMessage(connection: Connection, message: Buffer): void {
+    connection.lastInputAt = performance.now();
+    const reader = new FrameReader(message);
+    try {
+      while (this.connection === connection && reader.hasRemaining()) {
+        const type = reader.readByte();
+        const body = new FrameReader(reader.readBytes());
+        if (type === SERVER_FRAME.confirm || type === SERVER_FRAME.reject) {
+          this.handleWriteAnswer(connection, type === SERVER_FRAME.reject, body);
+        } else if (connection.disconnectAt === undefined) {
+          this.handleFrame(connection, type, body);
+        }
+      }
+    } catch (error) {
+      const time = Math.round(performance.now());
+      this.options.board.protocolErrors.push(`${this.session.name} at ${time}: ${String(error)}`);
+      this.closeConnection();
+    }
+  }
+
+  private handleWriteAnswer(connection: Connection, isRejected: boolean, body: FrameReader): void {
+    const number = body.readVarint();
+    if (number <= this.confirmedThrough) return;
+    const write = this.pendingWrites[number - this.confirmedThrough - 1]?.write;
+    if (!write) throw new Error(`answer for number ${number}, which was never sent`);
+    const isDropped = connection.disconnectAt !== undefined;
+    const position = body.readPosition();
+    write.answers.push({
+      receivedAt: performance.now(),
+      position,
+      isRejected,
+      reply: computeDigest(body.readBytes()),
+      liveMirrorSequence: isDropped ? undefined : this.mirrors.getLiveSequence(write.key),
+    });
+    if (isDropped) return;
+    if (number !== this.confirmedThrough + 1) {
+      throw new Error(`answer for number ${number} follows ${this.confirmedThrough}`);
+    }
+    observePosition(this.session, position);
+    this.confirmedThrough = number;
+    this.pendingWrites.shift();
+    this.lastAnsweredSendTime = write.sentAt;
+  }
+
+  private handleFrame(connection: Connection, type: number, body: FrameReader): void {
+    switch (type) {
+      case SERVER_FRAME.welcome: {
+        const connectionId = body.readVarint();
+        if ((connection.connectionId ??= connectionId) !== connectionId) {
+          throw new Error(`connectionId went from ${connection.connectionId} to ${connectionId}`);
+        }
+        this.readPosition(body);
+        this.mirrors.suspendAll();
+        break;
+      }
+      case SERVER_FRAME.retry:
+        connection.nextNumber = Math.min(connection.nextNumber, body.readVarint());
+        this.resumeAt = performance.now() + body.readVarint();
+        break;
+      case SERVER_FRAME.answer:
+        this.handleQueryAnswer(body.readVarint(), this.readPosition(body), body.readBytes());
+        break;
+      case SERVER_FRAME.state: {
+        const prefix = body.readString();
+        const position = this.readPosition(body);
+        if (body.readBoolean()) this.mirrors.startState(prefix);
+        const isLast = body.readBoolean();
+        this.mirrors.extendState(prefix, body.readEntries());
+        if (isLast) this.mirrors.completeState(prefix, position, connection.createdAt);
+        break;
+      }
+      case SERVER_FRAME.change:
+        this.mirrors.applyChange(this.readPosition(body), body.readOperations());
+        break;
+      case SERVER_FRAME.synced:
+        this.mirrors.markSynced(body.readString(), this.readPosition(body));
+        break;
+      case SERVER_FRAME.diverged:
+        this.handleDivergence(body.readPosition());
+        break;
+      case SERVER_FRAME.queryError:
+      case SERVER_FRAME.close: {
+        const queryId = type === SERVER_FRAME.queryError ? body.readVarint() : undefined;
+        const error = body.readError();
+        if (error.retryAfterMillis === 0 || error.code === 'internal_error') {
+          throw new Error(`frame ${type} answers valid input with ${JSON.stringify(error)}`);
+        }
+        if (queryId === undefined) this.closeConnection();
+        else {
+          setTimeout(() => {
+            if (this.connection === connection) this.sendQuery(queryId);
+          }, error.retryAfterMillis);
+        }
+        break;
+      }
+    }
+  }
+
+  private handleQueryAnswer(id: number, position: Position, reply: Buffer): void {
+    const query = this.pendingQueries.get(id);
+    if (!query) throw new Error(`Answer for id ${id}, which is not pending`);
+    this.pendingQueries.delete(id);
+    const { key, sentAt } = query;
+    let entries: Entries = [];
+    if (key.startsWith(COUNTER_PREFIX)) entries = createCounterEntries(key, reply);
+    else if (reply[0] === 1) entries = [[key, computeDigest(reply.subarray(1))]];
+    this.options.board.reads.push({
+      session: this.session.name,
+      scope: { key },
+      entries,
+      position,
+      sentAt,
+      receivedAt: performance.now(),
+    });
+  }
+
+  private handleDivergence(survivingPosition: Position): void {
+    this.closeConnection();
+    this.session.survivingPosition = survivingPosition;
+    this.session = startSession(this.options.board, this.options.name);
+    this.mirrors = new Mirrors(this.options.board, this.session);
+    this.clientId = randomUUID();
+    this.confirmedThrough = 0;
+    this.pendingWrites = [];
+    this.pendingQueries.clear();
+  }
+
+  private readPosition(body: FrameReader): Position {
+    const position = body.readPosition();
+    observePosition(this.session, position);
+    return position;
+  }
+}
