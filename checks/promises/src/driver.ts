@@ -43,7 +43,7 @@ export async function recordRun(
       run.clusterErrors.push(String(error));
     });
   }
-  // Last, because an activation after a declared loss appends a record without operations.
+  // Last, because the host may have added records of its own for those reads.
   await readHistories(cluster, run.boards);
   return run;
 }

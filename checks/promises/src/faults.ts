@@ -1,4 +1,5 @@
 // Each episode starts on a repaired cluster, and ends with all nodes started and no bucket outage.
+import { cp, rename } from 'node:fs/promises';
 import { setTimeout as sleep } from 'node:timers/promises';
 import { LEASE_MILLIS, type Cluster, type ClusterNode } from './cluster.js';
 import type { Load } from './load.js';
@@ -36,6 +37,27 @@ export const EPISODES: Record<string, (episode: Episode) => Promise<void>> = {
 
   pause: async ({ cluster, random, victim }) => {
     await pauseNode(cluster, victim, 3000 + random.drawInteger(LEASE_MILLIS));
+  },
+
+  'old-disk': async ({ cluster, random, victim }) => {
+    const copyDirectory = `${victim.dataDir}-copy`;
+    cluster.signalNode(victim, 'SIGSTOP');
+    await cp(victim.dataDir, copyDirectory, { recursive: true });
+    cluster.signalNode(victim, 'SIGCONT');
+    await sleep(random.drawInteger(3000));
+    await cluster.killNodes([victim]);
+    cluster.wipeDisk(victim);
+    await rename(copyDirectory, victim.dataDir);
+    cluster.startNode(victim);
+  },
+
+  'node-without-bucket': async ({ cluster, random, victim, bucketFaults }) => {
+    const rules = [{ nodes: [victim.name], outage: random.drawItem(OUTAGES) }];
+    await cluster.setBucketFaults({ ...bucketFaults, rules });
+    await sleep(random.drawInteger(LEASE_MILLIS));
+    await pauseNode(cluster, victim, random.drawInteger(3000));
+    await sleep(1000);
+    await cluster.setBucketFaults(bucketFaults);
   },
 
   'clean-replacement': async ({ cluster, victim }) => {
