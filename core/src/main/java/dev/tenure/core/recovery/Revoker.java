@@ -35,6 +35,7 @@ final class Revoker {
   private final Peer owner;
   private final PeerNetwork.@Nullable Watch watch;
   private @Nullable Cancellable revocation;
+  private @Nullable Peer confirmingFollower;
   private long confirmedUntilNanos;
   private long counterWhenLost;
   private boolean asking;
@@ -115,7 +116,9 @@ final class Revoker {
               .filter(peer -> !isLocalDisk(peer) && !peer.equals(owner))
               .toList();
       otherFollowers.forEach(peer -> askFollower(peer, lease));
-      if (otherFollowers.isEmpty() || confirmedUntilNanos - nowNanos > 0) {
+      boolean isConfirmed =
+          confirmedUntilNanos - nowNanos > 0 && otherFollowers.contains(confirmingFollower);
+      if (otherFollowers.isEmpty() || isConfirmed) {
         return Optional.of(
             watch.isRefused()
                 ? "the owner refuses its followers' connections"
@@ -145,12 +148,14 @@ final class Revoker {
             reply -> {
               asking = false;
               boolean confirmed = reply.isPresent() && reply.get().readBoolean();
+              confirmingFollower = formerPeer;
               confirmedUntilNanos = cluster.getNowNanos() + (confirmed ? CONFIRMATION_NANOS : 0);
               Observation current = context.leases().find(lease.incarnation());
               if (reply.isEmpty()) {
                 context.membership().refreshIfOlderThan(10 * ClusterContext.TICK_NANOS);
               } else if (confirmed && !closed && revocation == null && current != null) {
-                revoke(current.stored(), "both followers have lost the owner");
+                // The owner may have replaced either follower since the request.
+                update(current);
               }
             });
   }
