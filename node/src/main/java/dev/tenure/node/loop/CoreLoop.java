@@ -106,6 +106,7 @@ public final class CoreLoop implements Scheduler, Executor, AutoCloseable {
       if (previousOwner == null) {
         eventLoop.initialize();
       } else {
+        eventLoop.adoptRing();
         previousOwner.setName(name + "-detached-turn");
         turnRunner.detachRunningTurn(previousOwner);
       }

@@ -77,6 +77,22 @@ final class TransferableEventLoop extends AbstractScheduledEventExecutor impleme
     ioHandler.initialize();
   }
 
+  /** Netty registers the ring's descriptor for one thread, and has no public way to repeat that. */
+  void adoptRing() throws ReflectiveOperationException {
+    if (SocketTransport.USES_IO_URING) {
+      Object queue = readField(readField(ioHandler, "ringBuffer"), "ioUringSubmissionQueue");
+      var method = queue.getClass().getDeclaredMethod("tryRegisterRingFd");
+      method.setAccessible(true);
+      method.invoke(queue);
+    }
+  }
+
+  private static Object readField(Object target, String name) throws ReflectiveOperationException {
+    var field = target.getClass().getDeclaredField(name);
+    field.setAccessible(true);
+    return field.get(target);
+  }
+
   /** Waits for work, then runs socket events, queued tasks and due timers, in that order. */
   void poll() {
     if (SPIN_NANOS > 0 && hadInput) {
