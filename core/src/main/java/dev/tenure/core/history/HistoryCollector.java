@@ -68,20 +68,20 @@ public final class HistoryCollector {
   }
 
   /**
-   * Finds the latest permanent snapshot that is not later than {@code timeMillis}, if cutting the
-   * history there removes anything.
+   * Finds the latest permanent snapshot that is earlier than {@code timeMillis}, if cutting the
+   * history there removes anything. Every write stamped {@code timeMillis} or later stays readable.
    */
   public void findRetentionCut(
       History history, long timeMillis, Consumer<HistoryResult<Optional<SnapshotRef>>> callback) {
     Manifest manifest = history.manifest();
     if (Objects.equals(manifest.permanentSnapshot(), manifest.cut())
-        || timeMillis < manifest.getStart().timeMillis()) {
+        || timeMillis <= manifest.getStart().timeMillis()) {
       callback.accept(new Success<>(Optional.empty()));
       return;
     }
     reader.findPrefix(
         history,
-        new HistoryPoint.AtTime(timeMillis),
+        new HistoryPoint.AtTime(timeMillis - 1),
         chain(
             callback,
             prefix ->

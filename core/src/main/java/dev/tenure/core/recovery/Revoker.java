@@ -16,6 +16,7 @@ import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import org.slf4j.event.Level;
 
 /**
  * Watches one ACTIVE lease, and revokes it for as long as a cause of R5 holds.
@@ -175,7 +176,8 @@ final class Revoker {
                 current -> {
                   revocation = null;
                   if (current.lease().equals(revoked)) {
-                    LOGGER.warn(
+                    // A process revokes its own lease in a clean shutdown.
+                    LOGGER.atLevel(owner.equals(cluster.localPeer()) ? Level.INFO : Level.WARN).log(
                         "lease revoked: incarnation={}, owner={}, cause={}",
                         revoked.incarnation(),
                         owner,

@@ -135,6 +135,12 @@ class HistoryPropertiesTest {
         .isEqualTo(HistoryResult.Cause.EXPIRED);
   }
 
+  /** The clock steps back after the oldest needed write, and a snapshot has that write's time. */
+  @Test
+  void keepsAWriteStampedAtTheRetentionLimit() {
+    keepsEverythingAfterTheRetentionCutAndDeletesTheRest(5453);
+  }
+
   @Property(tries = 150)
   void namesTheBucketObjectThatIsDamagedMissingOrMisplaced(@ForAll long seed) {
     RandomHistory model = createHistory(seed);
