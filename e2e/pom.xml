@@ -10,6 +10,11 @@
   <artifactId>tenure-e2e</artifactId>
   <description>Tests that run real processes.</description>
 
+  <properties>
+    <!-- One test JVM for five cores, and at least one. Each class has its own ports and directory. -->
+    <forkCount>0.2C</forkCount>
+  </properties>
+
   <dependencies>
     <dependency>
       <groupId>dev.tenure</groupId>

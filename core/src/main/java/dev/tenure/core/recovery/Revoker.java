@@ -177,11 +177,13 @@ final class Revoker {
                   revocation = null;
                   if (current.lease().equals(revoked)) {
                     // A process revokes its own lease in a clean shutdown.
-                    LOGGER.atLevel(owner.equals(cluster.localPeer()) ? Level.INFO : Level.WARN).log(
-                        "lease revoked: incarnation={}, owner={}, cause={}",
-                        revoked.incarnation(),
-                        owner,
-                        cause);
+                    LOGGER
+                        .atLevel(owner.equals(cluster.localPeer()) ? Level.INFO : Level.WARN)
+                        .log(
+                            "lease revoked: incarnation={}, owner={}, cause={}",
+                            revoked.incarnation(),
+                            owner,
+                            cause);
                     cluster.events().recordEvent("lease_revoked");
                     context.detector().recordRevocation(revoked.getMember());
                     context.announceLease(current);
