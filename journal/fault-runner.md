@@ -83,3 +83,13 @@ runs after a pause looks like load, so a node now moves nothing for 30 s after o
 **Two failures were the scenarios' own.** `evict-and-wake` expected boards with open sockets to be
 released; they keep their claim by design, so the load now disconnects, and the assertion is unchanged.
 `corrupt-journal` also damaged the disk's identity file, and the node rightly refused to start.
+
+## Long runs
+
+| `random-mix` | Episodes | Socket writes | Violations | Build |
+|---|---|---|---|---|
+| 60 minutes | 330 | 546,152 | 0 | before all of the fixes above |
+| 42 minutes | 228 | 382,783 | 0 | with the first isolation fix and the relocation |
+
+Both used the load from before the mutants, which resent few applied writes. Neither could have found the
+isolation defects, because an episode heals its partition before it asks for progress.
