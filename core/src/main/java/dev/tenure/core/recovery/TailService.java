@@ -145,8 +145,11 @@ final class TailService {
                 index -> {
                   if (cluster.getNowNanos() - deadlineNanos < 0) {
                     loadingReply.cancel();
-                    List<byte[]> page = index.getTail(key, after, MAX_PAGE_BYTES);
-                    reply.accept(encodePage(getPageKind(lease, page), page));
+                    cluster
+                        .scheduler()
+                        .runUrgently(
+                            () -> index.getTail(key, after, MAX_PAGE_BYTES),
+                            page -> reply.accept(encodePage(getPageKind(lease, page), page)));
                   }
                 }));
   }
@@ -182,7 +185,12 @@ final class TailService {
     void requestPage(Position cursor) {
       Optional<Peer> server = chooseServer();
       if (server.isEmpty()) {
-        getIndex(lease, index -> callback.accept(index.getTail(key, after, Long.MAX_VALUE)));
+        getIndex(
+            lease,
+            index ->
+                cluster
+                    .scheduler()
+                    .runUrgently(() -> index.getTail(key, after, Long.MAX_VALUE), callback));
         return;
       }
       var request = new ByteWriter().writeUuid(lease.incarnation().value());

@@ -11,6 +11,7 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.SynchronousQueue;
+import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -34,9 +35,19 @@ public final class S3Bucket implements Bucket {
     R execute(S3Requests requests, Attempt attempt) throws IOException;
   }
 
+  private static final int MAX_PLATFORM_POOL_CONNECTIONS = 64;
+  private static final int MIN_LARGE_UPLOAD_BYTES = 1 << 20;
   private static final Duration WORKER_IDLE_TIMEOUT = Duration.ofSeconds(60);
 
   private final ExecutorService workers;
+
+  /**
+   * Virtual threads in a large pool: starting a platform thread blocks the caller until that thread
+   * has run, and a failover makes hundreds of calls at once. Small pools, such as that of leases,
+   * do not depend on the carrier threads, which application code can occupy.
+   */
+  private final ExecutorService smallRequestWorkers;
+
   private final CompletableFuture<S3Requests> requests;
   private final Executor callbackExecutor;
   private final long progressTimeoutNanos;
@@ -49,19 +60,28 @@ public final class S3Bucket implements Bucket {
       Supplier<S3Requests> requestsFactory,
       Duration progressTimeout,
       Executor callbackExecutor) {
-    // A worker delivers its result before it is idle again, so a caller that keeps maxConnections
-    // calls in flight needs more workers than connections.
-    workers =
-        new ThreadPoolExecutor(
-            0,
-            2 * maxConnections + 8,
-            WORKER_IDLE_TIMEOUT.toNanos(),
-            TimeUnit.NANOSECONDS,
-            new SynchronousQueue<>(),
-            ThreadClass.BACKGROUND.createFactory("s3-" + poolName));
+    workers = createWorkers(maxConnections, ThreadClass.BACKGROUND.createFactory("s3-" + poolName));
+    smallRequestWorkers =
+        maxConnections <= MAX_PLATFORM_POOL_CONNECTIONS
+            ? workers
+            : createWorkers(
+                maxConnections,
+                Thread.ofVirtual().name("s3-virtual-" + poolName + "-", 1).factory());
     requests = CompletableFuture.supplyAsync(requestsFactory, workers);
     this.callbackExecutor = callbackExecutor;
     this.progressTimeoutNanos = progressTimeout.toNanos();
+  }
+
+  private static ExecutorService createWorkers(int maxConnections, ThreadFactory threadFactory) {
+    // A worker delivers its result before it is idle again, so a caller that keeps maxConnections
+    // calls in flight needs more workers than connections.
+    return new ThreadPoolExecutor(
+        0,
+        2 * maxConnections + 8,
+        WORKER_IDLE_TIMEOUT.toNanos(),
+        TimeUnit.NANOSECONDS,
+        new SynchronousQueue<>(),
+        threadFactory);
   }
 
   /** Reports every completed call to {@code listener}, from any thread. */
@@ -121,8 +141,9 @@ public final class S3Bucket implements Bucket {
         new Attempt(
             progressTimeoutNanos, uploadBytes, failure -> deliver.accept(asResult.apply(failure)));
     attempts.add(attempt);
+    ExecutorService executor = uploadBytes < MIN_LARGE_UPLOAD_BYTES ? smallRequestWorkers : workers;
     try {
-      workers.execute(
+      executor.execute(
           () -> {
             try {
               R result = execute(call, attempt, asResult);
@@ -174,6 +195,7 @@ public final class S3Bucket implements Bucket {
 
   void close() {
     workers.shutdownNow();
+    smallRequestWorkers.shutdownNow();
     attempts.forEach(attempt -> attempt.abort("the store was closed"));
     var _ = requests.thenAccept(s3 -> s3.client().close());
   }
