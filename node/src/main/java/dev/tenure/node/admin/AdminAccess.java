@@ -1,20 +1,16 @@
 package dev.tenure.node.admin;
 
 import com.sun.net.httpserver.Headers;
+import dev.tenure.node.config.HostPort;
 import java.nio.charset.StandardCharsets;
 import java.security.MessageDigest;
 import java.util.Optional;
-import java.util.regex.Pattern;
 
 /**
  * Decides who may use the admin port. With a token, whoever presents it. Without one, the port is
  * on loopback, and what remains to exclude is another site's page in a local browser.
  */
 record AdminAccess(Optional<String> token) {
-  /** Any other name could have been rebound to loopback by its DNS server. */
-  private static final Pattern LOOPBACK_HOST =
-      Pattern.compile("(localhost|127(\\.[0-9]{1,3}){3}|\\[::1])(:[0-9]+)?");
-
   record Refusal(int status, String reason) {}
 
   Optional<Refusal> findRefusal(String method, Headers headers) {
@@ -29,7 +25,7 @@ record AdminAccess(Optional<String> token) {
           ? Optional.empty()
           : Optional.of(new Refusal(401, "the admin token is missing or wrong"));
     }
-    return LOOPBACK_HOST.matcher(String.valueOf(headers.getFirst("Host"))).matches()
+    return HostPort.isLoopbackAuthority(String.valueOf(headers.getFirst("Host")))
         ? Optional.empty()
         : Optional.of(new Refusal(403, "without an admin token, Host must be a loopback address"));
   }

@@ -6,6 +6,9 @@ import java.util.regex.Pattern;
 
 /** A host name or IP address, and a port. Port 0 asks a listener to choose a free one. */
 public record HostPort(String host, int port) {
+  private static final Pattern LOOPBACK_AUTHORITY =
+      Pattern.compile("(localhost|127(\\.[0-9]{1,3}){3}|\\[::1])(:[0-9]{1,5})?");
+
   private static final Pattern FORMAT =
       Pattern.compile("(?:\\[([0-9a-fA-F:.]+)]|([A-Za-z0-9._-]+)):([0-9]{1,5})");
   private static final int MAX_PORT = 65535;
@@ -39,5 +42,10 @@ public record HostPort(String host, int port) {
   @Override
   public String toString() {
     return (host.contains(":") ? "[" + host + "]" : host) + ":" + port;
+  }
+
+  /** Whether {@code HOST[:PORT]} is loopback without DNS, which could rebind any other name. */
+  public static boolean isLoopbackAuthority(String authority) {
+    return LOOPBACK_AUTHORITY.matcher(authority).matches();
   }
 }

@@ -13,6 +13,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -169,13 +170,23 @@ public final class NodeConfig {
     return new GatewayConfig(
         options.listen.resolve(),
         Objects.requireNonNullElse(options.gatewayThreadCount, defaultThreadCount),
-        Objects.requireNonNullElse(options.allowedOrigins, List.of()),
+        getAllowedOrigins(),
         options.tlsCertificate == null || options.tlsKey == null
             ? null
             : new GatewayConfig.Tls(options.tlsCertificate, options.tlsKey),
         options.maxConnections,
         options.requestReadTimeout,
         options.slowReaderTimeout);
+  }
+
+  /** Includes the origin of {@code --public-url}, which is the node's own. */
+  private List<String> getAllowedOrigins() {
+    var origins =
+        new ArrayList<String>(Objects.requireNonNullElse(options.allowedOrigins, List.of()));
+    if (options.publicUrl != null) {
+      origins.add(options.publicUrl.getScheme() + "://" + options.publicUrl.getRawAuthority());
+    }
+    return origins;
   }
 
   public String getName() {

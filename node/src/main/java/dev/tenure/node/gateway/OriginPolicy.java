@@ -1,5 +1,6 @@
 package dev.tenure.node.gateway;
 
+import dev.tenure.node.config.HostPort;
 import dev.tenure.wire.ErrorCode;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpHeaders;
@@ -16,16 +17,18 @@ import org.jspecify.annotations.Nullable;
 /**
  * Decides which web pages may reach objects. A browser sends cookies and reaches private addresses
  * on behalf of any page, so a request with an Origin header needs an origin that is configured, or
- * that belongs to this node. It is immutable.
+ * that belongs to this node. A page whose name was rebound to loopback sends its GETs without
+ * Origin, so a node on loopback checks Host too. It is immutable.
  */
 final class OriginPolicy {
   private static final Pattern ORIGIN = Pattern.compile("[a-z][a-z0-9+.-]*://[^/\\s*]+");
-  private static final Pattern LOOPBACK_ORIGIN =
-      Pattern.compile("https?://(localhost|127(\\.[0-9]{1,3}){3}|\\[::1])(:[0-9]{1,5})?");
+  private static final Pattern HTTP_SCHEME = Pattern.compile("^https?://");
+  private static final Pattern SCHEME_AND_PORT = Pattern.compile("^[^/]*://|:[0-9]+$");
   private static final String ANY_ORIGIN = "*";
   private static final int PREFLIGHT_MAX_AGE_SECONDS = 600;
 
   private final Set<String> allowedOrigins = new HashSet<>();
+  private final Set<String> allowedHostNames = new HashSet<>();
   private final boolean isLoopback;
 
   OriginPolicy(List<String> origins, boolean isLoopback) {
@@ -37,18 +40,37 @@ final class OriginPolicy {
             "an allowed origin must be SCHEME://HOST[:PORT] without a path, or *; got " + origin);
       }
       allowedOrigins.add(normalized);
+      allowedHostNames.add(getHostName(normalized));
     }
   }
 
   /** Returns the request's allowed origin, or null if it has none and so is not from a page. */
   @Nullable String checkOrigin(HttpHeaders headers) throws RequestRejectedException {
+    String host = headers.get(HttpHeaderNames.HOST, "");
+    if (isLoopback && !isAllowedOnLoopback(host.toLowerCase(Locale.ROOT))) {
+      throw new RequestRejectedException(
+          ErrorCode.FORBIDDEN,
+          "Host %s is not a loopback address; behind a proxy, add its origin to --allow-origin"
+              .formatted(host));
+    }
     String origin = headers.get(HttpHeaderNames.ORIGIN);
-    if (origin == null
-        || isAllowed(origin.toLowerCase(Locale.ROOT), headers.get(HttpHeaderNames.HOST, ""))) {
+    if (origin == null || isAllowed(origin.toLowerCase(Locale.ROOT), host)) {
       return origin;
     }
     throw new RequestRejectedException(
         ErrorCode.FORBIDDEN, "origin " + origin + " is not allowed; see --allow-origin");
+  }
+
+  /** A request without Host is not from a browser. */
+  private boolean isAllowedOnLoopback(String host) {
+    return host.isEmpty()
+        || HostPort.isLoopbackAuthority(host)
+        || allowedHostNames.contains(getHostName(host))
+        || allowedOrigins.contains(ANY_ORIGIN);
+  }
+
+  private static String getHostName(String originOrHost) {
+    return SCHEME_AND_PORT.matcher(originOrHost).replaceAll("");
   }
 
   private boolean isAllowed(String origin, String host) {
@@ -57,7 +79,7 @@ final class OriginPolicy {
     }
     // On loopback, a matching Host proves nothing: any site can point its name at 127.0.0.1.
     return isLoopback
-        ? LOOPBACK_ORIGIN.matcher(origin).matches()
+        ? HostPort.isLoopbackAuthority(HTTP_SCHEME.matcher(origin).replaceFirst(""))
         : origin.equalsIgnoreCase("https://" + host) || origin.equalsIgnoreCase("http://" + host);
   }
 

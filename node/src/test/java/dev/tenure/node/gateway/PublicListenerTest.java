@@ -2,6 +2,7 @@ package dev.tenure.node.gateway;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import dev.tenure.api.AccessRule;
 import dev.tenure.api.DurableObject;
@@ -13,6 +14,8 @@ import io.netty.util.concurrent.ImmediateEventExecutor;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicReference;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** The rules that differ once a node listens beyond loopback, checked without such a listener. */
 final class PublicListenerTest {
@@ -28,7 +31,8 @@ final class PublicListenerTest {
   }
 
   private static boolean isAllowed(String origin, boolean isLoopback) {
-    var headers = new DefaultHttpHeaders().add("Origin", origin).add("Host", "node.example:7010");
+    String host = isLoopback ? "localhost:7010" : "node.example:7010";
+    var headers = new DefaultHttpHeaders().add("Origin", origin).add("Host", host);
     try {
       return origin.equals(new OriginPolicy(List.of(), isLoopback).checkOrigin(headers));
     } catch (RequestRejectedException _) {
@@ -57,5 +61,29 @@ final class PublicListenerTest {
   void rejectsAnAllowedOriginThatCouldNeverMatch() {
     assertThatThrownBy(() -> new OriginPolicy(List.of("https://app.example/"), false))
         .hasMessageContaining("without a path");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    // Host, allowed origin, expected
+    "127.0.0.1:7010,         https://app.example, true",
+    "LocalHost,              https://app.example, true",
+    "[::1]:7010,             https://app.example, true",
+    "App.Example:443,        https://app.example, true",
+    "rebound.example:7010,   *,                   true",
+    "rebound.example:7010,   https://app.example, false",
+    "127.0.0.1.example,      https://app.example, false",
+    "app.example.example:80, https://app.example, false",
+  })
+  void checksHostOnLoopbackEvenWithoutOrigin(String host, String allowedOrigin, boolean expected) {
+    var headers = new DefaultHttpHeaders().add("Host", host);
+    List<String> origins = List.of(allowedOrigin);
+
+    Throwable onLoopback =
+        catchThrowable(() -> new OriginPolicy(origins, true).checkOrigin(headers));
+
+    assertThat(onLoopback == null).isEqualTo(expected);
+    assertThat(catchThrowable(() -> new OriginPolicy(origins, false).checkOrigin(headers)))
+        .isNull();
   }
 }
