@@ -24,6 +24,7 @@ import io.netty.handler.codec.http.websocketx.WebSocketFrameAggregator;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.util.ReferenceCountUtil;
+import java.net.InetSocketAddress;
 import java.net.URI;
 import javax.net.ssl.SSLException;
 import org.jspecify.annotations.Nullable;
@@ -69,6 +70,24 @@ final class WebSocketLink extends ChannelInboundHandlerAdapter {
   void connect(EventLoop eventLoop, @Nullable SslContext sslContext) {
     boolean secure = uri.getScheme().equals("wss");
     int port = uri.getPort() >= 0 ? uri.getPort() : secure ? 443 : 80;
+    HostResolver.SYSTEM
+        .resolveHost(uri.getHost())
+        .whenCompleteAsync(
+            (address, error) -> {
+              if (error != null) {
+                reportLoss(error.toString(), NO_STATUS);
+              } else if (!closed) {
+                openChannel(eventLoop, new InetSocketAddress(address, port), secure, sslContext);
+              }
+            },
+            eventLoop);
+  }
+
+  private void openChannel(
+      EventLoop eventLoop,
+      InetSocketAddress address,
+      boolean secure,
+      @Nullable SslContext sslContext) {
     ChannelFuture connection =
         new Bootstrap()
             .group(eventLoop)
@@ -84,11 +103,13 @@ final class WebSocketLink extends ChannelInboundHandlerAdapter {
                           sslContext != null ? sslContext : SslContextBuilder.forClient().build();
                       newChannel
                           .pipeline()
-                          .addFirst(context.newHandler(newChannel.alloc(), uri.getHost(), port));
+                          .addFirst(
+                              context.newHandler(
+                                  newChannel.alloc(), uri.getHost(), address.getPort()));
                     }
                   }
                 })
-            .connect(uri.getHost(), port);
+            .connect(address);
     channel = connection.channel();
     connection.addListener(
         result -> {
