@@ -18,6 +18,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.Callable;
+import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -30,7 +31,8 @@ import tools.jackson.core.JacksonException;
     name = "export",
     description = "Write objects as JSON Lines, in the format that import reads.")
 public final class ExportCommand implements Callable<Integer> {
-  private record Report(long exported, long failed, List<ObjectScan.ObjectError> errors) {}
+  private record Report(
+      long exported, long withOmissions, long failed, List<ObjectScan.ObjectError> errors) {}
 
   @Mixin private BucketOptions bucket = new BucketOptions();
   @Mixin private Output output = new Output();
@@ -55,6 +57,7 @@ public final class ExportCommand implements Callable<Integer> {
   private @Nullable HistoryPoint point;
 
   private final MemoryBudget memory = new MemoryBudget();
+  private final AtomicLong incompleteCount = new AtomicLong();
 
   @Override
   public Integer call() throws IOException {
@@ -94,8 +97,8 @@ public final class ExportCommand implements Callable<Integer> {
     FileOperations.syncPath(Objects.requireNonNull(result.toAbsolutePath().getParent()));
     output.print(
         report,
-        "%d objects exported to %s, %d failed"
-            .formatted(report.exported(), result, report.failed()));
+        "%d objects exported to %s, %d without their alarms or outbox, %d failed"
+            .formatted(report.exported(), result, report.withOmissions(), report.failed()));
     return report;
   }
 
@@ -106,7 +109,8 @@ public final class ExportCommand implements Callable<Integer> {
           objects,
           "export",
           key -> session.readObject(key, object -> exportObject(session, object, writer)));
-      return new Report(writer.getObjectCount(), scan.getErrorCount(), scan.getErrors());
+      return new Report(
+          writer.getObjectCount(), incompleteCount.get(), scan.getErrorCount(), scan.getErrors());
     }
   }
 
@@ -117,7 +121,12 @@ public final class ExportCommand implements Callable<Integer> {
         () -> {
           ObjectState state = session.readState(object, point);
           if (state.getPosition().sequence() > 0 || !objects.isEmpty()) {
-            writer.writeObject(requireNonNull(object.head().id()), state);
+            ObjectId id = requireNonNull(object.head().id());
+            Omissions omissions = writer.writeObject(id, state);
+            if (!omissions.isEmpty()) {
+              incompleteCount.incrementAndGet();
+              output.getErr().println(Output.escape("warning: " + omissions.describe(id)));
+            }
           }
           return state.getPosition();
         });

@@ -20,6 +20,7 @@ import org.agrona.collections.LongHashSet;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 /** Creates objects from a file. It reads the file twice, so that a bad file changes nothing. */
@@ -36,6 +37,11 @@ public final class ImportCommand implements Callable<Integer> {
 
   @Parameters(paramLabel = "FILE", description = "A file in the format that export writes.")
   private @Nullable Path file;
+
+  @Option(
+      names = "--accept-omissions",
+      description = "Import objects whose alarms or outbox entries the export left out.")
+  private boolean acceptsOmissions;
 
   private final AtomicLong createdCount = new AtomicLong();
   private final AtomicLong skippedCount = new AtomicLong();
@@ -67,6 +73,13 @@ public final class ImportCommand implements Callable<Integer> {
       for (var source = reader.readObject(); source.isPresent(); source = reader.readObject()) {
         if (!keyHashes.add(ObjectKey.of(source.get().id()).high())) {
           throw reader.createError("object " + source.get().id() + " occurs twice");
+        }
+        if (!reader.getOmissions().isEmpty()) {
+          String description = reader.getOmissions().describe(source.get().id());
+          if (!acceptsOmissions) {
+            throw reader.createError(description + "; --accept-omissions imports it without them");
+          }
+          output.getErr().println(Output.escape("warning: " + description));
         }
         progress.countObject(reader.getByteOffset() / fileBytes);
       }

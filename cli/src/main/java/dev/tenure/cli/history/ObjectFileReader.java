@@ -31,7 +31,15 @@ import tools.jackson.databind.json.JsonMapper;
 final class ObjectFileReader implements Closeable {
   static final int FORMAT_VERSION = 1;
   private static final Set<String> OBJECT_FIELDS =
-      Set.of("formatVersion", "type", "name", "schemaVersion", "position", "entries");
+      Set.of(
+          "formatVersion",
+          "type",
+          "name",
+          "schemaVersion",
+          "position",
+          "entries",
+          Omissions.ALARMS_FIELD,
+          Omissions.OUTBOX_FIELD);
   private static final Set<String> ENTRY_FIELDS = Set.of("key", "text", "base64");
   private static final JsonMapper MAPPER =
       JsonMapper.builder()
@@ -42,6 +50,7 @@ final class ObjectFileReader implements Closeable {
   private final String fileName;
   private final JsonParser parser;
   private int line = 1;
+  private Omissions omissions = new Omissions(0, 0);
 
   ObjectFileReader(String fileName, InputStream input) {
     this.fileName = fileName;
@@ -64,13 +73,24 @@ final class ObjectFileReader implements Closeable {
         return Optional.empty();
       }
       line = parser.currentTokenLocation().getLineNr();
-      return Optional.of(parseObject(MAPPER.readTree(parser)));
+      JsonNode node = MAPPER.readTree(parser);
+      Source source = parseObject(node);
+      omissions =
+          new Omissions(
+              getInteger(node, Omissions.ALARMS_FIELD, 0),
+              getInteger(node, Omissions.OUTBOX_FIELD, 0));
+      return Optional.of(source);
     } catch (JacksonException e) {
       line = parser.currentLocation().getLineNr();
       throw createError("invalid JSON: " + e.getOriginalMessage());
     } catch (IllegalArgumentException | MalformedDataException e) {
       throw createError(String.valueOf(e.getMessage()));
     }
+  }
+
+  /** Returns what the export left out of the object that was read last. */
+  Omissions getOmissions() {
+    return omissions;
   }
 
   /** Returns an error about the object that was read last. */
@@ -89,7 +109,7 @@ final class ObjectFileReader implements Closeable {
   }
 
   private static Source parseObject(JsonNode node) {
-    Envelope.checkVersion(getInteger(node, "formatVersion"), FORMAT_VERSION);
+    Envelope.checkVersion(getInteger(node, "formatVersion", 1), FORMAT_VERSION);
     checkFields(node, OBJECT_FIELDS);
     var id = new ObjectId(getString(node, "type"), getString(node, "name"));
     if (!node.path("entries").isArray()) {
@@ -102,7 +122,8 @@ final class ObjectFileReader implements Closeable {
         throw new IllegalArgumentException("key \"" + put.key() + "\" occurs twice");
       }
     }
-    var source = new Source(id, getInteger(node, "schemaVersion"), List.copyOf(entries.values()));
+    var source =
+        new Source(id, getInteger(node, "schemaVersion", 1), List.copyOf(entries.values()));
     checkSize("object " + id, source.getByteCount(), Limits.DEFAULT_MAX_OBJECT_STATE_BYTES);
     return source;
   }
@@ -156,11 +177,10 @@ final class ObjectFileReader implements Closeable {
     return text;
   }
 
-  /** Returns a version field, which defaults to 1. */
-  private static int getInteger(JsonNode node, String field) {
+  private static int getInteger(JsonNode node, String field, int defaultValue) {
     JsonNode value = node.path(field);
     if (value.isMissingNode()) {
-      return 1;
+      return defaultValue;
     }
     if (!value.isNumber() || !value.canConvertToInt() || value.intValue() < 0) {
       throw new IllegalArgumentException("\"" + field + "\" must be an integer >= 0");

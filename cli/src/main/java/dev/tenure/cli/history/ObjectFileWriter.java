@@ -29,13 +29,19 @@ final class ObjectFileWriter implements Closeable {
             .createGenerator(output);
   }
 
-  synchronized void writeObject(ObjectId id, StateView state) {
+  /** Returns what the line leaves out of {@code state}. */
+  synchronized Omissions writeObject(ObjectId id, StateView state) {
     generator
         .writeStartObject()
         .writeNumberProperty("formatVersion", ObjectFileReader.FORMAT_VERSION);
     generator.writeStringProperty("type", id.type()).writeStringProperty("name", id.name());
     generator.writeNumberProperty("schemaVersion", state.getSchemaVersion());
     generator.writeStringProperty("position", state.getPosition().toString());
+    Omissions omissions = Omissions.count(state);
+    if (!omissions.isEmpty()) {
+      generator.writeNumberProperty(Omissions.ALARMS_FIELD, omissions.alarmCount());
+      generator.writeNumberProperty(Omissions.OUTBOX_FIELD, omissions.outboxEntryCount());
+    }
     generator.writeArrayPropertyStart("entries");
     for (Iterator<Entry> entries = state.scanPrefix(""); entries.hasNext(); ) {
       Entry entry = entries.next();
@@ -44,6 +50,7 @@ final class ObjectFileWriter implements Closeable {
     }
     generator.writeEndArray().writeEndObject().writeRaw('\n');
     objectCount++;
+    return omissions;
   }
 
   synchronized long getObjectCount() {

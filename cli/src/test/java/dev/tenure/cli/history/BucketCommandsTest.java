@@ -11,6 +11,7 @@ import dev.tenure.core.log.LogEntry;
 import dev.tenure.core.model.IncarnationId;
 import dev.tenure.core.model.ObjectKey;
 import dev.tenure.core.segment.Segment;
+import dev.tenure.core.state.ObjectState;
 import dev.tenure.core.state.Operation;
 import dev.tenure.core.state.WriteRecord;
 import dev.tenure.emulator.Emulator;
@@ -85,6 +86,34 @@ class BucketCommandsTest {
         .isEqualTo(41);
     assertThat(run("export", "--output", exported.toString()).errorOutput())
         .contains("exists already");
+  }
+
+  @Test
+  void importsAnObjectWithoutItsAlarmsAndOutboxOnlyOnRequest() throws IOException {
+    var state = new ObjectState();
+    byte[] payload = {1};
+    List<Operation> operations =
+        List.of(
+            new Operation.Put("a", payload),
+            new Operation.SetAlarm("first", 1, payload),
+            new Operation.SetAlarm("second", 2, payload),
+            new Operation.AddOutboxEntry(1, payload));
+    state.apply(new WriteRecord(new Position(1, 1), 0, "user", 1, operations));
+    Path file = directory.resolve("omissions.jsonl");
+    try (var text = Files.newBufferedWriter(file);
+        var writer = new ObjectFileWriter(text)) {
+      assertThat(writer.writeObject(new ObjectId("board", "b"), state))
+          .isEqualTo(new Omissions(2, 1));
+    }
+    String expected = "board/b: the export leaves out 2 alarms and 1 outbox entries";
+
+    Result refused = run("import", file.toString());
+    Result accepted = run("import", "--json", "--accept-omissions", file.toString());
+
+    assertThat(refused.exitCode()).isEqualTo(1);
+    assertThat(refused.errorOutput()).contains(expected, "--accept-omissions");
+    assertThat(accepted.errorOutput()).contains(expected);
+    assertThat(accepted.parseJson().path("created").asInt()).isEqualTo(1);
   }
 
   @Test
