@@ -14,9 +14,11 @@ import dev.tenure.core.model.IncarnationId;
 import dev.tenure.core.model.Member;
 import dev.tenure.core.model.ObjectKey;
 import dev.tenure.core.model.Peer;
+import dev.tenure.core.model.Pending;
 import dev.tenure.core.model.RandomIds;
 import dev.tenure.core.port.Disk;
 import dev.tenure.core.port.PeerNetwork;
+import dev.tenure.core.recovery.AbandonedDisks;
 import dev.tenure.core.recovery.RecoveryContext;
 import dev.tenure.core.recovery.RecoveryCoordinator;
 import dev.tenure.core.replication.Follower;
@@ -52,6 +54,7 @@ final class ClusterNode implements Cluster, PeerNetwork.Listener, OwnerLog.Liste
   private @Nullable OwnerLog log;
   private @Nullable IncarnationId lastIncarnation;
   private @Nullable Runnable onLeft;
+  private Pending<Boolean> diskReclaimed = new Pending<>();
   private boolean serving;
   private boolean leaving;
   private long tickCount;
@@ -198,6 +201,14 @@ final class ClusterNode implements Cluster, PeerNetwork.Listener, OwnerLog.Liste
   @Override
   public void handleLeaseCreated() {
     OwnerLog created = Objects.requireNonNull(log);
+    // Only a member holds writes, so no log depends on a disk that is still given up (R10).
+    diskReclaimed.await(_ -> joinCluster(created));
+  }
+
+  private void joinCluster(OwnerLog created) {
+    if (!created.equals(log)) {
+      return;
+    }
     membership.join(
         new Member(created.getIncarnation(), context.localPeer()),
         () -> {
@@ -238,6 +249,10 @@ final class ClusterNode implements Cluster, PeerNetwork.Listener, OwnerLog.Liste
   private void startIncarnation() {
     var incarnation = new IncarnationId(RandomIds.createId(context.random()));
     getRoles().recovery().setLocalIncarnation(incarnation);
+    var reclaimed = new Pending<Boolean>();
+    diskReclaimed = reclaimed;
+    AbandonedDisks.reclaimDisk(
+        context.leaseBucket(), context.localPeer().diskId(), () -> reclaimed.complete(true));
     log =
         new OwnerLog(context, incarnation, getRoles().copies(), leases, membership, detector, this);
     log.start();

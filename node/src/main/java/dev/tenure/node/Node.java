@@ -6,7 +6,6 @@ import dev.tenure.core.bucket.BucketClient;
 import dev.tenure.core.cluster.DiskIdentity;
 import dev.tenure.core.model.Peer;
 import dev.tenure.core.port.Ports;
-import dev.tenure.core.recovery.AbandonedDisks;
 import dev.tenure.node.admin.AdminBackend;
 import dev.tenure.node.admin.AdminServer;
 import dev.tenure.node.admin.BucketStatus;
@@ -133,7 +132,6 @@ public final class Node implements AdminBackend {
             jar.getApplication().getVersion(), adapters.dataDirectory().getTotalBytes());
     var core = new CoreNode(adapters.ports(), peer, coreConfig, jar.getApplication());
     BucketClient adminBucket = adapters.createAdminBucketClient();
-    AbandonedDisks.reclaimDisk(adminBucket, identity.diskId());
     var fleet = new FleetCollector(core.getContext(), adminBucket, this::getStatus);
     var started = new Running(core, peer, fleet);
     running = started;

@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tenure.api.ObjectId;
 import dev.tenure.core.CoreConfig;
 import dev.tenure.core.activation.ActivationConfig;
+import dev.tenure.core.bucket.BucketClient;
+import dev.tenure.core.recovery.AbandonedDisks;
 import dev.tenure.simulation.check.Observation;
 import dev.tenure.simulation.fleet.DataDirectory;
 import dev.tenure.simulation.fleet.SimulatedNode;
@@ -14,6 +16,9 @@ import dev.tenure.simulation.workload.SocketClient;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.UUID;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.BiConsumer;
 import org.junit.jupiter.api.Test;
 
 /** Beyond the fault budget: R10, R11, and what R13 and R15 mean after a loss. */
@@ -87,6 +92,70 @@ class LossScenarioTest {
     cluster.getNodes().forEach(SimulatedNode::start);
 
     assertThat(cluster.read(OBJECT_ID).execution()).isEqualTo(surviving.execution());
+  }
+
+  @Test
+  void waitsForDisksThatWereGivenUpAndReturnedDuringABucketOutage() {
+    var cluster =
+        SimulatedCluster.startNodes(
+            3, SEED, SimulationConfigs.createDefaultConfig(Duration.ofMinutes(10)));
+    SimulatedNode survivor = cluster.getNodes().getFirst();
+    List<SimulatedNode> returning = cluster.getNodesExcept(survivor);
+    returning.forEach(node -> giveUpDisk(cluster, survivor, getDiskId(node)));
+    cluster.startBucketOutage();
+    returning.forEach(SimulatedNode::kill);
+    returning.forEach(SimulatedNode::start);
+    cluster.runFor(Duration.ofSeconds(20));
+    cluster.endBucketOutage();
+    cluster.waitUntilSettled();
+
+    returning.forEach(SimulatedNode::kill);
+    cluster.runFor(Duration.ofMinutes(3));
+
+    assertThat(cluster.getEventCount("recovery_waiting")).isPositive();
+    assertThat(cluster.getEventCount("loss_declared")).isZero();
+  }
+
+  @Test
+  void forgetsAStatementThatIsWithdrawnDuringTheRecovery() {
+    var cluster =
+        SimulatedCluster.startNodes(
+            3, SEED, SimulationConfigs.createDefaultConfig(Duration.ofMinutes(10)));
+    SimulatedNode survivor = cluster.getNodes().getFirst();
+    List<UUID> diskIds =
+        cluster.getNodesExcept(survivor).stream().map(LossScenarioTest::getDiskId).toList();
+    cluster.getNodesExcept(survivor).forEach(cluster::crashNodeAndWipeDisk);
+    giveUpDisk(cluster, survivor, diskIds.getFirst());
+    cluster.runFor(Duration.ofMinutes(2));
+    runOnBucket(
+        cluster,
+        survivor,
+        (bucket, onDone) -> AbandonedDisks.reclaimDisk(bucket, diskIds.getFirst(), onDone));
+
+    giveUpDisk(cluster, survivor, diskIds.getLast());
+    cluster.runFor(Duration.ofMinutes(1));
+    assertThat(cluster.getEventCount("loss_declared")).isZero();
+
+    giveUpDisk(cluster, survivor, diskIds.getFirst());
+    cluster.runFor(Duration.ofSeconds(10));
+    assertThat(cluster.getEventCount("loss_declared")).isPositive();
+  }
+
+  private static UUID getDiskId(SimulatedNode node) {
+    return node.getCore().getContext().cluster().getLocalPeer().diskId();
+  }
+
+  private static void giveUpDisk(SimulatedCluster cluster, SimulatedNode node, UUID diskId) {
+    runOnBucket(
+        cluster, node, (bucket, onDone) -> AbandonedDisks.giveUpDisk(bucket, diskId, 0, onDone));
+  }
+
+  private static void runOnBucket(
+      SimulatedCluster cluster, SimulatedNode node, BiConsumer<BucketClient, Runnable> operation) {
+    var isDone = new AtomicBoolean();
+    BucketClient bucket = node.getCore().getContext().backgroundBucket();
+    node.getLoop().runTask(() -> operation.accept(bucket, () -> isDone.set(true)));
+    cluster.waitUntil("the bucket has answered", isDone::get);
   }
 
   private static SimulatedCluster startNodes(ActivationConfig activation) {

@@ -3,7 +3,12 @@ package dev.tenure.core.recovery;
 import dev.tenure.core.bucket.BucketClient;
 import dev.tenure.core.bucket.ConditionalWriter;
 import dev.tenure.core.bucket.Json;
+import dev.tenure.core.model.Countdown;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
 import java.util.UUID;
+import java.util.function.Consumer;
 
 /** An operator's statements that disks will not return, which end the wait of R10. */
 public final class AbandonedDisks {
@@ -22,12 +27,27 @@ public final class AbandonedDisks {
   /**
    * Withdraws the statement about a disk that has returned, so that later recoveries wait for it.
    */
-  public static void reclaimDisk(BucketClient bucket, UUID diskId) {
+  public static void reclaimDisk(BucketClient bucket, UUID diskId, Runnable onDone) {
     String key = getKey(diskId);
-    bucket.get(key, found -> found.ifPresent(_ -> bucket.delete(key, () -> {})));
+    bucket.get(key, found -> found.ifPresentOrElse(_ -> bucket.delete(key, onDone), onDone));
   }
 
-  static String getKey(UUID diskId) {
+  /** Reports those of {@code diskIds} that are given up now. */
+  static void findAbandoned(BucketClient bucket, List<UUID> diskIds, Consumer<Set<UUID>> callback) {
+    var abandoned = new LinkedHashSet<UUID>();
+    Countdown.<UUID>runAll(
+        diskIds,
+        (diskId, onRead) ->
+            bucket.get(
+                getKey(diskId),
+                found -> {
+                  found.ifPresent(_ -> abandoned.add(diskId));
+                  onRead.run();
+                }),
+        () -> callback.accept(abandoned));
+  }
+
+  private static String getKey(UUID diskId) {
     return "abandoned-disks/" + diskId;
   }
 }

@@ -6,10 +6,7 @@ import dev.tenure.core.lease.StoredLease;
 import dev.tenure.core.model.Peer;
 import dev.tenure.core.model.Verdict;
 import dev.tenure.core.port.Cancellable;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Set;
-import java.util.UUID;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -28,7 +25,6 @@ final class LogRecovery implements Cancellable {
   private final StoredLease revoked;
   private final Lease lease;
   private final CopyCollector collector;
-  private final Set<UUID> abandonedDiskIds = new HashSet<>();
   private final long startNanos;
   private long graceUsedNanos;
   private long lastTickNanos;
@@ -36,6 +32,7 @@ final class LogRecovery implements Cancellable {
   private Cancellable pending = Cancellable.NONE;
   private boolean collecting = true;
   private boolean cancelled;
+  private boolean readingAbandonedDisks;
 
   LogRecovery(RecoveryContext context, StoredLease revoked) {
     this.context = context;
@@ -79,33 +76,41 @@ final class LogRecovery implements Cancellable {
     if (++tickCount % 3 == 0) {
       collector.requestAnswers();
     }
-    if (tickCount % 30 == 0) {
-      readAbandonedDisks();
-    }
     if (tickCount % 300 == 30) {
       cluster.events().recordEvent("recovery_waiting");
       LOGGER.warn("recovery waits for disks: {}", getStatus());
     }
     // By now an owner that was cut off has paused (R3), even if its clock runs a little slow.
     long leaseNanos = lease.durationMillis() * 1_000_000;
-    if (nowNanos - startNanos > leaseNanos + leaseNanos / 4
-        && (graceUsedNanos >= cluster.config().recoveryGrace().toNanos()
-            || collector.isQuorumAbandoned(abandonedDiskIds))) {
-      fenceSlots(Verdict.POSSIBLE_LOSS);
+    if (nowNanos - startNanos <= leaseNanos + leaseNanos / 4) {
+      return;
+    }
+    if (graceUsedNanos >= cluster.config().recoveryGrace().toNanos()) {
+      declarePossibleLoss();
+    } else if (tickCount % 30 == 0) {
+      checkAbandonedDisks();
     }
   }
 
-  private void readAbandonedDisks() {
-    if (context.bucketWorkingNanos().getAsLong() == 0) {
+  /** Nothing is remembered between reads, because a disk that returns withdraws its statement. */
+  private void checkAbandonedDisks() {
+    if (readingAbandonedDisks || context.bucketWorkingNanos().getAsLong() == 0) {
       return;
     }
-    for (Peer peer : collector.getMissingDisks()) {
-      cluster
-          .leaseBucket()
-          .get(
-              AbandonedDisks.getKey(peer.diskId()),
-              found -> found.ifPresent(_ -> abandonedDiskIds.add(peer.diskId())));
-    }
+    readingAbandonedDisks = true;
+    AbandonedDisks.findAbandoned(
+        cluster.leaseBucket(),
+        collector.getMissingDisks().stream().map(Peer::diskId).toList(),
+        diskIds -> {
+          readingAbandonedDisks = false;
+          if (collecting && collector.isQuorumAbandoned(diskIds)) {
+            declarePossibleLoss();
+          }
+        });
+  }
+
+  private void declarePossibleLoss() {
+    fenceSlots(Verdict.POSSIBLE_LOSS);
   }
 
   private void fenceIfQuorum() {
