@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Thread: the loop.
  */
-public final class Router implements ObjectCaller {
+public final class Router implements ClientRouter, ObjectCaller {
   /** Receives the outcome of an invocation. */
   public interface OutcomeCallback {
     /** {@code ownerName} is empty if the outcome does not come from an owner. */
@@ -84,7 +84,7 @@ public final class Router implements ObjectCaller {
             });
   }
 
-  /** Opens a session. {@code socket} may be called before this returns. */
+  @Override
   public ClientSession openSession(SessionRequest request, ClientSocket socket) {
     GatewaySession session =
         request.hello() == null
@@ -95,7 +95,7 @@ public final class Router implements ObjectCaller {
     return session;
   }
 
-  /** Reports exactly one outcome within the request timeout, possibly inside this call. */
+  @Override
   public void submitRequest(ObjectId objectId, Invocation.Http request, OutcomeCallback callback) {
     invocations.submit(objectId, request, callback);
   }

@@ -44,9 +44,11 @@ final class FlushScheduler {
     }
   }
 
-  void forget(WebSocketWriter writer) {
+  /** Drops the requests of a writer that moves to another thread, also within a round. */
+  void cancelFlush(WebSocketWriter writer) {
     urgent.removeIf(writer::equals);
     broadcast.removeIf(writer::equals);
+    remainingInRound = Math.min(remainingInRound, broadcast.size());
   }
 
   private void flushDue() {

@@ -1,6 +1,6 @@
 package dev.tenure.node.gateway;
 
-import dev.tenure.core.routing.Router;
+import dev.tenure.core.routing.ClientRouter;
 import dev.tenure.node.app.ApplicationJar;
 import dev.tenure.node.loop.CoreLoop;
 import dev.tenure.node.loop.SocketTransport;
@@ -130,7 +130,7 @@ public final class Gateway implements AutoCloseable {
   }
 
   /** Starts serving objects. {@code isReady} answers {@code /ready}, and runs on the core loop. */
-  public void start(Router router, BooleanSupplier isReady) {
+  public void start(ClientRouter router, BooleanSupplier isReady) {
     context.setRouter(router);
     context.setReadiness(isReady);
   }

@@ -1,6 +1,6 @@
 package dev.tenure.node.gateway;
 
-import dev.tenure.core.routing.Router;
+import dev.tenure.core.routing.ClientRouter;
 import dev.tenure.node.app.ApplicationJar;
 import dev.tenure.node.loop.CoreLoop;
 import java.util.Objects;
@@ -33,7 +33,7 @@ final class GatewayContext {
   final LongAdder errorTotal = new LongAdder();
   final LongAdder slowReaderTotal = new LongAdder();
 
-  private volatile @Nullable Router router;
+  private volatile @Nullable ClientRouter router;
   private volatile BooleanSupplier readiness = () -> false;
 
   GatewayContext(GatewayConfig config, ApplicationJar jar, CoreLoop loop) {
@@ -44,7 +44,7 @@ final class GatewayContext {
     authorizer = new Authorizer(jar.getApplication(), config.isLoopback());
   }
 
-  void setRouter(Router router) {
+  void setRouter(ClientRouter router) {
     this.router = router;
   }
 
@@ -52,7 +52,7 @@ final class GatewayContext {
     return router != null;
   }
 
-  Router getRouter() {
+  ClientRouter getRouter() {
     return Objects.requireNonNull(router);
   }
 

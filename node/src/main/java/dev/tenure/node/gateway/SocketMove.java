@@ -26,35 +26,44 @@ record SocketMove(
       return;
     }
     Channel channel = connection.channel;
-    handler.suspendTimers();
     // As a task, this follows any input that the old worker has yet to send to the core loop.
-    var _ = channel.deregister().addListener(_ -> channel.eventLoop().execute(this::attachChannel));
+    var _ = channel.deregister().addListener(_ -> channel.eventLoop().execute(this::leaveWorker));
   }
 
-  private void attachChannel() {
-    if (!connection.channel.isActive()) {
-      resume();
+  /** Decoders read on while a message is incomplete, so the socket may have become unmovable. */
+  private void leaveWorker() {
+    IoWorker source = connection.getWorker();
+    if (!handler.isMovable()) {
+      attachChannel(source);
       return;
     }
-    IoWorker source = connection.getWorker();
-    source.flushes.forget(bridge.getWriter());
+    handler.suspendTimers();
+    bridge.getWriter().detachFromThread();
     source.removeConnection(connection);
     target
         .getEventLoop()
         .execute(
             () -> {
               connection.setWorker(target);
-              var _ =
-                  target
-                      .getEventLoop()
-                      .register(connection.channel)
-                      .addListener(_ -> completeMove());
+              attachChannel(target);
             });
   }
 
-  private void completeMove() {
-    handler.resumeTimers();
-    resume();
+  private void attachChannel(IoWorker worker) {
+    var _ =
+        worker
+            .getEventLoop()
+            .register(connection.channel)
+            .addListener(
+                registration -> {
+                  if (registration.isSuccess()) {
+                    handler.resumeTimers();
+                  } else {
+                    // Netty reports no channelInactive for a channel that closes unregistered.
+                    handler.handleClosed();
+                  }
+                  resume();
+                });
   }
 
   private void resume() {

@@ -240,6 +240,11 @@ final class WebSocketHandler extends SimpleChannelInboundHandler<WebSocketFrame>
 
   @Override
   public void channelInactive(ChannelHandlerContext handlerContext) {
+    handleClosed();
+  }
+
+  /** May be called twice: a session ignores all calls after it has closed. */
+  void handleClosed() {
     authorization.cancel();
     // A plain client cannot know that its last messages had not been forwarded when it closed.
     queuedMessages.forEach(bridge::forwardPlainMessage);

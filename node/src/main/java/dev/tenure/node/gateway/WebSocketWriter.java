@@ -17,8 +17,10 @@ import java.nio.CharBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Writes one WebSocket. All {@code tenure.v1} frames that are queued between two flushes become one
@@ -48,7 +50,7 @@ final class WebSocketWriter {
   private int unreportedBytes;
   private boolean isUrgentFlushRequested;
   private boolean isFlushRequested;
-  private boolean isDelayedFlushScheduled;
+  private @Nullable Future<?> delayedFlush;
   private boolean isClosing;
 
   /** {@code onWritten} receives the bytes of frames and plain payloads that have been written. */
@@ -73,9 +75,8 @@ final class WebSocketWriter {
 
   /** Lets an ephemeral frame wait for other output, because a packet costs more than its bytes. */
   private void requestDelayedFlush() {
-    if (!isFlushRequested && !isDelayedFlushScheduled) {
-      isDelayedFlushScheduled = true;
-      var _ =
+    if (!isFlushRequested && delayedFlush == null) {
+      delayedFlush =
           connection
               .channel
               .eventLoop()
@@ -87,9 +88,18 @@ final class WebSocketWriter {
   }
 
   private void handleDelayedFlush() {
-    isDelayedFlushScheduled = false;
+    delayedFlush = null;
     if (!frames.isEmpty()) {
       handleQueued(0, false);
+    }
+  }
+
+  /** Leaves no timer or flush request on this thread. The output has been flushed. */
+  void detachFromThread() {
+    connection.getWorker().flushes.cancelFlush(this);
+    if (delayedFlush != null) {
+      delayedFlush.cancel(false);
+      delayedFlush = null;
     }
   }
 
