@@ -37,6 +37,11 @@ record HttpWork(Exchange exchange, Invocation.Http http, boolean hasApplied) imp
   /** A header cannot contain a line feed, so no client's key ends with this. */
   private static final String ANSWER_KEY_SUFFIX = "\n";
 
+  private static final HostError KEY_EXPIRED =
+      HostError.of(
+          ErrorCode.DEDUPLICATION_EXPIRED,
+          "this Idempotency-Key was used before, and its answer has expired");
+
   @Override
   public void run(ObjectRuntime runtime) {
     if (repeatStoredAnswer(runtime)) {
@@ -116,9 +121,17 @@ record HttpWork(Exchange exchange, Invocation.Http http, boolean hasApplied) imp
     String key = getKey();
     String principal = http.principal().name();
     ObjectState state = runtime.getState();
-    StoredOutcome stored = key == null ? null : state.getIdempotentResponse(principal, key);
-    if (stored == null) {
+    if (key == null) {
       return false;
+    }
+    StoredOutcome stored = state.getIdempotentResponse(principal, key);
+    if (stored == null) {
+      boolean isExpired = state.isIdempotencyKeyExpired(principal, key);
+      if (isExpired) {
+        exchange.emitOutcome(
+            runtime, new InvocationResult.Failed(KEY_EXPIRED, runtime.getPosition()));
+      }
+      return isExpired;
     }
     if (stored.bytes().length == 0) {
       stored = state.getIdempotentResponse(principal, key + ANSWER_KEY_SUFFIX);

@@ -145,7 +145,8 @@ record SalvageWork(
           yield window != null && window.getLastNumber() >= message.number();
         }
         case Operation.IdempotentRequest request ->
-            state.getIdempotentResponse(record.principal(), request.key()) != null;
+            state.getIdempotentResponse(record.principal(), request.key()) != null
+                || state.isIdempotencyKeyExpired(record.principal(), request.key());
         case Operation.SystemPut put when put.key().startsWith(SystemKeys.INBOX_PREFIX) ->
             DeliveryWork.isApplied(state, put);
         default -> false;

@@ -4,19 +4,13 @@ import dev.tenure.api.ObjectId;
 import dev.tenure.wire.ByteReader;
 import dev.tenure.wire.ByteWriter;
 import java.nio.charset.StandardCharsets;
-import java.security.MessageDigest;
-import java.security.NoSuchAlgorithmException;
 import java.util.HexFormat;
 
 /** The first 128 bits of the SHA-256 of {@code TYPE/NAME}. Logs and bucket keys hold no names. */
 public record ObjectKey(long high, long low) {
   public static ObjectKey of(ObjectId objectId) {
-    try {
-      byte[] text = objectId.toString().getBytes(StandardCharsets.UTF_8);
-      return read(new ByteReader(MessageDigest.getInstance("SHA-256").digest(text)));
-    } catch (NoSuchAlgorithmException e) {
-      throw new IllegalStateException("every Java platform provides SHA-256", e);
-    }
+    byte[] text = objectId.toString().getBytes(StandardCharsets.UTF_8);
+    return read(new ByteReader(Sha256.computeDigest(text)));
   }
 
   /** Parses the 32 hexadecimal digits of {@link #toString}. */

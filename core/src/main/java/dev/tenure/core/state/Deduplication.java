@@ -76,7 +76,7 @@ public final class Deduplication {
     }
   }
 
-  void expireEntries(long clockMillis) {
+  void expireEntries(long clockMillis, Position position) {
     long currentPeriod = clockMillis / PERIOD_MILLIS;
     for (int count = 0;
         count < MAX_EXPIRED_PER_RECORD && currentPeriod - oldestPeriod > LIFETIME_PERIODS;
@@ -90,7 +90,11 @@ public final class Deduplication {
       oldestPeriod = new ByteReader(indexKey, 1, Long.BYTES).readLong();
       if (currentPeriod - oldestPeriod > LIFETIME_PERIODS) {
         tree.remove(indexKey);
-        tree.remove(Arrays.copyOfRange(indexKey, HostTable.NUMBER_END, indexKey.length));
+        byte[] key = Arrays.copyOfRange(indexKey, HostTable.NUMBER_END, indexKey.length);
+        tree.remove(key);
+        if (key[0] == HostTable.REQUESTS.getTag()) {
+          ExpiredRequests.add(tree, key, position);
+        }
       }
     }
   }

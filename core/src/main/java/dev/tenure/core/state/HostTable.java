@@ -21,7 +21,9 @@ enum HostTable {
   OUTBOX,
   /** One entry: the next outbox id. */
   OUTBOX_COUNTER,
-  SYSTEM;
+  SYSTEM,
+  /** Partition to fingerprints; see {@link ExpiredRequests}. */
+  EXPIRED_REQUESTS;
 
   /** The index in a key that follows the table's tag and one number. */
   static final int NUMBER_END = 1 + Long.BYTES;

@@ -168,7 +168,7 @@ public final class ObjectState extends StateView {
 
   private void advanceTo(Header next) {
     header = next;
-    deduplication.expireEntries(next.clockMillis());
+    deduplication.expireEntries(next.clockMillis(), next.position());
   }
 
   private void checkNoTransaction() {

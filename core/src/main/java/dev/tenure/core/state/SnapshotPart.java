@@ -48,7 +48,7 @@ public final class SnapshotPart {
     HostTable table = new ByteReader(key).readEnum(HostTable.values());
     boolean isWellFormed =
         switch (table) {
-          case CLIENTS, REQUESTS, SYSTEM -> true;
+          case CLIENTS, REQUESTS, EXPIRED_REQUESTS, SYSTEM -> true;
           case EXPIRY_INDEX, ALARMS, OUTBOX -> key.length >= HostTable.NUMBER_END;
           case ALARM_TIMES, OUTBOX_COUNTER -> value.length == Long.BYTES;
         };

@@ -91,6 +91,11 @@ public abstract sealed class StateView permits ObjectState, StateSnapshot {
     return getWithPosition(hostTables, HostTable.REQUESTS.createKey(principal, key));
   }
 
+  /** Whether the response to {@code key} has expired, as far as {@link ExpiredRequests} knows. */
+  public final boolean isIdempotencyKeyExpired(String principal, String key) {
+    return ExpiredRequests.contains(hostTables, HostTable.REQUESTS.createKey(principal, key));
+  }
+
   public final @Nullable SetAlarm getAlarm(String name) {
     byte[] key = findAlarmKey(name);
     byte[] payload = key == null ? null : getBytes(hostTables, key);

@@ -15,6 +15,7 @@ import dev.tenure.core.state.Operation.RemoveOutboxEntry;
 import dev.tenure.core.state.Operation.SetAlarm;
 import java.time.Duration;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class ObjectStateTest {
@@ -50,7 +51,23 @@ class ObjectStateTest {
 
     assertThat(state.getClient("alice", "c")).isNull();
     assertThat(state.getIdempotentResponse("alice", "k")).isNull();
-    assertThat(state.getByteSize()).isZero();
+    assertThat(state.isIdempotencyKeyExpired("alice", "k")).isTrue();
+    assertThat(state.isIdempotencyKeyExpired("bob", "k")).isFalse();
+    assertThat(state.hostTables.getEntryCount()).as("only the key's fingerprint").isEqualTo(1);
+  }
+
+  @Test
+  void remembersTheLatestExpiredKeysInBoundedSpace() {
+    int keyCount = 100_000;
+    for (int hour = 0; hour < keyCount + 25; hour++) {
+      write(state, hour * HOUR_MILLIS, new IdempotentRequest("k" + hour, VALUE));
+    }
+
+    assertThat(IntStream.range(keyCount - 40_000, keyCount))
+        .allMatch(hour -> state.isIdempotencyKeyExpired("alice", "k" + hour));
+    assertThat(IntStream.range(keyCount, 2 * keyCount))
+        .noneMatch(hour -> state.isIdempotencyKeyExpired("alice", "k" + hour));
+    assertThat(state.getByteSize()).isLessThan(600 << 10);
   }
 
   @Test

@@ -1,5 +1,6 @@
 package dev.tenure.node.transport;
 
+import dev.tenure.core.model.Sha256;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.handler.ssl.ClientAuth;
 import io.netty.handler.ssl.OpenSsl;
@@ -13,7 +14,6 @@ import java.math.BigInteger;
 import java.security.GeneralSecurityException;
 import java.security.KeyPair;
 import java.security.KeyPairGenerator;
-import java.security.MessageDigest;
 import java.security.cert.Certificate;
 import java.security.cert.X509Certificate;
 import java.security.spec.ECGenParameterSpec;
@@ -104,7 +104,6 @@ public final class ProcessCertificate {
 
   private static String computeFingerprint(Certificate certificate)
       throws GeneralSecurityException {
-    return HexFormat.of()
-        .formatHex(MessageDigest.getInstance("SHA-256").digest(certificate.getEncoded()));
+    return HexFormat.of().formatHex(Sha256.computeDigest(certificate.getEncoded()));
   }
 }

@@ -86,6 +86,21 @@ class TransactionTest {
   }
 
   @Test
+  void doesNotApplyARequestWhoseIdempotencyKeyHasExpired() {
+    fleet.request(FIRST, "POST", "append a x", "one", null);
+    for (int hour = 1; hour <= 26; hour++) {
+      long offsetMillis = Duration.ofHours(hour).toMillis();
+      fleet.fleet.getNodes().forEach(node -> node.getLoop().setWallOffsetMillis(offsetMillis));
+      fleet.post(FIRST, "get");
+    }
+    fleet.restartOwner(FIRST);
+
+    assertThat(fleet.request(FIRST, "POST", "append a x", "one", null).body())
+        .startsWith("deduplication_expired");
+    assertThat(fleet.get(FIRST, "get").body()).isEqualTo("a=x");
+  }
+
+  @Test
   void repeatsTheOutcomesOfResentMessagesAfterFailover() {
     TestSocket first = fleet.connect(FIRST, "client");
     var confirm = (ServerFrame.Confirm) first.send("append a x;get");
