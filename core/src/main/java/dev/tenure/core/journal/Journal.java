@@ -7,7 +7,6 @@ import dev.tenure.core.log.EntryRun;
 import dev.tenure.core.log.EntryWindow;
 import dev.tenure.core.port.Disk;
 import dev.tenure.wire.ByteWriter;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -32,20 +31,8 @@ final class Journal {
   private static final long RETRY_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
   private static final byte[] PADDING = new byte[Disk.BLOCK_BYTES];
 
-  /** An experiment, off until it is measured; see journal/batching-delay.md. */
-  private static final long WRITE_DELAY_NANOS =
-      1000 * Long.getLong("tenure.experiment.journalDelayMicros", 0);
-
   private record CopyItem(LogCopy copy, Item item, boolean relocated) {}
 
-  private static final class ConcurrentWrite {
-    final ByteWriter frame = new ByteWriter(16 * Disk.BLOCK_BYTES);
-    Runnable onCompleted = () -> {};
-    boolean synced;
-  }
-
-  private final ArrayDeque<ConcurrentWrite> concurrentWrites = new ArrayDeque<>();
-  private final ArrayDeque<ConcurrentWrite> idleWrites = new ArrayDeque<>();
   private final ClusterContext context;
   private final Disk disk;
   private final JournalFiles files;
@@ -88,11 +75,7 @@ final class Journal {
     dirtyCopies.add(copy);
     if (!writeDeferred && !writing) {
       writeDeferred = true;
-      if (WRITE_DELAY_NANOS > 0) {
-        context.scheduler().schedule(WRITE_DELAY_NANOS, deferredWrite);
-      } else {
-        context.scheduler().defer(deferredWrite);
-      }
+      context.scheduler().defer(deferredWrite);
     }
   }
 
@@ -173,12 +156,11 @@ final class Journal {
       EntryWindow entries = copy.getEntries();
       EntryRun run =
           entries.getRun(
-              Math.max(copy.getSubmittedEnd(), entries.getStartOffset()), maxBytes - byteCount);
+              Math.max(copy.getSyncedEnd(), entries.getStartOffset()), maxBytes - byteCount);
       items.add(createItem(copy, Kind.ENTRIES, run));
       byteCount += run.getWeight() + 2 * JournalFormat.ITEM_BYTES;
     }
-    EntryRun oldRun =
-        relocation == null || !concurrentWrites.isEmpty() ? null : relocation.getNextRun();
+    EntryRun oldRun = relocation == null ? null : relocation.getNextRun();
     if (relocation != null && oldRun != null && !oldRun.entries().isEmpty()) {
       LogCopy copy = relocation.getCopy();
       items.add(new CopyItem(copy, createItem(copy, Kind.ENTRIES, oldRun).item(), true));
@@ -204,10 +186,6 @@ final class Journal {
     for (CopyItem copyItem : copyItems) {
       items.add(copyItem.item());
     }
-    if (Disk.CONCURRENT_SYNC_COUNT > 1) {
-      writeConcurrently(file, copyItems, items);
-      return;
-    }
     int blockPosition = filePosition - buffer.size();
     JournalFormat.writeFrame(buffer, file.getSalt(), items);
     int dataBytes = buffer.size();
@@ -230,46 +208,6 @@ final class Journal {
         });
   }
 
-  /** Gives the frame its own blocks, and completes the writes in the order of their submission. */
-  private void writeConcurrently(JournalFile file, List<CopyItem> copyItems, List<Item> items) {
-    ConcurrentWrite write = idleWrites.isEmpty() ? new ConcurrentWrite() : idleWrites.remove();
-    ByteWriter frame = write.frame;
-    frame.truncate(0);
-    JournalFormat.writeFrame(frame, file.getSalt(), items);
-    frame.writeRaw(PADDING, 0, alignUp(frame.size()) - frame.size());
-    for (CopyItem copyItem : copyItems) {
-      if (copyItem.item().kind() == Kind.ENTRIES && !copyItem.relocated()) {
-        LogCopy copy = copyItem.copy();
-        copy.setSubmittedEnd(copyItem.item().run().getEndOffset());
-        if (copy.getSubmittedEnd() >= copy.getEntries().getEndOffset()) {
-          dirtyCopies.remove(copy);
-        }
-      }
-    }
-    write.synced = false;
-    write.onCompleted = () -> completeWrite(file, copyItems, 0);
-    concurrentWrites.add(write);
-    writing = concurrentWrites.size() == Disk.CONCURRENT_SYNC_COUNT;
-    disk.writeAndSync(
-        currentName,
-        filePosition,
-        frame.getBuffer(),
-        frame.size(),
-        result -> {
-          if (result instanceof Disk.Failure<?> failure) {
-            throw new IllegalStateException("a concurrent write failed: " + failure.reason());
-          }
-          write.synced = true;
-          while (!concurrentWrites.isEmpty() && concurrentWrites.getFirst().synced) {
-            ConcurrentWrite completed = concurrentWrites.remove();
-            writing = false;
-            completed.onCompleted.run();
-            idleWrites.add(completed);
-          }
-        });
-    filePosition += frame.size();
-  }
-
   private void completeWrite(JournalFile file, List<CopyItem> copyItems, int dataBytes) {
     failing = false;
     files.setMarkerFile(file);
@@ -290,8 +228,7 @@ final class Journal {
         }
         // A copy with entries left goes to the back, so that one busy log cannot starve another.
         dirtyCopies.remove(copy);
-        if (Math.max(run.getEndOffset(), copy.getSubmittedEnd())
-            < copy.getEntries().getEndOffset()) {
+        if (run.getEndOffset() < copy.getEntries().getEndOffset()) {
           dirtyCopies.add(copy);
         }
         copy.recordSync(run.getEndOffset());

@@ -15,7 +15,6 @@ public final class LogCopy {
   private final long copyId;
   private final EntryWindow entries;
   private long syncedEnd;
-  private long submittedEnd;
   private long commitMark;
   private LogPoint uploaded = LogPoint.START;
   private Runnable syncListener = () -> {};
@@ -100,15 +99,6 @@ public final class LogCopy {
 
   void setDamaged(boolean damaged) {
     this.damaged = damaged;
-  }
-
-  /** Returns the end of the entries that are synced or in a write in flight. */
-  long getSubmittedEnd() {
-    return Math.max(syncedEnd, submittedEnd);
-  }
-
-  void setSubmittedEnd(long endOffset) {
-    submittedEnd = endOffset;
   }
 
   void markDropped() {

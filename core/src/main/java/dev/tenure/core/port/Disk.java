@@ -13,13 +13,6 @@ public interface Disk {
   /** The alignment of the offset and length of every {@link #writeAndSync}. */
   int BLOCK_BYTES = 4096;
 
-  /**
-   * How many calls of {@link #writeAndSync} run at once. A value above 1 is FOR MEASUREMENT ONLY: a
-   * valid frame then no longer proves that earlier ones were synced, so a restart takes the journal
-   * for corrupt, and a failed write stops the node. See journal/concurrent-syncs.md.
-   */
-  int CONCURRENT_SYNC_COUNT = Integer.getInteger("tenure.experiment.concurrentSyncs", 1);
-
   void listFiles(Consumer<Result<List<String>>> callback);
 
   /** Syncs a file and reads all of it, so that the content survives a later power loss. */

@@ -37,10 +37,6 @@ public final class OwnerLog implements ReplicatedLog, OwnLease.Holder, SegmentUp
   private static final Logger LOGGER = LoggerFactory.getLogger(OwnerLog.class);
   private static final int MAX_BATCH_BYTES = 256 << 10;
 
-  /** An experiment, off until it is measured; see journal/batching-delay.md. */
-  private static final long FLUSH_DELAY_NANOS =
-      1000 * Long.getLong("tenure.experiment.logDelayMicros", 0);
-
   public interface Listener {
     void handleLeaseCreated();
 
@@ -292,11 +288,7 @@ public final class OwnerLog implements ReplicatedLog, OwnLease.Holder, SegmentUp
   private void deferFlush() {
     if (!flushDeferred) {
       flushDeferred = true;
-      if (FLUSH_DELAY_NANOS > 0) {
-        context.scheduler().schedule(FLUSH_DELAY_NANOS, deferredFlush);
-      } else {
-        context.scheduler().defer(deferredFlush);
-      }
+      context.scheduler().defer(deferredFlush);
     }
   }
 

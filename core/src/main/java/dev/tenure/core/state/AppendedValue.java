@@ -24,8 +24,7 @@ final class AppendedValue extends StoredValue {
   static AppendedValue append(Object current, byte[] suffix, Object lineage) {
     int oldLength = StoredValue.getLength(current);
     int newLength = Math.addExact(oldLength, suffix.length);
-    byte[] buffer =
-        current instanceof AppendedValue value ? value.buffer : StoredValue.toBytes(current);
+    byte[] buffer = current instanceof AppendedValue value ? value.buffer : (byte[]) current;
     boolean isWritable = current instanceof AppendedValue value && value.lineage == lineage;
     if (!isWritable || newLength > buffer.length) {
       byte[] grown = new byte[Math.max(newLength, newLength + newLength / 2)];

@@ -27,7 +27,6 @@ import org.jspecify.annotations.Nullable;
  */
 public final class ObjectState extends StateView {
   private final Object lineage = new Object();
-  private final OffHeapValue.Allocator allocator = new OffHeapValue.Allocator();
   private final Deduplication deduplication;
   private Header header;
   private boolean isInTransaction;
@@ -85,11 +84,7 @@ public final class ObjectState extends StateView {
   void execute(Operation operation, String principal, Header next) {
     Position position = next.position();
     switch (operation) {
-      case Put put ->
-          values.put(
-              Keys.encode(put.key()),
-              OffHeapValue.IS_ENABLED ? allocator.copyValue(put.value()) : put.value(),
-              position);
+      case Put put -> values.put(Keys.encode(put.key()), put.value(), position);
       case ClientMessage message ->
           deduplication.addMessage(principal, message, position, next.clockMillis());
       case Append append -> appendValue(Keys.encode(append.key()), append.suffix(), position);

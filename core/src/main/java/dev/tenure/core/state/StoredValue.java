@@ -5,7 +5,7 @@ package dev.tenure.core.state;
  *
  * <p>Plain values have no wrapper, so that an entry costs one heap object.
  */
-abstract sealed class StoredValue permits AppendedValue, ClientWindow, OffHeapValue {
+abstract sealed class StoredValue permits AppendedValue, ClientWindow {
   /** Returns the byte count that the value adds to the state's size. */
   abstract int getLength();
 

@@ -7,7 +7,6 @@ import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.Executor;
@@ -40,13 +39,6 @@ public final class FileDisk implements Disk, AutoCloseable {
   private final ExecutorService orderedThread;
   private final ExecutorService allocationThread;
 
-  /** The threads that take turns with synced writes. The first is the ordered thread. */
-  private final List<SyncThread> syncThreads = new ArrayList<>();
-
-  private int syncThreadIndex;
-
-  private record SyncThread(ExecutorService executor, BlockWriter writer) {}
-
   private interface FileAction {
     void run() throws IOException;
   }
@@ -74,13 +66,6 @@ public final class FileDisk implements Disk, AutoCloseable {
         createThread(ThreadClass.LATENCY_CRITICAL, "tenure-disk-" + directory.getFileName());
     allocationThread =
         createThread(ThreadClass.BACKGROUND, "tenure-allocate-" + directory.getFileName());
-    syncThreads.add(new SyncThread(orderedThread, blockWriter));
-    while (syncThreads.size() < CONCURRENT_SYNC_COUNT) {
-      syncThreads.add(
-          new SyncThread(
-              createThread(ThreadClass.LATENCY_CRITICAL, "tenure-sync"),
-              new BlockWriter(this.syncMode)));
-    }
   }
 
   private static SyncMode selectSyncMode(Path directory, SyncMode requested) {
@@ -151,13 +136,11 @@ public final class FileDisk implements Disk, AutoCloseable {
           "write is not aligned or exceeds its array: offset=%d, length=%d, content.length=%d"
               .formatted(offset, length, content.length));
     }
-    syncThreadIndex = (syncThreadIndex + 1) % syncThreads.size();
-    SyncThread thread = syncThreads.get(syncThreadIndex);
     submitAction(
-        thread.executor(),
+        orderedThread,
         () -> {
           long startNanos = System.nanoTime();
-          thread.writer().writeAndSync(directory.resolve(name), offset, content, length);
+          blockWriter.writeAndSync(directory.resolve(name), offset, content, length);
           syncNanosRecorder.accept(System.nanoTime() - startNanos);
         },
         callback);
@@ -237,9 +220,7 @@ public final class FileDisk implements Disk, AutoCloseable {
   @Override
   public void close() throws IOException {
     allocationThread.close();
-    for (SyncThread thread : syncThreads) {
-      thread.executor().close();
-      thread.writer().close();
-    }
+    orderedThread.close();
+    blockWriter.close();
   }
 }

@@ -106,7 +106,6 @@ public final class CoreLoop implements Scheduler, Executor, AutoCloseable {
       if (previousOwner == null) {
         eventLoop.initialize();
       } else {
-        eventLoop.adoptRing();
         previousOwner.setName(name + "-detached-turn");
         turnRunner.detachRunningTurn(previousOwner);
       }

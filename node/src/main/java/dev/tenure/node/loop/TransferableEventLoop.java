@@ -32,29 +32,21 @@ final class TransferableEventLoop extends AbstractScheduledEventExecutor impleme
   private static final int MAX_TASKS_PER_POLL = 4096;
   private static final long MAX_WAIT_NANOS = TimeUnit.SECONDS.toNanos(1);
 
-  /** An experiment, off until it is measured; see journal/batching-delay.md. */
-  private static final long SPIN_NANOS = 1000 * Long.getLong("tenure.experiment.spinMicros", 0);
-
   private final Queue<Runnable> tasks = new MpscUnboundedArrayQueue<>(1024);
   private final Promise<Boolean> termination = GlobalEventExecutor.INSTANCE.newPromise();
   private final IoHandler ioHandler;
   private final IoHandlerContext ioContext;
   private volatile @Nullable Thread owner;
   private volatile boolean shuttingDown;
-  private boolean hadInput;
-  private long spinEndNanos = System.nanoTime();
 
   /** The loop does not wait for I/O while {@code hasOtherWork} is true. */
   TransferableEventLoop(BooleanSupplier hasOtherWork) {
-    ioHandler = SocketTransport.createTransferableIoHandlerFactory().newHandler(this);
+    ioHandler = SocketTransport.createIoHandlerFactory().newHandler(this);
     ioContext =
         new IoHandlerContext() {
           @Override
           public boolean canBlock() {
-            return tasks.isEmpty()
-                && !hasOtherWork.getAsBoolean()
-                && !hasScheduledTasks()
-                && !isSpinning();
+            return tasks.isEmpty() && !hasOtherWork.getAsBoolean() && !hasScheduledTasks();
           }
 
           @Override
@@ -77,37 +69,14 @@ final class TransferableEventLoop extends AbstractScheduledEventExecutor impleme
     ioHandler.initialize();
   }
 
-  /** Netty registers the ring's descriptor for one thread, and has no public way to repeat that. */
-  void adoptRing() throws ReflectiveOperationException {
-    if (SocketTransport.USES_IO_URING) {
-      Object queue = readField(readField(ioHandler, "ringBuffer"), "ioUringSubmissionQueue");
-      var method = queue.getClass().getDeclaredMethod("tryRegisterRingFd");
-      method.setAccessible(true);
-      method.invoke(queue);
-    }
-  }
-
-  private static Object readField(Object target, String name) throws ReflectiveOperationException {
-    var field = target.getClass().getDeclaredField(name);
-    field.setAccessible(true);
-    return field.get(target);
-  }
-
   /** Waits for work, then runs socket events, queued tasks and due timers, in that order. */
   void poll() {
-    if (SPIN_NANOS > 0 && hadInput) {
-      spinEndNanos = System.nanoTime() + SPIN_NANOS;
-    }
-    hadInput = ioHandler.run(ioContext) > 0 || !tasks.isEmpty();
+    ioHandler.run(ioContext);
     runQueuedTasks();
     long nowNanos = ticker().nanoTime();
     for (Runnable timer; (timer = pollScheduledTask(nowNanos)) != null; ) {
       timer.run();
     }
-  }
-
-  private boolean isSpinning() {
-    return SPIN_NANOS > 0 && System.nanoTime() - spinEndNanos < 0;
   }
 
   private void runQueuedTasks() {

@@ -1,7 +1,6 @@
 package dev.tenure.node.loop;
 
 import dev.tenure.core.port.Turn;
-import io.netty.channel.EventLoop;
 import java.util.ArrayDeque;
 import java.util.Objects;
 import java.util.Queue;
@@ -34,16 +33,14 @@ final class TurnRunner {
   private final Consumer<Throwable> onFatalError;
   private final TurnWatchdog watchdog;
   private final ExecutorService pool;
-  private final @Nullable TurnPool turnPool;
   private @Nullable Turn runningTurn;
   private int poolTurnCount;
   private int offLoopTurnCount;
   private long detachedTurnTotal;
 
-  TurnRunner(String name, EventLoop loop, Runnable onOverrun, Consumer<Throwable> onFatalError) {
+  TurnRunner(String name, Executor loop, Runnable onOverrun, Consumer<Throwable> onFatalError) {
     this.loop = loop;
     this.onFatalError = onFatalError;
-    turnPool = TurnPool.WORKER_COUNT > 0 ? new TurnPool(name, loop, onFatalError) : null;
     watchdog = new TurnWatchdog(name + "-watchdog", onOverrun);
     pool =
         Executors.newCachedThreadPool(
@@ -57,9 +54,6 @@ final class TurnRunner {
   void stop() {
     watchdog.stop();
     pool.shutdownNow();
-    if (turnPool != null) {
-      turnPool.stop();
-    }
   }
 
   void submitTurn(Turn turn) {
@@ -78,17 +72,12 @@ final class TurnRunner {
       if (turn.isSlow()) {
         slowTurns.add(turn);
         startSlowTurns();
-      } else if (turnPool != null) {
-        turnPool.addTurn(turn);
       } else if (!runInline(turn)) {
         return false;
       }
       if (++count % TURNS_PER_CLOCK_READ == 0 && System.nanoTime() - startNanos > BATCH_NANOS) {
         break;
       }
-    }
-    if (turnPool != null) {
-      turnPool.wakeWorkers();
     }
     return true;
   }
@@ -163,7 +152,7 @@ final class TurnRunner {
   }
 
   /** Interrupts a pool thread only while it runs one particular turn. */
-  static final class ThreadInterrupter {
+  private static final class ThreadInterrupter {
     private @Nullable Thread target;
     private boolean requested;
 
