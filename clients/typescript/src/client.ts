@@ -232,7 +232,9 @@ export class TenureClient extends Emitter<ClientEvents> {
         }
         return;
       case 'welcome':
-        this.#handleWelcome(frame);
+        if (!this.#connector.moveToOwner(frame.ownerUrl)) {
+          this.#handleWelcome(frame);
+        }
         return;
       case 'diverged':
         this.#handleDivergence(frame.survivingPosition);

@@ -1,7 +1,8 @@
 import { TenureError } from './errors.js';
-import { createObjectUrls, type ClientOptions } from './options.js';
+import type { ClientOptions } from './options.js';
 import type { ServerFrame } from './server-frames.js';
 import { FrameSocket } from './socket.js';
+import { UrlSelector } from './url-selector.js';
 
 export interface ConnectorListener {
   /** A socket is open and needs its Hello. */
@@ -24,7 +25,7 @@ const MAX_TIMER_MILLIS = 2 ** 31 - 1;
 export class Connector {
   readonly #options: ClientOptions;
   readonly #listener: ConnectorListener;
-  readonly #urls: readonly URL[];
+  readonly #urlSelector: UrlSelector;
   #socket: FrameSocket | undefined;
   /** The next attempt while there is no socket, and otherwise the next token refresh. */
   #timer: ReturnType<typeof setTimeout> | undefined;
@@ -38,7 +39,7 @@ export class Connector {
   constructor(options: ClientOptions, listener: ConnectorListener) {
     this.#options = options;
     this.#listener = listener;
-    this.#urls = createObjectUrls(options);
+    this.#urlSelector = new UrlSelector(options);
     this.#timer = setTimeout(() => this.#connect(), 0);
   }
 
@@ -61,6 +62,18 @@ export class Connector {
     this.#listener.onDisconnect(error);
   }
 
+  /** Reconnects at once to the `ownerUrl` of a Welcome, if it should. Returns whether it does. */
+  moveToOwner(ownerUrl: string): boolean {
+    if (!this.#urlSelector.planMove(ownerUrl)) {
+      return false;
+    }
+    this.stop();
+    this.#timer = setTimeout(() => this.#connect(), 0);
+    const message = `moving to the owner at ${ownerUrl}`;
+    this.#listener.onDisconnect(new TenureError('connection_lost', 'unknown', message, 1));
+    return true;
+  }
+
   stop(): void {
     clearTimeout(this.#timer);
     this.#socket?.close();
@@ -70,7 +83,7 @@ export class Connector {
   }
 
   #connect(): void {
-    const url = this.#urls[this.#attemptNumber % this.#urls.length] as URL;
+    const url = this.#urlSelector.selectNextUrl();
     this.#requestToken((token, expiresInMillis) => {
       const socket: FrameSocket = new FrameSocket(url, this.#getTimeoutMillis(), {
         onOpen: () => {
@@ -80,7 +93,9 @@ export class Connector {
         },
         onFrames: (frames) => this.#listener.onFrames(frames, socket),
         onFailure: (error) =>
-          error.retryAfterMillis > 0 ? this.reconnect(error) : this.#listener.onRefusal(error),
+          error.retryAfterMillis > 0 || this.#urlSelector.isMoving
+            ? this.reconnect(error)
+            : this.#listener.onRefusal(error),
       });
       this.#socket = socket;
     });

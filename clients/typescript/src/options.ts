@@ -26,6 +26,12 @@ export interface ClientOptions {
   readonly livenessTimeoutMillis?: number;
   /** The upper bound of the randomized exponential reconnection delay. Default 5,000. */
   readonly maxReconnectDelayMillis?: number;
+  /**
+   * Reconnects to the object's owner if that node has a `--public-url`, which saves the forwarding
+   * hop. Off by default, because it costs a second handshake and bypasses load balancers. Enable it
+   * for long, busy connections that can reach every node; see journal/moving-to-the-owner.md.
+   */
+  readonly moveToOwner?: boolean;
 }
 
 /** Returns the object's WebSocket URL on each node. Throws if an option cannot form a URL. */

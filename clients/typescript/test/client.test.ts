@@ -237,3 +237,29 @@ test('encodes the name in the URL, and refuses options that cannot form one', as
   expect(() => new TenureClient({ ...valid, name: '..' })).toThrow('name must not be');
   expect(() => new TenureClient({ ...valid, type: 'A/b' })).toThrow('type must match');
 });
+
+test('moves to the owner with its unconfirmed writes', async () => {
+  const owner = await startServer();
+  const { server, client } = await startClient({ moveToOwner: true });
+  const answer = client.send('a');
+  (await server.acceptConnection()).sendFrame(WELCOME, 7, createPosition(0), 'owner', owner.url);
+
+  const connection = await owner.server.acceptConnection();
+  connection.sendFrame(WELCOME, 8, createPosition(0), 'owner', owner.url);
+  await waitUntil(() => connection.sends.length === 1);
+  connection.sendFrame(CONFIRM, 1, createPosition(1), '');
+
+  expect(await answer).toMatchObject({ position: createPosition(1) });
+});
+
+test('stays at a configured URL after a move to the owner has failed', async () => {
+  const owner = await startServer();
+  const { server, client } = await startClient({ moveToOwner: true });
+  (await server.acceptConnection()).sendFrame(WELCOME, 7, createPosition(0), 'owner', owner.url);
+  (await owner.server.acceptConnection()).socket.terminate();
+
+  (await server.acceptConnection()).sendFrame(WELCOME, 8, createPosition(0), 'owner', owner.url);
+
+  await waitUntil(() => client.status === 'connected');
+  expect(client.owner).toEqual({ name: 'owner', url: owner.url });
+});

@@ -33,12 +33,17 @@ final class NodeSelector {
     return currentUrl;
   }
 
+  /** Returns whether the current socket goes to an announced URL that has sent no Welcome yet. */
+  boolean isMoving() {
+    return currentUrl != null && currentUrl.equals(unconfirmedOwnerUrl);
+  }
+
   /** Takes the {@code ownerUrl} of a Welcome, and returns whether the socket should move there. */
   boolean planMove(String ownerUrl) {
     if (!options.movesToOwner() || currentUrl == null) {
       return false;
     }
-    if (currentUrl.equals(unconfirmedOwnerUrl)) {
+    if (isMoving()) {
       unconfirmedOwnerUrl = null;
     }
     URI url = parseOwnerUrl(ownerUrl);

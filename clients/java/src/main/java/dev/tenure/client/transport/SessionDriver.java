@@ -272,7 +272,7 @@ public final class SessionDriver {
     @Override
     public void onLost(String reason, int httpStatus) {
       ErrorCode permanentError = PERMANENT_UPGRADE_ERRORS.get(httpStatus);
-      if (permanentError == null) {
+      if (permanentError == null || nodeSelector.isMoving()) {
         handleLoss(reason);
       } else {
         session.handleRefusal(HostError.of(permanentError, reason));
