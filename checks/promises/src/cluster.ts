@@ -29,6 +29,7 @@ interface NodeStatus {
   ready: boolean;
   core: {
     diskId: string;
+    objects: { residentCount: number };
     cluster: { log?: { ensemble: string[]; uploadedEnd: number; committedEnd: number } };
   };
 }
@@ -157,6 +158,14 @@ export class Cluster {
         });
       }),
     );
+  }
+
+  async findNodeWithFewestObjects(): Promise<ClusterNode> {
+    const statuses = await this.getStatuses();
+    const counts = statuses.map((status) => status?.core.objects.residentCount ?? Infinity);
+    const node = this.nodes[counts.indexOf(Math.min(...counts))];
+    if (!node) throw new Error('the cluster has no nodes');
+    return node;
   }
 
   /** Runs a command that needs only the bucket, and returns its output also if it exits with 1. */

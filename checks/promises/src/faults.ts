@@ -107,7 +107,9 @@ export const EPISODES: Record<string, (episode: Episode) => Promise<void>> = {
  * returns the disks. Half of the boards get no traffic until then, so that salvage applies to them.
  */
 export async function exceedBudget(episode: Episode): Promise<{ start: number; end: number }> {
-  const { cluster, load, victim: survivor } = episode;
+  const { cluster, load } = episode;
+  // Its own objects lose nothing, because it is the first to stop.
+  const survivor = await cluster.findNodeWithFewestObjects();
   const start = performance.now();
   await cluster.waitUntilUploaded();
   await startOutage(episode);

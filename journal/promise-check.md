@@ -1,0 +1,74 @@
+# The independent promise check
+
+## Problem
+
+The simulation and the fault runs share authors, a codec and assumptions with the product. A misreading that is
+common to both sides would pass them. `checks/promises` was written from `docs/` alone, in another language,
+without reading the project's clients, codec or harness.
+
+## Claims
+
+| Claim | Check on the record |
+|---|---|
+| P1 | Each answered write is in the bucket's history at its position, with its own key and value. |
+| P2 | Each read and State equals the replay at its position. No request has a position below one that any client received before it was sent. Each position that a client saw is in the history. |
+| P3 | No two writes are answered with one position, and no salvaged position is used again. |
+| P4 | No loss record within the budget, and one beyond it. Exactly the clients that saw a lost write are told, with the exact surviving position. Each lost put, append and increment is salvaged when its disk returns. |
+| P5 | With all nodes dead, `verify` passes, the history has no hole, the export equals its replay, and nodes on empty disks serve the same shapes. |
+| P6 | All surviving answers to one write are equal. Each stored operation is explained by a write that was not refused, once. Counters rise by one. A socket's writes apply in order. |
+| `client-protocol.md` | Mirrors have no gap or repeat. A Change precedes its Confirm. Answers come in number order. `connectionId` survives a change of owner. Valid input gets no final error. |
+| `operations.md` | The cluster repairs itself after each fault, no node exits by itself, and SIGTERM ends with 0 (seen only for processes that the driver started). |
+
+Not checked: partitions, power loss, full disks, clocks, tokens, plain WebSockets, alarms, calls between objects,
+the 24-hour lifetime of deduplication, and every claim about time. That a long outage keeps owners and epochs is not
+asserted, because a busy machine causes legal takeovers.
+
+## Choices
+
+- **The bucket's history is the reference.** A search for a linearization is not needed when every answer carries
+  a position, and a search could not tell a lost write from an unknown one. The history is not trusted either: each
+  of its operations must be explained by a client's write.
+- **Digests instead of values.** The hash is polynomial, so appends replay on digests, and a 3 MiB value costs the
+  record 25 bytes.
+- **The permitted loss has no time margin.** Before it exceeds the budget, the driver waits until each node reports
+  its committed writes as uploaded. An answer from before that point may never be lost.
+- **Half of the clients wait 40 s for a silent node,** so that a paused former owner has requests to answer wrongly.
+- **Increments and deletes are counted by key,** because they carry no unique value. One refused increment that was
+  applied could hide behind an unknown one that was not. Puts and appends are exact.
+
+## Runs
+
+On a shared machine with a load average of 60 to 130 on 32 cores, with
+`TENURE_JAVA_OPTS='-Xmx2g -XX:TieredStopAtLevel=1 -XX:ActiveProcessorCount=2'`. Each run ends with a loss beyond the
+budget and a restore. Seeds 1 to 3 predate the episodes `old-disk` and `node-without-bucket`.
+
+| Seed | Nodes | Episodes within the budget | Writes | Answered twice | Reads | Mirror steps | Diverged clients | Salvaged | Result |
+|---|---|---|---|---|---|---|---|---|---|
+| 1 | 3 | 8 | 80,190 | 2,615 | 25,006 | 298,572 | 42 | 4,278 | 2 checks failed, by a defect of the driver |
+| 2 | 3 | 8 | 96,028 | 3,050 | 30,208 | 351,849 | 41 | 1,836 | passed |
+| 3 | 4 | 24 | 216,496 | 6,984 | 70,602 | 838,312 | 7 | 435 | passed |
+| 4 | 3 | 10 | 91,259 | 3,535 | 29,670 | 340,351 | 21 | 3,020 | passed |
+| 5 | 3 | 10 | 101,978 | 3,682 | 32,410 | 377,416 | 56 | 5,026 | passed |
+
+In each run that passed, all 26 planted defects were detected.
+
+## Findings
+
+No promise was violated.
+
+1. **Seed 1: positions that were not in the history.** The reads from the empty nodes had a position one past the
+   history. The driver had listed the history before those reads, on the assumption that a read writes nothing. It
+   now lists it afterwards; no check changed.
+2. **A read can write.** That assumption was wrong because of `CrashGuard`: an object that was taken over twice
+   brackets each batch with two records for a minute. In seed 1 the busiest board had 59,933 records for 39,387
+   writes. The first guess, a loss marker, was wrong. The behaviour is intended, and was undocumented.
+3. **After a declared loss, a resend gets a new position.** A repeat of a salvaged `Idempotency-Key` was answered
+   with 7.7466 instead of 6.7465, and was applied once. `promises.md` had promised the same position without exception.
+4. **Gaps in the pages,** now filled: the form of `survivingPosition`; the JSON of `history` and `salvage`, for which
+   the command's source had to be read; the names `.` and `..`. The JSON of `/api/node` and `/api/fleet` is still
+   undocumented, and the driver depends on a few of its fields.
+
+`client-protocol.md` was enough: the client worked at its first run.
+
+In seed 3 only 7 clients diverged, probably because the surviving node owned most boards. The driver now picks the
+node with the fewest objects, so that a run cannot end without a real loss for that reason.
