@@ -136,6 +136,7 @@ public final class Node implements AdminBackend {
     var started = new Running(core, peer, fleet);
     running = started;
     core.start();
+    gateway.beginSlowStart(() -> core.isReady() ? core.getClusterStatus().memberCount() : 0);
     return started;
   }
 

@@ -23,6 +23,7 @@ import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
+import java.util.function.IntSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -133,6 +134,11 @@ public final class Gateway implements AutoCloseable {
   public void start(ClientRouter router, BooleanSupplier isReady) {
     context.setRouter(router);
     context.setReadiness(isReady);
+  }
+
+  /** Begins the {@link SlowStart}. It is called on the core loop, before {@link #start}. */
+  public void beginSlowStart(IntSupplier memberCount) {
+    context.slowStart.start(context.loop, memberCount);
   }
 
   /** Makes {@code /ready} answer 503 from now on, while clients are still served. */

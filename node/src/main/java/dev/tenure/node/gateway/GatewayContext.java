@@ -28,6 +28,7 @@ final class GatewayContext {
   final AtomicLong incompleteInputBytes = new AtomicLong();
   final AtomicLong unwrittenOutputBytes = new AtomicLong();
   final SocketPlacement placement = new SocketPlacement();
+  final SlowStart slowStart = new SlowStart();
   final AtomicInteger connectionCount = new AtomicInteger();
   final LongAdder requestTotal = new LongAdder();
   final LongAdder errorTotal = new LongAdder();

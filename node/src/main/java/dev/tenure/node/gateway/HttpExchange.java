@@ -101,6 +101,9 @@ final class HttpExchange {
       sendProblem(NOT_READY);
     } else if (!WebSocketUpgrade.isRequested(request)) {
       authorize(objectRequest, false, principal -> submitRequest(objectRequest, principal));
+    } else if (!context.slowStart.tryAdmitSocket()) {
+      throw new RequestRejectedException(
+          ErrorCode.OVERLOADED, "the node has just started and limits new sockets; use another");
     } else {
       var upgrade = new WebSocketUpgrade(connection, request, objectRequest);
       if (upgrade.isFramed()) {

@@ -1,0 +1,57 @@
+package dev.tenure.node.gateway;
+
+import dev.tenure.core.port.Scheduler;
+import java.time.Duration;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.IntSupplier;
+
+/**
+ * Limits the WebSockets that a node admits just after its start. When a whole fleet restarts, every
+ * client would otherwise connect to the first few nodes, overload them, and stay there.
+ *
+ * <p>Invariant: the limit only rises, and ends for good after {@link #DURATION}.
+ *
+ * <p>Thread: {@link #tryAdmitSocket} on any; the rest on the core loop.
+ */
+final class SlowStart {
+  static final Duration DURATION = Duration.ofMinutes(2);
+
+  /** In a smaller cluster, even all sockets are only a few times a node's share. */
+  static final int MIN_MEMBER_COUNT = 6;
+
+  private static final long UPDATE_INTERVAL_NANOS = Duration.ofMillis(100).toNanos();
+  private static final int SOCKETS_PER_SECOND = 100;
+
+  private final AtomicLong admittedCount = new AtomicLong();
+  private volatile long socketLimit = SOCKETS_PER_SECOND;
+
+  /** {@code memberCount} returns 0 until the members are known. */
+  void start(Scheduler scheduler, IntSupplier memberCount) {
+    scheduleUpdate(scheduler, memberCount, scheduler.getMonotonicNanos());
+  }
+
+  private void scheduleUpdate(Scheduler scheduler, IntSupplier memberCount, long startNanos) {
+    Duration elapsed = Duration.ofNanos(scheduler.getMonotonicNanos() - startNanos);
+    if (updateLimit(elapsed, memberCount.getAsInt())) {
+      scheduler.schedule(
+          UPDATE_INTERVAL_NANOS, () -> scheduleUpdate(scheduler, memberCount, startNanos));
+    }
+  }
+
+  /** Returns whether a limit still applies. */
+  boolean updateLimit(Duration elapsed, int memberCount) {
+    if (elapsed.compareTo(DURATION) >= 0 || (memberCount > 0 && memberCount < MIN_MEMBER_COUNT)) {
+      socketLimit = Long.MAX_VALUE;
+      return false;
+    }
+    // Nearly linear while nodes are still starting, so that a head start adds little to a share.
+    double seconds = (double) elapsed.toMillis() / 1000;
+    socketLimit = (long) (SOCKETS_PER_SECOND * (1 + seconds) + Math.pow(seconds, 3) / 10);
+    return true;
+  }
+
+  boolean tryAdmitSocket() {
+    long limit = socketLimit;
+    return admittedCount.getAndUpdate(count -> count < limit ? count + 1 : count) < limit;
+  }
+}
