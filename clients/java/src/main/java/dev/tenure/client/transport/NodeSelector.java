@@ -1,8 +1,6 @@
 package dev.tenure.client.transport;
 
 import java.net.URI;
-import java.util.List;
-import java.util.concurrent.ThreadLocalRandom;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -13,7 +11,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class NodeSelector {
   private final TransportOptions options;
-  private int urlIndex = ThreadLocalRandom.current().nextInt(1 << 20);
+  private final NodeRotation rotation = new NodeRotation();
   private @Nullable URI currentUrl;
   private @Nullable URI nextUrl;
   private @Nullable URI unconfirmedOwnerUrl;
@@ -26,8 +24,7 @@ final class NodeSelector {
     URI url = nextUrl;
     nextUrl = null;
     if (url == null) {
-      List<URI> nodeUrls = options.nodeUrls().get();
-      url = nodeUrls.get(Math.floorMod(urlIndex++, nodeUrls.size()));
+      url = rotation.selectNode(options.nodeUrls().get());
     }
     currentUrl = ObjectUris.buildWebSocketUri(url, "");
     return currentUrl;
