@@ -12,7 +12,7 @@ import dev.tenure.node.admin.BucketStatus;
 import dev.tenure.node.admin.FleetCollector;
 import dev.tenure.node.admin.FleetStatus;
 import dev.tenure.node.admin.NodeStatus;
-import dev.tenure.node.admin.ObjectRequest;
+import dev.tenure.node.admin.ObjectCommandRequest;
 import dev.tenure.node.app.ApplicationJar;
 import dev.tenure.node.config.HostPort;
 import dev.tenure.node.config.NodeConfig;
@@ -196,7 +196,7 @@ public final class Node implements AdminBackend {
   }
 
   @Override
-  public CompletableFuture<ObjectCommand.Result> executeCommand(ObjectRequest request) {
+  public CompletableFuture<ObjectCommand.Result> executeCommand(ObjectCommandRequest request) {
     Running current = running;
     if (current == null) {
       HostError error = HostError.of(ErrorCode.UNAVAILABLE, "the node is waiting for the bucket");

@@ -2,7 +2,7 @@ package dev.tenure.cli.history;
 
 import dev.tenure.api.ObjectId;
 import dev.tenure.cli.admin.AdminClient;
-import dev.tenure.node.admin.ObjectRequest;
+import dev.tenure.node.admin.ObjectCommandRequest;
 import dev.tenure.node.config.AdminTokenOption;
 import java.net.URI;
 import java.net.URLEncoder;
@@ -24,15 +24,15 @@ final class OwnerOptions {
 
   @Mixin private AdminTokenOption token = new AdminTokenOption();
 
-  ObjectRequest.Answer runCommand(ObjectId id, String command, Map<String, String> parameters)
-      throws InterruptedException {
+  ObjectCommandRequest.Answer runCommand(
+      ObjectId id, String command, Map<String, String> parameters) throws InterruptedException {
     var path =
         new StringBuilder(
-            ObjectRequest.PATH + "?command=" + command + "&object=" + encode(id.toString()));
+            ObjectCommandRequest.PATH + "?command=" + command + "&object=" + encode(id.toString()));
     parameters.forEach(
         (name, value) -> path.append('&').append(name).append('=').append(encode(value)));
     return new AdminClient(adminUrl, token)
-        .sendRequest("POST", path.toString(), TIMEOUT, ObjectRequest.Answer.class);
+        .sendRequest("POST", path.toString(), TIMEOUT, ObjectCommandRequest.Answer.class);
   }
 
   private static String encode(String text) {

@@ -4,7 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.tenure.api.ObjectId;
 import dev.tenure.core.history.HistoryPoint;
-import dev.tenure.node.admin.ObjectRequest;
+import dev.tenure.node.admin.ObjectCommandRequest;
 import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.Callable;
@@ -39,7 +39,7 @@ public final class RestoreCommand implements Callable<Integer> {
         && timeMillis > System.currentTimeMillis() + Duration.ofMinutes(1).toMillis()) {
       throw new IllegalArgumentException("--at is in the future: " + point);
     }
-    ObjectRequest.Answer answer =
+    ObjectCommandRequest.Answer answer =
         owner.runCommand(requireNonNull(id), "restore", Map.of("at", point));
     output.print(
         answer,

@@ -5,9 +5,9 @@ import dev.tenure.core.history.HistoryResult;
 import dev.tenure.core.history.HistoryResult.Failure;
 import dev.tenure.core.history.HistoryResult.Success;
 import dev.tenure.core.history.HistoryStore;
-import dev.tenure.core.history.Parallel;
 import dev.tenure.core.history.StoredHead;
 import dev.tenure.core.history.Tail;
+import dev.tenure.core.model.Countdown;
 import dev.tenure.core.model.IncarnationId;
 import dev.tenure.core.model.ObjectKey;
 import dev.tenure.core.model.Verdict;
@@ -42,7 +42,7 @@ final class LogDrainer {
         .schedule(
             delayNanos,
             () ->
-                Parallel.forEach(
+                Countdown.runAll(
                     objectKeys,
                     MAX_CONCURRENT_OBJECTS,
                     (key, onDrained) -> new ObjectDrain(incarnation, key, onDrained).readHead(),

@@ -36,7 +36,7 @@ public final class Actor implements ResidentObject, ObjectEndpoint {
   private final OwnedObject owned;
   private final ObjectDefinition definition;
   private final Mailbox mailbox;
-  private final TurnRunner runner;
+  private final TurnSequencer runner;
   private final OutputGate gate;
   private final SessionTable sessions;
   private final Outbox outbox;
@@ -57,7 +57,7 @@ public final class Actor implements ResidentObject, ObjectEndpoint {
     this.sessions = new SessionTable(this);
     this.outbox = new Outbox(this);
     this.wakeUpTimer = new WakeUpTimer(this);
-    this.runner = new TurnRunner(this, host, mailbox);
+    this.runner = new TurnSequencer(this, host, mailbox);
   }
 
   void start() {
@@ -202,7 +202,7 @@ public final class Actor implements ResidentObject, ObjectEndpoint {
     return definition;
   }
 
-  TurnRunner getRunner() {
+  TurnSequencer getRunner() {
     return runner;
   }
 

@@ -35,7 +35,7 @@ public final class ActorHost implements ResidentFactory<Actor>, ClusterListener 
   private final WakeUpIndex wakeUpIndex;
   private final TaskLimiter taskLimiter = new TaskLimiter(MAX_RUNNING_TASK_COUNT);
   private final ActorCounters counters = new ActorCounters();
-  private final ArrayDeque<TurnRunner> readyRunners = new ArrayDeque<>();
+  private final ArrayDeque<TurnSequencer> readyRunners = new ArrayDeque<>();
   private final ArrayDeque<OutputGate.Batch> commitQueue = new ArrayDeque<>();
   private final ArrayDeque<OutputGate.Batch> barrierQueue = new ArrayDeque<>();
   private final Runnable startTurnsTask = this::startTurns;
@@ -141,7 +141,7 @@ public final class ActorHost implements ResidentFactory<Actor>, ClusterListener 
   }
 
   /** Starts a turn of {@code runner} once this loop iteration has filled its mailbox. */
-  void requestTurn(TurnRunner runner) {
+  void requestTurn(TurnSequencer runner) {
     readyRunners.add(runner);
     deferStart();
   }

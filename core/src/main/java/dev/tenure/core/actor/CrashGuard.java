@@ -107,7 +107,7 @@ final class CrashGuard {
   }
 
   private void bracketBatch(Mailbox mailbox, Marker marker) {
-    Work[] batch = mailbox.take(TurnRunner.MAX_ITEMS_PER_TURN);
+    Work[] batch = mailbox.take(TurnSequencer.MAX_ITEMS_PER_TURN);
     var before = new TreeMap<>(marker.attempts());
     var after = new TreeMap<>(marker.attempts());
     boolean isExhausted = false;

@@ -21,9 +21,9 @@ final class ObjectTurn implements Turn {
   private static final long SLOW_SLICE_NANOS = Duration.ofMillis(10).toNanos();
 
   /** Bounds a chain of follow-ups, such as the steps of a migration, in one turn. */
-  private static final int MAX_STEP_COUNT = 4 * TurnRunner.MAX_ITEMS_PER_TURN;
+  private static final int MAX_STEP_COUNT = 4 * TurnSequencer.MAX_ITEMS_PER_TURN;
 
-  private final TurnRunner runner;
+  private final TurnSequencer runner;
   private final ActorHost host;
   private final ObjectRuntime runtime;
   private final Work[] items;
@@ -41,7 +41,7 @@ final class ObjectTurn implements Turn {
   private long runNanos;
 
   ObjectTurn(
-      TurnRunner runner,
+      TurnSequencer runner,
       ActorHost host,
       ObjectRuntime runtime,
       Work[] items,

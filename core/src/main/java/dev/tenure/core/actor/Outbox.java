@@ -125,7 +125,7 @@ final class Outbox {
     long byteCount = 0;
     for (OutboxEntry.Delivery delivery : queue) {
       byteCount += delivery.payload().length;
-      if (batch.size() == TurnRunner.MAX_ITEMS_PER_TURN
+      if (batch.size() == TurnSequencer.MAX_ITEMS_PER_TURN
           || (byteCount > MAX_BATCH_BYTES && !batch.isEmpty())) {
         break;
       }

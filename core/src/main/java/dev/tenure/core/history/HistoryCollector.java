@@ -3,6 +3,7 @@ package dev.tenure.core.history;
 import static dev.tenure.core.history.HistoryResult.chain;
 
 import dev.tenure.core.history.HistoryResult.Success;
+import dev.tenure.core.model.Countdown;
 import dev.tenure.core.model.ObjectKey;
 import dev.tenure.core.port.Bucket;
 import java.util.HashSet;
@@ -139,6 +140,6 @@ public final class HistoryCollector {
   }
 
   private void deleteKeys(List<String> keys, Runnable onDeleted) {
-    Parallel.forEach(keys, MAX_CONCURRENT_DELETES, store.getBucket()::delete, onDeleted);
+    Countdown.runAll(keys, MAX_CONCURRENT_DELETES, store.getBucket()::delete, onDeleted);
   }
 }

@@ -1,6 +1,7 @@
 package dev.tenure.core.history;
 
 import dev.tenure.api.Position;
+import dev.tenure.core.model.Countdown;
 import dev.tenure.core.model.InvariantViolationException;
 import dev.tenure.core.model.ObjectKey;
 import dev.tenure.core.state.StateSnapshot;
@@ -188,7 +189,7 @@ public final class ManifestWriter {
     foldIndex(SnapshotRef.getMark(snapshot).sequence());
     var manifest =
         new Manifest(base.cut(), List.copyOf(index), snapshot, permanentSnapshot, inline, epochs);
-    Parallel.forEach(
+    Countdown.runAll(
         uploads,
         MAX_CONCURRENT_UPLOADS,
         (upload, onDone) -> store.createBlob(upload.key(), upload.encoder(), onDone),

@@ -44,16 +44,6 @@ public final class Parallel<I, T> {
     new Parallel<>(items, maxConcurrency, operation, callback).startOperations();
   }
 
-  /** Runs {@code onDone} after every operation has run the callback that it was given. */
-  public static <I> void forEach(
-      List<I> items, int maxConcurrency, BiConsumer<I, Runnable> operation, Runnable onDone) {
-    Parallel.<I, I>map(
-        items,
-        maxConcurrency,
-        (item, callback) -> operation.accept(item, () -> callback.accept(new Success<>(item))),
-        _ -> onDone.run());
-  }
-
   /** Runs two operations at once, and reports their combined values or the first failure. */
   public static <A, B, T> void join(
       Consumer<Consumer<HistoryResult<A>>> first,

@@ -9,6 +9,7 @@ import dev.tenure.core.history.HistoryResult.Success;
 import dev.tenure.core.log.EntryRun;
 import dev.tenure.core.log.LogEntry;
 import dev.tenure.core.log.RecordIndex;
+import dev.tenure.core.model.Countdown;
 import dev.tenure.core.model.ObjectKey;
 import dev.tenure.core.port.Bucket;
 import dev.tenure.core.port.Bucket.Found;
@@ -111,7 +112,7 @@ public final class SalvageStore {
     bucket.listAll(
         LossRecord.PREFIX,
         entries ->
-            Parallel.forEach(
+            Countdown.runAll(
                 entries.stream()
                     .map(Bucket.Entry::key)
                     .filter(key -> key.endsWith(LossRecord.KEY_SUFFIX) == readsLossRecords)

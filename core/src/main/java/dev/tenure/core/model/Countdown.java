@@ -21,6 +21,27 @@ public final class Countdown {
     countdown.countDown();
   }
 
+  /**
+   * Like {@link #runAll(Collection, BiConsumer, Runnable)}, with at most {@code maxConcurrency} at
+   * a time.
+   */
+  public static <T> void runAll(
+      Collection<T> items, int maxConcurrency, BiConsumer<T, Runnable> operation, Runnable onDone) {
+    var limiter = new TaskLimiter(maxConcurrency);
+    runAll(
+        items,
+        (item, onCompleted) ->
+            limiter.submit(
+                onEnded ->
+                    operation.accept(
+                        item,
+                        () -> {
+                          onEnded.run();
+                          onCompleted.run();
+                        })),
+        onDone);
+  }
+
   private void countDown() {
     if (--remainingCount == 0) {
       onDone.run();

@@ -2,6 +2,7 @@ package dev.tenure.core.state;
 
 import dev.tenure.api.Position;
 import dev.tenure.wire.ByteReader;
+import dev.tenure.wire.Limits;
 import java.time.Duration;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
@@ -17,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  * owner. Each entry has exactly one key in the expiry index.
  */
 public final class Deduplication {
-  public static final long LIFETIME_MILLIS = Duration.ofHours(24).toMillis();
+  public static final long LIFETIME_MILLIS = Limits.DEDUPLICATION_LIFETIME.toMillis();
   private static final long PERIOD_MILLIS = Duration.ofHours(1).toMillis();
   private static final long LIFETIME_PERIODS = LIFETIME_MILLIS / PERIOD_MILLIS;
 

@@ -75,7 +75,7 @@ public abstract sealed class StateView permits ObjectState, StateSnapshot {
   /** Visits {@code startKey} up to, not including, {@code endKey}; null is unbounded. */
   public final Iterator<Entry> scan(
       String startKey, @Nullable String endKey, boolean isDescending) {
-    return openCursor(startKey, endKey, isDescending).toIterator(cursor -> toEntry(cursor, 0));
+    return openCursor(startKey, endKey, isDescending).toIterator(StateView::toEntry);
   }
 
   public final Iterator<Entry> scanPrefix(String prefix) {
@@ -126,16 +126,6 @@ public abstract sealed class StateView permits ObjectState, StateSnapshot {
     return getBytes(hostTables, HostTable.SYSTEM.createKey(key));
   }
 
-  public final Iterator<Entry> scanSystemPrefix(String prefix) {
-    byte[] startKey = HostTable.SYSTEM.createKey(prefix);
-    String end = Keys.getPrefixEnd(prefix);
-    TreeCursor entries =
-        end == null
-            ? HostTable.SYSTEM.openCursor(hostTables, startKey)
-            : new TreeCursor(hostTables, startKey, HostTable.SYSTEM.createKey(end), false);
-    return entries.toIterator(cursor -> toEntry(cursor, 1));
-  }
-
   byte[] getClientKey(String principal, String clientId) {
     return HostTable.CLIENTS.createKey(principal, clientId);
   }
@@ -161,8 +151,8 @@ public abstract sealed class StateView permits ObjectState, StateSnapshot {
     return new ByteReader(key, 1, Long.BYTES).readLong();
   }
 
-  private static Entry toEntry(TreeCursor cursor, int keyStart) {
-    String key = Keys.decode(cursor.getKey(), keyStart);
+  private static Entry toEntry(TreeCursor cursor) {
+    String key = Keys.decode(cursor.getKey(), 0);
     return new Entry(key, cursor.getBytes(), cursor.getPosition());
   }
 

@@ -62,13 +62,6 @@ public record WriteRecord(
     return new ByteReader(encoded).readPosition();
   }
 
-  /** Returns the time of an encoded record without decoding its operations. */
-  public static long peekTimeMillis(byte[] encoded) {
-    var reader = new ByteReader(encoded);
-    reader.readPosition();
-    return readTimeMillis(reader);
-  }
-
   static int readSchemaVersion(ByteReader reader) {
     long schemaVersion = reader.readVarint();
     if (schemaVersion > Integer.MAX_VALUE) {

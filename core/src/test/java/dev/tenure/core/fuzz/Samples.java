@@ -43,7 +43,6 @@ public final class Samples {
   /** Reads every table, writes on top of the state a year later, and stores and loads it again. */
   public static void useState(ObjectState state) {
     state.scanPrefix("").forEachRemaining(_ -> {});
-    state.scanSystemPrefix("").forEachRemaining(_ -> {});
     state.scanAlarms().forEachRemaining(_ -> {});
     state.scanOutbox(0).forEachRemaining(_ -> {});
     checkSnapshot(state);

@@ -81,7 +81,7 @@ class ObjectStatePropertiesTest {
       }
       byte[] encoded = transaction.commit().encode();
       assertThat(WriteRecord.peekPosition(encoded)).isEqualTo(state.getPosition());
-      assertThat(WriteRecord.peekTimeMillis(encoded)).isEqualTo(timeMillis);
+      assertThat(WriteRecord.decode(encoded).timeMillis()).isEqualTo(timeMillis);
       replica.apply(WriteRecord.decode(encoded));
       if (random.nextInt(40) == 0) {
         replica = new ObjectState(StateSnapshot.decode(encode(replica)));

@@ -14,7 +14,7 @@ public interface AdminBackend {
   CompletableFuture<DrainResult> drain();
 
   /** Runs a command on the object's owner. The core bounds the wait. */
-  CompletableFuture<ObjectCommand.Result> executeCommand(ObjectRequest request);
+  CompletableFuture<ObjectCommand.Result> executeCommand(ObjectCommandRequest request);
 
   /** The end of a shutdown. The process exits afterwards. */
   record DrainResult(String name, boolean diskSafeToDiscard) {}

@@ -94,7 +94,8 @@ public final class AdminServer implements AutoCloseable {
         createJsonRoute("GET", "/api/fleet", () -> waitForAnswer(backend.fetchFleetStatus())),
         createJsonRoute("GET", "/api/latency", metrics::getRecentLatencies),
         Map.entry(
-            ObjectRequest.PATH, new Route("POST", false, uri -> executeCommand(backend, uri))),
+            ObjectCommandRequest.PATH,
+            new Route("POST", false, uri -> executeCommand(backend, uri))),
         // The node bounds this wait with its shutdown timeout.
         createJsonRoute("POST", "/api/drain", () -> backend.drain().get()));
   }
@@ -128,16 +129,17 @@ public final class AdminServer implements AutoCloseable {
 
   private static Response executeCommand(AdminBackend backend, URI uri)
       throws InterruptedException, ExecutionException {
-    ObjectRequest request;
+    ObjectCommandRequest request;
     try {
-      request = ObjectRequest.parse(uri);
+      request = ObjectCommandRequest.parse(uri);
     } catch (IllegalArgumentException e) {
       return Response.createText(400, String.valueOf(e.getMessage()));
     }
     return switch (backend.executeCommand(request).get()) {
       case ObjectCommand.Done done ->
           Response.createJson(
-              new ObjectRequest.Answer(request.objectId().toString(), done.position().toString()));
+              new ObjectCommandRequest.Answer(
+                  request.objectId().toString(), done.position().toString()));
       case ObjectCommand.Failed(HostError error) ->
           Response.createText(error.getHttpStatus(), error.code() + ": " + error.message());
     };

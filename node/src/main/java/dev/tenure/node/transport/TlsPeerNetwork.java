@@ -36,7 +36,7 @@ public final class TlsPeerNetwork implements PeerNetwork, AutoCloseable {
       SocketTransport.createEventLoopGroup("tenure-peer-bulk", BULK_THREAD_COUNT);
   private final EventLoopGroup heartbeatThread =
       SocketTransport.createEventLoopGroup("tenure-peer-heartbeat", 1);
-  private final Map<OutboundLink.Key, OutboundLink> outboundLinks = new HashMap<>();
+  private final Map<OutboundConnection.Key, OutboundConnection> outboundLinks = new HashMap<>();
   private final Connections connections = new Connections();
   private volatile @Nullable Receiver receiver;
   private @Nullable PeerConnector connector;
@@ -51,7 +51,7 @@ public final class TlsPeerNetwork implements PeerNetwork, AutoCloseable {
       long receivedByteTotal,
       long droppedFrameTotal) {}
 
-  private record Receiver(Listener listener, InboundLinks links, PeerWatches watches) {}
+  private record Receiver(Listener listener, InboundConnections links, PeerWatches watches) {}
 
   public TlsPeerNetwork(CoreLoop loop, ProcessCertificate certificate) {
     this.loop = loop;
@@ -90,7 +90,7 @@ public final class TlsPeerNetwork implements PeerNetwork, AutoCloseable {
     receiver =
         new Receiver(
             listener,
-            new InboundLinks(loop, listener),
+            new InboundConnections(loop, listener),
             new PeerWatches(loop, heartbeatThread.next(), listener));
   }
 
@@ -100,11 +100,11 @@ public final class TlsPeerNetwork implements PeerNetwork, AutoCloseable {
       throw new IllegalArgumentException(
           "frame is too large: length=%d, lane=%s, peer=%s".formatted(frame.length, lane, peer));
     }
-    var key = new OutboundLink.Key(peer, lane);
-    OutboundLink link = outboundLinks.get(key);
+    var key = new OutboundConnection.Key(peer, lane);
+    OutboundConnection link = outboundLinks.get(key);
     if (link == null) {
       EventLoop eventLoop = connections.selectEventLoop(Purpose.fromLane(lane));
-      link = new OutboundLink(key, loop, eventLoop, getConnector(), connections);
+      link = new OutboundConnection(key, loop, eventLoop, getConnector(), connections);
       outboundLinks.put(key, link);
       link.connect();
     }
@@ -124,7 +124,7 @@ public final class TlsPeerNetwork implements PeerNetwork, AutoCloseable {
     Receiver current = receiver;
     return new Status(
         outboundLinks.size() + (current == null ? 0 : current.links().getLinkCount()),
-        outboundLinks.values().stream().mapToLong(OutboundLink::getQueuedBytes).sum(),
+        outboundLinks.values().stream().mapToLong(OutboundConnection::getQueuedBytes).sum(),
         sentByteTotal,
         current == null ? 0 : current.links().getReceivedByteTotal(),
         droppedFrameTotal);
@@ -146,7 +146,7 @@ public final class TlsPeerNetwork implements PeerNetwork, AutoCloseable {
   }
 
   /** Connects the handshakes and the links to the listener. */
-  private final class Connections implements AcceptHandshake.Target, OutboundLink.Owner {
+  private final class Connections implements AcceptHandshake.Target, OutboundConnection.Owner {
     @Override
     public EventLoop selectEventLoop(Purpose purpose) {
       return switch (purpose) {
@@ -188,12 +188,12 @@ public final class TlsPeerNetwork implements PeerNetwork, AutoCloseable {
     }
 
     @Override
-    public void handleLoss(OutboundLink.Key key) {
+    public void handleLoss(OutboundConnection.Key key) {
       getReceiver().listener().handleConnectionLost(key.peer(), key.lane());
     }
 
     @Override
-    public void removeLink(OutboundLink.Key key) {
+    public void removeLink(OutboundConnection.Key key) {
       outboundLinks.remove(key);
     }
   }

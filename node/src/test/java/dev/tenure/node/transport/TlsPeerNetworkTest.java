@@ -149,7 +149,7 @@ class TlsPeerNetworkTest {
                 })
             .join();
 
-    assertThat(status.queuedBytes()).isLessThanOrEqualTo(OutboundLink.MAX_QUEUED_BYTES);
+    assertThat(status.queuedBytes()).isLessThanOrEqualTo(OutboundConnection.MAX_QUEUED_BYTES);
     assertThat(status.droppedFrameTotal()).isPositive();
     assertThat(sender.lostLanes.take()).isEqualTo(Lane.BULK);
   }

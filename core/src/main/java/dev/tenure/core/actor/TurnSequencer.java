@@ -20,8 +20,8 @@ import org.slf4j.LoggerFactory;
  *
  * <p>Thread: the loop.
  */
-final class TurnRunner {
-  private static final Logger LOGGER = LoggerFactory.getLogger(TurnRunner.class);
+final class TurnSequencer {
+  private static final Logger LOGGER = LoggerFactory.getLogger(TurnSequencer.class);
 
   /** Bounds how long a busy object keeps the loop from the others. */
   static final int MAX_ITEMS_PER_TURN = 256;
@@ -50,7 +50,7 @@ final class TurnRunner {
   private int abandonedCount;
   private long lastTurnNanos;
 
-  TurnRunner(Actor actor, ActorHost host, Mailbox mailbox) {
+  TurnSequencer(Actor actor, ActorHost host, Mailbox mailbox) {
     this.actor = actor;
     this.host = host;
     this.mailbox = mailbox;

@@ -9,14 +9,14 @@ import java.util.List;
 import java.util.Map;
 
 /** An operator's command on one object, as the admin port takes it in a URL. */
-public record ObjectRequest(ObjectId objectId, ObjectCommand command) {
+public record ObjectCommandRequest(ObjectId objectId, ObjectCommand command) {
   public static final String PATH = "/api/object";
 
   /** {@code position} is the end of the object's history after the command. */
   public record Answer(String object, String position) {}
 
   /** Parses {@code ?object=TYPE/NAME&command=restore|delete|salvage[&at=TIME|POSITION]}. */
-  static ObjectRequest parse(URI uri) {
+  static ObjectCommandRequest parse(URI uri) {
     Map<String, List<String>> parameters = new QueryStringDecoder(uri).parameters();
     ObjectCommand command =
         switch (getParameter(parameters, "command")) {
@@ -27,7 +27,7 @@ public record ObjectRequest(ObjectId objectId, ObjectCommand command) {
           default ->
               throw new IllegalArgumentException("command must be restore, delete or salvage");
         };
-    return new ObjectRequest(ObjectId.parse(getParameter(parameters, "object")), command);
+    return new ObjectCommandRequest(ObjectId.parse(getParameter(parameters, "object")), command);
   }
 
   private static String getParameter(Map<String, List<String>> parameters, String name) {

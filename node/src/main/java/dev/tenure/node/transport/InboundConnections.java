@@ -16,16 +16,16 @@ import java.util.Map;
  *
  * <p>Thread: the loop, except where a method says otherwise.
  */
-final class InboundLinks {
+final class InboundConnections {
   /** A channel on another thread stops reading while the loop has this much of it to handle. */
   private static final long MAX_UNDELIVERED_BYTES = 8 << 20;
 
   private final CoreLoop loop;
   private final PeerNetwork.Listener listener;
-  private final Map<OutboundLink.Key, Link> links = new HashMap<>();
+  private final Map<OutboundConnection.Key, Link> links = new HashMap<>();
   private long receivedByteTotal;
 
-  InboundLinks(CoreLoop loop, PeerNetwork.Listener listener) {
+  InboundConnections(CoreLoop loop, PeerNetwork.Listener listener) {
     this.loop = loop;
     this.listener = listener;
   }
@@ -57,7 +57,7 @@ final class InboundLinks {
     private final long connectionNumber;
     private final Peer sender;
     private final Lane lane;
-    private final OutboundLink.Key key;
+    private final OutboundConnection.Key key;
     private boolean current;
 
     /** Owned by the channel's event loop. */
@@ -68,7 +68,7 @@ final class InboundLinks {
       this.lane = lane;
       connectionNumber = hello.connectionNumber();
       sender = hello.sender();
-      key = new OutboundLink.Key(sender, lane);
+      key = new OutboundConnection.Key(sender, lane);
     }
 
     void replacePrevious() {

@@ -23,10 +23,10 @@ import org.slf4j.LoggerFactory;
  *
  * <p>Thread: the loop. Only {@code unwrittenBytes} is shared with the channel's thread.
  */
-final class OutboundLink {
+final class OutboundConnection {
   static final long MAX_QUEUED_BYTES = 2L * PeerNetwork.MAX_FRAME_BYTES;
 
-  private static final Logger LOG = LoggerFactory.getLogger(OutboundLink.class);
+  private static final Logger LOG = LoggerFactory.getLogger(OutboundConnection.class);
   private static final long RETRY_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
 
   /** The heap that a queued frame takes beyond its content. */
@@ -53,7 +53,8 @@ final class OutboundLink {
     void removeLink(Key key);
   }
 
-  OutboundLink(Key key, CoreLoop loop, EventLoop eventLoop, PeerConnector connector, Owner owner) {
+  OutboundConnection(
+      Key key, CoreLoop loop, EventLoop eventLoop, PeerConnector connector, Owner owner) {
     this.key = key;
     this.loop = loop;
     this.eventLoop = eventLoop;
