@@ -76,7 +76,9 @@ final class Authorizer implements AutoCloseable {
       callback.accept(reject(ErrorCode.UNKNOWN_TYPE, "the application has no object type " + type));
     } else if (rule == null) {
       callback.accept(
-          isLoopback ? ANONYMOUS : reject(ErrorCode.FORBIDDEN, describeMissingRule(type)));
+          isLoopback && !request.isProxied()
+              ? ANONYMOUS
+              : reject(ErrorCode.FORBIDDEN, describeMissingRule(type)));
     } else if (rule instanceof AccessRule.Public) {
       callback.accept(ANONYMOUS);
     } else if (rule.mayBlock()) {
@@ -155,7 +157,7 @@ final class Authorizer implements AutoCloseable {
   private static String describeMissingRule(String type) {
     return "type "
         + type
-        + " has no access rule, and this node listens beyond loopback;"
+        + " has no access rule, and this node is reached from beyond loopback;"
         + " set @ObjectType(access = ...)";
   }
 

@@ -12,6 +12,7 @@ import dev.tenure.core.actor.ObjectDefinition;
 import io.netty.handler.codec.http.DefaultHttpHeaders;
 import io.netty.util.concurrent.ImmediateEventExecutor;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.atomic.AtomicReference;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -20,9 +21,14 @@ import org.junit.jupiter.params.provider.CsvSource;
 /** The rules that differ once a node listens beyond loopback, checked without such a listener. */
 final class PublicListenerTest {
   private static Authorizer.Result authorize(AccessRule rule, boolean isLoopback) {
+    return authorize(rule, isLoopback, Map.entry("host", "localhost:7010"));
+  }
+
+  private static Authorizer.Result authorize(
+      AccessRule rule, boolean isLoopback, Map.Entry<String, String> header) {
     var definition = new ObjectDefinition("note", 1, _ -> new DurableObject() {}, rule, null);
     var request =
-        new ObjectRequest(new ObjectId("note", "a"), "GET", "", "", List.of(), null, null);
+        new ObjectRequest(new ObjectId("note", "a"), "GET", "", "", List.of(header), null, null);
     var result = new AtomicReference<Authorizer.Result>();
     try (var authorizer = new Authorizer(Application.of(definition), isLoopback)) {
       authorizer.authorize(request, "", false, ImmediateEventExecutor.INSTANCE, result::set);
@@ -85,5 +91,15 @@ final class PublicListenerTest {
     assertThat(onLoopback == null).isEqualTo(expected);
     assertThat(catchThrowable(() -> new OriginPolicy(origins, false).checkOrigin(headers)))
         .isNull();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"host, app.example", "x-forwarded-for, 192.0.2.1", "forwarded, for=192.0.2.1"})
+  void refusesATypeWithoutAnAccessRuleBehindAProxy(String name, String value) {
+    Map.Entry<String, String> header = Map.entry(name, value);
+
+    assertThat(authorize(null, true, header)).isInstanceOf(Authorizer.Rejected.class);
+    assertThat(authorize(new AccessRule.Public(), true, header))
+        .isInstanceOf(Authorizer.Admitted.class);
   }
 }
