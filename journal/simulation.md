@@ -20,7 +20,7 @@ change of reachability, which saves 20 events a second for each watched peer.
 ## Bugs
 
 None of them lost an acknowledged write within the budget. Each has a scenario that fails without its fix,
-except the first, which fails every test.
+except the first, which fails every test, and the last.
 
 | Symptom | Cause | Frequency |
 |---|---|---|
@@ -31,6 +31,7 @@ except the first, which fails every test.
 | A shutdown never ends, and a false loss follows after the grace period | A node that was fenced while leaving started no new incarnation. Without a member key, the recovery that needed its disk could not find it | 1 of 8,000 |
 | A member key stays forever | Its create landed after the drain had deleted it, and the only node left had done that drain already | 1 of 8,000 |
 | A socket is never answered again | An isolated owner released the object while output waited at the gate. Activation had then forgotten the actor, so nothing detached its sockets when the incarnation ended | 1 of 6,000 |
+| A shutdown never ends; with a second lost disk, a false loss | A node that left soon after its start dropped its own empty copy, because the last lease that it had seen did not name it, while the write that did was in flight. Checked by replaying the seeds; it has no scenario | 3 of 200,000 |
 
 ## Wrong guesses in the checks
 

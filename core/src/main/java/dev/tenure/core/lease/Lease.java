@@ -42,6 +42,10 @@ public record Lease(
     @JsonSetter(nulls = Nulls.SET) @Nullable Closure closure) {
 
   public static final String PREFIX = "leases/";
+
+  /** The owner's own copy. It joins the ensemble whenever its marker is synced. */
+  public static final long OWNER_COPY_ID = 1;
+
   private static final int FORMAT_VERSION = 1;
 
   public enum State {
@@ -78,7 +82,7 @@ public record Lease(
 
   /** Whether the copy with {@code copyId} is in the ensemble, or may still join it. */
   public boolean dependsOn(long copyId) {
-    return (state == State.ACTIVE && copyId > settledCopyId)
+    return (state == State.ACTIVE && (copyId > settledCopyId || copyId == OWNER_COPY_ID))
         || ensemble.stream().anyMatch(copy -> copy.copyId() == copyId);
   }
 

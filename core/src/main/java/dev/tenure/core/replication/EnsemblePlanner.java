@@ -1,6 +1,7 @@
 package dev.tenure.core.replication;
 
 import dev.tenure.core.cluster.ClusterContext;
+import dev.tenure.core.lease.Lease;
 import dev.tenure.core.membership.FailureDetector;
 import dev.tenure.core.membership.Membership;
 import dev.tenure.core.model.Member;
@@ -20,7 +21,7 @@ import org.jspecify.annotations.Nullable;
  * <p>Thread: the loop.
  */
 final class EnsemblePlanner {
-  static final long LOCAL_COPY_ID = 1;
+  static final long LOCAL_COPY_ID = Lease.OWNER_COPY_ID;
   private static final int FOLLOWER_COUNT = 2;
 
   private final ClusterContext context;
