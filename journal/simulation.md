@@ -20,7 +20,7 @@ change of reachability, which saves 20 events a second for each watched peer.
 ## Bugs
 
 None of them lost an acknowledged write within the budget. Each has a scenario that fails without its fix,
-except the first, which fails every test, and the last.
+except the first, which fails every test, and the last two.
 
 | Symptom | Cause | Frequency |
 |---|---|---|
@@ -32,6 +32,7 @@ except the first, which fails every test, and the last.
 | A member key stays forever | Its create landed after the drain had deleted it, and the only node left had done that drain already | 1 of 8,000 |
 | A socket is never answered again | An isolated owner released the object while output waited at the gate. Activation had then forgotten the actor, so nothing detached its sockets when the incarnation ended | 1 of 6,000 |
 | A shutdown never ends; with a second lost disk, a false loss | A node that left soon after its start dropped its own empty copy, because the last lease that it had seen did not name it, while the write that did was in flight. Checked by replaying the seeds; it has no scenario | 3 of 200,000 |
+| An idle node never becomes a follower again, once more | My retry marked one copy for a write, but that copy was dropped during a slow allocation. Checked by replaying the seed; it has no scenario | 1 of 200,000 |
 
 ## Wrong guesses in the checks
 

@@ -120,6 +120,10 @@ final class Journal {
 
   private void startWrite() {
     dirtyCopies.removeIf(LogCopy::isDropped);
+    if (failing && dirtyCopies.isEmpty()) {
+      // Only a write ends the failure, so one is made even if no entry waits.
+      allCopies.get().stream().findAny().ifPresent(dirtyCopies::add);
+    }
     if (writing || backingOff || dirtyCopies.isEmpty()) {
       return;
     }
@@ -270,8 +274,7 @@ final class Journal {
               RETRY_NANOS,
               () -> {
                 backingOff = false;
-                // Only a write ends the failure, so one is made even if no entry waits.
-                allCopies.get().stream().findAny().ifPresent(dirtyCopies::add);
+
                 startWrite();
               });
     }
