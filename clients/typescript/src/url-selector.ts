@@ -23,7 +23,7 @@ export class UrlSelector {
   }
 
   selectNextUrl(): URL {
-    this.#currentUrl = this.#nextUrl ?? this.#urls[this.#urlIndex++ % this.#urls.length];
+    this.#currentUrl = this.#nextUrl ?? this.#takeConfiguredUrl();
     this.#nextUrl = undefined;
     return this.#currentUrl;
   }
@@ -44,6 +44,10 @@ export class UrlSelector {
     }
     this.#nextUrl = this.#unconfirmedOwnerUrl = url;
     return true;
+  }
+
+  #takeConfiguredUrl(): URL {
+    return this.#urls[this.#urlIndex++ % this.#urls.length] as URL;
   }
 
   /** Returns undefined if `ownerUrl` is empty or cannot address a node. */
