@@ -1,0 +1,53 @@
+# Batching what has queued, a short delay, or a spin
+
+## Problem
+
+At 2,500 writes/s a write costs about 900 µs of CPU over three nodes, against 24 µs at saturation,
+because nearly every write gets its own wake-ups, packets and syncs. A delay might fill the batches.
+A spin might save the wake-ups.
+
+## Options
+
+- **Queued only.** The log flushes at the end of each loop iteration, and the journal writes whenever
+  no write is in flight.
+- **Log delay** and **journal delay** (commit 0bdf380): a timer of 200 µs before either.
+- **Spin** (commit 846fe2f): after a socket event or a task from another thread, the loop polls for
+  100 µs before it sleeps.
+
+Three nodes, the generator and the emulator shared one otherwise idle 32-core EPYC virtual machine.
+Each cell is the range of three alternating runs. CPU is per write, over all nodes. The first load only
+warms the JIT compiler. Measurements of 3 s are short, so p99 at 150,000/s is noisy.
+
+```sh
+bin/tenure bench-local --skip-read-back --warm-up 1s --duration 3s --rates 150000,150000,2500,max \
+  --in-flight 32768 --node-java-options "-Xms12g -Xmx12g -XX:+AlwaysPreTouch -XX:+UseZGC"
+```
+
+| | Queued only | Log delay | Journal delay | Spin |
+|---|---|---|---|---|
+| 2,500/s: p50, ms | 0.99–1.10 | 1.19–1.32 | 1.08–1.19 | **0.74–0.83** |
+| p99, ms | 3.8–4.4 | 3.9–4.1 | 3.0–4.0 | **2.1–2.4** |
+| CPU, µs | 856–971 | 821–957 | **721–779** | 1,219–1,260 |
+| 150,000/s: p50, ms | 2.2–3.7 | 2.5–3.0 | 2.3–2.5 | 2.0–2.3 |
+| p99, ms | 11–41 | 12–23 | 7–31 | 8–121 |
+| CPU, µs | 58–60 | 58–64 | 60–62 | 59–61 |
+| Saturation, 1,000/s | 461–494 | 472–519 | 470–532 | 509–580 |
+
+Nearly idle, with one write a second for 30 s on a busy machine, three nodes together used 219–254 ms
+of CPU a second by default, 228–244 ms with a spin of 200 µs, and 228–247 ms with both delays at
+100 µs. No option adds to it. These processes were under a minute old, and that base of 8% of a core
+for each was not profiled.
+
+## Choice
+
+No delay, and a spin of 100 µs on machines with at least 8 cores. The spin nearly halves p99 at a low
+load. It costs about a quarter of a core for each node at 2,500 writes/s, and nothing measurable at a
+high load or when idle. The threshold of 8 cores is a judgement: smaller machines were not measured,
+nor were other lengths of the spin under load.
+
+The journal delay saves 17% of the CPU at a low load, where CPU is plentiful, and adds 0.1 ms.
+
+## Wrong guesses
+
+The delays were expected to save CPU at 150,000 writes/s, and saved none. The spin's 5 to 15% at
+saturation was not expected either, and may be noise: the default reached 507,000/s in another series.
