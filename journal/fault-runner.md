@@ -83,6 +83,7 @@ runs after a pause looks like load, so a node now moves nothing for 30 s after o
 **Two failures were the scenarios' own.** `evict-and-wake` expected boards with open sockets to be
 released; they keep their claim by design, so the load now disconnects, and the assertion is unchanged.
 `corrupt-journal` also damaged the disk's identity file, and the node rightly refused to start.
+A review of that correction found that no test then damaged the identity file; `corrupt-identity` does.
 
 ## Long runs
 

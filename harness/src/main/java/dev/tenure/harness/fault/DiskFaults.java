@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.random.RandomGenerator;
 
 /** Damages and measures the data directories of stopped nodes. */
@@ -48,6 +49,17 @@ final class DiskFaults {
     }
     if (corruptedCount == 0 && subdirectory.equals("journal")) {
       throw new IllegalStateException("no journal file in " + node.getDataDirectory());
+    }
+  }
+
+  /** Replaces the disk's identity file with its first half. */
+  static void truncateIdentityFile(LocalNode node) {
+    Path file = node.getDataDirectory().resolve("journal").resolve(IDENTITY_FILE);
+    try {
+      byte[] bytes = Files.readAllBytes(file);
+      Files.write(file, Arrays.copyOf(bytes, bytes.length / 2));
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
     }
   }
 

@@ -49,6 +49,10 @@ final class RestartScenarios {
             "A mass restart with one corrupt journal and corrupt images.",
             RestartScenarios::corruptOneDisk),
         Scenario.create(
+            "corrupt-identity",
+            "A mass restart in which one disk's identity file is damaged, and its node refuses it.",
+            RestartScenarios::corruptOneIdentity),
+        Scenario.create(
             "rolled-back-disk",
             "A mass restart with one disk restored from a snapshot of several renewals ago.",
             RestartScenarios::rollBackOneDisk),
@@ -167,6 +171,15 @@ final class RestartScenarios {
     context.log("corrupt the disk of " + nodes.getFirst());
     DiskFaults.corruptFiles(nodes.getFirst(), "journal", context.random);
     DiskFaults.corruptFiles(nodes.getFirst(), "images", context.random);
+    startDamagedNodeFirst(context, nodes);
+  }
+
+  private static void corruptOneIdentity(FaultContext context) {
+    List<LocalNode> nodes = killAllInOutage(context);
+    LocalNode damaged = nodes.getFirst();
+    DiskFaults.truncateIdentityFile(damaged);
+    context.expectStartRefused(damaged, "cannot read disk.json");
+    context.wipe(damaged);
     startDamagedNodeFirst(context, nodes);
   }
 
