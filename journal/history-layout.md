@@ -79,7 +79,7 @@ Three real nodes at 2,500 writes/s in all, over ten minutes (1.5 million writes)
 The last row is 1.77 a second per node whatever the load. At 2,500 writes/s a node that extrapolates to 2.65 per
 1,000, which misses the target of 2.5; at 25,000 a node, to 2.02. The median chunk was about 100 KB compressed, so a
 larger inline limit would gain little. What is left is the checkpoint of every live board each ten minutes, which
-only a longer log would make rarer.
+only a longer log would make rarer. A later run at 2,500 a node gave 3.37; see [failover](failover.md).
 
 ## Three million objects
 

@@ -1,0 +1,63 @@
+# Failover stalls on real processes
+
+## Problem
+
+The simulation has no CPU time, and fails over in about 0.2 s. Real nodes at 150,000 writes/s took 2.6 to 4.2 s.
+I put temporary timestamps on each step of recovery and activation. The machine's load average was 40 to 140 on
+32 cores throughout, and I had no time for alternating runs. So the gains below are of single steps, from two or
+three trials on each side, and several changes were measured together.
+
+## Changes
+
+| Change | Step | Before | After |
+|---|---|---|---|
+| Index the local copy from the revocation on, and extend the index at the close | Close to first index | 66 to 125 ms | 15 to 104 ms |
+| Start a segment at 4 MiB instead of 16 MiB | Final segment's size | 4.9 to 5.1 MB | 0.6 to 2.5 MB |
+| The same | Its upload | 137 to 164 ms | 51 to 171 ms |
+| Keep an object where its state was prefetched, and redirect before the tail is fetched | Takeovers started on the wrong node, of about 340 | 0 to 103 | 0 |
+| Small object requests on virtual threads | Seal | 480 to 850 ms | 115 to 380 ms |
+
+The last needs a caveat: the load average fell from about 100 to 50 between the two sides, and an earlier run at
+55 to 65 had 240 and 670 ms. The reasoning is that starting a platform thread blocks its caller until the thread has run,
+and the loop started about 200 of them for head reads while the seal's reply waited.
+
+The wrong node was chosen when a load report arrived between the prefetch and the claim. One 7 MB tail was
+fetched, decoded, dropped and fetched again, which cost that board 1.1 s.
+
+Changed without a measurement of their own:
+
+- Work that clients wait for has its own thread pool, instead of queueing behind the compression of checkpoints.
+  I chose this over encoding small heads on the loop, which is the busiest thread in a failover.
+- Tails are copied out of the index off the loop.
+- The ensemble hears of REVOKED and CLOSED first, and other members after the seal requests, on the forwarding
+  connections that a loaded fleet already has. DRAINED goes to the ensemble only.
+
+The whole stall went from 2.6 to 4.2 s (four trials) to a median of 2.3 s (twenty).
+
+## What failed
+
+- **I blamed the seal's delay on a TLS handshake** for the bulk lane, and moved its first page to the replication
+  lane. The step got no faster. The change stays, as it saves a connection.
+- **I timed from the revocation, and so missed the largest part for most of the work.** A second had passed before it.
+  The kernel unmaps the heap before it closes the sockets; [the manual](../docs/failover.md) has the figures.
+  Pre-touching 8 GiB, which helps p99, turns a kill into a silent failure. ZGC's heap is shared memory, for which
+  huge pages were off on this machine. ZGC stays the default for its p99.
+- **A profile showed about 60 deoptimizations on the loop** in the 3.5 s after a kill, but had too few samples to price them.
+
+## Not tried
+
+- A suspicion timeout of 0.5 s. It would gain 0.5 s, and needs a long run that counts false revocations.
+- A socket in a thread with a private descriptor table, which should close before the heap is unmapped.
+- A warm-up load before a node reports ready, for the slow moves of a rolling restart.
+
+## Cold opens and bucket requests
+
+The `whiteboard` profile's own openings at 7,500 writes/s, in runs without a fault: p50 95 ms and p99 252 ms
+(122 openings), and p50 85 ms and p99 284 ms (36). Some of those boards may have been resident, so this does not prove S8.
+
+S9 was 3.37 PUTs and LISTs per 1,000 writes at 2,500/s a node, from minute 4 to minute 10 of a run
+(`tenure bench-local --profile whiteboard --rate 7500 --warm-up 240s --duration 360s`, load average 60 to 130,
+which adds hedged requests). That misses 2.5, and is above the 2.65 that [history layout](history-layout.md)
+extrapolates. My explanation, not checked by key prefix: at this rate the log reaches 256 MiB in about four minutes
+instead of ten, and every written board then checkpoints. If so, the cost per write rises with the boards on a node,
+and the extrapolation to 25,000/s is too low as well. A longer log would help, and costs memory three times over.
