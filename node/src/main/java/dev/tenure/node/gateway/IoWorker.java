@@ -112,6 +112,7 @@ final class IoWorker {
     long outputBytes = 0;
     int moveCount = 0;
     context.placement.sampleLoad();
+    flushes.restartStalledRound();
     for (ClientConnection connection : connections.toArray(ClientConnection[]::new)) {
       if (moveCount < MAX_MOVES_PER_SWEEP && connection.moveIfMisplaced()) {
         moveCount++;
