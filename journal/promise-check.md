@@ -49,8 +49,11 @@ budget and a restore. Seeds 1 to 3 predate the episodes `old-disk` and `node-wit
 | 3 | 4 | 24 | 216,496 | 6,984 | 70,602 | 838,312 | 7 | 435 | passed |
 | 4 | 3 | 10 | 91,259 | 3,535 | 29,670 | 340,351 | 21 | 3,020 | passed |
 | 5 | 3 | 10 | 101,978 | 3,682 | 32,410 | 377,416 | 56 | 5,026 | passed |
+| 6, on `355b23c` | 3 | 10 | 97,444 | 3,578 | 30,086 | 361,363 | 56 | 3,931 | passed |
+| 6, on `b7eab91` | 3 | 10 | 94,174 | 3,773 | 30,136 | 340,521 | 56 | 3,920 | passed |
 
-In each run that passed, all 26 planted defects were detected.
+In each run that passed, all 26 planted defects were detected. Seed 6 ran at a load average of 10 to 45, and was
+repeated because the gateway changed. All 39 scenarios of `bin/fault-run` passed on `355b23c` too.
 
 ## Findings
 
@@ -65,8 +68,8 @@ No promise was violated.
 3. **After a declared loss, a resend gets a new position.** A repeat of a salvaged `Idempotency-Key` was answered
    with 7.7466 instead of 6.7465, and was applied once. `promises.md` had promised the same position without exception.
 4. **Gaps in the pages,** now filled: the form of `survivingPosition`; the JSON of `history` and `salvage`, for which
-   the command's source had to be read; the names `.` and `..`. The JSON of `/api/node` and `/api/fleet` is still
-   undocumented, and the driver depends on a few of its fields.
+   the command's source had to be read; the names `.` and `..`. The driver also depends on a few fields of
+   `/api/node` and `/api/fleet`, which `monitoring.md` now describes.
 
 `client-protocol.md` was enough: the client worked at its first run.
 
