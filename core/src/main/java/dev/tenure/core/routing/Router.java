@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Thread: the loop.
  */
-public final class Router implements ClientRouter, ObjectCaller {
+public final class Router implements ObjectCaller {
   /** Receives the outcome of an invocation. */
   public interface OutcomeCallback {
     /** {@code ownerName} is empty if the outcome does not come from an owner. */
@@ -84,7 +84,7 @@ public final class Router implements ClientRouter, ObjectCaller {
             });
   }
 
-  @Override
+  /** Opens a session. {@code socket} may be called before this returns. */
   public ClientSession openSession(SessionRequest request, ClientSocket socket) {
     GatewaySession session =
         request.hello() == null
@@ -95,7 +95,7 @@ public final class Router implements ClientRouter, ObjectCaller {
     return session;
   }
 
-  @Override
+  /** Reports exactly one outcome within the request timeout, possibly inside this call. */
   public void submitRequest(ObjectId objectId, Invocation.Http request, OutcomeCallback callback) {
     invocations.submit(objectId, request, callback);
   }

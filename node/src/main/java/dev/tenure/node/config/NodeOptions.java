@@ -235,8 +235,7 @@ public final class NodeOptions {
       names = "--gateway-threads",
       paramLabel = "N",
       description =
-          "Threads for client sockets on a busy node; 0 uses the core loop. Without it: 1 to 4, by"
-              + " cores.")
+          "Threads for client sockets; 0 uses the core loop. Without it: 1 to 4, by cores.")
   @Nullable Integer gatewayThreadCount;
 
   @Option(

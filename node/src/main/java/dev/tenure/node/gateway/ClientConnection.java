@@ -36,22 +36,17 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
     void checkTimeouts(long elapsedMillis, long idleMillis);
 
     void shutDown();
-
-    /** Starts to move the connection to {@code target}, if it can move now. */
-    default void moveTo(IoWorker target) {}
   }
 
   enum PauseReason {
     CORE_LOOP_BEHIND,
-    MOVING,
     INPUT_QUEUED
   }
 
   final GatewayContext context;
-
+  final IoWorker worker;
   final Channel channel;
   private final Set<PauseReason> pauseReasons = EnumSet.noneOf(PauseReason.class);
-  private IoWorker worker;
   private @Nullable Protocol protocol;
   private long incompleteBytes;
   private long reservedBytes;
@@ -68,31 +63,6 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
     var _ = channel.closeFuture().addListener(_ -> handleClosed());
   }
 
-  IoWorker getWorker() {
-    return worker;
-  }
-
-  void setWorker(IoWorker newWorker) {
-    worker = newWorker;
-    newWorker.addConnection(this);
-  }
-
-  /** Returns whether the connection is moving to another worker. */
-  boolean moveIfMisplaced() {
-    IoWorker target = context.placement.chooseWorker(worker, idleMillis == 0);
-    if (!target.equals(worker) && pauseReasons.isEmpty()) {
-      getProtocol().moveTo(target);
-    }
-    return pauseReasons.contains(PauseReason.MOVING);
-  }
-
-  /** Whether the worker holds nothing of this connection, apart from a move. */
-  boolean isSettled() {
-    return channel.isActive()
-        && unwrittenBytes == 0
-        && !pauseReasons.contains(PauseReason.CORE_LOOP_BEHIND);
-  }
-
   void setProtocol(Protocol protocol) {
     this.protocol = protocol;
   }
@@ -107,7 +77,6 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
     idleMillis = 0;
     incompleteBytes += byteCount;
     worker.countInput(this, byteCount);
-    context.placement.recordOperation(byteCount);
     handlerContext.fireChannelRead(message);
     if (incompleteBytes > SMALL_BUFFER_BYTES && channel.isActive()) {
       long totalBytes = context.incompleteInputBytes.addAndGet(incompleteBytes - reservedBytes);
@@ -150,8 +119,7 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
     channel.config().setAutoRead(true);
   }
 
-  void addUnwrittenBytes(int byteCount) {
-    context.placement.recordOperation(byteCount);
+  void addUnwrittenBytes(long byteCount) {
     unwrittenBytes += byteCount;
   }
 

@@ -1,13 +1,9 @@
 package dev.tenure.node.gateway;
 
 import io.netty.util.concurrent.EventExecutor;
-import io.netty.util.concurrent.Future;
 import java.util.ArrayDeque;
 import java.util.Queue;
 import java.util.concurrent.TimeUnit;
-import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * Decides when the WebSockets of one I/O thread are written. A send costs far more than the bytes
@@ -20,8 +16,6 @@ import org.slf4j.LoggerFactory;
  * <p>Thread: the I/O thread.
  */
 final class FlushScheduler {
-  private static final Logger LOG = LoggerFactory.getLogger(FlushScheduler.class);
-  private static final long STALL_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
   private static final int SOCKETS_PER_SLICE = 8;
   private static final long MAX_PAUSE_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
 
@@ -36,8 +30,6 @@ final class FlushScheduler {
   private boolean isRoundActive;
   private int remainingInRound;
   private long roundNanos;
-  private @Nullable Future<?> stepTimer;
-  private long stepScheduledNanos;
 
   FlushScheduler(EventExecutor executor) {
     this.executor = executor;
@@ -50,29 +42,6 @@ final class FlushScheduler {
       isFlushQueued = true;
       executor.execute(flushTask);
     }
-  }
-
-  /** Drops the requests of a writer that moves to another thread, also within a round. */
-  void cancelFlush(WebSocketWriter writer) {
-    urgent.removeIf(writer::equals);
-    broadcast.removeIf(writer::equals);
-    remainingInRound = Math.min(remainingInRound, broadcast.size());
-  }
-
-  /** Called periodically. A round whose timer has failed would block all broadcast output. */
-  void restartStalledRound() {
-    if (isRoundActive
-        && stepTimer != null
-        && System.nanoTime() - stepScheduledNanos > STALL_NANOS) {
-      LOG.warn("Restarting a stalled broadcast round: timer={}", stepTimer, stepTimer.cause());
-      stepTimer.cancel(false);
-      startRound();
-    }
-  }
-
-  private void scheduleStep(Runnable step, long delayNanos) {
-    stepScheduledNanos = System.nanoTime();
-    stepTimer = executor.schedule(step, delayNanos, TimeUnit.NANOSECONDS);
   }
 
   private void flushDue() {
@@ -102,10 +71,10 @@ final class FlushScheduler {
     roundNanos += System.nanoTime() - startNanos;
     if (remainingInRound > 0) {
       // A timer, unlike a task, runs only after the thread has polled its sockets again.
-      scheduleStep(this::flushSlice, 1);
+      var _ = executor.schedule(this::flushSlice, 1, TimeUnit.NANOSECONDS);
     } else if (roundNanos >= MIN_PAUSE_NANOS) {
       long pauseNanos = Math.min(roundNanos, MAX_PAUSE_NANOS);
-      scheduleStep(this::startRound, pauseNanos);
+      var _ = executor.schedule(this::startRound, pauseNanos, TimeUnit.NANOSECONDS);
     } else {
       startRound();
     }

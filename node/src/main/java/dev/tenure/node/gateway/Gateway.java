@@ -1,6 +1,6 @@
 package dev.tenure.node.gateway;
 
-import dev.tenure.core.routing.ClientRouter;
+import dev.tenure.core.routing.Router;
 import dev.tenure.node.app.ApplicationJar;
 import dev.tenure.node.loop.CoreLoop;
 import dev.tenure.node.loop.SocketTransport;
@@ -9,7 +9,6 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
-import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
@@ -17,7 +16,6 @@ import io.netty.util.concurrent.EventExecutor;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
@@ -68,12 +66,7 @@ public final class Gateway implements AutoCloseable {
         config.threadCount() == 0
             ? loop.getEventLoop()
             : SocketTransport.createEventLoopGroup("gateway", config.threadCount());
-    group.forEach(executor -> workers.put(executor, new IoWorker(context, (EventLoop) executor)));
-    if (config.threadCount() > 0) {
-      var loopWorker = new IoWorker(context, loop.getEventLoop());
-      context.placement.start(loopWorker, List.copyOf(workers.values()));
-      workers.put(loop.getEventLoop(), loopWorker);
-    }
+    group.forEach(executor -> workers.put(executor, new IoWorker(context, executor)));
     ChannelFuture bound =
         new ServerBootstrap()
             .group(group)
@@ -131,7 +124,7 @@ public final class Gateway implements AutoCloseable {
   }
 
   /** Starts serving objects. {@code isReady} answers {@code /ready}, and runs on the core loop. */
-  public void start(ClientRouter router, BooleanSupplier isReady) {
+  public void start(Router router, BooleanSupplier isReady) {
     context.setRouter(router);
     context.setReadiness(isReady);
   }
@@ -166,7 +159,6 @@ public final class Gateway implements AutoCloseable {
   @Override
   public void close() {
     markNotReady();
-    context.placement.stop();
     listener.close().awaitUninterruptibly(CLOSE_TIMEOUT_SECONDS, TimeUnit.SECONDS);
     CompletableFuture.allOf(
             workers.values().stream().map(IoWorker::shutDown).toArray(CompletableFuture<?>[]::new))

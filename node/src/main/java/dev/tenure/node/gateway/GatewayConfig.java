@@ -9,8 +9,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * The settings of the client port.
  *
- * @param threadCount threads for socket I/O. The core loop serves WebSockets itself while the node
- *     is quiet, and with 0 all sockets always.
+ * @param threadCount threads for socket I/O; with 0 the core loop serves the sockets itself
  * @param allowedOrigins browser origins such as {@code https://app.example}, or {@code *}
  * @param requestReadTimeout for receiving one whole HTTP request or WebSocket message, or a Hello
  * @param slowReaderTimeout for a client that reads none of its pending output

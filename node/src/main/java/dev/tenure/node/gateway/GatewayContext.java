@@ -1,6 +1,6 @@
 package dev.tenure.node.gateway;
 
-import dev.tenure.core.routing.ClientRouter;
+import dev.tenure.core.routing.Router;
 import dev.tenure.node.app.ApplicationJar;
 import dev.tenure.node.loop.CoreLoop;
 import java.util.Objects;
@@ -27,14 +27,13 @@ final class GatewayContext {
 
   final AtomicLong incompleteInputBytes = new AtomicLong();
   final AtomicLong unwrittenOutputBytes = new AtomicLong();
-  final SocketPlacement placement = new SocketPlacement();
   final SlowStart slowStart = new SlowStart();
   final AtomicInteger connectionCount = new AtomicInteger();
   final LongAdder requestTotal = new LongAdder();
   final LongAdder errorTotal = new LongAdder();
   final LongAdder slowReaderTotal = new LongAdder();
 
-  private volatile @Nullable ClientRouter router;
+  private volatile @Nullable Router router;
   private volatile BooleanSupplier readiness = () -> false;
 
   GatewayContext(GatewayConfig config, ApplicationJar jar, CoreLoop loop) {
@@ -45,7 +44,7 @@ final class GatewayContext {
     authorizer = new Authorizer(jar.getApplication(), config.isLoopback());
   }
 
-  void setRouter(ClientRouter router) {
+  void setRouter(Router router) {
     this.router = router;
   }
 
@@ -53,7 +52,7 @@ final class GatewayContext {
     return router != null;
   }
 
-  ClientRouter getRouter() {
+  Router getRouter() {
     return Objects.requireNonNull(router);
   }
 

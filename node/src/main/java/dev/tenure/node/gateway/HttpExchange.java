@@ -37,7 +37,7 @@ final class HttpExchange {
   HttpExchange(ClientConnection connection, HttpHandler handler, HttpRequest request, byte[] body) {
     this.connection = connection;
     this.context = connection.context;
-    this.worker = connection.getWorker();
+    this.worker = connection.worker;
     this.handler = handler;
     this.request = request;
     this.body = body;

@@ -1,6 +1,6 @@
 package dev.tenure.node.gateway;
 
-import io.netty.channel.EventLoop;
+import io.netty.util.concurrent.EventExecutor;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -19,7 +19,6 @@ import org.jspecify.annotations.Nullable;
  */
 final class IoWorker {
   private static final long SWEEP_INTERVAL_MILLIS = 500;
-  private static final int MAX_MOVES_PER_SWEEP = 2000;
   private static final long MAX_QUEUED_INPUT_BYTES = 8 << 20;
 
   /** The core loop is asked for a progress report after this much input. */
@@ -30,7 +29,7 @@ final class IoWorker {
   final FlushScheduler flushes;
 
   private final GatewayContext context;
-  private final EventLoop executor;
+  private final EventExecutor executor;
   private final Set<ClientConnection> connections = new HashSet<>();
   private final List<ClientConnection> throttled = new ArrayList<>();
   private @Nullable CompletableFuture<Boolean> shutdown;
@@ -39,16 +38,12 @@ final class IoWorker {
   private long unreportedInputBytes;
   private long publishedOutputBytes;
 
-  IoWorker(GatewayContext context, EventLoop executor) {
+  IoWorker(GatewayContext context, EventExecutor executor) {
     this.context = context;
     this.executor = executor;
     toCore = new BatchChannel(executor, context.loop);
     fromCore = new BatchChannel(context.loop::deferFlush, executor);
     flushes = new FlushScheduler(executor);
-  }
-
-  EventLoop getEventLoop() {
-    return executor;
   }
 
   void addConnection(ClientConnection connection) {
@@ -110,13 +105,7 @@ final class IoWorker {
     }
     boolean isOutputOverLimit = context.unwrittenOutputBytes.get() > context.maxBufferedBytes;
     long outputBytes = 0;
-    int moveCount = 0;
-    context.placement.sampleLoad();
-    flushes.restartStalledRound();
     for (ClientConnection connection : connections.toArray(ClientConnection[]::new)) {
-      if (moveCount < MAX_MOVES_PER_SWEEP && connection.moveIfMisplaced()) {
-        moveCount++;
-      }
       connection.checkTimeouts(SWEEP_INTERVAL_MILLIS, isOutputOverLimit);
       outputBytes += connection.getUnwrittenBytes();
     }

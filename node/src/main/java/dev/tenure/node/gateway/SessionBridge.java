@@ -8,8 +8,6 @@ import dev.tenure.core.routing.EncodedFrame;
 import dev.tenure.core.routing.Router;
 import dev.tenure.wire.ClientFrame;
 import dev.tenure.wire.HostError;
-import java.util.ArrayList;
-import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -21,8 +19,8 @@ import org.jspecify.annotations.Nullable;
  * <p>Invariant: a socket has a bounded number of messages on their way to the loop, so a client
  * that sends millions of tiny ones takes turns with the others.
  *
- * <p>Thread: the {@link ClientSocket} methods {@link #session}, {@link #fromCore} and {@link
- * #heldCalls} belong to the core loop, and the rest to the I/O thread.
+ * <p>Thread: the {@link ClientSocket} methods and {@link #session} belong to the core loop, and the
+ * rest to the I/O thread.
  */
 final class SessionBridge implements ClientSocket {
   private static final int MAX_MESSAGES_IN_TRANSIT = 2048;
@@ -30,12 +28,12 @@ final class SessionBridge implements ClientSocket {
 
   private final ClientConnection connection;
   private final Runnable onCapacity;
+  private final BatchChannel toCore;
+  private final BatchChannel fromCore;
   private final WebSocketWriter writer;
   private final Consumer<EncodedFrame> frameWriter;
   private final Consumer<ClientFrame> frameHandler = this::handleFrame;
   private @Nullable ClientSession session;
-  private BatchChannel fromCore;
-  private @Nullable List<Runnable> heldCalls;
 
   private int inTransitCount;
   private boolean isSessionWindowFull;
@@ -44,7 +42,8 @@ final class SessionBridge implements ClientSocket {
   SessionBridge(ClientConnection connection, Runnable onCapacity) {
     this.onCapacity = onCapacity;
     this.connection = connection;
-    fromCore = connection.getWorker().fromCore;
+    toCore = connection.worker.toCore;
+    fromCore = connection.worker.fromCore;
     writer = new WebSocketWriter(connection, this::reportWritten);
     frameWriter = writer::sendFrame;
   }
@@ -54,14 +53,11 @@ final class SessionBridge implements ClientSocket {
   }
 
   void openSession(Router.SessionRequest request) {
-    connection
-        .getWorker()
-        .toCore
-        .add(() -> session = connection.context.getRouter().openSession(request, this));
+    toCore.add(() -> session = connection.context.getRouter().openSession(request, this));
   }
 
   void forwardFrame(ClientFrame frame) {
-    connection.getWorker().toCore.add(frameHandler, frame);
+    toCore.add(frameHandler, frame);
     countMessage();
   }
 
@@ -80,7 +76,7 @@ final class SessionBridge implements ClientSocket {
 
   private void countMessage() {
     if (++inTransitCount % MESSAGES_PER_RECEIPT == 0) {
-      connection.getWorker().toCore.add(() -> callSocket(this::handleReceipt));
+      toCore.add(() -> fromCore.add(this::handleReceipt));
     }
   }
 
@@ -97,41 +93,6 @@ final class SessionBridge implements ClientSocket {
     callSession(target -> target.fail(error));
   }
 
-  /** Runs {@code onHeld} after the last call that the core loop has made on this thread. */
-  void holdOutput(Runnable onHeld) {
-    connection
-        .getWorker()
-        .toCore
-        .add(
-            () -> {
-              fromCore.add(onHeld);
-              heldCalls = new ArrayList<>();
-            });
-  }
-
-  /** Delivers the held calls, and all later ones, to the connection's current worker. */
-  void releaseOutput() {
-    IoWorker worker = connection.getWorker();
-    worker.toCore.add(
-        () -> {
-          fromCore = worker.fromCore;
-          Objects.requireNonNull(heldCalls).forEach(fromCore::add);
-          heldCalls = null;
-        });
-  }
-
-  private void callSocket(Runnable call) {
-    callSocket(Runnable::run, call);
-  }
-
-  private <T> void callSocket(Consumer<T> action, T argument) {
-    if (heldCalls == null) {
-      fromCore.add(action, argument);
-    } else {
-      heldCalls.add(() -> action.accept(argument));
-    }
-  }
-
   void reportClosed() {
     callSession(ClientSession::handleClosed);
   }
@@ -141,15 +102,12 @@ final class SessionBridge implements ClientSocket {
   }
 
   private void callSession(Consumer<ClientSession> call) {
-    connection
-        .getWorker()
-        .toCore
-        .add(
-            () -> {
-              if (session != null) {
-                call.accept(session);
-              }
-            });
+    toCore.add(
+        () -> {
+          if (session != null) {
+            call.accept(session);
+          }
+        });
   }
 
   private void handleFrame(ClientFrame frame) {
@@ -158,17 +116,17 @@ final class SessionBridge implements ClientSocket {
 
   @Override
   public void sendFrame(EncodedFrame frame) {
-    callSocket(frameWriter, frame);
+    fromCore.add(frameWriter, frame);
   }
 
   @Override
   public void sendPlainMessage(PlainMessage message) {
-    callSocket(writer::sendPlainMessage, message);
+    fromCore.add(writer::sendPlainMessage, message);
   }
 
   @Override
   public void setReading(boolean isReading) {
-    callSocket(
+    fromCore.add(
         () -> {
           isSessionWindowFull = !isReading;
           onCapacity.run();
@@ -177,6 +135,6 @@ final class SessionBridge implements ClientSocket {
 
   @Override
   public void close(int statusCode, String reason) {
-    callSocket(() -> writer.close(statusCode, reason));
+    fromCore.add(() -> writer.close(statusCode, reason));
   }
 }

@@ -8,7 +8,6 @@ import dev.tenure.wire.HostError;
 import io.netty.util.concurrent.Future;
 import java.time.Duration;
 import java.time.Instant;
-import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -25,7 +24,7 @@ final class SocketAuthorization {
   private final ClientConnection connection;
   private final ObjectRequest request;
   private final Consumer<HostError> onFailure;
-  private @Nullable Principal currentPrincipal;
+  private String principalName = "";
   private @Nullable Future<?> expiryTimer;
   private @Nullable String waitingToken;
   private boolean isChecking;
@@ -62,7 +61,7 @@ final class SocketAuthorization {
         token,
         principal -> {
           // The name scopes deduplication, so it cannot change under unconfirmed Sends.
-          if (!principal.name().equals(Objects.requireNonNull(currentPrincipal).name())) {
+          if (!principal.name().equals(principalName)) {
             onFailure.accept(
                 HostError.of(ErrorCode.FORBIDDEN, "the refreshed token names another principal"));
             return;
@@ -78,17 +77,9 @@ final class SocketAuthorization {
   }
 
   void setPrincipal(Principal principal) {
-    currentPrincipal = principal;
-    startExpiryTimer();
-  }
-
-  boolean isChecking() {
-    return isChecking;
-  }
-
-  void startExpiryTimer() {
+    principalName = principal.name();
     cancel();
-    Instant expiresAt = Objects.requireNonNull(currentPrincipal).expiresAt();
+    Instant expiresAt = principal.expiresAt();
     Instant now = Instant.now();
     if (expiresAt != null
         && expiresAt.isBefore(now.plus(MAX_EXPIRY_DELAY))

@@ -215,36 +215,12 @@ final class WebSocketHandler extends SimpleChannelInboundHandler<WebSocketFrame>
   }
 
   @Override
-  public void moveTo(IoWorker target) {
-    if (isMovable()) {
-      new SocketMove(connection, this, bridge, target).start();
-    }
-  }
-
-  boolean isMovable() {
-    return hasSession && !isEnding() && !authorization.isChecking() && connection.isSettled();
-  }
-
-  void suspendTimers() {
-    authorization.cancel();
-  }
-
-  void resumeTimers() {
-    authorization.startExpiryTimer();
-  }
-
-  @Override
   public void shutDown() {
     fail(HostError.of(ErrorCode.SHUTTING_DOWN, "the node is shutting down; reconnect to another"));
   }
 
   @Override
   public void channelInactive(ChannelHandlerContext handlerContext) {
-    handleClosed();
-  }
-
-  /** May be called twice: a session ignores all calls after it has closed. */
-  void handleClosed() {
     authorization.cancel();
     // A plain client cannot know that its last messages had not been forwarded when it closed.
     queuedMessages.forEach(bridge::forwardPlainMessage);

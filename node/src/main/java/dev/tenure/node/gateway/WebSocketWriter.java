@@ -17,10 +17,8 @@ import java.nio.CharBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongConsumer;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Writes one WebSocket. All {@code tenure.v1} frames that are queued between two flushes become one
@@ -50,7 +48,7 @@ final class WebSocketWriter {
   private int unreportedBytes;
   private boolean isUrgentFlushRequested;
   private boolean isFlushRequested;
-  private @Nullable Future<?> delayedFlush;
+  private boolean isDelayedFlushScheduled;
   private boolean isClosing;
 
   /** {@code onWritten} receives the bytes of frames and plain payloads that have been written. */
@@ -75,8 +73,9 @@ final class WebSocketWriter {
 
   /** Lets an ephemeral frame wait for other output, because a packet costs more than its bytes. */
   private void requestDelayedFlush() {
-    if (!isFlushRequested && delayedFlush == null) {
-      delayedFlush =
+    if (!isFlushRequested && !isDelayedFlushScheduled) {
+      isDelayedFlushScheduled = true;
+      var _ =
           connection
               .channel
               .eventLoop()
@@ -88,18 +87,9 @@ final class WebSocketWriter {
   }
 
   private void handleDelayedFlush() {
-    delayedFlush = null;
+    isDelayedFlushScheduled = false;
     if (!frames.isEmpty()) {
       handleQueued(0, false);
-    }
-  }
-
-  /** Leaves no timer or flush request on this thread. The output has been flushed. */
-  void detachFromThread() {
-    connection.getWorker().flushes.cancelFlush(this);
-    if (delayedFlush != null) {
-      delayedFlush.cancel(false);
-      delayedFlush = null;
     }
   }
 
@@ -128,7 +118,7 @@ final class WebSocketWriter {
     } else if (isUrgent ? !isUrgentFlushRequested : !isFlushRequested) {
       isFlushRequested = true;
       isUrgentFlushRequested = isUrgent;
-      connection.getWorker().flushes.requestFlush(this, isUrgent);
+      connection.worker.flushes.requestFlush(this, isUrgent);
     }
   }
 

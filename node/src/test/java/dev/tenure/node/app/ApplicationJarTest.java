@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tenure.api.AccessRule;
+import dev.tenure.api.Codec;
 import dev.tenure.api.DurableObject;
 import dev.tenure.api.ObjectType;
 import dev.tenure.core.actor.HostEnvironment;
@@ -11,6 +12,8 @@ import dev.tenure.core.actor.ObjectDefinition;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.zip.ZipEntry;
+import java.util.zip.ZipOutputStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -60,6 +63,18 @@ class ApplicationJarTest {
   }
 
   private Path writeJar(Class<?>... classes) throws IOException {
-    return TestJars.writeJar(directory, classes);
+    Path path = directory.resolve("application.jar");
+    try (var zip = new ZipOutputStream(Files.newOutputStream(path))) {
+      zip.putNextEntry(new ZipEntry("public/index.html"));
+      zip.write(Codec.STRING.encode("page"));
+      for (Class<?> each : classes) {
+        String name = each.getName().replace('.', '/') + ".class";
+        zip.putNextEntry(new ZipEntry(name));
+        try (var input = each.getClassLoader().getResourceAsStream(name)) {
+          input.transferTo(zip);
+        }
+      }
+    }
+    return path;
   }
 }
