@@ -51,9 +51,11 @@ budget and a restore. Seeds 1 to 3 predate the episodes `old-disk` and `node-wit
 | 5 | 3 | 10 | 101,978 | 3,682 | 32,410 | 377,416 | 56 | 5,026 | passed |
 | 6, on `355b23c` | 3 | 10 | 97,444 | 3,578 | 30,086 | 361,363 | 56 | 3,931 | passed |
 | 6, on `b7eab91` | 3 | 10 | 94,174 | 3,773 | 30,136 | 340,521 | 56 | 3,920 | passed |
+| 6, on `5dff1a4` | 3 | 10 | 91,986 | 3,470 | 29,410 | 345,082 | 55 | 4,208 | passed |
 
 In each run that passed, all 26 planted defects were detected. Seed 6 ran at a load average of 10 to 45, and was
-repeated because the gateway changed. All 39 scenarios of `bin/fault-run` passed on `355b23c` too.
+repeated after each change of the gateway. All 39 scenarios of `bin/fault-run` passed on `355b23c`, and the 9 of the
+short set on `5dff1a4`.
 
 ## Findings
 
