@@ -22,7 +22,8 @@ unused declarations, and warnings in the docs that excuse a wrong answer.
   lifetime, two patterns for loopback names, and two SHA-256 wrappers. Each now exists once.
 - Unrelated classes shared a name: `TurnRunner`, `OutboundLink` and `ObjectRequest`. The actor's is now
   `TurnSequencer`, the transport's `OutboundConnection`, and the admin port's `ObjectCommandRequest`.
-- The client port depended on all of `Router`. It now sees `ClientRouter`, so it can be tested without a cluster.
+- The client port depended on all of `Router`. It was narrowed to test the socket moves, and that went
+  with them (see `write-path.md`).
 - Two methods that only tests called were removed.
 
 ## Left as it is

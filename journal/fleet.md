@@ -81,7 +81,7 @@ exception in its future, which nothing read.
 
 **Choice.** The worker's sweep restarts a round that has made no step for 250 ms, and logs the timer with
 its exception. A 30 s run on 10 new nodes had no stall, so the restart itself has not been seen to
-work.
+work. The socket moves and this watchdog were then removed; see `write-path.md`.
 
 ## Making the power-loss test able to fail
 
