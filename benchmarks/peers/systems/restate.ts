@@ -3,7 +3,7 @@ import { setTimeout as sleep } from 'node:timers/promises';
 import type { Peer } from '../load/measure-peer.ts';
 import { fetchText, HOST, MODULES_DIRECTORY, retryUntilSuccess, type Servers } from '../servers.ts';
 
-const NODE_INDEXES = [0, 1, 2];
+const SERVER_IDS = [0, 1, 2];
 const FIRST_PEER_PORT = 5120;
 const FIRST_ADMIN_PORT = 9070;
 const FIRST_INGRESS_PORT = 8080;
@@ -18,7 +18,7 @@ function formatListener(port: number): string {
 }
 
 function formatConfiguration(index: number, dataDirectory: string): string {
-  const peerUrls = NODE_INDEXES.map((other) => `http://${HOST}:${FIRST_PEER_PORT + other}`);
+  const peerUrls = SERVER_IDS.map((other) => `http://${HOST}:${FIRST_PEER_PORT + other}`);
   return [
     `node-name = "restate-${index}"`,
     `base-dir = ${JSON.stringify(dataDirectory)}`,
@@ -42,7 +42,7 @@ function formatConfiguration(index: number, dataDirectory: string): string {
 
 /** Three nodes that keep two copies, and the processes that run the handler. */
 export async function startRestate(servers: Servers): Promise<Peer> {
-  for (const index of NODE_INDEXES) {
+  for (const index of SERVER_IDS) {
     const path = `${servers.dataDirectory}/restate-${index}.toml`;
     writeFileSync(path, formatConfiguration(index, servers.dataDirectory));
     servers.startServer(`restate-${index}`, [
@@ -63,7 +63,7 @@ export async function startRestate(servers: Servers): Promise<Peer> {
     }),
   );
   await sleep(REBALANCE_MILLIS);
-  const ports = NODE_INDEXES.map((index) => FIRST_INGRESS_PORT + index);
+  const ports = SERVER_IDS.map((index) => FIRST_INGRESS_PORT + index);
   for (const port of ports) {
     const url = `http://${HOST}:${port}/Board/ready-${port}/putShape`;
     await retryUntilSuccess(() => fetchText(url, 'POST', { shapeId: 'ready', value: '' }));

@@ -87,16 +87,6 @@ public final class BucketClient {
         callback);
   }
 
-  public Cancellable getRange(
-      String key, long offset, int length, Consumer<Optional<Found>> callback) {
-    return run(
-        key,
-        READ_HEDGE_NANOS,
-        (target, listener) ->
-            target.getRange(key, offset, length, result -> completeGet(result, listener)),
-        callback);
-  }
-
   private static void completeGet(
       Bucket.GetResult result, AttemptListener<Optional<Found>> listener) {
     switch (result) {

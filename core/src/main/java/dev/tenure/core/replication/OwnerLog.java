@@ -223,7 +223,7 @@ public final class OwnerLog implements ReplicatedLog, OwnLease.Holder, SegmentUp
   }
 
   /** Reconsiders the followers. No change starts that an unavailable bucket could not complete. */
-  public void planEnsemble() {
+  private void planEnsemble() {
     if (!stopped
         && lease.isCreated()
         && (ensemble.getPhase() != Ensemble.Phase.STABLE
