@@ -21,9 +21,8 @@ record AbortingHttpClient(SdkHttpClient delegate) implements SdkHttpClient {
   public ExecutableHttpRequest prepareRequest(HttpExecuteRequest request) {
     ExecutableHttpRequest executable = delegate.prepareRequest(request);
     CURRENT_ATTEMPT.get().attachRequest(executable);
-    return request.httpRequest().method() == SdkHttpMethod.PUT
-        ? new Upload(executable)
-        : executable;
+    return new ErrorBufferingRequest(
+        executable, request.httpRequest().method() == SdkHttpMethod.PUT);
   }
 
   @Override
@@ -37,10 +36,14 @@ record AbortingHttpClient(SdkHttpClient delegate) implements SdkHttpClient {
   }
 
   /**
-   * MinIO closes a connection after refusing an upload on it, without announcing that. Reusing it
-   * would fail the read that follows every rejected write (R4), and so never resolve the write.
+   * Reads an error body before the SDK does, so that an incomplete one throws. The SDK ignores I/O
+   * errors there, and would report a truncated NoSuchKey as a 404 without an error code.
+   *
+   * <p>MinIO closes a connection after refusing an upload on it, without announcing that. Reusing
+   * it would fail the read that follows every rejected write (R4), and so never resolve the write.
    */
-  private record Upload(ExecutableHttpRequest delegate) implements ExecutableHttpRequest {
+  private record ErrorBufferingRequest(ExecutableHttpRequest delegate, boolean isUpload)
+      implements ExecutableHttpRequest {
     @Override
     public HttpExecuteResponse call() throws IOException {
       HttpExecuteResponse response = delegate.call();
@@ -57,10 +60,16 @@ record AbortingHttpClient(SdkHttpClient delegate) implements SdkHttpClient {
       AbortableInputStream stream = response.responseBody().get();
       byte[] body = new byte[(int) Math.min(length, MAX_ERROR_BYTES)];
       int byteCount;
+      boolean isReusable = false;
       try {
         byteCount = stream.readNBytes(body, 0, body.length);
+        isReusable = !isUpload && stream.read() < 0;
       } finally {
-        stream.abort();
+        if (isReusable) {
+          stream.close();
+        } else {
+          stream.abort();
+        }
       }
       return HttpExecuteResponse.builder()
           .response(response.httpResponse())

@@ -124,6 +124,16 @@ final class S3BucketFaultTest {
   }
 
   @Test
+  void reportsEveryIncompleteBodyAsNoResponseRatherThanAsARefusal() {
+    bucket.put("key", null, BODY);
+    store.setFaults("{'truncatedBodyRate': 1}");
+    assertThat(((Failure) bucket.get("key")).status()).isZero();
+    assertThat(((Failure) bucket.getRange("key", 1, 2)).status()).isZero();
+    assertThat(((Failure) bucket.list("", "")).status()).isZero();
+    assertThat(((Failure) bucket.get("missing")).status()).isZero();
+  }
+
+  @Test
   void listsEveryKeyThroughShortAndEmptyPages() {
     List<String> expectedKeys = List.of("a", "b", "c", "d", "e", "f", "g");
     expectedKeys.forEach(key -> bucket.put(key, null, BODY));
