@@ -40,7 +40,7 @@ final class Maintenance<R extends ResidentObject> {
         object.requestRelease(_ -> host.cluster().isIsolated());
       } else if (mayRelease && isIdle(object.getResident())) {
         object.requestRelease(resident -> isIdle(resident) && isIdleReleaseAllowed());
-      } else if (object.getFirstUncheckpointedOffset() < checkpointTarget
+      } else if (isBehindTarget(object, checkpointTarget)
           || object.getBufferedBytes() >= host.config().checkpointBytes()) {
         object.requestCheckpoint();
       }
@@ -48,6 +48,16 @@ final class Maintenance<R extends ResidentObject> {
     if (ownership.getMemoryBytes() > host.config().memoryLimitBytes() * HIGH_MEMORY_SHARE) {
       evictIdleObjects(objects);
     }
+  }
+
+  /**
+   * All busy objects have records in the same segment, so they would checkpoint in one burst. Each
+   * therefore lags the target by its own fraction, up to a half, of the log above the target.
+   */
+  private boolean isBehindTarget(ClaimedObject<R> object, long checkpointTarget) {
+    double fraction = (object.getKey().low() & 0xffff) / (double) 0x20000;
+    long lag = (long) (fraction * (ownership.getLog().getAppendedEnd() - checkpointTarget));
+    return object.getFirstUncheckpointedOffset() < checkpointTarget - lag;
   }
 
   /**

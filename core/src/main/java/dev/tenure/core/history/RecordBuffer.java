@@ -14,6 +14,9 @@ import java.util.List;
  * <p>Thread: one at a time.
  */
 public final class RecordBuffer {
+  /** A larger array is slow to allocate, and growing it would stall the loop for milliseconds. */
+  private static final int MAX_RUN_BYTES = 128 << 10;
+
   private final int maxRunBytes;
   private final List<RecordRun> fullRuns = new ArrayList<>(0);
   private ByteWriter openBytes = new ByteWriter(0);
@@ -24,7 +27,7 @@ public final class RecordBuffer {
   private int schemaVersion;
 
   public RecordBuffer(Mark previous, int maxRunBytes) {
-    this.maxRunBytes = maxRunBytes;
+    this.maxRunBytes = Math.min(maxRunBytes, MAX_RUN_BYTES);
     openStart = previous;
     lastPosition = previous.position();
     maxTimeMillis = previous.timeMillis();
@@ -39,14 +42,15 @@ public final class RecordBuffer {
           "record does not follow the history: lastPosition=%s, recordPosition=%s"
               .formatted(lastPosition, position));
     }
-    if (openBytes.size() > 0 && openBytes.size() + encoded.length > maxRunBytes) {
+    int byteCountToAdd = ByteWriter.getVarintSize(encoded.length) + encoded.length;
+    if (openBytes.size() > 0 && openBytes.size() + byteCountToAdd > maxRunBytes) {
       RecordRun run = getOpenRun();
       fullRuns.add(run);
       openStart = run.last();
-      openBytes = new ByteWriter(0);
+      openBytes = new ByteWriter(Math.max(maxRunBytes, byteCountToAdd));
     }
-    int oldSize = openBytes.size();
-    byteCount += openBytes.writeBytes(encoded).size() - oldSize;
+    openBytes.writeBytes(encoded);
+    byteCount += byteCountToAdd;
     lastPosition = position;
     maxTimeMillis = Math.max(maxTimeMillis, record.timeMillis());
     schemaVersion = Math.max(schemaVersion, record.schemaVersion());

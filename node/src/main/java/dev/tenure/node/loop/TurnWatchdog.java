@@ -1,5 +1,8 @@
 package dev.tenure.node.loop;
 
+import java.lang.management.ManagementFactory;
+import java.lang.management.ThreadInfo;
+import java.lang.management.ThreadMXBean;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
@@ -19,13 +22,21 @@ final class TurnWatchdog {
   /** More than one, so that a pause of the whole process does not look like a long turn. */
   private static final int SAMPLES_UNTIL_DETACH = 2;
 
+  /** The limit for a turn that neither blocks nor gets a core. */
+  private static final int SAMPLES_UNTIL_STARVED = 50;
+
   private static final int SAMPLES_UNTIL_PARK = 5;
+  private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
 
   /** Incremented at the start and at the end of each turn: odd while one runs. */
   private final AtomicLong state = new AtomicLong();
 
   private final Thread thread;
   private final Runnable onOverrun;
+
+  /** Written before {@code state}, and read after it. */
+  private long turnThreadId;
+
   private volatile boolean parked;
   private volatile boolean stopped;
 
@@ -46,6 +57,7 @@ final class TurnWatchdog {
 
   /** Returns the token for {@link #endTurn}. */
   long beginTurn() {
+    turnThreadId = Thread.currentThread().threadId();
     long token = state.incrementAndGet();
     if (parked) {
       parked = false;
@@ -62,19 +74,37 @@ final class TurnWatchdog {
   private void sampleTurns() {
     long previous = 0;
     int unchangedCount = 0;
+    long startCpuNanos = 0;
     while (!stopped) {
       LockSupport.parkNanos(SAMPLE_INTERVAL_NANOS);
       long current = state.get();
       unchangedCount = current == previous ? unchangedCount + 1 : 0;
       previous = current;
       if (current % 2 == 1) {
-        if (unchangedCount >= SAMPLES_UNTIL_DETACH && endTurn(current)) {
+        if (unchangedCount == 1) {
+          startCpuNanos = THREADS.getThreadCpuTime(turnThreadId);
+        } else if (unchangedCount >= SAMPLES_UNTIL_DETACH
+            && (unchangedCount >= SAMPLES_UNTIL_STARVED || isTurnAtFault(startCpuNanos))
+            && endTurn(current)) {
           onOverrun.run();
         }
       } else if (unchangedCount >= SAMPLES_UNTIL_PARK) {
         parkUntilChange(current);
       }
     }
+  }
+
+  /**
+   * Whether the turn blocks or computes. One that only waits for a core or for the collector gains
+   * nothing from a new loop thread, whose buffer caches are empty.
+   */
+  private boolean isTurnAtFault(long startCpuNanos) {
+    ThreadInfo info = THREADS.getThreadInfo(turnThreadId);
+    return info != null
+        && (info.isInNative()
+            || info.getThreadState() != Thread.State.RUNNABLE
+            || THREADS.getThreadCpuTime(turnThreadId) - startCpuNanos
+                >= SAMPLE_INTERVAL_NANOS * 3 / 4);
   }
 
   private void parkUntilChange(long idleState) {
