@@ -12,6 +12,7 @@ import dev.tenure.core.peer.Messenger;
 import dev.tenure.core.port.Bucket;
 import dev.tenure.core.port.Ports;
 import dev.tenure.core.routing.Router;
+import java.util.UUID;
 
 /**
  * One node's protocols, wired to its ports. Production and simulation both run this class.
@@ -26,7 +27,8 @@ public final class CoreNode {
   private final ObjectHost<Actor> objectHost;
   private final Router router;
 
-  public CoreNode(Ports ports, Peer localPeer, CoreConfig config, Application application) {
+  public CoreNode(
+      Ports ports, UUID clusterId, Peer localPeer, CoreConfig config, Application application) {
     this.ports = ports;
     var messenger = new Messenger(localPeer, ports.network(), ports.scheduler());
     cluster =
@@ -46,6 +48,7 @@ public final class CoreNode {
             ports.network());
     context =
         new NodeContext(
+            clusterId,
             ports.scheduler(),
             ports.random(),
             ports.events(),

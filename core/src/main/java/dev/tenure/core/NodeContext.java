@@ -6,6 +6,7 @@ import dev.tenure.core.peer.Messenger;
 import dev.tenure.core.port.Disk;
 import dev.tenure.core.port.EventRecorder;
 import dev.tenure.core.port.Scheduler;
+import java.util.UUID;
 import java.util.random.RandomGenerator;
 
 /**
@@ -15,6 +16,7 @@ import java.util.random.RandomGenerator;
  * @param backgroundBucket for checkpoints, drains and deletions
  */
 public record NodeContext(
+    UUID clusterId,
     Scheduler scheduler,
     RandomGenerator random,
     EventRecorder events,

@@ -130,7 +130,9 @@ public final class Node implements AdminBackend {
     var coreConfig =
         config.createCoreConfig(
             jar.getApplication().getVersion(), adapters.dataDirectory().getTotalBytes());
-    var core = new CoreNode(adapters.ports(), peer, coreConfig, jar.getApplication());
+    var core =
+        new CoreNode(
+            adapters.ports(), identity.clusterId(), peer, coreConfig, jar.getApplication());
     BucketClient adminBucket = adapters.createAdminBucketClient();
     var fleet = new FleetCollector(core.getContext(), adminBucket, this::getStatus);
     var started = new Running(core, peer, fleet);

@@ -180,9 +180,16 @@ public final class BucketSession implements AutoCloseable {
         });
   }
 
+  Optional<Bucket.Found> readKey(String key) {
+    return await(callback -> bucket.get(key, callback));
+  }
+
+  CompletableFuture<Bucket.Page> listPage(String prefix, String startAfter) {
+    return loop.startOperation(callback -> bucket.listPage(prefix, startAfter, callback));
+  }
+
   CompletableFuture<Bucket.Page> listHeads(String startAfter) {
-    return loop.startOperation(
-        callback -> bucket.listPage(HistoryKeys.HEAD_PREFIX, startAfter, callback));
+    return listPage(HistoryKeys.HEAD_PREFIX, startAfter);
   }
 
   @Override
@@ -192,9 +199,8 @@ public final class BucketSession implements AutoCloseable {
   }
 
   private void checkNotEmpty() {
-    Optional<Bucket.Found> cluster =
-        await(callback -> bucket.get(DiskIdentity.CLUSTER_KEY, callback));
-    if (cluster.isEmpty() && waitForResult(listHeads("")).entries().isEmpty()) {
+    if (readKey(DiskIdentity.CLUSTER_KEY).isEmpty()
+        && waitForResult(listHeads("")).entries().isEmpty()) {
       throw new OperatorException(
           config.url() + " holds no cluster and no objects; check --bucket");
     }

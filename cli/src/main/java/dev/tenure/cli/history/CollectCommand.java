@@ -1,6 +1,5 @@
 package dev.tenure.cli.history;
 
-import dev.tenure.api.ObjectId;
 import dev.tenure.core.history.Head;
 import dev.tenure.core.history.History;
 import dev.tenure.core.history.HistoryCollector;
@@ -10,7 +9,6 @@ import dev.tenure.core.history.StoredHead;
 import dev.tenure.core.model.ObjectKey;
 import dev.tenure.node.s3.BucketOptions;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.Callable;
@@ -19,7 +17,6 @@ import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
-import picocli.CommandLine.Parameters;
 
 /** Deletes orphaned uploads, and applies a retention to the objects that no node holds. */
 @Command(
@@ -34,11 +31,7 @@ public final class CollectCommand implements Callable<Integer> {
   @Mixin private BucketOptions bucket = new BucketOptions();
   @Mixin private Output output = new Output();
 
-  @Parameters(
-      paramLabel = "TYPE/NAME",
-      converter = Converters.ToObjectId.class,
-      description = "Default: all objects.")
-  private List<ObjectId> objects = new ArrayList<>();
+  @Mixin private ObjectSelection objects = new ObjectSelection();
 
   @Option(
       names = "--retention",
@@ -55,7 +48,7 @@ public final class CollectCommand implements Callable<Integer> {
   public Integer call() {
     try (var session = BucketSession.open(bucket)) {
       var scan = new ObjectScan(session, output.getErr());
-      scan.visit(objects, "collect", key -> collect(session, key));
+      scan.visit(objects.getIds(), "collect", key -> collect(session, key));
       output.print(
           new Report(cutCount.get(), blobCount.get(), byteCount.get(), scan.getErrors()),
           "cut the history of %s objects; deleted %s blobs with %s bytes"

@@ -2,7 +2,6 @@ package dev.tenure.cli.history;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.tenure.api.ObjectId;
 import dev.tenure.api.Position;
 import dev.tenure.core.history.BucketHistories.StoredObject;
 import dev.tenure.core.history.HistoryPoint;
@@ -14,34 +13,26 @@ import java.io.IOException;
 import java.io.Writer;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.Callable;
-import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
-import picocli.CommandLine.Parameters;
 import tools.jackson.core.JacksonException;
 
-/** Writes objects' keys in the import format, from the bucket alone. */
+/** Writes objects in the import format, from the bucket alone. */
 @Command(
     name = "export",
     description = "Write objects as JSON Lines, in the format that import reads.")
 public final class ExportCommand implements Callable<Integer> {
-  private record Report(
-      long exported, long withOmissions, long failed, List<ObjectScan.ObjectError> errors) {}
+  private record Report(long exported, long failed, List<ObjectScan.ObjectError> errors) {}
 
   @Mixin private BucketOptions bucket = new BucketOptions();
   @Mixin private Output output = new Output();
 
-  @Parameters(
-      paramLabel = "TYPE/NAME",
-      converter = Converters.ToObjectId.class,
-      description = "Default: all objects.")
-  private List<ObjectId> objects = new ArrayList<>();
+  @Mixin private ObjectSelection objects = new ObjectSelection();
 
   @Option(
       names = "--output",
@@ -57,11 +48,10 @@ public final class ExportCommand implements Callable<Integer> {
   private @Nullable HistoryPoint point;
 
   private final MemoryBudget memory = new MemoryBudget();
-  private final AtomicLong incompleteCount = new AtomicLong();
 
   @Override
   public Integer call() throws IOException {
-    if (point instanceof HistoryPoint.AtPosition && objects.size() != 1) {
+    if (point instanceof HistoryPoint.AtPosition && objects.getIds().size() != 1) {
       throw new IllegalArgumentException("--at with a position needs exactly one TYPE/NAME");
     }
     if (file != null && Files.exists(file)) {
@@ -97,8 +87,8 @@ public final class ExportCommand implements Callable<Integer> {
     FileOperations.syncPath(Objects.requireNonNull(result.toAbsolutePath().getParent()));
     output.print(
         report,
-        "%d objects exported to %s, %d without their alarms or outbox, %d failed"
-            .formatted(report.exported(), result, report.withOmissions(), report.failed()));
+        "%d objects exported to %s,  %d failed"
+            .formatted(report.exported(), result, report.failed()));
     return report;
   }
 
@@ -106,11 +96,10 @@ public final class ExportCommand implements Callable<Integer> {
     var scan = new ObjectScan(session, output.getErr());
     try (var writer = new ObjectFileWriter(target)) {
       scan.visit(
-          objects,
+          objects.getIds(),
           "export",
           key -> session.readObject(key, object -> exportObject(session, object, writer)));
-      return new Report(
-          writer.getObjectCount(), incompleteCount.get(), scan.getErrorCount(), scan.getErrors());
+      return new Report(writer.getObjectCount(), scan.getErrorCount(), scan.getErrors());
     }
   }
 
@@ -120,13 +109,8 @@ public final class ExportCommand implements Callable<Integer> {
         object.history().estimateRestoreBytes(),
         () -> {
           ObjectState state = session.readState(object, point);
-          if (state.getPosition().sequence() > 0 || !objects.isEmpty()) {
-            ObjectId id = requireNonNull(object.head().id());
-            Omissions omissions = writer.writeObject(id, state);
-            if (!omissions.isEmpty()) {
-              incompleteCount.incrementAndGet();
-              output.getErr().println(Output.escape("warning: " + omissions.describe(id)));
-            }
+          if (state.getPosition().sequence() > 0 || !objects.getIds().isEmpty()) {
+            writer.writeObject(requireNonNull(object.head().id()), state);
           }
           return state.getPosition();
         });

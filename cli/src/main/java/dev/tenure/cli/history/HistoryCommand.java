@@ -1,8 +1,5 @@
 package dev.tenure.cli.history;
 
-import static java.util.Objects.requireNonNull;
-
-import dev.tenure.api.ObjectId;
 import dev.tenure.core.history.BucketHistories.StoredObject;
 import dev.tenure.core.history.History;
 import dev.tenure.core.history.HistoryPoint;
@@ -15,7 +12,6 @@ import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
-import picocli.CommandLine.Parameters;
 
 /** Prints a range of one object's writes. */
 @Command(name = "history", description = "List an object's writes, oldest first.")
@@ -25,11 +21,7 @@ public final class HistoryCommand implements Runnable {
   @Mixin private BucketOptions bucket = new BucketOptions();
   @Mixin private Output output = new Output();
 
-  @Parameters(
-      paramLabel = "TYPE/NAME",
-      converter = Converters.ToObjectId.class,
-      description = "The object.")
-  private @Nullable ObjectId id;
+  @Mixin private ObjectArgument argument = new ObjectArgument();
 
   @Option(
       names = "--after",
@@ -50,7 +42,7 @@ public final class HistoryCommand implements Runnable {
       throw new IllegalArgumentException("--limit must be >= 0, got " + limit);
     }
     try (var session = BucketSession.open(bucket)) {
-      History history = session.readExisting(requireNonNull(id), StoredObject::history);
+      History history = session.readExisting(argument.getId(), StoredObject::history);
       long sequence = findStart(session, history);
       long remainingCount = history.getLast().sequence() - sequence;
       long lastSequence =

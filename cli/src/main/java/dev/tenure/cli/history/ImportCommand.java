@@ -20,7 +20,6 @@ import org.agrona.collections.LongHashSet;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
-import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 /** Creates objects from a file. It reads the file twice, so that a bad file changes nothing. */
@@ -38,11 +37,7 @@ public final class ImportCommand implements Callable<Integer> {
   @Parameters(paramLabel = "FILE", description = "A file in the format that export writes.")
   private @Nullable Path file;
 
-  @Option(
-      names = "--accept-omissions",
-      description = "Import objects whose alarms or outbox entries the export left out.")
-  private boolean acceptsOmissions;
-
+  private final PendingWakeUps wakeUps = new PendingWakeUps();
   private final AtomicLong createdCount = new AtomicLong();
   private final AtomicLong skippedCount = new AtomicLong();
 
@@ -56,6 +51,7 @@ public final class ImportCommand implements Callable<Integer> {
       long objectCount = checkFile(path);
       var scan = new ObjectScan(session, output.getErr());
       importFile(path, objectCount, session, scan);
+      wakeUps.writeEntries(session);
       output.print(
           new Report(
               createdCount.get(), skippedCount.get(), scan.getErrorCount(), scan.getErrors()),
@@ -73,13 +69,6 @@ public final class ImportCommand implements Callable<Integer> {
       for (var source = reader.readObject(); source.isPresent(); source = reader.readObject()) {
         if (!keyHashes.add(ObjectKey.of(source.get().id()).high())) {
           throw reader.createError("object " + source.get().id() + " occurs twice");
-        }
-        if (!reader.getOmissions().isEmpty()) {
-          String description = reader.getOmissions().describe(source.get().id());
-          if (!acceptsOmissions) {
-            throw reader.createError(description + "; --accept-omissions imports it without them");
-          }
-          output.getErr().println(Output.escape("warning: " + description));
         }
         progress.countObject(reader.getByteOffset() / fileBytes);
       }
@@ -122,6 +111,9 @@ public final class ImportCommand implements Callable<Integer> {
     switch (result) {
       case HistoryResult.Failure<Outcome> failure -> scan.addError(object, failure.message());
       case HistoryResult.Success<Outcome>(Outcome outcome) -> {
+        if (outcome != Outcome.CONFLICT) {
+          wakeUps.addObject(source);
+        }
         switch (outcome) {
           case CREATED -> createdCount.incrementAndGet();
           case ALREADY_IMPORTED -> skippedCount.incrementAndGet();

@@ -1,8 +1,5 @@
 package dev.tenure.cli.history;
 
-import static java.util.Objects.requireNonNull;
-
-import dev.tenure.api.ObjectId;
 import dev.tenure.core.history.BucketHistories.StoredObject;
 import dev.tenure.core.history.Head;
 import dev.tenure.core.history.History;
@@ -22,7 +19,6 @@ import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
-import picocli.CommandLine.Parameters;
 
 /** Shows one object's head and state. */
 @Command(name = "inspect", description = "Show an object's owner, history, losses and keys.")
@@ -52,11 +48,7 @@ public final class InspectCommand implements Runnable {
   @Mixin private BucketOptions bucket = new BucketOptions();
   @Mixin private Output output = new Output();
 
-  @Parameters(
-      paramLabel = "TYPE/NAME",
-      converter = Converters.ToObjectId.class,
-      description = "The object.")
-  private @Nullable ObjectId id;
+  @Mixin private ObjectArgument argument = new ObjectArgument();
 
   @Option(
       names = "--at",
@@ -79,7 +71,7 @@ public final class InspectCommand implements Runnable {
     try (var session = BucketSession.open(bucket)) {
       Report report =
           session.readExisting(
-              requireNonNull(id), object -> createReport(object, session.readState(object, point)));
+              argument.getId(), object -> createReport(object, session.readState(object, point)));
       output.print(report, describe(report).toArray(String[]::new));
     }
   }

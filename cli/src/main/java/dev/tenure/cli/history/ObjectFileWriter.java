@@ -1,11 +1,17 @@
 package dev.tenure.cli.history;
 
 import dev.tenure.api.ObjectId;
+import dev.tenure.core.actor.AlarmRetry;
+import dev.tenure.core.actor.OutboxEntry;
+import dev.tenure.core.history.ObjectImporter;
 import dev.tenure.core.state.Entry;
+import dev.tenure.core.state.HostStateExport;
+import dev.tenure.core.state.Operation;
 import dev.tenure.core.state.StateView;
 import java.io.Closeable;
 import java.io.Writer;
 import java.util.Iterator;
+import java.util.function.Consumer;
 import tools.jackson.core.JsonGenerator;
 import tools.jackson.core.StreamWriteFeature;
 import tools.jackson.databind.json.JsonMapper;
@@ -29,28 +35,22 @@ final class ObjectFileWriter implements Closeable {
             .createGenerator(output);
   }
 
-  /** Returns what the line leaves out of {@code state}. */
-  synchronized Omissions writeObject(ObjectId id, StateView state) {
-    generator
-        .writeStartObject()
-        .writeNumberProperty("formatVersion", ObjectFileReader.FORMAT_VERSION);
+  synchronized void writeObject(ObjectId id, StateView state) {
+    generator.writeStartObject().writeNumberProperty("formatVersion", ObjectParser.FORMAT_VERSION);
     generator.writeStringProperty("type", id.type()).writeStringProperty("name", id.name());
     generator.writeNumberProperty("schemaVersion", state.getSchemaVersion());
     generator.writeStringProperty("position", state.getPosition().toString());
-    Omissions omissions = Omissions.count(state);
-    if (!omissions.isEmpty()) {
-      generator.writeNumberProperty(Omissions.ALARMS_FIELD, omissions.alarmCount());
-      generator.writeNumberProperty(Omissions.OUTBOX_FIELD, omissions.outboxEntryCount());
-    }
     generator.writeArrayPropertyStart("entries");
-    for (Iterator<Entry> entries = state.scanPrefix(""); entries.hasNext(); ) {
-      Entry entry = entries.next();
-      generator.writeStartObject().writeStringProperty("key", entry.key());
-      generator.writeBinaryProperty("base64", entry.value()).writeEndObject();
-    }
-    generator.writeEndArray().writeEndObject().writeRaw('\n');
+    state.scanPrefix("").forEachRemaining(this::writeEntry);
+    generator.writeEndArray();
+    writeUnlessEmpty("alarms", state.scanAlarms(), this::writeAlarm);
+    writeUnlessEmpty("outbox", state.scanOutbox(0), this::writeOutboxEntry);
+    writeUnlessEmpty(
+        "hostState",
+        HostStateExport.createBatches(state, ObjectImporter.PRINCIPAL).iterator(),
+        batch -> generator.writeBinary(ObjectParser.HOST_STATE_ENVELOPE.wrap(batch.encode())));
+    generator.writeEndObject().writeRaw('\n');
     objectCount++;
-    return omissions;
   }
 
   synchronized long getObjectCount() {
@@ -60,5 +60,43 @@ final class ObjectFileWriter implements Closeable {
   @Override
   public synchronized void close() {
     generator.close();
+  }
+
+  private <T> void writeUnlessEmpty(String field, Iterator<T> elements, Consumer<T> writeElement) {
+    if (elements.hasNext()) {
+      generator.writeArrayPropertyStart(field);
+      elements.forEachRemaining(writeElement);
+      generator.writeEndArray();
+    }
+  }
+
+  private void writeEntry(Entry entry) {
+    generator.writeStartObject().writeStringProperty("key", entry.key());
+    generator.writeBinaryProperty("base64", entry.value()).writeEndObject();
+  }
+
+  private void writeAlarm(Operation.SetAlarm alarm) {
+    generator.writeStartObject().writeStringProperty("name", alarm.name());
+    generator.writeStringProperty("time", Output.formatTime(alarm.timeMillis()));
+    AlarmRetry retry = AlarmRetry.decode(alarm);
+    if (retry.failureCount() > 0) {
+      generator.writeStringProperty("originalTime", Output.formatTime(retry.originalMillis()));
+      generator.writeNumberProperty("failureCount", retry.failureCount());
+    }
+    generator.writeEndObject();
+  }
+
+  private void writeOutboxEntry(Operation.AddOutboxEntry stored) {
+    generator.writeStartObject().writeNumberProperty("id", stored.id());
+    OutboxEntry entry = OutboxEntry.decode(stored);
+    switch (entry) {
+      case OutboxEntry.OutsideTask task -> generator.writeStringProperty("task", task.name());
+      case OutboxEntry.Delivery delivery -> {
+        generator.writeStringProperty("target", delivery.target().toString());
+        generator.writeStringProperty("cluster", delivery.clusterId().toString());
+        generator.writeStringProperty("order", delivery.order().toString());
+      }
+    }
+    generator.writeBinaryProperty("base64", entry.payload()).writeEndObject();
   }
 }

@@ -1,18 +1,13 @@
 package dev.tenure.cli.history;
 
-import static java.util.Objects.requireNonNull;
-
-import dev.tenure.api.ObjectId;
 import dev.tenure.core.history.HistoryPoint;
 import dev.tenure.node.admin.ObjectCommandRequest;
 import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.Callable;
-import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
-import picocli.CommandLine.Parameters;
 
 /** Returns an object to an earlier state. No position is reused, and no history is removed. */
 @Command(name = "restore", description = "Append an object's earlier state as a new write.")
@@ -20,11 +15,7 @@ public final class RestoreCommand implements Callable<Integer> {
   @Mixin private OwnerOptions owner = new OwnerOptions();
   @Mixin private Output output = new Output();
 
-  @Parameters(
-      paramLabel = "TYPE/NAME",
-      converter = Converters.ToObjectId.class,
-      description = "The object.")
-  private @Nullable ObjectId id;
+  @Mixin private ObjectArgument argument = new ObjectArgument();
 
   @Option(
       names = "--at",
@@ -40,10 +31,11 @@ public final class RestoreCommand implements Callable<Integer> {
       throw new IllegalArgumentException("--at is in the future: " + point);
     }
     ObjectCommandRequest.Answer answer =
-        owner.runCommand(requireNonNull(id), "restore", Map.of("at", point));
+        owner.runCommand(argument.getId(), "restore", Map.of("at", point));
     output.print(
         answer,
-        "%s has its state of %s again, at position %s".formatted(id, point, answer.position()));
+        "%s has its state of %s again, at position %s"
+            .formatted(argument.getId(), point, answer.position()));
     return 0;
   }
 }

@@ -1,19 +1,16 @@
 package dev.tenure.cli.history;
 
-import dev.tenure.api.ObjectId;
 import dev.tenure.api.Position;
 import dev.tenure.core.history.BucketHistories.StoredObject;
 import dev.tenure.core.history.History;
 import dev.tenure.core.history.HistoryVerifier;
 import dev.tenure.core.state.ObjectState;
 import dev.tenure.node.s3.BucketOptions;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.atomic.AtomicLong;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
-import picocli.CommandLine.Parameters;
 
 /** Checks that objects can be restored from the bucket alone (P5). */
 @Command(
@@ -31,11 +28,7 @@ public final class VerifyCommand implements Callable<Integer> {
   @Mixin private BucketOptions bucket = new BucketOptions();
   @Mixin private Output output = new Output();
 
-  @Parameters(
-      paramLabel = "TYPE/NAME",
-      converter = Converters.ToObjectId.class,
-      description = "Default: all objects.")
-  private List<ObjectId> objects = new ArrayList<>();
+  @Mixin private ObjectSelection objects = new ObjectSelection();
 
   private final AtomicLong objectCount = new AtomicLong();
   private final AtomicLong writeCount = new AtomicLong();
@@ -47,7 +40,12 @@ public final class VerifyCommand implements Callable<Integer> {
     try (var session = BucketSession.open(bucket)) {
       var scan = new ObjectScan(session, output.getErr());
       scan.visit(
-          objects, "verify", key -> session.readObject(key, object -> verify(session, object)));
+          objects.getIds(),
+          "verify",
+          key -> session.readObject(key, object -> verify(session, object)));
+      if (objects.getIds().isEmpty()) {
+        MissingHeadScan.reportMissingHeads(session, scan);
+      }
       var report =
           new Report(
               scan.getErrorCount() == 0,

@@ -6,15 +6,19 @@ import dev.tenure.api.ObjectId;
 import dev.tenure.api.Position;
 import dev.tenure.cli.Main;
 import dev.tenure.core.history.HistoryKeys;
+import dev.tenure.core.history.WakeUpEntry;
 import dev.tenure.core.log.EntryRun;
 import dev.tenure.core.log.LogEntry;
 import dev.tenure.core.model.IncarnationId;
 import dev.tenure.core.model.ObjectKey;
+import dev.tenure.core.port.Bucket;
 import dev.tenure.core.segment.Segment;
-import dev.tenure.core.state.ObjectState;
 import dev.tenure.core.state.Operation;
 import dev.tenure.core.state.WriteRecord;
 import dev.tenure.emulator.Emulator;
+import dev.tenure.node.s3.BlockingBucket;
+import dev.tenure.node.s3.S3Config;
+import dev.tenure.node.s3.S3Store;
 import dev.tenure.wire.ByteWriter;
 import java.io.IOException;
 import java.io.PrintWriter;
@@ -28,12 +32,16 @@ import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.UUID;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -89,31 +97,42 @@ class BucketCommandsTest {
   }
 
   @Test
-  void importsAnObjectWithoutItsAlarmsAndOutboxOnlyOnRequest() throws IOException {
-    var state = new ObjectState();
-    byte[] payload = {1};
-    List<Operation> operations =
-        List.of(
-            new Operation.Put("a", payload),
-            new Operation.SetAlarm("first", 1, payload),
-            new Operation.SetAlarm("second", 2, payload),
-            new Operation.AddOutboxEntry(1, payload));
-    state.apply(new WriteRecord(new Position(1, 1), 0, "user", 1, operations));
-    Path file = directory.resolve("omissions.jsonl");
-    try (var text = Files.newBufferedWriter(file);
-        var writer = new ObjectFileWriter(text)) {
-      assertThat(writer.writeObject(new ObjectId("board", "b"), state))
-          .isEqualTo(new Omissions(2, 1));
+  void indexesAnImportedAlarmAndStartsAboveTheExportedEpoch() throws IOException {
+    Path file =
+        Files.writeString(
+            directory.resolve("alarm.jsonl"),
+            """
+            {"type": "board", "name": "a", "position": "7.90", "entries": [],
+             "alarms": [{"name": "expire", "time": "2999-01-01T01:00:00+01:00"}]}
+            {"type": "board", "name": "b", "entries": []}
+            """);
+
+    assertThat(run("import", file.toString()).exitCode()).isZero();
+
+    assertThat(listKeys(WakeUpEntry.PREFIX).map(WakeUpEntry::parseKey))
+        .containsExactly(
+            Optional.of(
+                new WakeUpEntry(
+                    ObjectKey.of(new ObjectId("board", "a")),
+                    Instant.parse("2999-01-01T00:00:00Z").toEpochMilli())));
+    assertThat(run("export", "board/a").output())
+        .contains("\"position\":\"8.1\"", "2999-01-01T00:00:00Z");
+  }
+
+  @Test
+  void reportsHistoryWhoseHeadIsMissing() throws IOException, InterruptedException {
+    run("import", writeBoards("boards.jsonl", 20, "v").toString());
+    emulator.setFaults("{\"maxListKeys\": 3}");
+    for (String name : List.of("b1", "b2", "b3", "b4", "headless")) {
+      putBlob(name, 1);
     }
-    String expected = "board/b: the export leaves out 2 alarms and 1 outbox entries";
+    putBlob("interrupted-import", 0);
 
-    Result refused = run("import", file.toString());
-    Result accepted = run("import", "--json", "--accept-omissions", file.toString());
+    Result result = run("verify", "--json");
 
-    assertThat(refused.exitCode()).isEqualTo(1);
-    assertThat(refused.errorOutput()).contains(expected, "--accept-omissions");
-    assertThat(accepted.errorOutput()).contains(expected);
-    assertThat(accepted.parseJson().path("created").asInt()).isEqualTo(1);
+    assertThat(result.exitCode()).isEqualTo(1);
+    assertThat(result.parseJson().path("errors").findValuesAsString("object"))
+        .containsExactly(HistoryKeys.getHeadKey(ObjectKey.of(new ObjectId("board", "headless"))));
   }
 
   @Test
@@ -195,15 +214,28 @@ class BucketCommandsTest {
         Files.writeString(
             directory.resolve("large.jsonl"), createLine("large", "x".repeat(1 << 20)));
     run("import", file.toString());
-    String orphanKey =
-        HistoryKeys.getBlobPrefix(ObjectKey.of(new ObjectId("board", "large")))
-            + "0000000000000000-0000000000000001.chunk";
-    putObject(orphanKey, new byte[5]);
+    putBlob("large", 0);
 
     JsonNode report = run("collect", "--json", "--retention", "1s").parseJson();
 
     assertThat(report.path("deletedBytes").asInt()).isEqualTo(5);
     assertThat(run("verify").exitCode()).isZero();
+  }
+
+  private void putBlob(String boardName, int baseRevision)
+      throws IOException, InterruptedException {
+    String prefix = HistoryKeys.getBlobPrefix(ObjectKey.of(new ObjectId("board", boardName)));
+    putObject(prefix + "%016x-%016x.chunk".formatted(baseRevision, 1), new byte[5]);
+  }
+
+  private Stream<String> listKeys(String prefix) {
+    var config =
+        S3Config.createWithKey("s3://tenure/test", emulator.getEndpoint(), "test", "test")
+            .withProgressTimeout(Duration.ofSeconds(60));
+    try (var store = new S3Store(config, "test")) {
+      var page = (Bucket.Page) new BlockingBucket(store, "test", 1).list(prefix, "");
+      return page.entries().stream().map(Bucket.Entry::key);
+    }
   }
 
   private void putObject(String key, byte[] body) throws IOException, InterruptedException {

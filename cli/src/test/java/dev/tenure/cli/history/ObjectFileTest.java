@@ -1,11 +1,17 @@
 package dev.tenure.cli.history;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tenure.api.ObjectId;
 import dev.tenure.api.Position;
+import dev.tenure.core.actor.AlarmRetry;
+import dev.tenure.core.actor.OutboxEntry;
+import dev.tenure.core.history.HostWrites;
 import dev.tenure.core.history.ObjectImporter.Source;
+import dev.tenure.core.history.WakeUpEntry;
+import dev.tenure.core.state.ClientWindow;
 import dev.tenure.core.state.ObjectState;
 import dev.tenure.core.state.Operation;
 import dev.tenure.core.state.Operation.Put;
@@ -19,9 +25,11 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.Random;
+import java.util.UUID;
 import java.util.stream.Stream;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
+import org.assertj.core.util.Lists;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -52,8 +60,62 @@ class ObjectFileTest {
     assertThat(text.toString()).containsOnlyOnce("\n");
     assertThat(source.id()).isEqualTo(id);
     assertThat(source.schemaVersion()).isEqualTo(3);
-    assertThat(source.entries()).hasSize(state.getEntryCount());
-    source.entries().forEach(put -> assertThat(put.value()).isEqualTo(state.getValue(put.key())));
+    assertThat(replay(source).snapshot().encode(1 << 20))
+        .containsExactlyElementsOf(state.snapshot().encode(1 << 20));
+  }
+
+  @Test
+  void carriesAlarmsOutboxAndHostState() {
+    byte[] bytes = {1, 2};
+    var state = new ObjectState();
+    applyRecord(state, "ada", new Operation.IdempotentRequest("expired", bytes));
+    while (!state.isIdempotencyKeyExpired("ada", "expired")) {
+      applyRecord(state, "ada");
+    }
+    var delivery =
+        new OutboxEntry.Delivery(
+            3, new ObjectId("audit", "a/b"), new UUID(1, 2), new Position(4, 3), bytes);
+    applyRecord(
+        state,
+        "ada",
+        new Operation.SetAlarm("last", WakeUpEntry.MAX_TIME_MILLIS, new byte[0]),
+        new Operation.SetAlarm("failing", 9, new AlarmRetry(5, 2).encode()),
+        new Operation.AddOutboxEntry(3, delivery.encode()),
+        new Operation.AddOutboxEntry(4, new OutboxEntry.OutsideTask(4, "hook", bytes).encode()),
+        new Operation.AddOutboxEntry(5, bytes),
+        new Operation.RemoveOutboxEntry(5),
+        new Operation.SystemPut("migration", bytes),
+        new Operation.IdempotentRequest("recent", bytes));
+    for (int number = 1; number <= 5; number++) {
+      applyRecord(
+          state,
+          "bob",
+          new Operation.ClientMessage("tab", number, Math.min(2, number - 1), new byte[number]));
+    }
+    var text = new StringWriter();
+    try (var writer = new ObjectFileWriter(text)) {
+      writer.writeObject(new ObjectId("board", "b"), state);
+    }
+
+    ObjectState copy = replay(readAll(text.toString().getBytes(StandardCharsets.UTF_8)).getFirst());
+
+    assertThat(copy.scanAlarms())
+        .toIterable()
+        .usingRecursiveComparison()
+        .isEqualTo(Lists.newArrayList(state.scanAlarms()));
+    assertThat(copy.scanOutbox(0))
+        .toIterable()
+        .usingRecursiveComparison()
+        .isEqualTo(Lists.newArrayList(state.scanOutbox(0)));
+    assertThat(copy.getNextOutboxId()).isEqualTo(6);
+    assertThat(copy.getSystemValue("migration")).isEqualTo(bytes);
+    assertThat(copy.isIdempotencyKeyExpired("ada", "expired")).isTrue();
+    assertThat(requireNonNull(copy.getIdempotentResponse("ada", "recent")).bytes())
+        .isEqualTo(bytes);
+    ClientWindow window = requireNonNull(copy.getClient("bob", "tab"));
+    assertThat(window.getLastNumber()).isEqualTo(5);
+    assertThat(window.getOutcomeCount()).isEqualTo(3);
+    assertThat(requireNonNull(window.getOutcome(3)).bytes()).hasSize(3);
   }
 
   @Property(tries = 3000)
@@ -83,7 +145,7 @@ class ObjectFileTest {
           .satisfies(
               source -> {
                 assertThat(source.id().name()).isEqualTo("größe");
-                assertThat(source.entries().getFirst().value())
+                assertThat(replay(source).getValue("a"))
                     .asString(StandardCharsets.UTF_8)
                     .isEqualTo("é");
               });
@@ -105,6 +167,9 @@ class ObjectFileTest {
           "type":"board" | "schemaVersion":1.5,"type":"board" | "schemaVersion" must be an integer
           "type":"board" | "type":"board","type":"note"       | invalid JSON
           }]}            | }]                                 | invalid JSON
+          }]}            | }],"hostState":["AAAAAAAA"]}       | checksum mismatch
+          }]}            | }],"alarms":[{"time":"2027-01-31"}]} | "time" must be a time with a zone
+          }]}            | }],"outbox":[{"id":1,"text":""}]}  | "target" must be a string
           """)
   void namesTheLineAndTheCauseOfAnError(String original, String replacement, String message) {
     byte[] bytes =
@@ -113,6 +178,21 @@ class ObjectFileTest {
     assertThatThrownBy(() -> readAll(bytes))
         .hasMessageStartingWith("input, line 2: ")
         .hasMessageContaining(message);
+  }
+
+  /** Each record is an hour after the last, so that deduplication entries age. */
+  private static void applyRecord(ObjectState state, String principal, Operation... operations) {
+    var position = new Position(1, state.getPosition().sequence() + 1);
+    state.apply(
+        new WriteRecord(
+            position, state.getTimeMillis() + 3_600_000, principal, 1, List.of(operations)));
+  }
+
+  private static ObjectState replay(Source source) {
+    var state = new ObjectState();
+    HostWrites.createRecords(new Position(1, 1), 0, source.schemaVersion(), source.batches())
+        .forEach(state::apply);
+    return state;
   }
 
   private static String drawText(Random random) {

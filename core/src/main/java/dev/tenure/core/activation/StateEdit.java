@@ -7,6 +7,7 @@ import dev.tenure.core.state.Operation;
 import dev.tenure.core.state.Operation.Delete;
 import dev.tenure.core.state.Operation.KeyOperation;
 import dev.tenure.core.state.Operation.Put;
+import dev.tenure.core.state.OperationBatch;
 import dev.tenure.core.state.StateSnapshot;
 import dev.tenure.core.state.WriteRecord;
 import java.util.ArrayList;
@@ -46,7 +47,10 @@ interface StateEdit {
               });
       var first = new Position(epoch, current.getPosition().sequence() + 1);
       return HostWrites.createRecords(
-          first, timeMillis, "tenure:restore", target.getSchemaVersion(), operations);
+          first,
+          timeMillis,
+          target.getSchemaVersion(),
+          OperationBatch.split("tenure:restore", operations));
     };
   }
 
@@ -68,7 +72,10 @@ interface StateEdit {
           .forEach(last -> operations.addAll(SalvageMarks.markApplied(current, last)));
       var first = new Position(epoch, current.getPosition().sequence() + 1);
       return HostWrites.createRecords(
-          first, timeMillis, "tenure:salvage", current.getSchemaVersion(), operations);
+          first,
+          timeMillis,
+          current.getSchemaVersion(),
+          OperationBatch.split("tenure:salvage", operations));
     };
   }
 }

@@ -16,6 +16,7 @@ import dev.tenure.wire.HostError;
 import java.util.ArrayDeque;
 import java.util.Map;
 import java.util.Objects;
+import java.util.UUID;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -174,6 +175,10 @@ public final class ActorHost implements ResidentFactory<Actor>, ClusterListener 
   /** Whether this node has a lease under which it may act. */
   boolean isActive() {
     return log != null && !log.isPaused();
+  }
+
+  UUID getClusterId() {
+    return context.clusterId();
   }
 
   Scheduler getScheduler() {

@@ -3,8 +3,6 @@ package dev.tenure.core.actor;
 import dev.tenure.api.Alarm;
 import dev.tenure.api.Principal;
 import dev.tenure.core.state.Operation;
-import dev.tenure.wire.ByteReader;
-import dev.tenure.wire.ByteWriter;
 import java.time.Instant;
 import org.jspecify.annotations.Nullable;
 
@@ -12,8 +10,7 @@ import org.jspecify.annotations.Nullable;
  * Fires the alarms that are due, each in its own transaction.
  *
  * <p>Invariant: the transaction that runs an alarm's handler also removes the alarm, so its writes
- * apply once. After a failure the alarm moves to a later time, and stores its original time and its
- * failure count, so that the backoff survives a failover.
+ * apply once. After a failure the alarm moves to a later time, and stores an {@link AlarmRetry}.
  *
  * @param remainingCount how many more may fire before other work gets its turn
  */
@@ -52,19 +49,15 @@ record AlarmWork(int remainingCount) implements Work {
     if (first == null || first.timeMillis() > runtime.getOutput().getTimeMillis()) {
       return null;
     }
-    if (first.payload().length == 0) {
-      return new Alarm(first.name(), Instant.ofEpochMilli(first.timeMillis()), 1);
-    }
-    var reader = new ByteReader(first.payload());
+    AlarmRetry retry = AlarmRetry.decode(first);
     return new Alarm(
-        first.name(), Instant.ofEpochMilli(reader.readVarint()), (int) reader.readVarint() + 1);
+        first.name(), Instant.ofEpochMilli(retry.originalMillis()), retry.failureCount() + 1);
   }
 
   private static Operation createRetry(ObjectRuntime runtime, Alarm alarm) {
     long delayMillis = runtime.getConfig().getRetryDelay(alarm.attempt()).toMillis();
-    var payload =
-        new ByteWriter().writeVarint(alarm.time().toEpochMilli()).writeVarint(alarm.attempt());
+    var retry = new AlarmRetry(alarm.time().toEpochMilli(), alarm.attempt());
     return new Operation.SetAlarm(
-        alarm.name(), runtime.getOutput().getTimeMillis() + delayMillis, payload.toByteArray());
+        alarm.name(), runtime.getOutput().getTimeMillis() + delayMillis, retry.encode());
   }
 }

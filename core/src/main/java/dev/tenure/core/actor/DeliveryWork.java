@@ -10,6 +10,7 @@ import dev.tenure.wire.ByteWriter;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.UUID;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -27,12 +28,16 @@ record DeliveryWork(Exchange exchange, ObjectId sender, List<Item> items, int in
   private static final Comparator<Position> ORDER =
       Comparator.comparingLong(Position::epoch).thenComparingLong(Position::sequence);
 
-  record Item(Position order, byte[] payload) {}
+  record Item(UUID clusterId, Position order, byte[] payload) {}
 
   static Invocation.Call createCall(ObjectId sender, List<OutboxEntry.Delivery> batch) {
     var writer = new ByteWriter().writeString(sender.toString());
     batch.forEach(
-        delivery -> writer.writePosition(delivery.order()).writeBytes(delivery.payload()));
+        delivery ->
+            writer
+                .writeUuid(delivery.clusterId())
+                .writePosition(delivery.order())
+                .writeBytes(delivery.payload()));
     return new Invocation.Call(OPERATION, writer.toByteArray(), true);
   }
 
@@ -40,7 +45,7 @@ record DeliveryWork(Exchange exchange, ObjectId sender, List<Item> items, int in
     ObjectId sender = ObjectId.parse(reader.readString());
     var items = new ArrayList<Item>();
     do {
-      items.add(new Item(reader.readPosition(), reader.readBytes()));
+      items.add(new Item(reader.readUuid(), reader.readPosition(), reader.readBytes()));
     } while (reader.hasRemaining());
     return new DeliveryWork(exchange, sender, items, 0);
   }
@@ -63,7 +68,7 @@ record DeliveryWork(Exchange exchange, ObjectId sender, List<Item> items, int in
     Item item = items.get(index);
     var inboxEntry =
         new Operation.SystemPut(
-            SystemKeys.INBOX_PREFIX + sender,
+            SystemKeys.INBOX_PREFIX + item.clusterId() + "/" + sender,
             new ByteWriter().writePosition(item.order()).toByteArray());
     if (!isApplied(runtime.getState(), inboxEntry)) {
       HandlerTransaction transaction = runtime.begin(CallHandler.createPrincipal(sender), false);

@@ -9,6 +9,7 @@ import dev.tenure.api.Pending;
 import dev.tenure.api.Position;
 import dev.tenure.api.Principal;
 import dev.tenure.api.Storage;
+import dev.tenure.core.history.WakeUpEntry;
 import dev.tenure.core.state.ObjectState;
 import dev.tenure.core.state.Operation;
 import dev.tenure.wire.ErrorCode;
@@ -95,7 +96,7 @@ final class HandlerContext implements ObjectContext {
   @Override
   public void setAlarm(String name, Instant time) {
     int nameBytes = Bytes.checkKey("the alarm's name", name);
-    long timeMillis = Math.clamp(time.toEpochMilli(), 0, WakeUpIndex.MAX_TIME_MILLIS);
+    long timeMillis = Math.clamp(time.toEpochMilli(), 0, WakeUpEntry.MAX_TIME_MILLIS);
     if (getState().getAlarm(name) == null) {
       checkHostTables();
     }
@@ -122,7 +123,8 @@ final class HandlerContext implements ObjectContext {
   public void send(ObjectId target, byte[] payload) {
     long id = getState().getNextOutboxId();
     var order = new Position(runtime.getEpoch(), id);
-    addToOutbox(new OutboxEntry.Delivery(id, target, order, checkMessage(payload)));
+    addToOutbox(
+        new OutboxEntry.Delivery(id, target, runtime.getClusterId(), order, checkMessage(payload)));
   }
 
   @Override

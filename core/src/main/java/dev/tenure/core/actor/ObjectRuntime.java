@@ -13,6 +13,7 @@ import dev.tenure.wire.HostError;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Objects;
+import java.util.UUID;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -33,6 +34,7 @@ final class ObjectRuntime {
   private static final long QUARANTINE_RETRY_MILLIS = 10_000;
 
   private final ObjectId objectId;
+  private final UUID clusterId;
   private final long epoch;
   private final ObjectDefinition definition;
   private final ActorConfig config;
@@ -58,6 +60,7 @@ final class ObjectRuntime {
 
   ObjectRuntime(OwnedObject owned, ActorHost host, ObjectDefinition definition) {
     this.objectId = owned.getId();
+    this.clusterId = host.getClusterId();
     this.epoch = owned.getEpoch();
     this.state = owned.getState();
     this.definition = definition;
@@ -249,6 +252,10 @@ final class ObjectRuntime {
 
   ObjectId getObjectId() {
     return objectId;
+  }
+
+  UUID getClusterId() {
+    return clusterId;
   }
 
   long getEpoch() {

@@ -5,21 +5,26 @@ import dev.tenure.api.Position;
 import dev.tenure.core.state.Operation;
 import dev.tenure.wire.ByteReader;
 import dev.tenure.wire.ByteWriter;
+import java.util.UUID;
 
 /** What an object's outbox holds. The enclosing record or snapshot has the version and checksum. */
-sealed interface OutboxEntry {
+public sealed interface OutboxEntry {
   int DELIVERY_TAG = 1;
   int TASK_TAG = 2;
 
   long id();
 
+  byte[] payload();
+
   /**
    * A message for another object.
    *
+   * @param clusterId the cluster in which it was sent. An import keeps it, because orders of
+   *     different clusters cannot be compared.
    * @param order the sender's epoch and entry id. Ids restart after a deletion or a declared loss,
    *     and epochs do not, so the pair always rises.
    */
-  record Delivery(long id, ObjectId target, Position order, byte[] payload)
+  record Delivery(long id, ObjectId target, UUID clusterId, Position order, byte[] payload)
       implements OutboxEntry {}
 
   record OutsideTask(long id, String name, byte[] payload) implements OutboxEntry {}
@@ -29,7 +34,8 @@ sealed interface OutboxEntry {
     switch (this) {
       case Delivery delivery -> {
         writer.writeByte(DELIVERY_TAG).writeString(delivery.target().toString());
-        writer.writePosition(delivery.order()).writeBytes(delivery.payload());
+        writer.writeUuid(delivery.clusterId()).writePosition(delivery.order());
+        writer.writeBytes(delivery.payload());
       }
       case OutsideTask task ->
           writer.writeByte(TASK_TAG).writeString(task.name()).writeBytes(task.payload());
@@ -43,6 +49,7 @@ sealed interface OutboxEntry {
         ? new Delivery(
             stored.id(),
             ObjectId.parse(reader.readString()),
+            reader.readUuid(),
             reader.readPosition(),
             reader.readBytes())
         : new OutsideTask(stored.id(), reader.readString(), reader.readBytes());

@@ -6,9 +6,9 @@ import dev.tenure.wire.ByteReader;
 import dev.tenure.wire.ByteWriter;
 
 /** The keys of the host's own state inside an object. They are part of the stored format. */
-final class SystemKeys {
+public final class SystemKeys {
   /** Present from the commit of a self-deletion until the object is erased. */
-  static final String DELETED = "deleted";
+  public static final String DELETED = "deleted";
 
   /** The version that an unfinished migration started from. */
   static final String MIGRATION = "migration";
@@ -19,7 +19,7 @@ final class SystemKeys {
   /** The work that was running, as {@link CrashGuard} records it. */
   static final String CRASH_GUARD = "crash-guard";
 
-  /** Followed by a sender: the order of the last message that was applied. */
+  /** Followed by a cluster id and a sender: the order of the last message that was applied. */
   static final String INBOX_PREFIX = "inbox/";
 
   private SystemKeys() {}

@@ -3,14 +3,12 @@ package dev.tenure.core.actor;
 import dev.tenure.api.ObjectId;
 import dev.tenure.core.NodeContext;
 import dev.tenure.core.bucket.BucketClient;
-import dev.tenure.core.bucket.ConditionalWriter;
-import dev.tenure.core.bucket.Envelope;
 import dev.tenure.core.endpoint.Invocation;
 import dev.tenure.core.history.Head;
 import dev.tenure.core.history.HistoryKeys;
+import dev.tenure.core.history.WakeUpEntry;
 import dev.tenure.core.model.Member;
 import dev.tenure.core.model.ObjectKey;
-import dev.tenure.core.model.RandomIds;
 import dev.tenure.core.model.TaskLimiter;
 import dev.tenure.core.port.Bucket;
 import dev.tenure.core.port.Cancellable;
@@ -19,38 +17,29 @@ import dev.tenure.wire.MalformedDataException;
 import java.time.Duration;
 import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Locale;
 import java.util.Set;
-import java.util.regex.Pattern;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * The bucket's index of objects that have an alarm or an undelivered outbox entry.
  *
- * <p>A key is {@code wakeups/TIME/OBJECT_KEY-RANDOM}, so a listing is in time order and one request
- * per scan finds nothing to do. Every node lists, and takes the entries that hash to it; an overdue
- * entry moves on to the next node. Waking an object twice is harmless.
+ * <p>A listing of the {@link WakeUpEntry} keys is in time order, so one request per scan finds
+ * nothing to do. Every node lists, and takes the entries that hash to it; an overdue entry moves on
+ * to the next node. Waking an object twice is harmless.
  *
  * <p>Invariant: an entry is deleted only after its object has answered a {@link WakeUpWork}, or is
  * known to be deleted. Thread: the loop.
  */
 final class WakeUpIndex {
-  /** The largest time that the 15 digits of a key hold. */
-  static final long MAX_TIME_MILLIS = 999_999_999_999_999L;
-
   private static final Logger LOGGER = LoggerFactory.getLogger(WakeUpIndex.class);
-  private static final String PREFIX = "wakeups/";
-  private static final Pattern KEY_PATTERN =
-      Pattern.compile("wakeups/([0-9]{15})/([0-9a-f]{32})-.+");
-  private static final Envelope ENVELOPE = new Envelope("wake-up entry", "TNWU", 1, 0);
   private static final int SCANS_BEFORE_REASSIGNMENT = 4;
   private static final int MAX_TAKEN_COUNT = 16_384;
   private static final int MAX_CONCURRENT_COUNT = 64;
 
   private final NodeContext context;
   private final ActorHost host;
-  private final ConditionalWriter writer;
+
   private final TaskLimiter limiter = new TaskLimiter(MAX_CONCURRENT_COUNT);
   private final Set<String> takenKeys = new LinkedHashSet<>();
   private Cancellable scan = Cancellable.NONE;
@@ -59,7 +48,6 @@ final class WakeUpIndex {
   WakeUpIndex(NodeContext context, ActorHost host) {
     this.context = context;
     this.host = host;
-    this.writer = new ConditionalWriter(context.backgroundBucket());
   }
 
   void start() {
@@ -72,22 +60,14 @@ final class WakeUpIndex {
     scan.cancel();
   }
 
-  /** The entry holds no name, so that it reveals nothing about an object that is deleted later. */
   void addEntry(ObjectId objectId, long timeMillis, Runnable onDone) {
-    String key =
-        String.format(
-            Locale.ROOT,
-            "%s%015d/%s-%s",
-            PREFIX,
-            Math.clamp(timeMillis, 0, MAX_TIME_MILLIS),
-            ObjectKey.of(objectId),
-            RandomIds.createId(context.random()));
-    writer.write(key, null, ENVELOPE.wrap(new ByteWriter()), _ -> onDone.run());
+    new WakeUpEntry(ObjectKey.of(objectId), timeMillis)
+        .write(context.backgroundBucket(), context.random(), onDone);
   }
 
   private void listPage(String startAfter) {
     if (host.isActive()) {
-      scan = context.backgroundBucket().listPage(PREFIX, startAfter, this::handlePage);
+      scan = context.backgroundBucket().listPage(WakeUpEntry.PREFIX, startAfter, this::handlePage);
     } else {
       scheduleScan();
     }
@@ -96,17 +76,17 @@ final class WakeUpIndex {
   private void handlePage(Bucket.Page page) {
     long nowMillis = context.scheduler().getWallMillis();
     for (Bucket.Entry entry : page.entries()) {
-      var matcher = KEY_PATTERN.matcher(entry.key());
-      if (!matcher.matches()) {
+      WakeUpEntry parsed = WakeUpEntry.parseKey(entry.key()).orElse(null);
+      if (parsed == null) {
         continue;
       }
-      long timeMillis = Long.parseLong(matcher.group(1));
+      long timeMillis = parsed.timeMillis();
       long delayMillis = timeMillis - nowMillis;
       if (delayMillis > 2 * getIntervalMillis() || takenKeys.size() >= MAX_TAKEN_COUNT) {
         scheduleScan();
         return;
       }
-      ObjectKey objectKey = ObjectKey.parse(matcher.group(2));
+      ObjectKey objectKey = parsed.objectKey();
       if (isAssignedHere(objectKey, -delayMillis) && takenKeys.add(entry.key())) {
         context
             .scheduler()

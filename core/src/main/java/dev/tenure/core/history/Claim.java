@@ -66,6 +66,16 @@ public record Claim(
     return new Claim(newOwner, epoch + 1, deletedEpoch, losses, takeovers, indexedWakeUpMillis);
   }
 
+  Claim skipEpochsThrough(long lastEpoch) {
+    return new Claim(
+        owner,
+        Math.max(epoch, lastEpoch),
+        Math.max(deletedEpoch, lastEpoch),
+        losses,
+        takeovers,
+        indexedWakeUpMillis);
+  }
+
   Claim release() {
     return new Claim(null, epoch, deletedEpoch, losses, takeovers, indexedWakeUpMillis);
   }

@@ -59,6 +59,11 @@ public record Head(
     return new Head(revision, objectId, claim.raiseEpoch(newOwner), schemaVersion, manifest);
   }
 
+  /** Makes a head without writes treat all epochs up to {@code epoch} as deleted. */
+  Head withoutEpochsThrough(long epoch) {
+    return withClaim(claim.skipEpochsThrough(epoch));
+  }
+
   public Head withIndexedWakeUp(long timeMillis) {
     return withClaim(claim.withIndexedWakeUp(timeMillis));
   }

@@ -9,10 +9,12 @@ import java.util.regex.Pattern;
 /** The bucket keys of heads and of history blobs. */
 public final class HistoryKeys {
   public static final String HEAD_PREFIX = "heads/";
+  public static final String BLOB_PREFIX = "history/";
+
   private static final HexFormat HEX = HexFormat.of();
   private static final Pattern HEAD_PATTERN = Pattern.compile("heads/([0-9a-f]{32})");
   private static final Pattern BLOB_PATTERN =
-      Pattern.compile("history/[0-9a-f]{32}/([0-9a-f]{16})-([0-9a-f]{16})[.].+");
+      Pattern.compile("history/([0-9a-f]{32})/([0-9a-f]{16})-([0-9a-f]{16})[.].+");
 
   private HistoryKeys() {}
 
@@ -27,7 +29,7 @@ public final class HistoryKeys {
   }
 
   public static String getBlobPrefix(ObjectKey objectKey) {
-    return "history/" + objectKey + "/";
+    return BLOB_PREFIX + objectKey + "/";
   }
 
   static String getEntryKey(ObjectKey objectKey, IndexEntry entry) {
@@ -38,6 +40,18 @@ public final class HistoryKeys {
     return getBlobKey(objectKey, snapshotId, "snapshot." + partIndex);
   }
 
+  /**
+   * Returns the object of a blob whose writer had read a head of that object. The blobs of a first
+   * import precede the head.
+   */
+  public static Optional<ObjectKey> parseObjectWithHead(String blobKey) {
+    Matcher matcher = BLOB_PATTERN.matcher(blobKey);
+    return matcher.matches()
+            && HexFormat.fromHexDigitsToLong(matcher.group(2)) != Head.ABSENT.revision()
+        ? Optional.of(ObjectKey.parse(matcher.group(1)))
+        : Optional.empty();
+  }
+
   static Optional<BlobId> parseBlobKey(String key) {
     Matcher matcher = BLOB_PATTERN.matcher(key);
     if (!matcher.matches()) {
@@ -45,8 +59,8 @@ public final class HistoryKeys {
     }
     return Optional.of(
         new BlobId(
-            HexFormat.fromHexDigitsToLong(matcher.group(1)),
-            HexFormat.fromHexDigitsToLong(matcher.group(2))));
+            HexFormat.fromHexDigitsToLong(matcher.group(2)),
+            HexFormat.fromHexDigitsToLong(matcher.group(3))));
   }
 
   private static String getBlobKey(ObjectKey objectKey, BlobId id, String suffix) {

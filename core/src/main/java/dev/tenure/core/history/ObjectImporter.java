@@ -6,7 +6,7 @@ import dev.tenure.api.ObjectId;
 import dev.tenure.api.Position;
 import dev.tenure.core.history.HistoryResult.Success;
 import dev.tenure.core.model.ObjectKey;
-import dev.tenure.core.state.Operation.Put;
+import dev.tenure.core.state.OperationBatch;
 import dev.tenure.core.state.WriteRecord;
 import java.util.Arrays;
 import java.util.List;
@@ -20,17 +20,25 @@ import java.util.stream.IntStream;
  * <p>Thread: the event loop.
  */
 public final class ObjectImporter {
-  private static final String PRINCIPAL = "tenure:import";
+  public static final String PRINCIPAL = "tenure:import";
 
-  public record Source(ObjectId id, int schemaVersion, List<Put> entries) {
+  /**
+   * One object to create.
+   *
+   * @param exportedEpoch the import gets a higher one, so that it reuses no position that a client
+   *     of the exported object holds (P3)
+   * @param batches at least one
+   */
+  public record Source(
+      ObjectId id, int schemaVersion, long exportedEpoch, List<OperationBatch> batches) {
     public long getByteCount() {
-      return entries.stream().mapToLong(put -> put.key().length() + put.value().length).sum();
+      return batches.stream().mapToLong(OperationBatch::estimateBytes).sum();
     }
   }
 
   public enum Outcome {
     CREATED,
-    /** The object's history starts with an import of the same entries. */
+    /** The object's history starts with an import of the same content. */
     ALREADY_IMPORTED,
     /** The object has an owner or other writes, and was left alone. */
     CONFLICT
@@ -74,7 +82,7 @@ public final class ObjectImporter {
 
   private void createObject(
       Source source, ObjectKey key, StoredHead stored, Consumer<HistoryResult<Outcome>> callback) {
-    Head head = stored.head();
+    Head head = stored.head().withoutEpochsThrough(source.exportedEpoch());
     long nowMillis = store.getScheduler().getWallMillis();
     Consumer<HistoryStore.WriteResult> onResult =
         result -> {
@@ -112,7 +120,7 @@ public final class ObjectImporter {
       callback.accept(new Success<>(Outcome.CONFLICT));
       return;
     }
-    long maxBytes = 3 * source.getByteCount() + 16L * source.entries().size() + 1024;
+    long maxBytes = 3 * source.getByteCount() + 1024L * source.batches().size();
     new HistoryReader(store)
         .readRecords(
             history,
@@ -140,6 +148,6 @@ public final class ObjectImporter {
 
   private static List<WriteRecord> createRecords(Source source, long epoch, long timeMillis) {
     return HostWrites.createRecords(
-        new Position(epoch, 1), timeMillis, PRINCIPAL, source.schemaVersion(), source.entries());
+        new Position(epoch, 1), timeMillis, source.schemaVersion(), source.batches());
   }
 }

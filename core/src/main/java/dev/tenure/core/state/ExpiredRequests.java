@@ -25,7 +25,7 @@ final class ExpiredRequests {
     var next = new byte[Math.min(previous.length + FINGERPRINT_BYTES, MAX_PARTITION_BYTES)];
     System.arraycopy(digest, 1, next, 0, FINGERPRINT_BYTES);
     System.arraycopy(previous, 0, next, FINGERPRINT_BYTES, next.length - FINGERPRINT_BYTES);
-    tree.put(createPartitionKey(digest), next, position);
+    tree.put(createPartitionKey(digest[0]), next, position);
   }
 
   static boolean contains(Tree tree, byte[] requestKey) {
@@ -41,11 +41,11 @@ final class ExpiredRequests {
   }
 
   private static byte[] getPartition(Tree tree, byte[] digest) {
-    Object value = tree.get(createPartitionKey(digest));
+    Object value = tree.get(createPartitionKey(digest[0]));
     return value == null ? HostTable.NO_BYTES : StoredValue.toBytes(value);
   }
 
-  private static byte[] createPartitionKey(byte[] digest) {
-    return HostTable.EXPIRED_REQUESTS.createKey(new byte[] {digest[0]});
+  static byte[] createPartitionKey(byte partition) {
+    return HostTable.EXPIRED_REQUESTS.createKey(new byte[] {partition});
   }
 }

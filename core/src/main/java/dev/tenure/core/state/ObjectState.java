@@ -101,6 +101,8 @@ public final class ObjectState extends StateView {
       case SystemPut(String key, byte[] value) ->
           hostTables.put(HostTable.SYSTEM.createKey(key), value, position);
       case SystemDelete(String key) -> hostTables.remove(HostTable.SYSTEM.createKey(key));
+      case Operation.ExpiredRequestPartition(byte partition, byte[] fingerprints) ->
+          hostTables.put(ExpiredRequests.createPartitionKey(partition), fingerprints, position);
     }
   }
 

@@ -40,6 +40,9 @@ public sealed interface Operation {
   /** Stores the response to an idempotency key under the record's principal (R16). */
   record IdempotentRequest(String key, byte[] response) implements Operation {}
 
+  /** Replaces one partition of {@link ExpiredRequests}. Only an import writes it. */
+  record ExpiredRequestPartition(byte partition, byte[] fingerprints) implements Operation {}
+
   /** Stores state of the host, in a key space that the application cannot see. */
   record SystemPut(String key, byte[] value) implements Operation {}
 

@@ -30,6 +30,7 @@ final class OperationCodec {
   private static final int IDEMPOTENT_REQUEST = 10;
   private static final int SYSTEM_PUT = 11;
   private static final int SYSTEM_DELETE = 12;
+  private static final int EXPIRED_REQUEST_PARTITION = 13;
 
   private OperationCodec() {}
 
@@ -61,6 +62,8 @@ final class OperationCodec {
       case SystemPut(String key, byte[] value) ->
           writer.writeByte(SYSTEM_PUT).writeString(key).writeBytes(value);
       case SystemDelete(String key) -> writer.writeByte(SYSTEM_DELETE).writeString(key);
+      case Operation.ExpiredRequestPartition(byte partition, byte[] fingerprints) ->
+          writer.writeByte(EXPIRED_REQUEST_PARTITION).writeByte(partition).writeBytes(fingerprints);
     }
   }
 
@@ -82,6 +85,8 @@ final class OperationCodec {
       case IDEMPOTENT_REQUEST -> new IdempotentRequest(reader.readString(), reader.readBytes());
       case SYSTEM_PUT -> new SystemPut(reader.readString(), reader.readBytes());
       case SYSTEM_DELETE -> new SystemDelete(reader.readString());
+      case EXPIRED_REQUEST_PARTITION ->
+          new Operation.ExpiredRequestPartition((byte) reader.readByte(), reader.readBytes());
       default -> throw new MalformedDataException("unknown operation tag " + tag);
     };
   }

@@ -49,7 +49,15 @@ final class FakeNode implements ObjectDirectory<FakeNode.Resident> {
     router =
         new Router(
             new NodeContext(
-                scheduler, fleet.random, fleet.events::add, messenger, cluster, null, null, null),
+                new UUID(0, 0),
+                scheduler,
+                fleet.random,
+                fleet.events::add,
+                messenger,
+                cluster,
+                null,
+                null,
+                null),
             config.withPublicUrl("http://" + name),
             this);
     listener.handleIncarnationStarted(createFake(ReplicatedLog.class, this));

@@ -18,8 +18,9 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import tools.jackson.databind.json.JsonMapper;
 
-/** Three node processes that host {@code Probe}, with shorthands for its commands. */
+/** Node processes that host {@code Probe}, with shorthands for its commands. */
 final class ProbeCluster implements AutoCloseable {
   static final Duration TIMEOUT = Duration.ofSeconds(60);
 
@@ -28,12 +29,17 @@ final class ProbeCluster implements AutoCloseable {
   private final Path applicationJar;
 
   ProbeCluster(Path directory, Class<? extends Probe> version) throws IOException {
+    this(directory, version, 3);
+  }
+
+  ProbeCluster(Path directory, Class<? extends Probe> version, int nodeCount) throws IOException {
     applicationJar = directory.resolve("probe.jar");
     writeApplicationJar(version);
     Path secretFile = Files.writeString(directory.resolve("secret"), "hidden-value");
     nodes =
         LocalCluster.start(
             new ClusterOptions(directory)
+                .setNodeCount(nodeCount)
                 .setApplicationJar(applicationJar)
                 .addNodeArguments("--setting", "greeting=hello", "--idle-timeout", "1s")
                 .addNodeArguments(
@@ -70,6 +76,14 @@ final class ProbeCluster implements AutoCloseable {
         TIMEOUT,
         () -> readKey(name, key).length() >= expected.length());
     assertThat(readKey(name, key)).isEqualTo(expected);
+  }
+
+  String readClusterId() throws IOException {
+    Path identity = nodes.getNodes().getFirst().getDataDirectory().resolve("journal/disk.json");
+    return JsonMapper.shared()
+        .readTree(Files.readString(identity))
+        .findValue("clusterId")
+        .asString();
   }
 
   /** Kills the object's owner, and starts that node again. */

@@ -120,7 +120,13 @@ final class NodeProcess {
             bucket,
             bucket,
             bucket);
-    core = new CoreNode(ports, peer, fleet.getConfig(), fleet.createApplication(processId));
+    core =
+        new CoreNode(
+            ports,
+            identity.clusterId(),
+            peer,
+            fleet.getConfig(),
+            fleet.createApplication(processId));
     core.start();
   }
 }

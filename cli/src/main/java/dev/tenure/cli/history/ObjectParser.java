@@ -1,0 +1,155 @@
+package dev.tenure.cli.history;
+
+import dev.tenure.api.ObjectId;
+import dev.tenure.core.actor.AlarmRetry;
+import dev.tenure.core.actor.OutboxEntry;
+import dev.tenure.core.bucket.Envelope;
+import dev.tenure.core.history.ObjectImporter;
+import dev.tenure.core.history.ObjectImporter.Source;
+import dev.tenure.core.history.WakeUpEntry;
+import dev.tenure.core.state.Operation;
+import dev.tenure.core.state.Operation.AddOutboxEntry;
+import dev.tenure.core.state.Operation.Put;
+import dev.tenure.core.state.Operation.SetAlarm;
+import dev.tenure.core.state.OperationBatch;
+import dev.tenure.wire.Limits;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.UUID;
+import java.util.function.Function;
+import tools.jackson.databind.JsonNode;
+
+/** Checks one JSON object of the import format, and converts it into operations. */
+final class ObjectParser {
+  static final int FORMAT_VERSION = 1;
+  static final Envelope HOST_STATE_ENVELOPE =
+      new Envelope("field", "TNHS", 1, Limits.MAX_TRANSACTION_BYTES);
+
+  /** Leaves room for every later epoch and id within the 18 digits of a position. */
+  private static final long MAX_COUNTER = 1L << 53;
+
+  private static final Set<String> OBJECT_FIELDS =
+      Set.of(
+          "formatVersion",
+          "type",
+          "name",
+          "schemaVersion",
+          "position",
+          "entries",
+          "alarms",
+          "outbox",
+          "hostState");
+  private static final Set<String> ENTRY_FIELDS = Set.of("key", "text", "base64");
+  private static final Set<String> ALARM_FIELDS =
+      Set.of("name", "time", "originalTime", "failureCount");
+  private static final Set<String> TASK_FIELDS = Set.of("id", "task", "text", "base64");
+  private static final Set<String> MESSAGE_FIELDS =
+      Set.of("id", "target", "cluster", "order", "text", "base64");
+
+  private ObjectParser() {}
+
+  /** Throws {@link IllegalArgumentException} or {@code MalformedDataException} for bad input. */
+  static Source parseObject(JsonNode node) {
+    // A newer version may have other fields, so it is reported first.
+    JsonNode version = node.path("formatVersion");
+    if (version.isInt()) {
+      Envelope.checkVersion(version.intValue(), FORMAT_VERSION);
+    }
+    var fields = new JsonFields(node, OBJECT_FIELDS);
+    Envelope.checkVersion(fields.getInteger("formatVersion", 1), FORMAT_VERSION);
+    var id = new ObjectId(fields.getString("type"), fields.getString("name"));
+    if (!fields.has("entries")) {
+      throw new IllegalArgumentException("\"entries\" must be an array");
+    }
+    var operations =
+        new ArrayList<Operation>(
+            parseUnique(fields.getArray("entries"), "key", ObjectParser::parseEntry, Put::key));
+    JsonFields.checkSize(
+        "object " + id,
+        new OperationBatch("", operations).estimateBytes(),
+        Limits.DEFAULT_MAX_OBJECT_STATE_BYTES);
+    operations.addAll(
+        parseUnique(fields.getArray("alarms"), "alarm", ObjectParser::parseAlarm, SetAlarm::name));
+    operations.addAll(
+        parseUnique(
+            fields.getArray("outbox"),
+            "outbox id",
+            ObjectParser::parseOutboxEntry,
+            AddOutboxEntry::id));
+    var batches = new ArrayList<OperationBatch>();
+    for (JsonNode part : fields.getArray("hostState")) {
+      byte[] stored = JsonFields.decodeBase64("\"hostState\"", part);
+      batches.add(OperationBatch.decode(HOST_STATE_ENVELOPE.unwrap("\"hostState\"", stored)));
+    }
+    batches.addAll(OperationBatch.split(ObjectImporter.PRINCIPAL, operations));
+    return new Source(id, fields.getInteger("schemaVersion", 1), parseEpoch(fields), batches);
+  }
+
+  private static long parseEpoch(JsonFields fields) {
+    long epoch = fields.has("position") ? fields.getPosition("position").epoch() : 0;
+    if (epoch > MAX_COUNTER) {
+      throw new IllegalArgumentException("the epoch of \"position\" exceeds " + MAX_COUNTER);
+    }
+    return epoch;
+  }
+
+  /** Returns the parsed elements in key order, so that their order in the file has no effect. */
+  private static <K extends Comparable<K>, V> Collection<V> parseUnique(
+      Iterable<JsonNode> nodes, String label, Function<JsonNode, V> parser, Function<V, K> getKey) {
+    var values = new TreeMap<K, V>();
+    for (JsonNode node : nodes) {
+      V value = parser.apply(node);
+      K key = getKey.apply(value);
+      if (values.put(key, value) != null) {
+        throw new IllegalArgumentException("%s \"%s\" occurs twice".formatted(label, key));
+      }
+    }
+    return values.values();
+  }
+
+  private static Put parseEntry(JsonNode node) {
+    var fields = new JsonFields(node, ENTRY_FIELDS);
+    String key = fields.getString("key", Limits.MAX_KEY_BYTES);
+    return new Put(key, fields.getPayload("key \"" + key + "\"", Limits.MAX_VALUE_BYTES));
+  }
+
+  private static SetAlarm parseAlarm(JsonNode node) {
+    var fields = new JsonFields(node, ALARM_FIELDS);
+    long timeMillis = parseAlarmTime(fields, "time");
+    var retry =
+        new AlarmRetry(
+            fields.has("originalTime") ? parseAlarmTime(fields, "originalTime") : timeMillis,
+            fields.has("failureCount") ? (int) fields.getNumber("failureCount", 0, 1 << 30) : 0);
+    return new SetAlarm(fields.getString("name", Limits.MAX_KEY_BYTES), timeMillis, retry.encode());
+  }
+
+  private static long parseAlarmTime(JsonFields fields, String field) {
+    Instant time = fields.getTime(field);
+    Instant maxTime = Instant.ofEpochMilli(WakeUpEntry.MAX_TIME_MILLIS);
+    if (time.isBefore(Instant.EPOCH) || time.isAfter(maxTime)) {
+      throw new IllegalArgumentException(
+          "\"%s\" must be from %s to %s, got %s".formatted(field, Instant.EPOCH, maxTime, time));
+    }
+    return time.toEpochMilli();
+  }
+
+  private static AddOutboxEntry parseOutboxEntry(JsonNode node) {
+    var fields = new JsonFields(node, node.has("task") ? TASK_FIELDS : MESSAGE_FIELDS);
+    long id = fields.getNumber("id", 1, MAX_COUNTER);
+    byte[] payload = fields.getPayload("outbox entry " + id, Limits.MAX_MESSAGE_BYTES);
+    OutboxEntry entry =
+        fields.has("task")
+            ? new OutboxEntry.OutsideTask(
+                id, fields.getString("task", Limits.MAX_KEY_BYTES), payload)
+            : new OutboxEntry.Delivery(
+                id,
+                ObjectId.parse(fields.getString("target")),
+                UUID.fromString(fields.getString("cluster")),
+                fields.getPosition("order"),
+                payload);
+    return new AddOutboxEntry(id, entry.encode());
+  }
+}

@@ -1,0 +1,59 @@
+package dev.tenure.cli.history;
+
+import dev.tenure.core.actor.SystemKeys;
+import dev.tenure.core.history.ObjectImporter.Source;
+import dev.tenure.core.history.WakeUpEntry;
+import dev.tenure.core.model.ObjectKey;
+import dev.tenure.core.state.Operation;
+import java.security.SecureRandom;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+
+/**
+ * The wake-up entries of an import. They are written after every object, because a running cluster
+ * acts on them at once, and a message would create its receiver before the import does.
+ *
+ * <p>Thread: any.
+ */
+final class PendingWakeUps {
+  private static final long NO_WAKE_UP = Long.MAX_VALUE;
+
+  private final Queue<WakeUpEntry> entries = new ConcurrentLinkedQueue<>();
+
+  /** Notes {@code source} if it has work to do without a client. */
+  void addObject(Source source) {
+    long nowMillis = System.currentTimeMillis();
+    long timeMillis =
+        source.batches().stream()
+            .flatMap(batch -> batch.operations().stream())
+            .mapToLong(operation -> getWakeUpMillis(operation, nowMillis))
+            .min()
+            .orElse(NO_WAKE_UP);
+    if (timeMillis != NO_WAKE_UP) {
+      entries.add(new WakeUpEntry(ObjectKey.of(source.id()), timeMillis));
+    }
+  }
+
+  void writeEntries(BucketSession session) {
+    var random = new SecureRandom();
+    try (var workers = new Workers()) {
+      for (WakeUpEntry entry : entries) {
+        workers.submit(
+            () ->
+                session.<Boolean>await(
+                    done ->
+                        entry.write(session.getBucketClient(), random, () -> done.accept(true))));
+      }
+    }
+  }
+
+  /** An outbox entry without a payload only sets the counter of ids. */
+  private static long getWakeUpMillis(Operation operation, long nowMillis) {
+    return switch (operation) {
+      case Operation.SetAlarm alarm -> Math.max(nowMillis, alarm.timeMillis());
+      case Operation.AddOutboxEntry entry when entry.payload().length > 0 -> nowMillis;
+      case Operation.SystemPut put when put.key().equals(SystemKeys.DELETED) -> nowMillis;
+      default -> NO_WAKE_UP;
+    };
+  }
+}

@@ -1,0 +1,52 @@
+package dev.tenure.core.history;
+
+import dev.tenure.core.bucket.BucketClient;
+import dev.tenure.core.bucket.ConditionalWriter;
+import dev.tenure.core.bucket.Envelope;
+import dev.tenure.core.model.ObjectKey;
+import dev.tenure.core.model.RandomIds;
+import dev.tenure.wire.ByteWriter;
+import java.util.Locale;
+import java.util.Optional;
+import java.util.random.RandomGenerator;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/**
+ * A request to activate an object at a time. Its key is {@code wakeups/TIME/OBJECT_KEY-RANDOM}, so
+ * a listing is in time order. It holds no name, so that it reveals nothing about an object that is
+ * deleted later.
+ */
+public record WakeUpEntry(ObjectKey objectKey, long timeMillis) {
+  public static final String PREFIX = "wakeups/";
+
+  /** The largest time that the 15 digits of a key hold. */
+  public static final long MAX_TIME_MILLIS = 999_999_999_999_999L;
+
+  private static final Pattern KEY_PATTERN =
+      Pattern.compile("wakeups/([0-9]{15})/([0-9a-f]{32})-.+");
+  private static final Envelope ENVELOPE = new Envelope("wake-up entry", "TNWU", 1, 0);
+
+  /** Returns empty for a key that Tenure did not write. */
+  public static Optional<WakeUpEntry> parseKey(String key) {
+    Matcher matcher = KEY_PATTERN.matcher(key);
+    return matcher.matches()
+        ? Optional.of(
+            new WakeUpEntry(ObjectKey.parse(matcher.group(2)), Long.parseLong(matcher.group(1))))
+        : Optional.empty();
+  }
+
+  /** Stores the entry under a new key. */
+  public void write(BucketClient bucket, RandomGenerator random, Runnable onDone) {
+    String key =
+        String.format(
+            Locale.ROOT,
+            "%s%015d/%s-%s",
+            PREFIX,
+            Math.clamp(timeMillis, 0, MAX_TIME_MILLIS),
+            objectKey,
+            RandomIds.createId(random));
+    new ConditionalWriter(bucket)
+        .write(key, null, ENVELOPE.wrap(new ByteWriter()), _ -> onDone.run());
+  }
+}

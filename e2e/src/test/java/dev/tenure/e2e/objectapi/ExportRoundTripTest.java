@@ -1,0 +1,83 @@
+package dev.tenure.e2e.objectapi;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tenure.e2e.objectapi.application.ProbeVersion1;
+import java.io.IOException;
+import java.net.http.HttpResponse;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import tools.jackson.databind.json.JsonMapper;
+import tools.jackson.databind.node.ObjectNode;
+
+/** Moves objects with pending work into another cluster, where no client opens their sender. */
+@Timeout(180)
+class ExportRoundTripTest {
+  @TempDir private Path directory;
+
+  @Test
+  void finishesAlarmsTasksAndMessagesOnceInTheNewCluster() throws IOException {
+    Path taskInput = directory.resolve("task-input");
+    ObjectNode sender;
+    ObjectNode receiver;
+    String firstAnswer;
+    try (var source = startCluster("source")) {
+      source.runCommand("sender", "send receiver applied");
+      source.waitUntilKeyEquals("receiver", "inbox", "applied;");
+      source.runCommand("unexported", "send receiver old");
+      source.waitUntilKeyEquals("receiver", "inbox", "applied;old;");
+      source.runCommand("sender", "start-task read " + taskInput);
+      source.runCommand("sender", "set-alarm woken 86400000");
+      firstAnswer = putOnce(source).body();
+      source.nodes.waitUntilUploaded();
+      sender = exportObject(source, "sender");
+      receiver = exportObject(source, "receiver");
+      replaceMessages(sender, source.readClusterId());
+    }
+    ((ObjectNode) sender.path("alarms").path(0)).put("time", "2000-01-01T00:00:00Z");
+    Files.writeString(taskInput, "done");
+    Path file =
+        Files.write(directory.resolve("objects"), List.of(sender.toString(), receiver.toString()));
+
+    try (var target = startCluster("target")) {
+      target.nodes.runBucketCommand("import", file.toString()).requireSuccess();
+
+      target.waitUntilKeyEquals("woken", "inbox", "alarm;");
+      target.waitUntilKeyEquals("receiver", "inbox", "applied;old;pending;");
+      target.waitUntilKeyEquals("sender", "tasks", "done;");
+      assertThat(putOnce(target).body()).isEqualTo(firstAnswer);
+      // This message has the same order as the one that the receiver applied before the export.
+      target.runCommand("unexported", "send receiver new");
+      target.waitUntilKeyEquals("receiver", "inbox", "applied;old;pending;new;");
+    }
+  }
+
+  /** Gives the sender one message that the receiver has applied, and one that it has not. */
+  private static void replaceMessages(ObjectNode sender, String clusterId) {
+    var outbox = sender.withArrayProperty("outbox").removeIf(entry -> entry.has("target"));
+    for (long id : List.of(1L, 3L)) {
+      ObjectNode message = outbox.addObject().put("id", id).put("target", "probe/receiver");
+      message.put("cluster", clusterId).put("order", "1." + id);
+      message.put("text", id == 1 ? "applied" : "pending");
+    }
+  }
+
+  private ProbeCluster startCluster(String name) throws IOException {
+    return new ProbeCluster(Files.createDirectory(directory.resolve(name)), ProbeVersion1.class, 1);
+  }
+
+  /** The answer is the time at which the request was applied. */
+  private static HttpResponse<String> putOnce(ProbeCluster cluster) {
+    return cluster.postCommand("receiver", "put color red", "Idempotency-Key", "once");
+  }
+
+  private static ObjectNode exportObject(ProbeCluster cluster, String name) {
+    String line =
+        cluster.nodes.runBucketCommand("export", "probe/" + name).requireSuccess().output();
+    return (ObjectNode) JsonMapper.shared().readTree(line);
+  }
+}
