@@ -129,6 +129,23 @@ class ReplicationScenarioTest {
   }
 
   @Test
+  void networkThatResumesForOneNodeLastCausesNoRevocation() {
+    var cluster = SimulatedCluster.startNodes(3, SEED);
+    SimulatedNode owner = cluster.activateObject(OBJECT_ID);
+    cluster.getNodes().forEach(cluster::isolateNodes);
+    cluster.runFor(Duration.ofMillis(1400));
+
+    cluster.healNetwork();
+    cluster.isolateNodes(owner);
+    cluster.runFor(Duration.ofMillis(500));
+    cluster.healNetwork();
+    cluster.runFor(Duration.ofSeconds(10));
+
+    assertThat(cluster.getEventCount("suspicion_answered_slowly")).isPositive();
+    assertThat(cluster.getEventCount("lease_revoked")).as("revocations").isZero();
+  }
+
+  @Test
   void spuriousConflictsAndUnreportedWritesFenceNobody() {
     var cluster = SimulatedCluster.startNodes(3, SEED);
     for (SimulatedNode node : cluster.getNodes()) {

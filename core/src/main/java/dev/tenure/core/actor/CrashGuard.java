@@ -19,7 +19,9 @@ import org.slf4j.LoggerFactory;
  * <p>An object that was taken over twice in a short time is on probation. Before a batch runs, a
  * record counts an attempt for the fingerprint of each item, and a record after it clears them.
  * Work that has used up its attempts without finishing causes the quarantine. The objects that only
- * shared the crashed nodes finish their work, and pay one extra commit per batch for a minute.
+ * shared the crashed nodes finish their work, and pay one extra commit per batch meanwhile. After
+ * only two takeovers, which two unrelated failures also cause, the probation lasts just long enough
+ * for the resends and the overdue alarms.
  *
  * <p>Thread: the loop; the nested work runs in turns.
  */
@@ -27,6 +29,7 @@ final class CrashGuard {
   private static final Logger LOGGER = LoggerFactory.getLogger(CrashGuard.class);
   private static final int TAKEOVERS_BEFORE_PROBATION = 2;
   private static final int MAX_ATTEMPT_COUNT = 3;
+  private static final long FIRST_PROBATION_NANOS = Duration.ofSeconds(3).toNanos();
   private static final long PROBATION_NANOS = Duration.ofMinutes(1).toNanos();
 
   private enum Phase {
@@ -68,19 +71,21 @@ final class CrashGuard {
     }
   }
 
-  private CrashGuard(Actor actor) {
+  private CrashGuard(Actor actor, long probationNanos) {
     this.actor = actor;
-    extendProbation();
+    this.endNanos = actor.getHost().getScheduler().getMonotonicNanos() + probationNanos;
   }
 
   static @Nullable CrashGuard createIfSuspected(Actor actor) {
     OwnedObject owned = actor.getOwned();
-    if (owned.getRecentTakeoverCount() < TAKEOVERS_BEFORE_PROBATION
-        && owned.getState().getSystemValue(SystemKeys.CRASH_GUARD) == null) {
+    int takeoverCount = owned.getRecentTakeoverCount();
+    boolean hasMarker = owned.getState().getSystemValue(SystemKeys.CRASH_GUARD) != null;
+    if (takeoverCount < TAKEOVERS_BEFORE_PROBATION && !hasMarker) {
       return null;
     }
     actor.getHost().recordEvent("probation_started");
-    return new CrashGuard(actor);
+    boolean isFirst = takeoverCount == TAKEOVERS_BEFORE_PROBATION && !hasMarker;
+    return new CrashGuard(actor, isFirst ? FIRST_PROBATION_NANOS : PROBATION_NANOS);
   }
 
   /** Brackets the next batch of {@code mailbox}, and returns whether a turn may start now. */

@@ -32,7 +32,10 @@ public interface PeerNetwork {
   Watch watch(Peer peer);
 
   interface Watch extends Cancellable {
-    /** Returns the time since the last heartbeat reply, or since the exchange started. */
+    /**
+     * Returns the time since the last heartbeat reply, or since the exchange started. It may be
+     * less while other frames arrive from the peer.
+     */
     long getSilenceNanos();
 
     boolean hasReplied();

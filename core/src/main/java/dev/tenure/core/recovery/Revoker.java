@@ -29,16 +29,16 @@ final class Revoker {
   /** The other follower confirms a little early, because its heartbeats are not in phase. */
   private static final double CONFIRMATION_TIMEOUT_COUNT = 0.8;
 
-  private static final long CONFIRMATION_NANOS = 5 * ClusterContext.TICK_NANOS;
-
   private final RecoveryContext context;
   private final ClusterContext cluster;
   private final Peer owner;
   private final PeerNetwork.@Nullable Watch watch;
   private @Nullable Cancellable revocation;
-  private @Nullable Peer confirmingFollower;
-  private long confirmedUntilNanos;
   private long counterWhenLost;
+
+  /** Exists while this follower has lost the owner and asks the other. */
+  private @Nullable Suspicion suspicion;
+
   private boolean asking;
   private boolean closed;
 
@@ -47,7 +47,6 @@ final class Revoker {
     this.cluster = context.cluster();
     this.owner = owner;
     this.watch = isLocalDisk(owner) ? null : context.detector().watch(owner);
-    this.confirmedUntilNanos = cluster.getNowNanos();
   }
 
   Peer getOwner() {
@@ -78,6 +77,7 @@ final class Revoker {
   void update(Observation observation) {
     if (!isOwnerLost()) {
       counterWhenLost = 0;
+      suspicion = null;
     } else if (counterWhenLost == 0) {
       counterWhenLost = observation.getLease().counter();
     }
@@ -118,7 +118,7 @@ final class Revoker {
               .toList();
       otherFollowers.forEach(peer -> askFollower(peer, lease));
       boolean isConfirmed =
-          confirmedUntilNanos - nowNanos > 0 && otherFollowers.contains(confirmingFollower);
+          suspicion != null && suspicion.isConfirmed(otherFollowers, watch.isRefused());
       if (otherFollowers.isEmpty() || isConfirmed) {
         return Optional.of(
             watch.isRefused()
@@ -138,6 +138,8 @@ final class Revoker {
       return;
     }
     asking = true;
+    Suspicion asked = suspicion != null ? suspicion : new Suspicion(cluster);
+    suspicion = asked;
     cluster
         .messenger()
         .call(
@@ -145,12 +147,13 @@ final class Revoker {
             Lane.REPLICATION,
             Service.SUSPICION,
             new ByteWriter().writeUuid(lease.incarnation().value()),
-            CONFIRMATION_NANOS,
+            Suspicion.CONFIRMATION_NANOS,
             reply -> {
               asking = false;
               boolean confirmed = reply.isPresent() && reply.get().readBoolean();
-              confirmingFollower = formerPeer;
-              confirmedUntilNanos = cluster.getNowNanos() + (confirmed ? CONFIRMATION_NANOS : 0);
+              if (reply.isPresent()) {
+                asked.recordAnswer(formerPeer, confirmed);
+              }
               Observation current = context.leases().find(lease.incarnation());
               if (reply.isEmpty()) {
                 context.membership().refreshIfOlderThan(10 * ClusterContext.TICK_NANOS);

@@ -5,6 +5,7 @@ import io.netty.channel.Channel;
 import io.netty.channel.EventLoop;
 import io.netty.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -14,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  * {@link #start}, {@link #stop} and the getters are called on the loop.
  */
 final class HeartbeatExchange {
-  private static final long INTERVAL_MILLIS = 100;
+  private static final long INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
   /** A silent connection is replaced, because TCP would back off for longer than a partition. */
   private static final int MAX_UNANSWERED_COUNT = 20;
@@ -27,6 +28,7 @@ final class HeartbeatExchange {
   private final PeerConnector connector;
   private final Runnable onRefused;
   private volatile long lastReplyNanos = System.nanoTime();
+  private final AtomicLong silentTickCount = new AtomicLong();
   private volatile boolean replied;
   private volatile boolean refused;
   private @Nullable Future<?> ticker;
@@ -48,7 +50,7 @@ final class HeartbeatExchange {
         () ->
             ticker =
                 eventLoop.scheduleWithFixedDelay(
-                    this::handleTick, 0, INTERVAL_MILLIS, TimeUnit.MILLISECONDS));
+                    this::handleTick, 0, INTERVAL_NANOS, TimeUnit.NANOSECONDS));
   }
 
   void stop() {
@@ -64,9 +66,10 @@ final class HeartbeatExchange {
         });
   }
 
+  /** Counts only the intervals in which the heartbeat thread ran, and so could have had a reply. */
   long getSilenceNanos() {
     long replyNanos = lastReplyNanos;
-    return System.nanoTime() - replyNanos;
+    return Math.min(System.nanoTime() - replyNanos, (silentTickCount.get() + 1) * INTERVAL_NANOS);
   }
 
   boolean hasReplied() {
@@ -78,6 +81,7 @@ final class HeartbeatExchange {
   }
 
   private void handleTick() {
+    silentTickCount.incrementAndGet();
     if (channel == null) {
       connect();
     } else if (unansweredCount++ >= MAX_UNANSWERED_COUNT) {
@@ -124,6 +128,7 @@ final class HeartbeatExchange {
 
   private void recordReply() {
     unansweredCount = 0;
+    silentTickCount.set(0);
     lastReplyNanos = System.nanoTime();
     replied = true;
   }

@@ -44,6 +44,18 @@ final class InboundConnections {
     var _ = channel.closeFuture().addListener(_ -> loop.execute(link::close));
   }
 
+  /** Returns the time since the last frame from {@code sender} on any lane, or Long.MAX_VALUE. */
+  long getSilenceNanos(Peer sender) {
+    long silenceNanos = Long.MAX_VALUE;
+    for (Lane lane : Lane.values()) {
+      Link link = links.get(new OutboundConnection.Key(sender, lane));
+      if (link != null) {
+        silenceNanos = Math.min(silenceNanos, System.nanoTime() - link.lastFrameNanos);
+      }
+    }
+    return silenceNanos;
+  }
+
   int getLinkCount() {
     return links.size();
   }
@@ -59,6 +71,7 @@ final class InboundConnections {
     private final Lane lane;
     private final OutboundConnection.Key key;
     private boolean current;
+    private long lastFrameNanos = System.nanoTime();
 
     /** Owned by the channel's event loop. */
     private long undeliveredBytes;
@@ -113,6 +126,7 @@ final class InboundConnections {
         return;
       }
       receivedByteTotal += frame.length;
+      lastFrameNanos = System.nanoTime();
       try {
         listener.handleFrame(sender, lane, frame);
       } catch (Throwable e) {

@@ -17,14 +17,23 @@ import java.util.concurrent.Executor;
  * <p>Thread: the loop.
  */
 final class PeerWatches {
+  /** Followers thus revoke an unreachable owner before it removes them as stalled. */
+  private static final int MAX_SILENCE_FACTOR = 3;
+
   private final Executor loop;
+  private final InboundConnections inbound;
   private final EventLoop heartbeatLoop;
   private final PeerNetwork.Listener listener;
   private final Map<Peer, SharedExchange> exchanges = new HashMap<>();
 
   private record SharedExchange(HeartbeatExchange exchange, Set<PeerNetwork.Watch> watches) {}
 
-  PeerWatches(Executor loop, EventLoop heartbeatLoop, PeerNetwork.Listener listener) {
+  PeerWatches(
+      Executor loop,
+      EventLoop heartbeatLoop,
+      InboundConnections inbound,
+      PeerNetwork.Listener listener) {
+    this.inbound = inbound;
     this.loop = loop;
     this.heartbeatLoop = heartbeatLoop;
     this.listener = listener;
@@ -36,7 +45,8 @@ final class PeerWatches {
         new PeerNetwork.Watch() {
           @Override
           public long getSilenceNanos() {
-            return shared.exchange().getSilenceNanos();
+            return combineSilence(
+                shared.exchange().getSilenceNanos(), inbound.getSilenceNanos(peer));
           }
 
           @Override
@@ -59,6 +69,15 @@ final class PeerWatches {
         };
     shared.watches().add(watch);
     return watch;
+  }
+
+  /**
+   * A frame shows that the peer lives although packet loss stalls the heartbeat connection. It does
+   * not show that the peer is reachable, so it slows the silence down and does not end it.
+   */
+  static long combineSilence(long heartbeatSilenceNanos, long frameSilenceNanos) {
+    return Math.clamp(
+        frameSilenceNanos, heartbeatSilenceNanos / MAX_SILENCE_FACTOR, heartbeatSilenceNanos);
   }
 
   private SharedExchange startExchange(Peer peer, PeerConnector connector) {

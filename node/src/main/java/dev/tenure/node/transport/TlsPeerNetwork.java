@@ -87,11 +87,10 @@ public final class TlsPeerNetwork implements PeerNetwork, AutoCloseable {
 
   @Override
   public void setListener(Listener listener) {
+    var inbound = new InboundConnections(loop, listener);
     receiver =
         new Receiver(
-            listener,
-            new InboundConnections(loop, listener),
-            new PeerWatches(loop, heartbeatThread.next(), listener));
+            listener, inbound, new PeerWatches(loop, heartbeatThread.next(), inbound, listener));
   }
 
   @Override

@@ -1,0 +1,79 @@
+package dev.tenure.node.transport;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
+
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+@Timeout(120)
+class AddressSpaceHolderTest {
+  private static final String PREFIX = "holder=";
+
+  /** Prints the holder's process id, or 0, and runs until it is killed or its input ends. */
+  static final class HeldProcess {
+    private HeldProcess() {}
+
+    public static void main(String[] arguments) throws IOException {
+      try (var _ = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+        System.out.println(PREFIX + AddressSpaceHolder.start().orElse(0));
+        var _ = System.in.readAllBytes();
+      }
+    }
+  }
+
+  @Test
+  void holderHasOnlyItsPipeAndEndsWithItsProcess() throws Exception {
+    Process process =
+        new ProcessBuilder(
+                Path.of(System.getProperty("java.home"), "bin", "java").toString(),
+                "-Xmx64m",
+                "--enable-native-access=ALL-UNNAMED",
+                "-cp",
+                System.getProperty("java.class.path"),
+                HeldProcess.class.getName())
+            .redirectErrorStream(true)
+            .start();
+    Path holder;
+    try {
+      String line =
+          process
+              .inputReader()
+              .lines()
+              .filter(text -> text.startsWith(PREFIX))
+              .findFirst()
+              .orElseThrow();
+      assumeTrue(!line.equals(PREFIX + 0), "this system lacks clone or close_range");
+      holder = Path.of("/proc", line.substring(PREFIX.length()));
+
+      try (var descriptors = Files.list(holder.resolve("fd"))) {
+        assertThat(descriptors.toList())
+            .singleElement()
+            .satisfies(
+                link -> assertThat(Files.readSymbolicLink(link).toString()).startsWith("pipe:"));
+      }
+      assertThat(isRunning(holder)).isTrue();
+    } finally {
+      process.destroyForcibly().waitFor();
+    }
+
+    while (isRunning(holder)) {
+      Thread.sleep(10);
+    }
+  }
+
+  /** An orphan stays a zombie in a container whose first process reaps nothing. */
+  private static boolean isRunning(Path processDirectory) {
+    try {
+      String status = Files.readString(processDirectory.resolve("stat"));
+      return !status.contains(") Z ") && !status.contains(") X ");
+    } catch (IOException _) {
+      return false;
+    }
+  }
+}
