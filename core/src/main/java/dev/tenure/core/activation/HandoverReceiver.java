@@ -20,6 +20,11 @@ import org.jspecify.annotations.Nullable;
  * <p>Thread: the event loop.
  */
 final class HandoverReceiver<R extends ResidentObject> {
+  /** Moves for balance fill an empty node in this time, however many nodes offer objects. */
+  private static final double FILL_SECONDS = 45;
+
+  private static final double MIN_LOAD_PER_SECOND = 4;
+
   private record Incoming(Offer offer, TreeMap<Integer, SnapshotPart> parts) {}
 
   private final Ownership<R> ownership;
@@ -30,12 +35,15 @@ final class HandoverReceiver<R extends ResidentObject> {
   /** Accepted load that the moving averages of the objects do not show yet. */
   private final ExpiringMap<ObjectId, Long> recentLoads;
 
+  private final ExpiringMap<ObjectId, Long> lastSecondLoads;
+
   HandoverReceiver(Ownership<R> ownership, Locator<R> locator) {
     this.ownership = ownership;
     this.host = ownership.getHost();
     this.locator = locator;
     this.incoming = new ExpiringMap<>(host.scheduler(), Duration.ofSeconds(20));
     this.recentLoads = new ExpiringMap<>(host.scheduler(), Duration.ofSeconds(10));
+    this.lastSecondLoads = new ExpiringMap<>(host.scheduler(), Duration.ofSeconds(1));
   }
 
   void handleMessage(HandoverMessage message, double localLoad, Consumer<Boolean> reply) {
@@ -53,16 +61,26 @@ final class HandoverReceiver<R extends ResidentObject> {
 
   private boolean acceptOffer(Offer offer, double localLoad) {
     long incomingBytes = incoming.streamValues().mapToLong(item -> item.offer().stateBytes()).sum();
-    long addedLoad = offer.load() + recentLoads.streamValues().mapToLong(Long::longValue).sum();
     int localVersion = host.factory().getSchemaVersions().getOrDefault(offer.id().type(), -1);
     if (localVersion < offer.schemaVersion()
         || !ownership.canAccept(incomingBytes + offer.stateBytes())
-        || (offer.isForBalance() && localLoad + addedLoad > host.placement().getMeanLoad() + 1)) {
+        || (offer.isForBalance() && !hasRoom(offer, localLoad))) {
       return false;
     }
     incoming.put(offer.id(), new Incoming(offer, new TreeMap<>()));
     recentLoads.put(offer.id(), offer.load());
+    lastSecondLoads.put(offer.id(), offer.load());
     return true;
+  }
+
+  private boolean hasRoom(Offer offer, double localLoad) {
+    double meanLoad = host.placement().getMeanLoad();
+    return sumLoads(lastSecondLoads) < Math.max(MIN_LOAD_PER_SECOND, meanLoad / FILL_SECONDS)
+        && localLoad + sumLoads(recentLoads) + offer.load() <= meanLoad + 1;
+  }
+
+  private static long sumLoads(ExpiringMap<ObjectId, Long> loads) {
+    return loads.streamValues().mapToLong(Long::longValue).sum();
   }
 
   private void storePart(HandoverMessage.Part part, Consumer<Boolean> reply) {

@@ -24,6 +24,8 @@ final class ObjectMover<R extends ResidentObject> {
   /** An object that was used this recently is worth a claim on another node. */
   private static final long ACTIVE_NANOS = TimeUnit.SECONDS.toNanos(5);
 
+  private static final long BACKLOG_NANOS = TimeUnit.SECONDS.toNanos(60);
+
   private final Ownership<R> ownership;
   private final HostContext<R> host;
   private final HandoverSender<R> sender;
@@ -65,7 +67,7 @@ final class ObjectMover<R extends ResidentObject> {
     reportLoad();
     List<Rebalancer.Move> moves = rebalancer.planMoves(loads, host.placement().listCandidates());
     if (ownership.getLog().isPaused()) {
-      earliestMoveNanos = nowNanos + host.config().placement().minResidency().toNanos();
+      earliestMoveNanos = nowNanos + BACKLOG_NANOS;
     }
     if (!movingObjects.isEmpty()
         || nowNanos - earliestMoveNanos < 0

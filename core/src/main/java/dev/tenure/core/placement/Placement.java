@@ -30,17 +30,16 @@ public final class Placement {
   private static final int REPORT_FAN_OUT = 16;
 
   private final NodeContext context;
-  private final PlacementConfig config;
+  private final ImbalanceDetector overloadDetector;
   private final Map<String, Integer> schemaVersions;
   private final Map<IncarnationId, LoadReport> reports = new LinkedHashMap<>();
   private @Nullable LoadReport localReport;
-  private int overloadedIntervalCount;
   private int nextPeerIndex;
 
   public Placement(
       NodeContext context, PlacementConfig config, Map<String, Integer> schemaVersions) {
     this.context = context;
-    this.config = config;
+    this.overloadDetector = new ImbalanceDetector(config);
     this.schemaVersions = schemaVersions;
     context.messenger().register(Service.PLACEMENT, (_, message) -> handleReport(message));
   }
@@ -69,15 +68,14 @@ public final class Placement {
             .map(Member::incarnation)
             .collect(Collectors.toSet());
     reports.keySet().retainAll(current);
-    double bound = getMeanLoad() * (1 + config.loadTolerance()) + config.loadSlack();
-    overloadedIntervalCount = load > bound ? overloadedIntervalCount + 1 : 0;
+    double meanLoad = getMeanLoad();
     LoadReport previous = localReport;
     var report =
         new LoadReport(
             incarnation,
             previous == null ? 0 : previous.sequence() + 1,
             isAccepting,
-            overloadedIntervalCount >= config.minImbalanceIntervals(),
+            overloadDetector.addSample(load - meanLoad, meanLoad),
             load,
             schemaVersions);
     localReport = report;

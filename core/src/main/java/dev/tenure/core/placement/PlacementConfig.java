@@ -8,7 +8,8 @@ import java.time.Duration;
  * @param reportInterval how often a node measures its load, reports it and considers a move
  * @param loadTolerance the share by which a node's load may differ from the mean
  * @param loadSlack a difference in load that is tolerated in addition
- * @param minImbalanceIntervals an imbalance counts after it has lasted this many intervals
+ * @param imbalanceThreshold a difference counts when its part beyond the tolerance, summed over the
+ *     intervals, exceeds this multiple of the mean load
  * @param minResidency an object is not moved for balance before it has been resident this long
  * @param maxMovesPerInterval bounds the rate of a node's moves; 0 turns rebalancing off
  */
@@ -16,11 +17,11 @@ public record PlacementConfig(
     Duration reportInterval,
     double loadTolerance,
     long loadSlack,
-    int minImbalanceIntervals,
+    double imbalanceThreshold,
     Duration minResidency,
     int maxMovesPerInterval) {
 
   public static PlacementConfig createDefault() {
-    return new PlacementConfig(Duration.ofSeconds(1), 0.25, 16, 5, Duration.ofSeconds(30), 4);
+    return new PlacementConfig(Duration.ofSeconds(1), 0.25, 16, 5, Duration.ofSeconds(15), 16);
   }
 }

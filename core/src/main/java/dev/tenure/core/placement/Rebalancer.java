@@ -6,6 +6,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.UUID;
 
 /**
  * Plans the moves that even out load, from this node's side.
@@ -22,13 +23,19 @@ public final class Rebalancer {
 
   public record Move(ObjectLoad object, Member target) {}
 
+  private static final Comparator<ObjectLoad> BY_LOAD =
+      Comparator.comparingDouble(ObjectLoad::getLoad);
+
   private final PlacementConfig config;
   private final String zone;
-  private int imbalancedIntervalCount;
+  private final ImbalanceDetector overloadDetector;
+  private final ImbalanceDetector idlePeerDetector;
 
   public Rebalancer(PlacementConfig config, String zone) {
     this.config = config;
     this.zone = zone;
+    this.overloadDetector = new ImbalanceDetector(config);
+    this.idlePeerDetector = new ImbalanceDetector(config);
   }
 
   /** Returns this interval's moves. It is called once per interval. */
@@ -36,36 +43,39 @@ public final class Rebalancer {
     double localLoad = objects.stream().mapToDouble(ObjectLoad::getLoad).sum();
     double peerLoad = candidates.stream().mapToDouble(Candidate::load).sum();
     double meanLoad = (localLoad + peerLoad) / (candidates.size() + 1);
-    double lowestLoad = candidates.stream().mapToDouble(Candidate::load).min().orElse(meanLoad);
-    double tolerance = meanLoad * config.loadTolerance() + config.loadSlack();
-    // Once moves have started they continue to half the tolerance, so that noise cannot restart
-    // them.
-    if (imbalancedIntervalCount >= config.minImbalanceIntervals()) {
-      tolerance /= 2;
-    }
-    boolean isImbalanced =
-        localLoad > meanLoad + tolerance
-            || (localLoad > meanLoad && lowestLoad < meanLoad - tolerance);
-    imbalancedIntervalCount = isImbalanced ? imbalancedIntervalCount + 1 : 0;
-    if (!isImbalanced || imbalancedIntervalCount < config.minImbalanceIntervals()) {
+    Optional<Candidate> lightest =
+        candidates.stream().min(Comparator.comparingDouble(Candidate::load));
+    boolean isOverloaded = overloadDetector.addSample(localLoad - meanLoad, meanLoad);
+    boolean hasIdlePeer =
+        idlePeerDetector.addSample(
+            meanLoad - lightest.map(Candidate::load).orElse(meanLoad), meanLoad);
+    if (lightest.isEmpty() || !(isOverloaded || (hasIdlePeer && localLoad > meanLoad))) {
       return List.of();
     }
-    return selectMoves(objects, candidates, localLoad - meanLoad, meanLoad);
+    // An idle peer gets the objects that rendezvous hashing most probably assigns to it. They are a
+    // fair sample, and new requests for them need no second hop.
+    UUID diskId = lightest.get().member().peer().diskId();
+    Comparator<ObjectLoad> order =
+        isOverloaded
+            ? BY_LOAD
+            : Comparator.comparingLong(object -> Rendezvous.computeScore(object.key(), diskId));
+    List<ObjectLoad> movable =
+        objects.stream()
+            .sorted(BY_LOAD.reversed())
+            .skip(1)
+            .filter(object -> object.residentNanos() >= config.minResidency().toNanos())
+            .sorted(order.reversed())
+            .toList();
+    return selectMoves(movable, candidates, localLoad - meanLoad, meanLoad);
   }
 
   private List<Move> selectMoves(
-      List<ObjectLoad> objects, List<Candidate> candidates, double excessLoad, double meanLoad) {
+      List<ObjectLoad> movable, List<Candidate> candidates, double excessLoad, double meanLoad) {
     // Moving within a zone keeps the state transfer off the links between zones.
     var targets = new ArrayList<>(candidates);
     Comparator<Candidate> preference =
         Comparator.comparing((Candidate target) -> !target.member().peer().zone().equals(zone))
             .thenComparingDouble(Candidate::load);
-    List<ObjectLoad> movable =
-        objects.stream()
-            .sorted(Comparator.comparingDouble(ObjectLoad::getLoad).reversed())
-            .skip(1)
-            .filter(object -> object.residentNanos() >= config.minResidency().toNanos())
-            .toList();
     var moves = new ArrayList<Move>();
     double remainingLoad = excessLoad;
     for (int index = 0;

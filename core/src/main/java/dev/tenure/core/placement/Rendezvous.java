@@ -26,7 +26,7 @@ public final class Rendezvous {
     return best;
   }
 
-  private static long computeScore(ObjectKey objectKey, UUID diskId) {
+  static long computeScore(ObjectKey objectKey, UUID diskId) {
     long first = mixBits(objectKey.high() ^ diskId.getMostSignificantBits());
     return mixBits(first + (objectKey.low() ^ diskId.getLeastSignificantBits()));
   }

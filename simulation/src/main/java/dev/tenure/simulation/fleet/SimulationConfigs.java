@@ -95,7 +95,7 @@ public final class SimulationConfigs {
             drawOneOf(world, 2, 128)),
         world.drawChance(0.5)
             ? PlacementConfig.createDefault()
-            : new PlacementConfig(Duration.ofSeconds(1), 0.25, 1, 1, Duration.ofSeconds(1), 2));
+            : new PlacementConfig(Duration.ofSeconds(1), 0.25, 1, 0, Duration.ofSeconds(1), 2));
   }
 
   private static ActorConfig drawActorConfig(World world) {

@@ -27,8 +27,8 @@ class PlacementScenarioTest {
     assertThat(notes.getEventCount("object_handed_over")).isZero();
 
     SimulatedNode added = notes.fleet.addNode("zone-0");
-    notes.fleet.runFor(Duration.ofSeconds(10));
-    assertThat(notes.getEventCount("object_handed_over")).isLessThanOrEqualTo(3 * 4 * 10);
+    notes.fleet.runFor(Duration.ofSeconds(20));
+    assertThat(notes.getEventCount("object_handed_over")).isBetween(20L, 4L * 20);
     notes.fleet.runFor(Duration.ofMinutes(2));
 
     int addedCount = NoteFleet.getStatus(added).residentCount();
@@ -48,14 +48,25 @@ class PlacementScenarioTest {
     SimulatedNode owner = notes.findOwner(hot);
     notes.fleet.runFor(Duration.ofSeconds(30));
 
-    for (int millis = 0; millis < 25_000; millis += 10) {
-      IntStream.range(0, 15).forEach(_ -> notes.submit(hot, "GET", "index", "", null, _ -> {}));
-      notes.fleet.runFor(Duration.ofMillis(10));
-    }
+    sendReads(notes, hot, 15, Duration.ofSeconds(25));
 
     assertThat(notes.findOwner(hot)).isSameAs(owner);
     assertThat(NoteFleet.getStatus(owner).residentCount()).isEqualTo(1);
     assertThat(notes.put(hot, "a", "1").epoch()).isEqualTo(1);
+  }
+
+  @Test
+  void movesNothingWhileShortBurstsOverloadOneNodeAfterAnother() {
+    var notes = new NoteFleet(3, NEVER_IDLE);
+    openObjects(notes, 150);
+    notes.fleet.runFor(Duration.ofSeconds(30));
+
+    for (int index = 0; index < 3; index++) {
+      sendReads(notes, NoteFleet.getId(index), 15, Duration.ofSeconds(12));
+      notes.fleet.runFor(Duration.ofSeconds(12));
+    }
+
+    assertThat(notes.getEventCount("object_handed_over")).isZero();
   }
 
   @Test
@@ -169,6 +180,15 @@ class PlacementScenarioTest {
             outcome ->
                 outcome instanceof InvocationResult.Answered answer && answer.body().length > 0);
     assertThat(notes.fleet.getBucket().listKeys("leases/")).hasSize(6);
+  }
+
+  private static void sendReads(
+      NoteFleet notes, ObjectId id, int countPer10Millis, Duration duration) {
+    for (int millis = 0; millis < duration.toMillis(); millis += 10) {
+      IntStream.range(0, countPer10Millis)
+          .forEach(_ -> notes.submit(id, "GET", "index", "", null, _ -> {}));
+      notes.fleet.runFor(Duration.ofMillis(10));
+    }
   }
 
   private static void openObjects(NoteFleet notes, int count) {
