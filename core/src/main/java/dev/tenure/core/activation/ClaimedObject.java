@@ -288,6 +288,10 @@ final class ClaimedObject<R extends ResidentObject> implements OwnedObject {
     return isRunning;
   }
 
+  boolean isHibernating() {
+    return state == null;
+  }
+
   R getResident() {
     return requireNonNull(resident);
   }

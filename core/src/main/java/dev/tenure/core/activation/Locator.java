@@ -224,10 +224,10 @@ final class Locator<R extends ResidentObject> implements ObjectDirectory<R> {
       if (target != null && hints.hopCount() < MAX_HOP) {
         return Optional.of(new Remote<>(target, false));
       }
-      return Optional.of(explainRefusal(localVersion, schemaVersion));
+      return Optional.of(explainRefusal(localVersion, schemaVersion, restoreBytes));
     }
 
-    private Failed<R> explainRefusal(int localVersion, int schemaVersion) {
+    private Failed<R> explainRefusal(int localVersion, int schemaVersion, long restoreBytes) {
       if (localVersion < 0) {
         return createFailure(ErrorCode.UNKNOWN_TYPE, "no node serves type " + id.type());
       }
@@ -241,6 +241,7 @@ final class Locator<R extends ResidentObject> implements ObjectDirectory<R> {
         return createFailure(ErrorCode.UNAVAILABLE, "no reachable node accepts objects");
       }
       host.recordEvent("activation_refused");
+      ownership.requestMemory(restoreBytes);
       return createFailure(ErrorCode.OVERLOADED, "no node has the memory to activate " + id);
     }
 

@@ -45,8 +45,10 @@ final class Maintenance<R extends ResidentObject> {
         object.requestCheckpoint();
       }
     }
-    if (ownership.getMemoryBytes() > host.config().memoryLimitBytes() * HIGH_MEMORY_SHARE) {
-      evictIdleObjects(objects);
+    long limitBytes = host.config().memoryLimitBytes();
+    double allowedBytes = limitBytes - ownership.takeRequestedBytes();
+    if (ownership.getMemoryBytes() > Math.min(allowedBytes, limitBytes * HIGH_MEMORY_SHARE)) {
+      evictIdleObjects(objects, Math.min(allowedBytes, limitBytes * LOW_MEMORY_SHARE));
     }
   }
 
@@ -79,9 +81,8 @@ final class Maintenance<R extends ResidentObject> {
   }
 
   /** Frees memory, longest idle first. An object with connections keeps its claim. */
-  private void evictIdleObjects(List<ClaimedObject<R>> objects) {
-    double excessBytes =
-        ownership.getMemoryBytes() - host.config().memoryLimitBytes() * LOW_MEMORY_SHARE;
+  private void evictIdleObjects(List<ClaimedObject<R>> objects, double targetBytes) {
+    double excessBytes = ownership.getMemoryBytes() - targetBytes;
     record Candidate<R extends ResidentObject>(ClaimedObject<R> object, long idleNanos) {}
     var candidates = new ArrayList<Candidate<R>>();
     for (ClaimedObject<R> object : objects) {

@@ -33,6 +33,8 @@ final class Ownership<R extends ResidentObject> {
   private final PriorityQueue<CommitWaiter> commitWaiters =
       new PriorityQueue<>(Comparator.comparingLong(CommitWaiter::offset));
   private long residentBytes;
+  private long requestedBytes;
+  private boolean hasResidentState;
   private boolean isDraining;
   private boolean isEnded;
 
@@ -76,6 +78,7 @@ final class Ownership<R extends ResidentObject> {
       throw new InvariantViolationException("object is claimed twice: id=" + object.getId());
     }
     residentBytes += object.measureMemory();
+    hasResidentState = true;
   }
 
   void removeObject(ClaimedObject<R> object) {
@@ -103,15 +106,36 @@ final class Ownership<R extends ResidentObject> {
         && !isDraining
         && !host.cluster().isIsolated()
         && (getMemoryBytes() + addedBytes <= host.config().memoryLimitBytes()
-            || (objects.isEmpty() && loader.getLoadingBytes() == 0));
+            || acceptsOversizedObject());
+  }
+
+  /** An object of any size is accepted if no state is left that eviction could free. */
+  private boolean acceptsOversizedObject() {
+    return loader.getLoadingBytes() == 0
+        && (objects.isEmpty()
+            || (!hasResidentState && residentBytes < host.config().memoryLimitBytes()));
+  }
+
+  /** Asks the next maintenance pass to free {@code byteCount} for a refused activation. */
+  void requestMemory(long byteCount) {
+    requestedBytes = Math.max(requestedBytes, byteCount);
+  }
+
+  /** Returns the largest {@link #requestMemory} since the previous call. */
+  long takeRequestedBytes() {
+    long byteCount = requestedBytes;
+    requestedBytes = 0;
+    return byteCount;
   }
 
   /** Updates the memory in use, and reports the floor to the log. */
   void measureObjects() {
     long floor = log.getCommittedEnd();
     residentBytes = 0;
+    hasResidentState = false;
     for (ClaimedObject<R> object : objects.values()) {
       floor = Math.min(floor, object.getFirstUncheckpointedOffset());
+      hasResidentState |= !object.isHibernating();
       residentBytes += object.measureMemory();
     }
     if (!isEnded) {

@@ -19,6 +19,8 @@ import java.util.Arrays;
 import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class ActivationScenarioTest {
   private static final ObjectId ID = NoteFleet.getId(0);
@@ -140,6 +142,23 @@ class ActivationScenarioTest {
     assertThat(((InvocationResult.Failed) outcome).error().hasCode(ErrorCode.OVERLOADED)).isTrue();
     notes.waitUntilReleased();
     assertThat(notes.put(NoteFleet.getId(1), "a", "1")).isEqualTo(new Position(1, 1));
+  }
+
+  @ParameterizedTest(name = "an idle state of {0} bytes, and an activation of {1} bytes")
+  @CsvSource({"100000, 250000", "1, 400000"})
+  void evictsAnIdleConnectedObjectForAnActivationThatDoesNotFit(int idleBytes, int activatedBytes) {
+    var notes = new NoteFleet(1, ActivationConfig.create(Duration.ofSeconds(5), null, 300_000, 0));
+    String value = "x".repeat(activatedBytes);
+    notes.put(ID, "large", value);
+    notes.waitUntilReleased();
+    notes.subscribe(NoteFleet.getId(1), new SessionListener() {});
+    notes.put(NoteFleet.getId(1), "a", "x".repeat(idleBytes));
+    notes.fleet.runFor(Duration.ofMinutes(11));
+
+    assertThat(notes.request(ID, "GET", "large", "", null)).asString().contains("overloaded");
+    notes.fleet.runFor(Duration.ofSeconds(1));
+
+    assertThat(notes.get(ID, "large")).isEqualTo(value);
   }
 
   @Test
