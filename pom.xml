@@ -198,6 +198,7 @@
               <aws.disableEc2Metadata>true</aws.disableEc2Metadata>
               <jqwik.database>${project.build.directory}/jqwik-database</jqwik.database>
               <jqwik.reporting.onlyfailures>true</jqwik.reporting.onlyfailures>
+              <junit.jupiter.tempdir.cleanup.mode.default>ON_SUCCESS</junit.jupiter.tempdir.cleanup.mode.default>
               <tenure.root>${maven.multiModuleProjectDirectory}</tenure.root>
             </systemPropertyVariables>
           </configuration>

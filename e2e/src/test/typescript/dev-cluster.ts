@@ -4,7 +4,7 @@ import { existsSync, mkdtempSync, readFileSync, rmSync } from 'node:fs';
 import { createServer } from 'node:net';
 import { tmpdir } from 'node:os';
 import { join, resolve } from 'node:path';
-import { vi } from 'vitest';
+import { afterEach, vi } from 'vitest';
 
 export const ROOT_DIRECTORY = resolve(import.meta.dirname, '../../../..');
 export const TENURE_COMMAND = join(ROOT_DIRECTORY, 'bin/tenure');
@@ -30,6 +30,14 @@ export class DevCluster {
   readonly directory = mkdtempSync(join(tmpdir(), 'tenure-web-'));
   #process: ChildProcess | undefined;
   #output = '';
+  #keepsLogs = true;
+
+  /** Registers a hook, so it must run while the tests are collected. */
+  constructor() {
+    afterEach(({ task }) => {
+      this.#keepsLogs ||= task.result?.state === 'fail';
+    });
+  }
 
   get nodes(): readonly DevNode[] {
     return this.#readClusterFile().nodes;
@@ -59,6 +67,7 @@ export class DevCluster {
       },
       { timeout: 170_000 },
     );
+    this.#keepsLogs = false;
   }
 
   getNode(name: string | null | undefined): DevNode {
@@ -94,12 +103,15 @@ export class DevCluster {
     }
   }
 
+  /** Keeps the directory if the start or a test has failed. */
   async stop(): Promise<void> {
     if (this.#process?.exitCode === null) {
       this.#process.kill('SIGTERM');
       await once(this.#process, 'exit');
     }
-    rmSync(this.directory, { recursive: true, force: true });
+    if (!this.#keepsLogs) {
+      rmSync(this.directory, { recursive: true, force: true });
+    }
   }
 
   #readClusterFile(): ClusterFile {

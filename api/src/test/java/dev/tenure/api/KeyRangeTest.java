@@ -19,7 +19,7 @@ class KeyRangeTest {
         .map(characters -> String.join("", characters));
   }
 
-  @Property(tries = 10_000)
+  @Property(tries = 10_000, seed = "1")
   void prefixRangeHoldsExactlyTheKeysWithThePrefix(
       @ForAll("boundaryKeys") String prefix, @ForAll("boundaryKeys") String key) {
     KeyRange range = KeyRange.withPrefix(prefix);

@@ -24,7 +24,6 @@ import java.util.stream.Collectors;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
-import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -36,8 +35,7 @@ class ConfirmedStrokeTest {
   private static final ObjectId BOARD = new ObjectId("board", "plan / 計画");
   private static final String BUCKET_OUTAGE = "{\"outage\": \"error\"}";
 
-  @TempDir(cleanup = CleanupMode.ON_SUCCESS)
-  private Path directory;
+  @TempDir private Path directory;
 
   private final List<TenureClient> clients = new ArrayList<>();
   private final Map<String, String> expectedShapes = new TreeMap<>();

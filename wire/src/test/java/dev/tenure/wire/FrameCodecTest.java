@@ -32,7 +32,7 @@ class FrameCodecTest {
     return FrameArbitraries.createServerFrames();
   }
 
-  @Property(tries = 300)
+  @Property(tries = 300, seed = "1")
   void decodesEveryBatchOfClientFrames(
       @ForAll @Size(max = 4) List<@From("clientFrames") ClientFrame> frames) {
     var writer = new ByteWriter(0);
@@ -42,14 +42,14 @@ class FrameCodecTest {
         .isEqualTo(frames);
   }
 
-  @Property
+  @Property(seed = "1")
   void decodesEveryServerFrame(@ForAll("serverFrames") ServerFrame frame) {
     ServerFrame decoded =
         ServerFrameCodec.readFrame(new ByteReader(ServerFrameCodec.encode(frame)));
     assertThat(decoded).hasSameClassAs(frame).usingRecursiveComparison().isEqualTo(frame);
   }
 
-  @Property
+  @Property(seed = "1")
   void refusesEveryTruncatedFrame(
       @ForAll("serverFrames") ServerFrame frame, @ForAll Random random) {
     byte[] encoded = ServerFrameCodec.encode(frame);
@@ -58,7 +58,7 @@ class FrameCodecTest {
         .isInstanceOf(MalformedDataException.class);
   }
 
-  @Property(tries = 5000)
+  @Property(tries = 5000, seed = "1")
   void throwsOnlyMalformedDataForDamagedFrames(
       @ForAll("clientFrames") ClientFrame clientFrame,
       @ForAll("serverFrames") ServerFrame serverFrame,

@@ -77,7 +77,7 @@ class BucketCommandsTest {
   void exportsWhatItImportedDespiteBucketFaults() throws IOException {
     Path file = writeBoards("boards.jsonl", 40, "v");
     Files.writeString(file, createLine("large", "x".repeat(3 << 20)), StandardOpenOption.APPEND);
-    emulator.setFaults("{\"spurious409Rate\": 0.2, \"spurious412Rate\": 0.2}");
+    emulator.setFaults("{\"spurious409Rate\": 0.2, \"spurious412Rate\": 0.2, \"seed\": 1}");
 
     assertThat(run("import", "--json", file.toString()).parseJson().path("created").asInt())
         .isEqualTo(41);

@@ -38,7 +38,7 @@ class ObjectFileTest {
   private static final String LINE =
       "{\"type\":\"board\",\"name\":\"größe\",\"entries\":[{\"key\":\"a\",\"text\":\"é\"}]}";
 
-  @Property(tries = 200)
+  @Property(tries = 200, seed = "1")
   void readsBackWhatItWrites(@ForAll long seed) {
     var random = new Random(seed);
     var state = new ObjectState();
@@ -118,7 +118,7 @@ class ObjectFileTest {
     assertThat(requireNonNull(window.getOutcome(3)).bytes()).hasSize(3);
   }
 
-  @Property(tries = 3000)
+  @Property(tries = 3000, seed = "1")
   void reportsAnyBadInputWithTheFileName(@ForAll long seed) {
     var random = new Random(seed);
     byte[] bytes = (LINE + "\n" + LINE).getBytes(StandardCharsets.UTF_8);

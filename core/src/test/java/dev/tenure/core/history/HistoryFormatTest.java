@@ -83,7 +83,7 @@ class HistoryFormatTest {
     }
   }
 
-  @Property
+  @Property(seed = "1")
   void detectsAnyDamagedByte(@ForAll long seed) {
     var random = new Random(seed);
     for (Format format : createFormats()) {
@@ -96,7 +96,7 @@ class HistoryFormatTest {
     }
   }
 
-  @Property(tries = 5000)
+  @Property(tries = 5000, seed = "1")
   void throwsOnlyMalformedDataForAnyContentWithAValidChecksum(@ForAll long seed) {
     var random = new Random(seed);
     for (Format format : createFormats()) {

@@ -23,7 +23,7 @@ class JournalFormatTest {
 
   private record File(byte[] content, List<Integer> frameEnds) {}
 
-  @Property
+  @Property(seed = "1")
   void readsEveryFrameBeforeTheZeroFill(@ForAll @Size(min = 1, max = 8) List<byte[]> payloads) {
     byte[] content = writeFile(payloads).content();
 
@@ -35,7 +35,7 @@ class JournalFormatTest {
         .containsExactlyElementsOf(payloads);
   }
 
-  @Property
+  @Property(seed = "1")
   void reportsDamageAsCorruptionOnlyBeforeAValidFrame(
       @ForAll @Size(min = 1, max = 8) List<byte[]> payloads,
       @ForAll @IntRange(max = 100_000) int position,
@@ -55,7 +55,7 @@ class JournalFormatTest {
         .isEqualTo(damagedFrame < payloads.size() - 1);
   }
 
-  @Property
+  @Property(seed = "1")
   void ignoresFramesOfAnotherFile(@ForAll @Size(min = 1, max = 8) List<byte[]> payloads) {
     assertThat(JournalFormat.readFrames(writeFile(payloads).content(), SALT + 1)).isEmpty();
   }

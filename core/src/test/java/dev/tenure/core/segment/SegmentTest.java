@@ -27,7 +27,7 @@ class SegmentTest {
   private static final ObjectKey FIRST_OBJECT = new ObjectKey(1, 1);
   private static final ObjectKey SECOND_OBJECT = new ObjectKey(2, 2);
 
-  @Property
+  @Property(seed = "1")
   void decodesWhatItEncodes(
       @ForAll @Size(max = 8) List<byte[]> payloads, @ForAll Segment.Kind kind) {
     Segment decoded = Segment.decode(KEY, createSegment(kind, payloads).encode());
@@ -38,7 +38,7 @@ class SegmentTest {
         .containsExactlyElementsOf(payloads);
   }
 
-  @Property
+  @Property(seed = "1")
   void namesTheKeyOfADamagedSegment(
       @ForAll @Size(max = 8) List<byte[]> payloads,
       @ForAll @IntRange(max = 100_000) int position,

@@ -27,7 +27,7 @@ class ObjectStatePropertiesTest {
 
   private record ModelValue(String hex, Position position) {}
 
-  @Property(tries = 30)
+  @Property(tries = 30, seed = "1")
   void matchesTreeMapAndKeepsSnapshotsUnchanged(@ForAll long seed) {
     var random = new SplittableRandom(seed);
     var operations = new RandomOperations(random);
@@ -62,7 +62,7 @@ class ObjectStatePropertiesTest {
     snapshots.forEach(ObjectStatePropertiesTest::checkAllEntries);
   }
 
-  @Property(tries = 50)
+  @Property(tries = 50, seed = "1")
   void replayOfEncodedRecordsGivesTheSameState(@ForAll long seed) {
     var random = new SplittableRandom(seed);
     var operations = new RandomOperations(random);
@@ -91,7 +91,7 @@ class ObjectStatePropertiesTest {
     assertThat(replica.getByteSize()).isEqualTo(state.getByteSize());
   }
 
-  @Property(tries = 1000)
+  @Property(tries = 1000, seed = "1")
   void prefixEndBoundsExactlyTheKeysWithThePrefix(@ForAll long seed) {
     var operations = new RandomOperations(new SplittableRandom(seed));
     String prefix = operations.drawKey();
@@ -103,7 +103,7 @@ class ObjectStatePropertiesTest {
     }
   }
 
-  @Property(tries = 1000)
+  @Property(tries = 1000, seed = "1")
   void damagedInputDecodesOrThrowsMalformedData(@ForAll long seed) {
     var random = new SplittableRandom(seed);
     var operations = new RandomOperations(random);

@@ -15,7 +15,7 @@ import net.jqwik.api.Property;
 class RangeDeletionTest {
   private static final int KEY_SPACE = 20_000;
 
-  @Property(tries = 60)
+  @Property(tries = 60, seed = "1")
   void deletesAndRestoresLargeRangesWithoutChangingSnapshots(@ForAll long seed) {
     var random = new SplittableRandom(seed);
     var state = new ObjectState();

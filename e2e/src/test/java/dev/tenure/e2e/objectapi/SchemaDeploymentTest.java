@@ -14,7 +14,6 @@ import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
-import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
 
 /** A canary with a new schema version beside old code, its rollback, and a second attempt. */
@@ -23,8 +22,7 @@ class SchemaDeploymentTest {
   private static final List<String> NAMES = IntStream.range(0, 60).mapToObj(n -> "o" + n).toList();
 
   @Test
-  void neverRunsAMigratedObjectOnOldCode(@TempDir(cleanup = CleanupMode.ON_SUCCESS) Path directory)
-      throws IOException {
+  void neverRunsAMigratedObjectOnOldCode(@TempDir Path directory) throws IOException {
     try (var cluster = new ProbeCluster(directory, ProbeVersion1.class)) {
       NAMES.forEach(name -> cluster.runCommand(name, "put color red"));
       LocalNode canary = cluster.nodes.getNodes().getLast();

@@ -28,7 +28,6 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
-import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
@@ -39,8 +38,7 @@ class DevCommandTest {
   private static final Duration TIMEOUT = Duration.ofMinutes(3);
   private static final String SHAPE_PATH = "/objects/board/a/shapes/1";
 
-  @TempDir(cleanup = CleanupMode.ON_SUCCESS)
-  private Path directory;
+  @TempDir private Path directory;
 
   private final Installation installation = Installation.locate();
   private final PortBlock ports = PortBlock.reserve();

@@ -22,7 +22,6 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
-import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
@@ -33,8 +32,7 @@ class OperationsTest {
   private static final ObjectId BOARD = new ObjectId("board", "line\nbreak");
   private static final Path ROOT = Path.of(System.getProperty("tenure.root"));
 
-  @TempDir(cleanup = CleanupMode.ON_SUCCESS)
-  private Path directory;
+  @TempDir private Path directory;
 
   private LocalCluster cluster;
   private LocalNode owner;

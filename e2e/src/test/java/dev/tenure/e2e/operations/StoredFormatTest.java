@@ -19,7 +19,6 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
-import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
 
 /**
@@ -30,8 +29,7 @@ import org.junit.jupiter.api.io.TempDir;
 class StoredFormatTest {
   private static final String OBJECT_DIRECTORY = "objects/";
 
-  @TempDir(cleanup = CleanupMode.ON_SUCCESS)
-  private Path directory;
+  @TempDir private Path directory;
 
   private final HttpClient httpClient = HttpClient.newHttpClient();
   private LocalCluster cluster;

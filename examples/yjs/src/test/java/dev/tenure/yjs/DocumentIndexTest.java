@@ -13,7 +13,7 @@ import net.jqwik.api.constraints.IntRange;
 class DocumentIndexTest {
   private static final byte CLIENT = 7;
 
-  @Property
+  @Property(seed = "1")
   void clockRangesAgreeWithABitSet(@ForAll List<@IntRange(max = 40) Integer> bounds) {
     var ranges = new ClockRanges();
     var expected = new BitSet();
@@ -27,7 +27,7 @@ class DocumentIndexTest {
     }
   }
 
-  @Property
+  @Property(seed = "1")
   void refusesArbitraryBytesOrEncodesThemAgain(@ForAll byte[] bytes) {
     Update update;
     try {

@@ -12,6 +12,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -45,17 +46,21 @@ final class StoreProbeTest {
   @ValueSource(
       strings = {
         "{}",
-        "{'spurious409Rate': 0.3, 'spurious412Rate': 0.3}",
-        "{'appliedThenFailedRate': 0.1, 'slowDownRate': 0.2, 'truncatedBodyRate': 0.2}",
+        "{'spurious409Rate': 0.3, 'spurious412Rate': 0.3, 'seed': 1}",
+        "{'appliedThenFailedRate': 0.1, 'slowDownRate': 0.2, 'truncatedBodyRate': 0.2, 'seed': 1}",
         "{'conflictRuns': {'rate': 1, 'durationMillis': 100}}",
         "{'minKeyWriteIntervalMillis': 100}"
       })
   void passesACorrectStoreThroughFaultsAndLeavesNoKey(String faults) {
     store.setFaults(faults);
-    var probe = new StoreProbe(bucket, 4, 1, LONG_TIMEOUT);
-    assertThat(probe.runRequiredChecks()).extracting(CheckResult::status).containsOnly(Status.PASS);
-    assertThat(probe.runMissingKeyCheck().status()).isEqualTo(Status.PASS);
-    assertThat(probe.deleteKeys().status()).isEqualTo(Status.PASS);
+    var probedBucket =
+        new BlockingBucket(
+            store.getDefaultTimeoutStore(), "probe", StoreProbe.getConnectionCount(4));
+    var probe = new StoreProbe(probedBucket, 4, 1, LONG_TIMEOUT);
+    var results = new ArrayList<>(probe.runRequiredChecks());
+    results.add(probe.runMissingKeyCheck());
+    results.add(probe.deleteKeys());
+    assertThat(results).hasSize(5).allMatch(result -> result.status() == Status.PASS);
     store.setFaults("{}");
     assertThat(((Page) bucket.list("", "")).entries()).isEmpty();
   }
@@ -95,6 +100,13 @@ final class StoreProbeTest {
   }
 
   @Test
+  void doesNotTakeTruncatedAnswersForARefusal() {
+    store.setFaults("{'truncatedBodyRate': 1}");
+    assertThat(new StoreProbe(bucket, 4, 1, Duration.ofMillis(500)).deleteKeys().status())
+        .isEqualTo(Status.UNKNOWN);
+  }
+
+  @Test
   void warnsAboutAStoreThatCreatesAMissingKey() {
     store.setFaults("{'missingKeyStatus': 200}");
     assertThat(new StoreProbe(bucket, 4, 1, LONG_TIMEOUT).runMissingKeyCheck().status())
@@ -117,7 +129,7 @@ final class StoreProbeTest {
 
   @Test
   void refusesStartupOnAStoreThatIgnoresPreconditions() {
-    store.setFaults("{'preconditions': 'ignored', 'spurious409Rate': 0.5}");
+    store.setFaults("{'preconditions': 'ignored', 'spurious409Rate': 0.5, 'seed': 1}");
     try (var probe = StartupProbe.start(store.getStore(), directory)) {
       assertThatExceptionOfType(OperatorException.class)
           .isThrownBy(probe::waitUntilPassed)

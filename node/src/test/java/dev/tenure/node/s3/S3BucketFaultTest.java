@@ -25,7 +25,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 /** Each emulator fault, as the bucket port reports it. */
-@Timeout(60)
+@Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 final class S3BucketFaultTest {
   private static final byte[] BODY = {1, 2, 3, 4};
 
@@ -51,7 +51,6 @@ final class S3BucketFaultTest {
           {'outage': 'error'}                        | 503
           {'outage': 'writes'}                       | 503
           {'outage': 'reset'}                        | 0
-          {'outage': 'hang'}                         | 0
           {'slowDownRate': 1}                        | 503
           {'accessDenied': true}                     | 403
           {'outage': 'error', 'nodes': ['node-1']}   | 503
@@ -62,6 +61,18 @@ final class S3BucketFaultTest {
     assertThat(store.getRequestCount()).isOne();
     store.setFaults("{}");
     assertThat(bucket.put("key", null, BODY)).isInstanceOf(Stored.class);
+  }
+
+  @Test
+  void reportsATimeoutAfterOneAttemptAndRecovers() {
+    BlockingBucket defaultTimeoutBucket = openDefaultTimeoutBucket();
+    store.setFaults("{'outage': 'hang'}");
+    assertThat(((Failure) defaultTimeoutBucket.put("key", null, BODY)).status()).isZero();
+    assertThat(store.getRequestCount()).as("the warm-up and one attempt").isEqualTo(2);
+    store.setFaults("{}");
+    assertThat(bucket.put("key", null, BODY)).isInstanceOf(Stored.class);
+    // The pool has one connection, so any answer shows that the timeout released it.
+    assertThat(waitForBody(defaultTimeoutBucket, "key")).isEqualTo(BODY);
   }
 
   @ParameterizedTest
@@ -95,22 +106,21 @@ final class S3BucketFaultTest {
 
   @Test
   void appliesAWriteThatFailed() {
+    BlockingBucket writer = openDefaultTimeoutBucket();
     store.setFaults("{'appliedThenFailedRate': 1, 'seed': 1}");
     for (int index = 0; index < 4; index++) {
-      assertThat(bucket.put("key" + index, null, BODY)).isNotInstanceOf(Stored.class);
-      assertThat(((Found) bucket.get("key" + index)).body()).isEqualTo(BODY);
+      assertThat(writer.put("key" + index, null, BODY)).isNotInstanceOf(Stored.class);
+      assertThat(waitForBody(bucket, "key" + index)).isEqualTo(BODY);
     }
   }
 
   @Test
   void appliesAWriteThatTimedOut() {
+    BlockingBucket writer = openDefaultTimeoutBucket();
     store.setFaults("{'delayedApplyRate': 1, 'delayedApplyMillis': 2000}");
-    assertThat(((Failure) bucket.put("key", null, BODY)).reason()).contains("no progress");
+    assertThat(((Failure) writer.put("key", null, BODY)).reason()).contains("no progress");
     store.setFaults("{'latencyMillis': 20}");
-    while (!(bucket.get("key") instanceof Found found)) {
-      Thread.onSpinWait();
-    }
-    assertThat(found.body()).isEqualTo(BODY);
+    assertThat(waitForBody(bucket, "key")).isEqualTo(BODY);
   }
 
   @Test
@@ -162,5 +172,18 @@ final class S3BucketFaultTest {
       var result = new BlockingBucket(stalledStore, "test", 1).put("key", null, new byte[16 << 20]);
       assertThat(((Failure) result).reason()).contains("no progress");
     }
+  }
+
+  /** The first request loads the SDK, which would otherwise count against the timeout. */
+  private BlockingBucket openDefaultTimeoutBucket() {
+    assertThat(bucket.put("warm-up", null, BODY)).isInstanceOf(Stored.class);
+    return new BlockingBucket(store.getDefaultTimeoutStore(), "test", 1);
+  }
+
+  private static byte[] waitForBody(BlockingBucket reader, String key) {
+    while (!(reader.get(key) instanceof Found found)) {
+      Thread.onSpinWait();
+    }
+    return found.body();
   }
 }

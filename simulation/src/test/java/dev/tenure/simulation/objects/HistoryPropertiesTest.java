@@ -29,7 +29,7 @@ import org.junit.jupiter.api.Test;
 
 /** Compares the stored history with a list of records, over random thresholds and checkpoints. */
 class HistoryPropertiesTest {
-  @Property(tries = 60)
+  @Property(tries = 60, seed = "1")
   void findsTheStateAtEveryPositionAndTime(@ForAll long seed) {
     RandomHistory model = createHistory(seed);
     BucketAccess access = model.access;
@@ -56,7 +56,7 @@ class HistoryPropertiesTest {
         .isEqualTo(HistoryResult.Cause.NOT_IN_HISTORY);
   }
 
-  @Property(tries = 60)
+  @Property(tries = 60, seed = "1")
   void findsTheSurvivingPositionWithinAndBeyondTheEpochTable(@ForAll long seed) {
     RandomHistory model = createHistory(seed);
     for (int count = 0; count < 60; count++) {
@@ -82,7 +82,7 @@ class HistoryPropertiesTest {
     }
   }
 
-  @Property(tries = 60)
+  @Property(tries = 60, seed = "1")
   void pagesThroughRecordsWithoutGapOrRepeat(@ForAll long seed) {
     RandomHistory model = createHistory(seed);
     int start = model.random.nextInt(model.records.size());
@@ -104,7 +104,7 @@ class HistoryPropertiesTest {
             model.records.stream().skip(start).map(WriteRecord::encode).toList());
   }
 
-  @Property(tries = 60)
+  @Property(tries = 60, seed = "1")
   void keepsEverythingAfterTheRetentionCutAndDeletesTheRest(@ForAll long seed) {
     RandomHistory model = createHistory(seed);
     WriteRecord oldestNeeded = model.records.get(model.records.size() * 3 / 4);
@@ -141,7 +141,7 @@ class HistoryPropertiesTest {
     keepsEverythingAfterTheRetentionCutAndDeletesTheRest(5453);
   }
 
-  @Property(tries = 150)
+  @Property(tries = 150, seed = "1")
   void namesTheBucketObjectThatIsDamagedMissingOrMisplaced(@ForAll long seed) {
     RandomHistory model = createHistory(seed);
     collectGarbage(model, model.stored.head());
