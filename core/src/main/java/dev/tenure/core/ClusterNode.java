@@ -19,8 +19,10 @@ import dev.tenure.core.model.RandomIds;
 import dev.tenure.core.port.Disk;
 import dev.tenure.core.port.PeerNetwork;
 import dev.tenure.core.recovery.AbandonedDisks;
+import dev.tenure.core.recovery.DuplicateDiskGuard;
 import dev.tenure.core.recovery.RecoveryContext;
 import dev.tenure.core.recovery.RecoveryCoordinator;
+import dev.tenure.core.recovery.SegmentSweeper;
 import dev.tenure.core.replication.Follower;
 import dev.tenure.core.replication.OwnerLog;
 import java.util.ArrayList;
@@ -41,8 +43,15 @@ final class ClusterNode implements Cluster, PeerNetwork.Listener, OwnerLog.Liste
   private static final Logger LOGGER = LoggerFactory.getLogger(ClusterNode.class);
   private static final int TICKS_PER_GARBAGE_COLLECTION = 10;
 
+  /** A node is cut off when neither a peer nor the bucket has answered for this long. */
+  private static final int CUT_OFF_TICKS = 20;
+
   /** The parts that need the journal's content. */
-  private record Roles(CopyStore copies, Follower follower, RecoveryCoordinator recovery) {}
+  private record Roles(
+      CopyStore copies,
+      Follower follower,
+      RecoveryCoordinator recovery,
+      DuplicateDiskGuard guard) {}
 
   private final ClusterContext context;
   private final LeaseDirectory leases;
@@ -67,29 +76,38 @@ final class ClusterNode implements Cluster, PeerNetwork.Listener, OwnerLog.Liste
     leases.addStateListener(this::handleLeaseState);
   }
 
-  void start(Disk journalDisk, Runnable onLoaded) {
+  void start(Disk journalDisk, PeerNetwork network, Consumer<String> onDuplicateDisk) {
+    var guard = new DuplicateDiskGuard(context, network, leases, membership, onDuplicateDisk);
+    guard.listPredecessors();
     CopyStore.load(
         context,
         journalDisk,
         () -> listeners.forEach(ClusterListener::handleDiskFull),
         copies -> {
-          var recoveryContext =
-              new RecoveryContext(
-                  context,
-                  leases,
-                  membership,
-                  detector,
-                  copies,
-                  () -> log == null ? 0 : log.getLease().getBucketWorkingNanos());
-          roles =
-              new Roles(
-                  copies,
-                  new Follower(context, copies),
-                  new RecoveryCoordinator(recoveryContext, Objects.requireNonNull(consumer)));
-          onLoaded.run();
-          startIncarnation();
-          tick();
+          network.setListener(this);
+          guard.waitForPredecessors(() -> startRoles(copies, guard));
         });
+  }
+
+  private void startRoles(CopyStore copies, DuplicateDiskGuard guard) {
+    var recoveryContext =
+        new RecoveryContext(
+            context,
+            leases,
+            membership,
+            detector,
+            copies,
+            () -> log == null ? 0 : log.getLease().getBucketWorkingNanos());
+    roles =
+        new Roles(
+            copies,
+            new Follower(context, copies),
+            new RecoveryCoordinator(recoveryContext, Objects.requireNonNull(consumer)),
+            guard);
+    leases.addStateListener(guard::handleLeaseState);
+    new SegmentSweeper(context, membership).schedulePass();
+    startIncarnation();
+    tick();
   }
 
   /** Starts to leave the ensembles of other nodes. This node's own log continues. */
@@ -148,7 +166,11 @@ final class ClusterNode implements Cluster, PeerNetwork.Listener, OwnerLog.Liste
       return false;
     }
     // Without the bucket a node sees no renewal, but with no peer either it can serve nobody.
-    boolean cutOff = serving && log != null && log.isPaused() && roles.recovery().isEveryPeerLost();
+    boolean cutOff =
+        serving
+            && log != null
+            && roles.recovery().getPeerlessTickCount() >= CUT_OFF_TICKS
+            && log.getLease().isWriteSlowerThan(CUT_OFF_TICKS * ClusterContext.TICK_NANOS);
     return cutOff || roles.recovery().isIsolated();
   }
 
@@ -290,6 +312,8 @@ final class ClusterNode implements Cluster, PeerNetwork.Listener, OwnerLog.Liste
       log.tick();
     }
     loaded.recovery().tick();
+    loaded.copies().tick();
+    loaded.guard().checkLastRevoker();
     if (isIsolated()) {
       listeners.forEach(ClusterListener::handleIsolation);
     }

@@ -13,6 +13,7 @@ import dev.tenure.core.port.Bucket;
 import dev.tenure.core.port.Ports;
 import dev.tenure.core.routing.Router;
 import java.util.UUID;
+import java.util.function.Consumer;
 
 /**
  * One node's protocols, wired to its ports. Production and simulation both run this class.
@@ -62,11 +63,16 @@ public final class CoreNode {
     router = new Router(context, config.routing(), objectHost);
   }
 
-  /** Reads the journal, then accepts peers and acquires a lease. */
-  public void start() {
+  /**
+   * Reads the journal, then accepts peers and acquires a lease.
+   *
+   * @param onDuplicateDisk gets a message if another process runs on a copy of the data directory,
+   *     and must end this process
+   */
+  public void start(Consumer<String> onDuplicateDisk) {
     objectHost.start();
     actorHost.start(router);
-    cluster.start(ports.journalDisk(), () -> ports.network().setListener(cluster));
+    cluster.start(ports.journalDisk(), ports.network(), onDuplicateDisk);
   }
 
   /**

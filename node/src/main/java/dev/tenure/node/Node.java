@@ -45,7 +45,7 @@ public final class Node implements AdminBackend {
   private final ApplicationJar jar;
   private final Gateway gateway;
   private final HostPort peerAddress;
-  private final CompletableFuture<Boolean> shutdownRequest = new CompletableFuture<>();
+  private final CompletableFuture<String> shutdownRequest = new CompletableFuture<>();
   private final CompletableFuture<DrainResult> drainResult = new CompletableFuture<>();
   private final CompletableFuture<Boolean> stopped = new CompletableFuture<>();
   private volatile @Nullable Running running;
@@ -87,8 +87,8 @@ public final class Node implements AdminBackend {
         .log("Node started");
     var _ =
         node.shutdownRequest
-            .thenRunAsync(
-                () -> node.shutDown(started.core(), admin),
+            .thenAcceptAsync(
+                cause -> node.shutDown(started.core(), admin, cause),
                 task -> Thread.ofPlatform().name("tenure-drain").start(task))
             .exceptionally(
                 error -> {
@@ -137,14 +137,22 @@ public final class Node implements AdminBackend {
     var fleet = new FleetCollector(core.getContext(), adminBucket, this::getStatus);
     var started = new Running(core, peer, fleet);
     running = started;
-    core.start();
+    core.start(this::stopAsDuplicate);
     gateway.beginSlowStart(() -> core.isReady() ? core.getClusterStatus().memberCount() : 0);
     return started;
   }
 
-  /** Starts the clean shutdown, unless it has started already. */
-  public void requestShutdown() {
-    shutdownRequest.complete(true);
+  /** Ends the process without a handover, which would act for the other process's disk. */
+  private void stopAsDuplicate(String message) {
+    LOG.error("Stopping: {}", message);
+    stopped.complete(false);
+  }
+
+  /** Starts the clean shutdown, unless it has started already. {@code cause} is logged. */
+  public void requestShutdown(String cause) {
+    if (!stopped.isDone()) {
+      shutdownRequest.complete(cause);
+    }
   }
 
   /** Returns whether the shutdown was clean, so that the disk may be discarded. */
@@ -152,8 +160,10 @@ public final class Node implements AdminBackend {
     return stopped.join();
   }
 
-  private void shutDown(CoreNode core, AdminServer admin) {
-    LOG.info("Shutting down: handing over objects and closing the log");
+  private void shutDown(CoreNode core, AdminServer admin, String cause) {
+    LOG.atInfo()
+        .addKeyValue("cause", cause)
+        .log("Shutting down: handing over objects and closing the log");
     gateway.markNotReady();
     boolean isClean =
         adapters
@@ -176,7 +186,7 @@ public final class Node implements AdminBackend {
 
   @Override
   public CompletableFuture<DrainResult> drain() {
-    requestShutdown();
+    requestShutdown("a drain request on the admin port");
     return drainResult;
   }
 

@@ -106,10 +106,8 @@ final class QuiescenceCheck {
       return "the lease %s of %s is %s"
           .formatted(lease.incarnation(), lease.owner(), lease.state());
     }
-    // A write that lands late can create a deleted segment again, and nothing looks for those.
     for (String key : fleet.getBucket().listKeys(Segment.getPrefix(lease.incarnation()))) {
-      if (!Segment.decode(key, fleet.getBucket().getBody(key)).run().entries().isEmpty()
-          && !fleet.getBucket().wasDeleted(key)) {
+      if (!Segment.decode(key, fleet.getBucket().getBody(key)).run().entries().isEmpty()) {
         return "segment " + key + " still holds records";
       }
     }

@@ -91,10 +91,13 @@ class RecoveryScenarioTest {
     cluster.runFor(Duration.ofSeconds(2));
     cluster.isolateNodes(owner);
     owner.getBucketFaults().unavailablePrefix = Lease.PREFIX;
+    // A running owner would find itself cut off, and refuse the write that must meet the fence.
+    Runnable resume = owner.suspend(true);
     cluster.writeAndWaitForAck(OBJECT_ID, follower);
     cluster.waitUntil("the log is drained", () -> cluster.getEventCount("log_drained") > 0);
     cluster.runFor(Duration.ofSeconds(1));
 
+    resume.run();
     cluster.createHttpClient(OBJECT_ID, owner).writeOnce(Command.Kind.WRITE, 0);
     cluster.runFor(Duration.ofSeconds(2));
 

@@ -160,8 +160,20 @@ class RuleMutationTest {
             "R8: a rolled-back copy votes",
             suite,
             "copyThatIsShorterThanTheLeaseSaysDoesNotVote",
-            "P2:",
+            "P4: loss declared",
             new Patch("journal.LogCopy", ">= expectedEnd", ">= 0")),
+        new Mutation(
+            "R8: a damaged last write passes for a torn one",
+            DiskDamageScenarioTest.class,
+            "copyWithADamagedLastWriteDoesNotVote",
+            "P2:",
+            new Patch("journal.JournalLoader", "if (damageEnd >", "if (0 >")),
+        new Mutation(
+            "R11: the last commit mark is not synced",
+            DiskDamageScenarioTest.class,
+            "returningDiskDeclaresAndSalvagesItsLastWriteAfterARollback",
+            "P4:",
+            new Patch("journal.LogCopy", "return isUnsynced;", "return false;")),
         new Mutation(
             "R9: the drain deletes the fence",
             suite,

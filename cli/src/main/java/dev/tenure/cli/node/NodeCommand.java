@@ -43,7 +43,7 @@ public final class NodeCommand implements Callable<Integer> {
         .addShutdownHook(
             new Thread(
                 () -> {
-                  node.requestShutdown();
+                  node.requestShutdown(ExitCause.describe(Thread.getAllStackTraces()));
                   Runtime.getRuntime().halt(waitForExitCode(node));
                 },
                 "tenure-shutdown"));

@@ -89,6 +89,18 @@ public final class CopyStore {
     return journal.isFailing();
   }
 
+  /**
+   * Syncs the commit marks that no later entry has taken to the disk. Without its mark, a copy that
+   * returns after a restart could not show that its last entries were acknowledged (R11).
+   */
+  public void tick() {
+    for (LogCopy copy : copies) {
+      if (copy.pollUnsyncedCommitMark()) {
+        journal.markDirty(copy);
+      }
+    }
+  }
+
   public void collectGarbage() {
     journal.collectGarbage();
   }

@@ -29,7 +29,6 @@ final class Journal {
   private static final Logger LOGGER = LoggerFactory.getLogger(Journal.class);
   private static final int MAX_WRITE_BYTES = 4 << 20;
   private static final long RETRY_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
-  private static final byte[] PADDING = new byte[Disk.BLOCK_BYTES];
 
   private record CopyItem(LogCopy copy, Item item, boolean relocated) {}
 
@@ -44,11 +43,14 @@ final class Journal {
   /** Starts with the part of the last block that is already synced, which a write repeats. */
   private final ByteWriter buffer = new ByteWriter(16 * Disk.BLOCK_BYTES);
 
+  /** The stored form of {@link #buffer}. */
+  private final ByteWriter blocks = new ByteWriter(16 * Disk.BLOCK_BYTES);
+
   private JournalFiles.@Nullable Spare current;
   private @Nullable Relocation relocation;
   private String currentName = "";
   private long currentSinceNanos;
-  private int filePosition;
+  private int payloadPosition;
   private boolean writeDeferred;
   private boolean writing;
   private boolean backingOff;
@@ -129,13 +131,16 @@ final class Journal {
     }
     var items = new ArrayList<CopyItem>();
     int frameBytes = JournalFormat.HEADER_BYTES + 1 + collectDirtyItems(items);
-    if (current != null && filePosition + frameBytes > current.size()) {
+    if (current != null
+        && JournalSectors.getStoredSize(payloadPosition + frameBytes) > current.size()) {
       retireCurrentFile();
     }
     if (current == null) {
       List<LogCopy> copies = allCopies.get();
       items.addAll(0, copies.stream().map(Journal::createMarker).toList());
-      current = files.takeSpare(frameBytes + copies.size() * JournalFormat.ITEM_BYTES);
+      current =
+          files.takeSpare(
+              JournalSectors.getStoredSize(frameBytes + copies.size() * JournalFormat.ITEM_BYTES));
       if (current == null) {
         return;
       }
@@ -190,34 +195,34 @@ final class Journal {
     for (CopyItem copyItem : copyItems) {
       items.add(copyItem.item());
     }
-    int blockPosition = filePosition - buffer.size();
+    int blockPosition = payloadPosition - buffer.size();
+    int offset = JournalSectors.getStoredSize(blockPosition);
     JournalFormat.writeFrame(buffer, file.getSalt(), items);
-    int dataBytes = buffer.size();
-    buffer.writeRaw(PADDING, 0, alignUp(dataBytes) - dataBytes);
+    JournalSectors.encodeBlocks(buffer, offset, blocks);
     writing = true;
     disk.writeAndSync(
         currentName,
-        blockPosition,
-        buffer.getBuffer(),
-        buffer.size(),
+        offset,
+        blocks.getBuffer(),
+        blocks.size(),
         result -> {
           writing = false;
           if (result instanceof Disk.Failure<?> failure) {
             retireCurrentFile();
             handleFailure(failure);
           } else {
-            filePosition = blockPosition + dataBytes;
-            completeWrite(file, copyItems, dataBytes);
+            payloadPosition = blockPosition + buffer.size();
+            completeWrite(file, copyItems);
           }
         });
   }
 
-  private void completeWrite(JournalFile file, List<CopyItem> copyItems, int dataBytes) {
+  private void completeWrite(JournalFile file, List<CopyItem> copyItems) {
     failing = false;
     files.setMarkerFile(file);
-    int partialBytes = dataBytes % Disk.BLOCK_BYTES;
+    int partialBytes = buffer.size() % JournalSectors.BLOCK_PAYLOAD_BYTES;
     byte[] bytes = buffer.getBuffer();
-    System.arraycopy(bytes, dataBytes - partialBytes, bytes, 0, partialBytes);
+    System.arraycopy(bytes, buffer.size() - partialBytes, bytes, 0, partialBytes);
     buffer.truncate(partialBytes);
     for (CopyItem copyItem : copyItems) {
       if (copyItem.item().kind() == Kind.ENTRIES) {
@@ -226,6 +231,7 @@ final class Journal {
         if (!run.entries().isEmpty()) {
           file.recordEntries(copy, run.getEndOffset());
         }
+        copy.recordSyncedCommitMark(copyItem.item().commitMark());
         if (copyItem.relocated()) {
           Objects.requireNonNull(relocation).completeRun(run);
           continue;
@@ -249,7 +255,7 @@ final class Journal {
       files.retire(current.file());
     }
     current = null;
-    filePosition = 0;
+    payloadPosition = 0;
     buffer.truncate(0);
   }
 

@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  * The frames of a journal file. Each frame is one synced write: the file's salt, a CRC32C of the
  * rest, the body's length, and a body of a version byte and items. A frame is written only after
  * the previous one is synced, so an invalid frame before a valid one is corruption, and an invalid
- * last frame is a torn write.
+ * last frame is a torn write unless {@link JournalSectors} finds damage.
  */
 public final class JournalFormat {
   static final int HEADER_BYTES = Long.BYTES + 2 * Integer.BYTES;
@@ -35,8 +35,8 @@ public final class JournalFormat {
   public record Item(
       Kind kind, IncarnationId incarnation, long copyId, long commitMark, EntryRun run) {}
 
-  /** The items of one frame, and whether corruption precedes it. */
-  public record Frame(boolean followsCorruption, List<Item> items) {}
+  /** The items of one frame, whether corruption precedes it, and where it ends. */
+  public record Frame(boolean followsCorruption, List<Item> items, int endIndex) {}
 
   private JournalFormat() {}
 
@@ -66,7 +66,8 @@ public final class JournalFormat {
       if (body == null) {
         index++;
       } else {
-        frames.add(new Frame(index != expectedIndex, readItems(body)));
+        List<Item> items = readItems(body);
+        frames.add(new Frame(index != expectedIndex, items, body.getIndex()));
         index = body.getIndex();
         expectedIndex = index;
       }

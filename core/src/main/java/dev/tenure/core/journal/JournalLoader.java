@@ -91,6 +91,7 @@ final class JournalLoader {
   }
 
   private void applyFile(JournalFile file, byte[] content) {
+    int damageEnd = JournalSectors.decodeInPlace(content);
     List<Frame> frames;
     try {
       frames = JournalFormat.readFrames(content, file.getSalt());
@@ -105,6 +106,9 @@ final class JournalLoader {
       }
       frame.items().forEach(item -> applyItem(file, item));
     }
+    if (damageEnd > (frames.isEmpty() ? 0 : frames.getLast().endIndex())) {
+      recordCorruption(file, "a damaged sector follows the last valid frame");
+    }
   }
 
   private void applyItem(JournalFile file, Item item) {
@@ -118,6 +122,7 @@ final class JournalLoader {
               return unmarked;
             });
     copy.advanceCommitMark(item.commitMark());
+    copy.recordSyncedCommitMark(item.commitMark());
     copy.recordSync(item.run().getEndOffset());
     if (item.kind() != JournalFormat.Kind.ENTRIES) {
       copy.setDamaged(item.kind() == JournalFormat.Kind.DAMAGED_MARKER);

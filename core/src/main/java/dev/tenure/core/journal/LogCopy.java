@@ -16,6 +16,8 @@ public final class LogCopy {
   private final EntryWindow entries;
   private long syncedEnd;
   private long commitMark;
+  private long syncedCommitMark;
+  private long previousTickCommitMark;
   private LogPoint uploaded = LogPoint.START;
   private Runnable syncListener = () -> {};
   private boolean markerSynced;
@@ -99,6 +101,17 @@ public final class LogCopy {
 
   void setDamaged(boolean damaged) {
     this.damaged = damaged;
+  }
+
+  void recordSyncedCommitMark(long mark) {
+    syncedCommitMark = Math.max(syncedCommitMark, mark);
+  }
+
+  /** Whether the last call saw a commit mark that is still neither on disk nor in the bucket. */
+  boolean pollUnsyncedCommitMark() {
+    boolean isUnsynced = previousTickCommitMark > Math.max(syncedCommitMark, uploaded.offset());
+    previousTickCommitMark = commitMark;
+    return isUnsynced;
   }
 
   void markDropped() {

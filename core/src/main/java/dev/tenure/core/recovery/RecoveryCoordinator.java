@@ -41,7 +41,7 @@ public final class RecoveryCoordinator {
   private @Nullable IncarnationId localIncarnation;
   private boolean leaving;
   private boolean isolated;
-  private boolean everyPeerLost;
+  private long peerlessTickCount;
   private OptionalLong lastFencedNanos = OptionalLong.empty();
 
   public RecoveryCoordinator(RecoveryContext context, LogConsumer consumer) {
@@ -79,9 +79,9 @@ public final class RecoveryCoordinator {
     return isolated;
   }
 
-  /** Whether there are other active members, and all that this node watches are silent. */
-  public boolean isEveryPeerLost() {
-    return everyPeerLost;
+  /** Returns for how many ticks some watched member has been lost, and none has answered. */
+  public long getPeerlessTickCount() {
+    return peerlessTickCount;
   }
 
   /** Whether a log other than this node's current one depends on its disk. */
@@ -138,7 +138,9 @@ public final class RecoveryCoordinator {
     context.copies().getCopies().stream()
         .filter(copy -> !copy.getIncarnation().equals(localIncarnation))
         .forEach(copy -> track(copy.getIncarnation()).keepTracking(ClusterContext.TICK_NANOS));
-    updateIsolation(trackSuccessors());
+    List<Member> successors = trackSuccessors();
+    updateIsolation(successors);
+    peerlessTickCount = isPeerless(successors) ? peerlessTickCount + 1 : 0;
     for (var entry : List.copyOf(logs.entrySet())) {
       TrackedLog log = entry.getValue();
       if (log.isIdle()) {
@@ -192,7 +194,6 @@ public final class RecoveryCoordinator {
   private void updateIsolation(List<Member> successors) {
     boolean seesRenewal = false;
     int lostCount = 0;
-    everyPeerLost = false;
     for (Member member : successors) {
       Revoker revoker = track(member.incarnation()).getRevoker();
       Observation known = context.leases().find(member.incarnation());
@@ -204,7 +205,6 @@ public final class RecoveryCoordinator {
       seesRenewal |= revoker != null && known != null && revoker.hasRenewedWhileLost(known);
       lostCount += revoker != null ? 1 : 0;
     }
-    everyPeerLost = lostCount > 0;
     // A fence shows at once that a peer is alive, which two of its renewals show only seconds
     // later.
     seesRenewal |= lostCount >= LIVE_SUCCESSOR_COUNT && isRecentlyFenced();
@@ -215,6 +215,18 @@ public final class RecoveryCoordinator {
       cluster.events().recordEvent("node_isolated");
     }
     isolated = seesRenewal && !winsTie;
+  }
+
+  private boolean isPeerless(List<Member> successors) {
+    boolean isAnyLost = false;
+    for (Member member : successors) {
+      Revoker revoker = track(member.incarnation()).getRevoker();
+      if (revoker != null && revoker.isOwnerReachable()) {
+        return false;
+      }
+      isAnyLost |= revoker != null && revoker.isOwnerLost();
+    }
+    return isAnyLost;
   }
 
   private boolean isRecentlyFenced() {

@@ -10,9 +10,17 @@ import dev.tenure.wire.ByteWriter;
 import dev.tenure.wire.MalformedDataException;
 import java.util.List;
 import java.util.Locale;
+import java.util.Optional;
+import java.util.UUID;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 
 /** A run of one log in the bucket. It starts at the offset where the previous slot ends. */
 public record Segment(IncarnationId incarnation, long slot, Kind kind, EntryRun run) {
+  public static final String PREFIX = "logs/";
+
+  private static final Pattern KEY_PATTERN =
+      Pattern.compile(PREFIX + "([0-9a-f]{8}(?:-[0-9a-f]{4}){3}-[0-9a-f]{12})/[0-9]{12}");
   private static final Envelope ENVELOPE = new Envelope("segment", "TNSG", 1, 64 << 20);
 
   /** Every kind but {@link #DATA} fences the owner, so its key is never deleted (R9). */
@@ -34,11 +42,19 @@ public record Segment(IncarnationId incarnation, long slot, Kind kind, EntryRun 
   }
 
   public static String getPrefix(IncarnationId incarnation) {
-    return "logs/" + incarnation + "/";
+    return PREFIX + incarnation + "/";
   }
 
   public static String getKey(IncarnationId incarnation, long slot) {
     return getPrefix(incarnation) + String.format(Locale.ROOT, "%012d", slot);
+  }
+
+  /** Returns the log of a segment's key, or nothing for any other key. */
+  public static Optional<IncarnationId> parseIncarnation(String key) {
+    Matcher matcher = KEY_PATTERN.matcher(key);
+    return matcher.matches()
+        ? Optional.of(new IncarnationId(UUID.fromString(matcher.group(1))))
+        : Optional.empty();
   }
 
   public LogPoint getEndPoint() {

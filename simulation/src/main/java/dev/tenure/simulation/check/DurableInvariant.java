@@ -3,6 +3,7 @@ package dev.tenure.simulation.check;
 import com.github.luben.zstd.Zstd;
 import dev.tenure.core.lease.Lease;
 import dev.tenure.simulation.port.Volume;
+import java.io.ByteArrayOutputStream;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.HashSet;
@@ -21,6 +22,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class DurableInvariant implements Invariant, Volume.SyncObserver {
   private static final int ZSTD_MAGIC = 0x28b52ffd;
+  private static final int SECTOR_BYTES = 512;
   private static final int MARKER_BYTES = Long.BYTES + Integer.BYTES;
 
   private final Map<Integer, Set<Volume>> volumesByExecution = new LinkedHashMap<>();
@@ -28,8 +30,13 @@ final class DurableInvariant implements Invariant, Volume.SyncObserver {
 
   @Override
   public void handleSynced(Volume volume, byte[] content) {
+    // A marker can span two sectors, each of which ends with a checksum.
+    var payload = new ByteArrayOutputStream(content.length);
+    for (int index = 0; index + SECTOR_BYTES <= content.length; index += SECTOR_BYTES) {
+      payload.write(content, index, SECTOR_BYTES - Integer.BYTES);
+    }
     findMarkers(
-        content,
+        payload.toByteArray(),
         id -> volumesByExecution.computeIfAbsent(id, _ -> new LinkedHashSet<>()).add(volume));
   }
 

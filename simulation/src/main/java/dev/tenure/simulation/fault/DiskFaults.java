@@ -48,19 +48,16 @@ final class DiskFaults {
     return true;
   }
 
-  /** Flips bits in synced data. The last write is spared: damage to it looks like a torn write. */
+  /** Flips bits in synced data, often in the last write, where it must not pass for a tear. */
   void corrupt(SimulatedNode node) {
     Volume journal = node.getDirectory().getJournal();
     List<Volume.Extent> extents = journal.getSyncedExtents();
-    if (extents.size() < 2 || !crashForDamage(node)) {
+    if (extents.isEmpty() || !crashForDamage(node)) {
       return;
     }
-    Volume.Extent extent = world.drawElement(extents.subList(0, extents.size() - 1));
+    Volume.Extent extent = world.drawChance(0.3) ? extents.getLast() : world.drawElement(extents);
     int offset = extent.offset() + world.getRandom().nextInt(extent.length());
-    boolean isInLastWrite =
-        extent.fileName().equals(extents.getLast().fileName())
-            && offset >= extents.getLast().offset();
-    if (!isInLastWrite && journal.listFiles().contains(extent.fileName())) {
+    if (journal.listFiles().contains(extent.fileName())) {
       journal.flipBit(extent.fileName(), offset);
     }
     Volume images = node.getDirectory().getImages();

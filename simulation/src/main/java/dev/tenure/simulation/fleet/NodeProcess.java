@@ -127,6 +127,6 @@ final class NodeProcess {
             peer,
             fleet.getConfig(),
             fleet.createApplication(processId));
-    core.start();
+    core.start(_ -> loop.post(0, node::kill));
   }
 }

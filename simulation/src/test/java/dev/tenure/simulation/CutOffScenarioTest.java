@@ -1,0 +1,55 @@
+package dev.tenure.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tenure.api.ObjectId;
+import dev.tenure.simulation.fleet.SimulatedNode;
+import dev.tenure.simulation.port.BucketFaults;
+import dev.tenure.simulation.workload.Ledger;
+import dev.tenure.simulation.workload.SocketClient;
+import java.time.Duration;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** When a node without the bucket sends its clients to other nodes, and when it does not. */
+class CutOffScenarioTest {
+  private static final ObjectId OBJECT_ID = Ledger.getObjectId(0);
+
+  @ParameterizedTest
+  @ValueSource(ints = {3, 12})
+  void clientsLeaveANodeWithoutPeersAndBucketLongBeforeItsLeaseExpires(int nodeCount) {
+    var cluster = SimulatedCluster.startNodes(nodeCount, 1);
+    SimulatedNode owner = cluster.activateObject(OBJECT_ID);
+    SocketClient socket = cluster.connectSocket(OBJECT_ID);
+    socket.getClient().setNodeFilter(owner::equals);
+    cluster.writeAndWaitForAck(socket);
+    socket.getClient().setNodeFilter(_ -> true);
+
+    owner.getBucketFaults().outage = BucketFaults.Outage.HANG;
+    cluster.isolateNodes(owner);
+
+    assertThat(cluster.measureDuration(() -> cluster.writeAndWaitForAck(socket)))
+        .isLessThan(Duration.ofSeconds(6));
+    assertThat(cluster.getEventCount("gateway_isolated")).isPositive();
+  }
+
+  @Test
+  void bucketOutageWithAShortPartitionClosesNoSocket() {
+    var cluster = SimulatedCluster.startNodes(3, 1);
+    SimulatedNode owner = cluster.activateObject(OBJECT_ID);
+    SocketClient socket = cluster.connectSocket(OBJECT_ID);
+    long epoch = cluster.writeAndWaitForAck(socket).position().epoch();
+
+    cluster.startBucketOutage();
+    cluster.runFor(Duration.ofSeconds(10));
+    cluster.isolateNodes(owner);
+    cluster.runFor(Duration.ofMillis(2500));
+    cluster.healNetwork();
+    cluster.runFor(Duration.ofMinutes(2));
+    cluster.endBucketOutage();
+
+    assertThat(cluster.writeAndWaitForAck(socket).position().epoch()).isEqualTo(epoch);
+    assertThat(cluster.getEventCount("gateway_isolated")).isZero();
+  }
+}

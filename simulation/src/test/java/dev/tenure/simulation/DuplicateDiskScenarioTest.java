@@ -1,0 +1,71 @@
+package dev.tenure.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tenure.api.ObjectId;
+import dev.tenure.simulation.check.Observation;
+import dev.tenure.simulation.fleet.SimulatedNode;
+import dev.tenure.simulation.workload.Ledger;
+import java.time.Duration;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+/** Two processes on copies of one data directory. */
+class DuplicateDiskScenarioTest {
+  private static final ObjectId OBJECT_ID = Ledger.getObjectId(0);
+
+  private final SimulatedCluster cluster = SimulatedCluster.startNodes(3, 1);
+  private final SimulatedNode original = cluster.activateObject(OBJECT_ID);
+  private final Observation write = cluster.writeAndWaitForAck(OBJECT_ID);
+  private final SimulatedNode duplicate = copyNode();
+
+  @Test
+  void copyOfARunningNodeStopsAndRevokesNothing() {
+    checkThatDuplicateIsRefused();
+  }
+
+  @Test
+  void copyThatCannotReachTheOriginalStopsToo() {
+    cluster.isolateNodes(duplicate);
+
+    checkThatDuplicateIsRefused();
+  }
+
+  @Test
+  void copiesThatStartTogetherDoNotBothKeepRunning() {
+    original.kill();
+    original.start();
+    duplicate.start();
+    cluster.runFor(Duration.ofMinutes(1));
+
+    assertThat(Stream.of(original, duplicate).filter(SimulatedNode::isRunning)).hasSizeLessThan(2);
+    assertThat(cluster.read(OBJECT_ID).position()).isEqualTo(write.position());
+  }
+
+  @Test
+  void copyReplacesAnOriginalThatLostPower() {
+    cluster.getFleet().getRunningNodes().forEach(SimulatedNode::losePower);
+    duplicate.start();
+    cluster.getNodesExcept(original, duplicate).getFirst().start();
+
+    assertThat(cluster.read(OBJECT_ID).position()).isEqualTo(write.position());
+    assertThat(cluster.getEventCount("duplicate_disk")).isZero();
+  }
+
+  private void checkThatDuplicateIsRefused() {
+    duplicate.start();
+    cluster.runFor(Duration.ofSeconds(10));
+
+    assertThat(duplicate.isRunning()).isFalse();
+    assertThat(cluster.getEventCount("duplicate_disk")).isEqualTo(1);
+    assertThat(cluster.getEventCount("lease_revoked")).isZero();
+    assertThat(cluster.read(OBJECT_ID).position()).isEqualTo(write.position());
+  }
+
+  private SimulatedNode copyNode() {
+    SimulatedNode node = cluster.getFleet().addNode("zone-0");
+    node.kill();
+    node.getDirectory().getJournal().replaceFiles(original.getDirectory().getJournal().copyFiles());
+    return node;
+  }
+}
