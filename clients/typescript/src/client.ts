@@ -85,6 +85,18 @@ export class TenureClient extends Emitter<ClientEvents> {
     return this.#enqueueRequest(this.#writes, payload);
   }
 
+  /**
+   * Like {@link send}, but rejects at once with a retryable `overloaded` error if the write would
+   * have to wait for an overloaded node. Later writes are sent all the same.
+   */
+  trySend(payload: Payload): Promise<Result> {
+    if (this.#pauseTimer === undefined && !this.#writes.isWindowFull) {
+      return this.send(payload);
+    }
+    const message = 'the node accepts no more writes on this connection now';
+    return Promise.reject(new TenureError('overloaded', 'refused', message, 100));
+  }
+
   /** Runs a read-only handler, which sees every write that was confirmed before this call. */
   query(payload: Payload): Promise<Result> {
     return this.#enqueueRequest(this.#queries, payload);
@@ -224,6 +236,9 @@ export class TenureClient extends Emitter<ClientEvents> {
         this.#writes.rewind(frame.fromNumber);
         this.#pauseRequests(frame.retryAfterMillis);
         return;
+      case 'window':
+        this.#writes.setWindowSize(frame.size);
+        return;
       case 'answer':
       case 'queryError':
         this.#queries.applyAnswer(frame);
@@ -283,6 +298,7 @@ export class TenureClient extends Emitter<ClientEvents> {
     clearTimeout(this.#pauseTimer);
     this.#pauseTimer = undefined;
     this.#writes.rewind();
+    this.#writes.setWindowSize();
     this.#queries.rewind();
     this.#unsentEphemerals.clear();
     this.#forgetAttachment();

@@ -38,6 +38,7 @@ export class WriteQueue {
   #sentThrough = 0;
   #queuedBytes = 0;
   #bytesInFlight = 0;
+  #windowSize: number = LIMITS.maxUnconfirmedSends;
   readonly #maxQueuedBytes: number;
 
   constructor(maxQueuedBytes: number) {
@@ -46,6 +47,15 @@ export class WriteQueue {
 
   get size(): number {
     return this.#writes.size;
+  }
+
+  get isWindowFull(): boolean {
+    return this.size >= this.#windowSize;
+  }
+
+  /** Sets how many writes may be unanswered. Each socket starts with the default. */
+  setWindowSize(size: number = LIMITS.maxUnconfirmedSends): void {
+    this.#windowSize = Math.max(1, Math.min(size, LIMITS.maxUnconfirmedSends));
   }
 
   /** Takes ownership of `payload`. Throws `queue_full` without consuming a number. */
@@ -78,7 +88,7 @@ export class WriteQueue {
     const write = this.#writes.get(number);
     if (
       write === undefined ||
-      number - this.#confirmedThrough > LIMITS.maxUnconfirmedSends ||
+      number - this.#confirmedThrough > this.#windowSize ||
       this.#bytesInFlight >= MAX_BYTES_IN_FLIGHT
     ) {
       return undefined;

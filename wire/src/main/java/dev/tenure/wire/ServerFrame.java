@@ -50,6 +50,9 @@ public sealed interface ServerFrame {
 
   record Pong(long id) implements ServerFrame {}
 
+  /** The client may have {@code size} unanswered Sends on this socket, until the next Window. */
+  record Window(long size) implements ServerFrame {}
+
   /** The reason for which the socket closes next. */
   record Close(HostError error) implements ServerFrame {}
 }

@@ -1,4 +1,5 @@
 package dev.tenure.wire;
+import dev.tenure.wire.ServerFrame.Window;
 
 import dev.tenure.api.Position;
 import dev.tenure.wire.ServerFrame.Answer;
@@ -41,6 +42,7 @@ public final class ServerFrameCodec {
   public static final int DIVERGED = 77;
   public static final int PONG = 78;
   public static final int CLOSE = 79;
+  public static final int WINDOW = 80;
 
   private static final int PUT = 1;
   private static final int APPEND = 2;
@@ -108,6 +110,7 @@ public final class ServerFrameCodec {
           new Presence(body.readVarint(), body.readBoolean(), body.readString(), body.readBytes());
       case DIVERGED -> new Diverged(body.readPosition());
       case PONG -> new Pong(body.readVarint());
+      case WINDOW -> new Window(body.readVarint());
       case CLOSE -> new Close(HostError.readFrom(body));
       default -> null;
     };
@@ -176,6 +179,10 @@ public final class ServerFrameCodec {
       case Pong(long id) -> {
         writer.writeVarint(id);
         yield PONG;
+      }
+      case Window(long size) -> {
+        writer.writeVarint(size);
+        yield WINDOW;
       }
       case Close(HostError error) -> {
         error.writeTo(writer);

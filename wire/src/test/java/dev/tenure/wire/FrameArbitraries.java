@@ -43,7 +43,7 @@ final class FrameArbitraries {
   }
 
   private ServerFrame drawServerFrame() {
-    return switch (random.nextInt(15)) {
+    return switch (random.nextInt(16)) {
       case 0 -> new ServerFrame.Welcome(drawNumber(), drawPosition(), drawText(), drawText());
       case 1 -> new ServerFrame.Confirm(drawNumber(), drawPosition(), drawBytes());
       case 2 -> new ServerFrame.Reject(drawNumber(), drawPosition(), drawText(), drawText());
@@ -65,6 +65,7 @@ final class FrameArbitraries {
           new ServerFrame.Presence(drawNumber(), random.nextBoolean(), drawText(), drawBytes());
       case 12 -> new ServerFrame.Diverged(drawPosition());
       case 13 -> new ServerFrame.Pong(drawNumber());
+      case 14 -> new ServerFrame.Window(drawNumber());
       default -> new ServerFrame.Close(drawError());
     };
   }

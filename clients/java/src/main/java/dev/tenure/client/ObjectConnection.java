@@ -35,6 +35,9 @@ public final class ObjectConnection implements AutoCloseable {
   /** Approximates the heap that a pending call takes beyond its payload. */
   private static final int CALL_OVERHEAD_BYTES = 192;
 
+  private static final HostError THROTTLED =
+      HostError.of(ErrorCode.OVERLOADED, "the node accepts no more writes on this connection now");
+
   private record MirrorRead(
       String prefix, long minimumSequence, CompletableFuture<MirrorSnapshot> result) {}
 
@@ -70,6 +73,22 @@ public final class ObjectConnection implements AutoCloseable {
    */
   public CompletableFuture<Reply> send(byte[] payload) {
     return submitCall(payload, session::send);
+  }
+
+  /**
+   * Like {@link #send}, but fails at once with a retryable {@code overloaded} error if the write
+   * would have to wait for an overloaded node. Later writes are sent all the same.
+   */
+  public CompletableFuture<Reply> trySend(byte[] payload) {
+    return submitCall(payload, this::sendUnlessThrottled);
+  }
+
+  private void sendUnlessThrottled(byte[] payload, Consumer<CallResult> callback) {
+    if (session.isThrottled()) {
+      callback.accept(new CallResult.Failed(THROTTLED));
+    } else {
+      session.send(payload, callback);
+    }
   }
 
   /** Calls a read-only handler, which sees every write that was confirmed before this call. */

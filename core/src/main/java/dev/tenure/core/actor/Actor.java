@@ -44,6 +44,7 @@ public final class Actor implements ResidentObject, ObjectEndpoint {
   private final Set<Exchange> exchanges = new LinkedHashSet<>();
   private @Nullable TaskLimiter historyLimiter;
   private @Nullable PinnedSnapshots pinnedSnapshots;
+  private @Nullable RequestAdmission requestAdmission;
   private @Nullable StopReason stopReason;
   private int operationCount;
   private long requestCount;
@@ -79,7 +80,14 @@ public final class Actor implements ResidentObject, ObjectEndpoint {
     }
     var exchange = new Exchange(exchanges, callback);
     switch (invocation) {
-      case Invocation.Http http -> checkLastPosition(new HttpWork(exchange, http, false));
+      case Invocation.Http http -> {
+        if (tryAdmitRequest()) {
+          checkLastPosition(new HttpWork(exchange, http, false));
+        } else {
+          host.recordEvent("request_window_exceeded");
+          exchange.finish(new InvocationResult.Failed(createOverloadError(), null));
+        }
+      }
       case Invocation.Call call -> {
         try {
           admit(CallHandler.decode(exchange, call), exchange);
@@ -260,6 +268,13 @@ public final class Actor implements ResidentObject, ObjectEndpoint {
                 exchange.finish(new InvocationResult.Failed(OwnHistory.toError(failure), null));
           }
         });
+  }
+
+  private boolean tryAdmitRequest() {
+    if (requestAdmission == null && exchanges.size() > RequestAdmission.INCREMENT) {
+      requestAdmission = new RequestAdmission(this);
+    }
+    return requestAdmission == null || requestAdmission.tryAdmit(exchanges.size());
   }
 
   private void admit(Work work, Exchange exchange) {

@@ -1,4 +1,5 @@
 package dev.tenure.core.actor;
+import dev.tenure.core.model.AdmissionWindow;
 
 import dev.tenure.wire.Limits;
 import java.time.Duration;
@@ -15,6 +16,7 @@ import java.time.Duration;
  * @param handlerTimeout after which a handler is interrupted; a tenth later it is abandoned
  * @param retryDelay the first delay before an alarm, a delivery or a task is retried
  * @param wakeUpScanInterval how often a node lists the wake-up index
+ * @param queueDelayTarget the standing delay above which an object refuses HTTP requests
  */
 public record ActorConfig(
     long maxObjectStateBytes,
@@ -27,7 +29,8 @@ public record ActorConfig(
     Duration taskTimeout,
     Duration retryDelay,
     Duration wakeUpScanInterval,
-    Duration quarantineDuration) {
+    Duration quarantineDuration,
+    Duration queueDelayTarget) {
   private static final long MIB = 1 << 20;
   private static final int MAX_RETRY_DOUBLINGS = 9;
 
@@ -48,7 +51,13 @@ public record ActorConfig(
         Duration.ofMinutes(5),
         Duration.ofMillis(500),
         Duration.ofSeconds(5),
-        Duration.ofMinutes(10));
+        Duration.ofMinutes(10), AdmissionWindow.DEFAULT_TARGET);
+  }
+
+  /** Sets the delay target, and lowers the node's mailbox bound to at most {@code maxQueueBytes}. */
+  public ActorConfig withQueueLimits(Duration delayTarget, long maxQueueBytes) {
+    return new ActorConfig(maxObjectStateBytes, maxMailboxCount, Math.min(maxMailboxBytes, maxQueueBytes / 2), Math.min(maxNodeMailboxBytes, maxQueueBytes),
+        maxBacklogBytes, pieceBytes, handlerTimeout, taskTimeout, retryDelay, wakeUpScanInterval, quarantineDuration, delayTarget);
   }
 
   /** Returns the exponential delay that follows {@code failureCount} failures, from 1. */

@@ -181,6 +181,10 @@ public final class ActorHost implements ResidentFactory<Actor>, ClusterListener 
     return context.clusterId();
   }
 
+  int getMemberCount() {
+    return context.cluster().getMembers().size();
+  }
+
   Scheduler getScheduler() {
     return context.scheduler();
   }

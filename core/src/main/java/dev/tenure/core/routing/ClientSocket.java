@@ -17,6 +17,9 @@ public interface ClientSocket {
   /** Asks the socket to stop or to resume reading. Input that is already on its way is accepted. */
   void setReading(boolean isReading);
 
+  /** Runs {@code task} on the loop once the socket's thread has taken the output queued so far. */
+  void runAfterOutput(Runnable task);
+
   /** Closes the socket after the queued output, with a WebSocket status code. */
   void close(int statusCode, String reason);
 }

@@ -1,4 +1,5 @@
 package dev.tenure.core.routing;
+import org.jspecify.annotations.Nullable;
 
 import dev.tenure.api.Position;
 import dev.tenure.core.endpoint.PlainMessage;
@@ -46,6 +47,9 @@ final class FramedSession extends GatewaySession {
   /** After a Retry, later Sends that were already on their way are dropped until this one. */
   private long retryFromNumber = NO_RETRY;
 
+  /** Null until the client pipelines more Sends than are always admitted, or is refused. */
+  private @Nullable SendWindow window;
+
   FramedSession(
       RoutingContext context, Router.SessionRequest request, Hello hello, ClientSocket socket) {
     super(context, request, socket);
@@ -83,17 +87,39 @@ final class FramedSession extends GatewaySession {
       return;
     }
     retryFromNumber = NO_RETRY;
-    if (!tryAdmit(send.payload())) {
-      releaseRefused(send.number());
-      HostError error = InputBudget.EXHAUSTED;
-      sendGatewayFrame(
-          new ServerFrame.Retry(send.number(), error.retryAfterMillis(), error.code()));
+    if (window != null && window.isExceededBy(send, sends.size())) {
+      context.events.recordEvent("send_window_exceeded");
+      refuseSend(send);
       return;
+    }
+    if (!tryAdmit(send.payload())) {
+      refuseSend(send);
+      getOrCreateWindow().handleQueueFull(sends.size());
+      return;
+    }
+    if (getUpstream() != null
+        && (window != null
+            || SendWindow.countOutstanding(send, sends.size()) > SendWindow.INCREMENT)) {
+      getOrCreateWindow().handleForwarded(send, sends.size());
     }
     confirmedThrough = Math.max(confirmedThrough, send.confirmedThrough());
     sends.addLast(send);
     addHeldBytes(InputBudget.getCost(send.payload()));
     forwardIfAttached(send);
+  }
+
+  private void refuseSend(Send send) {
+    releaseRefused(send.number());
+    long retryAfterMillis = getOrCreateWindow().drawRetryAfterMillis();
+    sendGatewayFrame(
+        new ServerFrame.Retry(send.number(), retryAfterMillis, ErrorCode.OVERLOADED.getCode()));
+  }
+
+  private SendWindow getOrCreateWindow() {
+    if (window == null) {
+      window = new SendWindow(context, this);
+    }
+    return window;
   }
 
   private void handleQuery(Query query) {
@@ -145,7 +171,10 @@ final class FramedSession extends GatewaySession {
     switch (frame.type()) {
       case ServerFrameCodec.CHANGE -> mirrors.handleChange(frame.position());
       case ServerFrameCodec.CONFIRM, ServerFrameCodec.REJECT -> releaseAnswered(frame.number());
-      case ServerFrameCodec.RETRY -> releaseRefused(frame.number());
+      case ServerFrameCodec.RETRY -> {
+        releaseRefused(frame.number());
+        getOrCreateWindow().handleQueueFull(sends.size());
+      }
       case ServerFrameCodec.ANSWER, ServerFrameCodec.QUERY_ERROR -> releaseQuery(frame.number());
       case ServerFrameCodec.STATE -> mirrors.handleState(frame.prefix());
       case ServerFrameCodec.SYNCED -> mirrors.handleSynced(frame.prefix(), frame.position());
@@ -162,6 +191,9 @@ final class FramedSession extends GatewaySession {
       addHeldBytes(-InputBudget.getCost(sends.removeFirst().payload()));
     }
     markAnswered();
+    if (window != null) {
+      window.handleAnswered(number);
+    }
   }
 
   private void releaseRefused(long fromNumber) {
@@ -207,6 +239,9 @@ final class FramedSession extends GatewaySession {
   @Override
   void handleOwnerChanged() {
     context.events.recordEvent("session_reattached");
+    if (window != null) {
+      window.cancelSample();
+    }
     retry();
   }
 

@@ -1,4 +1,5 @@
 package dev.tenure.core.routing;
+import dev.tenure.core.model.AdmissionWindow;
 
 import java.time.Duration;
 
@@ -11,6 +12,7 @@ import java.time.Duration;
  * @param maxInputBytes for all client input that this gateway holds until it is answered
  * @param sessionWindowBytes the output to one socket that may be unwritten while it is writable
  * @param linkWindowBytes the unacknowledged bytes in flight in one direction of a link
+ * @param queueDelayTarget the standing delay above which a socket's window shrinks
  */
 public record RoutingConfig(
     String publicUrl,
@@ -18,15 +20,22 @@ public record RoutingConfig(
     Duration tickInterval,
     long maxInputBytes,
     int sessionWindowBytes,
-    int linkWindowBytes) {
+    int linkWindowBytes,
+    Duration queueDelayTarget) {
 
   public static RoutingConfig createDefault() {
     return new RoutingConfig(
-        "", Duration.ofSeconds(30), Duration.ofMillis(100), 128L << 20, 2 << 20, 4 << 20);
+        "", Duration.ofSeconds(30), Duration.ofMillis(100), 128L << 20, 2 << 20, 4 << 20, AdmissionWindow.DEFAULT_TARGET);
   }
 
   public RoutingConfig withPublicUrl(String url) {
     return new RoutingConfig(
-        url, requestTimeout, tickInterval, maxInputBytes, sessionWindowBytes, linkWindowBytes);
+        url, requestTimeout, tickInterval, maxInputBytes, sessionWindowBytes, linkWindowBytes, queueDelayTarget);
+  }
+
+  /** Sets the delay target, and lowers the input budget to at most {@code maxQueueBytes}. */
+  public RoutingConfig withQueueLimits(Duration delayTarget, long maxQueueBytes) {
+    return new RoutingConfig(
+        publicUrl, requestTimeout, tickInterval, Math.min(maxInputBytes, maxQueueBytes), sessionWindowBytes, linkWindowBytes, delayTarget);
   }
 }

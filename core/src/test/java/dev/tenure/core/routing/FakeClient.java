@@ -14,8 +14,10 @@ final class FakeClient implements ClientSocket {
   final ClientSession session;
   boolean isReading = true;
   int closeStatusCode;
+  private final FakeFleet fleet;
 
   private FakeClient(FakeNode gateway, ClientFrame.Hello hello) {
+    fleet = gateway.fleet;
     session =
         gateway.router.openSession(
             new Router.SessionRequest(FakeFleet.OBJECT_ID, Principal.named("ada"), "", "", hello),
@@ -55,6 +57,11 @@ final class FakeClient implements ClientSocket {
   @Override
   public void setReading(boolean isReading) {
     this.isReading = isReading;
+  }
+
+  @Override
+  public void runAfterOutput(Runnable task) {
+    fleet.defer(task);
   }
 
   @Override

@@ -37,7 +37,7 @@ final class FakeNode implements ObjectDirectory<FakeNode.Resident> {
   /** Where this node wrongly believes the object to be, or null if it knows the truth. */
   FakeNode believedOwner;
 
-  private final FakeFleet fleet;
+  final FakeFleet fleet;
 
   FakeNode(FakeFleet fleet, String name, RoutingConfig config) {
     this.fleet = fleet;

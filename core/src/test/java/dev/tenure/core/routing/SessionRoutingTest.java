@@ -30,7 +30,7 @@ final class SessionRoutingTest {
     return new FakeFleet(
         seed,
         new RoutingConfig(
-            "", defaults.requestTimeout(), defaults.tickInterval(), maxInputBytes, 1 << 20, 4096));
+            "", defaults.requestTimeout(), defaults.tickInterval(), maxInputBytes, 1 << 20, 4096, defaults.queueDelayTarget()));
   }
 
   private FakeClient openAttachedClient() {

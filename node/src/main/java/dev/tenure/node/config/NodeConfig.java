@@ -1,4 +1,5 @@
 package dev.tenure.node.config;
+import org.slf4j.LoggerFactory;
 
 import dev.tenure.core.CoreConfig;
 import dev.tenure.core.activation.ActivationConfig;
@@ -94,6 +95,7 @@ public final class NodeConfig {
     requireAtLeast("--shutdown-timeout", options.shutdownTimeout, 1000);
     requireAtLeast("--request-read-timeout", options.requestReadTimeout, 100);
     requireAtLeast("--slow-reader-timeout", options.slowReaderTimeout, 100);
+    requireAtLeast("--queue-delay-target", options.queueDelayTarget, 1);
     if (options.retention != null) {
       requireAtLeast("--history-retention", options.retention, 1000);
     }
@@ -161,8 +163,8 @@ public final class NodeConfig {
             options.imageCapacity != null
                 ? options.imageCapacity.bytes()
                 : Math.min(MAX_DEFAULT_IMAGE_BYTES, diskBytes / 4)),
-        ActorConfig.create(options.maxObjectSize.bytes(), options.handlerTimeout),
-        RoutingConfig.createDefault().withPublicUrl(Objects.toString(options.publicUrl, "")));
+        ActorConfig.create(options.maxObjectSize.bytes(), options.handlerTimeout).withQueueLimits(options.queueDelayTarget, heapBytes / 16),
+        RoutingConfig.createDefault().withPublicUrl(Objects.toString(options.publicUrl, "")).withQueueLimits(options.queueDelayTarget, heapBytes / 16));
   }
 
   public GatewayConfig createGatewayConfig() {
@@ -174,9 +176,28 @@ public final class NodeConfig {
         options.tlsCertificate == null || options.tlsKey == null
             ? null
             : new GatewayConfig.Tls(options.tlsCertificate, options.tlsKey),
-        options.maxConnections,
+        fitMaxConnections(),
         options.requestReadTimeout,
         options.slowReaderTimeout);
+  }
+
+  private int fitMaxConnections() {
+    OpenFileBudget budget = OpenFileBudget.readFromProcess();
+    if (budget.openFileLimit() < OpenFileBudget.MIN_OPEN_FILE_LIMIT) {
+      throw new OperatorException(
+          "the open-file limit is %d, but must be at least %d; raise it with ulimit -n"
+              .formatted(budget.openFileLimit(), OpenFileBudget.MIN_OPEN_FILE_LIMIT));
+    }
+    int fittingCount = GatewayConfig.fitConnectionLimit(budget.getClientSocketLimit());
+    if (fittingCount < options.maxConnections) {
+      LoggerFactory.getLogger(NodeConfig.class)
+          .info(
+              "The open-file limit of {} lowers --max-connections from {} to {}",
+              budget.openFileLimit(),
+              options.maxConnections,
+              fittingCount);
+    }
+    return Math.min(options.maxConnections, fittingCount);
   }
 
   /** Includes the origin of {@code --public-url}, which is the node's own. */

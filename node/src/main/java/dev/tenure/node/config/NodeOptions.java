@@ -220,8 +220,16 @@ public final class NodeOptions {
       defaultValue = "100000",
       showDefaultValue = ALWAYS,
       paramLabel = "N",
-      description = "The most client connections.")
+      description = "The most client connections, within what the open-file limit leaves.")
   int maxConnections;
+
+  @Option(
+      names = "--queue-delay-target",
+      defaultValue = "100ms",
+      showDefaultValue = ALWAYS,
+      paramLabel = "DURATION",
+      description = "The standing delay above which busy clients are slowed down or refused.")
+  Duration queueDelayTarget;
 
   @Option(
       names = "--max-object-state",

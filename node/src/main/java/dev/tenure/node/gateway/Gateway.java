@@ -37,9 +37,6 @@ public final class Gateway implements AutoCloseable {
   private static final int ACCEPT_BACKLOG = 4096;
   private static final long CLOSE_TIMEOUT_SECONDS = 10;
 
-  /** Connections over the limit that are kept long enough to be told so. */
-  private static final int MAX_EXCESS_CONNECTIONS = 256;
-
   /**
    * The gauges and counters of the client port.
    *
@@ -74,6 +71,7 @@ public final class Gateway implements AutoCloseable {
             .option(ChannelOption.SO_REUSEADDR, true)
             .option(ChannelOption.SO_BACKLOG, ACCEPT_BACKLOG)
             .childOption(ChannelOption.TCP_NODELAY, true)
+            .handler(new SocketLimiter(config.getSocketLimit()))
             .childHandler(
                 new ChannelInitializer<>() {
                   @Override
@@ -111,16 +109,12 @@ public final class Gateway implements AutoCloseable {
   }
 
   private void acceptConnection(Channel channel) {
-    int excessCount = context.connectionCount.get() + 1 - context.config.maxConnections();
-    if (excessCount > MAX_EXCESS_CONNECTIONS) {
-      var _ = channel.close();
-      return;
-    }
+    boolean isOverLimit = context.connectionCount.get() >= context.config.maxConnections();
     if (sslContext != null) {
       channel.pipeline().addLast(sslContext.newHandler(channel.alloc()));
     }
     IoWorker worker = Objects.requireNonNull(workers.get(channel.eventLoop()));
-    HttpHandler.install(new ClientConnection(context, worker, channel), excessCount > 0);
+    HttpHandler.install(new ClientConnection(context, worker, channel), isOverLimit);
   }
 
   /** Starts serving objects. {@code isReady} answers {@code /ready}, and runs on the core loop. */

@@ -23,6 +23,9 @@ public record GatewayConfig(
     Duration requestReadTimeout,
     Duration slowReaderTimeout) {
 
+  /** Connections over the limit that are kept long enough to be told so. */
+  private static final int MAX_EXCESS_CONNECTIONS = 256;
+
   /** PEM files: the certificate chain, and its PKCS#8 private key. */
   public record Tls(Path certificate, Path key) {}
 
@@ -35,6 +38,15 @@ public record GatewayConfig(
         100_000,
         Duration.ofSeconds(30),
         Duration.ofSeconds(60));
+  }
+
+  /** Returns the highest connection limit whose excess connections fit in {@code socketLimit}. */
+  public static int fitConnectionLimit(int socketLimit) {
+    return Math.max(socketLimit / 2, socketLimit - MAX_EXCESS_CONNECTIONS);
+  }
+
+  int getSocketLimit() {
+    return maxConnections + Math.min(maxConnections, MAX_EXCESS_CONNECTIONS);
   }
 
   boolean isLoopback() {

@@ -134,6 +134,11 @@ final class SessionBridge implements ClientSocket {
   }
 
   @Override
+  public void runAfterOutput(Runnable task) {
+    fromCore.add(() -> toCore.add(task));
+  }
+
+  @Override
   public void close(int statusCode, String reason) {
     fromCore.add(() -> writer.close(statusCode, reason));
   }

@@ -1,4 +1,5 @@
 package dev.tenure.node.transport;
+import dev.tenure.node.config.OpenFileBudget;
 
 import dev.tenure.core.model.Peer;
 import dev.tenure.core.port.PeerNetwork;
@@ -28,7 +29,6 @@ import org.jspecify.annotations.Nullable;
  */
 public final class TlsPeerNetwork implements PeerNetwork, AutoCloseable {
   private static final int BULK_THREAD_COUNT = 2;
-  private static final int MAX_PENDING_HANDSHAKES = 4096;
 
   private final CoreLoop loop;
   private final ProcessCertificate certificate;
@@ -60,7 +60,7 @@ public final class TlsPeerNetwork implements PeerNetwork, AutoCloseable {
 
   /** Binds the peer port, and returns its number. No peer is admitted until there is a listener. */
   public int listen(InetSocketAddress address) {
-    var handshakePermits = new Semaphore(MAX_PENDING_HANDSHAKES);
+    var handshakePermits = new Semaphore(OpenFileBudget.readFromProcess().getHandshakeLimit());
     return SocketTransport.bindServer(
         new ServerBootstrap()
             .group(heartbeatThread)

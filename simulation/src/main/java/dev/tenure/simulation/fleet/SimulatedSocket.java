@@ -94,6 +94,11 @@ final class SimulatedSocket implements ClientSocket {
   }
 
   @Override
+  public void runAfterOutput(Runnable task) {
+    loop.post(0, task);
+  }
+
+  @Override
   public void close(int statusCode, String reason) {
     deliverToClient(onClosed);
   }

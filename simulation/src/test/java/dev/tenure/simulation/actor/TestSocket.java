@@ -111,6 +111,11 @@ final class TestSocket implements ClientSocket {
   public void setReading(boolean reading) {}
 
   @Override
+  public void runAfterOutput(Runnable task) {
+    loop.post(0, task);
+  }
+
+  @Override
   public void close(int statusCode, String reason) {
     closeCode = statusCode;
   }

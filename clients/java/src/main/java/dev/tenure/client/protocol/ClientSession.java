@@ -182,6 +182,10 @@ public final class ClientSession {
         mirrors.restartSubscriptions();
       }
       case ServerFrame.Retry retry -> pauseWrites(retry);
+      case ServerFrame.Window(long size) -> {
+        writes.setWindowSize(size);
+        requestFlush();
+      }
       case ServerFrame.Answer(long id, Position position, byte[] reply) -> {
         observePosition(position);
         completeQuery(id, new CallResult.Success(position, reply));
@@ -222,6 +226,11 @@ public final class ClientSession {
 
   public int getPendingCallCount() {
     return writes.size() + queries.size();
+  }
+
+  /** Returns whether a new write would wait because the node takes no more at present. */
+  public boolean isThrottled() {
+    return writesPaused || writes.isWindowFull();
   }
 
   /** Returns whether the current socket is attached to the object. */
@@ -343,6 +352,7 @@ public final class ClientSession {
     latestEphemerals.clear();
     mirrors.restartSubscriptions();
     writes.rewindTo(0);
+    writes.setWindowSize(Limits.MAX_UNCONFIRMED_SENDS);
     sentThroughBeforeSocket = writes.getSentThrough();
   }
 

@@ -35,6 +35,7 @@ final class WriteQueue {
   private final ArrayDeque<PendingWrite> waiting = new ArrayDeque<>();
   private long confirmedThrough;
   private long sentThrough;
+  private int windowSize = Limits.MAX_UNCONFIRMED_SENDS;
 
   void add(byte[] payload, Consumer<CallResult> callback) {
     waiting.add(new PendingWrite(payload, callback));
@@ -42,7 +43,7 @@ final class WriteQueue {
 
   /** Returns the next Send, or null if there is none or the window is full. */
   ClientFrame.@Nullable Send pollSend(SessionTransport transport) {
-    if (waiting.isEmpty() || inFlight.size() >= Limits.MAX_UNCONFIRMED_SENDS) {
+    if (waiting.isEmpty() || inFlight.size() >= windowSize) {
       return null;
     }
     PendingWrite write = waiting.remove();
@@ -95,6 +96,14 @@ final class WriteQueue {
 
   long getSentThrough() {
     return sentThrough;
+  }
+
+  void setWindowSize(long size) {
+    windowSize = Math.clamp(size, 1, Limits.MAX_UNCONFIRMED_SENDS);
+  }
+
+  boolean isWindowFull() {
+    return size() >= windowSize;
   }
 
   boolean hasWaitingWrites() {

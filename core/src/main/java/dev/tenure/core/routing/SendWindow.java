@@ -1,0 +1,121 @@
+package dev.tenure.core.routing;
+
+import dev.tenure.core.model.AdmissionWindow;
+import dev.tenure.wire.ClientFrame.Send;
+import dev.tenure.wire.ServerFrame;
+
+/**
+ * The flow control of one {@code tenure.v1} socket. It times a Send through the owner and back
+ * through the socket's thread, so that every queue inside the cluster counts and the client's
+ * network does not, and announces the resulting window in Window frames.
+ *
+ * <p>Invariant: a Send exceeds the window only if the client had received that window when it sent
+ * it. A client that obeys Window frames therefore never has to send anything twice.
+ *
+ * <p>Thread: the loop.
+ */
+final class SendWindow {
+  /** Covers a user who draws at 30 Hz, at more than twice the default target. */
+  static final int INCREMENT = 8;
+
+  private static final long NO_SAMPLE = Long.MAX_VALUE;
+  private static final int MAX_RETRY_DOUBLINGS = 4;
+
+  private final RoutingContext context;
+  private final GatewaySession session;
+  private final AdmissionWindow window;
+  private int announcedSize = AdmissionWindow.MAX_SIZE;
+  private long sampledNumber = NO_SAMPLE;
+  private long cancellationCount;
+  private long answeredThrough;
+
+  /** A client that reports more confirmations than this has received the last reduction. */
+  private long answeredBeforeReduction;
+
+  private int consecutiveRefusalCount;
+
+  SendWindow(RoutingContext context, GatewaySession session) {
+    this.context = context;
+    this.session = session;
+    window = new AdmissionWindow(context.config.queueDelayTarget(), INCREMENT, getNowNanos());
+  }
+
+  /** Counts from the client's side, which includes the Sends that have not reached the loop. */
+  static long countOutstanding(Send send, int heldCount) {
+    return Math.max(send.number() - send.confirmedThrough(), heldCount + 1);
+  }
+
+  /** {@code heldCount} Sends precede {@code send} at this gateway. */
+  boolean isExceededBy(Send send, int heldCount) {
+    return window.isLimiting()
+        && heldCount >= INCREMENT
+        && send.confirmedThrough() > answeredBeforeReduction
+        && countOutstanding(send, heldCount) > announcedSize;
+  }
+
+  /** Reports a Send that is about to be forwarded to an owner. */
+  void handleForwarded(Send send, int heldCount) {
+    long outstandingCount = countOutstanding(send, heldCount);
+    if (window.needsSample(outstandingCount)
+        && window.tryStartSample(getNowNanos(), outstandingCount)) {
+      sampledNumber = send.number();
+      announceSize();
+    }
+  }
+
+  void handleAnswered(long number) {
+    answeredThrough = Math.max(answeredThrough, number);
+    consecutiveRefusalCount = 0;
+    if (number >= sampledNumber) {
+      sampledNumber = NO_SAMPLE;
+      long expectedCancellationCount = cancellationCount;
+      session.socket.runAfterOutput(
+          () -> {
+            if (cancellationCount == expectedCancellationCount) {
+              window.finishSample(getNowNanos(), context.cluster.getMembers().size());
+              announceSize();
+            }
+          });
+    }
+  }
+
+  /** A queue was full after {@code heldCount} Sends. The client must not resend all the others. */
+  void handleQueueFull(int heldCount) {
+    cancelSample();
+    window.limitSize(heldCount / 2);
+    announceSize();
+  }
+
+  /** Counts a refusal, and returns a delay that grows until the next Send is answered. */
+  long drawRetryAfterMillis() {
+    long baseMillis = InputBudget.EXHAUSTED.retryAfterMillis();
+    int doublingCount = Math.min(consecutiveRefusalCount++, MAX_RETRY_DOUBLINGS);
+    long maxMillis = baseMillis << doublingCount;
+    return doublingCount == 0 ? baseMillis : context.random.nextLong(maxMillis / 2, maxMillis);
+  }
+
+  void cancelSample() {
+    sampledNumber = NO_SAMPLE;
+    cancellationCount++;
+    window.cancelSample(getNowNanos());
+  }
+
+  private void announceSize() {
+    int size = window.getSize();
+    if (size == announcedSize) {
+      return;
+    }
+    if (announcedSize == AdmissionWindow.MAX_SIZE) {
+      context.events.recordEvent("session_throttled");
+    }
+    if (size < announcedSize) {
+      answeredBeforeReduction = answeredThrough;
+    }
+    announcedSize = size;
+    session.sendGatewayFrame(new ServerFrame.Window(size));
+  }
+
+  private long getNowNanos() {
+    return context.scheduler.getMonotonicNanos();
+  }
+}
