@@ -25,6 +25,9 @@ public final class AdmissionWindow {
   private static final int STANDING_TARGET_COUNT = 5;
   private static final int EXPIRY_TARGET_COUNT = 20;
 
+  /** The first size spares a quiet source while the queue that others have built drains. */
+  private static final int ONSET_INCREMENT_COUNT = 4;
+
   /** Without a follower the bucket commits, which takes about a target even without a queue. */
   private static final int SINGLE_MEMBER_TARGET_FACTOR = 10;
 
@@ -77,9 +80,14 @@ public final class AdmissionWindow {
       clearSlowSamples();
     }
     isSampling = true;
+    restartSample(nowNanos, outstandingCount);
+    return true;
+  }
+
+  /** Times this request instead of the one that the running sample started with. */
+  public void restartSample(long nowNanos, long outstandingCount) {
     sampleNanos = nowNanos;
     sampledOutstandingCount = (int) Math.min(outstandingCount, MAX_SIZE);
-    return true;
   }
 
   /** Ends the running sample. {@code memberCount} is the number of nodes in the cluster. */
@@ -102,7 +110,7 @@ public final class AdmissionWindow {
       if (++slowSampleCount >= STANDING_SAMPLE_COUNT
           && slowTotalNanos >= STANDING_TARGET_COUNT * targetNanos) {
         clearSlowSamples();
-        resize(sampledOutstandingCount * ratio);
+        resize(sampledOutstandingCount * ratio + ONSET_INCREMENT_COUNT * increment);
       }
     }
   }

@@ -87,7 +87,7 @@ final class FramedSession extends GatewaySession {
       return;
     }
     retryFromNumber = NO_RETRY;
-    if (window != null && window.isExceededBy(send, sends.size())) {
+    if (window != null && !window.tryAdmit(send, sends.size())) {
       context.events.recordEvent("send_window_exceeded");
       refuseSend(send);
       return;

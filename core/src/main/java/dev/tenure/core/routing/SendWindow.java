@@ -26,11 +26,20 @@ final class SendWindow {
   private final AdmissionWindow window;
   private int announcedSize = AdmissionWindow.MAX_SIZE;
   private long sampledNumber = NO_SAMPLE;
+
+  /** The sample is the last Send before an answer, because the first of a burst does not wait. */
+  private boolean isSampleMovable;
+
   private long cancellationCount;
   private long answeredThrough;
 
-  /** A client that reports more confirmations than this has received the last reduction. */
-  private long answeredBeforeReduction;
+  /** The largest size that the client may have used for the Sends that arrive now. */
+  private int enforcedSize = AdmissionWindow.MAX_SIZE;
+
+  /** The same, for Sends that report more confirmations than {@link #nextEnforcedAfterNumber}. */
+  private int nextEnforcedSize = AdmissionWindow.MAX_SIZE;
+
+  private long nextEnforcedAfterNumber;
 
   private int consecutiveRefusalCount;
 
@@ -46,19 +55,33 @@ final class SendWindow {
   }
 
   /** {@code heldCount} Sends precede {@code send} at this gateway. */
-  boolean isExceededBy(Send send, int heldCount) {
-    return window.isLimiting()
-        && heldCount >= INCREMENT
-        && send.confirmedThrough() > answeredBeforeReduction
-        && countOutstanding(send, heldCount) > announcedSize;
+  boolean tryAdmit(Send send, int heldCount) {
+    if (send.confirmedThrough() > nextEnforcedAfterNumber) {
+      enforcedSize = nextEnforcedSize;
+      nextEnforcedSize = announcedSize;
+      nextEnforcedAfterNumber = answeredThrough;
+    }
+    if (enforcedSize == AdmissionWindow.MAX_SIZE
+        || heldCount < INCREMENT
+        || countOutstanding(send, heldCount) <= enforcedSize) {
+      return true;
+    }
+    // Its samples follow its pauses, when the queue is short, and would earn it too large a share.
+    window.limitSize(announcedSize * 3 / 4);
+    announceSize();
+    return false;
   }
 
   /** Reports a Send that is about to be forwarded to an owner. */
   void handleForwarded(Send send, int heldCount) {
     long outstandingCount = countOutstanding(send, heldCount);
-    if (window.needsSample(outstandingCount)
+    if (isSampleMovable) {
+      window.restartSample(getNowNanos(), outstandingCount);
+      sampledNumber = send.number();
+    } else if (window.needsSample(outstandingCount)
         && window.tryStartSample(getNowNanos(), outstandingCount)) {
       sampledNumber = send.number();
+      isSampleMovable = true;
       announceSize();
     }
   }
@@ -66,6 +89,7 @@ final class SendWindow {
   void handleAnswered(long number) {
     answeredThrough = Math.max(answeredThrough, number);
     consecutiveRefusalCount = 0;
+    isSampleMovable = false;
     if (number >= sampledNumber) {
       sampledNumber = NO_SAMPLE;
       long expectedCancellationCount = cancellationCount;
@@ -96,6 +120,7 @@ final class SendWindow {
 
   void cancelSample() {
     sampledNumber = NO_SAMPLE;
+    isSampleMovable = false;
     cancellationCount++;
     window.cancelSample(getNowNanos());
   }
@@ -108,9 +133,8 @@ final class SendWindow {
     if (announcedSize == AdmissionWindow.MAX_SIZE) {
       context.events.recordEvent("session_throttled");
     }
-    if (size < announcedSize) {
-      answeredBeforeReduction = answeredThrough;
-    }
+    enforcedSize = Math.max(enforcedSize, size);
+    nextEnforcedSize = Math.max(nextEnforcedSize, size);
     announcedSize = size;
     session.sendGatewayFrame(new ServerFrame.Window(size));
   }

@@ -25,7 +25,11 @@ final class FakeClient implements ClientSocket {
   }
 
   static FakeClient openFramed(FakeNode gateway) {
-    return new FakeClient(gateway, new ClientFrame.Hello("c", "", Position.START, 0, 0, List.of()));
+    return openFramed(gateway, "c");
+  }
+
+  static FakeClient openFramed(FakeNode gateway, String clientId) {
+    return new FakeClient(gateway, new ClientFrame.Hello(clientId, "", Position.START, 0, 0, List.of()));
   }
 
   static FakeClient openPlain(FakeNode gateway) {

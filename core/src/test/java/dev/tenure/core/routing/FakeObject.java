@@ -1,4 +1,7 @@
 package dev.tenure.core.routing;
+import java.util.HashMap;
+import java.util.Map;
+import java.time.Duration;
 
 import dev.tenure.api.Position;
 import dev.tenure.api.Principal;
@@ -27,8 +30,12 @@ final class FakeObject implements ObjectEndpoint {
   int writableCount;
   int closedCount;
 
+  /** The time that each Send takes in a queue that all sessions share. */
+  long serviceNanos;
+
   private final FakeFleet fleet;
-  private long appliedNumber;
+  private final Map<String, Long> appliedNumbers = new HashMap<>();
+  private long busyUntilNanos;
 
   FakeObject(FakeFleet fleet) {
     this.fleet = fleet;
@@ -45,7 +52,7 @@ final class FakeObject implements ObjectEndpoint {
       @Override
       public void handleFrame(ClientFrame frame) {
         if (frame instanceof ClientFrame.Send send) {
-          confirmSend(send.number(), output);
+          confirmSend(attachment.hello().clientId(), send.number(), output);
         }
       }
 
@@ -69,16 +76,22 @@ final class FakeObject implements ObjectEndpoint {
     };
   }
 
-  private void confirmSend(long number, SessionOutput output) {
+  private void confirmSend(String clientId, long number, SessionOutput output) {
+    long appliedNumber = appliedNumbers.getOrDefault(clientId, 0L);
     receivedNumbers.add(number);
     if (number > appliedNumber + 1) {
       throw new AssertionError("Send %d follows %d".formatted(number, appliedNumber));
     }
-    appliedNumber = Math.max(appliedNumber, number);
+    appliedNumbers.merge(clientId, number, Math::max);
     if (isAnswering) {
       var confirm = new ServerFrame.Confirm(number, new Position(1, number), new byte[0]);
-      fleet.defer(() -> output.sendFrame(confirm));
+      pauseService(Duration.ofNanos(serviceNanos));
+      fleet.schedule(busyUntilNanos - fleet.getMonotonicNanos(), () -> output.sendFrame(confirm));
     }
+  }
+
+  void pauseService(Duration duration) {
+    busyUntilNanos = Math.max(busyUntilNanos, fleet.getMonotonicNanos()) + duration.toNanos();
   }
 
   @Override

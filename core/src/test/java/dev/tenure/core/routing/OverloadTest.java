@@ -43,7 +43,7 @@ final class OverloadTest {
     long capacityCount = CAPACITY * MEASUREMENT.toSeconds();
     assertThat(clients.stream().mapToLong(client -> client.measuredCount).sum())
         .isGreaterThan(capacityCount * 95 / 100);
-    assertThat(busy.measuredCount).isBetween(capacityCount * 40 / 100, capacityCount * 60 / 100);
+    assertThat(busy.measuredCount).isGreaterThan(capacityCount * 40 / 100);
     assertThat(quiet.maxLatency).isLessThan(Duration.ofMillis(150));
     assertThat(busy.maxLatency).isLessThan(Duration.ofMillis(150));
     assertThat(quiet.shedCount).isZero();

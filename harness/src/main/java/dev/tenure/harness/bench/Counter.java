@@ -12,6 +12,10 @@ enum Counter {
   FAILED_WRITES("failedWrites"),
   /** Scheduled writes that were not sent, because too many were unconfirmed. */
   SKIPPED_WRITES("skippedWrites"),
+  /** With {@code --shed}, measured writes that were not sent because their socket was throttled. */
+  REFUSED_WRITES("refusedWrites"),
+  /** Sockets that had such a write. */
+  REFUSED_SOCKETS("refusedSockets"),
   RETRIES("retries"),
   DISCONNECTS("disconnects"),
   EPOCH_CHANGES("epochChanges"),

@@ -98,7 +98,7 @@ final class GeneratorFactory {
   }
 
   private LoadContext createContext() {
-    return new LoadContext(transportOptions, random.split());
+    return new LoadContext(options, transportOptions, random.split());
   }
 
   private static int getShare(int total, int index, int partCount) {

@@ -39,6 +39,9 @@ final class HotBoardWorkload implements Workload {
   @Override
   public void sendWrite(long scheduledNanos) {
     editorIndex = (editorIndex + 1) % drawings.length;
+    if (editors.get(editorIndex).shedWrite(scheduledNanos)) {
+      return;
+    }
     Drawing drawing = drawings[editorIndex];
     if (drawing == null || drawing.isFinished()) {
       Participant editor = editors.get(editorIndex);

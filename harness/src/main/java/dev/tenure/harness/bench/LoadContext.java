@@ -27,6 +27,7 @@ final class LoadContext {
   final Set<Participant> openParticipants = new LinkedHashSet<>();
   final TransportOptions transportOptions;
   final SplittableRandom random;
+  final LoadOptions options;
 
   /** Unanswered writes of this thread. */
   int pendingWriteCount;
@@ -45,7 +46,8 @@ final class LoadContext {
   private long measurementStartNanos = Long.MAX_VALUE;
   private long measurementEndNanos = Long.MAX_VALUE;
 
-  LoadContext(TransportOptions transportOptions, SplittableRandom random) {
+  LoadContext(LoadOptions options, TransportOptions transportOptions, SplittableRandom random) {
+    this.options = options;
     this.transportOptions = transportOptions;
     this.random = random;
   }
@@ -117,7 +119,7 @@ final class LoadContext {
     }
   }
 
-  private boolean isMeasured(long nanos) {
+  boolean isMeasured(long nanos) {
     return nanos >= measurementStartNanos && nanos < measurementEndNanos;
   }
 

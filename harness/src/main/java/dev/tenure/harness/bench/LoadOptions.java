@@ -88,6 +88,16 @@ public final class LoadOptions {
       description = "Longest wait without progress before and after the load. Default: 60s.")
   Duration timeout = Duration.ofSeconds(60);
 
+  @Option(
+      names = "--shed",
+      description = "Count a write as refused, and do not send it, while its socket is throttled.")
+  boolean shedsWrites;
+
+  @Option(
+      names = "--max-shapes",
+      description = "simple: overwrite a board's oldest shape once it has this many.")
+  @Nullable Integer maxShapeCount;
+
   @Option(names = "--skip-read-back", description = "Do not read the boards back at the end.")
   boolean skipReadBack;
 
@@ -108,6 +118,10 @@ public final class LoadOptions {
     requireAtLeast("--hot-viewers", hotViewerCount, 0);
     requireAtLeast("--hot-editors", hotEditorCount, hotViewerCount > 0 || hotRate != null ? 1 : 0);
     requireAtLeast("--hot-rate", getHotRate(), hotEditorCount > 0 ? 1 : 0);
+    requireAtLeast("--max-shapes", maxShapeCount == null ? 1 : maxShapeCount, 1);
+    if (shedsWrites && profile != Profile.SIMPLE) {
+      throw new IllegalArgumentException("--shed needs the profile simple");
+    }
     if ((boardPrefix == null) != (boardRange == null)) {
       throw new IllegalArgumentException("--board-prefix and --board-range need each other");
     }

@@ -1,4 +1,5 @@
 package dev.tenure.harness.bench;
+import tools.jackson.databind.node.ArrayNode;
 
 import dev.tenure.harness.cluster.ClusterOptions;
 import dev.tenure.harness.cluster.Directories;
@@ -51,6 +52,9 @@ public final class LocalBenchCommand implements Callable<Integer> {
   @Option(names = "--json", description = "Print each load's full report as a line of JSON.")
   private boolean json;
 
+  @Option(names = "--sample-memory", description = "Add heap and RSS by second to the JSON.")
+  private boolean samplesMemory;
+
   @Mixin private final LoadOptions load = new LoadOptions();
 
   private record Usage(double nodeCpuSeconds, double emulatorCpuSeconds, long putAndListCount) {}
@@ -84,6 +88,10 @@ public final class LocalBenchCommand implements Callable<Integer> {
     LoadRun run = LoadRun.start(load, cluster::getNodeUrls, duration, Instant.EPOCH);
     long startNanos = run.waitForMeasurementStartNanos();
     Usage before = measureUsageAt(cluster, startNanos);
+    ArrayNode memory =
+        samplesMemory
+            ? MemorySampler.sampleUntil(cluster.getNodes(), startNanos + duration.toNanos())
+            : null;
     Usage after = measureUsageAt(cluster, startNanos + duration.toNanos());
     LoadReport report = run.waitForReport();
     ObjectNode result = report.toJson();
@@ -97,6 +105,9 @@ public final class LocalBenchCommand implements Callable<Integer> {
     result.put(
         "putsAndListsPer1000Writes",
         1000 * (after.putAndListCount() - before.putAndListCount()) / writeCount);
+    if (memory != null) {
+      result.set("memoryMebibytesBySecond", memory);
+    }
     System.out.println(json ? result : formatLine(result));
     return report.isClean();
   }
@@ -121,7 +132,7 @@ public final class LocalBenchCommand implements Callable<Integer> {
     return String.format(
         Locale.ROOT,
         "%s: %.0f/s, p50/p99/p99.9/max %.2f/%.2f/%.1f/%.0f ms, seen p99 %.1f, CPU %.1f us, PUT"
-            + " %.2f/1000",
+            + " %.2f/1000, refused %d",
         result.get("rate").asString(),
         result.get("writesPerSecond").asDouble(),
         result.at("/confirmMillis/p50").asDouble(),
@@ -130,6 +141,6 @@ public final class LocalBenchCommand implements Callable<Integer> {
         result.at("/confirmMillis/max").asDouble(),
         result.at("/seenMillis/p99").asDouble(),
         result.get("cpuMicrosPerWrite").asDouble(),
-        result.get("putsAndListsPer1000Writes").asDouble());
+        result.get("putsAndListsPer1000Writes").asDouble(), result.get("refusedWrites").asLong());
   }
 }

@@ -41,6 +41,7 @@ final class Participant implements SessionListener {
   private long digestChange;
   private long sentCount;
   private boolean failed;
+  private boolean wasRefused;
   private boolean writable = true;
 
   /** {@code onReady} runs once: when attached and, if subscribed, synced; or on failure. */
@@ -66,11 +67,28 @@ final class Participant implements SessionListener {
 
   /** Puts a shape with a new id and body, and returns it. */
   OwnShape putNewShape(int bodyLength, long scheduledNanos) {
-    long shapeId = context.createShapeId();
-    byte[] payload = createPayload(BoardMessages.PUT_SHAPE, shapeId, bodyLength, scheduledNanos);
-    long hash = send(payload, shapeId, scheduledNanos);
-    changeDigest(hash);
-    return new OwnShape(shapeId, hash);
+    return replaceShape(new OwnShape(context.createShapeId(), 0), bodyLength, scheduledNanos);
+  }
+
+  /** Puts a new body under the id of {@code old}, and returns the result. */
+  OwnShape replaceShape(OwnShape old, int bodyLength, long scheduledNanos) {
+    byte[] payload = createPayload(BoardMessages.PUT_SHAPE, old.id(), bodyLength, scheduledNanos);
+    long hash = send(payload, old.id(), scheduledNanos);
+    changeDigest(hash - old.hash());
+    return new OwnShape(old.id(), hash);
+  }
+
+  /** Returns whether a scheduled write counts as refused, as a {@code trySend} would be. */
+  boolean shedWrite(long scheduledNanos) {
+    if (!context.options.shedsWrites || context.options.isClosedLoop() || !driver.getSession().isThrottled()) {
+      return false;
+    }
+    if (context.isMeasured(scheduledNanos)) {
+      context.statistics.increment(Counter.REFUSED_WRITES);
+      context.statistics.add(Counter.REFUSED_SOCKETS, wasRefused ? 0 : 1);
+      wasRefused = true;
+    }
+    return true;
   }
 
   /** Sends a write and returns the hash of its body. The caller updates the digest. */

@@ -1,4 +1,6 @@
 package dev.tenure.harness.bench;
+import java.util.ArrayDeque;
+import java.util.Queue;
 
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -15,6 +17,9 @@ final class SimpleWorkload implements Workload {
 
   /** One rank of the popularity distribution. */
   private static final class Slot {
+    /** Oldest first. Used only with {@code --max-shapes}. */
+    final Queue<Participant.OwnShape> shapes = new ArrayDeque<>(0);
+
     Participant writer;
     @Nullable Participant successor;
 
@@ -61,6 +66,17 @@ final class SimpleWorkload implements Workload {
     double sample = context.random.nextDouble(cumulativeWeights[slots.length - 1]);
     int found = Arrays.binarySearch(cumulativeWeights, sample);
     Slot slot = slots[found >= 0 ? found : -found - 1];
+    if (slot.writer.shedWrite(scheduledNanos)) {
+      return;
+    }
+    Integer maxShapeCount = context.options.maxShapeCount;
+    if (maxShapeCount != null) {
+      slot.shapes.add(
+          slot.shapes.size() < maxShapeCount
+              ? slot.writer.putNewShape(SHAPE_BYTES, scheduledNanos)
+              : slot.writer.replaceShape(slot.shapes.remove(), SHAPE_BYTES, scheduledNanos));
+      return;
+    }
     slot.writer.putNewShape(SHAPE_BYTES, scheduledNanos);
     if (slot.writer.getSentCount() >= MAX_SHAPES_PER_BOARD / 2) {
       prepareReplacement(slot);

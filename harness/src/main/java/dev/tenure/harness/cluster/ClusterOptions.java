@@ -27,6 +27,7 @@ public final class ClusterOptions {
   private String toolJavaOptions = SMALL_JAVA_OPTIONS;
   private @Nullable URI upstream;
   private boolean separateGroupIds;
+  private @Nullable Integer openFileLimit;
 
   /** {@code directory} receives the bucket, the disks and the logs. */
   public ClusterOptions(Path directory) {
@@ -72,6 +73,12 @@ public final class ClusterOptions {
     return this;
   }
 
+  /** Lowers the soft and hard limit of each node. Needs {@code prlimit}. */
+  public ClusterOptions setOpenFileLimit(int limit) {
+    openFileLimit = limit;
+    return this;
+  }
+
   public Path getDirectory() {
     return directory;
   }
@@ -94,6 +101,10 @@ public final class ClusterOptions {
 
   @Nullable URI getUpstream() {
     return upstream;
+  }
+
+  @Nullable Integer getOpenFileLimit() {
+    return openFileLimit;
   }
 
   boolean hasSeparateGroupIds() {

@@ -1,4 +1,5 @@
 package dev.tenure.harness.cluster;
+import java.util.stream.Stream;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -126,6 +127,18 @@ public abstract class ServerProcess {
   /** Returns the CPU time of the current process so far. */
   public Duration getCpuTime() {
     return requireProcess().info().totalCpuDuration().orElse(Duration.ZERO);
+  }
+
+  /** Returns the resident set size of the current process. */
+  public long readResidentBytes() {
+    try (Stream<String> lines = Files.lines(Path.of("/proc/" + getPid() + "/status"))) {
+      return lines
+          .filter(line -> line.startsWith("VmRSS:"))
+          .mapToLong(line -> Long.parseLong(line.replaceAll("\\D", "")) << 10)
+          .sum();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 
   /** Returns the output of all runs of this process. */
