@@ -9,7 +9,7 @@ import {
 import { ScriptedServer, waitUntil } from './scripted-server.js';
 
 const [WELCOME, CONFIRM, REJECT, RETRY, ANSWER, QUERY_ERROR, STATE] = [65, 66, 67, 68, 69, 70, 71];
-const [SYNCED, PRESENCE, DIVERGED, CLOSE] = [73, 76, 77, 79];
+const [SYNCED, PRESENCE, DIVERGED, CLOSE, WINDOW] = [73, 76, 77, 79, 80];
 
 function createPosition(sequence: number) {
   return { epoch: 1, sequence };
@@ -110,6 +110,23 @@ test('keeps to the window, and resends from the number in a Retry', async () => 
     windowSize,
     windowSize + 1,
   ]);
+});
+
+test('keeps to an announced window, beyond which trySend is refused', async () => {
+  const { server, client } = await startClient();
+  const connection = await welcomeClient(server);
+  const first = client.trySend('first');
+  await waitUntil(() => connection.sends.length === 1);
+  connection.sendFrame(WINDOW, 1);
+  connection.sendFrame(CONFIRM, 1, createPosition(1), '');
+  await first;
+
+  void Promise.allSettled([client.send('second'), client.send('third')]);
+  await expect(client.trySend('shed')).rejects.toMatchObject({ code: 'overloaded' });
+  await waitUntil(() => connection.sends.length === 2);
+  connection.sendFrame(CONFIRM, 2, createPosition(2), '');
+  await waitUntil(() => connection.sends.length === 3);
+  expect(connection.sends[2]).toEqual({ number: 3, confirmedThrough: 2, text: 'third' });
 });
 
 test('refuses oversized writes and a full queue without consuming a number', async () => {

@@ -1,5 +1,4 @@
 package dev.tenure.wire;
-import dev.tenure.wire.ServerFrame.Window;
 
 import dev.tenure.api.Position;
 import dev.tenure.wire.ServerFrame.Answer;
@@ -18,6 +17,7 @@ import dev.tenure.wire.ServerFrame.Retry;
 import dev.tenure.wire.ServerFrame.State;
 import dev.tenure.wire.ServerFrame.Synced;
 import dev.tenure.wire.ServerFrame.Welcome;
+import dev.tenure.wire.ServerFrame.Window;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;

@@ -1,6 +1,6 @@
 package dev.tenure.core.actor;
-import dev.tenure.core.model.AdmissionWindow;
 
+import dev.tenure.core.model.AdmissionWindow;
 import dev.tenure.wire.Limits;
 import java.time.Duration;
 
@@ -51,13 +51,27 @@ public record ActorConfig(
         Duration.ofMinutes(5),
         Duration.ofMillis(500),
         Duration.ofSeconds(5),
-        Duration.ofMinutes(10), AdmissionWindow.DEFAULT_TARGET);
+        Duration.ofMinutes(10),
+        AdmissionWindow.DEFAULT_TARGET);
   }
 
-  /** Sets the delay target, and lowers the node's mailbox bound to at most {@code maxQueueBytes}. */
+  /**
+   * Sets the delay target, and lowers the node's mailbox bound to at most {@code maxQueueBytes}.
+   */
   public ActorConfig withQueueLimits(Duration delayTarget, long maxQueueBytes) {
-    return new ActorConfig(maxObjectStateBytes, maxMailboxCount, Math.min(maxMailboxBytes, maxQueueBytes / 2), Math.min(maxNodeMailboxBytes, maxQueueBytes),
-        maxBacklogBytes, pieceBytes, handlerTimeout, taskTimeout, retryDelay, wakeUpScanInterval, quarantineDuration, delayTarget);
+    return new ActorConfig(
+        maxObjectStateBytes,
+        maxMailboxCount,
+        Math.min(maxMailboxBytes, maxQueueBytes / 2),
+        Math.min(maxNodeMailboxBytes, maxQueueBytes),
+        maxBacklogBytes,
+        pieceBytes,
+        handlerTimeout,
+        taskTimeout,
+        retryDelay,
+        wakeUpScanInterval,
+        quarantineDuration,
+        delayTarget);
   }
 
   /** Returns the exponential delay that follows {@code failureCount} failures, from 1. */

@@ -1,5 +1,4 @@
 package dev.tenure.core.routing;
-import org.jspecify.annotations.Nullable;
 
 import dev.tenure.api.Position;
 import dev.tenure.core.endpoint.PlainMessage;
@@ -17,6 +16,7 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.Iterator;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A {@code tenure.v1} socket, which outlives its owners.

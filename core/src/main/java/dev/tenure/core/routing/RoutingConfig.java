@@ -1,6 +1,6 @@
 package dev.tenure.core.routing;
-import dev.tenure.core.model.AdmissionWindow;
 
+import dev.tenure.core.model.AdmissionWindow;
 import java.time.Duration;
 
 /**
@@ -25,17 +25,35 @@ public record RoutingConfig(
 
   public static RoutingConfig createDefault() {
     return new RoutingConfig(
-        "", Duration.ofSeconds(30), Duration.ofMillis(100), 128L << 20, 2 << 20, 4 << 20, AdmissionWindow.DEFAULT_TARGET);
+        "",
+        Duration.ofSeconds(30),
+        Duration.ofMillis(100),
+        128L << 20,
+        2 << 20,
+        4 << 20,
+        AdmissionWindow.DEFAULT_TARGET);
   }
 
   public RoutingConfig withPublicUrl(String url) {
     return new RoutingConfig(
-        url, requestTimeout, tickInterval, maxInputBytes, sessionWindowBytes, linkWindowBytes, queueDelayTarget);
+        url,
+        requestTimeout,
+        tickInterval,
+        maxInputBytes,
+        sessionWindowBytes,
+        linkWindowBytes,
+        queueDelayTarget);
   }
 
   /** Sets the delay target, and lowers the input budget to at most {@code maxQueueBytes}. */
   public RoutingConfig withQueueLimits(Duration delayTarget, long maxQueueBytes) {
     return new RoutingConfig(
-        publicUrl, requestTimeout, tickInterval, Math.min(maxInputBytes, maxQueueBytes), sessionWindowBytes, linkWindowBytes, delayTarget);
+        publicUrl,
+        requestTimeout,
+        tickInterval,
+        Math.min(maxInputBytes, maxQueueBytes),
+        sessionWindowBytes,
+        linkWindowBytes,
+        delayTarget);
   }
 }

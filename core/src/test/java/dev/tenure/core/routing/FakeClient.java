@@ -29,7 +29,8 @@ final class FakeClient implements ClientSocket {
   }
 
   static FakeClient openFramed(FakeNode gateway, String clientId) {
-    return new FakeClient(gateway, new ClientFrame.Hello(clientId, "", Position.START, 0, 0, List.of()));
+    return new FakeClient(
+        gateway, new ClientFrame.Hello(clientId, "", Position.START, 0, 0, List.of()));
   }
 
   static FakeClient openPlain(FakeNode gateway) {

@@ -1,7 +1,4 @@
 package dev.tenure.core.routing;
-import java.util.HashMap;
-import java.util.Map;
-import java.time.Duration;
 
 import dev.tenure.api.Position;
 import dev.tenure.api.Principal;
@@ -14,8 +11,11 @@ import dev.tenure.core.endpoint.SessionInput;
 import dev.tenure.core.endpoint.SessionOutput;
 import dev.tenure.wire.ClientFrame;
 import dev.tenure.wire.ServerFrame;
+import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
 
 /** Records what arrives, confirms each Send once per number, and keeps its state across owners. */

@@ -30,7 +30,13 @@ final class SessionRoutingTest {
     return new FakeFleet(
         seed,
         new RoutingConfig(
-            "", defaults.requestTimeout(), defaults.tickInterval(), maxInputBytes, 1 << 20, 4096, defaults.queueDelayTarget()));
+            "",
+            defaults.requestTimeout(),
+            defaults.tickInterval(),
+            maxInputBytes,
+            1 << 20,
+            4096,
+            defaults.queueDelayTarget()));
   }
 
   private FakeClient openAttachedClient() {

@@ -1,5 +1,4 @@
 package dev.tenure.harness.bench;
-import tools.jackson.databind.node.ArrayNode;
 
 import dev.tenure.harness.cluster.ClusterOptions;
 import dev.tenure.harness.cluster.Directories;
@@ -19,6 +18,7 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ArrayNode;
 import tools.jackson.databind.node.ObjectNode;
 
 /** {@code tenure bench-local}: measures loads on a fresh local cluster, with what they cost. */
@@ -141,6 +141,7 @@ public final class LocalBenchCommand implements Callable<Integer> {
         result.at("/confirmMillis/max").asDouble(),
         result.at("/seenMillis/p99").asDouble(),
         result.get("cpuMicrosPerWrite").asDouble(),
-        result.get("putsAndListsPer1000Writes").asDouble(), result.get("refusedWrites").asLong());
+        result.get("putsAndListsPer1000Writes").asDouble(),
+        result.get("refusedWrites").asLong());
   }
 }

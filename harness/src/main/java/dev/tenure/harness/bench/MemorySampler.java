@@ -22,7 +22,8 @@ final class MemorySampler {
           .addObject()
           .put(
               "heap",
-              findMaxMebibytes(nodes, node -> node.sumMetric("tenure_jvm_memory_used_bytes{area=\"heap\"")))
+              findMaxMebibytes(
+                  nodes, node -> node.sumMetric("tenure_jvm_memory_used_bytes{area=\"heap\"")))
           .put("resident", findMaxMebibytes(nodes, LocalNode::readResidentBytes));
     }
     return samples;

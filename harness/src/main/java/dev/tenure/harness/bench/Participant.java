@@ -80,7 +80,9 @@ final class Participant implements SessionListener {
 
   /** Returns whether a scheduled write counts as refused, as a {@code trySend} would be. */
   boolean shedWrite(long scheduledNanos) {
-    if (!context.options.shedsWrites || context.options.isClosedLoop() || !driver.getSession().isThrottled()) {
+    if (!context.options.shedsWrites
+        || context.options.isClosedLoop()
+        || !driver.getSession().isThrottled()) {
       return false;
     }
     if (context.isMeasured(scheduledNanos)) {

@@ -1,10 +1,10 @@
 package dev.tenure.harness.bench;
-import java.util.ArrayDeque;
-import java.util.Queue;
 
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Queue;
 import org.jspecify.annotations.Nullable;
 
 /**

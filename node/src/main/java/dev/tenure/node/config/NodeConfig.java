@@ -1,5 +1,4 @@
 package dev.tenure.node.config;
-import org.slf4j.LoggerFactory;
 
 import dev.tenure.core.CoreConfig;
 import dev.tenure.core.activation.ActivationConfig;
@@ -20,6 +19,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import org.slf4j.LoggerFactory;
 
 /** A node's checked options, and the configuration of each layer that follows from them. */
 public final class NodeConfig {
@@ -163,8 +163,11 @@ public final class NodeConfig {
             options.imageCapacity != null
                 ? options.imageCapacity.bytes()
                 : Math.min(MAX_DEFAULT_IMAGE_BYTES, diskBytes / 4)),
-        ActorConfig.create(options.maxObjectSize.bytes(), options.handlerTimeout).withQueueLimits(options.queueDelayTarget, heapBytes / 16),
-        RoutingConfig.createDefault().withPublicUrl(Objects.toString(options.publicUrl, "")).withQueueLimits(options.queueDelayTarget, heapBytes / 16));
+        ActorConfig.create(options.maxObjectSize.bytes(), options.handlerTimeout)
+            .withQueueLimits(options.queueDelayTarget, heapBytes / 16),
+        RoutingConfig.createDefault()
+            .withPublicUrl(Objects.toString(options.publicUrl, ""))
+            .withQueueLimits(options.queueDelayTarget, heapBytes / 16));
   }
 
   public GatewayConfig createGatewayConfig() {

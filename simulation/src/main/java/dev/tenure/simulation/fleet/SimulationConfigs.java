@@ -30,7 +30,8 @@ public final class SimulationConfigs {
             Duration.ofMillis(100),
             drawOneOf(world, 2 << 10, 1 << 20, 1 << 20),
             drawOneOf(world, 1 << 10, 2 << 20),
-            drawOneOf(world, 1 << 10, 4 << 20), RoutingConfig.createDefault().queueDelayTarget()));
+            drawOneOf(world, 1 << 10, 4 << 20),
+            RoutingConfig.createDefault().queueDelayTarget()));
   }
 
   /** Returns the default configuration with small journal files, which are held in memory. */
@@ -111,7 +112,8 @@ public final class SimulationConfigs {
         actor.taskTimeout(),
         Duration.ofMillis(100),
         Duration.ofSeconds(drawOneOf(world, 1, 3)),
-        Duration.ofSeconds(2), actor.queueDelayTarget());
+        Duration.ofSeconds(2),
+        actor.queueDelayTarget());
   }
 
   private static int drawOneOf(World world, int... values) {

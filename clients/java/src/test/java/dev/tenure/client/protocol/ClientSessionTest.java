@@ -73,6 +73,21 @@ class ClientSessionTest {
   }
 
   @Test
+  void keepsToTheAnnouncedWindowUntilTheNextSocket() {
+    connect();
+    session.handleFrame(new ServerFrame.Window(2));
+    Stream.of("a", "b", "c", "d").forEach(this::send);
+    assertThat(pollSends()).containsExactly("1:a", "2:b");
+    confirm(1, 1);
+    assertThat(pollSends()).containsExactly("3:c");
+    assertThat(session.isThrottled()).isTrue();
+
+    connect();
+    assertThat(pollSends()).containsExactly("2:b", "3:c", "4:d");
+    assertThat(session.isThrottled()).isFalse();
+  }
+
+  @Test
   void treatsAConfirmationGapAsAProtocolViolation() {
     connect();
     Stream.of("a", "b").forEach(this::send);
