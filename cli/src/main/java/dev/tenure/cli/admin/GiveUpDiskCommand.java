@@ -64,8 +64,13 @@ public final class GiveUpDiskCommand implements Callable<Integer> {
     }
   }
 
+  /** A lease that cannot be read may be that of a running node on the disk. */
   private static List<Lease> readOpenLeases(BucketSession session) {
-    return session.readBucketStatus().leases().stream().filter(lease -> !lease.isClosed()).toList();
+    BucketStatus status = session.readBucketStatus();
+    if (status.errors().stream().anyMatch(error -> error.startsWith(BucketStatus.TIMEOUT_ERROR))) {
+      throw new OperatorException(String.join("; ", status.errors()));
+    }
+    return status.leases().stream().filter(lease -> !lease.isClosed()).toList();
   }
 
   private boolean isNamed(Peer peer) {

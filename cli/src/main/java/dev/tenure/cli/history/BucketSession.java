@@ -26,6 +26,7 @@ import dev.tenure.node.s3.S3Store;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
@@ -45,6 +46,10 @@ public final class BucketSession implements AutoCloseable {
   private static final long OUTAGE_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(30);
   private static final long REFUSAL_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(2);
   private static final long POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+
+  /** S3 answers 301 for a bucket in another region. */
+  private static final Set<Integer> REFUSAL_STATUSES = Set.of(301, 400, 401, 403, 404);
+
   private static final int MAX_READ_ATTEMPTS = 5;
 
   /** A history read failed for a reason that repeating it does not change. */
@@ -211,7 +216,7 @@ public final class BucketSession implements AutoCloseable {
     Bucket.Failure failure =
         bucket.getConsecutiveFailureCount() == 0 ? null : bucket.getLastFailure();
     if (failure != null) {
-      boolean isRefusal = failure.status() >= 400 && failure.status() <= 404;
+      boolean isRefusal = REFUSAL_STATUSES.contains(failure.status());
       if (nowNanos - healthyNanos >= (isRefusal ? REFUSAL_TIMEOUT_NANOS : OUTAGE_TIMEOUT_NANOS)) {
         outage = "requests to %s keep failing: %s".formatted(config.url(), failure.reason());
       }

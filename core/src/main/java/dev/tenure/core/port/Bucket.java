@@ -6,13 +6,11 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * An S3 bucket below the cluster's key prefix. Each call is exactly one attempt, and always
- * completes: after about 1.5 s without progress it reports {@link Failure}.
+ * completes: after about 1.5 s without progress, or longer while the store is slow, it reports
+ * {@link Failure}.
  */
 public interface Bucket {
   void get(String key, Consumer<GetResult> callback);
-
-  /** Reads up to {@code length} bytes from {@code offset}. */
-  void getRange(String key, long offset, int length, Consumer<GetResult> callback);
 
   /** Writes if the key has {@code expectedEtag}, or, if that is null, if the key is absent. */
   void putConditionally(

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tenure.harness.cluster.ClusterOptions;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -36,6 +37,22 @@ class RunawayHandlerTest {
       cluster.nodes.killAllNodes();
       cluster.nodes.startStoppedNodes();
       assertThat(cluster.runCommand("runaway", "/list/0")).isEqualTo(101);
+    }
+  }
+
+  @Test
+  void failsOnlyTheHandlerThatWouldExhaustTheHeap(@TempDir Path directory) throws IOException {
+    var options =
+        new ClusterOptions(directory).setNodeCount(1).addNodeArguments("--handler-timeout", "10m");
+    try (var cluster = new BulkCluster(options)) {
+      cluster.runCommand("leaking", "/put/100");
+
+      for (String path : List.of("/allocate/2000000000", "/retain/300000")) {
+        assertThat(cluster.postCommand("leaking", path).body())
+            .contains("handler_failed", "OutOfMemoryError");
+      }
+
+      assertThat(cluster.runCommand("leaking", "/discard/1000")).isEqualTo(100);
     }
   }
 }

@@ -19,7 +19,6 @@ import dev.tenure.node.s3.S3Store;
 import java.net.URI;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.Executors;
@@ -108,20 +107,14 @@ abstract class BucketContract {
   }
 
   @Test
-  void readsRangesOfSmallAndLargeBodies() {
+  void readsSmallAndLargeBodies() {
     for (int size : List.of(100, 5 << 20)) {
       byte[] body = new byte[size];
       new Random(size).nextBytes(body);
-      String key = "range-" + size;
+      String key = "body-" + size;
       bucket.put(key, null, body);
       assertThat(((Found) bucket.get(key)).body()).isEqualTo(body);
-      assertThat(((Found) bucket.getRange(key, 10, 20)).body())
-          .isEqualTo(Arrays.copyOfRange(body, 10, 30));
-      assertThat(((Found) bucket.getRange(key, size - 5, 20)).body())
-          .isEqualTo(Arrays.copyOfRange(body, size - 5, size));
-      assertThat(((Found) bucket.getRange(key, size, 20)).body()).isEmpty();
     }
-    assertThat(bucket.getRange("range-absent", 0, 1)).isEqualTo(new Absent());
   }
 
   @Test

@@ -18,6 +18,9 @@ import java.util.stream.Stream;
  */
 public record BucketStatus(List<Lease> leases, List<LossRecord> losses, List<String> errors) {
 
+  /** The start of the error that says that the reading ended early. */
+  public static final String TIMEOUT_ERROR = "the bucket did not answer";
+
   /**
    * A disk that must not be discarded.
    *

@@ -106,7 +106,7 @@ public final class BucketStatusReader {
 
   private void handleTimeout() {
     Bucket.Failure failure = bucket.getLastFailure();
-    errors.add("the bucket did not answer" + (failure == null ? "" : ": " + failure.reason()));
+    errors.add(BucketStatus.TIMEOUT_ERROR + (failure == null ? "" : ": " + failure.reason()));
     finish();
   }
 

@@ -37,14 +37,15 @@ final class ApplicationClassLoader extends ClassLoader {
 
   @Override
   protected Class<?> findClass(String name) throws ClassNotFoundException {
-    if (name.startsWith(API_PREFIX)) {
-      return Class.forName(name, false, DurableObject.class.getClassLoader());
+    if (name.startsWith(API_PREFIX) || name.equals(HeapGuard.class.getName())) {
+      return Class.forName(name, false, HeapGuard.class.getClassLoader());
     }
     byte[] classBytes = entries.get(name.replace('.', '/') + ".class");
     if (classBytes == null) {
       throw new ClassNotFoundException(name);
     }
-    return defineClass(name, classBytes, 0, classBytes.length);
+    byte[] checkedBytes = HeapCheckInserter.insertChecks(name, classBytes);
+    return defineClass(name, checkedBytes, 0, checkedBytes.length);
   }
 
   @Override

@@ -1,6 +1,7 @@
 package dev.tenure.node.loop;
 
 import dev.tenure.core.port.Turn;
+import dev.tenure.node.app.HeapGuard;
 import java.util.ArrayDeque;
 import java.util.Objects;
 import java.util.Queue;
@@ -87,7 +88,12 @@ final class TurnRunner {
     long token = watchdog.beginTurn();
     turn.run();
     if (!watchdog.endTurn(token)) {
-      loop.execute(() -> completeOffLoopTurn(turn));
+      Thread thread = Thread.currentThread();
+      loop.execute(
+          () -> {
+            HeapGuard.unwatchThread(thread);
+            completeOffLoopTurn(turn);
+          });
       return false;
     }
     // Application code may have set the flag, which would make a selector return at once forever.
@@ -103,6 +109,7 @@ final class TurnRunner {
     runningTurn = null;
     offLoopTurnCount++;
     detachedTurnTotal++;
+    HeapGuard.watchThread(previousOwner);
     turn.handleDetached(previousOwner::interrupt);
   }
 
@@ -119,6 +126,7 @@ final class TurnRunner {
 
   private void runOnPool(Turn turn, ThreadInterrupter interrupter) {
     interrupter.setTarget(Thread.currentThread());
+    HeapGuard.watchThread(Thread.currentThread());
     long startNanos = System.nanoTime();
     try {
       turn.run();
@@ -126,6 +134,7 @@ final class TurnRunner {
       onFatalError.accept(e);
       return;
     } finally {
+      HeapGuard.unwatchThread(Thread.currentThread());
       interrupter.setTarget(null);
     }
     long runNanos = System.nanoTime() - startNanos;

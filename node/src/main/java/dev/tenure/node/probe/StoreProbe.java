@@ -3,7 +3,6 @@ package dev.tenure.node.probe;
 import dev.tenure.core.port.Bucket.Absent;
 import dev.tenure.core.port.Bucket.Failure;
 import dev.tenure.core.port.Bucket.Found;
-import dev.tenure.core.port.Bucket.GetResult;
 import dev.tenure.core.port.Bucket.Page;
 import dev.tenure.core.port.Bucket.PutResult;
 import dev.tenure.core.port.Bucket.Rejected;
@@ -171,17 +170,15 @@ public final class StoreProbe {
   private String checkReads(ProbeRetries retries) throws CheckException {
     String key = createKey();
     byte[] body = writeOnce(key, null, 1, retries).body();
-    GetResult range = waitForAnswer("GET with Range", () -> bucket.getRange(key, 3, 10), retries);
-    if (!(range instanceof Found found)
-        || !Arrays.equals(found.body(), Arrays.copyOfRange(body, 3, 13))) {
-      throw new CheckException(
-          Status.FAIL, "a ranged GET did not return bytes 3 to 12 of what was just written");
+    if (!(waitForAnswer("GET", () -> bucket.get(key), retries) instanceof Found found)
+        || !Arrays.equals(found.body(), body)) {
+      throw new CheckException(Status.FAIL, "GET did not return what was just written");
     }
     if (!(waitForAnswer("LIST", () -> bucket.list(key, ""), retries) instanceof Page page)
         || page.entries().stream().noneMatch(entry -> entry.key().equals(key))) {
       throw new CheckException(Status.FAIL, "LIST did not return a key that was just written");
     }
-    return "a ranged GET and a LIST reflect the preceding write";
+    return "a GET and a LIST reflect the preceding write";
   }
 
   private String checkMissingKey(ProbeRetries retries) throws CheckException {

@@ -2,7 +2,6 @@ package dev.tenure.node.s3;
 
 import dev.tenure.core.port.Bucket.Failure;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import software.amazon.awssdk.http.Abortable;
@@ -24,57 +23,100 @@ final class Attempt {
    */
   private static final long COMMIT_NANOS_PER_BYTE = 50;
 
-  private final long timeoutNanos;
-  private final Consumer<Failure> onTimeout;
-  private final AtomicBoolean completed = new AtomicBoolean();
-  private volatile long deadlineNanos = System.nanoTime() + PREPARATION_NANOS;
-  private volatile @Nullable Abortable request;
+  private enum State {
+    RUNNING,
+    /** The call has failed, and its request stays open for {@link AdaptiveTimeout}. */
+    PROBING,
+    ENDED
+  }
 
-  Attempt(long progressTimeoutNanos, int uploadBytes, Consumer<Failure> onTimeout) {
-    this.timeoutNanos = progressTimeoutNanos + uploadBytes * COMMIT_NANOS_PER_BYTE;
+  private final AdaptiveTimeout timeout;
+  private final long commitNanos;
+  private final Consumer<Failure> onTimeout;
+  private State state = State.RUNNING;
+  private long lastProgressNanos = System.nanoTime();
+  private long maxSilenceNanos;
+  private @Nullable Abortable request;
+
+  Attempt(AdaptiveTimeout timeout, int uploadBytes, Consumer<Failure> onTimeout) {
+    this.timeout = timeout;
+    this.commitNanos = uploadBytes * COMMIT_NANOS_PER_BYTE;
     this.onTimeout = onTimeout;
   }
 
   /** Makes a timeout close the connection of {@code httpRequest}. */
-  void attachRequest(Abortable httpRequest) {
+  synchronized void attachRequest(Abortable httpRequest) {
     request = httpRequest;
-    recordProgress();
-    if (completed.get()) {
+    lastProgressNanos = System.nanoTime();
+    if (state == State.ENDED) {
       httpRequest.abort();
     }
   }
 
-  void recordProgress() {
-    deadlineNanos = System.nanoTime() + timeoutNanos;
+  synchronized void recordProgress() {
+    long nowNanos = System.nanoTime();
+    maxSilenceNanos = Math.max(maxSilenceNanos, nowNanos - lastProgressNanos);
+    lastProgressNanos = nowNanos;
   }
 
-  /** Returns true to the one caller that may deliver the result. */
-  boolean tryComplete() {
-    return completed.compareAndSet(false, true);
-  }
-
-  boolean isCompleted() {
-    return completed.get();
-  }
-
-  void expireIfOverdue(long nowNanos) {
-    if (nowNanos - deadlineNanos > 0) {
-      abort(
-          request == null
-              ? "timeout: the request was not sent within %d ms"
-                  .formatted(TimeUnit.NANOSECONDS.toMillis(PREPARATION_NANOS))
-              : "timeout: no progress for %d ms"
-                  .formatted(TimeUnit.NANOSECONDS.toMillis(timeoutNanos)));
+  /** Returns whether the worker delivers its result, because the call has not failed yet. */
+  synchronized boolean complete(boolean isAnswered) {
+    if (isAnswered) {
+      recordProgress();
+      timeout.recordAnswer(maxSilenceNanos - commitNanos);
     }
+    return moveToEnded();
   }
 
-  void abort(String reason) {
-    if (tryComplete()) {
-      onTimeout.accept(new Failure(0, reason));
-      Abortable httpRequest = request;
-      if (httpRequest != null) {
-        httpRequest.abort();
+  synchronized boolean isEnded() {
+    return state == State.ENDED;
+  }
+
+  synchronized void expireIfOverdue(long nowNanos) {
+    long silenceNanos = nowNanos - lastProgressNanos;
+    if (request == null) {
+      if (silenceNanos > PREPARATION_NANOS) {
+        abort(describeTimeout("the request was not sent within", PREPARATION_NANOS));
       }
+      return;
     }
+    long limitNanos =
+        commitNanos + (state == State.PROBING ? timeout.getMaxNanos() : timeout.getNanos());
+    if (silenceNanos <= limitNanos) {
+      return;
+    }
+    String reason = describeTimeout("no progress for", limitNanos);
+    if (state == State.RUNNING && timeout.tryStartProbe()) {
+      state = State.PROBING;
+      onTimeout.accept(new Failure(0, reason));
+    } else {
+      abort(reason);
+    }
+  }
+
+  synchronized void abort(String reason) {
+    if (state == State.ENDED) {
+      return;
+    }
+    if (moveToEnded()) {
+      onTimeout.accept(new Failure(0, reason));
+    }
+    if (request != null) {
+      request.abort();
+    }
+  }
+
+  /** Returns whether the call was still running. */
+  private boolean moveToEnded() {
+    State previous = state;
+    state = State.ENDED;
+    if (previous == State.PROBING) {
+      timeout.endProbe();
+    }
+    return previous == State.RUNNING;
+  }
+
+  private static String describeTimeout(String cause, long nanos) {
+    return "timeout: %s %d ms".formatted(cause, TimeUnit.NANOSECONDS.toMillis(nanos));
   }
 }

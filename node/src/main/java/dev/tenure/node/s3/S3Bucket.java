@@ -4,6 +4,7 @@ import dev.tenure.core.port.Bucket;
 import dev.tenure.node.loop.ThreadClass;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -35,6 +36,9 @@ public final class S3Bucket implements Bucket {
     R execute(S3Requests requests, Attempt attempt) throws IOException;
   }
 
+  /** Each of the four operations may keep one request open as its {@link AdaptiveTimeout} probe. */
+  static final int PROBE_CONNECTION_COUNT = 4;
+
   private static final int MAX_PLATFORM_POOL_CONNECTIONS = 64;
   private static final int MIN_LARGE_UPLOAD_BYTES = 1 << 20;
   private static final Duration WORKER_IDLE_TIMEOUT = Duration.ofSeconds(60);
@@ -51,6 +55,7 @@ public final class S3Bucket implements Bucket {
   private final CompletableFuture<S3Requests> requests;
   private final Executor callbackExecutor;
   private final long progressTimeoutNanos;
+  private final Map<String, AdaptiveTimeout> timeoutsByOperation = new ConcurrentHashMap<>();
   private final Set<Attempt> attempts = ConcurrentHashMap.newKeySet();
   private volatile Consumer<Sample> sampleListener = _ -> {};
 
@@ -77,7 +82,7 @@ public final class S3Bucket implements Bucket {
     // calls in flight needs more workers than connections.
     return new ThreadPoolExecutor(
         0,
-        2 * maxConnections + 8,
+        2 * (maxConnections + PROBE_CONNECTION_COUNT),
         WORKER_IDLE_TIMEOUT.toNanos(),
         TimeUnit.NANOSECONDS,
         new SynchronousQueue<>(),
@@ -92,16 +97,6 @@ public final class S3Bucket implements Bucket {
   @Override
   public void get(String key, Consumer<GetResult> callback) {
     submit("get", 0, (s3, attempt) -> s3.get(key, attempt), failure -> failure, callback);
-  }
-
-  @Override
-  public void getRange(String key, long offset, int length, Consumer<GetResult> callback) {
-    submit(
-        "get",
-        0,
-        (s3, attempt) -> s3.getRange(key, offset, length, attempt),
-        failure -> failure,
-        callback);
   }
 
   @Override
@@ -137,9 +132,11 @@ public final class S3Bucket implements Bucket {
           sampleListener.accept(createSample(operation, result, startNanos, uploadBytes));
           callbackExecutor.execute(() -> callback.accept(result));
         };
+    AdaptiveTimeout timeout =
+        timeoutsByOperation.computeIfAbsent(
+            operation, _ -> new AdaptiveTimeout(progressTimeoutNanos));
     var attempt =
-        new Attempt(
-            progressTimeoutNanos, uploadBytes, failure -> deliver.accept(asResult.apply(failure)));
+        new Attempt(timeout, uploadBytes, failure -> deliver.accept(asResult.apply(failure)));
     attempts.add(attempt);
     ExecutorService executor = uploadBytes < MIN_LARGE_UPLOAD_BYTES ? smallRequestWorkers : workers;
     try {
@@ -147,12 +144,12 @@ public final class S3Bucket implements Bucket {
           () -> {
             try {
               R result = execute(call, attempt, asResult);
-              if (attempt.tryComplete()) {
+              if (attempt.complete(!(result instanceof Failure))) {
                 deliver.accept(result);
               }
             } finally {
               // After an Error the attempt stays registered, so that the watchdog completes it.
-              if (attempt.isCompleted()) {
+              if (attempt.isEnded()) {
                 attempts.remove(attempt);
               }
             }
@@ -190,7 +187,7 @@ public final class S3Bucket implements Bucket {
     for (Attempt attempt : attempts) {
       attempt.expireIfOverdue(nowNanos);
     }
-    attempts.removeIf(Attempt::isCompleted);
+    attempts.removeIf(Attempt::isEnded);
   }
 
   void close() {

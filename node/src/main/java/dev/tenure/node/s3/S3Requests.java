@@ -41,30 +41,8 @@ record S3Requests(S3Client client, BucketUrl url) {
   private static final int MAX_EMPTY_PAGES = 1000;
 
   GetResult get(String key, Attempt attempt) throws IOException {
-    return getObject(createGet(key).build(), attempt);
-  }
-
-  GetResult getRange(String key, long offset, int length, Attempt attempt) throws IOException {
-    // HTTP cannot express an empty range, so one byte is requested and discarded.
-    String range = "bytes=" + offset + "-" + (offset + Math.max(length, 1) - 1);
-    try {
-      GetResult result = getObject(createGet(key).range(range).build(), attempt);
-      return length == 0 && result instanceof Found found
-          ? new Found(new byte[0], found.etag())
-          : result;
-    } catch (AwsServiceException e) {
-      if (e.statusCode() == 416) {
-        return new Found(new byte[0], "");
-      }
-      throw e;
-    }
-  }
-
-  private GetObjectRequest.Builder createGet(String key) {
-    return GetObjectRequest.builder().bucket(url.bucketName()).key(url.keyPrefix() + key);
-  }
-
-  private GetResult getObject(GetObjectRequest request, Attempt attempt) throws IOException {
+    GetObjectRequest request =
+        GetObjectRequest.builder().bucket(url.bucketName()).key(url.keyPrefix() + key).build();
     try (ResponseInputStream<GetObjectResponse> stream = client.getObject(request)) {
       GetObjectResponse response = stream.response();
       Long length = response.contentLength();
@@ -72,10 +50,6 @@ record S3Requests(S3Client client, BucketUrl url) {
         stream.abort();
         return new Failure(
             200, "unusable response: Content-Length=" + length + ", ETag=" + response.eTag());
-      }
-      if (request.range() != null && response.contentRange() == null) {
-        stream.abort();
-        return new Failure(200, "the store ignored Range: " + request.range());
       }
       return new Found(readFully(stream, length.intValue(), attempt), response.eTag());
     } catch (AwsServiceException e) {

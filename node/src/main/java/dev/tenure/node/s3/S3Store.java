@@ -83,7 +83,7 @@ public final class S3Store implements AutoCloseable {
   private S3Client createClient(int maxConnections) {
     SdkHttpClient httpClient =
         Apache5HttpClient.builder()
-            .maxConnections(maxConnections)
+            .maxConnections(maxConnections + S3Bucket.PROBE_CONNECTION_COUNT)
             .connectionTimeout(config.progressTimeout())
             .connectionMaxIdleTime(CONNECTION_IDLE_TIMEOUT)
             .connectionTimeToLive(CONNECTION_LIFETIME)

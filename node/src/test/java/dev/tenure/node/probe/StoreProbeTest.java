@@ -72,7 +72,6 @@ final class StoreProbeTest {
           """
           {'preconditions': 'ignored'}                    | accepted 4 of 4 concurrent writes
           {'preconditions': 'racy'}                       | at most one may succeed
-          {'ignoreRange': true}                           | ignored Range
           {'accessDenied': true, 'operations': ['PUT']}   | is refused: HTTP 403 AccessDenied
           {'accessDenied': true, 'operations': ['LIST']}  | LIST is refused
           """)

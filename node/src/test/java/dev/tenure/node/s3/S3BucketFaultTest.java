@@ -6,6 +6,7 @@ import dev.tenure.core.port.Bucket.Absent;
 import dev.tenure.core.port.Bucket.Entry;
 import dev.tenure.core.port.Bucket.Failure;
 import dev.tenure.core.port.Bucket.Found;
+import dev.tenure.core.port.Bucket.GetResult;
 import dev.tenure.core.port.Bucket.Page;
 import dev.tenure.core.port.Bucket.Rejected;
 import dev.tenure.core.port.Bucket.Stored;
@@ -124,13 +125,13 @@ final class S3BucketFaultTest {
   }
 
   @Test
-  void reportsAnIncompleteOrUnrangedBodyAsAFailure() {
-    bucket.put("key", null, BODY);
-    store.setFaults("{'truncatedBodyRate': 1}");
-    assertThat(bucket.get("key")).isInstanceOf(Failure.class);
-    assertThat(bucket.list("", "")).isInstanceOf(Failure.class);
-    store.setFaults("{'ignoreRange': true}");
-    assertThat(bucket.getRange("key", 1, 2)).isInstanceOf(Failure.class);
+  void raisesTheTimeoutUntilASlowStoreAnswersInTime() {
+    store.setFaults("{'latencyMillis': 1800}");
+    GetResult result;
+    do {
+      result = bucket.get("key");
+    } while (result instanceof Failure);
+    assertThat(result).isEqualTo(new Absent());
   }
 
   @Test
@@ -138,7 +139,7 @@ final class S3BucketFaultTest {
     bucket.put("key", null, BODY);
     store.setFaults("{'truncatedBodyRate': 1}");
     assertThat(((Failure) bucket.get("key")).status()).isZero();
-    assertThat(((Failure) bucket.getRange("key", 1, 2)).status()).isZero();
+
     assertThat(((Failure) bucket.list("", "")).status()).isZero();
     assertThat(((Failure) bucket.get("missing")).status()).isZero();
   }

@@ -2,7 +2,6 @@ package dev.tenure.simulation.port;
 
 import dev.tenure.core.port.Bucket;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
@@ -51,17 +50,12 @@ public final class BucketStore {
     return List.copyOf(objects.subMap(prefix, prefix + Character.MAX_VALUE).keySet());
   }
 
-  Bucket.GetResult get(String key, long offset, int length) {
+  Bucket.GetResult get(String key) {
     StoredObject object = objects.get(key);
     if (object == null) {
       return new Bucket.Absent();
     }
-    byte[] body = object.body();
-    if (offset > 0 && offset >= body.length) {
-      return new Bucket.Failure(416, "InvalidRange");
-    }
-    int end = (int) Math.min(body.length, offset + length);
-    return new Bucket.Found(Arrays.copyOfRange(body, (int) offset, end), object.etag());
+    return new Bucket.Found(object.body().clone(), object.etag());
   }
 
   public Bucket.PutResult put(String key, @Nullable String expectedEtag, byte[] body) {

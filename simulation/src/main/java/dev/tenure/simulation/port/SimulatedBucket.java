@@ -36,13 +36,7 @@ public final class SimulatedBucket implements Bucket {
 
   @Override
   public void get(String key, Consumer<GetResult> callback) {
-    getRange(key, 0, Integer.MAX_VALUE, callback);
-  }
-
-  @Override
-  public void getRange(String key, long offset, int length, Consumer<GetResult> callback) {
-    new Request<>("GET", key, callback, callback::accept)
-        .read(() -> store.get(key, offset, length));
+    new Request<>("GET", key, callback, callback::accept).read(() -> store.get(key));
   }
 
   @Override

@@ -3,9 +3,12 @@ package dev.tenure.client.transport;
 import io.netty.util.NetUtil;
 import java.net.InetAddress;
 import java.net.UnknownHostException;
+import java.util.Arrays;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ThreadLocalRandom;
 
 /**
  * Resolves host names off the event loop, because the JDK's lookup blocks.
@@ -13,7 +16,8 @@ import java.util.concurrent.ConcurrentHashMap;
  * <p>Invariant: a name has at most one lookup, and so one thread, at a time. Thread: any.
  */
 final class HostResolver {
-  static final HostResolver SYSTEM = new HostResolver(InetAddress::getByName);
+  static final HostResolver SYSTEM =
+      new HostResolver(host -> selectAddress(InetAddress.getAllByName(host)));
 
   interface Lookup {
     InetAddress findAddress(String host) throws UnknownHostException;
@@ -24,6 +28,16 @@ final class HostResolver {
 
   HostResolver(Lookup lookup) {
     this.lookup = lookup;
+  }
+
+  /**
+   * Picks at random among the addresses of the preferred family, so that a name with one record for
+   * each node survives the failure of its first.
+   */
+  static InetAddress selectAddress(InetAddress... addresses) {
+    List<InetAddress> candidates =
+        Arrays.stream(addresses).filter(addresses[0].getClass()::isInstance).toList();
+    return candidates.get(ThreadLocalRandom.current().nextInt(candidates.size()));
   }
 
   CompletableFuture<InetAddress> resolveHost(String host) {

@@ -7,6 +7,7 @@ import java.net.InetAddress;
 import java.net.UnknownHostException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
@@ -43,5 +44,17 @@ class HostResolverTest {
     assertThatThrownBy(resolver.resolveHost("node")::join)
         .hasCauseInstanceOf(UnknownHostException.class);
     assertThat(resolver.resolveHost("node").join()).isEqualTo(ADDRESS);
+  }
+
+  @Test
+  void selectsEveryAddressOfThePreferredFamily() {
+    InetAddress first = InetAddress.ofLiteral("127.0.0.1");
+    InetAddress second = InetAddress.ofLiteral("127.0.0.2");
+    InetAddress otherFamily = InetAddress.ofLiteral("::1");
+
+    assertThat(
+            Stream.generate(() -> HostResolver.selectAddress(first, otherFamily, second))
+                .limit(200))
+        .containsOnly(first, second);
   }
 }

@@ -36,6 +36,9 @@ public final class Bulk implements DurableObject {
   private final ObjectContext context;
   private final Storage storage;
 
+  /** Visible, so that the compiler cannot remove the allocations that are stored here. */
+  byte[] garbage = PAYLOAD;
+
   public static final class Echo implements TaskRunner {
     @Override
     public byte[] run(Task task) {
@@ -128,6 +131,9 @@ public final class Bulk implements DurableObject {
       case "clear" -> storage.deleteRange(KeyRange.withPrefix("key/"));
       case "delete" -> context.deleteObject();
       case "spin" -> spin(count);
+      case "allocate" -> storage.put("key/huge", new byte[count]);
+      case "retain" -> retainArrays(count);
+      case "discard" -> repeat(count, _ -> garbage = new byte[1 << 20]);
       case "overflow" -> putRecursively(0);
       default -> throw new RefusedException("unknown_verb", verb);
     }
@@ -146,6 +152,15 @@ public final class Bulk implements DurableObject {
     long endNanos = System.nanoTime() + Duration.ofSeconds(seconds).toNanos();
     while (System.nanoTime() - endNanos < 0) {
       Thread.onSpinWait();
+    }
+  }
+
+  /** Writes, and then allocates arrays of {@code byteCount} bytes without end. */
+  private void retainArrays(int byteCount) {
+    storage.put("key/uncommitted", PAYLOAD);
+    Object[] chain = {};
+    while (true) {
+      chain = new Object[] {chain, new byte[byteCount]};
     }
   }
 
