@@ -10,6 +10,7 @@ import { QueryTable } from './query-table.js';
 import { formatPosition, START_POSITION, type Position } from './position.js';
 import type { FrameOfType, ServerFrame } from './server-frames.js';
 import type { FrameSocket } from './socket.js';
+import { decodeSuspendedWrites, encodeSuspendedWrites } from './suspended-writes.js';
 import { WriteQueue, type Result } from './write-queue.js';
 
 /**
@@ -21,6 +22,9 @@ import { WriteQueue, type Result } from './write-queue.js';
  * known to be refused.
  */
 export class TenureClient extends Emitter<ClientEvents> {
+  /** The answers to the writes of the `resume` option, in order. */
+  readonly resumedWrites: readonly Promise<Result>[] = [];
+  readonly #objectId: string;
   readonly #connector: Connector;
   readonly #writes: WriteQueue;
   readonly #queries: QueryTable;
@@ -39,6 +43,12 @@ export class TenureClient extends Emitter<ClientEvents> {
     super();
     this.#writes = new WriteQueue(options.maxPendingBytes ?? 64 * 1024 * 1024);
     this.#queries = new QueryTable(options.queryTimeoutMillis ?? 30_000);
+    this.#objectId = `${options.type}/${options.name}`;
+    if (options.resume !== undefined) {
+      const state = decodeSuspendedWrites(options.resume, this.#objectId);
+      this.#position = state.position;
+      this.resumedWrites = this.#writes.resume(state);
+    }
     this.#connector = new Connector(options, {
       onOpen: (socket, token) => this.#sendHello(socket, token),
       onFrames: (frames, socket) => this.#handleFrames(frames, socket),
@@ -121,6 +131,13 @@ export class TenureClient extends Emitter<ClientEvents> {
   /** Disconnects for good, and fails pending requests with the code `client_closed`. */
   close(): void {
     this.#terminate(new TenureError('client_closed', 'refused', 'the client is closed'));
+  }
+
+  /** Closes the client, and returns its unconfirmed writes for the `resume` option of another. */
+  suspend(): string {
+    const state = { ...this.#writes.suspend(), objectId: this.#objectId, position: this.#position };
+    this.close();
+    return encodeSuspendedWrites(state);
   }
 
   #enqueueRequest(queue: WriteQueue | QueryTable, payload: Payload): Promise<Result> {

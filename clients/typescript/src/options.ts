@@ -32,6 +32,8 @@ export interface ClientOptions {
    * for long, busy connections that can reach every node; see journal/moving-to-the-owner.md.
    */
   readonly moveToOwner?: boolean;
+  /** The result of `suspend()`, whose writes this client sends first. Use each result once. */
+  readonly resume?: string | undefined;
 }
 
 /** Returns the object's WebSocket URL on each node. Throws if an option cannot form a URL. */

@@ -3,6 +3,7 @@ import { RejectedError, TenureError } from './errors.js';
 import { LIMITS } from './limits.js';
 import type { Position } from './position.js';
 import type { FrameOfType } from './server-frames.js';
+import type { QueueState } from './suspended-writes.js';
 
 /** The answer to a write or a query. */
 export interface Result {
@@ -59,7 +60,7 @@ export class WriteQueue {
   }
 
   /** Takes ownership of `payload`. Throws `queue_full` without consuming a number. */
-  add(payload: Uint8Array): Promise<Result> {
+  add(payload: Uint8Array, firstSentAtMillis?: number): Promise<Result> {
     const queuedBytes = this.#queuedBytes + payload.length + WRITE_OVERHEAD_BYTES;
     if (queuedBytes > this.#maxQueuedBytes) {
       const message = `${this.size} pending writes fill maxPendingBytes=${this.#maxQueuedBytes}`;
@@ -68,8 +69,25 @@ export class WriteQueue {
     this.#queuedBytes = queuedBytes;
     return new Promise((resolve, reject) => {
       const number = this.#confirmedThrough + this.#writes.size + 1;
-      this.#writes.set(number, { payload, resolve, reject, firstSentAtMillis: undefined });
+      this.#writes.set(number, { payload, resolve, reject, firstSentAtMillis });
     });
+  }
+
+  /** Makes an unused queue continue `state`, and returns the answers to its writes. */
+  resume(state: QueueState): Promise<Result>[] {
+    this.#clientId = state.clientId;
+    this.#confirmedThrough = this.#sentThrough = state.confirmedThrough;
+    return state.writes.map((write) => this.add(write.payload, write.firstSentAtMillis));
+  }
+
+  /** Returns the queue's state. Its writes then count as sent, because a successor may send them. */
+  suspend(): QueueState {
+    const writes = [...this.#writes.values()].map(({ payload, firstSentAtMillis }) => ({
+      payload,
+      firstSentAtMillis,
+    }));
+    this.#writes.forEach((write) => (write.firstSentAtMillis ??= Date.now()));
+    return { clientId: this.#clientId, confirmedThrough: this.#confirmedThrough, writes };
   }
 
   /** Returns the fields of a Hello that let the owner deduplicate this queue. */

@@ -56,6 +56,36 @@ test('pipelines offline writes and settles each with its own answer', async () =
   ]);
 });
 
+test('continues the numbers and the position of a suspended client', async () => {
+  const { server, client } = await startClient();
+  const first = client.send('a');
+  const second = client.send('é');
+  const lost = await welcomeClient(server);
+  await waitUntil(() => lost.sends.length === 2);
+  lost.sendFrame(CONFIRM, 1, createPosition(1), '');
+  await first;
+  const rest = Promise.allSettled([second, client.send('never sent')]);
+
+  const resume = client.suspend();
+
+  const unknown = { reason: { code: 'client_closed', outcome: 'unknown' } };
+  expect(await rest).toMatchObject([unknown, unknown]);
+  await expect(startClient({ resume, name: 'b' })).rejects.toThrow('writes to board/a');
+  const successor = await startClient({ resume });
+  const connection = await welcomeClient(successor.server);
+  await waitUntil(() => connection.sends.length === 2);
+  expect(connection.hellos).toMatchObject([
+    { clientId: lost.hellos[0]?.clientId, confirmedThrough: 1, lastPosition: createPosition(1) },
+  ]);
+  expect(connection.hellos[0]?.resendAgeMillis).toBeGreaterThan(0);
+  expect(connection.sends).toMatchObject([
+    { number: 2, text: 'é' },
+    { number: 3, text: 'never sent' },
+  ]);
+  [2, 3].forEach((number) => connection.sendFrame(CONFIRM, number, createPosition(number), ''));
+  expect(await Promise.all(successor.client.resumedWrites)).toHaveLength(2);
+});
+
 test('resends unconfirmed writes in order, unchanged, to the next URL', async () => {
   const second = await startServer();
   const { server, client } = await startClient({}, [second.url]);

@@ -74,6 +74,22 @@ describe.skipIf(findChromium() === undefined)('the whiteboard page in Chromium',
     expect(tab.scriptErrors).toEqual([]);
   });
 
+  test('sends the edits that were pending when the page was reloaded', async () => {
+    const tab = await openTab(cluster.urls[0], 'reload', 'author');
+    await tab.page.evaluate(() => {
+      WebSocket.prototype.send = () => undefined;
+    });
+    await tab.drag('Pen', [300, 300], [500, 300]);
+    const pending = await tab.readStrokes('pending');
+    expect(pending).toHaveLength(1);
+
+    await tab.page.reload();
+
+    await expect.poll(() => tab.readStrokes('confirmed')).toEqual(pending);
+    await tab.waitUntilConfirmed();
+    expect(tab.scriptErrors).toEqual([]);
+  });
+
   test('keeps every stroke when the owner and its disk are lost in a bucket outage', async () => {
     const { owner } = await cluster.locateObject('board/crash/shapes');
     const survivorUrl = cluster.urls.find((url) => url !== owner.url);

@@ -1,11 +1,12 @@
 // The page's address is /?board=NAME&name=DISPLAY_NAME#token=TOKEN, and every part is optional.
 // The token is in the fragment, which browsers do not send to servers or their access logs.
-import { formatPosition, TenureClient } from '@tenure/client';
+import { formatPosition, type TenureClient } from '@tenure/client';
 import { BoardEditor } from './board-editor.js';
 import { BoardHttp } from './board-http.js';
 import { describeError, getElement, setText, showNotice } from './dom.js';
 import { HistorySlider } from './history-slider.js';
 import { showParticipants } from './participants.js';
+import { createReloadableClient } from './reloadable-client.js';
 import { installTools } from './tools.js';
 
 const SAVED_DELAY_MILLIS = 200;
@@ -64,7 +65,7 @@ async function startPage(): Promise<void> {
 
   const http = new BoardHttp(boardName, token);
   const urls = await http.discoverNodes();
-  const client = new TenureClient({
+  const client = createReloadableClient({
     urls,
     type: 'board',
     name: boardName,
@@ -85,6 +86,7 @@ async function startPage(): Promise<void> {
   client.getMirror('shape/').on('change', () => renderStatus());
   client.getMirror('counter/').on('change', () => renderStatus());
   client.on('owner', () => renderStatus());
+  void Promise.allSettled(client.resumedWrites).then(() => renderStatus());
   client.on('status', ({ status, error }) => {
     renderStatus();
     if (status === 'closed') {
@@ -94,11 +96,6 @@ async function startPage(): Promise<void> {
   client.on('diverged', ({ survivingPosition }) => {
     history.showLiveBoard();
     showNotice(`The edits after position ${formatPosition(survivingPosition)} were lost.`, true);
-  });
-  addEventListener('beforeunload', (event) => {
-    if (client.pendingWriteCount > 0) {
-      event.preventDefault();
-    }
   });
 
   installTools(new BoardEditor(client, renderStatus));

@@ -1,0 +1,38 @@
+import type { Position } from './position.js';
+
+const FORMAT_VERSION = 1;
+
+/** What a later client needs in order to continue a write queue without repeating a write. */
+export interface QueueState {
+  readonly clientId: string;
+  readonly confirmedThrough: number;
+  readonly writes: readonly { payload: Uint8Array; firstSentAtMillis?: number | undefined }[];
+}
+
+export interface SuspendedWrites extends QueueState {
+  /** The object, as `TYPE/NAME`. */
+  readonly objectId: string;
+  readonly position: Position;
+}
+
+export function encodeSuspendedWrites(state: SuspendedWrites): string {
+  return JSON.stringify({ version: FORMAT_VERSION, state }, (_, value: unknown) =>
+    value instanceof Uint8Array
+      ? btoa(Array.from(value, (byte) => String.fromCharCode(byte)).join(''))
+      : value,
+  );
+}
+
+/** Throws if `text` is not the result of `suspend()` on a client of the object `objectId`. */
+export function decodeSuspendedWrites(text: string, objectId: string): SuspendedWrites {
+  const { version, state } = JSON.parse(text, (key, value: unknown) =>
+    key === 'payload' ? Uint8Array.from(atob(String(value)), (char) => char.charCodeAt(0)) : value,
+  ) as { version?: number; state: SuspendedWrites };
+  if (version !== FORMAT_VERSION) {
+    throw new TypeError(`resume has format version ${version}, expected ${FORMAT_VERSION}`);
+  }
+  if (state.objectId !== objectId) {
+    throw new TypeError(`resume holds writes to ${state.objectId}, not to ${objectId}`);
+  }
+  return state;
+}
