@@ -61,6 +61,7 @@ final class ClaimedObject<R extends ResidentObject> implements OwnedObject {
   private long memoryBytes;
   private boolean isRunning = true;
   private boolean isAborted;
+  private boolean hasEnded;
   private boolean hasBackgroundTask;
 
   ClaimedObject(
@@ -288,6 +289,10 @@ final class ClaimedObject<R extends ResidentObject> implements OwnedObject {
     return isRunning;
   }
 
+  boolean hasEnded() {
+    return hasEnded;
+  }
+
   boolean isHibernating() {
     return state == null;
   }
@@ -401,6 +406,7 @@ final class ClaimedObject<R extends ResidentObject> implements OwnedObject {
 
   /** Ends the claim once its last CAS is resolved. */
   void end(boolean isWritten) {
+    hasEnded = true;
     ownership.removeObject(this);
     ending.complete(new Ending(Optional.of(checkpointer.getStoredHead()).filter(_ -> isWritten)));
   }

@@ -26,29 +26,36 @@ final class Maintenance<R extends ResidentObject> {
     this.lastOutageNanos = host.scheduler().getMonotonicNanos();
   }
 
-  void maintainObjects() {
-    ownership.measureObjects();
-    List<ClaimedObject<R>> objects = ownership.listObjects();
-    long checkpointTarget = ownership.getLog().getCheckpointTarget();
+  void maintainObjects(Runnable onDone) {
     boolean mayRelease = isIdleReleaseAllowed();
-    boolean isIsolated = host.cluster().isIsolated();
-    for (ClaimedObject<R> object : objects) {
-      if (!object.isRunning()) {
-        continue;
-      }
-      if (isIsolated) {
-        object.requestRelease(_ -> host.cluster().isIsolated());
-      } else if (mayRelease && isIdle(object.getResident())) {
-        object.requestRelease(resident -> isIdle(resident) && isIdleReleaseAllowed());
-      } else if (isBehindTarget(object, checkpointTarget)
-          || object.getBufferedBytes() >= host.config().checkpointBytes()) {
-        object.requestCheckpoint();
-      }
+    ownership.measureObjects(
+        object -> maintainObject(object, mayRelease),
+        () -> {
+          relieveMemoryPressure();
+          onDone.run();
+        });
+  }
+
+  private void maintainObject(ClaimedObject<R> object, boolean mayRelease) {
+    if (!object.isRunning()) {
+      return;
     }
+    if (host.cluster().isIsolated()) {
+      object.requestRelease(_ -> host.cluster().isIsolated());
+    } else if (mayRelease && isIdle(object.getResident())) {
+      object.requestRelease(resident -> isIdle(resident) && isIdleReleaseAllowed());
+    } else if (isBehindTarget(object, ownership.getLog().getCheckpointTarget())
+        || object.getBufferedBytes() >= host.config().checkpointBytes()) {
+      object.requestCheckpoint();
+    }
+  }
+
+  private void relieveMemoryPressure() {
     long limitBytes = host.config().memoryLimitBytes();
     double allowedBytes = limitBytes - ownership.takeRequestedBytes();
     if (ownership.getMemoryBytes() > Math.min(allowedBytes, limitBytes * HIGH_MEMORY_SHARE)) {
-      evictIdleObjects(objects, Math.min(allowedBytes, limitBytes * LOW_MEMORY_SHARE));
+      evictIdleObjects(
+          ownership.listObjects(), Math.min(allowedBytes, limitBytes * LOW_MEMORY_SHARE));
     }
   }
 

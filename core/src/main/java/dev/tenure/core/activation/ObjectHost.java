@@ -178,10 +178,10 @@ public final class ObjectHost<R extends ResidentObject>
     repeat(
         ownership,
         host.config().maintenanceInterval(),
-        () -> {
-          incarnation.maintenance().maintainObjects();
+        onDone -> {
           host.images().evictExpired();
           continueDrain();
+          incarnation.maintenance().maintainObjects(onDone);
         });
     repeat(ownership, host.config().placement().reportInterval(), incarnation.mover()::balanceLoad);
   }
@@ -229,7 +229,7 @@ public final class ObjectHost<R extends ResidentObject>
           || incarnation.locator().hasClaimsInProgress()) {
         return;
       }
-      incarnation.ownership().measureObjects();
+      incarnation.ownership().measureObjects(_ -> {}, () -> {});
     }
     List<Runnable> callbacks = List.copyOf(releaseCallbacks);
     releaseCallbacks.clear();
@@ -246,14 +246,14 @@ public final class ObjectHost<R extends ResidentObject>
     }
   }
 
-  private void repeat(Ownership<R> ownership, Duration interval, Runnable task) {
+  /** Runs {@code task} again {@code interval} after each time that it has called back. */
+  private void repeat(Ownership<R> ownership, Duration interval, Consumer<Runnable> task) {
     host.scheduler()
         .schedule(
             interval.toNanos(),
             () -> {
               if (!ownership.isEnded()) {
-                task.run();
-                repeat(ownership, interval, task);
+                task.accept(() -> repeat(ownership, interval, task));
               }
             });
   }

@@ -56,13 +56,21 @@ final class ObjectMover<R extends ResidentObject> {
   }
 
   /** Measures and reports the load, and starts the moves for balance. */
-  void balanceLoad() {
-    long nowNanos = host.scheduler().getMonotonicNanos();
+  void balanceLoad(Runnable onDone) {
     var loads = new ArrayList<ObjectLoad>();
-    for (ClaimedObject<R> object : ownership.listObjects()) {
-      object.measureLoad(nowNanos);
-      loads.add(object.getLoad());
-    }
+    ownership.visitObjects(
+        object -> {
+          object.measureLoad(host.scheduler().getMonotonicNanos());
+          loads.add(object.getLoad());
+        },
+        () -> {
+          handleLoads(loads);
+          onDone.run();
+        });
+  }
+
+  private void handleLoads(List<ObjectLoad> loads) {
+    long nowNanos = host.scheduler().getMonotonicNanos();
     localLoad = loads.stream().mapToDouble(ObjectLoad::getLoad).sum();
     reportLoad();
     List<Rebalancer.Move> moves = rebalancer.planMoves(loads, host.placement().listCandidates());

@@ -5,11 +5,14 @@ import dev.tenure.core.cluster.ReplicatedLog;
 import dev.tenure.core.model.InvariantViolationException;
 import dev.tenure.core.model.TaskLimiter;
 import dev.tenure.wire.Limits;
+import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.LinkedHashMap;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.PriorityQueue;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,18 +26,26 @@ import org.jspecify.annotations.Nullable;
 final class Ownership<R extends ResidentObject> {
   private static final int MAX_CONCURRENT_CHECKPOINTS = 32;
 
+  /** A slice takes about 0.2 ms, most of it in cache misses. */
+  private static final int OBJECTS_PER_SLICE = 128;
+
+  private static final long SLICE_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
+
   private record CommitWaiter(long offset, Runnable onCommitted) {}
 
   private final HostContext<R> host;
   private final ReplicatedLog log;
   private final StateLoader loader;
-  private final Map<ObjectId, ClaimedObject<R>> objects = new LinkedHashMap<>();
+  private final Map<ObjectId, ClaimedObject<R>> objects = new HashMap<>();
+
+  /** The same objects in an array, which is copied without touching them. */
+  private final List<ClaimedObject<R>> objectList = new ArrayList<>();
+
   private final TaskLimiter checkpointLimiter = new TaskLimiter(MAX_CONCURRENT_CHECKPOINTS);
   private final PriorityQueue<CommitWaiter> commitWaiters =
       new PriorityQueue<>(Comparator.comparingLong(CommitWaiter::offset));
   private long residentBytes;
   private long requestedBytes;
-  private boolean hasResidentState;
   private boolean isDraining;
   private boolean isEnded;
 
@@ -66,7 +77,33 @@ final class Ownership<R extends ResidentObject> {
 
   /** Returns a copy, so that the caller may start releases while it iterates. */
   List<ClaimedObject<R>> listObjects() {
-    return List.copyOf(objects.values());
+    return new ArrayList<>(objectList);
+  }
+
+  /**
+   * Passes each current object to {@code visitor}, in slices that the loop's other work separates.
+   * It skips an object that leaves meanwhile. Nothing runs after the incarnation has ended.
+   */
+  void visitObjects(Consumer<ClaimedObject<R>> visitor, Runnable onDone) {
+    visitSlice(listObjects(), visitor, onDone);
+  }
+
+  private void visitSlice(
+      List<ClaimedObject<R>> remaining, Consumer<ClaimedObject<R>> visitor, Runnable onDone) {
+    for (int count = 0; count < OBJECTS_PER_SLICE && !remaining.isEmpty() && !isEnded; count++) {
+      ClaimedObject<R> object = remaining.removeLast();
+      if (!object.hasEnded()) {
+        visitor.accept(object);
+      }
+    }
+    if (isEnded) {
+      return;
+    }
+    if (remaining.isEmpty()) {
+      onDone.run();
+    } else {
+      host.scheduler().schedule(SLICE_INTERVAL_NANOS, () -> visitSlice(remaining, visitor, onDone));
+    }
   }
 
   int getObjectCount() {
@@ -77,12 +114,13 @@ final class Ownership<R extends ResidentObject> {
     if (objects.putIfAbsent(object.getId(), object) != null) {
       throw new InvariantViolationException("object is claimed twice: id=" + object.getId());
     }
+    objectList.add(object);
     residentBytes += object.measureMemory();
-    hasResidentState = true;
   }
 
   void removeObject(ClaimedObject<R> object) {
     objects.remove(object.getId());
+    objectList.remove(object);
     residentBytes -= object.getMemoryBytes();
   }
 
@@ -113,7 +151,8 @@ final class Ownership<R extends ResidentObject> {
   private boolean acceptsOversizedObject() {
     return loader.getLoadingBytes() == 0
         && (objects.isEmpty()
-            || (!hasResidentState && residentBytes < host.config().memoryLimitBytes()));
+            || (residentBytes < host.config().memoryLimitBytes()
+                && objectList.stream().allMatch(ClaimedObject::isHibernating)));
   }
 
   /** Asks the next maintenance pass to free {@code byteCount} for a refused activation. */
@@ -128,19 +167,23 @@ final class Ownership<R extends ResidentObject> {
     return byteCount;
   }
 
-  /** Updates the memory in use, and reports the floor to the log. */
-  void measureObjects() {
-    long floor = log.getCommittedEnd();
-    residentBytes = 0;
-    hasResidentState = false;
-    for (ClaimedObject<R> object : objects.values()) {
-      floor = Math.min(floor, object.getFirstUncheckpointedOffset());
-      hasResidentState |= !object.isHibernating();
-      residentBytes += object.measureMemory();
-    }
-    if (!isEnded) {
-      log.advanceFloor(floor);
-    }
+  /**
+   * Updates the memory in use while it passes the objects to {@code visitor}, and then reports the
+   * floor to the log. A record that the visit misses is above the committed end at its start.
+   */
+  void measureObjects(Consumer<ClaimedObject<R>> visitor, Runnable onDone) {
+    long[] floor = {log.getCommittedEnd()};
+    visitObjects(
+        object -> {
+          floor[0] = Math.min(floor[0], object.getFirstUncheckpointedOffset());
+          residentBytes -= object.getMemoryBytes();
+          residentBytes += object.measureMemory();
+          visitor.accept(object);
+        },
+        () -> {
+          log.advanceFloor(floor[0]);
+          onDone.run();
+        });
   }
 
   /** Runs {@code onCommitted} once {@code offset} is committed, and never if the log ends first. */
@@ -178,5 +221,6 @@ final class Ownership<R extends ResidentObject> {
     commitWaiters.clear();
     listObjects().forEach(ClaimedObject::abort);
     objects.clear();
+    objectList.clear();
   }
 }

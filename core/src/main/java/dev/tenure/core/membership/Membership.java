@@ -30,6 +30,12 @@ public final class Membership {
   private static final long MIN_LIST_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
   private static final int MAX_WAITING_PEERS = 4096;
 
+  /**
+   * Beyond this many members the listing interval grows with the fleet, so that a node reads keys
+   * at a constant rate. Joins and failures do not wait for it: connections and notices report them.
+   */
+  private static final int MEMBERS_PER_LIST_INTERVAL = 30;
+
   private final ClusterContext context;
   private final LeaseDirectory leases;
   private final Runnable onChanged;
@@ -114,8 +120,11 @@ public final class Membership {
   }
 
   private void scheduleListing() {
+    int intervalCount = Math.max(1, activeMembers.size() / MEMBERS_PER_LIST_INTERVAL);
     long intervalNanos =
-        refreshRequested ? MIN_LIST_INTERVAL_NANOS : context.config().getLeaseNanos() / 6;
+        refreshRequested
+            ? MIN_LIST_INTERVAL_NANOS
+            : intervalCount * context.config().getLeaseNanos() / 6;
     long delayNanos = Math.max(0, lastListStartNanos + intervalNanos - context.getNowNanos());
     timer.cancel();
     timer = context.scheduler().schedule(delayNanos, this::listMembers);

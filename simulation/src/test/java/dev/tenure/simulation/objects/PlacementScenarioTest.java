@@ -182,6 +182,24 @@ class PlacementScenarioTest {
     assertThat(notes.fleet.getBucket().listKeys("leases/")).hasSize(6);
   }
 
+  @Test
+  void raisesTheFloorWithoutPassingAWriteWhenMaintenanceTakesSeveralSlices() {
+    var notes = new NoteFleet(3, NEVER_IDLE);
+    openObjects(notes, 900);
+    List<String> firstSegmentKeys = notes.fleet.getBucket().listKeys("logs/");
+    for (int index = 0; index < 900; index++) {
+      notes.put(NoteFleet.getId(index), "second", "" + index);
+      notes.fleet.runFor(Duration.ofMillis(1200));
+    }
+
+    assertThat(notes.fleet.getBucket().listKeys("logs/"))
+        .doesNotContainAnyElementsOf(firstSegmentKeys);
+    notes.fleet.getNodes().getFirst().kill();
+    IntStream.range(0, 900)
+        .forEach(
+            index -> assertThat(notes.get(NoteFleet.getId(index), "second")).isEqualTo("" + index));
+  }
+
   private static void sendReads(
       NoteFleet notes, ObjectId id, int countPer10Millis, Duration duration) {
     for (int millis = 0; millis < duration.toMillis(); millis += 10) {
