@@ -73,6 +73,7 @@ final class Activation<R extends ResidentObject> {
   private boolean hasBaseState;
   private boolean isClaiming;
   private boolean isSearching = true;
+  private boolean isCancelled;
 
   Activation(
       Ownership<R> ownership,
@@ -110,7 +111,16 @@ final class Activation<R extends ResidentObject> {
     return isSearching;
   }
 
+  /** Ends the attempt without a result if it is still searching, and so has written nothing. */
+  boolean tryCancel() {
+    isCancelled = isSearching;
+    return isCancelled;
+  }
+
   private void handleHead(HistoryResult<StoredHead> result) {
+    if (isCancelled) {
+      return;
+    }
     switch (result) {
       case Success<StoredHead>(StoredHead stored) -> route(stored);
       case Failure<StoredHead> failure -> failAsDamaged(failure);
@@ -150,6 +160,9 @@ final class Activation<R extends ResidentObject> {
             owner,
             resolution -> {
               prefetch.cancel();
+              if (isCancelled) {
+                return;
+              }
               switch (resolution) {
                 case Cluster.Active(Member member) -> reportOwner(member);
                 case Cluster.Closed(Verdict verdict) -> takeOver(stored, verdict);
@@ -169,6 +182,7 @@ final class Activation<R extends ResidentObject> {
   private void prefetch(Head head) {
     var history = new History(key, head.manifest());
     if (hasBaseState
+        || isCancelled
         || placer.place(head.schemaVersion(), history.estimateRestoreBytes(), false).isPresent()) {
       return;
     }

@@ -86,14 +86,21 @@ final class Locator<R extends ResidentObject> implements ObjectDirectory<R> {
     }
   }
 
-  /** Claims an object that its previous owner has just released for this node. */
+  /**
+   * Claims an object that its previous owner has just released for this node. Its clients often
+   * arrive first, and their search for the owner is then replaced, which saves its bucket reads.
+   */
   void adopt(ObjectId objectId, @Nullable StoredHead head, @Nullable StateSnapshot state) {
-    if (ownership.findObject(objectId) == null && !lookups.containsKey(objectId)) {
-      recentAnswers.remove(objectId);
-      var lookup = new Lookup(objectId);
-      lookup.hints = new Hints(FINAL_HOP, List.of());
-      lookup.start(head, state);
+    Lookup lookup = lookups.get(objectId);
+    if (ownership.findObject(objectId) != null || (lookup != null && !lookup.tryCancelSearch())) {
+      return;
     }
+    if (lookup == null) {
+      lookup = new Lookup(objectId);
+    }
+    recentAnswers.remove(objectId);
+    lookup.hints = new Hints(FINAL_HOP, List.of());
+    lookup.start(head, state);
   }
 
   /** Sends requests to {@code target} while it claims the object, instead of claiming it back. */
@@ -176,6 +183,15 @@ final class Locator<R extends ResidentObject> implements ObjectDirectory<R> {
       activation = new Activation<>(ownership, id, key, this::place, this::handleActivation);
       scheduleSearch();
       activation.start(knownHead, knownState);
+    }
+
+    boolean tryCancelSearch() {
+      if (activation == null || !activation.tryCancel()) {
+        return false;
+      }
+      host.recordEvent("search_replaced_by_handover");
+      searchTimer.cancel();
+      return true;
     }
 
     private void scheduleSearch() {

@@ -30,13 +30,14 @@ final class ObjectMover<R extends ResidentObject> {
   private final HostContext<R> host;
   private final HandoverSender<R> sender;
   private final Rebalancer rebalancer;
-  private final TaskLimiter drainLimiter = new TaskLimiter(MAX_CONCURRENT_DRAINS);
+  private final TaskLimiter drainLimiter = new TaskLimiter(0);
   private final Set<ClaimedObject<R>> movingObjects = new HashSet<>();
 
   /** Members that declined or did not answer, which the other objects of a drain then skip. */
   private final ExpiringMap<IncarnationId, Boolean> decliningMembers;
 
   private double localLoad;
+  private int drainConcurrency;
 
   /** The backlog of a pause is not load, so nothing moves for a while after one (F5). */
   private long earliestMoveNanos;
@@ -97,8 +98,19 @@ final class ObjectMover<R extends ResidentObject> {
             ownership.getLog().getIncarnation(), ownership.canAccept(0), Math.round(localLoad));
   }
 
-  /** Starts to move or release every object that is not leaving yet. */
+  /**
+   * Starts to move or release every object that is not leaving yet. Each call allows one more move
+   * at a time for each other member, so that a target which has just started compiles its code on
+   * the first few objects.
+   */
   void drainObjects() {
+    int targetCount = host.cluster().getMembers().size() - 1;
+    int addedCount =
+        Math.min(
+            targetCount > 0 ? targetCount : MAX_CONCURRENT_DRAINS,
+            MAX_CONCURRENT_DRAINS - drainConcurrency);
+    drainConcurrency += addedCount;
+    drainLimiter.raiseConcurrency(addedCount);
     for (ClaimedObject<R> object : ownership.listObjects()) {
       if (object.isRunning() && movingObjects.add(object)) {
         drainLimiter.submit(

@@ -24,6 +24,12 @@ public final class TaskLimiter {
     startTasks();
   }
 
+  /** Allows {@code count} more tasks at a time. */
+  public void raiseConcurrency(int count) {
+    freeCount += count;
+    startTasks();
+  }
+
   /** Drops the tasks that have not started. */
   public void clear() {
     waitingTasks.clear();

@@ -141,7 +141,7 @@ final class OutboundLink {
           byte[] state = reader.readBytes();
           findSession(id).ifPresent(session -> session.saveState(state));
         }
-        case DETACH -> removeSession(id).ifPresent(GatewaySession::handleDetached);
+        case DETACH -> removeSession(id).ifPresent(this::detachSession);
         case FAIL -> {
           HostError error = HostError.readFrom(reader);
           removeSession(id).ifPresent(session -> session.fail(error));
@@ -152,6 +152,17 @@ final class OutboundLink {
           removeSession(id).ifPresent(session -> session.close(statusCode, reason));
         }
       }
+    }
+  }
+
+  /**
+   * The session asks this owner again, which answers with its successor once it has released the
+   * object. A search would read the head, and could claim the object before that successor.
+   */
+  private void detachSession(GatewaySession session) {
+    session.handleDetached();
+    if (!isRevoked) {
+      session.context.owners.putOwner(session.objectId, owner);
     }
   }
 

@@ -19,6 +19,9 @@ import org.jspecify.annotations.Nullable;
  */
 final class IoWorker {
   private static final long SWEEP_INTERVAL_MILLIS = 500;
+  private static final long SHUTDOWN_STEP_MILLIS = 30;
+  private static final int SHUTDOWN_STEP_COUNT = 100;
+  private static final int MIN_SHUTDOWN_BATCH = 4;
   private static final long MAX_QUEUED_INPUT_BYTES = 8 << 20;
 
   /** The core loop is asked for a progress report after this much input. */
@@ -119,11 +122,28 @@ final class IoWorker {
     executor.execute(
         () -> {
           shutdown = result;
-          List.copyOf(connections).forEach(ClientConnection::shutDown);
+          shutDownGradually(
+              List.copyOf(connections),
+              Math.max(MIN_SHUTDOWN_BATCH, Math.ceilDiv(connections.size(), SHUTDOWN_STEP_COUNT)));
           if (connections.isEmpty()) {
             result.complete(true);
           }
         });
     return result;
+  }
+
+  /** Spreads the reconnects, which would otherwise stall the other nodes, over up to 3 s. */
+  private void shutDownGradually(List<ClientConnection> remaining, int batchSize) {
+    remaining.stream()
+        .limit(batchSize)
+        .filter(connections::contains)
+        .forEach(ClientConnection::shutDown);
+    if (remaining.size() > batchSize) {
+      var _ =
+          executor.schedule(
+              () -> shutDownGradually(remaining.subList(batchSize, remaining.size()), batchSize),
+              SHUTDOWN_STEP_MILLIS,
+              TimeUnit.MILLISECONDS);
+    }
   }
 }

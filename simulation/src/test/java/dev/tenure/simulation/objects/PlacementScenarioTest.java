@@ -3,6 +3,7 @@ package dev.tenure.simulation.objects;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tenure.api.ObjectId;
+import dev.tenure.client.protocol.SessionListener;
 import dev.tenure.core.activation.ActivationConfig;
 import dev.tenure.core.endpoint.InvocationResult;
 import dev.tenure.simulation.fleet.SimulatedNode;
@@ -107,6 +108,27 @@ class PlacementScenarioTest {
     assertThat(NoteFleet.getStatus(notes.findOwner(id)).memoryBytes()).isGreaterThan(6 << 20);
     assertThat(notes.get(id, "k5")).isEqualTo(value);
     assertThat(notes.access.readHead(id).head().epoch()).isEqualTo(2);
+  }
+
+  @Test
+  void socketsFollowAHandoverWithoutWaitingForBucketReads() {
+    var notes = new NoteFleet(3, NEVER_IDLE);
+    String value = "x".repeat(64 << 10);
+    List<ObjectId> ids = IntStream.range(0, 60).mapToObj(NoteFleet::getId).toList();
+    for (ObjectId id : ids) {
+      notes.put(id, "k", value);
+      notes.subscribe(id, new SessionListener() {});
+    }
+
+    Map<String, Long> requests =
+        notes.countRequests(() -> notes.shutDown(notes.findOwner(ids.getFirst())));
+
+    assertThat(requests).doesNotContainKey("GET history");
+    assertThat(requests.getOrDefault("GET heads", 0L))
+        .as("head reads, of sockets that reach the target before the released head does")
+        .isEqualTo(notes.getEventCount("search_replaced_by_handover"))
+        .isLessThan(notes.getEventCount("object_handed_over") / 2);
+    assertThat(ids).allSatisfy(id -> assertThat(notes.get(id, "k")).isEqualTo(value));
   }
 
   @Test
