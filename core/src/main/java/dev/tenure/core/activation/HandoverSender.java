@@ -53,7 +53,7 @@ final class HandoverSender<R extends ResidentObject> {
             isForBalance);
     call(
         target,
-        Lane.FORWARDING,
+        Lane.INTERACTIVE,
         offer,
         isAccepted -> {
           if (isAccepted) {
@@ -124,7 +124,7 @@ final class HandoverSender<R extends ResidentObject> {
                     .messenger()
                     .call(
                         target.peer(),
-                        Lane.FORWARDING,
+                        Lane.INTERACTIVE,
                         Service.HANDOVER,
                         claim,
                         CALL_TIMEOUT_NANOS,

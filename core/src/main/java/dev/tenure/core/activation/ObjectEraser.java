@@ -43,7 +43,7 @@ final class ObjectEraser {
     List<Peer> peers = host.cluster().getMembers().stream().map(Member::peer).toList();
     host.node()
         .messenger()
-        .multicast(peers, PeerNetwork.Lane.FORWARDING, Service.IMAGE_REMOVAL, message);
+        .multicast(peers, PeerNetwork.Lane.INTERACTIVE, Service.IMAGE_REMOVAL, message);
     Consumer<HistoryResult<Head>> onResult =
         result -> {
           if (result instanceof HistoryResult.Failure<Head> failure) {

@@ -68,7 +68,7 @@ final class OwnerSearch {
             .messenger()
             .call(
                 member.peer(),
-                PeerNetwork.Lane.FORWARDING,
+                PeerNetwork.Lane.INTERACTIVE,
                 Service.OWNER_SEARCH,
                 request,
                 TIMEOUT_NANOS,

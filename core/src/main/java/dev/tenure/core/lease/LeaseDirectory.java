@@ -124,10 +124,10 @@ public final class LeaseDirectory {
   }
 
   /** Tells {@code peers} about a version, which saves each of them a read. */
-  public void announce(StoredLease stored, Iterable<Peer> peers, Lane lane) {
+  public void announce(StoredLease stored, Iterable<Peer> peers) {
     context
         .messenger()
-        .multicast(peers, lane, Service.LEASE_NOTICE, stored.write(new ByteWriter()));
+        .multicast(peers, Lane.INTERACTIVE, Service.LEASE_NOTICE, stored.write(new ByteWriter()));
   }
 
   private void decode(

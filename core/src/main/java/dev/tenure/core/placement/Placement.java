@@ -85,7 +85,7 @@ public final class Placement {
         .messenger()
         .multicast(
             selectPeers(isUrgent ? Integer.MAX_VALUE : REPORT_FAN_OUT),
-            PeerNetwork.Lane.FORWARDING,
+            PeerNetwork.Lane.INTERACTIVE,
             Service.PLACEMENT,
             report.encode());
   }

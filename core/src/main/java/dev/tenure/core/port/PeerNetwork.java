@@ -15,8 +15,8 @@ public interface PeerNetwork {
 
   /** Each lane has its own connection, so that large transfers do not delay commits. */
   enum Lane {
-    REPLICATION,
-    FORWARDING,
+    /** Replication and forwarding, which share packets because a send costs more than its bytes. */
+    INTERACTIVE,
     BULK
   }
 

@@ -67,7 +67,7 @@ final class CopyCollector {
               peer,
               // The first reply is usually a few entries, and a BULK connection may need a
               // handshake.
-              cursor == 0 ? Lane.REPLICATION : Lane.BULK,
+              cursor == 0 ? Lane.INTERACTIVE : Lane.BULK,
               Service.SEAL,
               SealService.encodeRequest(revoked, fromOffset),
               CALL_TIMEOUT_NANOS,

@@ -9,7 +9,6 @@ import dev.tenure.core.membership.FailureDetector;
 import dev.tenure.core.membership.Membership;
 import dev.tenure.core.model.Member;
 import dev.tenure.core.model.Peer;
-import dev.tenure.core.port.PeerNetwork.Lane;
 import java.util.List;
 import java.util.function.LongSupplier;
 import java.util.stream.Stream;
@@ -38,14 +37,14 @@ public record RecoveryContext(
             .flatMap(copy -> Stream.of(copy.peer(), membership.findCurrentProcess(copy.peer())))
             .distinct()
             .toList();
-    leases.announce(stored, ensemble, Lane.REPLICATION);
+    leases.announce(stored, ensemble);
     if (lease.state() != Lease.State.DRAINED) {
       List<Peer> others =
           membership.getActiveMembers().stream()
               .map(Member::peer)
               .filter(peer -> !ensemble.contains(peer))
               .toList();
-      cluster.scheduler().defer(() -> leases.announce(stored, others, Lane.FORWARDING));
+      cluster.scheduler().defer(() -> leases.announce(stored, others));
     }
   }
 }

@@ -144,7 +144,7 @@ final class Revoker {
         .messenger()
         .call(
             context.membership().findCurrentProcess(formerPeer),
-            Lane.REPLICATION,
+            Lane.INTERACTIVE,
             Service.SUSPICION,
             new ByteWriter().writeUuid(lease.incarnation().value()),
             Suspicion.CONFIRMATION_NANOS,

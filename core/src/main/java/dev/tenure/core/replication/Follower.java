@@ -128,6 +128,6 @@ public final class Follower {
   private void send(Peer owner, AppendAck ack) {
     ackWriter.truncate(0);
     ack.write(ackWriter);
-    context.messenger().send(owner, Lane.REPLICATION, Service.APPEND_ACK, ackWriter);
+    context.messenger().send(owner, Lane.INTERACTIVE, Service.APPEND_ACK, ackWriter);
   }
 }

@@ -248,8 +248,7 @@ public final class OwnerLog implements ReplicatedLog, OwnLease.Holder, SegmentUp
     if (stopped) {
       return;
     }
-    leases.announce(
-        stored, ensemble.getRemotes().stream().map(Replica::getPeer).toList(), Lane.REPLICATION);
+    leases.announce(stored, ensemble.getRemotes().stream().map(Replica::getPeer).toList());
     if (ensemble.handleLeasePublished()) {
       context.events().recordEvent("ensemble_changed");
       LOGGER.info(
@@ -373,7 +372,7 @@ public final class OwnerLog implements ReplicatedLog, OwnLease.Holder, SegmentUp
                 startedBarrier,
                 run)
             .write(message);
-        context.messenger().send(remote.getPeer(), Lane.REPLICATION, Service.APPEND, message);
+        context.messenger().send(remote.getPeer(), Lane.INTERACTIVE, Service.APPEND, message);
       }
     }
   }

@@ -70,7 +70,7 @@ final class LinkTable {
   }
 
   private void handleConnectionLost(Peer peer, Lane lane) {
-    if (lane == Lane.FORWARDING) {
+    if (lane == Lane.INTERACTIVE) {
       outboundById.values().forEach(link -> link.getMonitor().handleConnectionLost(peer));
     }
   }

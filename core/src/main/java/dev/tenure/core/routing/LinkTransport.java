@@ -28,7 +28,7 @@ final class LinkTransport {
 
   void send(LinkPath path, ByteWriter packet) {
     if (path.relay() == null) {
-      messenger.send(path.peer(), Lane.FORWARDING, Service.ROUTING, packet);
+      messenger.send(path.peer(), Lane.INTERACTIVE, Service.ROUTING, packet);
     } else {
       sendRelayed(
           path.relay(), false, path.peer(), new ByteReader(packet.getBuffer(), 0, packet.size()));
@@ -40,7 +40,7 @@ final class LinkTransport {
     var message = new ByteWriter();
     otherEnd.write(message.writeBoolean(isLastHop));
     message.writeRaw(packet.getBuffer(), packet.getIndex(), packet.getRemaining());
-    messenger.send(nextHop, Lane.FORWARDING, Service.ROUTING_RELAY, message);
+    messenger.send(nextHop, Lane.INTERACTIVE, Service.ROUTING_RELAY, message);
   }
 
   private void handleRelayed(Peer sender, ByteReader message) {

@@ -105,7 +105,8 @@ final class InvocationRoutingTest {
   void holdsAWriteBackFromAnOwnerWhoseConnectionBroke() {
     waitForResult(submitRequest("GET", null));
     fleet.silenceOwner();
-    gateway.messenger.handleConnectionLost(fleet.owner.getLocalPeer(), PeerNetwork.Lane.FORWARDING);
+    gateway.messenger.handleConnectionLost(
+        fleet.owner.getLocalPeer(), PeerNetwork.Lane.INTERACTIVE);
 
     var result = submitRequest("POST", null);
     fleet.runFor(Duration.ofMillis(200));

@@ -80,7 +80,7 @@ public final class FleetCollector {
         .messenger()
         .call(
             peer,
-            Lane.FORWARDING,
+            Lane.INTERACTIVE,
             Service.NODE_STATUS,
             new ByteWriter(),
             TIMEOUT.toNanos(),

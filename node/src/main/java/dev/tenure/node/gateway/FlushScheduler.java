@@ -1,5 +1,6 @@
 package dev.tenure.node.gateway;
 
+import dev.tenure.core.routing.EncodedFrame;
 import io.netty.util.concurrent.EventExecutor;
 import java.util.ArrayDeque;
 import java.util.Queue;
@@ -22,7 +23,13 @@ final class FlushScheduler {
   /** A round that is shorter than this is not followed by a pause. */
   private static final long MIN_PAUSE_NANOS = TimeUnit.MICROSECONDS.toNanos(500);
 
+  /** Delayed flushes that fall due within this time share one timer. */
+  private static final long TIMER_SLACK_NANOS = EncodedFrame.EPHEMERAL_DELAY_NANOS / 8;
+
+  private record DelayedFlush(WebSocketWriter writer, long dueNanos) {}
+
   private final EventExecutor executor;
+  private final Queue<DelayedFlush> delayed = new ArrayDeque<>();
   private final Queue<WebSocketWriter> urgent = new ArrayDeque<>();
   private final Queue<WebSocketWriter> broadcast = new ArrayDeque<>();
   private final Runnable flushTask = this::flushDue;
@@ -41,6 +48,28 @@ final class FlushScheduler {
       // As a task, it runs after the batches from the core loop that have already arrived.
       isFlushQueued = true;
       executor.execute(flushTask);
+    }
+  }
+
+  /** Calls {@code writer} back within the delay of an ephemeral frame. */
+  void requestDelayedFlush(WebSocketWriter writer) {
+    delayed.add(new DelayedFlush(writer, System.nanoTime() + EncodedFrame.EPHEMERAL_DELAY_NANOS));
+    if (delayed.size() == 1) {
+      scheduleDelayed(EncodedFrame.EPHEMERAL_DELAY_NANOS);
+    }
+  }
+
+  private void scheduleDelayed(long delayNanos) {
+    var _ = executor.schedule(this::flushDelayed, delayNanos, TimeUnit.NANOSECONDS);
+  }
+
+  private void flushDelayed() {
+    long nowNanos = System.nanoTime();
+    while (!delayed.isEmpty() && delayed.element().dueNanos() - nowNanos < TIMER_SLACK_NANOS) {
+      delayed.remove().writer().handleDelayedFlush();
+    }
+    if (!delayed.isEmpty()) {
+      scheduleDelayed(delayed.element().dueNanos() - nowNanos);
     }
   }
 

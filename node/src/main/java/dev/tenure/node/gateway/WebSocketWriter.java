@@ -17,7 +17,6 @@ import java.nio.CharBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.TimeUnit;
 import java.util.function.LongConsumer;
 
 /**
@@ -75,18 +74,11 @@ final class WebSocketWriter {
   private void requestDelayedFlush() {
     if (!isFlushRequested && !isDelayedFlushScheduled) {
       isDelayedFlushScheduled = true;
-      var _ =
-          connection
-              .channel
-              .eventLoop()
-              .schedule(
-                  this::handleDelayedFlush,
-                  EncodedFrame.EPHEMERAL_DELAY_NANOS,
-                  TimeUnit.NANOSECONDS);
+      connection.worker.flushes.requestDelayedFlush(this);
     }
   }
 
-  private void handleDelayedFlush() {
+  void handleDelayedFlush() {
     isDelayedFlushScheduled = false;
     if (!frames.isEmpty()) {
       handleQueued(0, false);

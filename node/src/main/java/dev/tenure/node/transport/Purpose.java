@@ -5,10 +5,9 @@ import java.net.ProtocolException;
 
 /** What a peer connection carries, which selects the thread that serves it at both ends. */
 enum Purpose {
-  REPLICATION(1),
-  FORWARDING(2),
-  BULK(3),
-  HEARTBEAT(4);
+  INTERACTIVE(1),
+  BULK(2),
+  HEARTBEAT(3);
 
   final int code;
 

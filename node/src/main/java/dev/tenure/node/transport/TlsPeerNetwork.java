@@ -24,8 +24,8 @@ import org.jspecify.annotations.Nullable;
  * The {@link PeerNetwork} port on TCP and mutual TLS. Each connection carries frames one way.
  *
  * <p>Thread: {@link #listen} and {@link #close} are called off the loop, and the rest on it. The
- * loop serves the replication and forwarding sockets itself, which saves two thread wake-ups per
- * hop. Bulk transfers and heartbeats have their own threads.
+ * loop serves the interactive lane's sockets itself, which saves two thread wake-ups per hop. Bulk
+ * transfers and heartbeats have their own threads.
  */
 public final class TlsPeerNetwork implements PeerNetwork, AutoCloseable {
   private static final int BULK_THREAD_COUNT = 2;
@@ -149,7 +149,7 @@ public final class TlsPeerNetwork implements PeerNetwork, AutoCloseable {
     @Override
     public EventLoop selectEventLoop(Purpose purpose) {
       return switch (purpose) {
-        case REPLICATION, FORWARDING -> loop.getEventLoop();
+        case INTERACTIVE -> loop.getEventLoop();
         case BULK -> bulkThreads.next();
         case HEARTBEAT -> heartbeatThread.next();
       };

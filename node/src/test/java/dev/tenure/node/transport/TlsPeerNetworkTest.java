@@ -53,7 +53,7 @@ class TlsPeerNetworkTest {
 
   @Test
   void keepsItsConnectionsWhenTheLoopMovesToAnotherThread() throws InterruptedException {
-    sender.sendFrame(receiver.peer, Lane.REPLICATION, new byte[] {1});
+    sender.sendFrame(receiver.peer, Lane.INTERACTIVE, new byte[] {1});
     receiver.frames.take();
     var release = new CompletableFuture<Boolean>();
     for (TestPeer peer : List.of(sender, receiver)) {
@@ -78,7 +78,7 @@ class TlsPeerNetworkTest {
           .join();
     }
 
-    sender.sendFrame(receiver.peer, Lane.REPLICATION, new byte[] {2});
+    sender.sendFrame(receiver.peer, Lane.INTERACTIVE, new byte[] {2});
 
     assertThat(receiver.frames.take()).containsExactly(2);
     assertThat(sender.lostLanes).isEmpty();
@@ -88,11 +88,11 @@ class TlsPeerNetworkTest {
   @Test
   void deliversNothingFromAnUnpublishedPeerUntilItIsPublished() throws InterruptedException {
     receiver.authorizing = false;
-    sender.sendFrame(receiver.peer, Lane.FORWARDING, new byte[] {1});
-    assertThat(sender.lostLanes.take()).isEqualTo(Lane.FORWARDING);
+    sender.sendFrame(receiver.peer, Lane.INTERACTIVE, new byte[] {1});
+    assertThat(sender.lostLanes.take()).isEqualTo(Lane.INTERACTIVE);
 
     receiver.authorizing = true;
-    sender.sendFrame(receiver.peer, Lane.FORWARDING, new byte[] {2});
+    sender.sendFrame(receiver.peer, Lane.INTERACTIVE, new byte[] {2});
 
     assertThat(receiver.frames.take()).containsExactly(2);
   }
@@ -110,10 +110,10 @@ class TlsPeerNetworkTest {
   void treatsAnotherProcessAtTheAddressAsARefusal() throws InterruptedException {
     Peer predecessor = copyWithOtherFingerprint(receiver.peer);
     PeerNetwork.Watch watch = sender.startWatch(predecessor);
-    sender.sendFrame(predecessor, Lane.REPLICATION, new byte[] {1});
+    sender.sendFrame(predecessor, Lane.INTERACTIVE, new byte[] {1});
 
     assertThat(sender.refusedPeers.take()).isEqualTo(predecessor);
-    assertThat(sender.lostLanes.take()).isEqualTo(Lane.REPLICATION);
+    assertThat(sender.lostLanes.take()).isEqualTo(Lane.INTERACTIVE);
     assertThat(watch.hasReplied()).isFalse();
     assertThat(receiver.frames).isEmpty();
   }
@@ -121,7 +121,7 @@ class TlsPeerNetworkTest {
   @Test
   void reportsLossAndRefusalWhenAWatchedPeerEnds() throws InterruptedException {
     PeerNetwork.Watch watch = sender.startWatch(receiver.peer);
-    sender.sendFrame(receiver.peer, Lane.REPLICATION, new byte[] {1});
+    sender.sendFrame(receiver.peer, Lane.INTERACTIVE, new byte[] {1});
     receiver.frames.take();
     while (!watch.hasReplied()) {
       Thread.onSpinWait();
@@ -131,7 +131,7 @@ class TlsPeerNetworkTest {
     receiver.close();
 
     assertThat(sender.refusedPeers.take()).isEqualTo(receiver.peer);
-    assertThat(sender.lostLanes.take()).isEqualTo(Lane.REPLICATION);
+    assertThat(sender.lostLanes.take()).isEqualTo(Lane.INTERACTIVE);
   }
 
   @Test
