@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * What a fleet reaches by itself once faults and traffic have ended: every object is released,
- * every dead log is drained, all alarms and messages are delivered, and no garbage is left.
+ * every dead log is drained, all alarms, messages, tasks and deletions are complete, and no garbage is left.
  */
 final class QuiescenceCheck {
   private static final Duration POLL_INTERVAL = Duration.ofMillis(500);
@@ -79,18 +79,30 @@ final class QuiescenceCheck {
     }
     Execution history = checker.getCheckpointedExecution(objectId);
     for (Execution write = history; expectsWakeUps && !write.isRoot(); write = write.getParent()) {
-      Command command = write.getCommand();
-      if (command.kind() == Command.Kind.SET_ALARM
-          && history.findLast(Ledger.getAlarmCommand(write)::equals) == null) {
-        return "the alarm of " + write + " has not fired";
-      } else if (command.kind() == Command.Kind.SEND && !checker.hasDeclaredLoss()) {
-        Execution target = checker.getCheckpointedExecution(Ledger.getObjectId(command.argument()));
-        if (target.findLast(Ledger.getOutboxCommand(write)::equals) == null) {
-          return "the message of " + write + " is not delivered";
-        }
+      if (!isEffectApplied(write, history)) {
+        return "the %s of %s has had no effect".formatted(write.getCommand().kind(), write);
       }
     }
     return null;
+  }
+
+  private boolean isEffectApplied(Execution write, Execution history) {
+    return switch (write.getCommand().kind()) {
+      case WRITE, REFUSE, CALL -> true;
+      case SET_ALARM, START_TASK -> history.findLast(Ledger.getFollowUpCommand(write)::equals) != null;
+      case SEND -> isDeliveredOrErased(write);
+      // Salvage applies the writes of a transaction again, but not its deletion.
+      case DELETE -> checker.isInLostLog(write);
+    };
+  }
+
+  /** A loss or a deletion at the target removes messages that the sender has already discarded. */
+  private boolean isDeliveredOrErased(Execution write) {
+    ObjectId targetId = Ledger.getObjectId(write.getCommand().argument());
+    Execution root = checker.getRoot(targetId);
+    return checker.getCheckpointedExecution(targetId).findLast(Ledger.getOutboxCommand(write)::equals) != null
+        || (root.getGeneration() > 0 && root.getId() > write.getId())
+        || !checker.readHead(targetId).claim().losses().isEmpty();
   }
 
   private @Nullable String findLogDefect(Lease lease) {

@@ -1,5 +1,7 @@
 package dev.tenure.simulation;
 
+import dev.tenure.core.actor.Application;
+import java.util.UUID;
 import dev.tenure.api.ObjectId;
 import dev.tenure.core.CoreConfig;
 import dev.tenure.core.model.IncarnationId;
@@ -44,7 +46,7 @@ public final class SimulatedCluster {
     this.world = world;
     checker = new Checker(world, bucket);
     fleet =
-        new Fleet(world, bucket, config, processId -> Ledger.createApplication(checker, processId));
+        new Fleet(world, bucket, config, this::createApplication);
     fleet.setJournalObserver(checker.getSyncObserver());
   }
 
@@ -185,5 +187,12 @@ public final class SimulatedCluster {
   /** Waits until nothing is left to recover, deliver or delete, and checks the bucket. */
   public void checkFinalState() {
     new QuiescenceCheck(fleet, checker, true).waitAndCheck(TIMEOUT);
+  }
+
+private Application createApplication(UUID processId) {
+    getNodes().stream().map(SimulatedNode::getDirectory)
+        .filter(directory -> directory.getProcessIds().contains(processId))
+        .forEach(directory -> checker.recordProcess(processId, directory.getJournal()));
+    return Ledger.createApplication(checker, processId);
   }
 }

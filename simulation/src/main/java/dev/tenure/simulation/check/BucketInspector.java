@@ -52,18 +52,15 @@ final class BucketInspector {
     return awaitResult(head, callback -> reader.readLatestState(history, callback));
   }
 
-  /** Restores the state at which retention has cut the history, or the empty state. */
-  ObjectState restoreOldestState(ObjectKey objectKey, Head head) {
+  ObjectState restoreStateAt(ObjectKey objectKey, Head head, long sequence) {
     var history = new History(objectKey, head.manifest());
-    var point = new HistoryPoint.AtPosition(head.manifest().getStart().position());
+    var point = new HistoryPoint.AtSequence(sequence);
     return awaitResult(head, callback -> reader.readState(history, point, callback));
   }
 
-  List<WriteRecord> readAllRecords(ObjectKey objectKey, Head head) {
+  List<WriteRecord> readRecords(ObjectKey objectKey, Head head, long afterSequence) {
     var history = new History(objectKey, head.manifest());
-    long startSequence = head.manifest().getStart().sequence();
-    return awaitResult(
-        head, callback -> reader.readRecords(history, startSequence, Long.MAX_VALUE, callback));
+    return awaitResult(head, callback -> reader.readRecords(history, afterSequence, Long.MAX_VALUE, callback));
   }
 
   private <T> T awaitResult(Head head, Consumer<Consumer<HistoryResult<T>>> operation) {

@@ -1,5 +1,7 @@
 package dev.tenure.simulation.check;
 
+import dev.tenure.core.model.IncarnationId;
+import dev.tenure.core.lease.Lease;
 import dev.tenure.api.ObjectId;
 import dev.tenure.api.Position;
 import dev.tenure.core.history.Head;
@@ -14,7 +16,11 @@ import org.jspecify.annotations.Nullable;
 
 /** Passes what handlers, clients, disks and the bucket do to every {@link Invariant}. */
 public final class Checker {
-  private final World world;
+  private static final String LOSS_PREFIX = "losses/";
+
+private final World world;
+private final LeaseTable leases = new LeaseTable();
+private final RequestedEdits edits = new RequestedEdits();
   private final ExecutionRegistry registry = new ExecutionRegistry();
   private final DurableInvariant durability = new DurableInvariant();
   private final BucketInspector inspector;
@@ -28,16 +34,17 @@ public final class Checker {
     this.world = world;
     var positions = new UniquePositionInvariant();
     inspector = new BucketInspector(bucket);
-    losses = new NoSilentLossInvariant(bucket);
-    restorability = new RestorableInvariant(inspector, registry, positions);
+    losses = new NoSilentLossInvariant();
+    restorability = new RestorableInvariant(inspector, registry, positions, edits);
     once = new OnceInvariant(losses);
-    budget = new FaultBudget(losses);
+    budget = new FaultBudget(world, leases);
     var oneOwner = new OneOwnerInvariant(registry, losses);
-    invariants = List.of(budget, durability, oneOwner, positions, losses, restorability, once);
-    bucket.addObserver(
-        (key, previousBody, body) ->
-            invariants.forEach(each -> each.checkBucketChange(key, previousBody, body)));
+    var quorum = new QuorumInvariant(leases, durability);
+    invariants = List.of(budget, durability, quorum, oneOwner, positions, losses, restorability, once);
+    bucket.addObserver(this::checkBucketChange);
   }
+
+  public RequestedEdits getRequestedEdits() { return edits; }
 
   public FaultBudget getBudget() {
     return budget;
@@ -47,9 +54,8 @@ public final class Checker {
     return durability;
   }
 
-  public boolean hasDeclaredLoss() {
-    return losses.hasDeclaredLoss();
-  }
+  /** Whether a loss record names the log of {@code write}. */
+  public boolean isInLostLog(Execution write) { return losses.isInLostLog(write); }
 
   public boolean isInBucket(Execution execution) {
     return durability.isInBucket(execution);
@@ -73,29 +79,33 @@ public final class Checker {
     return registry.getObservedLeaves(objectId);
   }
 
-  public Execution resolveMarker(ObjectId objectId, byte @Nullable [] marker) {
-    return registry.resolveMarker(objectId, marker);
+  /** Returns the execution that left {@code marker} in the state at {@code position}. */
+  public Execution resolveMarker(ObjectId objectId, byte @Nullable [] marker, Position position) {
+    return registry.resolveMarker(objectId, marker, position);
   }
 
-  /** Records that a handler starts to apply {@code command} to a storage with {@code entries}. */
-  public Execution recordExecution(
-      ObjectId objectId, Map<String, byte[]> entries, Command command, UUID processId) {
-    try {
-      Execution parent = resolveMarker(objectId, entries.get(Execution.MARKER_KEY));
+  public Execution getExecution(int id) { return registry.getExecution(id); }
+
+  /** Returns the root of the object's current generation. */
+  public Execution getRoot(ObjectId objectId) { return registry.getRoot(objectId); }
+
+  public void recordProcess(UUID processId, Volume journal) { leases.recordProcess(processId, journal); }
+
+  /** Records that a handler starts to apply {@code command} to {@code entries} at {@code position}. */
+  public Execution recordExecution(ObjectId objectId, Position position, Map<String, byte[]> entries, Command command, UUID processId) {
+    Execution parent = resolveMarker(objectId, entries.get(Execution.MARKER_KEY), position);
+    Execution execution = registry.create(parent, command, leases.getNewestLog(processId));
+    world.trace("handler", () -> execution + " after " + parent.getId() + " in " + processId);
+    checkInHandler(() -> {
       UniquePositionInvariant.checkState("a handler", parent, entries);
-      Execution execution = registry.create(parent, command, processId);
-      world.trace("handler", () -> execution + " after " + parent.getId() + " in " + processId);
       invariants.forEach(invariant -> invariant.checkExecution(execution));
-      return execution;
-    } catch (Violation violation) {
-      // The host catches whatever a handler throws.
-      world.schedule(
-          0,
-          () -> {
-            throw violation;
-          });
-      throw violation;
-    }
+    });
+    return execution;
+  }
+
+  /** Records what a handler or a task has learned from the output of an object. */
+  public void recordHandlerObservation(Observation observation) {
+    checkInHandler(() -> recordObservation(observation));
   }
 
   public void recordObservation(Observation observation) {
@@ -109,18 +119,21 @@ public final class Checker {
   /** Records a client's mirror of a whole object, and returns the execution that it shows. */
   public Execution recordMirror(
       String clientName, ObjectId objectId, Position position, Map<String, byte[]> entries) {
-    Execution execution = resolveMarker(objectId, entries.get(Execution.MARKER_KEY));
+    Execution execution = resolveMarker(objectId, entries.get(Execution.MARKER_KEY), position);
     UniquePositionInvariant.checkState(clientName, execution, entries);
     recordObservation(new Observation(clientName, execution, position, List.of(), null));
     return execution;
   }
 
-  public void recordDivergence(String clientName) {
+  public void recordDivergence(String clientName, ObjectId objectId) {
     world.countEvent(clientName, "client_diverged");
-    losses.checkDivergence(clientName);
+    losses.checkDivergence(clientName, readHead(objectId).claim());
   }
 
-  public void recordRefusal(Command command) {
+  /** Records that a client was told of a deletion, and continues without its last position. */
+public void recordSessionEnd(String clientName) { losses.forgetClient(clientName); }
+
+public void recordRefusal(Command command) {
     once.recordRefusal(command);
   }
 
@@ -141,6 +154,27 @@ public final class Checker {
           checkLostWrite(leaf, intactVolumes);
         }
       }
+    }
+  }
+
+  /** The host catches whatever a handler throws, so a violation is thrown from the next event. */
+  private void checkInHandler(Runnable check) {
+    try {
+      check.run();
+    } catch (Violation violation) {
+      world.schedule(0, () -> { throw violation; });
+    }
+  }
+
+  private void checkBucketChange(String key, byte @Nullable [] previousBody, byte @Nullable [] body) {
+    invariants.forEach(invariant -> invariant.checkBucketChange(key, previousBody, body));
+    if (body != null && key.startsWith(Lease.PREFIX)) {
+      Lease lease = Lease.decode(key, body);
+      leases.recordLease(lease);
+      invariants.forEach(invariant -> invariant.checkLease(lease));
+    } else if (body != null && key.startsWith(LOSS_PREFIX)) {
+      var logId = new IncarnationId(UUID.fromString(key.split("/", -1)[1]));
+      invariants.forEach(invariant -> invariant.checkLoss(logId));
     }
   }
 

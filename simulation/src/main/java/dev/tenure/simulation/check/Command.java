@@ -8,7 +8,7 @@ import dev.tenure.wire.ByteWriter;
  *
  * @param origin names a sequence of commands that must apply once each and in order
  * @param number rises within the origin
- * @param argument the alarm's delay in milliseconds, or the index of the outbox target
+ * @param argument the alarm's delay in milliseconds, or the index of the target object
  */
 public record Command(String origin, long number, Kind kind, int argument, int paddingBytes) {
 
@@ -19,7 +19,13 @@ public record Command(String origin, long number, Kind kind, int argument, int p
     /** Writes, and sets an alarm that writes. */
     SET_ALARM,
     /** Writes, and sends a write to another object through the outbox. */
-    SEND
+    SEND,
+    /** Writes, calls another object that writes, and writes again when it has the reply. */
+    CALL,
+    /** Writes, and starts a task whose result writes. */
+    START_TASK,
+    /** Writes, and deletes the object. */
+    DELETE
   }
 
   public static Command createWrite(String origin, long number) {

@@ -61,7 +61,7 @@ final class DurableInvariant implements Invariant, Volume.SyncObserver {
   public void checkObservation(Observation observation) {
     Execution execution = observation.execution();
     Set<Volume> volumes = volumesByExecution.getOrDefault(execution.getId(), Set.of());
-    if (!execution.isRoot() && volumes.size() < 2 && !isInBucket(execution)) {
+    if (execution.getLogId() != null && volumes.size() < 2 && !isInBucket(execution)) {
       throw new Violation(
           "P1",
           "%s saw %s, which is not in the bucket and is synced on %s",

@@ -1,5 +1,6 @@
 package dev.tenure.simulation.check;
 
+import dev.tenure.core.model.IncarnationId;
 import dev.tenure.api.ObjectId;
 import dev.tenure.wire.ByteWriter;
 import java.util.Arrays;
@@ -11,7 +12,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * One run of a write handler, whether or not it ever commits. Its parent is the execution whose
- * state it read, so an object's executions form a tree, and a correct history is one path in it.
+ * state it read, so an object's executions form a tree, and a correct history is one path in it. A
+ * restore is an execution too, and a deletion starts the tree of the next generation.
  */
 public final class Execution {
   /** Precedes an id in stored values, so that disks and bucket can be searched for a write. */
@@ -25,17 +27,34 @@ public final class Execution {
   private final @Nullable Execution parent;
   private final int depth;
   private final Command command;
-  private final UUID processId;
+  private final int generation;
+  private final @Nullable IncarnationId logId;
+  private Execution source = this;
   private long stateHash;
 
-  Execution(
-      int id, ObjectId objectId, @Nullable Execution parent, Command command, UUID processId) {
+  private Execution(int id, ObjectId objectId, int generation, @Nullable Execution parent, Command command, @Nullable IncarnationId logId) {
     this.id = id;
     this.objectId = objectId;
+    this.generation = generation;
     this.parent = parent;
     this.depth = parent == null ? 0 : parent.depth + 1;
     this.command = command;
-    this.processId = processId;
+    this.logId = logId;
+  }
+
+  static Execution createRoot(int id, ObjectId objectId, int generation) {
+    return new Execution(id, objectId, generation, null, Command.createWrite("root", 0), null);
+  }
+
+  Execution createChild(int childId, Command childCommand, @Nullable IncarnationId childLogId) {
+    return new Execution(childId, objectId, generation, this, childCommand, childLogId);
+  }
+
+  Execution createRestore(int childId, Execution restoredSource) {
+    Execution restore = createChild(childId, Command.createWrite("restore", childId), null);
+    restore.source = restoredSource;
+    restore.stateHash = restoredSource.stateHash;
+    return restore;
   }
 
   public int getId() {
@@ -59,10 +78,14 @@ public final class Execution {
     return command;
   }
 
-  /** Returns the process that ran the handler. */
-  public UUID getProcessId() {
-    return processId;
-  }
+  /** Returns the number of times that the object had been deleted. */
+  public int getGeneration() { return generation; }
+
+  /** Returns the execution whose marker the state holds: this one, unless it is a restore. */
+  public Execution getSource() { return source; }
+
+  /** Returns the log of the handler's node, or null for a root or a restore. */
+  @Nullable IncarnationId getLogId() { return logId; }
 
   long getStateHash() {
     return stateHash;
@@ -78,9 +101,9 @@ public final class Execution {
     return new ByteWriter(12).writeLong(MARKER_MAGIC).writeInt(id).getBuffer();
   }
 
-  /** Whether this execution is {@code other} or descends from it. */
+  /** Whether this execution is {@code other}, descends from it, or follows its deletion. */
   public boolean includes(Execution other) {
-    return getAncestorAt(other.depth).equals(other);
+    return generation > other.generation || getAncestorAt(other.depth).equals(other);
   }
 
   /** Returns the first execution on the path to this one that {@code other} does not include. */

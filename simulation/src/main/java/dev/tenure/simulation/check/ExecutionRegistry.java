@@ -1,43 +1,88 @@
 package dev.tenure.simulation.check;
 
-import dev.tenure.api.ObjectId;
-import dev.tenure.wire.ByteReader;
 import java.util.ArrayList;
+import dev.tenure.wire.ByteReader;
 import java.util.HashMap;
+import dev.tenure.core.model.IncarnationId;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.UUID;
 import org.jspecify.annotations.Nullable;
-
-/** All executions, and for each object the newest ones that clients have observed. */
+import dev.tenure.api.ObjectId;
+import dev.tenure.api.Position;
+/**
+ * All executions, and for each object its deletions, its restores and the newest executions that
+ * clients have observed.
+ */
 final class ExecutionRegistry {
-  private static final Command ROOT_COMMAND = Command.createWrite("root", 0);
-
-  private final List<Execution> executions = new ArrayList<>();
-  private final Map<ObjectId, Execution> roots = new LinkedHashMap<>();
-  private final Map<ObjectId, List<Execution>> observedLeaves = new HashMap<>();
-
-  Execution create(Execution parent, Command command, UUID processId) {
-    return add(new Execution(executions.size(), parent.getObjectId(), parent, command, processId));
+  private record Restore(Position position, Execution execution) {
+    boolean appliesTo(Execution stored, Position statePosition) {
+      return execution.getSource().equals(stored)
+          && position.epoch() <= statePosition.epoch()
+          && position.sequence() <= statePosition.sequence();
+    }
   }
 
-  /** Returns the execution of a stored marker, or the object's root if there is no marker. */
-  Execution resolveMarker(ObjectId objectId, byte @Nullable [] marker) {
+  /** The life of an object between two deletions. Its writes have epochs from {@code firstEpoch}. */
+  private record Generation(long firstEpoch, Execution root) {}
+
+  private final List<Execution> executions = new ArrayList<>();
+  private final Map<ObjectId, List<Generation>> generations = new LinkedHashMap<>();
+  private final List<Restore> restores = new ArrayList<>();
+  private final Map<ObjectId, List<Execution>> observedLeaves = new HashMap<>();
+
+  Execution create(Execution parent, Command command, IncarnationId logId) {
+    return add(parent.createChild(executions.size(), command, logId));
+  }
+
+  /** Records that the write at {@code position} gave the keys of {@code source} to the object. */
+  void recordRestore(Execution parent, Execution source, Position position) {
+    restores.add(new Restore(position, add(parent.createRestore(executions.size(), source))));
+  }
+
+  /** Starts the object's next generation, which every later read must see. */
+  void recordDeletion(ObjectId objectId, long deletedEpoch) {
+    List<Generation> lives = getGenerations(objectId);
+    Execution root = add(Execution.createRoot(executions.size(), objectId, lives.size()));
+    lives.add(new Generation(deletedEpoch + 1, root));
+    markObserved(root);
+  }
+
+  Execution getExecution(int id) {
+    return executions.get(id);
+  }
+
+  /** Returns the root of the object's current generation. */
+  Execution getRoot(ObjectId objectId) {
+    return getGenerations(objectId).getLast().root();
+  }
+
+  /**
+   * Returns the execution that left {@code marker} in the state at {@code position}: the one that
+   * created it, a restore of that one, or a root if there is no marker.
+   */
+  Execution resolveMarker(ObjectId objectId, byte @Nullable [] marker, Position position) {
     if (marker == null || marker.length == 0) {
-      return roots.computeIfAbsent(
-          objectId,
-          _ -> add(new Execution(executions.size(), objectId, null, ROOT_COMMAND, new UUID(0, 0))));
+      return getGenerations(objectId).reversed().stream()
+          .filter(life -> position.sequence() == 0 || life.firstEpoch() <= position.epoch())
+          .findFirst()
+          .orElseThrow()
+          .root();
     }
-    Execution execution = executions.get(new ByteReader(marker, Long.BYTES, 4).readInt());
-    if (!execution.getObjectId().equals(objectId)) {
-      throw new Violation("P3", "%s appears in object %s", execution, objectId);
+    Execution stored = executions.get(new ByteReader(marker, Long.BYTES, 4).readInt());
+    if (!stored.getObjectId().equals(objectId)) {
+      throw new Violation("P3", "%s appears in object %s", stored, objectId);
     }
-    return execution;
+    for (Restore restore : restores.reversed()) {
+      if (restore.appliesTo(stored, position)) {
+        return restore.execution();
+      }
+    }
+    return stored;
   }
 
   List<ObjectId> getObjectIds() {
-    return List.copyOf(roots.keySet());
+    return List.copyOf(generations.keySet());
   }
 
   /**
@@ -55,6 +100,15 @@ final class ExecutionRegistry {
       updated.add(execution);
       observedLeaves.put(execution.getObjectId(), List.copyOf(updated));
     }
+  }
+
+  private List<Generation> getGenerations(ObjectId objectId) {
+    return generations.computeIfAbsent(
+        objectId,
+        _ -> {
+          Execution root = add(Execution.createRoot(executions.size(), objectId, 0));
+          return new ArrayList<>(List.of(new Generation(0, root)));
+        });
   }
 
   private Execution add(Execution execution) {

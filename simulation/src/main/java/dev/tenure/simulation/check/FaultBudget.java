@@ -1,65 +1,82 @@
 package dev.tenure.simulation.check;
 
-import dev.tenure.core.lease.Lease;
 import java.util.Collection;
-import java.util.Collections;
+import java.util.HashMap;
 import java.util.HashSet;
+import dev.tenure.core.model.IncarnationId;
+import dev.tenure.core.lease.Lease;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.UUID;
-import org.jspecify.annotations.Nullable;
-
+import dev.tenure.simulation.port.World;
 /**
- * Decides whether the damage to disks is within the fault budget: no log that is still open has
- * more than one member whose disk was wiped, corrupted or rolled back since it joined.
+ * Decides which logs may declare a loss (R10). A log is within the fault budget while at most one
+ * member of its ensemble has a disk that was wiped, corrupted or rolled back since it joined.
  */
 public final class FaultBudget implements Invariant {
-  private final NoSilentLossInvariant losses;
-  private final Map<String, Lease> leases = new TreeMap<>();
+  private final World world;
+  private final LeaseTable leases;
   private final Set<UUID> damagedProcessIds = new HashSet<>();
+  private final Set<IncarnationId> exceededLogIds = new HashSet<>();
+  private final Map<IncarnationId, Long> revocationNanos = new HashMap<>();
+  private boolean mayExceedGrace;
 
-  FaultBudget(NoSilentLossInvariant losses) {
-    this.losses = losses;
+  FaultBudget(World world, LeaseTable leases) {
+    this.world = world;
+    this.leases = leases;
   }
 
   /** Returns the current version of every lease in the bucket. */
   public Collection<Lease> getLeases() {
-    return Collections.unmodifiableCollection(leases.values());
+    return leases.getLeases();
   }
 
   /** Whether the budget would hold if the data of {@code processIds} were destroyed now. */
   public boolean allowsDamage(Collection<UUID> processIds) {
-    return leases.values().stream().noneMatch(lease -> isExceeded(lease, processIds));
+    return getLeases().stream().noneMatch(lease -> isExceeded(lease, processIds));
   }
 
   public void recordDamage(Collection<UUID> processIds) {
     damagedProcessIds.addAll(processIds);
-    if (!allowsDamage(List.of())) {
-      losses.allowLoss();
-    }
+    getLeases().forEach(this::recordExcess);
   }
 
   /** States that disks may stay away for longer than the recovery grace period. */
   public void allowLoss() {
-    losses.allowLoss();
+    mayExceedGrace = true;
   }
 
+  /** Whether any log may declare a loss. */
   public boolean isLossAllowed() {
-    return losses.isLossAllowed();
+    return mayExceedGrace || !exceededLogIds.isEmpty();
   }
 
   @Override
-  public void checkBucketChange(
-      String key, byte @Nullable [] previousBody, byte @Nullable [] body) {
-    if (body != null && key.startsWith(Lease.PREFIX)) {
-      Lease lease = Lease.decode(key, body);
-      leases.put(key, lease);
-      // An ensemble change that was in flight can name a disk that has been damaged meanwhile.
-      if (isExceeded(lease, List.of())) {
-        losses.allowLoss();
-      }
+  public void checkLease(Lease lease) {
+    // An ensemble change that was in flight can name a disk that has been damaged meanwhile.
+    recordExcess(lease);
+    if (lease.state() == Lease.State.REVOKED) {
+      revocationNanos.putIfAbsent(lease.incarnation(), world.getNowNanos());
+    }
+  }
+
+  @Override
+  public void checkLoss(IncarnationId logId) {
+    if (!mayExceedGrace && !exceededLogIds.contains(logId)) {
+      throw new Violation("P4", "loss declared within the fault budget: log %s", logId);
+    }
+    long nowNanos = world.getNowNanos();
+    long waitedMillis = (nowNanos - revocationNanos.getOrDefault(logId, nowNanos)) / 1_000_000;
+    if (waitedMillis < leases.getLease(logId).durationMillis()) {
+      throw new Violation(
+          "P4", "loss of log %s declared %d ms after its revocation", logId, waitedMillis);
+    }
+  }
+
+  private void recordExcess(Lease lease) {
+    if (isExceeded(lease, List.of())) {
+      exceededLogIds.add(lease.incarnation());
     }
   }
 

@@ -1,5 +1,7 @@
 package dev.tenure.simulation.check;
 
+import dev.tenure.core.model.IncarnationId;
+import dev.tenure.core.lease.Lease;
 import org.jspecify.annotations.Nullable;
 
 /** Checks one promise on each event that bears on it, and throws {@link Violation}. */
@@ -8,6 +10,11 @@ interface Invariant {
 
   default void checkObservation(Observation observation) {}
 
-  default void checkBucketChange(
+  default void checkLease(Lease lease) {}
+
+/** A loss record, or salvage, of the log {@code logId} was written. */
+default void checkLoss(IncarnationId logId) {}
+
+default void checkBucketChange(
       String key, byte @Nullable [] previousBody, byte @Nullable [] body) {}
 }

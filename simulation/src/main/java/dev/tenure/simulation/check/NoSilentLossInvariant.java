@@ -1,5 +1,7 @@
 package dev.tenure.simulation.check;
 
+import dev.tenure.core.history.Claim;
+import dev.tenure.core.model.IncarnationId;
 import dev.tenure.core.lease.Lease;
 import dev.tenure.simulation.port.BucketStore;
 import java.util.HashMap;
@@ -12,54 +14,32 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * P4: a write that a client saw is lost only if a loss record names the log that held it, and that
- * client is told before it sees another history. Within the fault budget no loss is declared.
+ * client is told before it sees another history. 
  */
 final class NoSilentLossInvariant implements Invariant {
-  private static final String LOSS_PREFIX = "losses/";
-
-  private final BucketStore bucket;
-  private final Set<UUID> processesWithLoss = new HashSet<>();
+  private final Set<IncarnationId> lostLogIds = new HashSet<>();
   private final Map<String, Execution> newestByClient = new HashMap<>();
-  private boolean isLossAllowed;
 
-  NoSilentLossInvariant(BucketStore bucket) {
-    this.bucket = bucket;
-  }
-
-  void allowLoss() {
-    isLossAllowed = true;
-  }
-
-  boolean isLossAllowed() {
-    return isLossAllowed;
-  }
-
-  boolean hasDeclaredLoss() {
-    return !processesWithLoss.isEmpty();
+  /** Whether a loss record names the log of {@code write}. */
+  boolean isInLostLog(Execution write) {
+    return lostLogIds.contains(write.getLogId());
   }
 
   boolean isIncludedOrDeclaredLost(Execution write, Execution history) {
     return history.includes(write)
-        || processesWithLoss.contains(write.findFirstMissingFrom(history).getProcessId());
+        || (write.getGeneration() == history.getGeneration() && isInLostLog(write.findFirstMissingFrom(history)));
   }
 
   @Override
-  public void checkBucketChange(
-      String key, byte @Nullable [] previousBody, byte @Nullable [] body) {
-    if (!key.startsWith(LOSS_PREFIX)) {
-      return;
-    } else if (!isLossAllowed) {
-      throw new Violation("P4", "loss declared within the fault budget: %s", key);
-    }
-    String leaseKey = Lease.PREFIX + key.split("/", -1)[1];
-    processesWithLoss.add(Lease.decode(leaseKey, bucket.getBody(leaseKey)).owner().processId());
+  public void checkLoss(IncarnationId logId) {
+    lostLogIds.add(logId);
   }
 
   @Override
   public void checkObservation(Observation observation) {
     Execution seen = observation.execution();
     Execution newest = newestByClient.get(observation.clientName());
-    if (newest == null || seen.includes(newest)) {
+    if (newest == null || newest.isRoot() || (seen.getGeneration() == newest.getGeneration() && seen.includes(newest))) {
       if (observation.position() != null) {
         newestByClient.put(observation.clientName(), seen);
       }
@@ -73,11 +53,16 @@ final class NoSilentLossInvariant implements Invariant {
     }
   }
 
-  void checkDivergence(String clientName) {
-    if (!hasDeclaredLoss()) {
-      throw new Violation("P4", "%s was told of a divergence without a loss record", clientName);
+  /** {@code claim} is from the object's current head. */
+  void checkDivergence(String clientName, Claim claim) {
+    if (claim.losses().isEmpty() && claim.deletedEpoch() == 0) {
+      throw new Violation("P4", "%s was told of a divergence without a loss entry or a deletion", clientName);
     }
-    newestByClient.remove(clientName);
+    forgetClient(clientName);
+}
+
+void forgetClient(String clientName) {
+newestByClient.remove(clientName);
   }
 
   /** {@code history} is the object's state in the bucket after all faults have ended. */

@@ -20,14 +20,17 @@ import org.jspecify.annotations.Nullable;
  */
 final class RestorableInvariant implements Invariant {
   private static final String BLOB_PREFIX = "history/";
+private static final String RESTORE_PRINCIPAL = "tenure:restore";
 
   private final BucketInspector inspector;
   private final ExecutionRegistry registry;
   private final UniquePositionInvariant positions;
+private final RequestedEdits edits;
   private final Map<ObjectId, Execution> restoredExecutions = new HashMap<>();
 
   RestorableInvariant(
-      BucketInspector inspector, ExecutionRegistry registry, UniquePositionInvariant positions) {
+      BucketInspector inspector, ExecutionRegistry registry, UniquePositionInvariant positions, RequestedEdits edits) {
+this.edits = edits;
     this.inspector = inspector;
     this.registry = registry;
     this.positions = positions;
@@ -55,15 +58,16 @@ final class RestorableInvariant implements Invariant {
 
   /** Returns the last execution in the object's head. */
   Execution getRestoredExecution(ObjectId objectId) {
-    return restoredExecutions.getOrDefault(objectId, registry.resolveMarker(objectId, null));
+    return restoredExecutions.getOrDefault(objectId, registry.getRoot(objectId));
   }
 
   /** Replays the whole history from its oldest state, and compares it with a normal restore. */
   void checkWholeHistory(ObjectId objectId) {
     ObjectKey objectKey = ObjectKey.of(objectId);
     Head head = inspector.readHead(objectKey);
-    ObjectState replayed = inspector.restoreOldestState(objectKey, head);
-    for (WriteRecord record : inspector.readAllRecords(objectKey, head)) {
+    long startSequence = head.manifest().getStart().sequence();
+ObjectState replayed = inspector.restoreStateAt(objectKey, head, startSequence);
+    for (WriteRecord record : inspector.readRecords(objectKey, head, startSequence)) {
       replayed.apply(record);
       positions.checkPosition(record.position(), resolveState(objectId, replayed));
     }
@@ -74,16 +78,25 @@ final class RestorableInvariant implements Invariant {
   }
 
   private void checkHeadChange(ObjectKey objectKey, Head previous, Head head) {
-    ObjectId objectId = Objects.requireNonNull(head.id());
+    ObjectId objectId = Objects.requireNonNull(head.id() == null ? previous.id() : head.id());
     boolean isNewClaim = head.owner() != null && !head.owner().equals(previous.owner());
     if (head.epoch() < previous.epoch() + (isNewClaim ? 1 : 0)) {
       throw new Violation(
           "P3", "a claim of %s has epoch %d after %d", objectId, head.epoch(), previous.epoch());
     }
-    if (head.getLastPosition().equals(previous.getLastPosition())) {
+    if (head.id() == null) {
+      edits.consumeDeletion(objectId);
+      registry.recordDeletion(objectId, head.epoch());
+      restoredExecutions.remove(objectId);
+      return;
+    } else if (head.getLastPosition().equals(previous.getLastPosition())) {
       return;
     }
-    Execution execution = resolveState(objectId, inspector.restoreState(objectKey, head));
+    ObjectState state = inspector.restoreState(objectKey, head);
+    if (head.owner() == null) {
+      detectRestore(objectId, head, state);
+    }
+    Execution execution = resolveState(objectId, state);
     positions.checkPosition(head.getLastPosition(), execution);
     Execution earlier = getRestoredExecution(objectId);
     if (!execution.includes(earlier)) {
@@ -92,10 +105,26 @@ final class RestorableInvariant implements Invariant {
     restoredExecutions.put(objectId, execution);
   }
 
+  /** A restore runs no handler. Its record is the last in the head that releases the object. */
+  private void detectRestore(ObjectId objectId, Head head, ObjectState state) {
+    ObjectKey objectKey = ObjectKey.of(objectId);
+    long previousSequence = head.getLastPosition().sequence() - 1;
+    if (previousSequence < head.manifest().getStart().sequence()
+        || !inspector.readRecords(objectKey, head, previousSequence).getLast().principal().equals(RESTORE_PRINCIPAL)) {
+      return;
+    }
+    Execution source = resolveState(objectId, state).getSource();
+    Execution parent = resolveState(objectId, inspector.restoreStateAt(objectKey, head, previousSequence));
+    edits.consumeRestore(source);
+    if (!source.equals(parent.getSource())) {
+      registry.recordRestore(parent, source, head.getLastPosition());
+    }
+  }
+
   private Execution resolveState(ObjectId objectId, ObjectState state) {
     var entries = new TreeMap<String, byte[]>();
     state.scanPrefix("").forEachRemaining(entry -> entries.put(entry.key(), entry.value()));
-    Execution execution = registry.resolveMarker(objectId, entries.get(Execution.MARKER_KEY));
+    Execution execution = registry.resolveMarker(objectId, entries.get(Execution.MARKER_KEY), state.getPosition());
     UniquePositionInvariant.checkState("the bucket", execution, entries);
     return execution;
   }

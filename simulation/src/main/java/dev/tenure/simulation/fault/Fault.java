@@ -30,7 +30,9 @@ public enum Fault {
   CONFLICT_RUN,
   /** One prefix of the bucket is unavailable to some nodes. */
   PREFIX_OUTAGE,
-  CLOCK_JUMP,
+  /** Heads name a live incarnation for objects that it has not activated. */
+LATE_CLAIM,
+CLOCK_JUMP,
   SLOW_TURNS,
   /** A node stops uploading and loses a follower, so its copies differ; then it fails itself. */
   UNEVEN_COPIES,

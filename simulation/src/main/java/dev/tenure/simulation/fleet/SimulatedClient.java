@@ -1,5 +1,6 @@
 package dev.tenure.simulation.fleet;
 
+import dev.tenure.core.endpoint.PlainMessage;
 import dev.tenure.client.protocol.ClientSession;
 import dev.tenure.client.protocol.SessionListener;
 import dev.tenure.client.protocol.SessionTransport;
@@ -103,18 +104,37 @@ public final class SimulatedClient implements SessionTransport {
     SimulatedNode node = world.drawElement(nodes);
     world.trace(clientId, () -> "connects to " + node);
     socket =
-        new SimulatedSocket(world, node, requestFactory, this::handleFrame, () -> breakSocket(0));
+        new SimulatedSocket(world, node, new SocketListener());
     session.handleConnected("");
   }
 
-  private void handleFrame(ServerFrame frame) {
+  
+
+  private void flush() {
+    for (ClientFrame frame = session.pollFrame(); frame != null; frame = session.pollFrame()) {
+      sendFrame(Objects.requireNonNull(socket), frame); } }
+
+private void sendFrame(SimulatedSocket target, ClientFrame frame) {
+  if (frame instanceof ClientFrame.Hello hello) {
+    target.open(requestFactory.apply(hello));
+  } else {
+    target.sendFromClient(nodeSession -> nodeSession.handleFrame(frame));
+  }
+}
+
+private final class SocketListener implements SimulatedSocket.Listener {
+  @Override
+  public void handleFrame(ServerFrame frame) {
     world.trace(clientId, () -> "receives " + frame);
     session.handleFrame(frame);
   }
 
-  private void flush() {
-    for (ClientFrame frame = session.pollFrame(); frame != null; frame = session.pollFrame()) {
-      Objects.requireNonNull(socket).sendFromClient(frame);
-    }
+  @Override
+  public void handlePlainMessage(PlainMessage message) {
+    throw new IllegalStateException("a plain message was sent to a tenure.v1 socket");
   }
+
+  @Override
+  public void handleClosed() { breakSocket(0); }
+}
 }

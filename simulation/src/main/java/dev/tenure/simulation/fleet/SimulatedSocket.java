@@ -1,5 +1,6 @@
 package dev.tenure.simulation.fleet;
 
+import java.util.List;
 import dev.tenure.core.endpoint.PlainMessage;
 import dev.tenure.core.port.Cancellable;
 import dev.tenure.core.routing.ClientSession;
@@ -16,48 +17,48 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
-/** A {@code tenure.v1} WebSocket between a client and one process, with a constant latency. */
-final class SimulatedSocket implements ClientSocket {
+/** A WebSocket between a client and one process, with a constant latency. */
+public final class SimulatedSocket implements ClientSocket {
+  /** The client's end. */
+  public interface Listener {
+    void handleFrame(ServerFrame frame);
+
+    void handlePlainMessage(PlainMessage message);
+
+    void handleClosed();
+  }
+
   private final World world;
   private final SimulatedProcess loop;
   private final Router router;
-  private final Function<ClientFrame.Hello, Router.SessionRequest> requestFactory;
-  private final Consumer<ServerFrame> onFrame;
-  private final Runnable onClosed;
+  private final Listener listener;
   private final Cancellable exitListener;
   private final long latencyNanos;
-  private final ArrayDeque<ClientFrame> unreadFrames = new ArrayDeque<>();
+  private final ArrayDeque<Runnable> unreadFrames = new ArrayDeque<>();
   private @Nullable ClientSession session;
   private boolean isReading = true;
   private boolean isClosedAtClient;
 
-  SimulatedSocket(
-      World world,
-      SimulatedNode node,
-      Function<ClientFrame.Hello, Router.SessionRequest> requestFactory,
-      Consumer<ServerFrame> onFrame,
-      Runnable onClosed) {
+  public SimulatedSocket(World world, SimulatedNode node, Listener listener) {
     this.world = world;
     this.loop = node.getLoop();
     this.router = node.getCore().getRouter();
-    this.requestFactory = requestFactory;
-    this.onFrame = onFrame;
-    this.onClosed = onClosed;
+    this.listener = listener;
     this.latencyNanos = world.drawNanos(0.05, 20);
-    this.exitListener = node.addExitListener(() -> deliverToClient(onClosed));
+    this.exitListener = node.addExitListener(() -> deliverToClient(listener::handleClosed));
   }
 
-  void sendFromClient(ClientFrame frame) {
-    loop.post(
-        latencyNanos,
-        () -> {
-          unreadFrames.add(frame);
-          readFrames();
-        });
-  }
+  public void open(Router.SessionRequest request) {
+  deliverToNode(() -> session = router.openSession(request, this));
+}
+
+/** Passes a frame or a plain message to the node's session, after {@link #open}. */
+public void sendFromClient(Consumer<ClientSession> input) {
+  deliverToNode(() -> input.accept(Objects.requireNonNull(session)));
+}
 
   /** The node may learn of it late, when the client already has its next socket. */
-  void closeFromClient() {
+  public void closeFromClient() {
     isClosedAtClient = true;
     exitListener.cancel();
     loop.post(
@@ -72,20 +73,13 @@ final class SimulatedSocket implements ClientSocket {
 
   @Override
   public void sendFrame(EncodedFrame frame) {
-    if (!loop.isAlive()) {
-      return;
-    }
-    for (ServerFrame decoded : frame.decodeAll()) {
-      deliverToClient(() -> onFrame.accept(decoded));
-    }
-    loop.post(
-        latencyNanos, () -> Objects.requireNonNull(session).handleBytesWritten(frame.length()));
-  }
+    deliverOutput(frame.length(), frame.decodeAll().stream().<Runnable>map(decoded -> () -> listener.handleFrame(decoded)).toList());
+}
 
-  @Override
-  public void sendPlainMessage(PlainMessage message) {
-    throw new IllegalStateException("a plain message was sent to a tenure.v1 socket");
-  }
+@Override
+public void sendPlainMessage(PlainMessage message) {
+  deliverOutput(message.payload().length, List.of(() -> listener.handlePlainMessage(message)));
+}
 
   @Override
   public void setReading(boolean shouldRead) {
@@ -99,18 +93,22 @@ final class SimulatedSocket implements ClientSocket {
   }
 
   @Override
-  public void close(int statusCode, String reason) {
-    deliverToClient(onClosed);
+  public void close(int statusCode, String reason) { deliverToClient(listener::handleClosed); }
+
+private void deliverOutput(int byteCount, List<Runnable> events) {
+  if (loop.isAlive()) {
+    events.forEach(this::deliverToClient);
+    loop.post(latencyNanos, () -> Objects.requireNonNull(session).handleBytesWritten(byteCount));
   }
+}
+
+private void deliverToNode(Runnable input) {
+  loop.post(latencyNanos, () -> { unreadFrames.add(input); readFrames(); });
+}
 
   private void readFrames() {
     while (isReading && !unreadFrames.isEmpty()) {
-      ClientFrame frame = unreadFrames.remove();
-      if (session == null) {
-        session = router.openSession(requestFactory.apply((ClientFrame.Hello) frame), this);
-      } else {
-        session.handleFrame(frame);
-      }
+      unreadFrames.remove().run();
     }
   }
 

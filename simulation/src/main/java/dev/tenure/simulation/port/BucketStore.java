@@ -41,7 +41,11 @@ public final class BucketStore {
     return Objects.requireNonNull(findBody(key), key);
   }
 
-  /** Whether {@code key} has ever been deleted. */
+  public String getEtag(String key) {
+return Objects.requireNonNull(objects.get(key), key).etag();
+}
+
+/** Whether {@code key} has ever been deleted. */
   public boolean wasDeleted(String key) {
     return deletedKeys.contains(key);
   }

@@ -127,13 +127,12 @@ public final class HttpClient {
       switch (outcome) {
         case InvocationResult.Answered answer -> handleAnswer(answer);
         case InvocationResult.Diverged _ -> {
-          checker.recordDivergence(name);
+          checker.recordDivergence(name, objectId);
           lastPosition = null;
           handleFailure(true);
         }
-        case InvocationResult.Failed(HostError error, _)
-            when error.hasCode(ErrorCode.LIMIT_EXCEEDED) -> {}
-        case InvocationResult.Failed(HostError error, _) when error.isRetryable() ->
+        
+        case InvocationResult.Failed(HostError error, _) when error.isRetryable() || checker.getRequestedEdits().explainsError(objectId, error) ->
             handleFailure(error.outcome() == REFUSED);
         case InvocationResult.Failed failed ->
             throw new Violation("progress", "a request of %s failed: %s", name, failed);
@@ -144,7 +143,7 @@ public final class HttpClient {
       if (lastPosition == null || answer.position().sequence() > lastPosition.sequence()) {
         lastPosition = answer.position();
       }
-      Execution execution = checker.resolveMarker(objectId, answer.body());
+      Execution execution = checker.resolveMarker(objectId, answer.body(), answer.position());
       var observation = new Observation(name, execution, answer.position(), expected, command);
       checker.recordObservation(observation);
       if (repeatCount-- > 0) {

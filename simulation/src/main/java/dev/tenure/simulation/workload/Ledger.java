@@ -1,5 +1,14 @@
 package dev.tenure.simulation.workload;
 
+import dev.tenure.api.AccessRule;
+import dev.tenure.wire.ByteReader;
+import dev.tenure.wire.ByteWriter;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import dev.tenure.simulation.check.Observation;
+import dev.tenure.api.Position;
+import dev.tenure.api.Task;
+import dev.tenure.api.TaskResult;
 import dev.tenure.api.Alarm;
 import dev.tenure.api.Connection;
 import dev.tenure.api.DurableObject;
@@ -43,17 +52,16 @@ public final class Ledger implements DurableObject {
   }
 
   public static Application createApplication(Checker checker, UUID processId) {
-    return Application.of(
-        ObjectDefinition.of(TYPE, context -> new Ledger(context, checker, processId)));
+    return Application.of(new ObjectDefinition(TYPE, 1, context -> new Ledger(context, checker, processId), new AccessRule.Public(), task -> runTask(checker, task)));
   }
 
   public static ObjectId getObjectId(int index) {
     return new ObjectId(TYPE, Integer.toString(index));
   }
 
-  /** Returns the command that the alarm set by {@code execution} applies. */
-  public static Command getAlarmCommand(Execution execution) {
-    return Command.createWrite("alarm-" + execution.getId(), 1);
+  /** Returns the command that the alarm, the task or the call of {@code execution} ends with. */
+  public static Command getFollowUpCommand(Execution execution) {
+    return Command.createWrite("follow-up-" + execution.getId(), 1);
   }
 
   /** Returns the command that {@code execution} sends through the outbox. */
@@ -61,14 +69,23 @@ public final class Ledger implements DurableObject {
     return Command.createWrite("outbox-" + execution.getObjectId().name(), execution.getId());
   }
 
-  @Override
-  public void onOpen(Connection connection) {
-    connection.subscribe("");
+  /** Decodes a broadcast or a plain reply, after the flag that tells the two apart. */
+  static Execution readExecution(Checker checker, ObjectId objectId, ByteReader reader) {
+    return checker.resolveMarker(objectId, reader.readBytes(), reader.readPosition());
   }
 
   @Override
+  public void onOpen(Connection connection) {
+    if (!connection.isPlain()) {
+      connection.subscribe("");
+    }
+  }
+
+  /** An empty message is a read. */
+  @Override
   public void onMessage(Connection connection, Message message) {
-    message.reply(execute(Command.decode(message.payload())));
+    byte[] marker = message.payload().length == 0 ? readMarker() : execute(Command.decode(message.payload()));
+    message.reply(connection.isPlain() ? encodeMessage(true, marker) : marker);
   }
 
   @Override
@@ -89,7 +106,57 @@ public final class Ledger implements DurableObject {
 
   @Override
   public void onDelivery(ObjectId sender, byte[] payload) {
-    execute(Command.decode(payload));
+    executeReceived(payload);
+  }
+
+  @Override
+  public byte[] onCall(ObjectId caller, byte[] payload) {
+    return executeReceived(payload);
+  }
+
+  @Override
+  public void onTaskResult(TaskResult result) {
+    execute(Command.createWrite(result.task().name(), 1));
+  }
+
+  /** The first attempt of some tasks fails. */
+  private static byte[] runTask(Checker checker, Task task) {
+    Execution cause = checker.resolveMarker(task.objectId(), task.payload(), Position.START);
+    checker.recordHandlerObservation(new Observation("a task", cause, null, List.of(), null));
+    if (cause.getId() % 3 == 0 && task.attempt() == 1) {
+      throw new IllegalStateException("the first attempt of task " + task.name() + " fails");
+    }
+    return new byte[0];
+  }
+
+  /** Applies another object's command, whose number is the id of the execution that sent it. */
+  private byte[] executeReceived(byte[] payload) {
+    Command command = Command.decode(payload);
+    observe(checker.getExecution((int) command.number()), List.of(), null);
+    return execute(command);
+  }
+
+  private void startCall(Execution execution, ObjectId target) {
+    Command command = Command.createWrite("call-" + execution.getId(), execution.getId());
+    List<Execution> expected = checker.getObservedLeaves(target);
+    context.call(target, command.encode()).whenDone(
+        marker -> {
+          observe(checker.resolveMarker(target, marker, Position.START), expected, command);
+          execute(getFollowUpCommand(execution));
+        },
+        failure -> {
+          if (!failure.isOutcomeUnknown()) {
+            checker.recordRefusal(command);
+          }
+        });
+  }
+
+  private void observe(Execution seen, List<Execution> expected, @Nullable Command command) {
+    checker.recordHandlerObservation(new Observation("a handler of " + context.getId(), seen, null, expected, command));
+  }
+
+  private byte[] encodeMessage(boolean isReply, byte[] marker) {
+    return new ByteWriter().writeBoolean(isReply).writeBytes(marker).writePosition(context.getPosition()).toByteArray();
   }
 
   private byte[] readMarker() {
@@ -99,11 +166,11 @@ public final class Ledger implements DurableObject {
   private byte[] execute(Command command) {
     byte[] parentMarker = readMarker();
     Execution execution =
-        checker.recordExecution(context.getId(), readEntries(), command, processId);
+        checker.recordExecution(context.getId(), context.getPosition(), readEntries(), command, processId);
     writeEntries(execution);
     execution.recordState(readEntries());
     if (execution.getId() % 3 == 0) {
-      context.broadcast(execution.createMarker());
+      context.broadcast(encodeMessage(false, execution.createMarker()));
     }
     switch (command.kind()) {
       case WRITE -> {}
@@ -111,10 +178,16 @@ public final class Ledger implements DurableObject {
           throw new RefusedException(REFUSAL_CODE, HexFormat.of().formatHex(parentMarker));
       case SET_ALARM ->
           context.setAlarm(
-              getAlarmCommand(execution).origin(),
+              getFollowUpCommand(execution).origin(),
               context.getTime().plusMillis(command.argument()));
       case SEND ->
           context.send(getObjectId(command.argument()), getOutboxCommand(execution).encode());
+      case CALL -> startCall(execution, getObjectId(command.argument()));
+      case START_TASK -> context.startTask(getFollowUpCommand(execution).origin(), execution.createMarker());
+      case DELETE -> {
+        checker.getRequestedEdits().addDeletion(context.getId());
+        context.deleteObject();
+      }
     }
     return execution.createMarker();
   }

@@ -1,5 +1,6 @@
 package dev.tenure.simulation.workload;
 
+import dev.tenure.wire.ByteReader;
 import dev.tenure.api.ObjectId;
 import dev.tenure.api.Position;
 import dev.tenure.api.Principal;
@@ -28,7 +29,8 @@ public final class SocketClient implements SessionListener {
   private final Checker checker;
   private final String name;
   private final ObjectId objectId;
-  private final SimulatedClient client;
+  private final Fleet fleet;
+private SimulatedClient client;
 
   private long lastNumber;
 
@@ -39,12 +41,9 @@ public final class SocketClient implements SessionListener {
     this.checker = checker;
     this.name = name;
     this.objectId = objectId;
-    this.client =
-        new SimulatedClient(
-            fleet,
-            hello -> new Router.SessionRequest(objectId, Principal.ANONYMOUS, "", "", hello),
-            this);
-  }
+    this.fleet = fleet;
+this.client = createClient();
+}
 
   public ObjectId getObjectId() {
     return objectId;
@@ -85,10 +84,11 @@ public final class SocketClient implements SessionListener {
     List<Execution> expected = checker.getObservedLeaves(objectId);
     Consumer<CallResult> onResult =
         result -> {
-          if (!(result instanceof CallResult.Success(Position position, byte[] reply))) {
-            throw new Violation("progress", "a query of %s failed: %s", name, result);
-          }
-          observe(reply, position, expected, null);
+          if (result instanceof CallResult.Success(Position position, byte[] reply)) {
+  observe(reply, position, expected, null);
+} else if (!(result instanceof CallResult.Failed(HostError error) && isDeletion(error))) {
+  throw new Violation("progress", "a query of %s failed: %s", name, result);
+}
         };
     client.getSession().query(new byte[0], onResult);
   }
@@ -102,7 +102,8 @@ public final class SocketClient implements SessionListener {
   public void onFrame(ServerFrame frame) {
     Mirror mirror = client.getSession().findMirror("");
     if (frame instanceof ServerFrame.Message(byte[] payload)) {
-      observe(payload, null, List.of(), null);
+      var reader = new ByteReader(payload, 1, payload.length - 1);
+checker.recordObservation(new Observation(name, Ledger.readExecution(checker, objectId, reader), null, List.of(), null));
     } else if (mirror != null
         && (frame instanceof ServerFrame.Change || frame instanceof ServerFrame.Synced)) {
       mirroredExecution =
@@ -114,7 +115,7 @@ public final class SocketClient implements SessionListener {
   public void onDiverged(Position survivingPosition) {
     divergenceCount++;
     mirroredExecution = null;
-    checker.recordDivergence(name);
+    checker.recordDivergence(name, objectId);
   }
 
   @Override
@@ -124,8 +125,21 @@ public final class SocketClient implements SessionListener {
 
   @Override
   public void onFailed(HostError error) {
-    throw new Violation("progress", "the session of %s ended: %s", name, error);
-  }
+    if (!isDeletion(error)) {
+ throw new Violation("progress", "the session of %s ended: %s", name, error);
+}
+mirroredExecution = null;
+checker.recordSessionEnd(name);
+client = createClient();
+}
+
+private SimulatedClient createClient() {
+  return new SimulatedClient(fleet, hello -> new Router.SessionRequest(objectId, Principal.ANONYMOUS, "", "", hello), this);
+}
+
+private boolean isDeletion(HostError error) {
+  return checker.getRequestedEdits().explainsError(objectId, error);
+}
 
   private void handleWriteResult(
       Command command,
@@ -140,9 +154,9 @@ public final class SocketClient implements SessionListener {
         observe(HexFormat.of().parseHex(error.message()), position, expected, null);
         checker.recordRefusal(command);
       }
-      case CallResult.Rejected(_, HostError error) when error.hasCode(ErrorCode.LIMIT_EXCEEDED) ->
+      case CallResult.Rejected(_, HostError error) when isDeletion(error) ->
           checker.recordRefusal(command);
-      case CallResult.Failed(HostError error) when error.hasCode(ErrorCode.HISTORY_DIVERGED) -> {
+      case CallResult.Failed(HostError error) when error.hasCode(ErrorCode.HISTORY_DIVERGED) || isDeletion(error) -> {
         if (error.outcome() == Outcome.REFUSED) {
           checker.recordRefusal(command);
         }
@@ -153,10 +167,9 @@ public final class SocketClient implements SessionListener {
 
   private Observation observe(
       byte[] marker,
-      @Nullable Position position,
-      List<Execution> expected,
+      Position position, List<Execution> expected,
       @Nullable Command command) {
-    Execution execution = checker.resolveMarker(objectId, marker);
+    Execution execution = checker.resolveMarker(objectId, marker, position);
     var observation = new Observation(name, execution, position, expected, command);
     checker.recordObservation(observation);
     return observation;

@@ -1,5 +1,10 @@
 package dev.tenure.simulation.workload;
 
+import java.util.function.BooleanSupplier;
+import java.util.LinkedHashMap;
+import java.util.Optional;
+import dev.tenure.simulation.fleet.SimulatedNode;
+import java.util.stream.Stream;
 import dev.tenure.api.ObjectId;
 import dev.tenure.core.port.Cancellable;
 import dev.tenure.simulation.check.Checker;
@@ -16,13 +21,19 @@ import java.util.List;
 /** Random, uneven traffic on a few objects, with bursts, reconnects and idle periods. */
 public final class Workload {
   private static final int MAX_PENDING_CALLS = 12;
-  private static final int MAX_FINAL_ATTEMPTS = 5;
+  private static final Duration POLL_INTERVAL = Duration.ofMillis(200);
 
   private final Fleet fleet;
   private final World world;
   private final int objectCount;
   private final double maxGapMillis;
-  private final boolean usesAlarmsAndOutbox;
+  private final Checker checker;
+  private final ObjectEditor editor;
+  private final List<Command.Kind> effectKinds = new ArrayList<>();
+  private final double restoreRate;
+  private final double deletionRate;
+  private final List<Observation> restorePoints = new ArrayList<>();
+  private final List<PlainClient> plainClients = new ArrayList<>();
   private final List<SocketClient> sockets = new ArrayList<>();
   private final List<HttpClient> httpClients = new ArrayList<>();
   private Cancellable timer = Cancellable.NONE;
@@ -32,7 +43,16 @@ public final class Workload {
     this.world = fleet.getWorld();
     objectCount = world.getRandom().nextInt(1, 7);
     maxGapMillis = world.drawElement(List.of(200, 600, 1500));
-    usesAlarmsAndOutbox = world.drawChance(0.4);
+    this.checker = checker;
+    editor = new ObjectEditor(fleet, checker);
+    Stream.of(Command.Kind.SET_ALARM, Command.Kind.SEND, Command.Kind.CALL, Command.Kind.START_TASK)
+        .filter(_ -> world.drawChance(0.3)).forEach(effectKinds::add);
+    restoreRate = world.drawChance(0.25) ? 0.03 : 0;
+    // A deletion erases the writes that the final checks look for, so most runs have none.
+    deletionRate = world.drawChance(0.15) ? 0.01 : 0;
+    for (int count = world.getRandom().nextInt(-2, 3); count > 0; count--) {
+      plainClients.add(new PlainClient(fleet, checker, "plain-" + count, drawObjectId()));
+    }
     for (int count = world.getRandom().nextInt(1, 5); count > 0; count--) {
       sockets.add(new SocketClient(fleet, checker, "socket-" + count, drawObjectId()));
     }
@@ -44,47 +64,90 @@ public final class Workload {
 
   public void start() {
     timer = world.schedule(world.drawNanos(1, maxGapMillis), this::start);
-    if (world.drawChance(0.5)) {
+    if (world.drawChance(restoreRate) && !restorePoints.isEmpty()) {
+      findReadyNode().ifPresent(node -> editor.restore(node, world.drawElement(restorePoints)));
+    } else if (world.drawChance(deletionRate)) {
+      findReadyNode().ifPresent(node -> editor.delete(node, drawObjectId()));
+    } else if (!plainClients.isEmpty() && world.drawChance(0.2)) {
+      usePlainClient(world.drawElement(plainClients));
+    } else if (world.drawChance(0.5)) {
       useSocket(world.drawElement(sockets));
     } else {
       useHttpClient(world.drawElement(httpClients));
     }
   }
 
-  /** Stops the traffic, and waits until every call has its answer and every mirror is current. */
+  /**
+   * Stops the traffic. Within one {@code timeout}, every call must have its answer, every client and
+   * every object must serve a new request, and every mirror must be current.
+   */
   public void finish(Duration timeout) {
     timer.cancel();
-    for (HttpClient client : httpClients) {
-      fleet.runUntil(client + " has its answer", () -> !client.isBusy(), timeout);
-      client.read(_ -> {});
-      fleet.runUntil(client + " reads again", () -> !client.isBusy(), timeout);
+    long deadlineNanos = world.getNowNanos() + timeout.toNanos();
+    var conditions = new LinkedHashMap<String, BooleanSupplier>();
+    for (int index = 0; index < objectCount; index++) {
+      var reader = new HttpClient(fleet, checker, "final-reader-" + index, Ledger.getObjectId(index));
+      httpClients.add(reader);
     }
-    for (SocketClient socket : sockets) {
-      fleet.runUntil(socket + " has its answers", () -> socket.getPendingCallCount() == 0, timeout);
-    }
-    for (SocketClient socket : sockets) {
-      Execution last = writeUntilConfirmed(socket, timeout);
-      for (SocketClient other : sockets) {
-        if (other.getObjectId().equals(socket.getObjectId())) {
-          fleet.runUntil(other + " mirrors " + last, () -> other.hasMirrored(last), timeout);
-        }
+    httpClients.forEach(client -> conditions.put(client + " reads again", createReadCondition(client)));
+    plainClients.forEach(client -> conditions.put(client + " reads again", createReadCondition(client)));
+    sockets.forEach(socket -> conditions.put(socket + " writes again, and is mirrored", createWriteCondition(socket)));
+    while (!conditions.isEmpty()) { if (world.getNowNanos() > deadlineNanos) {
+        throw new Violation("progress", "timeout after %s waiting until %s", timeout, conditions.keySet());
       }
+      fleet.runFor(POLL_INTERVAL);
+conditions.values().removeIf(BooleanSupplier::getAsBoolean);
     }
     sockets.forEach(SocketClient::close);
+    plainClients.forEach(PlainClient::close);
   }
 
-  private Execution writeUntilConfirmed(SocketClient socket, Duration timeout) {
-    var confirmed = new ArrayList<Observation>();
-    // A divergence fails one write, and a node that is out of memory rejects writes for a while.
-    for (int attempt = 0; confirmed.isEmpty(); attempt++) {
-      if (attempt == MAX_FINAL_ATTEMPTS) {
-        throw new Violation("progress", "%d writes of %s have failed", attempt, socket);
+  /** Each of these conditions sends its request when it is polled and the client is idle. */
+  private static BooleanSupplier createReadCondition(HttpClient client) {
+    var answers = new ArrayList<Observation>();
+    return () -> {
+      if (answers.isEmpty() && !client.isBusy()) {
+        client.read(answers::add);
       }
-      fleet.runFor(Duration.ofSeconds(attempt));
-      socket.write(Command.Kind.WRITE, 0, 0, confirmed::add);
-      fleet.runUntil(socket + " writes again", () -> socket.getPendingCallCount() == 0, timeout);
+      return !answers.isEmpty();
+    };
+  }
+
+  private static BooleanSupplier createReadCondition(PlainClient client) {
+    var answers = new ArrayList<Observation>();
+    return () -> {
+      if (answers.isEmpty() && client.getPendingCallCount() == 0) {
+        client.read(answers::add);
+      }
+      return !answers.isEmpty();
+    };
+  }
+
+  private BooleanSupplier createWriteCondition(SocketClient socket) {
+    var answers = new ArrayList<Observation>();
+    return () -> {
+      // A divergence or a deletion fails a write; any other failure is a violation.
+      if (answers.isEmpty() && socket.getPendingCallCount() == 0) {
+        socket.write(Command.Kind.WRITE, 0, 0, answers::add);
+      }
+      return !answers.isEmpty()
+          && sockets.stream().filter(other -> other.getObjectId().equals(socket.getObjectId()))
+              .allMatch(other -> other.hasMirrored(answers.getFirst().execution()));
+    };
+  }
+
+  private void usePlainClient(PlainClient client) {
+    if (world.drawChance(0.04)) {
+      client.close();
     }
-    return confirmed.getFirst().execution();
+    for (int callCount = world.drawChance(0.1) ? 6 : 1; callCount > 0 && client.getPendingCallCount() < MAX_PENDING_CALLS; callCount--) {
+      if (world.drawChance(0.25)) {
+        client.read(_ -> {});
+      } else {
+        Command.Kind kind = drawKind();
+        client.write(kind, drawArgument(kind));
+      }
+    }
   }
 
   private void useSocket(SocketClient socket) {
@@ -98,7 +161,7 @@ public final class Workload {
       } else {
         Command.Kind kind = world.drawChance(0.08) ? Command.Kind.REFUSE : drawKind();
         int paddingBytes = world.getRandom().nextInt(world.drawChance(0.05) ? 1500 : 60);
-        socket.write(kind, drawArgument(kind), paddingBytes, _ -> {});
+        socket.write(kind, drawArgument(kind), paddingBytes, restorePoints::add);
       }
     }
   }
@@ -118,14 +181,20 @@ public final class Workload {
   }
 
   private Command.Kind drawKind() {
-    if (usesAlarmsAndOutbox && world.drawChance(0.15)) {
-      return world.drawChance(0.4) ? Command.Kind.SET_ALARM : Command.Kind.SEND;
+    if (world.drawChance(deletionRate)) {
+      return Command.Kind.DELETE;
+    } else if (!effectKinds.isEmpty() && world.drawChance(0.15)) {
+      return world.drawElement(effectKinds);
     }
     return Command.Kind.WRITE;
   }
 
   private int drawArgument(Command.Kind kind) {
-    return world.getRandom().nextInt(kind == Command.Kind.SEND ? objectCount : 8000);
+    return world.getRandom().nextInt(kind == Command.Kind.SET_ALARM ? 8000 : objectCount);
+  }
+
+  private Optional<SimulatedNode> findReadyNode() {
+    return Optional.of(fleet.getReadyNodes()).filter(nodes -> !nodes.isEmpty()).map(world::drawElement);
   }
 
   private ObjectId drawObjectId() {

@@ -1,0 +1,44 @@
+package dev.tenure.simulation.check;
+
+import java.util.Collection;
+import java.util.Collections;
+import java.util.HashMap;
+import dev.tenure.core.model.IncarnationId;
+import dev.tenure.core.lease.Lease;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.Objects;
+import java.util.UUID;
+import dev.tenure.simulation.port.Volume;
+/** The current version of every lease in the bucket, and the log and disk of every process. */
+final class LeaseTable {
+  private final Map<IncarnationId, Lease> leases = new LinkedHashMap<>();
+  private final Map<UUID, IncarnationId> newestLogByProcess = new HashMap<>();
+  private final Map<UUID, Volume> journalByProcess = new HashMap<>();
+
+  void recordLease(Lease lease) {
+    if (leases.put(lease.incarnation(), lease) == null) {
+      newestLogByProcess.put(lease.owner().processId(), lease.incarnation());
+    }
+  }
+
+  void recordProcess(UUID processId, Volume journal) {
+    journalByProcess.put(processId, journal);
+  }
+
+  Collection<Lease> getLeases() {
+    return Collections.unmodifiableCollection(leases.values());
+  }
+
+  Lease getLease(IncarnationId logId) {
+    return Objects.requireNonNull(leases.get(logId), "the log has no lease");
+  }
+
+  IncarnationId getNewestLog(UUID processId) {
+    return Objects.requireNonNull(newestLogByProcess.get(processId), "the process has no lease");
+  }
+
+  Volume getJournal(Lease.Copy copy) {
+    return Objects.requireNonNull(journalByProcess.get(copy.peer().processId()));
+  }
+}

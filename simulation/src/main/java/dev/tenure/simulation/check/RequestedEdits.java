@@ -1,0 +1,44 @@
+package dev.tenure.simulation.check;
+
+import java.util.ArrayList;
+import dev.tenure.wire.ErrorCode;
+import java.util.HashSet;
+import dev.tenure.wire.HostError;
+import java.util.List;
+import dev.tenure.api.ObjectId;
+import java.util.Set;
+/** P6 for restores and deletions: each one that reaches a head was requested, and applies once. */
+public final class RequestedEdits {
+  private final List<Execution> restoreSources = new ArrayList<>();
+  private final List<ObjectId> deletions = new ArrayList<>();
+  private final Set<ObjectId> everDeletedIds = new HashSet<>();
+
+  RequestedEdits() {}
+
+  /** Allows one restore to the state after {@code execution}. */
+  public void addRestore(Execution execution) {
+    restoreSources.add(execution.getSource());
+  }
+
+  public void addDeletion(ObjectId objectId) {
+    deletions.add(objectId);
+    everDeletedIds.add(objectId);
+  }
+
+  /** Whether {@code error} reports a deletion, and one of {@code objectId} was requested. */
+  public boolean explainsError(ObjectId objectId, HostError error) {
+    return error.hasCode(ErrorCode.OBJECT_DELETED) && everDeletedIds.contains(objectId);
+  }
+
+  void consumeRestore(Execution source) {
+    if (!restoreSources.remove(source)) {
+      throw new Violation("P6", "no request is left for a restore to %s", source);
+    }
+  }
+
+  void consumeDeletion(ObjectId objectId) {
+    if (!deletions.remove(objectId)) {
+      throw new Violation("P6", "no request is left for a deletion of %s", objectId);
+    }
+  }
+}
