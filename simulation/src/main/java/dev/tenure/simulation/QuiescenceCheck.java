@@ -6,7 +6,6 @@ import dev.tenure.core.membership.MemberKeys;
 import dev.tenure.core.model.IncarnationId;
 import dev.tenure.core.segment.Segment;
 import dev.tenure.simulation.check.Checker;
-import dev.tenure.simulation.check.Command;
 import dev.tenure.simulation.check.Execution;
 import dev.tenure.simulation.check.Violation;
 import dev.tenure.simulation.fleet.DataDirectory;
@@ -22,7 +21,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * What a fleet reaches by itself once faults and traffic have ended: every object is released,
- * every dead log is drained, all alarms, messages, tasks and deletions are complete, and no garbage is left.
+ * every dead log is drained, all alarms, messages, tasks and deletions are complete, and no garbage
+ * is left.
  */
 final class QuiescenceCheck {
   private static final Duration POLL_INTERVAL = Duration.ofMillis(500);
@@ -89,7 +89,8 @@ final class QuiescenceCheck {
   private boolean isEffectApplied(Execution write, Execution history) {
     return switch (write.getCommand().kind()) {
       case WRITE, REFUSE, CALL -> true;
-      case SET_ALARM, START_TASK -> history.findLast(Ledger.getFollowUpCommand(write)::equals) != null;
+      case SET_ALARM, START_TASK ->
+          history.findLast(Ledger.getFollowUpCommand(write)::equals) != null;
       case SEND -> isDeliveredOrErased(write);
       // Salvage applies the writes of a transaction again, but not its deletion.
       case DELETE -> checker.isInLostLog(write);
@@ -100,7 +101,10 @@ final class QuiescenceCheck {
   private boolean isDeliveredOrErased(Execution write) {
     ObjectId targetId = Ledger.getObjectId(write.getCommand().argument());
     Execution root = checker.getRoot(targetId);
-    return checker.getCheckpointedExecution(targetId).findLast(Ledger.getOutboxCommand(write)::equals) != null
+    return checker
+                .getCheckpointedExecution(targetId)
+                .findLast(Ledger.getOutboxCommand(write)::equals)
+            != null
         || (root.getGeneration() > 0 && root.getId() > write.getId())
         || !checker.readHead(targetId).claim().losses().isEmpty();
   }

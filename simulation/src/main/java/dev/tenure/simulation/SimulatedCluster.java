@@ -1,9 +1,8 @@
 package dev.tenure.simulation;
 
-import dev.tenure.core.actor.Application;
-import java.util.UUID;
 import dev.tenure.api.ObjectId;
 import dev.tenure.core.CoreConfig;
+import dev.tenure.core.actor.Application;
 import dev.tenure.core.model.IncarnationId;
 import dev.tenure.simulation.check.Checker;
 import dev.tenure.simulation.check.Command;
@@ -22,6 +21,7 @@ import java.io.PrintStream;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.UUID;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
@@ -45,8 +45,7 @@ public final class SimulatedCluster {
     var bucket = new BucketStore(world);
     this.world = world;
     checker = new Checker(world, bucket);
-    fleet =
-        new Fleet(world, bucket, config, this::createApplication);
+    fleet = new Fleet(world, bucket, config, this::createApplication);
     fleet.setJournalObserver(checker.getSyncObserver());
   }
 
@@ -189,8 +188,9 @@ public final class SimulatedCluster {
     new QuiescenceCheck(fleet, checker, true).waitAndCheck(TIMEOUT);
   }
 
-private Application createApplication(UUID processId) {
-    getNodes().stream().map(SimulatedNode::getDirectory)
+  private Application createApplication(UUID processId) {
+    getNodes().stream()
+        .map(SimulatedNode::getDirectory)
         .filter(directory -> directory.getProcessIds().contains(processId))
         .forEach(directory -> checker.recordProcess(processId, directory.getJournal()));
     return Ledger.createApplication(checker, processId);

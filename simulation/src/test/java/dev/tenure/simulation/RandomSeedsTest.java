@@ -25,12 +25,16 @@ class RandomSeedsTest {
             "final_segment_adopted",
             "joint_ensemble",
             "journal_corrupt",
+            "late_claim",
             "lease_resumed",
             "loss_declared",
+            "object_deleted",
             "recovery_raced",
             "seal_answer_unknown",
             "simulated_crash_in_recovery",
-            "simulated_lost_sector");
+            "simulated_lost_sector",
+            "simulated_restore",
+            "task_retried");
   }
 
   @Test

@@ -99,13 +99,13 @@ class RuleMutationTest {
             "R6: the ensemble shrinks before its writes are safe",
             suite,
             "keepsDeadFollowerInTheEnsembleUntilItsWritesAreUploaded",
-            "P2:",
+            "P1:",
             new Patch("replication.Ensemble", ">= committedEnd", ">= 0")),
         new Mutation(
             "R6: there is no joint quorum",
             suite,
             "oldEnsembleAloneCommitsNothingWhileAChangeIsUnresolved",
-            "P2:",
+            "P1:",
             new Patch("replication.Ensemble", "return isJoint() ?", "return false ?")),
         new Mutation(
             "R7: a later process continues its predecessor's copy",
@@ -145,7 +145,7 @@ class RuleMutationTest {
             "R8: one disk of three is a quorum",
             suite,
             "waitsForASecondDiskHoweverOldTheLeaseIs",
-            "P2:",
+            "P1:",
             new Patch(
                 "recovery.CopyCollector",
                 "getMissingDisks().size() <= 1",
@@ -154,7 +154,7 @@ class RuleMutationTest {
             "R8: a corrupt copy votes",
             suite,
             "corruptCopyDoesNotVote",
-            "P2:",
+            "P1:",
             new Patch("journal.LogCopy", "return !damaged &&", "return")),
         new Mutation(
             "R8: a rolled-back copy votes",
@@ -190,7 +190,7 @@ class RuleMutationTest {
             "R10: a loss is not declared",
             LossScenarioTest.class,
             "declaresTheLossAndTellsTheClient",
-            "P2:",
+            "P1:",
             new Patch(
                 "recovery.LogRecovery",
                 "fenceSlots(Verdict.POSSIBLE_LOSS)",

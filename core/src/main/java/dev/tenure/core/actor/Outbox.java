@@ -6,6 +6,7 @@ import dev.tenure.core.port.Scheduler;
 import dev.tenure.core.state.Operation;
 import dev.tenure.core.state.StateView;
 import dev.tenure.core.state.WriteRecord;
+import dev.tenure.wire.ErrorCode;
 import dev.tenure.wire.HostError;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -116,7 +117,7 @@ final class Outbox {
                     error -> {
                       callCount--;
                       onDone.run();
-                      retry(target, queue, failureCount + 1, error);
+                      handleFailure(target, queue, failureCount + 1, error);
                     }));
   }
 
@@ -142,6 +143,20 @@ final class Outbox {
       queues.remove(target);
     } else {
       deliver(target, queue, 0);
+    }
+  }
+
+  /**
+   * A self-deleted object is erased, and accepts messages again, only when its outbox is empty. Its
+   * messages to another such object, or to itself, are dropped, since the wait could be a cycle.
+   */
+  private void handleFailure(
+      ObjectId target, ArrayDeque<OutboxEntry.Delivery> queue, int failureCount, HostError error) {
+    if (error.hasCode(ErrorCode.OBJECT_DELETED) && actor.getWakeUpTimer().isDeleted()) {
+      actor.getHost().recordEvent("delivery_dropped");
+      acknowledge(target, queue, queue.size());
+    } else {
+      retry(target, queue, failureCount, error);
     }
   }
 

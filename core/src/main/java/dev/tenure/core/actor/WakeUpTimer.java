@@ -19,6 +19,7 @@ final class WakeUpTimer {
   private final Actor actor;
   private long alarmMillis = ResidentObject.NO_WAKE_UP;
   private boolean hasOutboxEntries;
+  private boolean isDeleted;
   private boolean isErasing;
   private Cancellable timer = Cancellable.NONE;
   private boolean isArmed;
@@ -36,10 +37,16 @@ final class WakeUpTimer {
       arm();
     }
     hasOutboxEntries = state.scanOutbox(0).hasNext();
-    if (!isErasing && !hasOutboxEntries && state.getSystemValue(SystemKeys.DELETED) != null) {
+    isDeleted = state.getSystemValue(SystemKeys.DELETED) != null;
+    if (!isErasing && !hasOutboxEntries && isDeleted) {
       isErasing = true;
       actor.getHost().getScheduler().defer(this::eraseAfterOutput);
     }
+  }
+
+  /** Whether the object has deleted itself. */
+  boolean isDeleted() {
+    return isDeleted;
   }
 
   /** Whether the object is about to be erased, so that further work is left to its successor. */

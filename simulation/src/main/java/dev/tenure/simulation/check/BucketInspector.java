@@ -60,7 +60,8 @@ final class BucketInspector {
 
   List<WriteRecord> readRecords(ObjectKey objectKey, Head head, long afterSequence) {
     var history = new History(objectKey, head.manifest());
-    return awaitResult(head, callback -> reader.readRecords(history, afterSequence, Long.MAX_VALUE, callback));
+    return awaitResult(
+        head, callback -> reader.readRecords(history, afterSequence, Long.MAX_VALUE, callback));
   }
 
   private <T> T awaitResult(Head head, Consumer<Consumer<HistoryResult<T>>> operation) {

@@ -1,10 +1,10 @@
 package dev.tenure.simulation.check;
 
-import dev.tenure.core.model.IncarnationId;
-import dev.tenure.core.lease.Lease;
 import dev.tenure.api.ObjectId;
 import dev.tenure.api.Position;
 import dev.tenure.core.history.Head;
+import dev.tenure.core.lease.Lease;
+import dev.tenure.core.model.IncarnationId;
 import dev.tenure.core.model.ObjectKey;
 import dev.tenure.simulation.port.BucketStore;
 import dev.tenure.simulation.port.Volume;
@@ -18,9 +18,9 @@ import org.jspecify.annotations.Nullable;
 public final class Checker {
   private static final String LOSS_PREFIX = "losses/";
 
-private final World world;
-private final LeaseTable leases = new LeaseTable();
-private final RequestedEdits edits = new RequestedEdits();
+  private final World world;
+  private final LeaseTable leases = new LeaseTable();
+  private final RequestedEdits edits = new RequestedEdits();
   private final ExecutionRegistry registry = new ExecutionRegistry();
   private final DurableInvariant durability = new DurableInvariant();
   private final BucketInspector inspector;
@@ -40,11 +40,14 @@ private final RequestedEdits edits = new RequestedEdits();
     budget = new FaultBudget(world, leases);
     var oneOwner = new OneOwnerInvariant(registry, losses);
     var quorum = new QuorumInvariant(leases, durability);
-    invariants = List.of(budget, durability, quorum, oneOwner, positions, losses, restorability, once);
+    invariants =
+        List.of(budget, durability, quorum, oneOwner, positions, losses, restorability, once);
     bucket.addObserver(this::checkBucketChange);
   }
 
-  public RequestedEdits getRequestedEdits() { return edits; }
+  public RequestedEdits getRequestedEdits() {
+    return edits;
+  }
 
   public FaultBudget getBudget() {
     return budget;
@@ -55,7 +58,9 @@ private final RequestedEdits edits = new RequestedEdits();
   }
 
   /** Whether a loss record names the log of {@code write}. */
-  public boolean isInLostLog(Execution write) { return losses.isInLostLog(write); }
+  public boolean isInLostLog(Execution write) {
+    return losses.isInLostLog(write);
+  }
 
   public boolean isInBucket(Execution execution) {
     return durability.isInBucket(execution);
@@ -84,22 +89,36 @@ private final RequestedEdits edits = new RequestedEdits();
     return registry.resolveMarker(objectId, marker, position);
   }
 
-  public Execution getExecution(int id) { return registry.getExecution(id); }
+  public Execution getExecution(int id) {
+    return registry.getExecution(id);
+  }
 
   /** Returns the root of the object's current generation. */
-  public Execution getRoot(ObjectId objectId) { return registry.getRoot(objectId); }
+  public Execution getRoot(ObjectId objectId) {
+    return registry.getRoot(objectId);
+  }
 
-  public void recordProcess(UUID processId, Volume journal) { leases.recordProcess(processId, journal); }
+  public void recordProcess(UUID processId, Volume journal) {
+    leases.recordProcess(processId, journal);
+  }
 
-  /** Records that a handler starts to apply {@code command} to {@code entries} at {@code position}. */
-  public Execution recordExecution(ObjectId objectId, Position position, Map<String, byte[]> entries, Command command, UUID processId) {
+  /**
+   * Records that a handler starts to apply {@code command} to {@code entries} at {@code position}.
+   */
+  public Execution recordExecution(
+      ObjectId objectId,
+      Position position,
+      Map<String, byte[]> entries,
+      Command command,
+      UUID processId) {
     Execution parent = resolveMarker(objectId, entries.get(Execution.MARKER_KEY), position);
     Execution execution = registry.create(parent, command, leases.getNewestLog(processId));
     world.trace("handler", () -> execution + " after " + parent.getId() + " in " + processId);
-    checkInHandler(() -> {
-      UniquePositionInvariant.checkState("a handler", parent, entries);
-      invariants.forEach(invariant -> invariant.checkExecution(execution));
-    });
+    checkInHandler(
+        () -> {
+          UniquePositionInvariant.checkState("a handler", parent, entries);
+          invariants.forEach(invariant -> invariant.checkExecution(execution));
+        });
     return execution;
   }
 
@@ -131,9 +150,11 @@ private final RequestedEdits edits = new RequestedEdits();
   }
 
   /** Records that a client was told of a deletion, and continues without its last position. */
-public void recordSessionEnd(String clientName) { losses.forgetClient(clientName); }
+  public void recordSessionEnd(String clientName) {
+    losses.forgetClient(clientName);
+  }
 
-public void recordRefusal(Command command) {
+  public void recordRefusal(Command command) {
     once.recordRefusal(command);
   }
 
@@ -162,11 +183,16 @@ public void recordRefusal(Command command) {
     try {
       check.run();
     } catch (Violation violation) {
-      world.schedule(0, () -> { throw violation; });
+      world.schedule(
+          0,
+          () -> {
+            throw violation;
+          });
     }
   }
 
-  private void checkBucketChange(String key, byte @Nullable [] previousBody, byte @Nullable [] body) {
+  private void checkBucketChange(
+      String key, byte @Nullable [] previousBody, byte @Nullable [] body) {
     invariants.forEach(invariant -> invariant.checkBucketChange(key, previousBody, body));
     if (body != null && key.startsWith(Lease.PREFIX)) {
       Lease lease = Lease.decode(key, body);

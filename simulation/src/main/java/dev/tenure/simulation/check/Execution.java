@@ -1,12 +1,11 @@
 package dev.tenure.simulation.check;
 
-import dev.tenure.core.model.IncarnationId;
 import dev.tenure.api.ObjectId;
+import dev.tenure.core.model.IncarnationId;
 import dev.tenure.wire.ByteWriter;
 import java.util.Arrays;
 import java.util.Map;
 import java.util.Objects;
-import java.util.UUID;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -32,7 +31,13 @@ public final class Execution {
   private Execution source = this;
   private long stateHash;
 
-  private Execution(int id, ObjectId objectId, int generation, @Nullable Execution parent, Command command, @Nullable IncarnationId logId) {
+  private Execution(
+      int id,
+      ObjectId objectId,
+      int generation,
+      @Nullable Execution parent,
+      Command command,
+      @Nullable IncarnationId logId) {
     this.id = id;
     this.objectId = objectId;
     this.generation = generation;
@@ -79,13 +84,19 @@ public final class Execution {
   }
 
   /** Returns the number of times that the object had been deleted. */
-  public int getGeneration() { return generation; }
+  public int getGeneration() {
+    return generation;
+  }
 
   /** Returns the execution whose marker the state holds: this one, unless it is a restore. */
-  public Execution getSource() { return source; }
+  public Execution getSource() {
+    return source;
+  }
 
   /** Returns the log of the handler's node, or null for a root or a restore. */
-  @Nullable IncarnationId getLogId() { return logId; }
+  @Nullable IncarnationId getLogId() {
+    return logId;
+  }
 
   long getStateHash() {
     return stateHash;

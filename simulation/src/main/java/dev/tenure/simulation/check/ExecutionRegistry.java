@@ -1,15 +1,16 @@
 package dev.tenure.simulation.check;
 
-import java.util.ArrayList;
-import dev.tenure.wire.ByteReader;
-import java.util.HashMap;
+import dev.tenure.api.ObjectId;
+import dev.tenure.api.Position;
 import dev.tenure.core.model.IncarnationId;
+import dev.tenure.wire.ByteReader;
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
-import dev.tenure.api.ObjectId;
-import dev.tenure.api.Position;
+
 /**
  * All executions, and for each object its deletions, its restores and the newest executions that
  * clients have observed.
@@ -23,7 +24,9 @@ final class ExecutionRegistry {
     }
   }
 
-  /** The life of an object between two deletions. Its writes have epochs from {@code firstEpoch}. */
+  /**
+   * The life of an object between two deletions. Its writes have epochs from {@code firstEpoch}.
+   */
   private record Generation(long firstEpoch, Execution root) {}
 
   private final List<Execution> executions = new ArrayList<>();

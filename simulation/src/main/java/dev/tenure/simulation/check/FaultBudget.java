@@ -1,15 +1,16 @@
 package dev.tenure.simulation.check;
 
+import dev.tenure.core.lease.Lease;
+import dev.tenure.core.model.IncarnationId;
+import dev.tenure.simulation.port.World;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
-import dev.tenure.core.model.IncarnationId;
-import dev.tenure.core.lease.Lease;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.UUID;
-import dev.tenure.simulation.port.World;
+
 /**
  * Decides which logs may declare a loss (R10). A log is within the fault budget while at most one
  * member of its ensemble has a disk that was wiped, corrupted or rolled back since it joined.

@@ -1,7 +1,7 @@
 package dev.tenure.simulation.check;
 
-import dev.tenure.core.model.IncarnationId;
 import dev.tenure.core.lease.Lease;
+import dev.tenure.core.model.IncarnationId;
 import org.jspecify.annotations.Nullable;
 
 /** Checks one promise on each event that bears on it, and throws {@link Violation}. */
@@ -12,9 +12,9 @@ interface Invariant {
 
   default void checkLease(Lease lease) {}
 
-/** A loss record, or salvage, of the log {@code logId} was written. */
-default void checkLoss(IncarnationId logId) {}
+  /** A loss record, or salvage, of the log {@code logId} was written. */
+  default void checkLoss(IncarnationId logId) {}
 
-default void checkBucketChange(
+  default void checkBucketChange(
       String key, byte @Nullable [] previousBody, byte @Nullable [] body) {}
 }

@@ -1,15 +1,16 @@
 package dev.tenure.simulation.check;
 
+import dev.tenure.core.lease.Lease;
+import dev.tenure.core.model.IncarnationId;
+import dev.tenure.simulation.port.Volume;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.HashMap;
-import dev.tenure.core.model.IncarnationId;
-import dev.tenure.core.lease.Lease;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Objects;
 import java.util.UUID;
-import dev.tenure.simulation.port.Volume;
+
 /** The current version of every lease in the bucket, and the log and disk of every process. */
 final class LeaseTable {
   private final Map<IncarnationId, Lease> leases = new LinkedHashMap<>();

@@ -2,19 +2,15 @@ package dev.tenure.simulation.check;
 
 import dev.tenure.core.history.Claim;
 import dev.tenure.core.model.IncarnationId;
-import dev.tenure.core.lease.Lease;
-import dev.tenure.simulation.port.BucketStore;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.UUID;
-import org.jspecify.annotations.Nullable;
 
 /**
  * P4: a write that a client saw is lost only if a loss record names the log that held it, and that
- * client is told before it sees another history. 
+ * client is told before it sees another history.
  */
 final class NoSilentLossInvariant implements Invariant {
   private final Set<IncarnationId> lostLogIds = new HashSet<>();
@@ -27,7 +23,8 @@ final class NoSilentLossInvariant implements Invariant {
 
   boolean isIncludedOrDeclaredLost(Execution write, Execution history) {
     return history.includes(write)
-        || (write.getGeneration() == history.getGeneration() && isInLostLog(write.findFirstMissingFrom(history)));
+        || (write.getGeneration() == history.getGeneration()
+            && isInLostLog(write.findFirstMissingFrom(history)));
   }
 
   @Override
@@ -39,7 +36,9 @@ final class NoSilentLossInvariant implements Invariant {
   public void checkObservation(Observation observation) {
     Execution seen = observation.execution();
     Execution newest = newestByClient.get(observation.clientName());
-    if (newest == null || newest.isRoot() || (seen.getGeneration() == newest.getGeneration() && seen.includes(newest))) {
+    if (newest == null
+        || newest.isRoot()
+        || (seen.getGeneration() == newest.getGeneration() && seen.includes(newest))) {
       if (observation.position() != null) {
         newestByClient.put(observation.clientName(), seen);
       }
@@ -56,13 +55,14 @@ final class NoSilentLossInvariant implements Invariant {
   /** {@code claim} is from the object's current head. */
   void checkDivergence(String clientName, Claim claim) {
     if (claim.losses().isEmpty() && claim.deletedEpoch() == 0) {
-      throw new Violation("P4", "%s was told of a divergence without a loss entry or a deletion", clientName);
+      throw new Violation(
+          "P4", "%s was told of a divergence without a loss entry or a deletion", clientName);
     }
     forgetClient(clientName);
-}
+  }
 
-void forgetClient(String clientName) {
-newestByClient.remove(clientName);
+  void forgetClient(String clientName) {
+    newestByClient.remove(clientName);
   }
 
   /** {@code history} is the object's state in the bucket after all faults have ended. */

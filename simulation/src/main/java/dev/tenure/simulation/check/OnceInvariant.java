@@ -9,8 +9,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * P6: in every history, the commands of one origin apply at most once and in order; a command that
- * was reported as refused is in none; and a repeat gets the first answer, unless a
- * declared loss or a deletion has removed it.
+ * was reported as refused is in none; and a repeat gets the first answer, unless a declared loss or
+ * a deletion has removed it.
  */
 final class OnceInvariant implements Invariant {
   private record Answer(Execution execution, @Nullable Position position) {}
@@ -47,7 +47,10 @@ final class OnceInvariant implements Invariant {
     }
     var answer = new Answer(observation.execution(), observation.position());
     Answer first = answers.putIfAbsent(command, answer);
-    if (first != null && !first.equals(answer) && !losses.isInLostLog(first.execution()) && first.execution().getGeneration() == answer.execution().getGeneration()) {
+    if (first != null
+        && !first.equals(answer)
+        && !losses.isInLostLog(first.execution())
+        && first.execution().getGeneration() == answer.execution().getGeneration()) {
       throw new Violation("P6", "a repeat was answered with %s after %s", answer, first);
     }
   }

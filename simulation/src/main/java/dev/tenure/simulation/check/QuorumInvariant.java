@@ -1,12 +1,13 @@
 package dev.tenure.simulation.check;
 
-import java.util.HashMap;
-import dev.tenure.core.model.IncarnationId;
 import dev.tenure.core.lease.Lease;
+import dev.tenure.core.model.IncarnationId;
+import dev.tenure.core.model.Verdict;
+import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.Map;
 import java.util.Set;
-import dev.tenure.core.model.Verdict;
+
 /**
  * P1 as recovery depends on it (R1, R6, R8). Until an observed write is in the bucket, two disks of
  * the ensemble that its lease names have synced it, and its log does not close as complete. A

@@ -1,12 +1,13 @@
 package dev.tenure.simulation.check;
 
-import java.util.ArrayList;
-import dev.tenure.wire.ErrorCode;
-import java.util.HashSet;
-import dev.tenure.wire.HostError;
-import java.util.List;
 import dev.tenure.api.ObjectId;
+import dev.tenure.wire.ErrorCode;
+import dev.tenure.wire.HostError;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
 import java.util.Set;
+
 /** P6 for restores and deletions: each one that reaches a head was requested, and applies once. */
 public final class RequestedEdits {
   private final List<Execution> restoreSources = new ArrayList<>();

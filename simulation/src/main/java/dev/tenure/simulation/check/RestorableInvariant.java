@@ -20,17 +20,20 @@ import org.jspecify.annotations.Nullable;
  */
 final class RestorableInvariant implements Invariant {
   private static final String BLOB_PREFIX = "history/";
-private static final String RESTORE_PRINCIPAL = "tenure:restore";
+  private static final String RESTORE_PRINCIPAL = "tenure:restore";
 
   private final BucketInspector inspector;
   private final ExecutionRegistry registry;
   private final UniquePositionInvariant positions;
-private final RequestedEdits edits;
+  private final RequestedEdits edits;
   private final Map<ObjectId, Execution> restoredExecutions = new HashMap<>();
 
   RestorableInvariant(
-      BucketInspector inspector, ExecutionRegistry registry, UniquePositionInvariant positions, RequestedEdits edits) {
-this.edits = edits;
+      BucketInspector inspector,
+      ExecutionRegistry registry,
+      UniquePositionInvariant positions,
+      RequestedEdits edits) {
+    this.edits = edits;
     this.inspector = inspector;
     this.registry = registry;
     this.positions = positions;
@@ -66,7 +69,7 @@ this.edits = edits;
     ObjectKey objectKey = ObjectKey.of(objectId);
     Head head = inspector.readHead(objectKey);
     long startSequence = head.manifest().getStart().sequence();
-ObjectState replayed = inspector.restoreStateAt(objectKey, head, startSequence);
+    ObjectState replayed = inspector.restoreStateAt(objectKey, head, startSequence);
     for (WriteRecord record : inspector.readRecords(objectKey, head, startSequence)) {
       replayed.apply(record);
       positions.checkPosition(record.position(), resolveState(objectId, replayed));
@@ -110,11 +113,16 @@ ObjectState replayed = inspector.restoreStateAt(objectKey, head, startSequence);
     ObjectKey objectKey = ObjectKey.of(objectId);
     long previousSequence = head.getLastPosition().sequence() - 1;
     if (previousSequence < head.manifest().getStart().sequence()
-        || !inspector.readRecords(objectKey, head, previousSequence).getLast().principal().equals(RESTORE_PRINCIPAL)) {
+        || !inspector
+            .readRecords(objectKey, head, previousSequence)
+            .getLast()
+            .principal()
+            .equals(RESTORE_PRINCIPAL)) {
       return;
     }
     Execution source = resolveState(objectId, state).getSource();
-    Execution parent = resolveState(objectId, inspector.restoreStateAt(objectKey, head, previousSequence));
+    Execution parent =
+        resolveState(objectId, inspector.restoreStateAt(objectKey, head, previousSequence));
     edits.consumeRestore(source);
     if (!source.equals(parent.getSource())) {
       registry.recordRestore(parent, source, head.getLastPosition());
@@ -124,7 +132,8 @@ ObjectState replayed = inspector.restoreStateAt(objectKey, head, startSequence);
   private Execution resolveState(ObjectId objectId, ObjectState state) {
     var entries = new TreeMap<String, byte[]>();
     state.scanPrefix("").forEachRemaining(entry -> entries.put(entry.key(), entry.value()));
-    Execution execution = registry.resolveMarker(objectId, entries.get(Execution.MARKER_KEY), state.getPosition());
+    Execution execution =
+        registry.resolveMarker(objectId, entries.get(Execution.MARKER_KEY), state.getPosition());
     UniquePositionInvariant.checkState("the bucket", execution, entries);
     return execution;
   }

@@ -8,7 +8,7 @@ import java.util.Map;
 /** P3: a position names one state of an object, for every client and in the bucket. */
 final class UniquePositionInvariant implements Invariant {
   /** The position before the first write is the same in every generation. */
-private record ObjectPosition(ObjectId objectId, Position position, int emptyGeneration) {}
+  private record ObjectPosition(ObjectId objectId, Position position, int emptyGeneration) {}
 
   private final Map<ObjectPosition, Execution> executions = new HashMap<>();
 
@@ -20,7 +20,11 @@ private record ObjectPosition(ObjectId objectId, Position position, int emptyGen
   }
 
   void checkPosition(Position position, Execution execution) {
-    var key = new ObjectPosition(execution.getObjectId(), position, position.sequence() == 0 ? execution.getGeneration() : 0);
+    var key =
+        new ObjectPosition(
+            execution.getObjectId(),
+            position,
+            position.sequence() == 0 ? execution.getGeneration() : 0);
     Execution earlier = executions.putIfAbsent(key, execution);
     if (earlier != null && !earlier.equals(execution)) {
       throw new Violation("P3", "position %s names both %s and %s", position, earlier, execution);

@@ -31,8 +31,8 @@ public enum Fault {
   /** One prefix of the bucket is unavailable to some nodes. */
   PREFIX_OUTAGE,
   /** Heads name a live incarnation for objects that it has not activated. */
-LATE_CLAIM,
-CLOCK_JUMP,
+  LATE_CLAIM,
+  CLOCK_JUMP,
   SLOW_TURNS,
   /** A node stops uploading and loses a follower, so its copies differ; then it fails itself. */
   UNEVEN_COPIES,

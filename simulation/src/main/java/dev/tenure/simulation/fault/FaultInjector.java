@@ -35,7 +35,7 @@ public final class FaultInjector {
   private final ProcessFaults processes;
   private final DiskFaults disks;
   private final LinkFaults links;
-private final LateClaims lateClaims;
+  private final LateClaims lateClaims;
   private final List<Fault> enabledFaults = new ArrayList<>();
   private final double maxGapMillis;
   private final double triggerRate;
@@ -50,7 +50,7 @@ private final LateClaims lateClaims;
     processes = new ProcessFaults(fleet, schedule);
     disks = new DiskFaults(fleet, checker, schedule, processes);
     links = new LinkFaults(fleet, schedule);
-lateClaims = new LateClaims(fleet, checker);
+    lateClaims = new LateClaims(fleet, checker);
     maxGapMillis = world.drawElement(List.of(3000, 8000, 15_000));
     double share = world.drawElement(List.of(0.15, 0.4, 1.0));
     for (Fault fault : Fault.values()) {
@@ -135,7 +135,7 @@ lateClaims = new LateClaims(fleet, checker);
       case CONFLICT_RUN -> links.startConflictRun(node);
       case PREFIX_OUTAGE -> links.startPrefixOutage(drawAffectedNodes(node));
       case LATE_CLAIM -> lateClaims.landClaims(node);
-case CLOCK_JUMP -> shiftWallClock(node.getLoop());
+      case CLOCK_JUMP -> shiftWallClock(node.getLoop());
       case SLOW_TURNS -> slowDownTurns(node.getLoop());
       case UNEVEN_COPIES -> {
         links.stallReplication(node);

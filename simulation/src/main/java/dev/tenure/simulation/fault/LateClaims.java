@@ -1,14 +1,15 @@
 package dev.tenure.simulation.fault;
 
-import dev.tenure.simulation.check.Checker;
-import dev.tenure.simulation.fleet.Fleet;
+import dev.tenure.api.ObjectId;
 import dev.tenure.core.history.Head;
 import dev.tenure.core.history.HistoryKeys;
-import org.jspecify.annotations.Nullable;
-import dev.tenure.api.ObjectId;
 import dev.tenure.core.model.ObjectKey;
 import dev.tenure.core.model.RandomIds;
+import dev.tenure.simulation.check.Checker;
+import dev.tenure.simulation.fleet.Fleet;
 import dev.tenure.simulation.fleet.SimulatedNode;
+import org.jspecify.annotations.Nullable;
+
 /**
  * Claims that reach the bucket when their sender no longer waits for them (R14).
  *

@@ -1,9 +1,9 @@
 package dev.tenure.simulation.fleet;
 
-import dev.tenure.core.endpoint.PlainMessage;
 import dev.tenure.client.protocol.ClientSession;
 import dev.tenure.client.protocol.SessionListener;
 import dev.tenure.client.protocol.SessionTransport;
+import dev.tenure.core.endpoint.PlainMessage;
 import dev.tenure.core.port.Cancellable;
 import dev.tenure.core.routing.Router;
 import dev.tenure.simulation.port.World;
@@ -103,38 +103,39 @@ public final class SimulatedClient implements SessionTransport {
     }
     SimulatedNode node = world.drawElement(nodes);
     world.trace(clientId, () -> "connects to " + node);
-    socket =
-        new SimulatedSocket(world, node, new SocketListener());
+    socket = new SimulatedSocket(world, node, new SocketListener());
     session.handleConnected("");
   }
 
-  
-
   private void flush() {
     for (ClientFrame frame = session.pollFrame(); frame != null; frame = session.pollFrame()) {
-      sendFrame(Objects.requireNonNull(socket), frame); } }
-
-private void sendFrame(SimulatedSocket target, ClientFrame frame) {
-  if (frame instanceof ClientFrame.Hello hello) {
-    target.open(requestFactory.apply(hello));
-  } else {
-    target.sendFromClient(nodeSession -> nodeSession.handleFrame(frame));
-  }
-}
-
-private final class SocketListener implements SimulatedSocket.Listener {
-  @Override
-  public void handleFrame(ServerFrame frame) {
-    world.trace(clientId, () -> "receives " + frame);
-    session.handleFrame(frame);
+      sendFrame(Objects.requireNonNull(socket), frame);
+    }
   }
 
-  @Override
-  public void handlePlainMessage(PlainMessage message) {
-    throw new IllegalStateException("a plain message was sent to a tenure.v1 socket");
+  private void sendFrame(SimulatedSocket target, ClientFrame frame) {
+    if (frame instanceof ClientFrame.Hello hello) {
+      target.open(requestFactory.apply(hello));
+    } else {
+      target.sendFromClient(nodeSession -> nodeSession.handleFrame(frame));
+    }
   }
 
-  @Override
-  public void handleClosed() { breakSocket(0); }
-}
+  private final class SocketListener implements SimulatedSocket.Listener {
+    @Override
+    public void handleFrame(ServerFrame frame) {
+      world.trace(clientId, () -> "receives " + frame);
+      session.handleFrame(frame);
+    }
+
+    @Override
+    public void handlePlainMessage(PlainMessage message) {
+      throw new IllegalStateException("a plain message was sent to a tenure.v1 socket");
+    }
+
+    @Override
+    public void handleClosed() {
+      breakSocket(0);
+    }
+  }
 }

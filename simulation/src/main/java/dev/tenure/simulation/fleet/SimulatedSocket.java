@@ -1,6 +1,5 @@
 package dev.tenure.simulation.fleet;
 
-import java.util.List;
 import dev.tenure.core.endpoint.PlainMessage;
 import dev.tenure.core.port.Cancellable;
 import dev.tenure.core.routing.ClientSession;
@@ -9,12 +8,11 @@ import dev.tenure.core.routing.EncodedFrame;
 import dev.tenure.core.routing.Router;
 import dev.tenure.simulation.port.SimulatedProcess;
 import dev.tenure.simulation.port.World;
-import dev.tenure.wire.ClientFrame;
 import dev.tenure.wire.ServerFrame;
 import java.util.ArrayDeque;
+import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
-import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** A WebSocket between a client and one process, with a constant latency. */
@@ -49,13 +47,13 @@ public final class SimulatedSocket implements ClientSocket {
   }
 
   public void open(Router.SessionRequest request) {
-  deliverToNode(() -> session = router.openSession(request, this));
-}
+    deliverToNode(() -> session = router.openSession(request, this));
+  }
 
-/** Passes a frame or a plain message to the node's session, after {@link #open}. */
-public void sendFromClient(Consumer<ClientSession> input) {
-  deliverToNode(() -> input.accept(Objects.requireNonNull(session)));
-}
+  /** Passes a frame or a plain message to the node's session, after {@link #open}. */
+  public void sendFromClient(Consumer<ClientSession> input) {
+    deliverToNode(() -> input.accept(Objects.requireNonNull(session)));
+  }
 
   /** The node may learn of it late, when the client already has its next socket. */
   public void closeFromClient() {
@@ -73,13 +71,17 @@ public void sendFromClient(Consumer<ClientSession> input) {
 
   @Override
   public void sendFrame(EncodedFrame frame) {
-    deliverOutput(frame.length(), frame.decodeAll().stream().<Runnable>map(decoded -> () -> listener.handleFrame(decoded)).toList());
-}
+    deliverOutput(
+        frame.length(),
+        frame.decodeAll().stream()
+            .<Runnable>map(decoded -> () -> listener.handleFrame(decoded))
+            .toList());
+  }
 
-@Override
-public void sendPlainMessage(PlainMessage message) {
-  deliverOutput(message.payload().length, List.of(() -> listener.handlePlainMessage(message)));
-}
+  @Override
+  public void sendPlainMessage(PlainMessage message) {
+    deliverOutput(message.payload().length, List.of(() -> listener.handlePlainMessage(message)));
+  }
 
   @Override
   public void setReading(boolean shouldRead) {
@@ -93,18 +95,25 @@ public void sendPlainMessage(PlainMessage message) {
   }
 
   @Override
-  public void close(int statusCode, String reason) { deliverToClient(listener::handleClosed); }
-
-private void deliverOutput(int byteCount, List<Runnable> events) {
-  if (loop.isAlive()) {
-    events.forEach(this::deliverToClient);
-    loop.post(latencyNanos, () -> Objects.requireNonNull(session).handleBytesWritten(byteCount));
+  public void close(int statusCode, String reason) {
+    deliverToClient(listener::handleClosed);
   }
-}
 
-private void deliverToNode(Runnable input) {
-  loop.post(latencyNanos, () -> { unreadFrames.add(input); readFrames(); });
-}
+  private void deliverOutput(int byteCount, List<Runnable> events) {
+    if (loop.isAlive()) {
+      events.forEach(this::deliverToClient);
+      loop.post(latencyNanos, () -> Objects.requireNonNull(session).handleBytesWritten(byteCount));
+    }
+  }
+
+  private void deliverToNode(Runnable input) {
+    loop.post(
+        latencyNanos,
+        () -> {
+          unreadFrames.add(input);
+          readFrames();
+        });
+  }
 
   private void readFrames() {
     while (isReading && !unreadFrames.isEmpty()) {

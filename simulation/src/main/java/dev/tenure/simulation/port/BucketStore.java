@@ -42,10 +42,10 @@ public final class BucketStore {
   }
 
   public String getEtag(String key) {
-return Objects.requireNonNull(objects.get(key), key).etag();
-}
+    return Objects.requireNonNull(objects.get(key), key).etag();
+  }
 
-/** Whether {@code key} has ever been deleted. */
+  /** Whether {@code key} has ever been deleted. */
   public boolean wasDeleted(String key) {
     return deletedKeys.contains(key);
   }

@@ -14,7 +14,6 @@ import dev.tenure.simulation.check.Observation;
 import dev.tenure.simulation.check.Violation;
 import dev.tenure.simulation.fleet.Fleet;
 import dev.tenure.simulation.fleet.SimulatedNode;
-import dev.tenure.wire.ErrorCode;
 import dev.tenure.wire.HostError;
 import java.util.List;
 import java.util.function.Consumer;
@@ -131,8 +130,10 @@ public final class HttpClient {
           lastPosition = null;
           handleFailure(true);
         }
-        
-        case InvocationResult.Failed(HostError error, _) when error.isRetryable() || checker.getRequestedEdits().explainsError(objectId, error) ->
+
+        case InvocationResult.Failed(HostError error, _)
+            when error.isRetryable()
+                || checker.getRequestedEdits().explainsError(objectId, error) ->
             handleFailure(error.outcome() == REFUSED);
         case InvocationResult.Failed failed ->
             throw new Violation("progress", "a request of %s failed: %s", name, failed);

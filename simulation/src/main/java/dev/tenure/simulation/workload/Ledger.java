@@ -1,14 +1,6 @@
 package dev.tenure.simulation.workload;
 
 import dev.tenure.api.AccessRule;
-import dev.tenure.wire.ByteReader;
-import dev.tenure.wire.ByteWriter;
-import java.util.List;
-import org.jspecify.annotations.Nullable;
-import dev.tenure.simulation.check.Observation;
-import dev.tenure.api.Position;
-import dev.tenure.api.Task;
-import dev.tenure.api.TaskResult;
 import dev.tenure.api.Alarm;
 import dev.tenure.api.Connection;
 import dev.tenure.api.DurableObject;
@@ -16,20 +8,28 @@ import dev.tenure.api.KeyRange;
 import dev.tenure.api.Message;
 import dev.tenure.api.ObjectContext;
 import dev.tenure.api.ObjectId;
+import dev.tenure.api.Position;
 import dev.tenure.api.RefusedException;
 import dev.tenure.api.Request;
 import dev.tenure.api.Response;
 import dev.tenure.api.Storage;
+import dev.tenure.api.Task;
+import dev.tenure.api.TaskResult;
 import dev.tenure.core.actor.Application;
 import dev.tenure.core.actor.ObjectDefinition;
 import dev.tenure.simulation.check.Checker;
 import dev.tenure.simulation.check.Command;
 import dev.tenure.simulation.check.Execution;
+import dev.tenure.simulation.check.Observation;
+import dev.tenure.wire.ByteReader;
+import dev.tenure.wire.ByteWriter;
 import java.util.Arrays;
 import java.util.HexFormat;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.UUID;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The simulated application. Each write stores the marker of its {@link Execution} under {@link
@@ -52,7 +52,13 @@ public final class Ledger implements DurableObject {
   }
 
   public static Application createApplication(Checker checker, UUID processId) {
-    return Application.of(new ObjectDefinition(TYPE, 1, context -> new Ledger(context, checker, processId), new AccessRule.Public(), task -> runTask(checker, task)));
+    return Application.of(
+        new ObjectDefinition(
+            TYPE,
+            1,
+            context -> new Ledger(context, checker, processId),
+            new AccessRule.Public(),
+            task -> runTask(checker, task)));
   }
 
   public static ObjectId getObjectId(int index) {
@@ -84,7 +90,8 @@ public final class Ledger implements DurableObject {
   /** An empty message is a read. */
   @Override
   public void onMessage(Connection connection, Message message) {
-    byte[] marker = message.payload().length == 0 ? readMarker() : execute(Command.decode(message.payload()));
+    byte[] marker =
+        message.payload().length == 0 ? readMarker() : execute(Command.decode(message.payload()));
     message.reply(connection.isPlain() ? encodeMessage(true, marker) : marker);
   }
 
@@ -139,24 +146,31 @@ public final class Ledger implements DurableObject {
   private void startCall(Execution execution, ObjectId target) {
     Command command = Command.createWrite("call-" + execution.getId(), execution.getId());
     List<Execution> expected = checker.getObservedLeaves(target);
-    context.call(target, command.encode()).whenDone(
-        marker -> {
-          observe(checker.resolveMarker(target, marker, Position.START), expected, command);
-          execute(getFollowUpCommand(execution));
-        },
-        failure -> {
-          if (!failure.isOutcomeUnknown()) {
-            checker.recordRefusal(command);
-          }
-        });
+    context
+        .call(target, command.encode())
+        .whenDone(
+            marker -> {
+              observe(checker.resolveMarker(target, marker, Position.START), expected, command);
+              execute(getFollowUpCommand(execution));
+            },
+            failure -> {
+              if (!failure.isOutcomeUnknown()) {
+                checker.recordRefusal(command);
+              }
+            });
   }
 
   private void observe(Execution seen, List<Execution> expected, @Nullable Command command) {
-    checker.recordHandlerObservation(new Observation("a handler of " + context.getId(), seen, null, expected, command));
+    checker.recordHandlerObservation(
+        new Observation("a handler of " + context.getId(), seen, null, expected, command));
   }
 
   private byte[] encodeMessage(boolean isReply, byte[] marker) {
-    return new ByteWriter().writeBoolean(isReply).writeBytes(marker).writePosition(context.getPosition()).toByteArray();
+    return new ByteWriter()
+        .writeBoolean(isReply)
+        .writeBytes(marker)
+        .writePosition(context.getPosition())
+        .toByteArray();
   }
 
   private byte[] readMarker() {
@@ -166,7 +180,8 @@ public final class Ledger implements DurableObject {
   private byte[] execute(Command command) {
     byte[] parentMarker = readMarker();
     Execution execution =
-        checker.recordExecution(context.getId(), context.getPosition(), readEntries(), command, processId);
+        checker.recordExecution(
+            context.getId(), context.getPosition(), readEntries(), command, processId);
     writeEntries(execution);
     execution.recordState(readEntries());
     if (execution.getId() % 3 == 0) {
@@ -183,7 +198,8 @@ public final class Ledger implements DurableObject {
       case SEND ->
           context.send(getObjectId(command.argument()), getOutboxCommand(execution).encode());
       case CALL -> startCall(execution, getObjectId(command.argument()));
-      case START_TASK -> context.startTask(getFollowUpCommand(execution).origin(), execution.createMarker());
+      case START_TASK ->
+          context.startTask(getFollowUpCommand(execution).origin(), execution.createMarker());
       case DELETE -> {
         checker.getRequestedEdits().addDeletion(context.getId());
         context.deleteObject();

@@ -1,21 +1,22 @@
 package dev.tenure.simulation.workload;
 
-import dev.tenure.simulation.check.Checker;
-import java.util.function.Consumer;
+import dev.tenure.api.ObjectId;
+import dev.tenure.api.Position;
 import dev.tenure.core.CoreNode;
-import dev.tenure.wire.ErrorCode;
-import dev.tenure.simulation.check.Execution;
-import dev.tenure.simulation.fleet.Fleet;
+import dev.tenure.core.activation.ObjectCommand;
 import dev.tenure.core.history.HistoryPoint;
+import dev.tenure.simulation.check.Checker;
+import dev.tenure.simulation.check.Execution;
+import dev.tenure.simulation.check.Observation;
+import dev.tenure.simulation.check.Violation;
+import dev.tenure.simulation.fleet.Fleet;
+import dev.tenure.simulation.fleet.SimulatedNode;
+import dev.tenure.wire.ErrorCode;
 import dev.tenure.wire.HostError;
 import java.util.List;
-import dev.tenure.core.activation.ObjectCommand;
-import dev.tenure.api.ObjectId;
 import java.util.Objects;
-import dev.tenure.simulation.check.Observation;
-import dev.tenure.api.Position;
-import dev.tenure.simulation.fleet.SimulatedNode;
-import dev.tenure.simulation.check.Violation;
+import java.util.function.Consumer;
+
 /** Restores and deletes objects, as {@code tenure restore} and {@code tenure delete} do. */
 public final class ObjectEditor {
   private final Fleet fleet;
@@ -50,6 +51,13 @@ public final class ObjectEditor {
         result -> {
           fleet.getWorld().trace(name, () -> "receives " + result);
           if (result instanceof ObjectCommand.Done(Position position)) {
+            fleet
+                .getWorld()
+                .countEvent(
+                    name,
+                    command instanceof ObjectCommand.Delete
+                        ? "simulated_deletion"
+                        : "simulated_restore");
             Execution seen = checker.resolveMarker(objectId, expectedMarker, position);
             checker.recordObservation(new Observation(name, seen, position, expected, null));
           } else if (result instanceof ObjectCommand.Failed(HostError error)

@@ -1,31 +1,33 @@
 package dev.tenure.simulation.workload;
 
-import java.util.ArrayDeque;
-import dev.tenure.wire.ByteReader;
+import dev.tenure.api.ObjectId;
+import dev.tenure.api.Principal;
+import dev.tenure.core.endpoint.PlainMessage;
+import dev.tenure.core.routing.Router;
 import dev.tenure.simulation.check.Checker;
 import dev.tenure.simulation.check.Command;
-import java.util.function.Consumer;
 import dev.tenure.simulation.check.Execution;
-import dev.tenure.simulation.fleet.Fleet;
-import java.util.List;
-import org.jspecify.annotations.Nullable;
-import dev.tenure.api.ObjectId;
-import java.util.Objects;
 import dev.tenure.simulation.check.Observation;
-import dev.tenure.core.endpoint.PlainMessage;
-import dev.tenure.api.Principal;
-import dev.tenure.core.routing.Router;
-import dev.tenure.wire.ServerFrame;
-import dev.tenure.simulation.fleet.SimulatedSocket;
 import dev.tenure.simulation.check.Violation;
+import dev.tenure.simulation.fleet.Fleet;
+import dev.tenure.simulation.fleet.SimulatedSocket;
 import dev.tenure.simulation.port.World;
+import dev.tenure.wire.ByteReader;
+import dev.tenure.wire.ServerFrame;
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
 /**
  * A client of a plain WebSocket. It never resends, so each message applies at most once, and is
  * answered in order unless the socket closes.
  */
 public final class PlainClient implements SimulatedSocket.Listener {
   /** {@code command} is null for a read. */
-  private record Call(@Nullable Command command, List<Execution> expected, Consumer<Observation> onAnswer) {}
+  private record Call(
+      @Nullable Command command, List<Execution> expected, Consumer<Observation> onAnswer) {}
 
   private final Fleet fleet;
   private final Checker checker;
@@ -35,7 +37,6 @@ public final class PlainClient implements SimulatedSocket.Listener {
   private @Nullable SimulatedSocket socket;
   private int socketCount;
   private long lastNumber;
-  
 
   public PlainClient(Fleet fleet, Checker checker, String name, ObjectId objectId) {
     this.fleet = fleet;
@@ -47,8 +48,6 @@ public final class PlainClient implements SimulatedSocket.Listener {
   public int getPendingCallCount() {
     return pendingCalls.size();
   }
-
-  
 
   /** Sends a write, on a new socket if necessary. It does nothing while no node is ready. */
   public void write(Command.Kind kind, int argument) {
@@ -85,11 +84,11 @@ public final class PlainClient implements SimulatedSocket.Listener {
     if (call == null) {
       throw new Violation("P6", "%s received more replies than it sent messages", name);
     }
-    
+
     Execution seen = Ledger.readExecution(checker, objectId, reader);
     var observation = new Observation(name, seen, null, call.expected(), call.command());
-checker.recordObservation(observation);
-call.onAnswer().accept(observation);
+    checker.recordObservation(observation);
+    call.onAnswer().accept(observation);
   }
 
   @Override

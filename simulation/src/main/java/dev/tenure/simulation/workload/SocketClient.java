@@ -1,6 +1,5 @@
 package dev.tenure.simulation.workload;
 
-import dev.tenure.wire.ByteReader;
 import dev.tenure.api.ObjectId;
 import dev.tenure.api.Position;
 import dev.tenure.api.Principal;
@@ -15,6 +14,7 @@ import dev.tenure.simulation.check.Observation;
 import dev.tenure.simulation.check.Violation;
 import dev.tenure.simulation.fleet.Fleet;
 import dev.tenure.simulation.fleet.SimulatedClient;
+import dev.tenure.wire.ByteReader;
 import dev.tenure.wire.ErrorCode;
 import dev.tenure.wire.HostError;
 import dev.tenure.wire.Outcome;
@@ -30,7 +30,7 @@ public final class SocketClient implements SessionListener {
   private final String name;
   private final ObjectId objectId;
   private final Fleet fleet;
-private SimulatedClient client;
+  private SimulatedClient client;
 
   private long lastNumber;
 
@@ -42,8 +42,8 @@ private SimulatedClient client;
     this.name = name;
     this.objectId = objectId;
     this.fleet = fleet;
-this.client = createClient();
-}
+    this.client = createClient();
+  }
 
   public ObjectId getObjectId() {
     return objectId;
@@ -85,10 +85,10 @@ this.client = createClient();
     Consumer<CallResult> onResult =
         result -> {
           if (result instanceof CallResult.Success(Position position, byte[] reply)) {
-  observe(reply, position, expected, null);
-} else if (!(result instanceof CallResult.Failed(HostError error) && isDeletion(error))) {
-  throw new Violation("progress", "a query of %s failed: %s", name, result);
-}
+            observe(reply, position, expected, null);
+          } else if (!(result instanceof CallResult.Failed(HostError error) && isDeletion(error))) {
+            throw new Violation("progress", "a query of %s failed: %s", name, result);
+          }
         };
     client.getSession().query(new byte[0], onResult);
   }
@@ -103,7 +103,9 @@ this.client = createClient();
     Mirror mirror = client.getSession().findMirror("");
     if (frame instanceof ServerFrame.Message(byte[] payload)) {
       var reader = new ByteReader(payload, 1, payload.length - 1);
-checker.recordObservation(new Observation(name, Ledger.readExecution(checker, objectId, reader), null, List.of(), null));
+      checker.recordObservation(
+          new Observation(
+              name, Ledger.readExecution(checker, objectId, reader), null, List.of(), null));
     } else if (mirror != null
         && (frame instanceof ServerFrame.Change || frame instanceof ServerFrame.Synced)) {
       mirroredExecution =
@@ -126,20 +128,23 @@ checker.recordObservation(new Observation(name, Ledger.readExecution(checker, ob
   @Override
   public void onFailed(HostError error) {
     if (!isDeletion(error)) {
- throw new Violation("progress", "the session of %s ended: %s", name, error);
-}
-mirroredExecution = null;
-checker.recordSessionEnd(name);
-client = createClient();
-}
+      throw new Violation("progress", "the session of %s ended: %s", name, error);
+    }
+    mirroredExecution = null;
+    checker.recordSessionEnd(name);
+    client = createClient();
+  }
 
-private SimulatedClient createClient() {
-  return new SimulatedClient(fleet, hello -> new Router.SessionRequest(objectId, Principal.ANONYMOUS, "", "", hello), this);
-}
+  private SimulatedClient createClient() {
+    return new SimulatedClient(
+        fleet,
+        hello -> new Router.SessionRequest(objectId, Principal.ANONYMOUS, "", "", hello),
+        this);
+  }
 
-private boolean isDeletion(HostError error) {
-  return checker.getRequestedEdits().explainsError(objectId, error);
-}
+  private boolean isDeletion(HostError error) {
+    return checker.getRequestedEdits().explainsError(objectId, error);
+  }
 
   private void handleWriteResult(
       Command command,
@@ -156,7 +161,8 @@ private boolean isDeletion(HostError error) {
       }
       case CallResult.Rejected(_, HostError error) when isDeletion(error) ->
           checker.recordRefusal(command);
-      case CallResult.Failed(HostError error) when error.hasCode(ErrorCode.HISTORY_DIVERGED) || isDeletion(error) -> {
+      case CallResult.Failed(HostError error)
+          when error.hasCode(ErrorCode.HISTORY_DIVERGED) || isDeletion(error) -> {
         if (error.outcome() == Outcome.REFUSED) {
           checker.recordRefusal(command);
         }
@@ -166,9 +172,7 @@ private boolean isDeletion(HostError error) {
   }
 
   private Observation observe(
-      byte[] marker,
-      Position position, List<Execution> expected,
-      @Nullable Command command) {
+      byte[] marker, Position position, List<Execution> expected, @Nullable Command command) {
     Execution execution = checker.resolveMarker(objectId, marker, position);
     var observation = new Observation(name, execution, position, expected, command);
     checker.recordObservation(observation);

@@ -1,22 +1,21 @@
 package dev.tenure.simulation.workload;
 
-import java.util.function.BooleanSupplier;
-import java.util.LinkedHashMap;
-import java.util.Optional;
-import dev.tenure.simulation.fleet.SimulatedNode;
-import java.util.stream.Stream;
 import dev.tenure.api.ObjectId;
 import dev.tenure.core.port.Cancellable;
 import dev.tenure.simulation.check.Checker;
 import dev.tenure.simulation.check.Command;
-import dev.tenure.simulation.check.Execution;
 import dev.tenure.simulation.check.Observation;
 import dev.tenure.simulation.check.Violation;
 import dev.tenure.simulation.fleet.Fleet;
+import dev.tenure.simulation.fleet.SimulatedNode;
 import dev.tenure.simulation.port.World;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Optional;
+import java.util.function.BooleanSupplier;
+import java.util.stream.Stream;
 
 /** Random, uneven traffic on a few objects, with bursts, reconnects and idle periods. */
 public final class Workload {
@@ -46,7 +45,8 @@ public final class Workload {
     this.checker = checker;
     editor = new ObjectEditor(fleet, checker);
     Stream.of(Command.Kind.SET_ALARM, Command.Kind.SEND, Command.Kind.CALL, Command.Kind.START_TASK)
-        .filter(_ -> world.drawChance(0.3)).forEach(effectKinds::add);
+        .filter(_ -> world.drawChance(0.3))
+        .forEach(effectKinds::add);
     restoreRate = world.drawChance(0.25) ? 0.03 : 0;
     // A deletion erases the writes that the final checks look for, so most runs have none.
     deletionRate = world.drawChance(0.15) ? 0.01 : 0;
@@ -78,25 +78,33 @@ public final class Workload {
   }
 
   /**
-   * Stops the traffic. Within one {@code timeout}, every call must have its answer, every client and
-   * every object must serve a new request, and every mirror must be current.
+   * Stops the traffic. Within one {@code timeout}, every call must have its answer, every client
+   * and every object must serve a new request, and every mirror must be current.
    */
   public void finish(Duration timeout) {
     timer.cancel();
     long deadlineNanos = world.getNowNanos() + timeout.toNanos();
     var conditions = new LinkedHashMap<String, BooleanSupplier>();
     for (int index = 0; index < objectCount; index++) {
-      var reader = new HttpClient(fleet, checker, "final-reader-" + index, Ledger.getObjectId(index));
+      var reader =
+          new HttpClient(fleet, checker, "final-reader-" + index, Ledger.getObjectId(index));
       httpClients.add(reader);
     }
-    httpClients.forEach(client -> conditions.put(client + " reads again", createReadCondition(client)));
-    plainClients.forEach(client -> conditions.put(client + " reads again", createReadCondition(client)));
-    sockets.forEach(socket -> conditions.put(socket + " writes again, and is mirrored", createWriteCondition(socket)));
-    while (!conditions.isEmpty()) { if (world.getNowNanos() > deadlineNanos) {
-        throw new Violation("progress", "timeout after %s waiting until %s", timeout, conditions.keySet());
+    httpClients.forEach(
+        client -> conditions.put(client + " reads again", createReadCondition(client)));
+    plainClients.forEach(
+        client -> conditions.put(client + " reads again", createReadCondition(client)));
+    sockets.forEach(
+        socket ->
+            conditions.put(
+                socket + " writes again, and is mirrored", createWriteCondition(socket)));
+    while (!conditions.isEmpty()) {
+      if (world.getNowNanos() > deadlineNanos) {
+        throw new Violation(
+            "progress", "timeout after %s waiting until %s", timeout, conditions.keySet());
       }
       fleet.runFor(POLL_INTERVAL);
-conditions.values().removeIf(BooleanSupplier::getAsBoolean);
+      conditions.values().removeIf(BooleanSupplier::getAsBoolean);
     }
     sockets.forEach(SocketClient::close);
     plainClients.forEach(PlainClient::close);
@@ -131,7 +139,8 @@ conditions.values().removeIf(BooleanSupplier::getAsBoolean);
         socket.write(Command.Kind.WRITE, 0, 0, answers::add);
       }
       return !answers.isEmpty()
-          && sockets.stream().filter(other -> other.getObjectId().equals(socket.getObjectId()))
+          && sockets.stream()
+              .filter(other -> other.getObjectId().equals(socket.getObjectId()))
               .allMatch(other -> other.hasMirrored(answers.getFirst().execution()));
     };
   }
@@ -140,7 +149,9 @@ conditions.values().removeIf(BooleanSupplier::getAsBoolean);
     if (world.drawChance(0.04)) {
       client.close();
     }
-    for (int callCount = world.drawChance(0.1) ? 6 : 1; callCount > 0 && client.getPendingCallCount() < MAX_PENDING_CALLS; callCount--) {
+    for (int callCount = world.drawChance(0.1) ? 6 : 1;
+        callCount > 0 && client.getPendingCallCount() < MAX_PENDING_CALLS;
+        callCount--) {
       if (world.drawChance(0.25)) {
         client.read(_ -> {});
       } else {
@@ -194,7 +205,9 @@ conditions.values().removeIf(BooleanSupplier::getAsBoolean);
   }
 
   private Optional<SimulatedNode> findReadyNode() {
-    return Optional.of(fleet.getReadyNodes()).filter(nodes -> !nodes.isEmpty()).map(world::drawElement);
+    return Optional.of(fleet.getReadyNodes())
+        .filter(nodes -> !nodes.isEmpty())
+        .map(world::drawElement);
   }
 
   private ObjectId drawObjectId() {

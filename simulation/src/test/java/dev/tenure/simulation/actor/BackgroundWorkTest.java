@@ -150,6 +150,16 @@ class BackgroundWorkTest {
     assertThat(fleet.fleet.getBucket().listKeys("wakeups/")).isEmpty();
   }
 
+  @Test
+  void erasesAnObjectThatDeletesItselfWithAMessageToItself() {
+    ObjectFleet fleet = startFleet(1);
+
+    fleet.post(FIRST, "put a 1;send first put b 2;delete-object");
+    fleet.runFor(Duration.ofSeconds(5));
+
+    assertThat(fleet.get(FIRST, "get").body()).isEmpty();
+  }
+
   static LongStream getSeeds() {
     return LongStream.range(0, Long.getLong("tenure.simulation.backgroundSeeds", 20));
   }
