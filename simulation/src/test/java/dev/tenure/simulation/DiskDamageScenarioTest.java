@@ -46,7 +46,7 @@ class DiskDamageScenarioTest {
     cluster.runFor(Duration.ofMillis(250));
     cluster.getNodes().forEach(SimulatedNode::losePower);
     journal.replaceFiles(backup);
-    cluster.getChecker().getBudget().allowLoss();
+    cluster.getChecker().getBudget().allowUndetectedRollback();
 
     startFollowers();
     cluster.waitUntil("all logs are closed", () -> cluster.getEventCount("log_closed") == 3);

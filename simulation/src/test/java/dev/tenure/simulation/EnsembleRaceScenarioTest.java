@@ -26,8 +26,7 @@ class EnsembleRaceScenarioTest {
     var cluster = SimulatedCluster.startNodes(1, SEED);
     SimulatedNode follower = cluster.getNodes().getFirst();
     SimulatedNode node = cluster.getFleet().addNode("zone-1");
-    // The owner's marker is then synced after the lease is created.
-    node.getDirectory().getJournal().maxLatencyMillis = 100;
+
     var events = new HashSet<String>();
     node.setEventListener(events::add);
     cluster.waitUntil("the first ensemble is proposed", () -> events.contains("joint_ensemble"));

@@ -7,10 +7,12 @@ import dev.tenure.core.CoreConfig;
 import dev.tenure.core.activation.ActivationConfig;
 import dev.tenure.core.bucket.BucketClient;
 import dev.tenure.core.recovery.AbandonedDisks;
+import dev.tenure.simulation.check.Command;
 import dev.tenure.simulation.check.Observation;
 import dev.tenure.simulation.fleet.DataDirectory;
 import dev.tenure.simulation.fleet.SimulatedNode;
 import dev.tenure.simulation.fleet.SimulationConfigs;
+import dev.tenure.simulation.workload.HttpClient;
 import dev.tenure.simulation.workload.Ledger;
 import dev.tenure.simulation.workload.SocketClient;
 import java.time.Duration;
@@ -57,15 +59,29 @@ class LossScenarioTest {
     DataDirectory lateDisk = replaceAllDisks(cluster).getFirst();
     assertThat(cluster.read(OBJECT_ID).execution().isRoot()).isTrue();
 
-    SimulatedNode lateNode = cluster.getFleet().addNode("zone-0");
-    lateNode.kill();
-    lateNode.setDirectory(lateDisk);
-    lateNode.start();
+    startNodeOn(cluster, lateDisk);
     cluster.checkFinalState();
 
     Observation read = cluster.read(OBJECT_ID);
     assertThat(read.execution()).isEqualTo(write.execution());
     assertThat(read.position().epoch()).isGreaterThan(write.position().epoch());
+  }
+
+  @Test
+  void salvageOfATaskAndItsResultDoesNotApplyTheResultAgain() {
+    var cluster = startNodes(ActivationConfig.createDefault());
+    HttpClient client = cluster.createHttpClient(OBJECT_ID, cluster.activateObject(OBJECT_ID));
+    cluster.startBucketOutage();
+    client.writeOnce(Command.Kind.START_TASK, 0);
+    cluster.runFor(Duration.ofSeconds(1));
+    Observation result = cluster.read(OBJECT_ID);
+    DataDirectory lateDisk = replaceAllDisks(cluster).getFirst();
+    assertThat(cluster.read(OBJECT_ID).execution().isRoot()).isTrue();
+
+    startNodeOn(cluster, lateDisk);
+
+    cluster.checkFinalState();
+    assertThat(cluster.read(OBJECT_ID).execution()).isEqualTo(result.execution());
   }
 
   @Test
@@ -139,6 +155,13 @@ class LossScenarioTest {
     giveUpDisk(cluster, survivor, diskIds.getFirst());
     cluster.runFor(Duration.ofSeconds(10));
     assertThat(cluster.getEventCount("loss_declared")).isPositive();
+  }
+
+  private static void startNodeOn(SimulatedCluster cluster, DataDirectory directory) {
+    SimulatedNode node = cluster.getFleet().addNode("zone-0");
+    node.kill();
+    node.setDirectory(directory);
+    node.start();
   }
 
   private static UUID getDiskId(SimulatedNode node) {

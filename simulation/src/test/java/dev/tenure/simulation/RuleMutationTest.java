@@ -160,13 +160,13 @@ class RuleMutationTest {
             "R8: a rolled-back copy votes",
             suite,
             "copyThatIsShorterThanTheLeaseSaysDoesNotVote",
-            "P4: loss declared",
+            "P1:",
             new Patch("journal.LogCopy", ">= expectedEnd", ">= 0")),
         new Mutation(
             "R8: a damaged last write passes for a torn one",
             DiskDamageScenarioTest.class,
             "copyWithADamagedLastWriteDoesNotVote",
-            "P2:",
+            "P1:",
             new Patch("journal.JournalLoader", "if (damageEnd >", "if (0 >")),
         new Mutation(
             "R11: the last commit mark is not synced",

@@ -189,7 +189,9 @@ final class ObjectCommands<R extends ResidentObject> {
           object.readState(
               point,
               withValue(
-                  callback,
+                  // After a release, a later owner may have deleted the blobs that were being read.
+                  failure ->
+                      callback.accept(object.isRunning() ? failure : createMoved(object.getId())),
                   old -> edit(object, StateEdit.createRestore(old.state().snapshot()), callback)));
       case ObjectCommand.Delete _ -> {
         object.delete();

@@ -25,6 +25,7 @@ record SalvageWork(
     List<WriteRecord> records, long survivingSequence, long checkedSequence, Runnable onDone)
     implements Work {
   static final long CHANGED = -1;
+  private static final long NO_OUTBOX_ID = 0;
 
   private static final Logger LOGGER = LoggerFactory.getLogger(SalvageWork.class);
 
@@ -111,7 +112,10 @@ record SalvageWork(
     }
   }
 
-  /** Writes one record again, unless its client has resent it in the meantime (R16). */
+  /**
+   * Writes one record again, unless it has been repeated in the meantime: by its client (R16), or
+   * by another run of the task whose result it applied.
+   */
   private record Reapply(List<WriteRecord> records, int index, Runnable onDone) implements Work {
     @Override
     public void run(ObjectRuntime runtime) {
@@ -119,7 +123,13 @@ record SalvageWork(
       ObjectState state = runtime.getState();
       HandlerTransaction transaction = runtime.begin(Principal.named(record.principal()), false);
       if (record.operations().stream().noneMatch(operation -> isResent(state, record, operation))) {
-        record.operations().forEach(operation -> reapply(state, transaction, operation));
+        record.operations().forEach(operation -> reapply(state, transaction, record, operation));
+      } else {
+        for (Operation operation : record.operations()) {
+          if (operation instanceof Operation.AddOutboxEntry entry) {
+            recordOutboxId(transaction, record, entry.id(), NO_OUTBOX_ID);
+          }
+        }
       }
       transaction.applyUnchecked(createMark(record));
       transaction.commit();
@@ -149,23 +159,43 @@ record SalvageWork(
                 || state.isIdempotencyKeyExpired(record.principal(), request.key());
         case Operation.SystemPut put when put.key().startsWith(SystemKeys.INBOX_PREFIX) ->
             DeliveryWork.isApplied(state, put);
+        case Operation.RemoveOutboxEntry(long id) ->
+            !state.hasOutboxEntry(getOutboxId(state, record, id));
         default -> false;
       };
     }
 
-    /**
-     * Outbox ids have been given out again since the loss, and the other markers were transient.
-     */
+    /** Outbox ids may have been given out again since the loss. Other markers were transient. */
     private static void reapply(
-        StateView state, HandlerTransaction transaction, Operation operation) {
+        StateView state, HandlerTransaction transaction, WriteRecord record, Operation operation) {
       switch (operation) {
-        case Operation.AddOutboxEntry entry ->
+        case Operation.AddOutboxEntry entry -> {
+          long newId = state.getNextOutboxId();
+          transaction.applyUnchecked(new Operation.AddOutboxEntry(newId, entry.payload()));
+          recordOutboxId(transaction, record, entry.id(), newId);
+        }
+        case Operation.RemoveOutboxEntry(long id) ->
             transaction.applyUnchecked(
-                new Operation.AddOutboxEntry(state.getNextOutboxId(), entry.payload()));
+                new Operation.RemoveOutboxEntry(getOutboxId(state, record, id)));
         case Operation.SystemPut put when !put.key().startsWith(SystemKeys.INBOX_PREFIX) -> {}
-        case Operation.RemoveOutboxEntry _, Operation.SystemDelete _ -> {}
+        case Operation.SystemDelete _ -> {}
         default -> transaction.applyUnchecked(operation);
       }
+    }
+
+    /** The new id is stored, because the entry's removal may arrive in a later delivery. */
+    private static void recordOutboxId(
+        HandlerTransaction transaction, WriteRecord record, long id, long newId) {
+      if (newId != id) {
+        transaction.applyUnchecked(
+            SystemKeys.putNumber(
+                SalvageMarks.getOutboxIdKey(record.position().epoch(), id), newId));
+      }
+    }
+
+    private static long getOutboxId(StateView state, WriteRecord record, long id) {
+      return SystemKeys.getNumber(
+          state, SalvageMarks.getOutboxIdKey(record.position().epoch(), id), id);
     }
   }
 }

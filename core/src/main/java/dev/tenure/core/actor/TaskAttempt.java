@@ -127,6 +127,11 @@ final class TaskAttempt implements Turn {
   private record ResultWork(TaskResult result, int failureCount) implements Work {
     @Override
     public void run(ObjectRuntime runtime) {
+      if (!runtime.getState().hasOutboxEntry(result.task().id())) {
+        // Salvage has applied the result of an earlier run.
+        runtime.emit(actor -> actor.getOutbox().handleTaskRemoved());
+        return;
+      }
       HandlerTransaction transaction = runtime.begin(Principal.SYSTEM, false);
       Refusal refusal = runtime.invoke("onTaskResult", object -> object.onTaskResult(result));
       if (refusal == null || refusal.isDeliberate()) {

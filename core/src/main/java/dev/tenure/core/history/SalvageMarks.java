@@ -24,6 +24,11 @@ public final class SalvageMarks {
     return PREFIX + epoch + "/kept";
   }
 
+  /** Returns the key of the new id of a salvaged outbox entry whose {@code id} was taken. */
+  public static String getOutboxIdKey(long epoch, long id) {
+    return PREFIX + epoch + "/outbox/" + id;
+  }
+
   /** Whether the salvaged write at {@code position} has been applied as a new write. */
   public static boolean isApplied(StateView state, Position position) {
     return position.sequence() <= getSequence(state, getDeliveredKey(position.epoch()), 0)

@@ -114,6 +114,10 @@ public abstract sealed class StateView permits ObjectState, StateSnapshot {
     return counter == null ? 1 : new ByteReader(counter).readLong() + 1;
   }
 
+  public final boolean hasOutboxEntry(long id) {
+    return getBytes(hostTables, HostTable.OUTBOX.createKey(id, HostTable.NO_BYTES)) != null;
+  }
+
   /** Visits the outbox entries from {@code firstId} on, by id. */
   public final Iterator<AddOutboxEntry> scanOutbox(long firstId) {
     byte[] startKey = HostTable.OUTBOX.createKey(firstId, HostTable.NO_BYTES);

@@ -39,7 +39,7 @@ public final class Checker {
     once = new OnceInvariant(losses);
     budget = new FaultBudget(world, leases);
     var oneOwner = new OneOwnerInvariant(registry, losses);
-    var quorum = new QuorumInvariant(leases, durability);
+    var quorum = new QuorumInvariant(leases, durability, budget);
     invariants =
         List.of(budget, durability, quorum, oneOwner, positions, losses, restorability, once);
     bucket.addObserver(this::checkBucketChange);

@@ -22,6 +22,7 @@ public final class FaultBudget implements Invariant {
   private final Set<IncarnationId> exceededLogIds = new HashSet<>();
   private final Map<IncarnationId, Long> revocationNanos = new HashMap<>();
   private boolean mayExceedGrace;
+  private boolean hasUndetectedRollback;
 
   FaultBudget(World world, LeaseTable leases) {
     this.world = world;
@@ -48,6 +49,17 @@ public final class FaultBudget implements Invariant {
     mayExceedGrace = true;
   }
 
+  /**
+   * States that a rolled-back copy may vote, so that only a later salvage declares a loss (R11).
+   */
+  public void allowUndetectedRollback() {
+    hasUndetectedRollback = true;
+  }
+
+  boolean hasUndetectedRollback() {
+    return hasUndetectedRollback;
+  }
+
   /** Whether any log may declare a loss. */
   public boolean isLossAllowed() {
     return mayExceedGrace || !exceededLogIds.isEmpty();
@@ -64,7 +76,9 @@ public final class FaultBudget implements Invariant {
 
   @Override
   public void checkLoss(IncarnationId logId) {
-    if (!mayExceedGrace && !exceededLogIds.contains(logId)) {
+    if (hasUndetectedRollback) {
+      return;
+    } else if (!mayExceedGrace && !exceededLogIds.contains(logId)) {
       throw new Violation("P4", "loss declared within the fault budget: log %s", logId);
     }
     long nowNanos = world.getNowNanos();

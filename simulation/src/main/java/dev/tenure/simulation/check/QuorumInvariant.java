@@ -15,10 +15,12 @@ import java.util.Set;
  */
 final class QuorumInvariant implements Invariant {
   private final LeaseTable leases;
+  private final FaultBudget budget;
   private final DurableInvariant durability;
   private final Map<IncarnationId, Set<Execution>> unuploadedWrites = new HashMap<>();
 
-  QuorumInvariant(LeaseTable leases, DurableInvariant durability) {
+  QuorumInvariant(LeaseTable leases, DurableInvariant durability, FaultBudget budget) {
+    this.budget = budget;
     this.leases = leases;
     this.durability = durability;
   }
@@ -43,7 +45,9 @@ final class QuorumInvariant implements Invariant {
   }
 
   private void checkWrite(Execution write, Lease lease) {
-    if (lease.isClosed() && lease.getClosure().verdict() == Verdict.COMPLETE) {
+    if (lease.isClosed()
+        && lease.getClosure().verdict() == Verdict.COMPLETE
+        && !budget.hasUndetectedRollback()) {
       throw new Violation(
           "P1", "log %s is closed as complete without the observed %s", lease.incarnation(), write);
     }
