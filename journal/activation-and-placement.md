@@ -71,6 +71,27 @@ In `PlacementScenarioTest`, a fourth node beside three with 600 boards gets 110 
 twice. Zones only break ties: a move prefers the source's zone. Rendezvous order already spreads objects over
 zones in proportion to their nodes.
 
+## Moves under a steady load, and none for a new node
+
+A 7-minute run of `simple` at 150,000 writes/s moved 36 boards. That profile replaces its hottest board about every
+12 s, so the hot spot jumps between nodes, and "five seconds above the bound" followed it. A longer fixed time would
+have delayed a new node's share and a hot board's neighbours as well. The nodes now sum the excess over the
+tolerance (CUSUM) and act at five times the mean: an empty node after 8 s, an excess of 35% after 50 s.
+
+A new node had received nothing in a 20 s trial. I suspected the tolerance at low load, but the trial's boards were new,
+and no board moved in its first 30 s. That limit is now 15 s, three time constants of the rate's average.
+
+Reading that code for 60 nodes showed two more faults. Only the senders were bounded, so a new node could get 240
+boards a second; now the receiver is. And each sender gave its heaviest boards, so a cold JVM would get the fleet's
+busiest. Senders that are not overloaded now give the boards with the highest rendezvous score for the receiver.
+
+## Visiting all objects
+
+In a profile at 25,000 `whiteboard` writes/s a node, with 6,700 resident boards, the maintenance pass and the load
+report took 5% of the core loop: about 10 ms at a time, nearly all in cache misses. They now visit 128 objects, and
+continue 1 ms later. A heap ordered by first offset would avoid the visit for checkpoints, but not for idleness,
+memory or load, and would cost time on every write.
+
 ## Memory
 
 An object with idle sockets keeps its claim and drops only its state. Releasing it would leave its subscribers
