@@ -1,4 +1,5 @@
 package dev.tenure.cli;
+import dev.tenure.harness.interfaces.InterfaceBenchCommand;
 
 import dev.tenure.cli.admin.DrainCommand;
 import dev.tenure.cli.admin.GiveUpDiskCommand;
@@ -58,6 +59,7 @@ import picocli.CommandLine.UnmatchedArgumentException;
       BenchCommand.class,
       BenchMergeCommand.class,
       LocalBenchCommand.class,
+      InterfaceBenchCommand.class,
       FaultRunCommand.class,
       DoctorCommand.class,
       VerifyCommand.class,

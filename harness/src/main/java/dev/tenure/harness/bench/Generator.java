@@ -70,6 +70,7 @@ final class Generator {
     } finally {
       phaser.forceTermination();
       List.copyOf(context.openParticipants).forEach(Participant::close);
+      workload.close();
       context.eventLoop.shutdownGracefully(0, 1, TimeUnit.SECONDS);
       while (!context.eventLoop.isTerminated()) {
         context.eventLoop.runNow();

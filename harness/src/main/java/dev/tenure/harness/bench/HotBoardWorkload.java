@@ -12,22 +12,27 @@ final class HotBoardWorkload implements Workload {
   private final LoadContext context;
   private final Board board;
   private final int viewerCount;
-  private final boolean readsBack;
+  private final boolean isFirstThread;
   private final List<Participant> editors = new ArrayList<>();
   private final @Nullable Drawing[] drawings;
   private int editorIndex;
+  private @Nullable StalledViewers stalledViewers;
 
   HotBoardWorkload(
-      LoadContext context, Board board, int editorCount, int viewerCount, boolean readsBack) {
+      LoadContext context, Board board, int editorCount, int viewerCount, boolean isFirstThread) {
     this.context = context;
     this.board = board;
     this.viewerCount = viewerCount;
-    this.readsBack = readsBack;
+    this.isFirstThread = isFirstThread;
     this.drawings = new Drawing[editorCount];
   }
 
   @Override
   public void addSetUpTasks(TaskQueue tasks) {
+    if (isFirstThread && context.options.hotStalledViewerCount > 0) {
+      stalledViewers =
+          new StalledViewers(context.transportOptions.nodeUrls().get(), board, context.options);
+    }
     for (int count = 0; count < drawings.length; count++) {
       tasks.add(onFinished -> editors.add(board.addParticipant(context, true, onFinished)));
     }
@@ -52,12 +57,19 @@ final class HotBoardWorkload implements Workload {
   }
 
   @Override
+  public void close() {
+    if (stalledViewers != null) {
+      stalledViewers.close();
+    }
+  }
+
+  @Override
   public List<Board> getBoards() {
     return List.of(board);
   }
 
   @Override
   public List<Board> getBoardsToReadBack() {
-    return readsBack ? getBoards() : List.of();
+    return isFirstThread ? getBoards() : List.of();
   }
 }

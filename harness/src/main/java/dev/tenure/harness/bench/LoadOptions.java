@@ -77,6 +77,9 @@ public final class LoadOptions {
   @Option(names = "--hot-viewers", description = "Subscribers of the hot board that do not write.")
   int hotViewerCount;
 
+  @Option(names = "--hot-stalled-viewers", description = "Subscribers of it that never read.")
+  int hotStalledViewerCount;
+
   @Option(names = "--hot-rate", description = "The hot board's writes/s. Default: 30 an editor.")
   @Nullable Integer hotRate;
 
@@ -116,7 +119,8 @@ public final class LoadOptions {
     requireAtLeast("--in-flight", inFlightCount, 1);
     requireAtLeast("--hot-threads", hotThreadCount, 1);
     requireAtLeast("--hot-viewers", hotViewerCount, 0);
-    requireAtLeast("--hot-editors", hotEditorCount, hotViewerCount > 0 || hotRate != null ? 1 : 0);
+    requireAtLeast("--hot-stalled-viewers", hotStalledViewerCount, 0);
+    requireAtLeast("--hot-editors", hotEditorCount, hotViewerCount + hotStalledViewerCount > 0 || hotRate != null ? 1 : 0);
     requireAtLeast("--hot-rate", getHotRate(), hotEditorCount > 0 ? 1 : 0);
     requireAtLeast("--max-shapes", maxShapeCount == null ? 1 : maxShapeCount, 1);
     if (shedsWrites && profile != Profile.SIMPLE) {

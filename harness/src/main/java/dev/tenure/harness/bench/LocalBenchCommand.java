@@ -1,4 +1,5 @@
 package dev.tenure.harness.bench;
+import dev.tenure.harness.cluster.BenchClusterOptions;
 
 import dev.tenure.harness.cluster.ClusterOptions;
 import dev.tenure.harness.cluster.Directories;
@@ -37,17 +38,7 @@ public final class LocalBenchCommand implements Callable<Integer> {
   @Option(names = "--duration", description = "Length of each measurement. Default: 10s.")
   private Duration duration = Duration.ofSeconds(10);
 
-  @Option(names = "--nodes", description = "Default: 3.")
-  private int nodeCount = 3;
-
-  @Option(names = "--latency-profile", description = "The bucket's: s3 (default) or none.")
-  private String latencyProfile = "s3";
-
-  @Option(names = "--node-java-options", description = "Default: -Xmx16g.")
-  private String nodeJavaOptions = "-Xmx16g";
-
-  @Option(names = "--node-argument", description = "Passed to each node. Repeatable.")
-  private List<String> nodeArguments = List.of();
+  @Mixin private final BenchClusterOptions clusterOptions = new BenchClusterOptions();
 
   @Option(names = "--json", description = "Print each load's full report as a line of JSON.")
   private boolean json;
@@ -63,15 +54,8 @@ public final class LocalBenchCommand implements Callable<Integer> {
   public Integer call() throws IOException, InterruptedException {
     load.validate();
     Path directory = Files.createTempDirectory("tenure-bench-");
-    ClusterOptions options =
-        new ClusterOptions(directory)
-            .setNodeCount(nodeCount)
-            .setNodeJavaOptions(nodeJavaOptions)
-            .setToolJavaOptions("-Xmx4g")
-            .addNodeArguments(nodeArguments.toArray(String[]::new));
-    try (LocalCluster cluster = LocalCluster.start(options)) {
-      cluster.getEmulator().setFaults("{\"latencyProfile\": \"%s\"}".formatted(latencyProfile));
-      cluster.waitUntilHealthy();
+    try (LocalCluster cluster = clusterOptions.startCluster(new ClusterOptions(directory))) {
+      clusterOptions.prepareCluster(cluster);
       for (int rate : rates == null ? List.of(load.rate) : rates) {
         load.rate = rate;
         if (!measureLoad(cluster)) {
@@ -115,17 +99,16 @@ public final class LocalBenchCommand implements Callable<Integer> {
   private static Usage measureUsageAt(LocalCluster cluster, long timeNanos)
       throws InterruptedException {
     TimeUnit.NANOSECONDS.sleep(timeNanos - System.nanoTime());
-    double nodeCpuSeconds =
-        cluster.getNodes().stream().mapToDouble(LocalBenchCommand::getCpuSeconds).sum();
+    double nodeCpuSeconds = toSeconds(cluster.sumNodeCpuTime());
     JsonNode methods = cluster.getEmulator().fetchStats().required("byMethod");
     return new Usage(
         nodeCpuSeconds,
-        getCpuSeconds(cluster.getEmulator()),
+        toSeconds(cluster.getEmulator().getCpuTime()),
         methods.at("/PUT/requests").asLong(0) + methods.at("/LIST/requests").asLong(0));
   }
 
-  private static double getCpuSeconds(ServerProcess process) {
-    return process.getCpuTime().toMillis() / 1000.0;
+  private static double toSeconds(Duration time) {
+    return time.toMillis() / 1000.0;
   }
 
   private static String formatLine(ObjectNode result) {

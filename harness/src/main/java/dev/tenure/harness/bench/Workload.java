@@ -13,6 +13,9 @@ interface Workload {
   /** Opens and closes boards. Called every few milliseconds during the load. */
   default void maintainBoards(long elapsedNanos) {}
 
+  /** Closes the sockets that are not participants. */
+  default void close() {}
+
   /** Returns every board on which this thread has had participants. */
   List<Board> getBoards();
 

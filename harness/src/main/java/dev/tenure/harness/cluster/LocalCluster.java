@@ -78,6 +78,10 @@ public final class LocalCluster implements AutoCloseable {
     nodes.forEach(LocalNode::kill);
   }
 
+  public Duration sumNodeCpuTime() {
+    return getNodes().stream().map(LocalNode::getCpuTime).reduce(Duration.ZERO, Duration::plus);
+  }
+
   public LocalEmulator getEmulator() {
     return emulator;
   }

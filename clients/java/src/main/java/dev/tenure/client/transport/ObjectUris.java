@@ -32,7 +32,7 @@ public final class ObjectUris {
   }
 
   /** Appends {@code requestTarget}, an encoded path and query, to the node's URL. */
-  static URI buildWebSocketUri(URI nodeUrl, String requestTarget) {
+  public static URI buildWebSocketUri(URI nodeUrl, String requestTarget) {
     String base = nodeUrl.toString().replaceFirst("^http", "ws").replaceFirst("/+$", "");
     return URI.create(base + requestTarget);
   }

@@ -1,4 +1,4 @@
-package dev.tenure.e2e;
+package dev.tenure.harness.cluster;
 
 import java.io.IOException;
 import java.nio.file.Files;
@@ -7,7 +7,7 @@ import java.util.List;
 import java.util.zip.ZipEntry;
 import java.util.zip.ZipOutputStream;
 
-/** Packages classes of the tests as an application. */
+/** Packages classes of the class path as an application. */
 public final class ApplicationJars {
   private ApplicationJars() {}
 
