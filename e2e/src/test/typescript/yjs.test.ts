@@ -12,13 +12,18 @@ beforeAll(() =>
 );
 afterAll(() => cluster.stop());
 
-async function connect(nodeUrl: string | undefined, room: string): Promise<WebsocketProvider> {
+async function connect(
+  nodeUrl: string | undefined,
+  room: string,
+  onClose?: (reason: string) => void,
+): Promise<WebsocketProvider> {
   const serverUrl = `${nodeUrl?.replace('http', 'ws') ?? ''}/objects/yjs`;
   const provider = new WebsocketProvider(serverUrl, room, new Y.Doc(), {
     WebSocketPolyfill: NodeWebSocket as unknown as typeof WebSocket,
     // Otherwise providers in one process would also sync directly.
     disableBc: true,
   });
+  provider.on('connection-close', (event) => onClose?.(event?.reason ?? ''));
   onTestFinished(() => {
     provider.destroy();
     provider.doc.destroy();
@@ -74,6 +79,23 @@ test('stores every kind of content, and a reconnect logs nothing again', async (
   const newcomer = await connect(cluster.urls[2], 'content');
   expect(Y.equalSnapshots(Y.snapshot(newcomer.doc), Y.snapshot(author.doc))).toBe(true);
   expect(newcomer.doc.getMap('map').get('any')).toEqual(map.get('any'));
+});
+
+test('syncs a newcomer to a document of 30 MB on one socket', async () => {
+  const author = await connect(cluster.urls[0], 'large');
+  const sequence = await readSequence('large');
+  for (let index = 0; index < 30; index++) {
+    author.doc.getMap('files').set(`file-${index}`, new Uint8Array(1_000_000));
+  }
+  await expect.poll(() => readSequence('large')).toBeGreaterThanOrEqual(sequence + 30);
+
+  const closeReasons: string[] = [];
+  const startMillis = performance.now();
+  const newcomer = await connect(cluster.urls[1], 'large', (reason) => closeReasons.push(reason));
+  console.info(`syncing took ${Math.round(performance.now() - startMillis)} ms`);
+
+  expect(newcomer.doc.getMap('files').size).toBe(30);
+  expect(closeReasons.join()).not.toContain('slow_reader');
 });
 
 test('shows awareness to a newcomer, and removes it on close', async () => {

@@ -16,6 +16,8 @@ final class DocumentIndex {
   private static final Comparator<Run> RUN_ORDER =
       Comparator.comparingLong(Run::startClock).thenComparingLong(Run::endClock);
 
+  record Page(List<Update> updates, boolean isLast) {}
+
   private record ClientIndex(TreeSet<Run> runs, ClockRanges inserted, ClockRanges deleted) {}
 
   private final Map<Long, ClientIndex> clients = new TreeMap<>();
@@ -46,18 +48,18 @@ final class DocumentIndex {
   }
 
   /**
-   * Returns the updates that a peer with {@code stateVector} lacks. The last one holds all
-   * deletions, which a state vector does not describe.
+   * Returns about {@code maxBytes} of what a peer with {@code peerClocks} lacks, and advances those
+   * clocks. The last update of the last page holds all deletions, which clocks do not describe.
    */
-  List<Update> findMissingUpdates(byte[] stateVector) {
-    Map<Long, Long> peerClocks = decodeStateVector(stateVector);
+  Page takeMissingUpdates(Map<Long, Long> peerClocks, long maxBytes) {
+    long remainingBytes = maxBytes;
     var updates = new ArrayList<Update>();
     var runs = new ArrayList<Run>();
     var deletions = new ArrayList<Deletion>();
     int runBytes = 0;
     for (var entry : clients.entrySet()) {
       long id = entry.getKey();
-      for (Run run : joinRuns(entry.getValue(), peerClocks.getOrDefault(id, 0L))) {
+      for (Run run : joinRuns(entry.getValue(), peerClocks.getOrDefault(id, 0L), remainingBytes)) {
         if (!runs.isEmpty() && (runs.getLast().client() == id || runBytes > TARGET_UPDATE_BYTES)) {
           updates.add(new Update(List.copyOf(runs), List.of()));
           runs.clear();
@@ -65,6 +67,12 @@ final class DocumentIndex {
         }
         runs.add(run);
         runBytes += run.structs().length;
+        remainingBytes -= run.structs().length;
+        peerClocks.merge(id, run.endClock(), Math::max);
+      }
+      if (remainingBytes <= 0) {
+        updates.add(new Update(runs, List.of()));
+        return new Page(updates, false);
       }
       entry
           .getValue()
@@ -73,15 +81,16 @@ final class DocumentIndex {
           .forEach((start, end) -> deletions.add(new Deletion(id, start, end)));
     }
     updates.add(new Update(runs, deletions));
-    return updates;
+    return new Page(updates, true);
   }
 
   /** Concatenates the consecutive runs beyond {@code fromClock}: one per keystroke is too many. */
-  private static List<Run> joinRuns(ClientIndex client, long fromClock) {
+  private static List<Run> joinRuns(ClientIndex client, long fromClock, long maxBytes) {
     List<Run> runs = client.runs().stream().filter(run -> run.endClock() > fromClock).toList();
     var joined = new ArrayList<Run>();
     int index = 0;
-    while (index < runs.size()) {
+    long joinedBytes = 0;
+    while (index < runs.size() && joinedBytes < maxBytes) {
       Run first = runs.get(index);
       var structs = new Encoder();
       long endClock = first.startClock();
@@ -94,6 +103,7 @@ final class DocumentIndex {
         structCount += run.structCount();
         endClock = run.endClock();
       }
+      joinedBytes += structs.size();
       joined.add(
           new Run(
               first.client(), first.startClock(), endClock, structCount, structs.toByteArray()));
@@ -101,7 +111,7 @@ final class DocumentIndex {
     return joined;
   }
 
-  private static Map<Long, Long> decodeStateVector(byte[] stateVector) {
+  static Map<Long, Long> decodeStateVector(byte[] stateVector) {
     var decoder = new Decoder(stateVector);
     var clocks = new HashMap<Long, Long>();
     for (long clientCount = decoder.readVarint(); clientCount > 0; clientCount--) {

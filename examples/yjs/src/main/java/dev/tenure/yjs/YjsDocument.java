@@ -8,7 +8,9 @@ import dev.tenure.api.ObjectContext;
 import dev.tenure.api.ObjectType;
 import dev.tenure.api.RefusedException;
 import dev.tenure.api.StorageView;
-import java.util.List;
+import java.util.HashMap;
+import java.util.Iterator;
+import java.util.Map;
 
 /**
  * Serves one Yjs document to {@code y-websocket} clients over plain WebSockets.
@@ -21,6 +23,8 @@ import java.util.List;
 public final class YjsDocument implements DurableObject {
   private static final String UPDATE_PREFIX = "update/";
 
+  private static final String LOADING_TAG = "loading";
+  private static final int PAGE_BYTES = 2 << 20;
   private static final int SYNC_MESSAGE = 0;
   private static final int AWARENESS_MESSAGE = 1;
   private static final int QUERY_AWARENESS_MESSAGE = 3;
@@ -31,6 +35,9 @@ public final class YjsDocument implements DurableObject {
 
   private final ObjectContext context;
   private final DocumentIndex index = new DocumentIndex();
+
+  /** By connection id, how far the document has been sent to each client that is loading it. */
+  private final Map<Long, Map<Long, Long>> sentClocks = new HashMap<>();
 
   public YjsDocument(ObjectContext context) {
     this.context = context;
@@ -66,6 +73,7 @@ public final class YjsDocument implements DurableObject {
 
   @Override
   public void onClose(Connection connection) {
+    sentClocks.remove(connection.getId());
     if (connection.getAttachment().length > 0) {
       var entry = new Decoder(connection.getAttachment());
       byte[] removal =
@@ -76,14 +84,7 @@ public final class YjsDocument implements DurableObject {
 
   private void handleSync(Connection connection, int step, byte[] body) {
     switch (step) {
-      case STATE_VECTOR_STEP -> {
-        List<Update> updates = index.findMissingUpdates(body);
-        for (Update update : updates.subList(0, updates.size() - 1)) {
-          connection.send(encodeSync(UPDATE_STEP, update.encode()));
-        }
-        // The client reports "synced" on this step, so it goes last.
-        connection.send(encodeSync(MISSING_UPDATES_STEP, updates.getLast().encode()));
-      }
+      case STATE_VECTOR_STEP -> sendPage(connection, DocumentIndex.decodeStateVector(body));
       case MISSING_UPDATES_STEP, UPDATE_STEP -> {
         // If the put throws, the host discards this instance, and the index with it.
         if (index.add(Update.decode(body))) {
@@ -91,8 +92,34 @@ public final class YjsDocument implements DurableObject {
           context.getStorage().put(key, body);
           context.broadcastExcept(connection, encodeSync(UPDATE_STEP, body));
         }
+        if (step == MISSING_UPDATES_STEP && connection.getTags().contains(LOADING_TAG)) {
+          // An instance that has lost the clocks starts again; a client ignores what it has.
+          sendPage(connection, sentClocks.getOrDefault(connection.getId(), new HashMap<>()));
+        }
       }
       default -> throw Decoder.createMalformedException("unknown sync step " + step);
+    }
+  }
+
+  /**
+   * Sends the next part of the document. A client answers every state vector, so one after each page
+   * paces the transfer, and the client is never dropped as a slow reader.
+   */
+  private void sendPage(Connection connection, Map<Long, Long> clocks) {
+    DocumentIndex.Page page = index.takeMissingUpdates(clocks, PAGE_BYTES);
+    for (Iterator<Update> updates = page.updates().iterator(); updates.hasNext(); ) {
+      byte[] update = updates.next().encode();
+      // The client reports "synced" on MISSING_UPDATES_STEP, so that goes last.
+      boolean isLast = page.isLast() && !updates.hasNext();
+      connection.send(encodeSync(isLast ? MISSING_UPDATES_STEP : UPDATE_STEP, update));
+    }
+    if (page.isLast()) {
+      sentClocks.remove(connection.getId());
+      connection.removeTag(LOADING_TAG);
+    } else {
+      sentClocks.put(connection.getId(), clocks);
+      connection.addTag(LOADING_TAG);
+      connection.send(encodeSync(STATE_VECTOR_STEP, index.encodeStateVector()));
     }
   }
 
