@@ -38,17 +38,20 @@ export class BoardTab {
     await expect.poll(() => this.page.getAttribute('#status', 'data-state')).toBe('saved');
   }
 
+  /** Returns the milliseconds from pressing the button to releasing it. */
   async drag(
     tool: 'Pen' | 'Eraser',
     ...[start, ...rest]: [Coordinates, ...Coordinates[]]
-  ): Promise<void> {
+  ): Promise<number> {
     await this.page.getByText(tool, { exact: true }).click();
     await this.page.mouse.move(...start);
+    const startMillis = performance.now();
     await this.page.mouse.down();
     for (const coordinates of rest) {
       await this.page.mouse.move(...coordinates, { steps: 3 });
     }
     await this.page.mouse.up();
+    return performance.now() - startMillis;
   }
 
   async addNote(coordinates: Coordinates, text: string): Promise<void> {

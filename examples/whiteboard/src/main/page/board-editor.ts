@@ -50,7 +50,13 @@ export class BoardEditor {
     void this.#writeDraft(draft, encodeCommand('appendToShape', draft.id, suffix));
   }
 
-  async eraseShape(id: string): Promise<void> {
+  eraseShapesAt(points: readonly Point[]): void {
+    for (const layer of [this.#confirmedLayer, this.#pendingLayer]) {
+      layer.findShapesAt(points).forEach((id) => void this.#eraseShape(id));
+    }
+  }
+
+  async #eraseShape(id: string): Promise<void> {
     if (!this.#erasingIds.has(id)) {
       this.#erasingIds.add(id);
       this.#renderShape(id);

@@ -1,4 +1,5 @@
 import { createSvgElement } from './dom.js';
+import { HitArea, NOTE_SIZE } from './hit-test.js';
 import { decodeShape, type Point, type Shape } from './shapes.js';
 
 /** A browser repaints a whole `svg` element when one shape in it changes, so each holds few. */
@@ -8,6 +9,7 @@ const SHAPES_PER_SVG = 100;
 export class ShapeLayer {
   readonly #container: HTMLElement;
   readonly #elements = new Map<string, SVGElement>();
+  readonly #hitAreas = new Map<string, HitArea>();
 
   constructor(container: HTMLElement) {
     this.#container = container;
@@ -17,6 +19,13 @@ export class ShapeLayer {
     return this.#elements.get(id);
   }
 
+  /** Returns the ids of the shapes that contain any of `points`. */
+  findShapesAt(points: readonly Point[]): string[] {
+    return [...this.#hitAreas]
+      .filter(([, area]) => points.some((point) => area.containsPoint(point)))
+      .map(([id]) => id);
+  }
+
   /** Adds or replaces a shape, or removes it if `bytes` is undefined. */
   setShape(id: string, bytes: Uint8Array | undefined): void {
     const previous = this.#elements.get(id);
@@ -24,11 +33,13 @@ export class ShapeLayer {
     if (shape === undefined) {
       previous?.remove();
       this.#elements.delete(id);
+      this.#hitAreas.delete(id);
       return;
     }
     const element = renderShape(shape);
     element.dataset.id = id;
     this.#elements.set(id, element);
+    this.#hitAreas.set(id, new HitArea(shape));
     if (previous === undefined) {
       this.#findSvgWithCapacity().append(element);
     } else {
@@ -39,6 +50,7 @@ export class ShapeLayer {
   replaceShapes(shapes: (readonly [id: string, bytes: Uint8Array])[]): void {
     this.#container.replaceChildren();
     this.#elements.clear();
+    this.#hitAreas.clear();
     for (const [id, bytes] of shapes.toSorted(([left], [right]) => (left < right ? -1 : 1))) {
       this.setShape(id, bytes);
     }
@@ -68,7 +80,7 @@ function renderShape(shape: Shape): SVGElement {
   const card = document.createElement('div');
   card.append(text, voteButton);
   const { x, y } = shape.origin;
-  const note = createSvgElement('foreignObject', { class: 'note', x, y, width: 260, height: 170 });
+  const note = createSvgElement('foreignObject', { class: 'note', x, y, ...NOTE_SIZE });
   note.append(card);
   return note;
 }

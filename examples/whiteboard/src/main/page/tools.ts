@@ -4,7 +4,8 @@ import type { Point } from './shapes.js';
 
 /** Points are appended to a stroke about 30 times a second. */
 const APPEND_INTERVAL_MILLIS = 33;
-const ERASER_STEP_PIXELS = 2;
+/** In board units, and below the width of the thinnest stroke with the eraser's radius. */
+const ERASER_STEP = 3;
 
 const board = getElement('#board', HTMLElement);
 const cursorLayer = getElement('#cursors', SVGSVGElement);
@@ -61,21 +62,19 @@ function startStroke(editor: BoardEditor, start: PointerEvent): void {
 }
 
 function startErasing(editor: BoardEditor, start: PointerEvent): void {
-  let previous = start;
+  let previous = toBoardPoint(start);
   // A fast pointer jumps over thin strokes, so the segment between two events is sampled.
   const eraseAlongSegment = (event: PointerEvent) => {
-    const deltaX = event.clientX - previous.clientX;
-    const deltaY = event.clientY - previous.clientY;
-    const stepCount = Math.ceil(Math.hypot(deltaX, deltaY) / ERASER_STEP_PIXELS) || 1;
-    for (let step = 1; step <= stepCount; step++) {
-      const x = previous.clientX + (deltaX * step) / stepCount;
-      const y = previous.clientY + (deltaY * step) / stepCount;
-      const id = findShapeId(document.elementFromPoint(x, y));
-      if (id !== undefined) {
-        void editor.eraseShape(id);
-      }
-    }
-    previous = event;
+    const { x, y } = previous;
+    previous = toBoardPoint(event);
+    const [deltaX, deltaY] = [previous.x - x, previous.y - y];
+    const stepCount = Math.ceil(Math.hypot(deltaX, deltaY) / ERASER_STEP) || 1;
+    editor.eraseShapesAt(
+      Array.from({ length: stepCount }, (_, index) => ({
+        x: x + (deltaX * (index + 1)) / stepCount,
+        y: y + (deltaY * (index + 1)) / stepCount,
+      })),
+    );
   };
   eraseAlongSegment(start);
   trackDrag(start, eraseAlongSegment);
