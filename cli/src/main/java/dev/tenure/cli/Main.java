@@ -1,5 +1,4 @@
 package dev.tenure.cli;
-import dev.tenure.harness.interfaces.InterfaceBenchCommand;
 
 import dev.tenure.cli.admin.DrainCommand;
 import dev.tenure.cli.admin.GiveUpDiskCommand;
@@ -25,6 +24,7 @@ import dev.tenure.harness.bench.BenchCommand;
 import dev.tenure.harness.bench.BenchMergeCommand;
 import dev.tenure.harness.bench.LocalBenchCommand;
 import dev.tenure.harness.fault.FaultRunCommand;
+import dev.tenure.harness.interfaces.InterfaceBenchCommand;
 import dev.tenure.node.config.OperatorException;
 import dev.tenure.node.config.OptionSources;
 import java.io.IOException;

@@ -20,7 +20,7 @@ final class OpenFileLimitTest {
     var options =
         new ClusterOptions(directory)
             .setNodeCount(1)
-            .setOpenFileLimit(OPEN_FILE_LIMIT)
+            .addNodeCommandPrefix("prlimit", "--nofile=" + OPEN_FILE_LIMIT)
             .addNodeArguments("--request-read-timeout", "10m");
     var idleConnections = new ArrayList<RawConnection>();
     try (LocalCluster cluster = LocalCluster.start(options)) {

@@ -3,8 +3,8 @@ package dev.tenure.e2e.objectapi;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tenure.api.ObjectId;
-import dev.tenure.harness.cluster.ApplicationJars;
 import dev.tenure.e2e.objectapi.application.Bulk;
+import dev.tenure.harness.cluster.ApplicationJars;
 import dev.tenure.harness.cluster.ClusterOptions;
 import dev.tenure.harness.cluster.LocalCluster;
 import java.io.IOException;

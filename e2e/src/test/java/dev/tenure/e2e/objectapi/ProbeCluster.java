@@ -3,10 +3,10 @@ package dev.tenure.e2e.objectapi;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tenure.api.ObjectId;
-import dev.tenure.harness.cluster.ApplicationJars;
 import dev.tenure.e2e.objectapi.application.Probe;
 import dev.tenure.e2e.objectapi.application.ProbeAccess;
 import dev.tenure.e2e.objectapi.application.ProbeTasks;
+import dev.tenure.harness.cluster.ApplicationJars;
 import dev.tenure.harness.cluster.ClusterOptions;
 import dev.tenure.harness.cluster.LocalCluster;
 import dev.tenure.harness.cluster.LocalNode;

@@ -102,8 +102,8 @@ public final class YjsDocument implements DurableObject {
   }
 
   /**
-   * Sends the next part of the document. A client answers every state vector, so one after each page
-   * paces the transfer, and the client is never dropped as a slow reader.
+   * Sends the next part of the document. A client answers every state vector, so one after each
+   * page paces the transfer, and the client is never dropped as a slow reader.
    */
   private void sendPage(Connection connection, Map<Long, Long> clocks) {
     DocumentIndex.Page page = index.takeMissingUpdates(clocks, PAGE_BYTES);

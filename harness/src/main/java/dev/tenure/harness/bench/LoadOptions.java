@@ -120,7 +120,10 @@ public final class LoadOptions {
     requireAtLeast("--hot-threads", hotThreadCount, 1);
     requireAtLeast("--hot-viewers", hotViewerCount, 0);
     requireAtLeast("--hot-stalled-viewers", hotStalledViewerCount, 0);
-    requireAtLeast("--hot-editors", hotEditorCount, hotViewerCount + hotStalledViewerCount > 0 || hotRate != null ? 1 : 0);
+    requireAtLeast(
+        "--hot-editors",
+        hotEditorCount,
+        hotViewerCount + hotStalledViewerCount > 0 || hotRate != null ? 1 : 0);
     requireAtLeast("--hot-rate", getHotRate(), hotEditorCount > 0 ? 1 : 0);
     requireAtLeast("--max-shapes", maxShapeCount == null ? 1 : maxShapeCount, 1);
     if (shedsWrites && profile != Profile.SIMPLE) {

@@ -1,10 +1,9 @@
 package dev.tenure.harness.bench;
-import dev.tenure.harness.cluster.BenchClusterOptions;
 
+import dev.tenure.harness.cluster.BenchClusterOptions;
 import dev.tenure.harness.cluster.ClusterOptions;
 import dev.tenure.harness.cluster.Directories;
 import dev.tenure.harness.cluster.LocalCluster;
-import dev.tenure.harness.cluster.ServerProcess;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

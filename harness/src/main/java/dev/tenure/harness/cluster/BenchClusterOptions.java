@@ -17,8 +17,14 @@ public final class BenchClusterOptions {
   @Option(names = "--node-argument", description = "Passed to each node. Repeatable.")
   private List<String> nodeArguments = List.of();
 
+  @Option(names = "--node-cpus", description = "Confines the nodes to these CPUs, such as 0-3.")
+  private String nodeCpus = "";
+
   /** Starts the processes. {@link #prepareCluster} follows. */
   public LocalCluster startCluster(ClusterOptions options) {
+    if (!nodeCpus.isEmpty()) {
+      options.addNodeCommandPrefix("taskset", "-c", nodeCpus);
+    }
     return LocalCluster.start(
         options
             .setNodeCount(nodeCount)

@@ -27,7 +27,7 @@ public final class ClusterOptions {
   private String toolJavaOptions = SMALL_JAVA_OPTIONS;
   private @Nullable URI upstream;
   private boolean separateGroupIds;
-  private @Nullable Integer openFileLimit;
+  private final List<String> nodeCommandPrefix = new ArrayList<>();
 
   /** {@code directory} receives the bucket, the disks and the logs. */
   public ClusterOptions(Path directory) {
@@ -73,9 +73,9 @@ public final class ClusterOptions {
     return this;
   }
 
-  /** Lowers the soft and hard limit of each node. Needs {@code prlimit}. */
-  public ClusterOptions setOpenFileLimit(int limit) {
-    openFileLimit = limit;
+  /** Starts each node through {@code command}, such as {@code prlimit} or {@code taskset}. */
+  public ClusterOptions addNodeCommandPrefix(String... command) {
+    nodeCommandPrefix.addAll(List.of(command));
     return this;
   }
 
@@ -103,8 +103,8 @@ public final class ClusterOptions {
     return upstream;
   }
 
-  @Nullable Integer getOpenFileLimit() {
-    return openFileLimit;
+  List<String> getNodeCommandPrefix() {
+    return nodeCommandPrefix;
   }
 
   boolean hasSeparateGroupIds() {

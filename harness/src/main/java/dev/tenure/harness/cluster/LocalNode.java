@@ -119,9 +119,7 @@ public final class LocalNode extends ServerProcess {
     if (options.hasSeparateGroupIds()) {
       builder.command().addAll(0, List.of("setpriv", "--clear-groups", "--regid=" + getGroupId()));
     }
-    if (options.getOpenFileLimit() != null) {
-      builder.command().addAll(0, List.of("prlimit", "--nofile=" + options.getOpenFileLimit()));
-    }
+    builder.command().addAll(0, options.getNodeCommandPrefix());
     return builder;
   }
 

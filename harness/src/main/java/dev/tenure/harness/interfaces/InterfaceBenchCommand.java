@@ -92,10 +92,15 @@ public final class InterfaceBenchCommand implements Callable<Integer> {
         TenureClient library = TenureClient.builder(cluster.getNodeUrls()).build();
         HttpClient sockets = HttpClient.newBuilder().proxy(HttpClient.Builder.NO_PROXY).build()) {
       clusterOptions.prepareCluster(cluster);
+      var clients = new Clients(cluster, library, sockets);
+      // The first pass only gets the nodes' code compiled.
+      for (Operation operation : operations) {
+        measureOperation(clients, operation, Collections.min(sizes));
+      }
       System.out.println("operation\tbytes\tconcurrency\tcalls/s\tp50 ms\tp99 ms\tCPU us\trefused");
       for (int size : sizes) {
         for (Operation operation : operations) {
-          measureOperation(new Clients(cluster, library, sockets), operation, size);
+          measureOperation(clients, operation, size).forEach(System.out::println);
         }
       }
     }
@@ -111,11 +116,13 @@ public final class InterfaceBenchCommand implements Callable<Integer> {
               .formatted(Register.RECEIPT_BYTES, Limits.MAX_MESSAGE_BYTES, sizes));
     }
     if (Collections.min(concurrencies) < 1 || objectCount < 1 || !duration.isPositive()) {
-      throw new IllegalArgumentException("--concurrency, --objects and --duration must be positive");
+      throw new IllegalArgumentException(
+          "--concurrency, --objects and --duration must be positive");
     }
   }
 
-  private void measureOperation(Clients clients, Operation operation, int size)
+  /** Returns a line of the report for each concurrency. */
+  private List<String> measureOperation(Clients clients, Operation operation, int size)
       throws IOException, InterruptedException {
     // Half of a value is incompressible, as in the load profiles.
     byte[] randomBytes = new byte[size / 2];
@@ -126,6 +133,7 @@ public final class InterfaceBenchCommand implements Callable<Integer> {
         writer.call(value);
       }
     }
+    var lines = new ArrayList<String>();
     for (int concurrency : concurrencies) {
       var callers = new ArrayList<Caller>();
       try {
@@ -139,20 +147,24 @@ public final class InterfaceBenchCommand implements Callable<Integer> {
         run.runCalls(callers, concurrency, duration);
         double seconds = (double) (System.nanoTime() - startNanos) / 1e9;
         double callCount = Math.max(1, (double) run.latencyMicros.getTotalCount());
-        System.out.printf(
-            Locale.ROOT,
-            "%s\t%d\t%d\t%.0f\t%.2f\t%.2f\t%.0f\t%d%n",
-            operation.name().toLowerCase(Locale.ROOT),
-            size,
-            concurrency,
-            callCount / seconds,
-            (double) run.latencyMicros.getValueAtPercentile(50) / 1000,
-            (double) run.latencyMicros.getValueAtPercentile(99) / 1000,
-            1000 * (double) clients.cluster().sumNodeCpuTime().minus(cpuBefore).toMillis() / callCount,
-            run.refusalCount.sum());
+        lines.add(
+            String.format(
+                Locale.ROOT,
+                "%s\t%d\t%d\t%.0f\t%.2f\t%.2f\t%.0f\t%d",
+                operation.name().toLowerCase(Locale.ROOT),
+                size,
+                concurrency,
+                callCount / seconds,
+                (double) run.latencyMicros.getValueAtPercentile(50) / 1000,
+                (double) run.latencyMicros.getValueAtPercentile(99) / 1000,
+                1000
+                    * (double) clients.cluster().sumNodeCpuTime().minus(cpuBefore).toMillis()
+                    / callCount,
+                run.refusalCount.sum()));
       } finally {
         callers.forEach(Caller::close);
       }
     }
+    return lines;
   }
 }
