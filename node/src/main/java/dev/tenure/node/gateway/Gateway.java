@@ -3,8 +3,6 @@ package dev.tenure.node.gateway;
 import dev.tenure.core.routing.Router;
 import dev.tenure.node.app.ApplicationJar;
 import dev.tenure.node.loop.CoreLoop;
-import dev.tenure.node.loop.SocketTransport;
-import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelInitializer;
@@ -62,12 +60,11 @@ public final class Gateway implements AutoCloseable {
     group =
         config.threadCount() == 0
             ? loop.getEventLoop()
-            : SocketTransport.createEventLoopGroup("gateway", config.threadCount());
+            : ClientTransport.createEventLoopGroup(config.threadCount());
     group.forEach(executor -> workers.put(executor, new IoWorker(context, executor)));
     ChannelFuture bound =
-        new ServerBootstrap()
+        ClientTransport.createBootstrap()
             .group(group)
-            .channel(SocketTransport.getServerChannelClass())
             .option(ChannelOption.SO_REUSEADDR, true)
             .option(ChannelOption.SO_BACKLOG, ACCEPT_BACKLOG)
             .childOption(ChannelOption.TCP_NODELAY, true)
