@@ -17,7 +17,6 @@ import dev.tenure.node.app.ApplicationJar;
 import dev.tenure.node.config.HostPort;
 import dev.tenure.node.config.NodeConfig;
 import dev.tenure.node.config.OperatorException;
-import dev.tenure.node.gateway.CoreDispatcher;
 import dev.tenure.node.gateway.Gateway;
 import dev.tenure.wire.ErrorCode;
 import dev.tenure.wire.HostError;
@@ -68,19 +67,6 @@ public final class Node implements AdminBackend {
 
   /** Opens the ports and starts the core. It blocks for as long as the bucket is unavailable. */
   public static Node start(NodeConfig config) throws IOException {
-    if (NodeConfig.CORE_COUNT == 1) {
-      return startOneCore(config);
-    }
-    var cores = new java.util.ArrayList<Node>();
-    for (int index = 0; index < NodeConfig.CORE_COUNT; index++) {
-      cores.add(startOneCore(config.forCore(index)));
-    }
-    CoreDispatcher.bind(
-        config.getListen().resolve(), cores.stream().map(core -> core.gateway).toList());
-    return cores.getFirst();
-  }
-
-  private static Node startOneCore(NodeConfig config) throws IOException {
     var node = new Node(config);
     var admin =
         new AdminServer(

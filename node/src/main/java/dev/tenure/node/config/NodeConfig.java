@@ -29,10 +29,6 @@ public final class NodeConfig {
   private static final long MAX_DEFAULT_IMAGE_BYTES = 16L << 30;
   private static final int MAX_DEFAULT_HOST_LENGTH = 57;
 
-  /** An experiment: the number of logs in one process; see journal/log-per-core.md. */
-  public static final int CORE_COUNT = Integer.getInteger("tenure.experiment.coreCount", 1);
-
-  private final int coreIndex;
   private final NodeOptions options;
   private final S3Config bucket;
   private final Optional<String> adminToken;
@@ -40,26 +36,8 @@ public final class NodeConfig {
 
   /** Throws {@link IllegalArgumentException} with the option and its allowed values. */
   public NodeConfig(NodeOptions options) {
-    this(options, 0);
-  }
-
-  /** Returns the configuration of one core, with its own key prefix, directory and ports. */
-  public NodeConfig forCore(int index) {
-    return new NodeConfig(options, index);
-  }
-
-  private HostPort selectAddress(HostPort address) {
-    return coreIndex == 0 ? address : new HostPort(address.host(), 0);
-  }
-
-  public HostPort getListen() {
-    return options.listen;
-  }
-
-  private NodeConfig(NodeOptions options, int coreIndex) {
-    this.coreIndex = coreIndex;
     this.options = options;
-    bucket = options.bucket.toConfig().forCore(coreIndex);
+    bucket = options.bucket.toConfig();
     adminToken = options.adminToken.readToken();
     checkAddresses(options, adminToken.isPresent());
     checkValues(options);
@@ -171,7 +149,7 @@ public final class NodeConfig {
   }
 
   public CoreConfig createCoreConfig(String applicationVersion, long diskBytes) {
-    long heapBytes = Runtime.getRuntime().maxMemory() / CORE_COUNT;
+    long heapBytes = Runtime.getRuntime().maxMemory();
     return new CoreConfig(
         ClusterConfig.create(
             applicationVersion,
@@ -195,7 +173,7 @@ public final class NodeConfig {
   public GatewayConfig createGatewayConfig() {
     int defaultThreadCount = GatewayConfig.createDefault(options.listen.resolve()).threadCount();
     return new GatewayConfig(
-        CORE_COUNT == 1 ? options.listen.resolve() : new HostPort("127.0.0.1", 0).resolve(),
+        options.listen.resolve(),
         Objects.requireNonNullElse(options.gatewayThreadCount, defaultThreadCount),
         getAllowedOrigins(),
         options.tlsCertificate == null || options.tlsKey == null
@@ -265,9 +243,7 @@ public final class NodeConfig {
   }
 
   public Path getDataDirectory() {
-    return CORE_COUNT == 1
-        ? options.dataDirectory
-        : options.dataDirectory.resolve("core-" + coreIndex);
+    return options.dataDirectory;
   }
 
   public Path getApplicationJar() {
@@ -279,11 +255,11 @@ public final class NodeConfig {
   }
 
   public HostPort getPeerListen() {
-    return selectAddress(options.peerListen);
+    return options.peerListen;
   }
 
   public HostPort getAdminListen() {
-    return selectAddress(options.adminListen);
+    return options.adminListen;
   }
 
   public Optional<String> getAdminToken() {

@@ -105,18 +105,6 @@ public final class Gateway implements AutoCloseable {
     }
   }
 
-  /** Serves a deregistered {@code channel}, from which {@code input} has been read already. */
-  void adoptConnection(Channel channel, io.netty.buffer.ByteBuf input) {
-    var _ =
-        group
-            .register(channel)
-            .addListener(
-                _ -> {
-                  acceptConnection(channel);
-                  channel.pipeline().fireChannelRead(input).fireChannelReadComplete();
-                });
-  }
-
   private void acceptConnection(Channel channel) {
     boolean isOverLimit = context.connectionCount.get() >= context.config.maxConnections();
     if (sslContext != null) {

@@ -53,20 +53,6 @@ public record S3Config(
         DEFAULT_PROGRESS_TIMEOUT);
   }
 
-  /** Each core after the first belongs to a cluster of its own, under another key prefix. */
-  public S3Config forCore(int coreIndex) {
-    BucketUrl coreUrl = coreIndex == 0 ? url : BucketUrl.parse(url + "-core-" + coreIndex);
-    return new S3Config(
-        coreUrl,
-        endpoint,
-        region,
-        accessKeyId,
-        secretAccessKey,
-        profile,
-        instanceCredentials,
-        progressTimeout);
-  }
-
   public S3Config withProgressTimeout(Duration timeout) {
     return new S3Config(
         url, endpoint, region, accessKeyId, secretAccessKey, profile, instanceCredentials, timeout);
