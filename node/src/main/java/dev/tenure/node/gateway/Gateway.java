@@ -3,6 +3,8 @@ package dev.tenure.node.gateway;
 import dev.tenure.core.routing.Router;
 import dev.tenure.node.app.ApplicationJar;
 import dev.tenure.node.loop.CoreLoop;
+import dev.tenure.node.loop.SocketTransport;
+import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelInitializer;
@@ -60,11 +62,12 @@ public final class Gateway implements AutoCloseable {
     group =
         config.threadCount() == 0
             ? loop.getEventLoop()
-            : ClientTransport.createEventLoopGroup(config.threadCount());
+            : SocketTransport.createEventLoopGroup("gateway", config.threadCount());
     group.forEach(executor -> workers.put(executor, new IoWorker(context, executor)));
     ChannelFuture bound =
-        ClientTransport.createBootstrap()
+        new ServerBootstrap()
             .group(group)
+            .channel(SocketTransport.getServerChannelClass())
             .option(ChannelOption.SO_REUSEADDR, true)
             .option(ChannelOption.SO_BACKLOG, ACCEPT_BACKLOG)
             .childOption(ChannelOption.TCP_NODELAY, true)

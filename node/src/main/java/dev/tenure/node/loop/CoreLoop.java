@@ -106,7 +106,6 @@ public final class CoreLoop implements Scheduler, Executor, AutoCloseable {
       if (previousOwner == null) {
         eventLoop.initialize();
       } else {
-        eventLoop.adoptRing();
         previousOwner.setName(name + "-detached-turn");
         turnRunner.detachRunningTurn(previousOwner);
       }
@@ -115,10 +114,6 @@ public final class CoreLoop implements Scheduler, Executor, AutoCloseable {
         // Deferred tasks submit the turns for the input that has just arrived.
         runTasks(deferredTasks, MAX_DEFERRED_TASKS_PER_ITERATION);
         if (turnRunner.hasTurns() && !turnRunner.runTurns()) {
-          // The kernel cancels a thread's ring requests when it exits, and Netty does not resubmit.
-          while (SocketTransport.USES_IO_URING) {
-            java.util.concurrent.locks.LockSupport.park();
-          }
           return;
         }
         runTasks(deferredTasks, MAX_DEFERRED_TASKS_PER_ITERATION);

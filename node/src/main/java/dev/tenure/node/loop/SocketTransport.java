@@ -15,30 +15,13 @@ import io.netty.channel.socket.ServerSocketChannel;
 import io.netty.channel.socket.SocketChannel;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.channel.socket.nio.NioSocketChannel;
-import io.netty.channel.uring.IoUringIoHandler;
-import io.netty.channel.uring.IoUringIoHandlerConfig;
-import io.netty.channel.uring.IoUringServerSocketChannel;
-import io.netty.channel.uring.IoUringSocketChannel;
 import java.net.InetSocketAddress;
 
 /** Selects Netty's transport: epoll where it is available, and NIO elsewhere. */
 public final class SocketTransport {
-  /** Puts peer sockets and the core loop on io_uring; see journal/socket-transport.md. */
-  public static final boolean USES_IO_URING = Boolean.getBoolean("tenure.experiment.peerRing");
-
   private SocketTransport() {}
 
-  /** For a loop whose thread can change, which a single-issuer ring does not allow. */
-  static IoHandlerFactory createTransferableIoHandlerFactory() {
-    return USES_IO_URING
-        ? IoUringIoHandler.newFactory(new IoUringIoHandlerConfig().setSingleIssuer(false))
-        : createIoHandlerFactory();
-  }
-
   public static IoHandlerFactory createIoHandlerFactory() {
-    if (USES_IO_URING) {
-      return IoUringIoHandler.newFactory();
-    }
     return Epoll.isAvailable() ? EpollIoHandler.newFactory() : NioIoHandler.newFactory();
   }
 
@@ -51,16 +34,10 @@ public final class SocketTransport {
   }
 
   public static Class<? extends SocketChannel> getChannelClass() {
-    if (USES_IO_URING) {
-      return IoUringSocketChannel.class;
-    }
     return Epoll.isAvailable() ? EpollSocketChannel.class : NioSocketChannel.class;
   }
 
   public static Class<? extends ServerSocketChannel> getServerChannelClass() {
-    if (USES_IO_URING) {
-      return IoUringServerSocketChannel.class;
-    }
     return Epoll.isAvailable() ? EpollServerSocketChannel.class : NioServerSocketChannel.class;
   }
 

@@ -50,7 +50,7 @@ final class TransferableEventLoop extends AbstractScheduledEventExecutor impleme
 
   /** The loop does not wait for I/O while {@code hasOtherWork} is true. */
   TransferableEventLoop(BooleanSupplier hasOtherWork) {
-    ioHandler = SocketTransport.createTransferableIoHandlerFactory().newHandler(this);
+    ioHandler = SocketTransport.createIoHandlerFactory().newHandler(this);
     ioContext =
         new IoHandlerContext() {
           @Override
@@ -79,22 +79,6 @@ final class TransferableEventLoop extends AbstractScheduledEventExecutor impleme
 
   void initialize() {
     ioHandler.initialize();
-  }
-
-  /** Netty registers the ring's descriptor for one thread, and has no public way to repeat that. */
-  void adoptRing() throws ReflectiveOperationException {
-    if (SocketTransport.USES_IO_URING) {
-      Object queue = readField(readField(ioHandler, "ringBuffer"), "ioUringSubmissionQueue");
-      var method = queue.getClass().getDeclaredMethod("tryRegisterRingFd");
-      method.setAccessible(true);
-      method.invoke(queue);
-    }
-  }
-
-  private static Object readField(Object target, String name) throws ReflectiveOperationException {
-    var field = target.getClass().getDeclaredField(name);
-    field.setAccessible(true);
-    return field.get(target);
   }
 
   /** Waits for work, then runs socket events, queued tasks and due timers, in that order. */

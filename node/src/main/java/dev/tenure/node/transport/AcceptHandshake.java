@@ -1,7 +1,6 @@
 package dev.tenure.node.transport;
 
 import dev.tenure.core.port.PeerNetwork;
-import dev.tenure.node.loop.SocketTransport;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
@@ -28,8 +27,6 @@ import org.jspecify.annotations.Nullable;
  * <p>Thread: the channel's current event loop.
  */
 final class AcceptHandshake extends ChannelInboundHandlerAdapter {
-  private static final long RING_MOVE_MILLIS = 20;
-
   private final ProcessCertificate certificate;
   private final Target target;
   private final Semaphore handshakePermits;
@@ -107,10 +104,6 @@ final class AcceptHandshake extends ChannelInboundHandlerAdapter {
     purpose = Purpose.fromCode(preamble.purposeCode());
     EventLoop eventLoop = target.selectEventLoop(purpose);
     Channel channel = context.channel();
-    if (SocketTransport.USES_IO_URING) {
-      moveBetweenRings(channel, eventLoop, reply);
-      return;
-    }
     // The other side sends nothing until it has the reply, so no data is in flight in the move.
     var _ =
         channel
@@ -119,34 +112,6 @@ final class AcceptHandshake extends ChannelInboundHandlerAdapter {
                 _ -> {
                   var _ = eventLoop.register(channel).addListener(_ -> startTls(channel, reply));
                 });
-  }
-
-  /** Netty does not report when the old ring's operations are cancelled, so this waits instead. */
-  private void moveBetweenRings(Channel channel, EventLoop eventLoop, Preamble reply) {
-    channel.config().setAutoRead(false);
-    Runnable register =
-        () -> {
-          var _ =
-              eventLoop
-                  .register(channel)
-                  .addListener(
-                      _ -> {
-                        startTls(channel, reply);
-                        channel.config().setAutoRead(true);
-                      });
-        };
-    Runnable deregister =
-        () -> {
-          var _ =
-              channel
-                  .deregister()
-                  .addListener(
-                      _ -> {
-                        var _ =
-                            eventLoop.schedule(register, RING_MOVE_MILLIS, TimeUnit.MILLISECONDS);
-                      });
-        };
-    var _ = channel.eventLoop().schedule(deregister, RING_MOVE_MILLIS, TimeUnit.MILLISECONDS);
   }
 
   private void startTls(Channel channel, Preamble reply) {

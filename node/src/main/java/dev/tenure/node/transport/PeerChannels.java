@@ -1,13 +1,11 @@
 package dev.tenure.node.transport;
 
-import dev.tenure.node.loop.SocketTransport;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.channel.epoll.Epoll;
 import io.netty.channel.epoll.EpollChannelOption;
-import io.netty.channel.uring.IoUringChannelOption;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiConsumer;
@@ -33,13 +31,7 @@ final class PeerChannels {
   static void configureSocket(Channel channel) {
     channel.config().setOption(ChannelOption.TCP_NODELAY, true);
     channel.config().setOption(ChannelOption.SO_KEEPALIVE, true);
-    if (SocketTransport.USES_IO_URING) {
-      channel.config().setOption(IoUringChannelOption.TCP_KEEPIDLE, KEEP_ALIVE_IDLE_SECONDS);
-      channel.config().setOption(IoUringChannelOption.TCP_KEEPINTVL, 1);
-      channel
-          .config()
-          .setOption(IoUringChannelOption.TCP_USER_TIMEOUT, UNACKNOWLEDGED_TIMEOUT_MILLIS);
-    } else if (Epoll.isAvailable()) {
+    if (Epoll.isAvailable()) {
       channel.config().setOption(EpollChannelOption.TCP_KEEPIDLE, KEEP_ALIVE_IDLE_SECONDS);
       channel.config().setOption(EpollChannelOption.TCP_KEEPINTVL, 1);
       channel
