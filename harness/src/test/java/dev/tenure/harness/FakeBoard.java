@@ -24,6 +24,7 @@ public final class FakeBoard {
     ALTERS_VALUE,
     REUSES_POSITION,
     SKIPS_CHANGE,
+    REPEATS_CHANGE,
     SKIPS_CONFIRMATION,
     /** Stores nothing at all, so that a run measures the generator and not this class. */
     DISCARDS_STATE
@@ -101,6 +102,9 @@ public final class FakeBoard {
     if (active != Defect.SKIPS_CHANGE) {
       var change = new ServerFrame.Change(position, List.of(operation));
       subscribers.forEach(subscriber -> subscriber.accept(change));
+      if (active == Defect.REPEATS_CHANGE) {
+        subscribers.forEach(subscriber -> subscriber.accept(change));
+      }
     }
     return position;
   }

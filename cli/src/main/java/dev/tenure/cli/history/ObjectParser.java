@@ -1,5 +1,6 @@
 package dev.tenure.cli.history;
 
+import dev.tenure.core.state.HostStateValidator;
 import dev.tenure.api.ObjectId;
 import dev.tenure.core.actor.AlarmRetry;
 import dev.tenure.core.actor.OutboxEntry;
@@ -84,6 +85,7 @@ final class ObjectParser {
       byte[] stored = JsonFields.decodeBase64("\"hostState\"", part);
       batches.add(OperationBatch.decode(HOST_STATE_ENVELOPE.unwrap("\"hostState\"", stored)));
     }
+    HostStateValidator.checkBatches(batches);
     batches.addAll(OperationBatch.split(ObjectImporter.PRINCIPAL, operations));
     return new Source(id, fields.getInteger("schemaVersion", 1), parseEpoch(fields), batches);
   }

@@ -188,7 +188,7 @@ class ObjectFileTest {
             position, state.getTimeMillis() + 3_600_000, principal, 1, List.of(operations)));
   }
 
-  private static ObjectState replay(Source source) {
+  static ObjectState replay(Source source) {
     var state = new ObjectState();
     HostWrites.createRecords(new Position(1, 1), 0, source.schemaVersion(), source.batches())
         .forEach(state::apply);
@@ -205,7 +205,7 @@ class ObjectFileTest {
     return new String(drawn, 0, drawn.length);
   }
 
-  private static List<Source> readAll(byte[] bytes) {
+  static List<Source> readAll(byte[] bytes) {
     try (var reader = new ObjectFileReader("input", new ByteArrayInputStream(bytes))) {
       return Stream.generate(reader::readObject)
           .takeWhile(Optional::isPresent)

@@ -40,6 +40,10 @@ final class ExpiredRequests {
     return false;
   }
 
+  static boolean isValidPartition(byte[] partition) {
+    return partition.length % FINGERPRINT_BYTES == 0 && partition.length <= MAX_PARTITION_BYTES;
+  }
+
   private static byte[] getPartition(Tree tree, byte[] digest) {
     Object value = tree.get(createPartitionKey(digest[0]));
     return value == null ? HostTable.NO_BYTES : StoredValue.toBytes(value);

@@ -16,6 +16,7 @@ final class AnswerChecker {
   private final Consumer<String> onViolation;
   private Position lastConfirmed = Position.START;
   private Position lastSeen = Position.START;
+  private Position lastReceived = Position.START;
   private long confirmedSum;
   private long seenSum;
   private long stateDigest;
@@ -34,6 +35,7 @@ final class AnswerChecker {
   void addChange(ServerFrame.Change change) {
     checkOrder("change", lastSeen, change.position());
     lastSeen = change.position();
+    lastReceived = lastSeen;
     for (ChangeOperation operation : change.operations()) {
       switch (operation) {
         case ChangeOperation.Put(String key, byte[] value) ->
@@ -45,6 +47,17 @@ final class AnswerChecker {
         case ChangeOperation.DeleteRange range -> onViolation.accept("nobody sent " + range);
       }
     }
+  }
+
+  /** Adds a change that the session dropped. One attachment never sends a position twice. */
+  void addSkippedChange(ServerFrame.Change change) {
+    checkOrder("repeated change", lastReceived, change.position());
+    lastReceived = change.position();
+  }
+
+  /** Starts another attachment, whose catch-up may repeat changes of the previous one. */
+  void restartChanges() {
+    lastReceived = Position.START;
   }
 
   /** Adds a piece of the state of the shapes. */

@@ -190,6 +190,7 @@ final class Participant implements SessionListener {
       case ServerFrame.EphemeralFrom _ -> context.statistics.increment(Counter.CURSORS_SEEN);
       case ServerFrame.Retry _ -> context.statistics.increment(Counter.RETRIES);
       case ServerFrame.Welcome welcome -> {
+        checker.restartChanges();
         if (ownerLatencies == null) {
           ownerLatencies =
               context.statistics.getHistogram(LoadStatistics.OWNER_PREFIX + welcome.ownerName());
@@ -209,6 +210,11 @@ final class Participant implements SessionListener {
           reportReady();
       default -> {}
     }
+  }
+
+  @Override
+  public void onSkippedChange(ServerFrame.Change change) {
+    checker.addSkippedChange(change);
   }
 
   @Override

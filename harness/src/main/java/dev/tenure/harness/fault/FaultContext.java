@@ -149,6 +149,7 @@ final class FaultContext implements AutoCloseable {
     stoppedNodes.add(node);
     int exitCode = node.terminate();
     expect(exitCode == 0, node + " exited with " + exitCode + " after SIGTERM");
+    expect(node.readLog().contains("signal SIGTERM"), node + " did not log why it shut down");
   }
 
   void pause(LocalNode node) {

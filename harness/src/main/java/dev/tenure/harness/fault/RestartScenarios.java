@@ -1,5 +1,6 @@
 package dev.tenure.harness.fault;
 
+import dev.tenure.harness.cluster.LoopbackHttp;
 import static dev.tenure.harness.fault.FaultContext.LEASE_SECONDS;
 
 import dev.tenure.harness.cluster.LocalNode;
@@ -60,6 +61,14 @@ final class RestartScenarios {
             "foreign-disk",
             "A disk is refused by another cluster, and is unharmed.",
             RestartScenarios::startWithForeignDisk),
+        Scenario.create(
+            "foreign-peer",
+            "A node of another cluster takes a dead node's ports; that cluster refuses its disk.",
+            RestartScenarios::startForeignPeer),
+        Scenario.create(
+            "duplicate-disk",
+            "A node starts on a copy of a running node's disk, stops, and fences nobody.",
+            RestartScenarios::startOnCopiedDisk),
         Scenario.create(
             "rolling-replacement",
             "Each node in turn shuts down cleanly and returns with an empty disk.",
@@ -208,6 +217,40 @@ final class RestartScenarios {
     context.expectStartRefused(node, "cluster");
     node.setExtraArguments();
     context.start(node);
+  }
+
+  private static void startForeignPeer(FaultContext context) {
+    LocalNode node = context.pickOwner();
+    Path ownDisk = node.getDataDirectory();
+    context.kill(node);
+    // The client port differs, so that only peers reach the other cluster.
+    node.setExtraArguments("--bucket", "s3://tenure/another-cluster", "--listen", "127.0.0.1:0");
+    node.setDataDirectory(context.directory.resolve("foreign-disk"));
+    context.start(node);
+    Polling.waitUntil(
+        "the other cluster is ready",
+        RecordedWorkload.PROGRESS_TIMEOUT,
+        () -> LoopbackHttp.probe(node.getAdminUrl().resolve("/ready")));
+    context.waitForProgress();
+    context.runLoad(2);
+    context.terminate(node);
+    node.setDataDirectory(ownDisk);
+    context.expectStartRefused(node, "but the bucket holds cluster");
+    node.setExtraArguments();
+    context.start(node);
+  }
+
+  private static void startOnCopiedDisk(FaultContext context) {
+    LocalNode original = context.pickOwner();
+    context.pause(original);
+    Path copy = DiskFaults.copyDisk(original);
+    context.resume(original);
+    context.waitUntilHealthy();
+    List<String> incarnations = context.cluster.listIncarnations();
+    LocalNode duplicate = context.cluster.createNode();
+    duplicate.setDataDirectory(copy);
+    context.expectStartRefused(duplicate, "is running with the same disk id");
+    context.expect(incarnations.equals(context.cluster.listIncarnations()), "a node was fenced");
   }
 
   private static void replaceEachNode(FaultContext context) {

@@ -1,5 +1,11 @@
 package dev.tenure.harness.fault;
 
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.IntStream;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ExecutorService;
+import java.net.http.HttpResponse;
 import dev.tenure.api.ObjectId;
 import dev.tenure.client.Reply;
 import dev.tenure.client.TenureClient;
@@ -33,6 +39,10 @@ final class VolumeScenarios {
             "large-tail",
             "An owner dies with a large tail outside the bucket, and a recoverer dies part-way.",
             VolumeScenarios::recoverLargeTail),
+        Scenario.create(
+            "log-limit",
+            "Clients write until the log is at its limit in an outage, and are refused retryably.",
+            VolumeScenarios::fillLogInOutage),
         Scenario.create(
             "long-history",
             "A board with 200,000 writes is restored for clients that give up after 50 ms.",
@@ -85,6 +95,42 @@ final class VolumeScenarios {
       board.checkShapes();
       context.start(owner);
     }
+  }
+
+  /** The leases still renew, so that only the limits stop the writes. */
+  private static void fillLogInOutage(FaultContext context) {
+    URI shape =
+        context.pickOwner().getUrl().resolve(ObjectUris.buildPath(new ObjectId(BoardMessages.TYPE, "full")) + "/shapes/0");
+    String body = "x".repeat(MIB);
+    LoopbackHttp.sendExpectingSuccess("PUT", shape, body);
+    context.setBucketFaults(
+        Outage.WRITES.toRuleForKeys("logs/"),
+        Outage.WRITES.toRuleForKeys("history/"),
+        Outage.WRITES.toRuleForKeys("heads/"));
+    var lastConfirmedNanos = new AtomicLong(System.nanoTime());
+    var refusal = new CompletableFuture<String>();
+    Runnable writeUntilRefused =
+        () -> {
+          while (!refusal.isDone()) {
+            HttpResponse<String> response = LoopbackHttp.send("PUT", shape, body);
+            if (response.statusCode() / 100 == 2) {
+              lastConfirmedNanos.set(System.nanoTime());
+            } else if (System.nanoTime() - lastConfirmedNanos.get() > TimeUnit.SECONDS.toNanos(3)) {
+              refusal.complete(response.statusCode() + " " + response.body());
+            } else {
+              context.runLoad(0.2);
+            }
+          }
+        };
+    // More clients than the mailbox holds.
+    try (ExecutorService clients = Executors.newVirtualThreadPerTaskExecutor()) {
+      IntStream.range(0, 48).forEach(_ -> clients.execute(writeUntilRefused));
+      String answer = refusal.completeOnTimeout("no refusal", RecordedWorkload.PROGRESS_TIMEOUT.toSeconds(), TimeUnit.SECONDS).join();
+      context.expect(answer.matches("(?s)503 .*\"refused\".*"), "beyond the limits: " + answer);
+      context.clearBucketFaults();
+    }
+    context.waitForProgress();
+    LoopbackHttp.sendExpectingSuccess("PUT", shape, "after the outage");
   }
 
   private static void restoreLongHistory(FaultContext context) {

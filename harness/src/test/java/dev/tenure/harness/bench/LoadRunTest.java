@@ -39,7 +39,8 @@ class LoadRunTest {
     "SIMPLE, REUSES_POSITION, confirmation at",
     "SIMPLE, SKIPS_CONFIRMATION, answer out of order",
     "WHITEBOARD, LOSES_WRITE, the state at",
-    "WHITEBOARD, REUSES_POSITION, differ from the confirmed writes",
+    "WHITEBOARD, REUSES_POSITION, repeated change at",
+    "WHITEBOARD, REPEATS_CHANGE, repeated change at",
     "WHITEBOARD, SKIPS_CHANGE, differ from the confirmed writes"
   })
   void reportsTheDefectOfAServer(LoadOptions.Profile profile, Defect defect, String description) {

@@ -101,6 +101,16 @@ class BackgroundWorkTest {
   }
 
   @Test
+  void keepsAlarmsBeyondTheRangeOfANanosecondTimer() {
+    ObjectFleet fleet = startFleet(1);
+    fleet.post(FIRST, "alarm years 100000000;alarm ages 100000000000000;alarm near 1");
+    fleet.restartOwner(FIRST);
+    fleet.runFor(Duration.ofMinutes(5));
+
+    assertThat(fleet.get(FIRST, "get").body()).isEqualTo("alarm-near=1");
+  }
+
+  @Test
   void retriesAnAlarmWhoseHandlerThrows() {
     ObjectFleet fleet = startFleet(1);
     fleet.post(FIRST, "alarm flaky 1");

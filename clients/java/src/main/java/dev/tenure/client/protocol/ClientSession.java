@@ -164,6 +164,7 @@ public final class ClientSession {
         observePosition(change.position());
         if (!mirrors.applyChange(change)) {
           // Prefixes catch up together, from the oldest of their positions.
+          listener.onSkippedChange(change);
           return;
         }
       }

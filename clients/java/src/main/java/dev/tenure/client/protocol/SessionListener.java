@@ -12,6 +12,9 @@ public interface SessionListener {
    */
   default void onFrame(ServerFrame frame) {}
 
+  /** Receives a Change that no mirror applied. A catch-up repeats some; a live stream none. */
+  default void onSkippedChange(ServerFrame.Change change) {}
+
   /** The socket is lost. Writes are queued until the next one opens. */
   default void onDisconnected(String reason) {}
 
