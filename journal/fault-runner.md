@@ -61,8 +61,11 @@ about 1.2 s. Using it gave 2.1, 2.8 and 2.9 s (at half the rate, on 300 boards).
 **A node without peers and bucket held its clients forever** (`unaware-owner`). It sees neither a renewal
 nor its own fence. It now counts as isolated once its lease has expired. Releasing its objects was not
 enough to free their local sockets, because their output never passes the gate, so the gateway closes all
-of its sockets itself. Those clients still wait for one lease duration. Acting sooner would release every
-object whenever a short bucket outage coincides with a second of peer silence.
+of its sockets itself. That left those clients waiting for one lease duration, because acting on a second of
+peer silence would release every object in a short outage. The node now acts once its peers have been lost for 2 s and
+a renewal has been unresolved for 2 s: 3 to 5 s in all. An early renewal would save up to 2 s, but would race with the
+followers' revocation in every ordinary partition. "Every peer is lost" became "none answers": the ring is watched in
+doubling rounds of 3 s, which by calculation take 13 s on 60 nodes.
 
 **A quiet log retained a busy log's journal files** (`bounded-disks`). A node ran out of heap right after
 a restart. My first guess was G1's handling of 1 MiB arrays; with 4 MiB regions it still failed, and the
@@ -85,12 +88,20 @@ released; they keep their claim by design, so the load now disconnects, and the 
 `corrupt-journal` also damaged the disk's identity file, and the node rightly refused to start.
 A review of that correction found that no test then damaged the identity file; `corrupt-identity` does.
 
+**A slow-follower trial ended with a clean shutdown that nobody had asked for.** A node shuts down for a drain
+request, for SIGTERM, SIGINT or SIGHUP, and for `System.exit`; it now logs which. This trial keeps a node stopped
+for two thirds of the time, and the kernel sends SIGHUP to a process group that is orphaned while one of its members is
+stopped. A launcher that exits at that moment reproduced the symptom: one node logged `signal SIGHUP`, and the trial
+aborted. Two attempts with a shell as the launcher did not, for a reason I did not find. The original logs were gone, so
+this is a sufficient cause, not a proven one. `bin/fault-run` now ignores SIGHUP, and the same launcher left the trial intact.
+
 ## Long runs
 
 | `random-mix` | Episodes | Socket writes | Violations | Build |
 |---|---|---|---|---|
 | 60 minutes | 330 | 546,152 | 0 | before all of the fixes above |
 | 42 minutes | 228 | 382,783 | 0 | with the first isolation fix and the relocation |
+| 20 minutes | | 354,340 | 0 | `f86bdc6`, with the load that resends |
 
-Both used the load from before the mutants, which resent few applied writes. Neither could have found the
+The first two used the load from before the mutants, which resent few applied writes. Neither could have found the
 isolation defects, because an episode heals its partition before it asks for progress.

@@ -46,3 +46,16 @@ in them. It found two classes of defect elsewhere, both unchecked exceptions tha
 
 After those fixes, `bin/fuzz 120` ran 94 million inputs over the 14 targets, from 1.8 million (`head`)
 to 19.8 million (`bucket-keys`), with no finding.
+
+## The remaining parsers
+
+The handshake (420,000 inputs) and the TOML file (13,000; picocli builds its model for each) had no finding.
+Several peer messages are parsed inside their handlers, so `peer-messages` starts a simulated cluster for each
+input. I expected that to be too slow, but it ran 131,000 inputs in 90 s, with no finding in the product. A node
+still stops for a malformed frame of an authorized peer: a handler may have acted on part of it, and TLS rules
+out damage in transit.
+
+The import had three findings within seconds, all in `hostState`, which was trusted once its checksum matched:
+an outbox entry that cannot be decoded, a client message numbered 0, and a window with a missing outcome. Each
+imported, and then broke the export. Fixing them one at a time only led to the next, so the import now accepts
+just the sequences that an export produces.
