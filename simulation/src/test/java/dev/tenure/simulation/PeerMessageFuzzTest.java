@@ -1,13 +1,14 @@
 package dev.tenure.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import dev.tenure.wire.ByteWriter;
+
 import dev.tenure.core.model.InvariantViolationException;
 import dev.tenure.core.model.Peer;
 import dev.tenure.core.peer.Service;
 import dev.tenure.core.port.PeerNetwork.Lane;
 import dev.tenure.simulation.fleet.SimulatedNode;
 import dev.tenure.simulation.workload.Ledger;
+import dev.tenure.wire.ByteWriter;
 import dev.tenure.wire.MalformedDataException;
 import java.util.Random;
 import net.jqwik.api.ForAll;
@@ -30,15 +31,19 @@ public final class PeerMessageFuzzTest {
     Peer sender =
         cluster.getNodesExcept(receiver).getFirst().getCore().getContext().cluster().getLocalPeer();
     var messenger = receiver.getCore().getContext().messenger();
-    receiver.getLoop().runTask(() -> {
-    try {
-      messenger.handleFrame(sender, Lane.FORWARDING, frame);
-    } catch (MalformedDataException | InvariantViolationException expected) {
-      // The two permitted ways to refuse a frame.
-    } catch (NullPointerException e) {
-      // The simulated network cannot send to a peer that the frame has made up.
-      assertThat(e).hasMessage("peer never existed");
-    }});
+    receiver
+        .getLoop()
+        .runTask(
+            () -> {
+              try {
+                messenger.handleFrame(sender, Lane.INTERACTIVE, frame);
+              } catch (MalformedDataException | InvariantViolationException expected) {
+                // The two permitted ways to refuse a frame.
+              } catch (NullPointerException e) {
+                // The simulated network cannot send to a peer that the frame has made up.
+                assertThat(e).hasMessage("peer never existed");
+              }
+            });
   }
 
   @Property(seed = "1", tries = 300)

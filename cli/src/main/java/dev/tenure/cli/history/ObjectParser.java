@@ -1,6 +1,5 @@
 package dev.tenure.cli.history;
 
-import dev.tenure.core.state.HostStateValidator;
 import dev.tenure.api.ObjectId;
 import dev.tenure.core.actor.AlarmRetry;
 import dev.tenure.core.actor.OutboxEntry;
@@ -8,6 +7,7 @@ import dev.tenure.core.bucket.Envelope;
 import dev.tenure.core.history.ObjectImporter;
 import dev.tenure.core.history.ObjectImporter.Source;
 import dev.tenure.core.history.WakeUpEntry;
+import dev.tenure.core.state.HostStateValidator;
 import dev.tenure.core.state.Operation;
 import dev.tenure.core.state.Operation.AddOutboxEntry;
 import dev.tenure.core.state.Operation.Put;

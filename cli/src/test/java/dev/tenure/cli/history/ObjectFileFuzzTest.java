@@ -1,11 +1,11 @@
 package dev.tenure.cli.history;
 
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import dev.tenure.core.state.OperationBatch;
-import dev.tenure.core.state.Operation;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tenure.core.history.ObjectImporter.Source;
+import dev.tenure.core.state.Operation;
+import dev.tenure.core.state.OperationBatch;
 import dev.tenure.node.config.OperatorException;
 import dev.tenure.wire.ByteWriter;
 import java.io.IOException;
@@ -30,8 +30,8 @@ public final class ObjectFileFuzzTest {
   private static byte[] createFile(ByteWriter hostStateContent) {
     byte[] hostState = ObjectParser.HOST_STATE_ENVELOPE.wrap(hostStateContent);
     return "{\"type\":\"a\",\"name\":\"b\",\"entries\":[],\"hostState\":[\"%s\"]}"
-            .formatted(Base64.getEncoder().encodeToString(hostState))
-            .getBytes(StandardCharsets.UTF_8);
+        .formatted(Base64.getEncoder().encodeToString(hostState))
+        .getBytes(StandardCharsets.UTF_8);
   }
 
   @Example
@@ -45,7 +45,7 @@ public final class ObjectFileFuzzTest {
     for (Operation operation :
         List.of(
             new Operation.AddOutboxEntry(1, unreadable),
-new Operation.ClientMessage("client", 2, 0, unreadable),
+            new Operation.ClientMessage("client", 2, 0, unreadable),
             new Operation.SetAlarm("alarm", 1, unreadable),
             new Operation.ExpiredRequestPartition((byte) 0, unreadable))) {
       byte[] file = createFile(new OperationBatch("", List.of(operation)).encode());

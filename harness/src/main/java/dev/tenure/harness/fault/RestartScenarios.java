@@ -1,9 +1,9 @@
 package dev.tenure.harness.fault;
 
-import dev.tenure.harness.cluster.LoopbackHttp;
 import static dev.tenure.harness.fault.FaultContext.LEASE_SECONDS;
 
 import dev.tenure.harness.cluster.LocalNode;
+import dev.tenure.harness.cluster.LoopbackHttp;
 import dev.tenure.harness.cluster.Polling;
 import dev.tenure.harness.fault.BucketFaults.Outage;
 import java.nio.file.Path;

@@ -1,11 +1,5 @@
 package dev.tenure.harness.fault;
 
-import java.util.concurrent.atomic.AtomicLong;
-import java.util.stream.IntStream;
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.Executors;
-import java.util.concurrent.ExecutorService;
-import java.net.http.HttpResponse;
 import dev.tenure.api.ObjectId;
 import dev.tenure.client.Reply;
 import dev.tenure.client.TenureClient;
@@ -17,10 +11,16 @@ import dev.tenure.harness.cluster.Polling;
 import dev.tenure.harness.fault.BucketFaults.Outage;
 import java.io.UncheckedIOException;
 import java.net.URI;
+import java.net.http.HttpResponse;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.IntStream;
 
 /** Scenarios that need much data, many boards or many activations. */
 final class VolumeScenarios {
@@ -100,7 +100,10 @@ final class VolumeScenarios {
   /** The leases still renew, so that only the limits stop the writes. */
   private static void fillLogInOutage(FaultContext context) {
     URI shape =
-        context.pickOwner().getUrl().resolve(ObjectUris.buildPath(new ObjectId(BoardMessages.TYPE, "full")) + "/shapes/0");
+        context
+            .pickOwner()
+            .getUrl()
+            .resolve(ObjectUris.buildPath(new ObjectId(BoardMessages.TYPE, "full")) + "/shapes/0");
     String body = "x".repeat(MIB);
     LoopbackHttp.sendExpectingSuccess("PUT", shape, body);
     context.setBucketFaults(
@@ -125,7 +128,11 @@ final class VolumeScenarios {
     // More clients than the mailbox holds.
     try (ExecutorService clients = Executors.newVirtualThreadPerTaskExecutor()) {
       IntStream.range(0, 48).forEach(_ -> clients.execute(writeUntilRefused));
-      String answer = refusal.completeOnTimeout("no refusal", RecordedWorkload.PROGRESS_TIMEOUT.toSeconds(), TimeUnit.SECONDS).join();
+      String answer =
+          refusal
+              .completeOnTimeout(
+                  "no refusal", RecordedWorkload.PROGRESS_TIMEOUT.toSeconds(), TimeUnit.SECONDS)
+              .join();
       context.expect(answer.matches("(?s)503 .*\"refused\".*"), "beyond the limits: " + answer);
       context.clearBucketFaults();
     }

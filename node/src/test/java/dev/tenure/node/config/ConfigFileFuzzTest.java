@@ -7,11 +7,11 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Map;
+import java.util.Random;
 import java.util.stream.Collectors;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import net.jqwik.api.constraints.IntRange;
-import java.util.Random;
 import picocli.CommandLine;
 import picocli.CommandLine.ParameterException;
 
@@ -36,15 +36,15 @@ public final class ConfigFileFuzzTest {
   void acceptsOrRefusesAChangedFile(@ForAll @IntRange(max = 999) int index, @ForAll byte value)
       throws IOException {
     byte[] input =
-        Files.readAllBytes(Path.of(System.getProperty("tenure.root"), "deploy/systemd/tenure.toml"));
+        Files.readAllBytes(
+            Path.of(System.getProperty("tenure.root"), "deploy/systemd/tenure.toml"));
     input[index % input.length] = value;
 
     fuzzerTestOneInput(input);
   }
 
   @Property(seed = "1", tries = 200)
-  void keepsTheTextOfSettings(@ForAll long seed)
-      throws IOException {
+  void keepsTheTextOfSettings(@ForAll long seed) throws IOException {
     var random = new Random(seed);
     String alphabet = "a ,=\"'\\${}\n\té";
     String text =

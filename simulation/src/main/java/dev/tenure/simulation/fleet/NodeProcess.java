@@ -127,6 +127,15 @@ final class NodeProcess {
             peer,
             fleet.getConfig(),
             fleet.createApplication(processId));
-    core.start(_ -> loop.post(0, node::kill));
+    core.start(message -> exitAsDuplicate(identity.diskId(), message));
+  }
+
+  private void exitAsDuplicate(UUID diskId, String message) {
+    if (fleet.getNodes().stream()
+        .noneMatch(
+            other -> !other.equals(node) && diskId.equals(other.getDirectory().getDiskId()))) {
+      throw new AssertionError("no other node has this disk id, but the core reports: " + message);
+    }
+    loop.post(0, node::kill);
   }
 }
