@@ -92,3 +92,8 @@ One run each, with 200-byte boards, the emulator without latency, and a load ave
 | `export` | 257 s | 1,141 s |
 
 Each is one request per object, at about 10,000 a second. `list` makes the same requests, and was not timed.
+
+## Retention
+
+All history is kept by default: a restore is only as good as the oldest write that remains, and nothing can undo a
+cut. `--history-retention` cuts at a permanent snapshot, so the rest stays restorable without rewriting a chunk.

@@ -48,6 +48,19 @@ Remembering a pass in the data directory would save a restart three round trips,
 that was replaced behind the same address. Instead the checks run in parallel with each other and with
 the rest of the start-up.
 
+## A store that is slow, not down
+
+With a fixed 1.5 s, a store that answered every request after 1.8 s was never heard at all, although a lease of 30 s
+has room for that. The usual remedy, doubling the timeout after each expiry, was rejected by reasoning: after a long
+outage the last request would hang for the longest timeout, and delay the resumption. Instead, one timed-out request
+of each kind stays open, after its failure has been reported. If it is answered, the timeout becomes twice its latency,
+and halves again with each quick answer. It costs up to four connections a pool.
+
+## Credentials from a metadata service
+
+The SDK's default chains end at the instance metadata service, a link-local address that off EC2 belongs to nobody or
+to somebody else. Tenure builds its own chain, and adds that step only with `--instance-credentials`.
+
 ## Comparing the code with its libraries
 
 We read the file, socket and bucket adapters against what S3, the SDK, Netty and the JDK do. The SDK's
@@ -65,5 +78,16 @@ off, and the second row below.
 | The emulator listed times in milliseconds and S3 in seconds, and membership sorts by them | Reading | The emulator uses seconds |
 
 We suspected that `100 Continue` would shift Netty's queue of request methods before a pipelined `HEAD`.
-It does not. One point is left: the Java client resolves host names on its event loop, so a slow
-resolver delays its other connections.
+It does not.
+
+A second reading covered the remaining users of those libraries: the commands, gateway, peer transport, Java client,
+admin port and emulator.
+
+| Mismatch | How it showed | Fix |
+|---|---|---|
+| Netty logs an exception from a task and carries on, so one failed call dropped the rest of a batch of output for other sockets | Reading | The batch continues, and the thread's connections close, so clients resume without a gap |
+| Netty removes only the `chunked` transfer coding; a body with `gzip, chunked` was stored still encoded | A request | It is refused |
+| Without a locale, the JVM decodes arguments, variables and paths as ASCII | `inspect board/größe` found nothing | The launcher selects `C.UTF-8` |
+| `InetAddress.getByName` always returns a name's first address | Reading | The client picks one at random |
+| S3 answers 301 for a bucket in another region, and the commands took that for an outage of 30 s | Reading; not run | It counts as a refusal |
+| A store had to support ranged reads, which nothing used | Reading | The port has none |

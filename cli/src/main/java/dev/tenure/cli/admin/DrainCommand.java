@@ -1,6 +1,6 @@
 package dev.tenure.cli.admin;
 
-import dev.tenure.cli.history.Output;
+import dev.tenure.cli.common.Output;
 import dev.tenure.node.admin.AdminBackend.DrainResult;
 import dev.tenure.node.config.AdminTokenOption;
 import java.net.URI;

@@ -1,7 +1,7 @@
 package dev.tenure.cli.admin;
 
-import dev.tenure.cli.history.BucketSession;
-import dev.tenure.cli.history.Output;
+import dev.tenure.cli.common.BucketSession;
+import dev.tenure.cli.common.Output;
 import dev.tenure.core.lease.Lease;
 import dev.tenure.core.model.Peer;
 import dev.tenure.core.recovery.AbandonedDisks;

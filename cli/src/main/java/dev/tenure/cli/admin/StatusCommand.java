@@ -1,7 +1,7 @@
 package dev.tenure.cli.admin;
 
-import dev.tenure.cli.history.BucketSession;
-import dev.tenure.cli.history.Output;
+import dev.tenure.cli.common.BucketSession;
+import dev.tenure.cli.common.Output;
 import dev.tenure.node.admin.FleetStatus;
 import dev.tenure.node.config.AdminTokenOption;
 import dev.tenure.node.s3.BucketOptions;

@@ -1,5 +1,6 @@
 package dev.tenure.cli.history;
 
+import dev.tenure.cli.common.Output;
 import java.util.Map;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;

@@ -3,6 +3,8 @@ package dev.tenure.cli.history;
 import static java.util.Objects.requireNonNull;
 
 import dev.tenure.api.Position;
+import dev.tenure.cli.common.BucketSession;
+import dev.tenure.cli.common.Output;
 import dev.tenure.core.history.BucketHistories.StoredObject;
 import dev.tenure.core.history.HistoryPoint;
 import dev.tenure.core.state.ObjectState;
@@ -56,6 +58,9 @@ public final class ExportCommand implements Callable<Integer> {
     }
     if (file != null && Files.exists(file)) {
       throw new OperatorException("--output: " + file + " exists already");
+    }
+    if (file != null && !Files.isDirectory(file.toAbsolutePath().resolveSibling(""))) {
+      throw new OperatorException("--output: the directory of " + file + " does not exist");
     }
     try (var session = BucketSession.open(bucket)) {
       Report report = file == null ? exportToStandardOutput(session) : exportToFile(session, file);

@@ -2,6 +2,8 @@ package dev.tenure.cli.history;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.tenure.cli.common.BucketSession;
+import dev.tenure.cli.common.Output;
 import dev.tenure.core.history.HistoryConfig;
 import dev.tenure.core.history.HistoryResult;
 import dev.tenure.core.history.ObjectImporter;

@@ -1,5 +1,7 @@
 package dev.tenure.cli.history;
 
+import dev.tenure.cli.common.BucketSession;
+import dev.tenure.cli.common.Output;
 import dev.tenure.core.history.BucketHistories.StoredObject;
 import dev.tenure.core.history.Head;
 import dev.tenure.core.history.History;

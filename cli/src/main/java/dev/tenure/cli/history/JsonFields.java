@@ -1,9 +1,9 @@
 package dev.tenure.cli.history;
 
 import dev.tenure.api.Position;
+import dev.tenure.core.history.Timestamps;
 import java.nio.charset.StandardCharsets;
 import java.time.Instant;
-import java.time.OffsetDateTime;
 import java.time.format.DateTimeParseException;
 import java.util.Base64;
 import java.util.Set;
@@ -81,12 +81,10 @@ final class JsonFields {
   Instant getTime(String field) {
     String text = getString(field);
     try {
-      return OffsetDateTime.parse(text).toInstant();
+      return Timestamps.parseInstant(text);
     } catch (DateTimeParseException e) {
       throw new IllegalArgumentException(
-          "\"%s\" must be a time with a zone, such as 2027-01-31T09:00:00Z, got \"%s\""
-              .formatted(field, text),
-          e);
+          "\"%s\" must be %s, got \"%s\"".formatted(field, Timestamps.EXPECTED_FORM, text), e);
     }
   }
 

@@ -1,5 +1,7 @@
 package dev.tenure.cli.history;
 
+import dev.tenure.cli.common.BucketSession;
+import dev.tenure.cli.common.Output;
 import dev.tenure.core.history.SalvageStore;
 import dev.tenure.core.recovery.LossRecord;
 import dev.tenure.node.s3.BucketOptions;

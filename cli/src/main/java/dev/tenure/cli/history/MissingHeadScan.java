@@ -1,5 +1,6 @@
 package dev.tenure.cli.history;
 
+import dev.tenure.cli.common.BucketSession;
 import dev.tenure.core.history.HistoryKeys;
 import dev.tenure.core.model.ObjectKey;
 import dev.tenure.core.port.Bucket;

@@ -1,5 +1,6 @@
 package dev.tenure.cli.history;
 
+import dev.tenure.cli.common.Output;
 import dev.tenure.core.history.ObjectImporter.Source;
 import dev.tenure.node.config.OperatorException;
 import dev.tenure.wire.MalformedDataException;

@@ -1,6 +1,7 @@
 package dev.tenure.cli.history;
 
 import dev.tenure.api.ObjectId;
+import dev.tenure.cli.common.Output;
 import dev.tenure.core.actor.AlarmRetry;
 import dev.tenure.core.actor.OutboxEntry;
 import dev.tenure.core.history.ObjectImporter;

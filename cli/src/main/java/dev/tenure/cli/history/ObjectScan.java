@@ -1,6 +1,8 @@
 package dev.tenure.cli.history;
 
 import dev.tenure.api.ObjectId;
+import dev.tenure.cli.common.BucketSession;
+import dev.tenure.cli.common.Output;
 import dev.tenure.core.history.Head;
 import dev.tenure.core.history.HistoryKeys;
 import dev.tenure.core.model.ObjectKey;

@@ -1,5 +1,6 @@
 package dev.tenure.cli.history;
 
+import dev.tenure.cli.common.BucketSession;
 import dev.tenure.core.actor.SystemKeys;
 import dev.tenure.core.history.ObjectImporter.Source;
 import dev.tenure.core.history.WakeUpEntry;

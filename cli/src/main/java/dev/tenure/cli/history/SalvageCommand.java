@@ -2,6 +2,8 @@ package dev.tenure.cli.history;
 
 import dev.tenure.api.ObjectId;
 import dev.tenure.api.Position;
+import dev.tenure.cli.common.BucketSession;
+import dev.tenure.cli.common.Output;
 import dev.tenure.core.history.BucketHistories.StoredObject;
 import dev.tenure.core.history.SalvageMarks;
 import dev.tenure.core.history.SalvageStore;

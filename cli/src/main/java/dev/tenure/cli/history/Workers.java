@@ -1,5 +1,6 @@
 package dev.tenure.cli.history;
 
+import dev.tenure.cli.common.BucketSession;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Semaphore;

@@ -1,6 +1,7 @@
 package dev.tenure.cli.history;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
+import dev.tenure.cli.common.Output;
 import dev.tenure.core.state.Operation;
 import dev.tenure.core.state.WriteRecord;
 import java.util.List;

@@ -6,6 +6,7 @@ import dev.tenure.core.bucket.Json;
 import dev.tenure.core.endpoint.InvocationResult;
 import dev.tenure.wire.ByteReader;
 import dev.tenure.wire.ByteWriter;
+import dev.tenure.wire.ErrorCode;
 import dev.tenure.wire.MalformedDataException;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -19,8 +20,9 @@ sealed interface HttpAnswer {
 
   record Refused(Refusal refusal) implements HttpAnswer {}
 
-  default byte[] encode() {
-    var writer = new ByteWriter();
+  /** {@code targetHash} identifies the method and the path that were answered. */
+  default byte[] encode(int targetHash) {
+    var writer = new ByteWriter().writeInt(targetHash);
     switch (this) {
       case Responded(Response response) -> {
         writer.writeByte(RESPONSE_TAG).writeVarint(response.status());
@@ -33,8 +35,15 @@ sealed interface HttpAnswer {
     return writer.toByteArray();
   }
 
-  static HttpAnswer decode(byte[] encoded) {
+  /** Decodes the stored answer, or refuses a request that is no repeat of the answered one. */
+  static HttpAnswer decode(byte[] encoded, int targetHash) {
     var reader = new ByteReader(encoded);
+    if (reader.readInt() != targetHash) {
+      return new Refused(
+          Refusal.of(
+              ErrorCode.IDEMPOTENCY_KEY_REUSED,
+              "this Idempotency-Key was used with another method or path"));
+    }
     if (reader.readByte() == REFUSAL_TAG) {
       return new Refused(Refusal.readFrom(reader));
     }

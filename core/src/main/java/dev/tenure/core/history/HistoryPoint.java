@@ -1,7 +1,6 @@
 package dev.tenure.core.history;
 
 import dev.tenure.api.Position;
-import java.time.OffsetDateTime;
 import java.time.format.DateTimeParseException;
 
 /** Selects a prefix of an object's history. */
@@ -14,12 +13,11 @@ public sealed interface HistoryPoint {
     try {
       return text.matches("[0-9.]+")
           ? new AtPosition(Position.parse(text))
-          : new AtTime(OffsetDateTime.parse(text).toInstant().toEpochMilli());
+          : new AtTime(Timestamps.parseInstant(text).toEpochMilli());
     } catch (DateTimeParseException | ArithmeticException | IllegalArgumentException e) {
       throw new IllegalArgumentException(
-          "expected a position such as 3.1200, or a time with a zone such as 2027-01-31T09:00:00Z,"
-              + " got: "
-              + text,
+          "expected a position such as 3.1200, or %s, got: %s"
+              .formatted(Timestamps.EXPECTED_FORM, text),
           e);
     }
   }

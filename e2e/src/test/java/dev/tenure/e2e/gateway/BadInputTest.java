@@ -84,6 +84,7 @@ final class BadInputTest {
         arguments("400 bad_request", put + "Idempotency-Key: " + "k".repeat(257) + "\r\n\r\n"),
         arguments("400 bad_request", put + "Content-Length: -1\r\n\r\n"),
         arguments("400 bad_request", put + "Transfer-Encoding: chunked\r\n\r\nzz\r\n"),
+        arguments("400 bad_request", put + "Transfer-Encoding: gzip, chunked\r\n\r\n0\r\n\r\n"),
         arguments("400 bad_request", put + "Upgrade: websocket\r\n\r\n"),
         arguments("413 too_large", put + "Content-Length: 99999999999\r\n\r\n"),
         arguments(

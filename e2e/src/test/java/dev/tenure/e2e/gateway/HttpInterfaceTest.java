@@ -80,6 +80,10 @@ final class HttpInterfaceTest {
         .containsExactly("1", "2", "1");
     assertThat(repeated.headers().get("tenure-position"))
         .isEqualTo(original.headers().get("tenure-position"));
+    assertThat(
+            fetch(second, "PUT /objects/board/votes/shapes/s", "x", "Idempotency-Key: k")
+                .describeProblem())
+        .isEqualTo("422 idempotency_key_reused refused");
   }
 
   @Test

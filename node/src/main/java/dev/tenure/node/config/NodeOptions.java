@@ -82,6 +82,11 @@ public final class NodeOptions {
       description = "The address at which other nodes reach --peer-listen, if it differs.")
   @Nullable HostPort advertise;
 
+  /**
+   * Lets clients that opt in skip the forwarding hop. Unset by default, because a node behind a
+   * load balancer has no such URL; set it if clients reach each node. See
+   * journal/moving-to-the-owner.md.
+   */
   @Option(
       names = "--public-url",
       paramLabel = "URL",
@@ -165,6 +170,10 @@ public final class NodeOptions {
       description = "How long an unused object stays in memory.")
   Duration idleTimeout;
 
+  /**
+   * Bounds the bucket's growth. Unset by default, because it deletes data for good; set it if old
+   * versions have no value or must not be kept. See journal/history-layout.md.
+   */
   @Option(
       names = "--history-retention",
       paramLabel = "DURATION",

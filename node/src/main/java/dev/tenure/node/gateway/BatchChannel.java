@@ -16,6 +16,7 @@ final class BatchChannel {
 
   private final Executor endOfIteration;
   private final Executor receiver;
+  private final Consumer<Throwable> onFailure;
   private final Runnable sendTask = this::sendBatch;
 
   /** Holds each action followed by its argument, so that a call allocates nothing. */
@@ -23,8 +24,13 @@ final class BatchChannel {
 
   private int size;
 
-  /** {@code endOfIteration} runs a task on the sending thread after the work that is ready now. */
-  BatchChannel(Executor endOfIteration, Executor receiver) {
+  /**
+   * {@code endOfIteration} runs a task on the sending thread after the work that is ready now.
+   * {@code onFailure} takes what a call throws, on the receiving thread. Netty would only log it,
+   * and the rest of the batch would be lost.
+   */
+  BatchChannel(Executor endOfIteration, Executor receiver, Consumer<Throwable> onFailure) {
+    this.onFailure = onFailure;
     this.endOfIteration = endOfIteration;
     this.receiver = receiver;
   }
@@ -56,9 +62,13 @@ final class BatchChannel {
   }
 
   @SuppressWarnings("unchecked") // add() pairs each action with an argument of its type.
-  private static void runCalls(Object[] calls, int size) {
+  private void runCalls(Object[] calls, int size) {
     for (int index = 0; index < size; index += 2) {
-      ((Consumer<Object>) calls[index]).accept(calls[index + 1]);
+      try {
+        ((Consumer<Object>) calls[index]).accept(calls[index + 1]);
+      } catch (RuntimeException | Error e) {
+        onFailure.accept(e);
+      }
     }
   }
 }

@@ -149,6 +149,7 @@ final class HttpHandler extends ChannelInboundHandlerAdapter implements ClientCo
           "the node has reached its limit of %d connections"
               .formatted(connection.context.config.maxConnections()));
     }
+    checkTransferCoding(head);
     long contentLength = HttpUtil.getContentLength(head, 0L);
     checkBodySize(contentLength);
     bodySize = 0;
@@ -175,6 +176,16 @@ final class HttpHandler extends ChannelInboundHandlerAdapter implements ClientCo
       body = NO_BODY;
       state = State.RESPONDING;
       new HttpExchange(connection, this, Objects.requireNonNull(request), bytes).start();
+    }
+  }
+
+  /** Netty removes only the chunked coding, and would pass on a body that is still encoded. */
+  private static void checkTransferCoding(HttpRequest head) throws RequestRejectedException {
+    for (String coding : head.headers().getAll(HttpHeaderNames.TRANSFER_ENCODING)) {
+      if (!HttpHeaderValues.CHUNKED.contentEqualsIgnoreCase(coding)) {
+        throw new RequestRejectedException(
+            ErrorCode.BAD_REQUEST, "Transfer-Encoding must be chunked, got " + coding);
+      }
     }
   }
 

@@ -8,6 +8,8 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * One I/O thread: its connections, their timeouts, and its two channels to the core loop.
@@ -18,6 +20,7 @@ import org.jspecify.annotations.Nullable;
  * <p>Thread: the I/O thread, except for {@link #fromCore} and {@link #shutDown}.
  */
 final class IoWorker {
+  private static final Logger LOG = LoggerFactory.getLogger(IoWorker.class);
   private static final long SWEEP_INTERVAL_MILLIS = 500;
   private static final long SHUTDOWN_STEP_MILLIS = 30;
   private static final int SHUTDOWN_STEP_COUNT = 100;
@@ -44,9 +47,15 @@ final class IoWorker {
   IoWorker(GatewayContext context, EventExecutor executor) {
     this.context = context;
     this.executor = executor;
-    toCore = new BatchChannel(executor, context.loop);
-    fromCore = new BatchChannel(context.loop::deferFlush, executor);
+    toCore = new BatchChannel(executor, context.loop, context.loop::fail);
+    fromCore = new BatchChannel(context.loop::deferFlush, executor, this::closeConnections);
     flushes = new FlushScheduler(executor);
+  }
+
+  /** It is not known whose output the failed call held, and no client may miss a frame silently. */
+  private void closeConnections(Throwable cause) {
+    LOG.error("Closing {} client connections after an unexpected error", connections.size(), cause);
+    List.copyOf(connections).forEach(ClientConnection::close);
   }
 
   void addConnection(ClientConnection connection) {

@@ -123,8 +123,15 @@ final class WebSocketWriter {
     }
     int payloadBytes = queuedBytes;
     int messageCount = frames.isEmpty() ? plainMessages.size() : 1;
-    ByteBuf buffer =
-        connection.channel.alloc().ioBuffer(payloadBytes + messageCount * MAX_HEADER_BYTES);
+    ByteBuf buffer;
+    try {
+      buffer = connection.channel.alloc().ioBuffer(payloadBytes + messageCount * MAX_HEADER_BYTES);
+    } catch (OutOfMemoryError e) {
+      // Direct memory is exhausted. Thrown on, it would end the flush rounds of the whole thread.
+      isClosing = true;
+      connection.closeAfterException(e);
+      return false;
+    }
     if (!frames.isEmpty()) {
       writeHeader(buffer, BINARY_OPCODE, payloadBytes);
       for (EncodedFrame frame : frames) {

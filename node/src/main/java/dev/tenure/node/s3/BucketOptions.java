@@ -43,6 +43,10 @@ public final class BucketOptions {
       description = "A profile in the AWS configuration files.")
   private @Nullable String profile;
 
+  /**
+   * Saves distributing keys. Off by default, so that no command contacts a link-local address
+   * unasked; turn it on under an EC2 or ECS role. See journal/s3-adapter.md.
+   */
   @Option(
       names = "--instance-credentials",
       description = "Allow credentials and region from the container or instance metadata service.")

@@ -1,4 +1,4 @@
-package dev.tenure.cli.history;
+package dev.tenure.cli.common;
 
 import dev.tenure.api.ObjectId;
 import dev.tenure.core.bucket.BucketClient;
@@ -42,7 +42,7 @@ import org.jspecify.annotations.Nullable;
  * <p>Thread: any but the loop's.
  */
 public final class BucketSession implements AutoCloseable {
-  static final int MAX_CONCURRENT_REQUESTS = 256;
+  public static final int MAX_CONCURRENT_REQUESTS = 256;
   private static final long OUTAGE_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(30);
   private static final long REFUSAL_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(2);
   private static final long POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
@@ -53,10 +53,10 @@ public final class BucketSession implements AutoCloseable {
   private static final int MAX_READ_ATTEMPTS = 5;
 
   /** A history read failed for a reason that repeating it does not change. */
-  static final class HistoryException extends OperatorException {
+  public static final class HistoryException extends OperatorException {
     private static final long serialVersionUID = 1L;
 
-    HistoryException(String message) {
+    public HistoryException(String message) {
       super(message);
     }
   }
@@ -83,7 +83,7 @@ public final class BucketSession implements AutoCloseable {
     loop.execute(() -> watchFailures(loop.getMonotonicNanos()));
   }
 
-  static BucketSession openForImport(BucketOptions options) {
+  public static BucketSession openForImport(BucketOptions options) {
     return new BucketSession(options.toConfig());
   }
 
@@ -110,11 +110,11 @@ public final class BucketSession implements AutoCloseable {
     return await(callback -> BucketStatusReader.readStatus(bucket, loop, timeout, callback));
   }
 
-  HistoryStore getStore() {
+  public HistoryStore getStore() {
     return store;
   }
 
-  HistoryReader getReader() {
+  public HistoryReader getReader() {
     return new HistoryReader(store);
   }
 
@@ -123,7 +123,7 @@ public final class BucketSession implements AutoCloseable {
     return waitForResult(loop.startOperation(operation));
   }
 
-  <T> T waitForResult(CompletableFuture<T> result) {
+  public <T> T waitForResult(CompletableFuture<T> result) {
     while (true) {
       try {
         return result.get(1, TimeUnit.SECONDS);
@@ -138,14 +138,14 @@ public final class BucketSession implements AutoCloseable {
   }
 
   /** Like {@link #await}, and throws a {@link HistoryException} for a failure. */
-  <T> T read(Consumer<Consumer<HistoryResult<T>>> operation) {
+  public <T> T read(Consumer<Consumer<HistoryResult<T>>> operation) {
     return switch (await(operation)) {
       case Success<T>(T value) -> value;
       case Failure<T> failure -> throw new HistoryException(failure.message());
     };
   }
 
-  StoredHead readHead(ObjectKey objectKey) {
+  public StoredHead readHead(ObjectKey objectKey) {
     return read(callback -> store.readHead(objectKey, callback));
   }
 
@@ -153,7 +153,7 @@ public final class BucketSession implements AutoCloseable {
    * Applies {@code reader} to an object, if it exists. A failure is repeated while the head keeps
    * changing, because a running cluster deletes superseded snapshots.
    */
-  <T> Optional<T> readObject(ObjectKey objectKey, Function<StoredObject, T> reader) {
+  public <T> Optional<T> readObject(ObjectKey objectKey, Function<StoredObject, T> reader) {
     for (int attempt = 1; ; attempt++) {
       StoredObject object = read(callback -> histories.readObject(objectKey, callback));
       try {
@@ -168,13 +168,13 @@ public final class BucketSession implements AutoCloseable {
   }
 
   /** Like {@link #readObject}, and throws if the object does not exist. */
-  <T> T readExisting(ObjectId id, Function<StoredObject, T> reader) {
+  public <T> T readExisting(ObjectId id, Function<StoredObject, T> reader) {
     return readObject(ObjectKey.of(id), reader)
         .orElseThrow(() -> new HistoryException("object " + id + " does not exist"));
   }
 
   /** Returns the state at {@code point}, or the latest one if that is null. */
-  ObjectState readState(StoredObject object, @Nullable HistoryPoint point) {
+  public ObjectState readState(StoredObject object, @Nullable HistoryPoint point) {
     return read(
         callback -> {
           if (point == null) {
@@ -185,15 +185,15 @@ public final class BucketSession implements AutoCloseable {
         });
   }
 
-  Optional<Bucket.Found> readKey(String key) {
+  public Optional<Bucket.Found> readKey(String key) {
     return await(callback -> bucket.get(key, callback));
   }
 
-  CompletableFuture<Bucket.Page> listPage(String prefix, String startAfter) {
+  public CompletableFuture<Bucket.Page> listPage(String prefix, String startAfter) {
     return loop.startOperation(callback -> bucket.listPage(prefix, startAfter, callback));
   }
 
-  CompletableFuture<Bucket.Page> listHeads(String startAfter) {
+  public CompletableFuture<Bucket.Page> listHeads(String startAfter) {
     return listPage(HistoryKeys.HEAD_PREFIX, startAfter);
   }
 

@@ -1,4 +1,4 @@
-package dev.tenure.cli.history;
+package dev.tenure.cli.common;
 
 import static java.util.Objects.requireNonNull;
 
@@ -24,10 +24,10 @@ public final class Output {
    *
    * <p>Thread: any.
    */
-  final class Listing implements AutoCloseable {
+  public final class Listing implements AutoCloseable {
     private boolean isEmpty = true;
 
-    synchronized void add(Object item, String line) {
+    public synchronized void add(Object item, String line) {
       if (isJson) {
         getOut().write((isEmpty ? "[\n" : ",\n") + JsonMapper.shared().writeValueAsString(item));
       } else {
@@ -45,7 +45,7 @@ public final class Output {
     }
   }
 
-  Listing startListing() {
+  public Listing startListing() {
     return new Listing();
   }
 
@@ -59,7 +59,7 @@ public final class Output {
     getOut().flush();
   }
 
-  PrintWriter getOut() {
+  public PrintWriter getOut() {
     return requireNonNull(command).commandLine().getOut();
   }
 
@@ -67,12 +67,12 @@ public final class Output {
     return requireNonNull(command).commandLine().getErr();
   }
 
-  static String formatTime(long timeMillis) {
+  public static String formatTime(long timeMillis) {
     return Instant.ofEpochMilli(timeMillis).toString();
   }
 
   /** Keeps names and keys from forging lines or sending commands to the terminal. */
-  static String escape(String text) {
+  public static String escape(String text) {
     var escaped = new StringBuilder(text.length());
     text.chars()
         .forEach(
