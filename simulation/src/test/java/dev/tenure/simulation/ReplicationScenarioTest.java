@@ -185,6 +185,23 @@ class ReplicationScenarioTest {
   }
 
   @Test
+  void partitionedOwnerLearnsOfItsRevocationBeforeItsNextLeaseWrite() {
+    var cluster = SimulatedCluster.startNodes(3, SEED);
+    SimulatedNode owner = cluster.activateObject(OBJECT_ID);
+
+    cluster.isolateNodes(owner);
+    cluster.waitUntil("the lease is revoked", () -> cluster.getEventCount("lease_revoked") > 0);
+
+    assertThat(
+            cluster.measureDuration(
+                () ->
+                    cluster.waitUntil(
+                        "the owner is fenced",
+                        () -> cluster.getEventCount("incarnation_fenced") > 0)))
+        .isLessThan(Duration.ofMillis(500));
+  }
+
+  @Test
   void keepsDeadFollowerInTheEnsembleUntilItsWritesAreUploaded() {
     var cluster = SimulatedCluster.startNodes(2, SEED);
     SimulatedNode owner = cluster.activateObject(OBJECT_ID);

@@ -1,6 +1,7 @@
 package dev.tenure.core.recovery;
 
 import dev.tenure.core.cluster.ClusterContext;
+import dev.tenure.core.journal.LogCopy;
 import dev.tenure.core.lease.Lease;
 import dev.tenure.core.log.EntryWindow;
 import dev.tenure.core.log.LogEntry;
@@ -13,6 +14,7 @@ import dev.tenure.core.segment.SegmentScan;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -77,15 +79,23 @@ final class ClosedLog {
       return;
     }
     cluster.events().recordEvent("tail_filled_from_segments");
-    LogPoint start = gapOffset >= lease.uploaded().offset() ? lease.uploaded() : lease.floor();
     pending =
         SegmentScan.start(
             cluster.recoveryBucket(),
             cluster.scheduler(),
             lease.incarnation(),
-            start,
+            findSegmentBefore(gapOffset),
             this::mergeSegment,
             this::handleScanEnd);
+  }
+
+  /** Returns the last known segment boundary from the floor through {@code offset}. */
+  private LogPoint findSegmentBefore(long offset) {
+    return Stream.concat(
+            Stream.of(lease.uploaded()),
+            context.copies().getCopies(lease.incarnation()).stream().map(LogCopy::getUploaded))
+        .filter(boundary -> boundary.offset() <= offset)
+        .reduce(lease.floor(), LogPoint::max);
   }
 
   private boolean mergeSegment(Segment segment) {

@@ -105,6 +105,12 @@ final class EnsemblePlanner {
     }
   }
 
+  /** Whether the lease names followers and all are silent, which lasts until they are removed. */
+  boolean areFollowersSilent() {
+    List<RemoteReplica> followers = getRemotes(ensemble.getCurrent()).toList();
+    return !followers.isEmpty() && followers.stream().allMatch(RemoteReplica::isSilent);
+  }
+
   private boolean blocksChange(RemoteReplica remote) {
     Health health = remote.getHealth();
     return health == Health.FAILED

@@ -218,6 +218,10 @@ public final class OwnerLog implements ReplicatedLog, OwnLease.Holder, SegmentUp
     if (needsSpace && uploader.updateFloor(checkpointedEnd).offset() > entries.getStartOffset()) {
       lease.renewIfOlderThan(emptying ? 0 : context.config().getRenewalIntervalNanos() / 3);
     }
+    // An owner that uploads back to back would otherwise keep its recoverer from taking a slot.
+    if (planner.areFollowersSilent() && !leases.isReading(incarnation)) {
+      leases.read(incarnation, _ -> {});
+    }
     planEnsemble();
     reportPauseChange();
   }

@@ -165,6 +165,11 @@ final class RemoteReplica implements Replica {
             || nowNanos - lastSendNanos >= KEEPALIVE_NANOS;
   }
 
+  /** Whether the follower may have lost this owner, and so may revoke its lease. */
+  boolean isSilent() {
+    return detector.isLost(watch, 1);
+  }
+
   Health getHealth() {
     long nowNanos = context.getNowNanos();
     if (refusing
