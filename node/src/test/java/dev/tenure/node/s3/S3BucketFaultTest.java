@@ -6,7 +6,6 @@ import dev.tenure.core.port.Bucket.Absent;
 import dev.tenure.core.port.Bucket.Entry;
 import dev.tenure.core.port.Bucket.Failure;
 import dev.tenure.core.port.Bucket.Found;
-import dev.tenure.core.port.Bucket.GetResult;
 import dev.tenure.core.port.Bucket.Page;
 import dev.tenure.core.port.Bucket.Rejected;
 import dev.tenure.core.port.Bucket.Stored;
@@ -72,7 +71,6 @@ final class S3BucketFaultTest {
     assertThat(store.getRequestCount()).as("the warm-up and one attempt").isEqualTo(2);
     store.setFaults("{}");
     assertThat(bucket.put("key", null, BODY)).isInstanceOf(Stored.class);
-    // The pool has one connection, so any answer shows that the timeout released it.
     assertThat(waitForBody(defaultTimeoutBucket, "key")).isEqualTo(BODY);
   }
 
@@ -126,12 +124,10 @@ final class S3BucketFaultTest {
 
   @Test
   void raisesTheTimeoutUntilASlowStoreAnswersInTime() {
+    BlockingBucket reader = openDefaultTimeoutBucket();
+    assertThat(bucket.put("key", null, BODY)).isInstanceOf(Stored.class);
     store.setFaults("{'latencyMillis': 1800}");
-    GetResult result;
-    do {
-      result = bucket.get("key");
-    } while (result instanceof Failure);
-    assertThat(result).isEqualTo(new Absent());
+    assertThat(waitForBody(reader, "key")).isEqualTo(BODY);
   }
 
   @Test
@@ -139,7 +135,6 @@ final class S3BucketFaultTest {
     bucket.put("key", null, BODY);
     store.setFaults("{'truncatedBodyRate': 1}");
     assertThat(((Failure) bucket.get("key")).status()).isZero();
-
     assertThat(((Failure) bucket.list("", "")).status()).isZero();
     assertThat(((Failure) bucket.get("missing")).status()).isZero();
   }
