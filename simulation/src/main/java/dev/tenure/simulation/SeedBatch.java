@@ -21,7 +21,7 @@ public final class SeedBatch {
 
   private SeedBatch() {}
 
-  /** Stops early once {@code maxFailureCount} seeds have failed. */
+  /** Prints each failure as it occurs, and stops once {@code maxFailureCount} seeds have failed. */
   public static SeedBatch run(long firstSeed, long count, int threadCount, int maxFailureCount) {
     var batch = new SeedBatch();
     var nextSeed = new AtomicLong(firstSeed);
@@ -60,14 +60,12 @@ public final class SeedBatch {
   }
 
   public synchronized String formatSummary() {
-    var text = new StringBuilder();
-    for (SeedRun.Result result : getFailures()) {
-      text.append("seed %d failed: %s%n".formatted(result.seed(), result.failure()));
-    }
-    return text.append(
-            "%d seeds, %d failed, %.1f hours of virtual time, %d steps"
-                .formatted(seedCount, failures.size(), virtualNanos / 3.6e12, stepCount))
-        .toString();
+    return "%d seeds, %.1f hours of virtual time, %d steps, failed seeds: %s"
+        .formatted(
+            seedCount,
+            virtualNanos / 3.6e12,
+            stepCount,
+            getFailures().stream().map(SeedRun.Result::seed).toList());
   }
 
   private synchronized void add(SeedRun.Result result) {
@@ -83,6 +81,7 @@ public final class SeedBatch {
             });
     if (result.failure() != null) {
       failures.add(result);
+      System.out.printf("seed %d failed: %s%n", result.seed(), result.failure());
     }
   }
 }

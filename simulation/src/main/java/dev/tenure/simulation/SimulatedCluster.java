@@ -120,10 +120,8 @@ public final class SimulatedCluster {
         .orElseThrow();
   }
 
-  /** Returns the running nodes, other than {@code owner}, that store its log. */
   public List<SimulatedNode> getFollowers(SimulatedNode owner) {
-    List<String> names = owner.getLogStatus().ensemble();
-    return getNodesExcept(owner).stream().filter(node -> names.contains(node.toString())).toList();
+    return fleet.getFollowers(owner);
   }
 
   public List<SimulatedNode> getNodesExcept(SimulatedNode... excluded) {

@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class DurableInvariant implements Invariant, Volume.SyncObserver {
   private static final int ZSTD_MAGIC = 0x28b52ffd;
-  private static final int SECTOR_BYTES = 512;
+
   private static final int MARKER_BYTES = Long.BYTES + Integer.BYTES;
 
   private final Map<Integer, Set<Volume>> volumesByExecution = new LinkedHashMap<>();
@@ -32,8 +32,10 @@ final class DurableInvariant implements Invariant, Volume.SyncObserver {
   public void handleSynced(Volume volume, byte[] content) {
     // A marker can span two sectors, each of which ends with a checksum.
     var payload = new ByteArrayOutputStream(content.length);
-    for (int index = 0; index + SECTOR_BYTES <= content.length; index += SECTOR_BYTES) {
-      payload.write(content, index, SECTOR_BYTES - Integer.BYTES);
+    for (int index = 0;
+        index + Volume.SECTOR_BYTES <= content.length;
+        index += Volume.SECTOR_BYTES) {
+      payload.write(content, index, Volume.SECTOR_BYTES - Integer.BYTES);
     }
     findMarkers(
         payload.toByteArray(),

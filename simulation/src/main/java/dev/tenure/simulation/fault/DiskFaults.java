@@ -2,6 +2,7 @@ package dev.tenure.simulation.fault;
 
 import dev.tenure.core.bucket.BucketClient;
 import dev.tenure.core.lease.Lease;
+import dev.tenure.core.model.IncarnationId;
 import dev.tenure.core.recovery.AbandonedDisks;
 import dev.tenure.core.replication.LogStatus;
 import dev.tenure.simulation.check.Checker;
@@ -10,22 +11,26 @@ import dev.tenure.simulation.fleet.Fleet;
 import dev.tenure.simulation.fleet.SimulatedNode;
 import dev.tenure.simulation.port.Volume;
 import dev.tenure.simulation.port.World;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.UUID;
+import java.util.stream.Collectors;
 
 /** Faults of disks. Those that destroy data are skipped if they would exceed the fault budget. */
 final class DiskFaults {
+  /** {@code logEnds} has the length of each running log when the backup was taken. */
   private record Backup(
-      Map<String, byte[]> journalFiles, Map<String, byte[]> imageFiles, List<UUID> processIds) {}
+      Map<String, byte[]> journalFiles,
+      Map<String, byte[]> imageFiles,
+      List<UUID> processIds,
+      Map<IncarnationId, Long> logEnds) {}
 
   private final Fleet fleet;
   private final World world;
   private final Checker checker;
   private final FaultSchedule schedule;
   private final ProcessFaults processes;
-  private final Map<DataDirectory, Backup> backups = new HashMap<>();
 
   DiskFaults(Fleet fleet, Checker checker, FaultSchedule schedule, ProcessFaults processes) {
     this.fleet = fleet;
@@ -66,19 +71,45 @@ final class DiskFaults {
     }
   }
 
-  /**
-   * Takes a backup, and restores it later. A rollback that no lease reveals counts as two faults,
-   * and is skipped.
-   */
+  /** Damages the last few frames of the journal, so that no valid frame follows them. */
+  void corruptLastFrames(SimulatedNode node) {
+    Volume journal = node.getDirectory().getJournal();
+    if (!crashForDamage(node) || journal.getSyncedExtents().isEmpty()) {
+      return;
+    }
+    Volume.Extent extent = journal.getSyncedExtents().getLast();
+    byte[] content = Objects.requireNonNull(journal.copyFiles().get(extent.fileName()));
+    int remainingCount = world.getRandom().nextInt(50, 400);
+    for (int offset = extent.offset() + extent.length() - 1;
+        offset >= 0 && remainingCount > 0;
+        offset--) {
+      // Padding is skipped, with the checksum that ends each of its sectors.
+      boolean isData =
+          content[offset] != 0
+              && offset % Volume.SECTOR_BYTES < Volume.SECTOR_BYTES - Integer.BYTES;
+      if (isData && --remainingCount % 16 == 0) {
+        journal.flipBit(extent.fileName(), offset);
+      }
+    }
+  }
+
   void rollBack(SimulatedNode node) {
+    schedule.runLater(500, 15_000, takeBackup(node));
+  }
+
+  /**
+   * Returns what restores the backup. A rollback that no lease reveals counts as two faults, and is
+   * skipped.
+   */
+  Runnable takeBackup(SimulatedNode node) {
     DataDirectory directory = node.getDirectory();
-    backups.putIfAbsent(
-        directory,
+    var backup =
         new Backup(
             directory.getJournal().copyFiles(),
             directory.getImages().copyFiles(),
-            List.copyOf(directory.getProcessIds())));
-    schedule.runLater(500, 15_000, () -> restoreBackup(node, directory));
+            List.copyOf(directory.getProcessIds()),
+            getLogEnds());
+    return () -> restoreBackup(node, directory, backup);
   }
 
   void slowDown(SimulatedNode node) {
@@ -129,10 +160,8 @@ final class DiskFaults {
     node.setDirectory(replacement);
   }
 
-  private void restoreBackup(SimulatedNode node, DataDirectory directory) {
-    Backup backup = backups.remove(directory);
-    if (backup != null
-        && node.getDirectory().equals(directory)
+  private void restoreBackup(SimulatedNode node, DataDirectory directory, Backup backup) {
+    if (node.getDirectory().equals(directory)
         && checker.getBudget().getLeases().stream()
             .allMatch(lease -> revealsRollback(lease, backup))
         && crashForDamage(node)) {
@@ -142,20 +171,22 @@ final class DiskFaults {
   }
 
   /**
-   * Whether {@code lease} states the whole length of each copy of its log that is in the backup.
+   * Whether {@code lease} states, for each copy of its log in the backup, either a greater length
+   * than the backup can hold, or the whole length.
    */
   private boolean revealsRollback(Lease lease, Backup backup) {
-    long appendedEnd =
-        fleet.getReadyNodes().stream()
-            .map(SimulatedNode::getLogStatus)
-            .filter(log -> log.incarnation().equals(lease.incarnation()))
-            .mapToLong(LogStatus::appendedEnd)
-            .findAny()
-            .orElse(Long.MAX_VALUE);
+    long backupEnd = backup.logEnds().getOrDefault(lease.incarnation(), Long.MAX_VALUE);
+    long appendedEnd = getLogEnds().getOrDefault(lease.incarnation(), Long.MAX_VALUE);
     return lease.isClosed()
         || lease.ensemble().stream()
             .filter(copy -> backup.processIds().contains(copy.peer().processId()))
-            .allMatch(copy -> copy.syncedEnd() >= appendedEnd);
+            .allMatch(copy -> copy.syncedEnd() > backupEnd || copy.syncedEnd() >= appendedEnd);
+  }
+
+  private Map<IncarnationId, Long> getLogEnds() {
+    return fleet.getReadyNodes().stream()
+        .map(SimulatedNode::getLogStatus)
+        .collect(Collectors.toMap(LogStatus::incarnation, LogStatus::appendedEnd));
   }
 
   private boolean crashForDamage(SimulatedNode node) {

@@ -36,6 +36,8 @@ public enum Fault {
   SLOW_TURNS,
   /** A node stops uploading and loses a follower, so its copies differ; then it fails itself. */
   UNEVEN_COPIES,
+  /** The only follower that has a log's newest writes is damaged while the owner is down. */
+  DAMAGED_LEADING_FOLLOWER,
   /** Beyond the budget: several disks vanish in a bucket outage, and may return late. */
   MISSING_DISKS
 }

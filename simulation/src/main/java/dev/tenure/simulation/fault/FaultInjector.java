@@ -2,6 +2,7 @@ package dev.tenure.simulation.fault;
 
 import dev.tenure.core.port.Cancellable;
 import dev.tenure.simulation.check.Checker;
+import dev.tenure.simulation.check.Violation;
 import dev.tenure.simulation.fleet.Fleet;
 import dev.tenure.simulation.fleet.SimulatedNode;
 import dev.tenure.simulation.port.SimulatedProcess;
@@ -35,6 +36,7 @@ public final class FaultInjector {
   private final ProcessFaults processes;
   private final DiskFaults disks;
   private final LinkFaults links;
+  private final MinorityFaults minorities;
   private final LateClaims lateClaims;
   private final List<Fault> enabledFaults = new ArrayList<>();
   private final double maxGapMillis;
@@ -50,6 +52,7 @@ public final class FaultInjector {
     processes = new ProcessFaults(fleet, schedule);
     disks = new DiskFaults(fleet, checker, schedule, processes);
     links = new LinkFaults(fleet, schedule);
+    minorities = new MinorityFaults(fleet, schedule, processes, disks);
     lateClaims = new LateClaims(fleet, checker);
     maxGapMillis = world.drawElement(List.of(3000, 8000, 15_000));
     double share = world.drawElement(List.of(0.15, 0.4, 1.0));
@@ -91,6 +94,10 @@ public final class FaultInjector {
   }
 
   private void handleEvent(SimulatedNode node, String eventName) {
+    if (eventName.equals("duplicate_disk")) {
+      throw new Violation(
+          "progress", "%s stops because of a copy of its disk, but there is none", node);
+    }
     processes.handleEvent(node, eventName);
     if (!hasEnded && TRIGGER_EVENTS.contains(eventName) && world.drawChance(triggerRate)) {
       SimulatedNode target = world.drawChance(0.7) ? node : world.drawElement(fleet.getNodes());
@@ -153,6 +160,7 @@ public final class FaultInjector {
             5000,
             () -> inject(world.drawElement(enabledFaults), world.drawElement(fleet.getNodes())));
       }
+      case DAMAGED_LEADING_FOLLOWER -> minorities.damageLeadingFollower();
       case MISSING_DISKS -> runInOutage(() -> disks.removeDisks(drawNodesWith(node, 0.8)));
     }
   }

@@ -28,14 +28,16 @@ final class ProcessFaults {
 
   /** Ends the process, by a kill or a power loss, and starts one again later. */
   void crash(SimulatedNode node) {
-    if (!node.isRunning()) {
-      return;
-    } else if (world.drawChance(0.5)) {
-      node.kill();
-    } else {
-      node.losePower();
+    if (tryTerminate(node)) {
+      startLater(node);
     }
-    startLater(node);
+  }
+
+  /** Keeps the node down until its peers have had the time to recover its log without it. */
+  void crashForLong(SimulatedNode node) {
+    if (tryTerminate(node)) {
+      schedule.runLater(5000, 15_000, () -> startLater(node));
+    }
   }
 
   void crashAll() {
@@ -85,6 +87,21 @@ final class ProcessFaults {
 
   void end() {
     hasEnded = true;
+  }
+
+  boolean hasEnded() {
+    return hasEnded;
+  }
+
+  private boolean tryTerminate(SimulatedNode node) {
+    if (!node.isRunning()) {
+      return false;
+    } else if (world.drawChance(0.5)) {
+      node.kill();
+    } else {
+      node.losePower();
+    }
+    return true;
   }
 
   private void startLater(SimulatedNode node) {

@@ -84,6 +84,14 @@ public final class Fleet {
     return nodes.stream().filter(SimulatedNode::isReady).toList();
   }
 
+  /** Returns the running nodes, other than {@code owner}, that store its log. */
+  public List<SimulatedNode> getFollowers(SimulatedNode owner) {
+    List<String> names = owner.getLogStatus().ensemble();
+    return nodes.stream()
+        .filter(node -> !node.equals(owner) && names.contains(node.toString()))
+        .toList();
+  }
+
   /** Runs until {@code condition} holds, or throws an error that names {@code description}. */
   public void runUntil(String description, BooleanSupplier condition, Duration timeout) {
     if (!world.getQueue().runUntil(condition, timeout.toNanos())) {

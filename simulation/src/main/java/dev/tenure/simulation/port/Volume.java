@@ -12,7 +12,7 @@ import java.util.TreeMap;
  * which sectors and deletions are not synced, and loses any subset of them with the power.
  */
 public final class Volume {
-  static final int SECTOR_BYTES = 512;
+  public static final int SECTOR_BYTES = 512;
 
   /** Sees the bytes of each write that is synced in full. */
   public interface SyncObserver {
