@@ -33,8 +33,10 @@ public final class ClientFrameCodec {
 
   /** Appends {@code frame} with its header to {@code writer}. */
   public static void writeFrame(ByteWriter writer, ClientFrame frame) {
-    int bodyIndex = Framing.beginFrame(writer);
-    Framing.endFrame(writer, bodyIndex, writeBody(writer, frame));
+    int frameIndex = writer.size();
+    int bodyIndex =
+        Framing.beginFrame(writer, frame instanceof Send send ? send.payload().length : 0);
+    Framing.endFrame(writer, frameIndex, bodyIndex, writeBody(writer, frame));
   }
 
   /** Decodes all frames of one WebSocket message, or throws {@link MalformedDataException}. */

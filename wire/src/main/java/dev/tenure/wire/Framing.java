@@ -4,15 +4,18 @@ package dev.tenure.wire;
 final class Framing {
   private Framing() {}
 
-  /** Reserves a header with a one-byte length field, and returns the index of the body. */
-  static int beginFrame(ByteWriter writer) {
-    return writer.writeByte(0).writeByte(0).size();
+  /**
+   * Reserves a header for a body of at least {@code minBodyLength} bytes, and returns the index of
+   * the body.
+   */
+  static int beginFrame(ByteWriter writer, int minBodyLength) {
+    return writer.writeByte(0).writeVarint(minBodyLength).size();
   }
 
-  /** Fills in the header, and moves the body if the length field needs more than one byte. */
-  static void endFrame(ByteWriter writer, int bodyIndex, int type) {
+  /** Fills in the header, and moves the body if its length needs more bytes than were reserved. */
+  static void endFrame(ByteWriter writer, int frameIndex, int bodyIndex, int type) {
     int bodyLength = writer.size() - bodyIndex;
-    int extraBytes = ByteWriter.getVarintSize(bodyLength) - 1;
+    int extraBytes = frameIndex + 1 + ByteWriter.getVarintSize(bodyLength) - bodyIndex;
     if (extraBytes > 0) {
       for (int index = 0; index < extraBytes; index++) {
         writer.writeByte(0);
@@ -20,7 +23,7 @@ final class Framing {
       byte[] buffer = writer.getBuffer();
       System.arraycopy(buffer, bodyIndex, buffer, bodyIndex + extraBytes, bodyLength);
     }
-    writer.truncate(bodyIndex - 2);
+    writer.truncate(frameIndex);
     writer.writeByte(type).writeVarint(bodyLength);
     writer.truncate(bodyIndex + extraBytes + bodyLength);
   }

@@ -59,8 +59,10 @@ public final class ServerFrameCodec {
 
   /** Appends {@code frame} with its header to {@code writer}. */
   public static void writeFrame(ByteWriter writer, ServerFrame frame) {
-    int bodyIndex = Framing.beginFrame(writer);
-    Framing.endFrame(writer, bodyIndex, writeBody(writer, frame));
+    int frameIndex = writer.size();
+    int bodyIndex =
+        Framing.beginFrame(writer, frame instanceof Answer answer ? answer.reply().length : 0);
+    Framing.endFrame(writer, frameIndex, bodyIndex, writeBody(writer, frame));
   }
 
   /** Decodes all frames of one WebSocket message, and skips those of unknown types. */

@@ -43,5 +43,16 @@ final class PlainSocketCaller implements Caller {
       source.request(1);
       return null;
     }
+
+    @Override
+    public @Nullable CompletionStage<?> onClose(WebSocket source, int statusCode, String reason) {
+      onError(source, new IOException("the socket closed with %d: %s".formatted(statusCode, reason)));
+      return null;
+    }
+
+    @Override
+    public void onError(WebSocket source, Throwable error) {
+      reply.completeExceptionally(error);
+    }
   }
 }
