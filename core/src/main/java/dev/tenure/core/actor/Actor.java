@@ -191,7 +191,7 @@ public final class Actor implements ResidentObject, ObjectEndpoint {
   }
 
   HostError createOverloadError() {
-    return HostError.of(ErrorCode.OVERLOADED, "the mailbox of " + owned.getId() + " is full");
+    return HostError.of(ErrorCode.OVERLOADED, "too much work waits for " + owned.getId());
   }
 
   boolean isStopping() {

@@ -68,6 +68,7 @@ public final class LocalBenchCommand implements Callable<Integer> {
   }
 
   private boolean measureLoad(LocalCluster cluster) throws InterruptedException {
+    List<String> incarnations = cluster.listIncarnations();
     LoadRun run = LoadRun.start(load, cluster::getNodeUrls, duration, Instant.EPOCH);
     long startNanos = run.waitForMeasurementStartNanos();
     Usage before = measureUsageAt(cluster, startNanos);
@@ -88,6 +89,9 @@ public final class LocalBenchCommand implements Callable<Integer> {
     result.put(
         "putsAndListsPer1000Writes",
         1000 * (after.putAndListCount() - before.putAndListCount()) / writeCount);
+    result.put(
+        "revokedNodes",
+        cluster.listIncarnations().stream().filter(id -> !incarnations.contains(id)).count());
     if (memory != null) {
       result.set("memoryMebibytesBySecond", memory);
     }

@@ -46,7 +46,8 @@ final class PlainSocketCaller implements Caller {
 
     @Override
     public @Nullable CompletionStage<?> onClose(WebSocket source, int statusCode, String reason) {
-      onError(source, new IOException("the socket closed with %d: %s".formatted(statusCode, reason)));
+      onError(
+          source, new IOException("the socket closed with %d: %s".formatted(statusCode, reason)));
       return null;
     }
 
