@@ -95,6 +95,11 @@ stopped. A launcher that exits at that moment reproduced the symptom: one node l
 aborted. Two attempts with a shell as the launcher did not, for a reason I did not find. The original logs were gone, so
 this is a sufficient cause, not a proven one. `bin/fault-run` now ignores SIGHUP, and the same launcher left the trial intact.
 
+**Retries in an outage had no rate bound** (found while writing `OutageBacklogScenarioTest`). The request limiter bounds
+the concurrency, which I had assumed to bound the rate too. With 3,000 waiting activations and a bucket that answers 503
+at once, three simulated nodes sent 6,700 requests a second. After 64 failures in a row, a failed attempt now keeps its
+slot for 20 ms, which gives 600. A longer hold would make requests for working keys queue behind failing ones.
+
 ## Long runs
 
 | `random-mix` | Episodes | Socket writes | Violations | Build |

@@ -33,6 +33,15 @@ public final class BucketClient {
   /** About the 95th percentile of a small request to S3. */
   private static final long READ_HEDGE_NANOS = TimeUnit.MILLISECONDS.toNanos(80);
 
+  /** From this many failures in a row on, the bucket counts as down. */
+  private static final int OUTAGE_FAILURE_COUNT = 64;
+
+  /**
+   * How long an attempt that failed in an outage keeps its slot. The limiter bounds only the
+   * concurrency, so a bucket that fails at once would otherwise get thousands of retries a second.
+   */
+  private static final long OUTAGE_SLOT_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
+
   static final long NO_HEDGE = -1;
 
   /** Whether a slow attempt is worth a second request. */
@@ -264,7 +273,11 @@ public final class BucketClient {
     @Override
     public void retry() {
       inFlightCount--;
-      limiter.release();
+      if (consecutiveFailureCount >= OUTAGE_FAILURE_COUNT) {
+        scheduler.schedule(OUTAGE_SLOT_NANOS, limiter::release);
+      } else {
+        limiter.release();
+      }
       // A hedged operation does not wait for its other attempt, which may hang until its timeout.
       if (!done) {
         timer.cancel();
