@@ -35,3 +35,19 @@ unused declarations, and warnings in the docs that excuse a wrong answer.
   exhausted direct memory, halts the node.
 - A socket that is between two threads at the very end of a shutdown can close without a Close frame.
 - Two nodes on copies of one data directory are excluded only by a warning.
+
+## A second review
+
+It used the product through its commands and over HTTP, with bad input, and read every warning and option again.
+
+| Defect | Choice | Rejected |
+|---|---|---|
+| The export's warning excused a loss. | It carries everything but history; see `export-format.md`. | |
+| One request could exhaust the heap of one node after another. | See `heap-exhaustion.md`. | |
+| A `PUT` that reused the `Idempotency-Key` of a `POST` got that answer with status 200, and was dropped. | The answer stores a hash of method and path, and another pair gets 422. | Comparing bodies, which a client may encode anew for a retry. |
+| `verify` passed after something else had deleted a head. | It merges the listings of `heads/` and `history/`. | A GET for each object with blobs, which costs a thousand times the requests. |
+| A page reload lost unconfirmed edits. | The client is suspended in `pagehide`, and its successor continues the id and the numbers. | Storing each write as it is queued, which needs a lock between tabs for the client id. |
+| `give-up-disk` took a lease that it could not read for one that was no longer renewed. | It fails. | |
+
+`s3-adapter.md` lists the mismatches with libraries. A search for repeated code found only field and option
+declarations; the history commands now share theirs. Five peer services and the ranged read had no user.

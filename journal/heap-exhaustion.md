@@ -28,8 +28,25 @@ allocation can be the whole heap.
 The checks leave the operand stack unchanged, so the class keeps its stack map frames. Computing new ones would
 need every class that a library mentions, including optional dependencies that are not in the jar.
 
+## Measured
+
+One node with a heap of 1 GiB, under ZGC and under G1, and one request for each of eight runaway handlers.
+
+| Handler | First version | Now |
+|---|---|---|
+| One array of 2^31 - 1 bytes; arrays of 64 MiB; of 1 MiB; a stream of strings | failed alone | failed alone, within 0.8 s |
+| A `LinkedList`; a `HashMap` | failed alone | failed alone, after 3 to 6 s |
+| An `ArrayList` of one element repeated | the node exited | failed alone, after 2 to 3 s |
+| A `StringBuilder` | not reached | failed alone, within 1.2 s |
+
+The first version overlooked that a growing array is allocated inside the JDK, in one step from a heap that is half
+empty. The guard now reserves twice the largest step that it has seen a thread take.
+
+As a test of the transformation, all 22,558 classes of the distribution's jars were given checks, at 0.25 ms a class,
+and none gained a verification error.
+
 ## Not contained
 
-One oversized allocation inside the JDK, such as `ByteBuffer.allocate` or the last doubling of a
-`StringBuilder`; a multi-dimensional array; the application's own threads; and growth over many handlers, in
+One oversized allocation inside the JDK, such as `ByteBuffer.allocate`; a
+multi-dimensional array; the application's own threads; and growth over many handlers, in
 static or instance fields.

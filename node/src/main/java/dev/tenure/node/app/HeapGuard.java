@@ -12,7 +12,7 @@ import java.util.concurrent.locks.LockSupport;
  * can strike any thread, so it has to stop the node; this one is thrown only in the code at fault,
  * at the calls that {@link HeapCheckInserter} adds. See journal/heap-exhaustion.md.
  *
- * <p>Invariant: nothing fails unless the heap is still nearly full after a collection.
+ * <p>Invariant: nothing fails unless the heap is about to be full even after a collection.
  *
  * <p>Thread: any. One thread samples the heap, and parks while no thread is watched.
  */
@@ -28,12 +28,40 @@ public final class HeapGuard {
   private static final int MAX_ARRAY_LENGTH = Integer.MAX_VALUE - 8;
   private static final long SAMPLE_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
 
-  /** The bytes that each watched thread had allocated when it was last known to be harmless. */
-  private static final Map<Thread, Long> BASELINES = new ConcurrentHashMap<>();
+  private static final Map<Thread, Watch> WATCHES = new ConcurrentHashMap<>();
 
   private static volatile boolean isHeapLow;
 
   private HeapGuard() {}
+
+  /** One thread's allocations since they were last found harmless. */
+  private static final class Watch {
+    final Thread thread;
+    final long baselineBytes;
+
+    /** The most that one sample interval added. A collection that grows needs twice that next. */
+    volatile long largestStepBytes;
+
+    private long sampledBytes;
+
+    Watch(Thread thread) {
+      this.thread = thread;
+      baselineBytes = Sampler.THREADS.getThreadAllocatedBytes(thread.threadId());
+    }
+
+    long getAllocatedBytes() {
+      return Sampler.THREADS.getThreadAllocatedBytes(thread.threadId()) - baselineBytes;
+    }
+
+    /** Returns the largest step. Thread: the sampler. */
+    long sampleStep() {
+      long allocatedBytes = getAllocatedBytes();
+      long stepBytes = Math.max(largestStepBytes, allocatedBytes - sampledBytes);
+      sampledBytes = allocatedBytes;
+      largestStepBytes = stepBytes;
+      return stepBytes;
+    }
+  }
 
   /** Holds what is created with the first watch, so that start-up does not wait for it. */
   private static final class Sampler {
@@ -44,12 +72,12 @@ public final class HeapGuard {
 
   /** Starts to count the allocations of {@code thread}, which runs application code for long. */
   public static void watchThread(Thread thread) {
-    BASELINES.put(thread, Sampler.THREADS.getThreadAllocatedBytes(thread.threadId()));
+    WATCHES.put(thread, new Watch(thread));
     LockSupport.unpark(Sampler.THREAD);
   }
 
   public static void unwatchThread(Thread thread) {
-    BASELINES.remove(thread);
+    WATCHES.remove(thread);
   }
 
   /** Application code calls this on entering a method and on repeating a loop. */
@@ -72,32 +100,34 @@ public final class HeapGuard {
 
   private static void checkAllocation(long requestedBytes) {
     Thread thread = Thread.currentThread();
-    Long baseline = BASELINES.get(thread);
-    long allocatedBytes =
-        baseline == null ? 0 : Sampler.THREADS.getCurrentThreadAllocatedBytes() - baseline;
+    Watch watch = WATCHES.get(thread);
+    long allocatedBytes = watch == null ? 0 : watch.getAllocatedBytes();
+    long stepBytes = watch == null ? 0 : watch.largestStepBytes;
     if (allocatedBytes + requestedBytes < MIN_SUSPECT_BYTES
-        || getUsedBytes() + requestedBytes < COLLECTION_THRESHOLD_BYTES) {
+        || getUsedBytes() + requestedBytes + 2 * stepBytes < COLLECTION_THRESHOLD_BYTES) {
       return;
     }
     if (requestedBytes < FAILURE_THRESHOLD_BYTES) {
       System.gc();
     }
     long usedBytes = getUsedBytes();
-    if (usedBytes + requestedBytes >= FAILURE_THRESHOLD_BYTES) {
+    if (usedBytes + requestedBytes + 2 * Math.min(stepBytes, usedBytes)
+        >= FAILURE_THRESHOLD_BYTES) {
       throw new OutOfMemoryError(
           "stopped before the heap is full: allocatedBytes=%d, requestedBytes=%d, usedBytes=%d, maxBytes=%d"
               .formatted(allocatedBytes, requestedBytes, usedBytes, MAX_HEAP_BYTES));
     }
-    BASELINES.computeIfPresent(thread, (_, previous) -> previous + allocatedBytes);
+    WATCHES.computeIfPresent(thread, (_, _) -> new Watch(thread));
   }
 
   private static void sampleHeap() {
     while (true) {
-      if (BASELINES.isEmpty()) {
+      if (WATCHES.isEmpty()) {
         isHeapLow = false;
         LockSupport.park();
       } else {
-        isHeapLow = getUsedBytes() >= COLLECTION_THRESHOLD_BYTES;
+        long stepBytes = WATCHES.values().stream().mapToLong(Watch::sampleStep).max().orElse(0);
+        isHeapLow = getUsedBytes() + 2 * stepBytes >= COLLECTION_THRESHOLD_BYTES;
         LockSupport.parkNanos(SAMPLE_INTERVAL_NANOS);
       }
     }
