@@ -48,12 +48,12 @@ async function measureWrites(payloadBytes, depth, isMirrored) {
   };
 }
 
-await measureWrites(200, 1000, true);
+await measureWrites(100, 1000, true);
 const results = [];
 for (const [payloadBytes, depth, isMirrored] of [
-  [200, 1, true],
-  [200, 1000, false],
-  [200, 1000, true],
+  [100, 1, true],
+  [100, 1000, false],
+  [100, 1000, true],
   [10_000, 100, false],
   [1_000_000, 1, false],
   [1_000_000, 4, true],

@@ -44,6 +44,11 @@ final class InputBudget {
     return usedBytes < (payload.length <= SMALL_PAYLOAD_BYTES ? maxBytes : maxBytes / 4 * 3);
   }
 
+  /** Input that cannot be refused, such as a plain socket's, may exceed the budget this far. */
+  boolean isOverdrawn() {
+    return usedBytes >= 2 * maxBytes;
+  }
+
   /** Adds {@code byteCount}, which is negative when input is released. */
   void add(long byteCount) {
     usedBytes += byteCount;

@@ -33,6 +33,11 @@ final class PlainSession extends GatewaySession {
     if (isFinished()) {
       return;
     }
+    if (context.inputBudget.isOverdrawn()) {
+      context.events.recordEvent("gateway_overloaded");
+      fail(InputBudget.EXHAUSTED);
+      return;
+    }
     unacknowledged.addLast(message);
     addHeldBytes(InputBudget.getCost(message.payload()));
     Upstream upstream = getUpstream();

@@ -9,6 +9,7 @@ import dev.tenure.core.endpoint.SessionOutput;
 import dev.tenure.wire.ClientFrame;
 import dev.tenure.wire.ServerFrame;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -233,6 +234,19 @@ final class SessionRoutingTest {
     small.runUntil(() -> client.getConfirmedNumbers().size() == 6);
 
     assertThat(small.object.receivedNumbers).isEqualTo(getNumbers(1, 6));
+  }
+
+  @Test
+  void closesPlainSocketsOnceTheyHoldTwiceTheNodeBudget() {
+    FakeNode smallGateway = createSmallFleet(1, 1 << 20).nodes.getFirst();
+    var closeStatusCodes = new ArrayList<Integer>();
+    for (int count = 0; count < 4; count++) {
+      FakeClient client = FakeClient.openPlain(smallGateway);
+      client.session.handlePlainMessage(new PlainMessage(new byte[1 << 20], false));
+      closeStatusCodes.add(client.closeStatusCode);
+    }
+
+    assertThat(closeStatusCodes).containsExactly(0, 0, 1013, 1013);
   }
 
   @Test
