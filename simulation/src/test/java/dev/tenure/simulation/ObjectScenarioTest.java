@@ -8,10 +8,13 @@ import dev.tenure.core.lease.Lease;
 import dev.tenure.simulation.check.Command;
 import dev.tenure.simulation.check.Observation;
 import dev.tenure.simulation.fleet.SimulatedNode;
+import dev.tenure.simulation.fleet.SimulationConfigs;
 import dev.tenure.simulation.workload.HttpClient;
 import dev.tenure.simulation.workload.Ledger;
 import dev.tenure.simulation.workload.SocketClient;
+import java.time.Duration;
 import java.util.ArrayList;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /** Claims, releases and deduplication: R12, R14 and R16. */
@@ -77,6 +80,40 @@ class ObjectScenarioTest {
 
     cluster.waitUntil("the query is answered", () -> socket.getPendingCallCount() == 0);
     assertThat(cluster.getEventCount("incarnation_fenced")).isEqualTo(1);
+  }
+
+  @Test
+  void fullLogIsTrimmedAlthoughAnIdleObjectWroteJustBelowTheCheckpointTarget() {
+    var small =
+        SimulatedCluster.startNodes(
+            2,
+            SEED,
+            SimulationConfigs.createDefaultConfig(Duration.ofMinutes(10), 16 << 10, 64 << 10));
+    SimulatedNode owner = small.activateObject(OBJECT_ID);
+    ObjectId idleId =
+        IntStream.iterate(1, index -> index + 1)
+            .mapToObj(Ledger::getObjectId)
+            .filter(id -> small.activateObject(id).equals(owner))
+            .findFirst()
+            .orElseThrow();
+    SocketClient socket = small.connectSocket(OBJECT_ID);
+    small.writeAndWaitForAck(socket);
+    small.runFor(Duration.ofMillis(100));
+    owner.getBucketFaults().unavailablePrefix = "logs/";
+    // One segment holds most of the log, and ends with the idle object's write.
+    small.waitForAnswer(onAnswer -> socket.write(Command.Kind.WRITE, 0, 58 << 10, onAnswer));
+    small.writeAndWaitForAck(idleId);
+    small.runFor(Duration.ofSeconds(2));
+    for (int count = 0; count < 100; count++) {
+      socket.write(Command.Kind.WRITE, 0, 0, _ -> {});
+      small.runFor(Duration.ofMillis(10));
+    }
+    assertThat(socket.getPendingCallCount()).as("writes that wait for the log").isPositive();
+
+    small.endBucketOutage();
+    small.runFor(Duration.ofSeconds(15));
+
+    assertThat(socket.getPendingCallCount()).isZero();
   }
 
   @Test

@@ -61,12 +61,14 @@ final class Maintenance<R extends ResidentObject> {
 
   /**
    * All busy objects have records in the same segment, so they would checkpoint in one burst. Each
-   * therefore lags the target by its own fraction, up to a half, of the log above the target.
+   * therefore lags the target by its own fraction, up to a half, of the log above the target. A
+   * full log does not grow, so its target does not move, and no object may lag it.
    */
   private boolean isBehindTarget(ClaimedObject<R> object, long checkpointTarget) {
     double fraction = (object.getKey().low() & 0xffff) / (double) 0x20000;
     long lag = (long) (fraction * (ownership.getLog().getAppendedEnd() - checkpointTarget));
-    return object.getFirstUncheckpointedOffset() < checkpointTarget - lag;
+    return object.getFirstUncheckpointedOffset()
+        < checkpointTarget - (ownership.getLog().hasCapacity() ? lag : 0);
   }
 
   /**

@@ -41,6 +41,12 @@ public final class SimulationConfigs {
 
   public static CoreConfig createDefaultConfig(Duration recoveryGrace) {
     ClusterConfig cluster = ClusterConfig.createDefault();
+    return createDefaultConfig(recoveryGrace, cluster.targetLogBytes(), cluster.maxLogBytes());
+  }
+
+  public static CoreConfig createDefaultConfig(
+      Duration recoveryGrace, long targetLogBytes, long maxLogBytes) {
+    ClusterConfig cluster = ClusterConfig.createDefault();
     return new CoreConfig(
         new ClusterConfig(
             cluster.applicationVersion(),
@@ -49,9 +55,9 @@ public final class SimulationConfigs {
             cluster.suspicionTimeout(),
             cluster.segmentInterval(),
             cluster.maxSegmentBytes(),
-            cluster.targetLogBytes(),
+            targetLogBytes,
             cluster.targetLogAge(),
-            cluster.maxLogBytes(),
+            maxLogBytes,
             256 << 10),
         ActivationConfig.createDefault(),
         ActorConfig.createDefault(),
