@@ -4,16 +4,28 @@ import dev.tenure.core.model.AdmissionWindow;
 
 /**
  * Refuses an object's HTTP requests while a queue stands in its mailbox or at its output gate. It
- * times a marker instead of a request, so a response that the application defers is no delay.
+ * times markers instead of requests, so a response that the application defers is no delay.
  *
- * <p>Thread: the loop, except for {@link #run}.
+ * <p>Thread: the loop, except for {@link Marker#run}.
  */
-final class RequestAdmission implements Work {
+final class RequestAdmission {
   /** A refusal is an error to an HTTP client, so this many requests are always admitted. */
   static final int INCREMENT = 64;
 
   private final Actor actor;
   private final AdmissionWindow window;
+
+  private record Marker(Effect effect) implements Work {
+    @Override
+    public void run(ObjectRuntime runtime) {
+      runtime.emit(effect);
+    }
+
+    @Override
+    public boolean runsHandler() {
+      return false;
+    }
+  }
 
   RequestAdmission(Actor actor) {
     this.actor = actor;
@@ -24,21 +36,17 @@ final class RequestAdmission implements Work {
 
   /** {@code outstandingCount} includes the new request. */
   boolean tryAdmit(int outstandingCount) {
-    if (window.needsSample(outstandingCount)
-        && window.tryStartSample(getNowNanos(), outstandingCount)) {
-      actor.enqueue(this);
+    AdmissionWindow.Sample sample =
+        window.needsSamples(outstandingCount)
+            ? window.startSampleIfDue(getNowNanos(), outstandingCount)
+            : null;
+    if (sample != null) {
+      // A full mailbox drops the marker, and refuses the requests by itself.
+      actor.offer(
+          new Marker(
+              _ -> window.finishSample(sample, getNowNanos(), actor.getHost().getMemberCount())));
     }
     return !window.isLimiting() || outstandingCount <= window.getSize();
-  }
-
-  @Override
-  public void run(ObjectRuntime runtime) {
-    runtime.emit(_ -> window.finishSample(getNowNanos(), actor.getHost().getMemberCount()));
-  }
-
-  @Override
-  public boolean runsHandler() {
-    return false;
   }
 
   private long getNowNanos() {

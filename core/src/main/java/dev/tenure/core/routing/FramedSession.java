@@ -240,7 +240,7 @@ final class FramedSession extends GatewaySession {
   void handleOwnerChanged() {
     context.events.recordEvent("session_reattached");
     if (window != null) {
-      window.cancelSample();
+      window.discardSamples();
     }
     retry();
   }

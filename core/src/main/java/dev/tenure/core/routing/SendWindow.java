@@ -3,9 +3,11 @@ package dev.tenure.core.routing;
 import dev.tenure.core.model.AdmissionWindow;
 import dev.tenure.wire.ClientFrame.Send;
 import dev.tenure.wire.ServerFrame;
+import java.util.ArrayDeque;
+import java.util.Deque;
 
 /**
- * The flow control of one {@code tenure.v1} socket. It times a Send through the owner and back
+ * The flow control of one {@code tenure.v1} socket. It times Sends through the owner and back
  * through the socket's thread, so that every queue inside the cluster counts and the client's
  * network does not, and announces the resulting window in Window frames.
  *
@@ -18,19 +20,18 @@ final class SendWindow {
   /** Covers a user who draws at 30 Hz, at more than twice the default target. */
   static final int INCREMENT = 8;
 
-  private static final long NO_SAMPLE = Long.MAX_VALUE;
   private static final int MAX_RETRY_DOUBLINGS = 4;
+
+  private record TimedSend(long number, AdmissionWindow.Sample sample) {}
 
   private final RoutingContext context;
   private final GatewaySession session;
   private final AdmissionWindow window;
+
+  /** A subset of the Sends that the session holds, in order. */
+  private final Deque<TimedSend> timedSends = new ArrayDeque<>(2);
+
   private int announcedSize = AdmissionWindow.MAX_SIZE;
-  private long sampledNumber = NO_SAMPLE;
-
-  /** The sample is the last Send before an answer, because the first of a burst does not wait. */
-  private boolean isSampleMovable;
-
-  private long cancellationCount;
   private long answeredThrough;
 
   /** The largest size that the client may have used for the Sends that arrive now. */
@@ -67,7 +68,7 @@ final class SendWindow {
       return true;
     }
     // Its samples follow its pauses, when the queue is short, and would earn it too large a share.
-    window.limitSize(announcedSize * 3 / 4);
+    window.limitSize(announcedSize * 3 / 4, getNowNanos());
     announceSize();
     return false;
   }
@@ -75,13 +76,12 @@ final class SendWindow {
   /** Reports a Send that is about to be forwarded to an owner. */
   void handleForwarded(Send send, int heldCount) {
     long outstandingCount = countOutstanding(send, heldCount);
-    if (isSampleMovable) {
-      window.restartSample(getNowNanos(), outstandingCount);
-      sampledNumber = send.number();
-    } else if (window.needsSample(outstandingCount)
-        && window.tryStartSample(getNowNanos(), outstandingCount)) {
-      sampledNumber = send.number();
-      isSampleMovable = true;
+    AdmissionWindow.Sample sample =
+        window.needsSamples(outstandingCount)
+            ? window.startSampleIfDue(getNowNanos(), outstandingCount)
+            : null;
+    if (sample != null) {
+      timedSends.addLast(new TimedSend(send.number(), sample));
       announceSize();
     }
   }
@@ -89,24 +89,20 @@ final class SendWindow {
   void handleAnswered(long number) {
     answeredThrough = Math.max(answeredThrough, number);
     consecutiveRefusalCount = 0;
-    isSampleMovable = false;
-    if (number >= sampledNumber) {
-      sampledNumber = NO_SAMPLE;
-      long expectedCancellationCount = cancellationCount;
+    while (!timedSends.isEmpty() && timedSends.getFirst().number() <= number) {
+      AdmissionWindow.Sample sample = timedSends.removeFirst().sample();
       session.socket.runAfterOutput(
           () -> {
-            if (cancellationCount == expectedCancellationCount) {
-              window.finishSample(getNowNanos(), context.cluster.getMembers().size());
-              announceSize();
-            }
+            window.finishSample(sample, getNowNanos(), context.cluster.getMembers().size());
+            announceSize();
           });
     }
   }
 
   /** A queue was full after {@code heldCount} Sends. The client must not resend all the others. */
   void handleQueueFull(int heldCount) {
-    cancelSample();
-    window.limitSize(heldCount / 2);
+    discardSamples();
+    window.limitSize(heldCount / 2, getNowNanos());
     announceSize();
   }
 
@@ -118,11 +114,9 @@ final class SendWindow {
     return doublingCount == 0 ? baseMillis : context.random.nextLong(maxMillis / 2, maxMillis);
   }
 
-  void cancelSample() {
-    sampledNumber = NO_SAMPLE;
-    isSampleMovable = false;
-    cancellationCount++;
-    window.cancelSample(getNowNanos());
+  /** The held Sends will not be answered by the queue that they entered. */
+  void discardSamples() {
+    timedSends.clear();
   }
 
   private void announceSize() {

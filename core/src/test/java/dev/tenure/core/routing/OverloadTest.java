@@ -57,6 +57,13 @@ final class OverloadTest {
   }
 
   @Test
+  void limitsASuddenFivefoldLoadWithinASecond() {
+    PacedClient client = startClient(0, 5 * CAPACITY, true);
+
+    assertThat(fleet.runUntil(() -> client.windowSize < 4096)).isLessThan(Duration.ofSeconds(1));
+  }
+
+  @Test
   void limitsNobodyAfterPausesAndAFailover() {
     PacedClient client = startClient(0, CAPACITY / 2, false);
     for (int pauseMillis : List.of(200, 700, 1500)) {
