@@ -2,6 +2,7 @@ package dev.tenure.core.routing;
 
 import dev.tenure.api.Position;
 import dev.tenure.core.endpoint.PlainMessage;
+import dev.tenure.core.port.Cancellable;
 import dev.tenure.wire.ClientFrame;
 import dev.tenure.wire.ClientFrame.Hello;
 import dev.tenure.wire.ClientFrame.Query;
@@ -16,6 +17,7 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.Iterator;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,6 +32,15 @@ import org.jspecify.annotations.Nullable;
 final class FramedSession extends GatewaySession {
   private static final int MAX_UNANSWERED_QUERIES = 256;
   private static final long NO_RETRY = Long.MAX_VALUE;
+
+  /**
+   * A session without a write for this long leaves a failover's first seconds to the objects that
+   * clients wait for. It reattaches after a random delay, or with its next Send or Query.
+   */
+  private static final long IDLE_NANOS = TimeUnit.SECONDS.toNanos(3);
+
+  private static final long MIN_IDLE_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(1000);
+  private static final long MAX_IDLE_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(2500);
 
   private final Deque<Send> sends = new ArrayDeque<>(2);
   private final Deque<Query> queries = new ArrayDeque<>(1);
@@ -50,12 +61,18 @@ final class FramedSession extends GatewaySession {
   /** Null until the client pipelines more Sends than are always admitted, or is refused. */
   private @Nullable SendWindow window;
 
+  /** When {@link #lastPosition} last advanced, or the session started. */
+  private long lastWriteNanos;
+
+  private @Nullable Cancellable idleReattachment;
+
   FramedSession(
       RoutingContext context, Router.SessionRequest request, Hello hello, ClientSocket socket) {
     super(context, request, socket);
     clientId = hello.clientId();
     mirrors = new MirrorTracker(hello.mirrors());
     lastPosition = hello.lastPosition();
+    lastWriteNanos = context.scheduler.getMonotonicNanos();
     confirmedThrough = hello.confirmedThrough();
     initialResendAgeMillis = Math.min(hello.resendAgeMillis(), Long.MAX_VALUE / 2);
   }
@@ -106,6 +123,7 @@ final class FramedSession extends GatewaySession {
     sends.addLast(send);
     addHeldBytes(InputBudget.getCost(send.payload()));
     forwardIfAttached(send);
+    endIdleDelay();
   }
 
   private void refuseSend(Send send) {
@@ -130,6 +148,7 @@ final class FramedSession extends GatewaySession {
     queries.addLast(query);
     addHeldBytes(InputBudget.getCost(query.payload()));
     forwardIfAttached(query);
+    endIdleDelay();
   }
 
   private boolean tryAdmit(byte[] payload) {
@@ -167,6 +186,7 @@ final class FramedSession extends GatewaySession {
     super.deliverFrame(frame);
     if (frame.position().sequence() > lastPosition.sequence()) {
       lastPosition = frame.position();
+      lastWriteNanos = context.scheduler.getMonotonicNanos();
     }
     switch (frame.type()) {
       case ServerFrameCodec.CHANGE -> mirrors.handleChange(frame.position());
@@ -237,12 +257,31 @@ final class FramedSession extends GatewaySession {
   }
 
   @Override
-  void handleOwnerChanged() {
+  void handleOwnerChanged(boolean isFailover) {
     context.events.recordEvent("session_reattached");
     if (window != null) {
       window.discardSamples();
     }
-    retry();
+    if (isFailover && isIdle()) {
+      long delayNanos = context.random.nextLong(MIN_IDLE_DELAY_NANOS, MAX_IDLE_DELAY_NANOS);
+      idleReattachment = context.scheduler.schedule(delayNanos, this::endIdleDelay);
+    } else {
+      retry();
+    }
+  }
+
+  private boolean isIdle() {
+    return sends.isEmpty()
+        && queries.isEmpty()
+        && context.scheduler.getMonotonicNanos() - lastWriteNanos > IDLE_NANOS;
+  }
+
+  private void endIdleDelay() {
+    if (idleReattachment != null) {
+      idleReattachment.cancel();
+      idleReattachment = null;
+      retry();
+    }
   }
 
   @Override

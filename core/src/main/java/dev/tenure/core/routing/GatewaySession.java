@@ -55,7 +55,7 @@ abstract sealed class GatewaySession extends RoutedWork implements ClientSession
   abstract void forwardHeldInput(Upstream target);
 
   /** The owner has ended the attachment or is gone, and the socket is still open. */
-  abstract void handleOwnerChanged();
+  abstract void handleOwnerChanged(boolean isFailover);
 
   /** Whether so many messages are unanswered that the socket should stop reading. */
   abstract boolean isInputWindowFull();
@@ -131,10 +131,10 @@ abstract sealed class GatewaySession extends RoutedWork implements ClientSession
     savedState = state;
   }
 
-  final void handleDetached() {
+  final void handleDetached(boolean isFailover) {
     upstream = null;
     if (!isClosed) {
-      handleOwnerChanged();
+      handleOwnerChanged(isFailover);
     }
   }
 

@@ -32,11 +32,11 @@ final class LinkAttachment implements Upstream {
     session.resumeInput();
   }
 
-  void handleLinkEnded() {
+  void handleLinkEnded(boolean isOwnerRevoked) {
     forwardClose();
     session.resetRetryDelay();
     if (isAttached) {
-      session.handleDetached();
+      session.handleDetached(isOwnerRevoked);
     } else {
       session.retry();
     }

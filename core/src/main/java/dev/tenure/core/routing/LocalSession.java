@@ -44,7 +44,7 @@ final class LocalSession extends OwnerSession {
   @Override
   public void detach() {
     if (tryEnd()) {
-      gateway.handleDetached();
+      gateway.handleDetached(false);
     }
   }
 

@@ -160,7 +160,7 @@ final class OutboundLink {
    * object. A search would read the head, and could claim the object before that successor.
    */
   private void detachSession(GatewaySession session) {
-    session.handleDetached();
+    session.handleDetached(false);
     if (!isRevoked) {
       session.context.owners.putOwner(session.objectId, owner);
     }
@@ -263,7 +263,7 @@ final class OutboundLink {
 
   private void returnSessions() {
     returnHeldWork();
-    List.copyOf(attachments.values()).forEach(LinkAttachment::handleLinkEnded);
+    List.copyOf(attachments.values()).forEach(attachment -> attachment.handleLinkEnded(isRevoked));
   }
 
   private void interruptInvocations(Predicate<RoutedInvocation> filter) {

@@ -79,7 +79,7 @@ final class PlainSession extends GatewaySession {
   }
 
   @Override
-  void handleOwnerChanged() {
+  void handleOwnerChanged(boolean isFailover) {
     close(CloseCodes.SERVICE_RESTART, "the object's owner changed");
   }
 

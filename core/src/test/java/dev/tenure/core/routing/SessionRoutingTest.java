@@ -158,6 +158,24 @@ final class SessionRoutingTest {
   }
 
   @Test
+  void reattachesAnIdleSessionAfterTheOthersOrWithItsNextWrite() {
+    FakeClient writer = openAttachedClient();
+    openAttachedClient();
+    fleet.runFor(Duration.ofSeconds(5));
+
+    fleet.failOver(true);
+    fleet.runFor(Duration.ofMillis(200));
+    assertThat(object.attachments).hasSize(2);
+    writer.sendWrites(1, 1);
+
+    assertThat(fleet.runUntil(() -> writer.getConfirmedNumbers().size() == 1))
+        .isLessThan(Duration.ofMillis(5));
+    assertThat(object.attachments).hasSize(3);
+    fleet.runFor(Duration.ofMillis(2500));
+    assertThat(object.attachments).hasSize(4);
+  }
+
+  @Test
   void leavesAPausedOwnerWhoseLeaseWasRevokedUnnoticed() {
     openAttachedClient();
     fleet.owner.isPaused = true;
