@@ -52,7 +52,11 @@ public record Lease(
     ACTIVE,
     REVOKED,
     CLOSED,
-    DRAINED
+    DRAINED;
+
+    boolean hasClosure() {
+      return this == CLOSED || this == DRAINED;
+    }
   }
 
   /** A member of the ensemble, which had synced every offset below {@code syncedEnd}. */
@@ -109,7 +113,7 @@ public record Lease(
 
   public static Lease decode(String key, byte[] stored) {
     Lease lease = Json.decode(key, stored, FORMAT_VERSION, Lease.class);
-    if (lease.isClosed() != (lease.state == State.CLOSED || lease.state == State.DRAINED)) {
+    if (lease.isClosed() != lease.state.hasClosure()) {
       throw new MalformedDataException(
           "cannot read %s: state=%s, closure=%s".formatted(key, lease.state, lease.closure));
     }

@@ -9,12 +9,14 @@ import org.jspecify.annotations.Nullable;
  * so entries for one offset are equal wherever they come from.
  */
 public final class EntryWindow {
-  private final ArrayList<@Nullable LogEntry> entries = new ArrayList<>();
+  private EntryPages entries;
   private long startOffset;
-  private long weight;
+  private long endOffset;
 
   public EntryWindow(long startOffset) {
+    this.entries = new EntryPages(startOffset);
     this.startOffset = startOffset;
+    this.endOffset = startOffset;
   }
 
   public long getStartOffset() {
@@ -22,32 +24,25 @@ public final class EntryWindow {
   }
 
   public long getEndOffset() {
-    return startOffset + entries.size();
+    return endOffset;
   }
 
   public long getWeight() {
-    return weight;
+    return entries.getWeight();
   }
 
   public void append(LogEntry entry) {
-    entries.add(entry);
-    weight += entry.getWeight();
+    entries.set(endOffset++, entry);
   }
 
   /** Adds the entries of {@code run} that are missing and not below the start. */
   public void merge(EntryRun run) {
-    while (getEndOffset() < run.startOffset()) {
-      entries.add(null);
-    }
+    endOffset = Math.max(endOffset, run.getEndOffset());
     for (long offset = Math.max(startOffset, run.startOffset());
         offset < run.getEndOffset();
         offset++) {
-      LogEntry entry = run.entries().get((int) (offset - run.startOffset()));
-      if (offset == getEndOffset()) {
-        append(entry);
-      } else if (get(offset) == null) {
-        entries.set((int) (offset - startOffset), entry);
-        weight += entry.getWeight();
+      if (get(offset) == null) {
+        entries.set(offset, run.entries().get((int) (offset - run.startOffset())));
       }
     }
   }
@@ -58,9 +53,9 @@ public final class EntryWindow {
 
   /** Discards all entries, and starts at {@code offset}, which may be below the current start. */
   public void reset(long offset) {
-    entries.clear();
-    weight = 0;
+    entries = new EntryPages(offset);
     startOffset = offset;
+    endOffset = offset;
   }
 
   /** Discards the entries below {@code offset}, which may be beyond the end. */
@@ -68,11 +63,8 @@ public final class EntryWindow {
     if (offset <= startOffset) {
       return;
     }
-    var trimmed = entries.subList(0, (int) Math.min(entries.size(), offset - startOffset));
-    for (LogEntry entry : trimmed) {
-      weight -= entry == null ? 0 : entry.getWeight();
-    }
-    trimmed.clear();
+    entries.trimBelow(offset);
+    endOffset = Math.max(endOffset, offset);
     startOffset = offset;
   }
 
@@ -120,8 +112,6 @@ public final class EntryWindow {
   }
 
   private @Nullable LogEntry get(long offset) {
-    return offset >= startOffset && offset < getEndOffset()
-        ? entries.get((int) (offset - startOffset))
-        : null;
+    return offset >= startOffset ? entries.get(offset) : null;
   }
 }

@@ -26,6 +26,14 @@ final class SegmentUploader {
     void handleFenced();
   }
 
+  /** Everything that needs a pass over the entries, which is made off the loop. */
+  private record EncodedSegment(LogPoint end, long weight, byte[] body) {
+    static EncodedSegment encode(Segment segment) {
+      long weight = segment.run().entries().stream().mapToLong(LogEntry::getWeight).sum();
+      return new EncodedSegment(segment.getEndPoint(), weight, segment.encode());
+    }
+  }
+
   private record UploadedSegment(LogPoint end, long weight, long createdNanos) {}
 
   private final ClusterContext context;
@@ -83,7 +91,9 @@ final class SegmentUploader {
       lastUploadStartNanos = nowNanos;
       EntryRun run = entries.getRun(uploaded.offset(), context.config().maxSegmentBytes());
       var segment = new Segment(incarnation, uploaded.slot(), Segment.Kind.DATA, run);
-      context.scheduler().runInBackground(segment::encode, body -> createSegment(segment, body));
+      context
+          .scheduler()
+          .runInBackground(() -> EncodedSegment.encode(segment), this::createSegment);
     }
   }
 
@@ -119,29 +129,28 @@ final class SegmentUploader {
     upload.cancel();
   }
 
-  private void createSegment(Segment segment, byte[] body) {
+  private void createSegment(EncodedSegment encoded) {
     if (stopped) {
       return;
     }
     upload =
         new ConditionalWriter(context.segmentBucket())
             .write(
-                Segment.getKey(incarnation, segment.slot()),
+                Segment.getKey(incarnation, uploaded.slot()),
                 null,
-                body,
+                encoded.body(),
                 outcome -> {
                   switch (outcome) {
-                    case ConditionalWriter.Applied _ -> completeUpload(segment);
+                    case ConditionalWriter.Applied _ -> completeUpload(encoded);
                     case ConditionalWriter.Superseded _ -> listener.handleFenced();
                   }
                 });
   }
 
-  private void completeUpload(Segment segment) {
+  private void completeUpload(EncodedSegment encoded) {
     uploading = false;
-    uploaded = segment.getEndPoint();
-    long weight = segment.run().entries().stream().mapToLong(LogEntry::getWeight).sum();
-    var record = new UploadedSegment(uploaded, weight, lastUploadStartNanos);
+    uploaded = encoded.end();
+    var record = new UploadedSegment(uploaded, encoded.weight(), lastUploadStartNanos);
     uploadedWeight += record.weight();
     aboveFloor.add(record);
     aboveTarget.add(record);

@@ -32,21 +32,15 @@ final class TransferableEventLoop extends AbstractScheduledEventExecutor impleme
   private static final int MAX_TASKS_PER_POLL = 4096;
   private static final long MAX_WAIT_NANOS = TimeUnit.SECONDS.toNanos(1);
 
-  /**
-   * How long the loop polls after input before it sleeps, which saves a wake-up if more follows.
-   * Timers start no spin, and a small machine has no core to spare; see journal/batching-delay.md.
-   */
-  private static final long SPIN_NANOS =
-      Runtime.getRuntime().availableProcessors() >= 8 ? TimeUnit.MICROSECONDS.toNanos(100) : 0;
-
   private final Queue<Runnable> tasks = new MpscUnboundedArrayQueue<>(1024);
   private final Promise<Boolean> termination = GlobalEventExecutor.INSTANCE.newPromise();
+  private final SpinPolicy spinPolicy =
+      new SpinPolicy(Runtime.getRuntime().availableProcessors(), System.nanoTime());
   private final IoHandler ioHandler;
   private final IoHandlerContext ioContext;
   private volatile @Nullable Thread owner;
   private volatile boolean shuttingDown;
   private boolean hadInput;
-  private long spinEndNanos = System.nanoTime();
 
   /** The loop does not wait for I/O while {@code hasOtherWork} is true. */
   TransferableEventLoop(BooleanSupplier hasOtherWork) {
@@ -58,7 +52,7 @@ final class TransferableEventLoop extends AbstractScheduledEventExecutor impleme
             return tasks.isEmpty()
                 && !hasOtherWork.getAsBoolean()
                 && !hasScheduledTasks()
-                && System.nanoTime() - spinEndNanos >= 0;
+                && !spinPolicy.shouldSpin(System.nanoTime());
           }
 
           @Override
@@ -84,7 +78,7 @@ final class TransferableEventLoop extends AbstractScheduledEventExecutor impleme
   /** Waits for work, then runs socket events, queued tasks and due timers, in that order. */
   void poll() {
     if (hadInput) {
-      spinEndNanos = System.nanoTime() + SPIN_NANOS;
+      spinPolicy.recordInput(System.nanoTime());
     }
     hadInput = ioHandler.run(ioContext) > 0 || !tasks.isEmpty();
     runQueuedTasks();

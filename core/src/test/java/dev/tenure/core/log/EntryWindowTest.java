@@ -1,0 +1,59 @@
+package dev.tenure.core.log;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.Map;
+import java.util.Random;
+import java.util.TreeMap;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+final class EntryWindowTest {
+  private static final int MAX_STEP = 3 * EntryPages.PAGE_SIZE;
+
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3})
+  void agreesWithASortedMapAcrossPagesAndGaps(long seed) {
+    var random = new Random(seed);
+    var window = new EntryWindow(random.nextInt(MAX_STEP));
+    var expected = new TreeMap<Long, LogEntry>();
+    for (int step = 0; step < 300; step++) {
+      long offset = Math.max(0, window.getStartOffset() + random.nextInt(-100, 2 * MAX_STEP));
+      switch (random.nextInt(10)) {
+        case 0 -> {
+          window.reset(offset / 2);
+          expected.clear();
+        }
+        case 1, 2, 3 -> {
+          window.trimBelow(offset);
+          expected.headMap(offset).clear();
+        }
+        default -> {
+          var entries = new ArrayList<LogEntry>();
+          for (int count = random.nextInt(MAX_STEP); count > 0; count--) {
+            var entry = new LogEntry(new byte[0], 0, random.nextInt(1000));
+            if (offset + entries.size() >= window.getStartOffset()) {
+              expected.putIfAbsent(offset + entries.size(), entry);
+            }
+            entries.add(entry);
+          }
+          window.merge(new EntryRun(offset, entries));
+        }
+      }
+      assertThat(collectEntries(window)).isEqualTo(expected);
+      assertThat(window.getWeight())
+          .isEqualTo(expected.values().stream().mapToLong(LogEntry::getWeight).sum());
+    }
+  }
+
+  private static Map<Long, LogEntry> collectEntries(EntryWindow window) {
+    var entries = new TreeMap<Long, LogEntry>();
+    for (EntryRun run : window.getRuns(0, Integer.MAX_VALUE)) {
+      for (int index = 0; index < run.entries().size(); index++) {
+        entries.put(run.startOffset() + index, run.entries().get(index));
+      }
+    }
+    return entries;
+  }
+}
