@@ -20,7 +20,7 @@ change of reachability, which saves 20 events a second for each watched peer.
 ## Bugs
 
 None of them lost an acknowledged write within the budget. Each has a scenario that fails without its fix,
-except the first, which fails every test, and the last two.
+except the first, which fails every test, and the last.
 
 | Symptom | Cause | Frequency |
 |---|---|---|
@@ -31,8 +31,19 @@ except the first, which fails every test, and the last two.
 | A shutdown never ends, and a false loss follows after the grace period | A node that was fenced while leaving started no new incarnation. Without a member key, the recovery that needed its disk could not find it | 1 of 8,000 |
 | A member key stays forever | Its create landed after the drain had deleted it, and the only node left had done that drain already | 1 of 8,000 |
 | A socket is never answered again | An isolated owner released the object while output waited at the gate. Activation had then forgotten the actor, so nothing detached its sockets when the incarnation ended | 1 of 6,000 |
-| A shutdown never ends; with a second lost disk, a false loss | A node that left soon after its start dropped its own empty copy, because the last lease that it had seen did not name it, while the write that did was in flight. Checked by replaying the seeds; it has no scenario | 3 of 200,000 |
-| An idle node never becomes a follower again, once more | My retry marked one copy for a write, but that copy was dropped during a slow allocation. Checked by replaying the seed; it has no scenario | 1 of 200,000 |
+| A shutdown never ends; with a second lost disk, a false loss | A node that left soon after its start dropped its own empty copy, because the last lease that it had seen did not name it, while the write that did was in flight. | 3 of 200,000 |
+| An idle node never becomes a follower again, once more | My retry marked one copy for a write, but that copy was dropped during a slow allocation. | 1 of 200,000 |
+| An object is refused as `overloaded` forever | Eviction began at 80% of the memory limit. An idle object with a socket held 50%, and the other needed 57%. A refusal now requests its bytes from the next maintenance pass | 1 of 200,000 |
+| The same, with only a hibernating object on the node | An object larger than the limit needed a node without claims, and hibernation keeps the claim | 1 of 200,000 |
+| A self-deleted object is never erased | It waits for its outbox, and refused its own message, or that of another such object | 6 of 8,600 |
+| A task's result applies twice (P6) | Salvage added the task's outbox entry again, under a new id, and dropped its removal | 1 of 8,600 |
+| A node runs no handler, and no fault is active | To spread checkpoints, objects lag the checkpoint target. An idle one held the floor, and a full log never moves its target | 1 of about 15,000, skewed |
+| An object is refused as `overloaded`, a third time | The object that held the memory could not hibernate, because its outbox had a message for the refused one | 1 of about 15,000, skewed |
+| `restore` reports corrupt data | The object moved and was deleted while its former owner read the history | 1 of 8,600 |
+
+"Skewed" runs drew a short memory limit, deletions, restores, effects and losses two to four times as often.
+For the first two refusals I had blamed the simulation's 32 KiB limit. Both occur at any limit, with objects
+of a proportional size.
 
 ## Wrong guesses in the checks
 
@@ -49,6 +60,35 @@ except the first, which fails every test, and the last two.
   failed: the gate reads them only after progress. A third passed because the simulated bucket was faster than
   the client's link. A mutation proves something only once it has been seen to fail.
 
+## A second reading of the checks
+
+Several checks had been relaxed while the first bugs were fixed. All of these now pass in the stricter form.
+
+| Was | Is |
+|---|---|
+| One log beyond the budget allowed every log to declare a loss | Only that log. Seeds with a 4 s grace period still allow all, since any pause exceeds it |
+| Any loss excused a changed answer, an undelivered message or a divergence of any object | Only a loss of that write's log, or a loss entry in that object's head |
+| A loss excused the writes of the whole process | Only those of the incarnation |
+| R10's minimum wait was not checked | A loss record must follow the revocation by a lease duration |
+| `limit_exceeded` was accepted for any write, and a final write got five attempts | It is a failure: no seed reaches that limit |
+| Each of up to 36 final waits had the whole timeout | One deadline covers all, and every object is read |
+| A rollback needed every lease to state the full length of its copy, which is rare under load | It suffices that the lease states more than the backup holds |
+
+The check for gaps in a client's messages, which had been removed, is redundant: a skipped message is either
+applied out of order or never answered.
+
+## Restores, deletions and late claims
+
+A restore leaves an old marker in the storage, so the marker alone would name an ancestor and every later
+write would look like a fork. Every observation therefore resolves its marker together with its position. A
+restore is learned from the head, before any client can see it. A deletion starts a new tree whose root
+follows everything in the old one.
+
+No seed had reached the late claim of R14, and no delay can: an activation keeps its CAS until it is
+resolved, and a head's ETag never returns. The branch is still the only way out for a head that names a live
+node by mistake, so a fault now writes such heads. 19 of 600 seeds reached it, and none failed. In 6 of the
+600, a real claim landed after its log was closed.
+
 ## How sensitive are random seeds?
 
 The first failing seed for each mutation, counting from 1, in a run of 600:
@@ -64,7 +104,22 @@ The first failing seed for each mutation, counting from 1, in a run of 600:
 The rare ones need copies that differ, stalled uploads and a second fault at once. I added a fault that sets
 this up, and faults that follow a protocol event within 200 ms. The first failing seed moved from 583 to 395
 (early shrink), from 483 to 230 (seal) and from 169 to 128 (barrier); these are single samples. The last row
-still did not fail in 542 seeds, so it rests on scripted scenarios. The mutation test uses scenarios for all
+still did not fail in 542 seeds.
+
+It needed a stricter oracle more than further faults. `QuorumInvariant` fails as soon as an observed write
+lacks two disks of the ensemble in the lease, and does not wait for the crash that would lose it. For R8, a
+fault slows one follower and damages the other. A flipped bit in one of the last four writes was not enough
+(0 of 1,500), and neither was one in every sector of the last write (0 of 1,000). Probably the first seldom hits
+the last frame, and the second makes the copy shorter than the lease says, so that another rule refuses it.
+Damage to the last 50 to 400 bytes works.
+
+| Mutation | Seeds until the third failure |
+|---|---|
+| No joint quorum | 197 |
+| A rolled-back copy votes | 349 |
+| A corrupt copy votes | 732 |
+
+The mutation test uses scenarios for all
 rules, since a new class loader starts with cold code and hundreds of seeds would take a minute each.
 
 ## Cost

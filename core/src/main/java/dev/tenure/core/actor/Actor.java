@@ -127,7 +127,7 @@ public final class Actor implements ResidentObject, ObjectEndpoint {
 
   @Override
   public boolean tryHibernate() {
-    if (isStopping() || hasPendingWork() || !outbox.isEmpty()) {
+    if (isStopping() || hasPendingWork() || !outbox.isSmall()) {
       return false;
     }
     runner.hibernate();

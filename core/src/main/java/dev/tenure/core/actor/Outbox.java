@@ -31,6 +31,8 @@ final class Outbox {
   private static final int MAX_CALL_COUNT = 32;
   private static final int MAX_RUNNING_TASK_COUNT = 16;
   private static final int MAX_BATCH_BYTES = 1 << 20;
+  private static final int MAX_HIBERNATING_BYTES = 16 << 10;
+  private static final int DELIVERY_OVERHEAD_BYTES = 128;
   private static final int FAILURES_BEFORE_WARNING = 5;
 
   private final Actor actor;
@@ -63,8 +65,21 @@ final class Outbox {
     taskLimiter.clear();
   }
 
-  boolean isEmpty() {
-    return queues.isEmpty() && taskCount == 0;
+  /**
+   * Whether the queued messages, which stay in memory, are small enough for the object to
+   * hibernate. Their target may be waiting for the memory that this frees.
+   */
+  boolean isSmall() {
+    long byteCount = 0;
+    for (ArrayDeque<OutboxEntry.Delivery> queue : queues.values()) {
+      for (OutboxEntry.Delivery delivery : queue) {
+        byteCount += delivery.payload().length + DELIVERY_OVERHEAD_BYTES;
+        if (byteCount > MAX_HIBERNATING_BYTES) {
+          return false;
+        }
+      }
+    }
+    return true;
   }
 
   /** A target that is backing off does not keep the object resident; the index wakes it again. */

@@ -11,6 +11,7 @@ import dev.tenure.api.ObjectId;
 import dev.tenure.api.RefusedException;
 import dev.tenure.api.Task;
 import dev.tenure.api.TaskResult;
+import dev.tenure.core.activation.ActivationConfig;
 import dev.tenure.core.actor.ActorConfig;
 import dev.tenure.core.actor.ObjectDefinition;
 import dev.tenure.simulation.fleet.SimulatedNode;
@@ -20,6 +21,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -168,6 +170,38 @@ class BackgroundWorkTest {
     fleet.runFor(Duration.ofSeconds(5));
 
     assertThat(fleet.get(FIRST, "get").body()).isEmpty();
+  }
+
+  @Test
+  void hibernatesWhileADeliveryBacksOffAndCompletesItLater() {
+    var isAccepting = new AtomicBoolean();
+    ObjectDefinition definition =
+        ObjectDefinition.of(
+            "test",
+            context ->
+                new ScriptedObject(context) {
+                  @Override
+                  public void onDelivery(ObjectId sender, byte[] payload) {
+                    super.onDelivery(
+                        sender, isAccepting.get() ? payload : ObjectFleet.toBytes("throw"));
+                  }
+                });
+    var fleet =
+        new ObjectFleet(
+            1,
+            ActivationConfig.create(Duration.ofHours(1), null, 5000, 0),
+            ActorConfig.createDefault(),
+            definition);
+    TestSocket socket = fleet.connect(FIRST, "client");
+
+    socket.send("fill a 1000;send second append a 1");
+    fleet.runFor(Duration.ofSeconds(20));
+
+    assertThat(fleet.getEventCount("object_hibernated")).isPositive();
+    isAccepting.set(true);
+    fleet.runFor(Duration.ofMinutes(10));
+    assertThat(fleet.get(SECOND, "get").body()).isEqualTo("a=1");
+    assertThat(fleet.fleet.getBucket().listKeys("wakeups/")).isEmpty();
   }
 
   static LongStream getSeeds() {
