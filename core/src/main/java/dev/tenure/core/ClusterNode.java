@@ -41,6 +41,10 @@ import org.slf4j.LoggerFactory;
  */
 final class ClusterNode implements Cluster, PeerNetwork.Listener, OwnerLog.Listener {
   private static final Logger LOGGER = LoggerFactory.getLogger(ClusterNode.class);
+
+  /** Rerouting a revoked node's clients occupies the loop, so it starts after the seals. */
+  private static final long SEAL_PRIORITY_NANOS = ClusterContext.TICK_NANOS / 10;
+
   private static final int TICKS_PER_GARBAGE_COLLECTION = 10;
 
   /** A node is cut off when neither a peer nor the bucket has answered for this long. */
@@ -296,7 +300,13 @@ final class ClusterNode implements Cluster, PeerNetwork.Listener, OwnerLog.Liste
     if (log != null && log.getIncarnation().equals(lease.incarnation())) {
       handleFenced("the lease is " + lease.state());
     }
-    listeners.forEach(listener -> listener.handleLeaseRevoked(lease.incarnation()));
+    Runnable notifyListeners =
+        () -> listeners.forEach(listener -> listener.handleLeaseRevoked(lease.incarnation()));
+    if (lease.state() == Lease.State.REVOKED) {
+      context.scheduler().schedule(SEAL_PRIORITY_NANOS, notifyListeners);
+    } else {
+      notifyListeners.run();
+    }
   }
 
   private void handleMembersChanged() {

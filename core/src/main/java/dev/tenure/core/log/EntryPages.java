@@ -11,8 +11,19 @@ final class EntryPages {
   static final int PAGE_SIZE = 512;
 
   private static final class Page {
-    final @Nullable LogEntry[] entries = new LogEntry[PAGE_SIZE];
+    final @Nullable LogEntry[] entries;
     long weight;
+    int entryCount;
+
+    Page() {
+      entries = new LogEntry[PAGE_SIZE];
+    }
+
+    Page(Page source) {
+      entries = source.entries.clone();
+      weight = source.weight;
+      entryCount = source.entryCount;
+    }
   }
 
   private final ArrayList<Page> pages = new ArrayList<>();
@@ -36,6 +47,30 @@ final class EntryPages {
     return pageIndex < pages.size() ? pages.get((int) pageIndex).entries[getSlot(offset)] : null;
   }
 
+  /** Returns the first offset from {@code fromOffset} on that has no entry. */
+  long findGap(long fromOffset) {
+    long offset = fromOffset;
+    while (get(offset) != null) {
+      boolean isPageFull =
+          pages.get((int) ((offset - baseOffset) / PAGE_SIZE)).entryCount == PAGE_SIZE;
+      offset += isPageFull ? PAGE_SIZE - getSlot(offset) : 1;
+    }
+    return offset;
+  }
+
+  /** Returns a copy that starts at {@code startOffset}, which may be below this array's start. */
+  EntryPages copyFrom(long startOffset) {
+    long firstIndex = Math.floorDiv(startOffset - baseOffset, PAGE_SIZE);
+    var copy = new EntryPages(baseOffset + firstIndex * PAGE_SIZE);
+    for (long index = firstIndex; index < pages.size(); index++) {
+      Page page = index < 0 ? new Page() : new Page(pages.get((int) index));
+      copy.pages.add(page);
+      copy.weight += page.weight;
+    }
+    copy.trimBelow(startOffset);
+    return copy;
+  }
+
   /** Fills an empty slot. */
   void set(long offset, LogEntry entry) {
     int pageIndex = Math.toIntExact((offset - baseOffset) / PAGE_SIZE);
@@ -44,6 +79,7 @@ final class EntryPages {
     }
     Page page = pages.get(pageIndex);
     page.entries[getSlot(offset)] = entry;
+    page.entryCount++;
     addWeight(page, entry.getWeight());
   }
 
@@ -61,6 +97,7 @@ final class EntryPages {
       LogEntry entry = page.entries[slot];
       if (entry != null) {
         page.entries[slot] = null;
+        page.entryCount--;
         addWeight(page, -entry.getWeight());
       }
     }

@@ -48,7 +48,12 @@ public final class EntryWindow {
   }
 
   public void merge(EntryWindow other) {
-    other.getRuns(startOffset, Integer.MAX_VALUE).forEach(this::merge);
+    if (getWeight() == 0 && other.getWeight() > 0) {
+      entries = other.entries.copyFrom(startOffset);
+      endOffset = Math.max(endOffset, other.endOffset);
+    } else {
+      other.getRuns(startOffset, Integer.MAX_VALUE).forEach(this::merge);
+    }
   }
 
   /** Discards all entries, and starts at {@code offset}, which may be below the current start. */
@@ -70,11 +75,7 @@ public final class EntryWindow {
 
   /** Returns the first offset from {@code fromOffset} on that has no entry. */
   public long findGap(long fromOffset) {
-    long offset = fromOffset;
-    while (get(offset) != null) {
-      offset++;
-    }
-    return offset;
+    return fromOffset < startOffset ? fromOffset : entries.findGap(fromOffset);
   }
 
   /** Returns the entries from {@code fromOffset} up to a gap: at most {@code maxWeight}, or one. */

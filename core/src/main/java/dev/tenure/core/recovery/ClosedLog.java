@@ -67,15 +67,12 @@ final class ClosedLog {
       return;
     }
     if (gapOffset >= lease.getClosure().endOffset()) {
-      int entryCount = (int) (lease.getClosure().endOffset() - lease.floor().offset());
-      List<LogEntry> covered =
-          entries
-              .getRun(lease.floor().offset(), Integer.MAX_VALUE)
-              .entries()
-              .subList(0, entryCount);
+      // Nothing modifies the entries from here on, so another thread may read them.
       localIndex.await(
           known ->
-              cluster.scheduler().runUrgently(() -> known.resizeTo(covered), this::publishIndex));
+              cluster
+                  .scheduler()
+                  .runUrgently(() -> known.resizeTo(listCoveredEntries()), this::publishIndex));
       return;
     }
     cluster.events().recordEvent("tail_filled_from_segments");
@@ -87,6 +84,14 @@ final class ClosedLog {
             findSegmentBefore(gapOffset),
             this::mergeSegment,
             this::handleScanEnd);
+  }
+
+  private List<LogEntry> listCoveredEntries() {
+    int entryCount = (int) (lease.getClosure().endOffset() - lease.floor().offset());
+    return entries
+        .getRun(lease.floor().offset(), Integer.MAX_VALUE)
+        .entries()
+        .subList(0, entryCount);
   }
 
   /** Returns the last known segment boundary from the floor through {@code offset}. */

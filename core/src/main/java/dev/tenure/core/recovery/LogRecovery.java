@@ -131,7 +131,7 @@ final class LogRecovery implements Cancellable {
             verdict,
             this::handleFenced);
     pending = fence;
-    fence.createSegment();
+    fence.start();
   }
 
   private void handleFenced(Lease.Closure closure) {

@@ -154,14 +154,20 @@ final class Revoker {
               if (reply.isPresent()) {
                 asked.recordAnswer(formerPeer, confirmed);
               }
-              Observation current = context.leases().find(lease.incarnation());
               if (reply.isEmpty()) {
                 context.membership().refreshIfOlderThan(10 * ClusterContext.TICK_NANOS);
-              } else if (confirmed && !closed && revocation == null && current != null) {
+              } else if (confirmed && !closed && revocation == null) {
                 // The owner may have replaced either follower since the request.
-                update(current);
+                updateIfActive(lease);
               }
             });
+  }
+
+  private void updateIfActive(Lease earlier) {
+    Observation current = context.leases().find(earlier.incarnation());
+    if (current != null && current.getLease().state() == Lease.State.ACTIVE) {
+      update(current);
+    }
   }
 
   private void revoke(StoredLease active, String cause) {
@@ -190,6 +196,9 @@ final class Revoker {
                     cluster.events().recordEvent("lease_revoked");
                     context.detector().recordRevocation(revoked.getMember());
                     context.announceLease(current);
+                  } else if (!closed) {
+                    // The owner's last renewal may have landed first.
+                    updateIfActive(revoked);
                   }
                 });
   }

@@ -24,6 +24,7 @@ import org.slf4j.LoggerFactory;
  */
 final class SlotFence implements Cancellable {
   private static final Logger LOGGER = LoggerFactory.getLogger(SlotFence.class);
+  private static final long NO_UPLOAD = -1;
 
   private final ClusterContext context;
   private final IncarnationId incarnation;
@@ -32,8 +33,11 @@ final class SlotFence implements Cancellable {
   private final Consumer<Lease.Closure> onFenced;
   private LogPoint next;
   private long fenceSlot = Long.MAX_VALUE;
-  private Cancellable pending = Cancellable.NONE;
-  private boolean cancelled;
+  private Cancellable upload = Cancellable.NONE;
+  private Cancellable scan = Cancellable.NONE;
+
+  /** The slot whose segment is being encoded or uploaded. */
+  private long uploadSlot = NO_UPLOAD;
 
   /** Every slot below {@code uploaded} holds, or held, a segment of the owner. */
   SlotFence(
@@ -51,32 +55,43 @@ final class SlotFence implements Cancellable {
     this.onFenced = onFenced;
   }
 
-  /** Tries the next slot without reading it first, because it is usually free. */
-  void createSegment() {
-    EntryRun run = entries.getRun(next.offset(), context.config().maxSegmentBytes());
-    boolean isLast = entries.findGap(run.getEndOffset()) == run.getEndOffset();
-    Segment.Kind kind = isLast ? Segment.Kind.getFinalKind(verdict) : Segment.Kind.RECOVERED;
-    var segment = new Segment(incarnation, next.slot(), kind, run);
-    context.scheduler().runUrgently(segment::encode, body -> uploadSegment(segment, body));
+  /**
+   * Tries the next slot and reads the slots at the same time. A busy owner has often filled that
+   * slot without reporting it, which the read shows two large transfers sooner than a rejected
+   * upload.
+   */
+  void start() {
+    createSegment();
+    scanSlots();
   }
 
   @Override
   public void cancel() {
-    cancelled = true;
-    pending.cancel();
+    stopUpload();
+    scan.cancel();
+  }
+
+  private void createSegment() {
+    EntryRun run = entries.getRun(next.offset(), context.config().maxSegmentBytes());
+    boolean isLast = entries.findGap(run.getEndOffset()) == run.getEndOffset();
+    Segment.Kind kind = isLast ? Segment.Kind.getFinalKind(verdict) : Segment.Kind.RECOVERED;
+    var segment = new Segment(incarnation, next.slot(), kind, run);
+    uploadSlot = segment.slot();
+    context.scheduler().runUrgently(segment::encode, body -> uploadSegment(segment, body));
   }
 
   private void uploadSegment(Segment segment, byte[] body) {
-    if (cancelled) {
+    if (uploadSlot != segment.slot()) {
       return;
     }
-    pending =
+    upload =
         new ConditionalWriter(context.recoveryBucket())
             .write(
                 Segment.getKey(incarnation, segment.slot()),
                 null,
                 body,
                 outcome -> {
+                  cancel();
                   if (outcome instanceof ConditionalWriter.Superseded) {
                     context.events().recordEvent("recovery_slot_taken");
                     scanSlots();
@@ -86,33 +101,46 @@ final class SlotFence implements Cancellable {
                 });
   }
 
+  private void stopUpload() {
+    uploadSlot = NO_UPLOAD;
+    upload.cancel();
+  }
+
   private void scanSlots() {
-    pending =
+    scan =
         SegmentScan.start(
             context.recoveryBucket(),
             context.scheduler(),
             incarnation,
             next,
-            segment -> {
-              if (segment.kind().isFinal()) {
-                context.events().recordEvent("final_segment_adopted");
-              }
-              return passSegment(segment);
-            },
-            end -> {
-              switch (end) {
-                case SegmentScan.FreeSlot _ -> createSegment();
-                case SegmentScan.Damaged(String reason) -> {
-                  LOGGER.error("recovery waits for a damaged segment: {}", reason);
-                  context.events().recordEvent("segment_damaged");
-                  pending =
-                      context
-                          .scheduler()
-                          .schedule(context.config().getLeaseNanos(), this::scanSlots);
-                }
-                case SegmentScan.Stopped _ -> {}
-              }
-            });
+            this::handleScannedSegment,
+            this::handleScanEnd);
+  }
+
+  private boolean handleScannedSegment(Segment segment) {
+    if (uploadSlot != NO_UPLOAD) {
+      context.events().recordEvent("recovery_slot_taken");
+      stopUpload();
+    }
+    if (segment.kind().isFinal()) {
+      context.events().recordEvent("final_segment_adopted");
+    }
+    return passSegment(segment);
+  }
+
+  private void handleScanEnd(SegmentScan.End end) {
+    if (uploadSlot != NO_UPLOAD) {
+      return;
+    }
+    switch (end) {
+      case SegmentScan.FreeSlot _ -> createSegment();
+      case SegmentScan.Damaged(String reason) -> {
+        LOGGER.error("recovery waits for a damaged segment: {}", reason);
+        context.events().recordEvent("segment_damaged");
+        scan = context.scheduler().schedule(context.config().getLeaseNanos(), this::scanSlots);
+      }
+      case SegmentScan.Stopped _ -> {}
+    }
   }
 
   /** Moves past a segment that is in the bucket, and returns whether the log continues. */

@@ -5,7 +5,7 @@ import dev.tenure.core.cluster.ClusterContext;
 import dev.tenure.core.lease.Lease;
 import dev.tenure.core.lease.LeaseDirectory;
 import dev.tenure.core.lease.StoredLease;
-import dev.tenure.core.log.LogEntry;
+import dev.tenure.core.log.EntryWindow;
 import dev.tenure.core.log.RecordIndex;
 import dev.tenure.core.model.IncarnationId;
 import dev.tenure.core.model.ObjectKey;
@@ -17,7 +17,6 @@ import dev.tenure.core.port.PeerNetwork.Lane;
 import dev.tenure.wire.ByteReader;
 import dev.tenure.wire.ByteWriter;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -91,14 +90,13 @@ final class TailService {
         lease.incarnation(),
         incarnation -> {
           long floorOffset = lease.floor().offset();
-          List<LogEntry> entries =
-              context
-                  .copies()
-                  .mergeEntries(incarnation, floorOffset)
-                  .getRun(floorOffset, Integer.MAX_VALUE)
-                  .entries();
+          EntryWindow entries = context.copies().mergeEntries(incarnation, floorOffset);
           var index = new Pending<RecordIndex>();
-          cluster.scheduler().runUrgently(() -> new RecordIndex(entries), index::complete);
+          cluster
+              .scheduler()
+              .runUrgently(
+                  () -> new RecordIndex(entries.getRun(floorOffset, Integer.MAX_VALUE).entries()),
+                  index::complete);
           return index;
         });
   }
@@ -228,7 +226,7 @@ final class TailService {
       }
     }
 
-    /** Prefers the node that closed the log, which was alive a moment ago, and the owner last. */
+    /** Spreads the objects over the followers, which have just sealed, and asks the owner last. */
     private Optional<Peer> chooseServer() {
       if (isDrained(lease)
           || lease.getClosure().endOffset() == lease.floor().offset()
@@ -237,13 +235,15 @@ final class TailService {
         return Optional.empty();
       }
       Set<Peer> failed = failedServers.getOrDefault(lease.incarnation(), Set.of());
-      return lease.ensemble().stream()
-          .map(copy -> context.membership().findCurrentProcess(copy.peer()))
-          .filter(peer -> !failed.contains(peer))
-          .min(
-              Comparator.<Peer, Boolean>comparing(
-                      peer -> !peer.processId().equals(lease.writerId()))
-                  .thenComparing(peer -> peer.equals(lease.owner())));
+      List<Peer> servers =
+          lease.ensemble().stream()
+              .map(copy -> context.membership().findCurrentProcess(copy.peer()))
+              .filter(peer -> !failed.contains(peer))
+              .toList();
+      List<Peer> followers = servers.stream().filter(peer -> !peer.equals(lease.owner())).toList();
+      return followers.isEmpty()
+          ? servers.stream().findFirst()
+          : Optional.of(followers.get(Math.floorMod(key.hashCode(), followers.size())));
     }
   }
 }

@@ -18,8 +18,8 @@ import java.util.function.Predicate;
  * never uses a listing, which could miss a slot.
  */
 public final class SegmentScan implements Cancellable {
-  private static final int MIN_WINDOW = 4;
-  private static final int MAX_WINDOW = 24;
+  /** A partitioned owner fills about 20 slots before it is revoked; one round trip reads them. */
+  private static final int WINDOW = 24;
 
   public sealed interface End {}
 
@@ -42,7 +42,6 @@ public final class SegmentScan implements Cancellable {
   private final Map<Long, SlotContent> contentBySlot = new HashMap<>();
   private LogPoint next;
   private long nextRequestedSlot;
-  private int window = MIN_WINDOW;
   private boolean done;
 
   private SegmentScan(
@@ -80,7 +79,7 @@ public final class SegmentScan implements Cancellable {
   }
 
   private void requestSlots() {
-    while (!done && nextRequestedSlot < next.slot() + window) {
+    while (!done && nextRequestedSlot < next.slot() + WINDOW) {
       long slot = nextRequestedSlot++;
       bucket.get(
           Segment.getKey(incarnation, slot),
@@ -129,7 +128,6 @@ public final class SegmentScan implements Cancellable {
       return;
     }
     next = segment.getEndPoint();
-    window = Math.min(MAX_WINDOW, window + 1);
     if (!visitor.test(segment) || segment.kind().isFinal()) {
       finish(new Stopped());
     }

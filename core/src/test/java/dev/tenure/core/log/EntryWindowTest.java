@@ -3,6 +3,7 @@ package dev.tenure.core.log;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.TreeMap;
@@ -44,6 +45,18 @@ final class EntryWindowTest {
       assertThat(collectEntries(window)).isEqualTo(expected);
       assertThat(window.getWeight())
           .isEqualTo(expected.values().stream().mapToLong(LogEntry::getWeight).sum());
+
+      var copy = new EntryWindow(offset);
+      copy.merge(window);
+      assertThat(collectEntries(copy)).isEqualTo(expected.tailMap(offset));
+      assertThat(copy.getWeight())
+          .isEqualTo(
+              expected.tailMap(offset).values().stream().mapToLong(LogEntry::getWeight).sum());
+      long gapOffset = offset;
+      while (expected.containsKey(gapOffset)) {
+        gapOffset++;
+      }
+      assertThat(List.of(window.findGap(offset), copy.findGap(offset))).containsOnly(gapOffset);
     }
   }
 

@@ -132,7 +132,10 @@ final class FailoverBenchCommand implements Callable<Integer> {
         cluster.getNodeUrls().stream()
             .filter(url -> !(fault.excludesVictimAsGateway() && url.equals(victim.getUrl())))
             .toList();
-    Duration duration = faultDuration != null ? faultDuration : trialFault.getDefaultDuration();
+    Duration duration =
+        faultDuration != null && trialFault == fault
+            ? faultDuration
+            : trialFault.getDefaultDuration();
     Duration loadDuration = LOAD_BEFORE_FAULT.plus(duration);
     if (trialFault == TrialFault.OUTAGE || trialFault == TrialFault.LONG_OUTAGE) {
       loadDuration = loadDuration.plus(LOAD_AFTER_BUCKET_FAULT);
