@@ -55,3 +55,4 @@ the Spin model's `PROBE_FROM_LISTING` shows that failure in our protocol.
 One replicated log for each node, shipped to the bucket each second, and a head for each object that
 checkpoints catch up with. Its cost is the coupling of a node's objects: when a log cannot be
 recovered, all of them wait, and a dead node's log must be split by object before it can be deleted.
+A log for each core [was measured too](log-per-core.md).

@@ -10,7 +10,7 @@ A spin might save the wake-ups.
 
 - **Queued only.** The log flushes at the end of each loop iteration, and the journal writes whenever
   no write is in flight.
-- **Log delay** and **journal delay** (commit 0bdf380): a timer of 200 µs before either.
+- **Log delay** and **journal delay** (commit 0bdf380, removed in 45092e9): a timer of 200 µs before either.
 - **Spin** (commit 846fe2f): after a socket event or a task from another thread, the loop polls for
   100 µs before it sleeps.
 
@@ -35,8 +35,9 @@ bin/tenure bench-local --skip-read-back --warm-up 1s --duration 3s --rates 15000
 
 Nearly idle, with one write a second for 30 s on a busy machine, three nodes together used 219–254 ms
 of CPU a second by default, 228–244 ms with a spin of 200 µs, and 228–247 ms with both delays at
-100 µs. No option adds to it. These processes were under a minute old, and that base of 8% of a core
-for each was not profiled.
+100 µs. No option adds to it. These processes were under a minute old. A later build, in its second
+minute, used 5% of a core for each node. By thread, one node's largest parts were the loop (1.2%), heartbeats
+(1.0%), the JIT compiler (0.7%), bucket requests (0.6%) and ZGC's director (0.4%).
 
 ## Choice
 

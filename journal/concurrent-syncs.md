@@ -8,7 +8,7 @@ would wait only for its own.
 ## Options
 
 - **One.** The next write starts when the previous one completes, and repeats its last partial block.
-- **Three** (commit 4640e7c), on three disk threads. Each frame has blocks of its own, and completions
+- **Three** (commit 4640e7c, removed in 45092e9), on three disk threads. Each frame has blocks of its own, and completions
   are applied in order. This was for measurement only. Recovery tells corruption from a torn write by
   the rule that a valid frame proves the earlier ones synced (R8), and concurrent writes break it. A
   real version would have to store the synced position in each frame.

@@ -8,9 +8,9 @@ difference under load, where one wake-up serves many turns and the loop thread i
 ## Options
 
 - **Inline**, with the watchdog.
-- **Pool** (commit 4a21022): the loop puts each iteration's turns on one shared queue and wakes a worker
+- **Pool** (commit 4a21022, removed in 45092e9): the loop puts each iteration's turns on one shared queue and wakes a worker
   for every 16, up to four. Completions return through the loop's task queue. A timer replaces a worker
-  whose turn blocks; that part was not exercised.
+  whose turn blocks. It passes the loop's test that a blocked turn delays no other and can be interrupted.
 
 The machine and command are those of [the batching entry](batching-delay.md), with `--warm-up 2s` and
 before the spin. Each cell is the range of three alternating runs.

@@ -21,6 +21,16 @@ is that of the disk thread for one write.
 | 1 MiB | direct | 344, 404, 416 | 563, 992, 1,160 | 140, 176, 154 |
 | 1 MiB | buffered | 463, 624, 554 | 855, 2,820, 1,083 | 268, 338, 295 |
 
+Through a cluster of three nodes, with the generator and the emulator on the same 8 cores of a shared
+machine (`bench-local`, 4 GiB heaps). Each cell is the range of three alternating runs.
+
+| | Direct | Buffered |
+|---|---|---|
+| 2,500/s: p50, p99, ms | 0.7–1.7, 4.1–6.5 | 0.8–1.2, 2.4–9.0 |
+| CPU, µs a write | 1,090–1,332 | 1,205–1,373 |
+| 50,000/s: CPU, µs a write | 95–97 | 92–95 |
+| Saturation, 1,000/s | 143–181 | 167–175 |
+
 ## Choice
 
 Direct is the default. Up to 64 KiB the two differ by less than the runs do. At 1 MiB direct takes

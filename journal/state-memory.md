@@ -7,7 +7,7 @@ Resident state is most of the live heap, and the collector has to trace it.
 ## Options
 
 - **On the heap.** A value is a plain `byte[]` in the tree.
-- **Off the heap** (commit 77aa187). A value is copied into its object's slab of native memory, of 4 KiB
+- **Off the heap** (commit 77aa187, removed in 45092e9). A value is copied into its object's slab of native memory, of 4 KiB
   doubling to 1 MiB, and the tree holds a small handle. The collector frees a slab with its last handle,
   which keeps snapshots safe without reference counts.
 
