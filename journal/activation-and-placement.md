@@ -76,7 +76,12 @@ zones in proportion to their nodes.
 A 7-minute run of `simple` at 150,000 writes/s moved 36 boards. That profile replaces its hottest board about every
 12 s, so the hot spot jumps between nodes, and "five seconds above the bound" followed it. A longer fixed time would
 have delayed a new node's share and a hot board's neighbours as well. The nodes now sum the excess over the
-tolerance (CUSUM) and act at five times the mean: an empty node after 8 s, an excess of 35% after 50 s.
+tolerance (CUSUM) and act at five times the mean: an empty node after 11 s, an excess of 35% after 50 s.
+
+The first version did not bound one sample. When 60 nodes opened 40,000 boards, each node's own load was many times the
+mean of its stale reports, so nodes declared themselves overloaded at once, and the rest got their boards: one had 947
+against a median of 680, and 780 boards moved in the next 30 s. A sample now adds at most 0.5, and one rotation of the
+reports at most 1.5.
 
 A new node had received nothing in a 20 s trial. I suspected the tolerance at low load, but the trial's boards were new,
 and no board moved in its first 30 s. That limit is now 15 s, three time constants of the rate's average.

@@ -9,6 +9,15 @@ package dev.tenure.core.placement;
  * <p>Thread: the event loop.
  */
 final class ImbalanceDetector {
+  /**
+   * While all loads rise, a node's own load is ahead of the reports that it has, which are up to
+   * one rotation old. One rotation may therefore add only this much to the sum.
+   */
+  private static final double MAX_EXCESS_PER_ROTATION = 1.5;
+
+  /** The same for one interval, because the loads of a small fleet are a little stale too. */
+  private static final double MAX_EXCESS_PER_INTERVAL = 0.5;
+
   private final PlacementConfig config;
   private double excessSum;
   private boolean isImbalanced;
@@ -18,13 +27,17 @@ final class ImbalanceDetector {
   }
 
   /** Adds one interval's {@code deviation}, and returns whether there is an imbalance. */
-  boolean addSample(double deviation, double meanLoad) {
+  boolean addSample(double deviation, double meanLoad, int nodeCount) {
     double tolerance = meanLoad * config.loadTolerance() + config.loadSlack();
     if (isImbalanced) {
       isImbalanced = deviation > tolerance / 2;
       excessSum = 0;
     } else {
-      excessSum = Math.max(0, excessSum + (deviation - tolerance) / Math.max(1, meanLoad));
+      int rotationIntervals = Math.ceilDiv(Math.max(1, nodeCount), Placement.REPORT_FAN_OUT);
+      double maxExcess =
+          Math.min(MAX_EXCESS_PER_INTERVAL, MAX_EXCESS_PER_ROTATION / rotationIntervals);
+      double excess = Math.min(maxExcess, (deviation - tolerance) / Math.max(1, meanLoad));
+      excessSum = Math.max(0, excessSum + excess);
       isImbalanced = excessSum > config.imbalanceThreshold();
     }
     return isImbalanced;

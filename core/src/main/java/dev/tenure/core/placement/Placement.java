@@ -27,7 +27,7 @@ import org.jspecify.annotations.Nullable;
  * <p>Thread: the event loop.
  */
 public final class Placement {
-  private static final int REPORT_FAN_OUT = 16;
+  static final int REPORT_FAN_OUT = 16;
 
   private final NodeContext context;
   private final ImbalanceDetector overloadDetector;
@@ -75,7 +75,7 @@ public final class Placement {
             incarnation,
             previous == null ? 0 : previous.sequence() + 1,
             isAccepting,
-            overloadDetector.addSample(load - meanLoad, meanLoad),
+            overloadDetector.addSample(load - meanLoad, meanLoad, current.size()),
             load,
             schemaVersions);
     localReport = report;

@@ -42,13 +42,14 @@ public final class Rebalancer {
   public List<Move> planMoves(List<ObjectLoad> objects, List<Candidate> candidates) {
     double localLoad = objects.stream().mapToDouble(ObjectLoad::getLoad).sum();
     double peerLoad = candidates.stream().mapToDouble(Candidate::load).sum();
-    double meanLoad = (localLoad + peerLoad) / (candidates.size() + 1);
+    int nodeCount = candidates.size() + 1;
+    double meanLoad = (localLoad + peerLoad) / nodeCount;
     Optional<Candidate> lightest =
         candidates.stream().min(Comparator.comparingDouble(Candidate::load));
-    boolean isOverloaded = overloadDetector.addSample(localLoad - meanLoad, meanLoad);
+    boolean isOverloaded = overloadDetector.addSample(localLoad - meanLoad, meanLoad, nodeCount);
     boolean hasIdlePeer =
         idlePeerDetector.addSample(
-            meanLoad - lightest.map(Candidate::load).orElse(meanLoad), meanLoad);
+            meanLoad - lightest.map(Candidate::load).orElse(meanLoad), meanLoad, nodeCount);
     if (lightest.isEmpty() || !(isOverloaded || (hasIdlePeer && localLoad > meanLoad))) {
       return List.of();
     }
