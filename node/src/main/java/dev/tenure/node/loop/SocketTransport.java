@@ -6,6 +6,7 @@ import io.netty.channel.ChannelFuture;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.IoHandlerFactory;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.SelectStrategyFactory;
 import io.netty.channel.epoll.Epoll;
 import io.netty.channel.epoll.EpollIoHandler;
 import io.netty.channel.epoll.EpollServerSocketChannel;
@@ -16,21 +17,27 @@ import io.netty.channel.socket.SocketChannel;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.channel.socket.nio.NioSocketChannel;
 import java.net.InetSocketAddress;
+import java.nio.channels.spi.SelectorProvider;
+import java.time.Duration;
 
 /** Selects Netty's transport: epoll where it is available, and NIO elsewhere. */
 public final class SocketTransport {
   private SocketTransport() {}
 
-  public static IoHandlerFactory createIoHandlerFactory() {
-    return Epoll.isAvailable() ? EpollIoHandler.newFactory() : NioIoHandler.newFactory();
+  static IoHandlerFactory createIoHandlerFactory(Duration spinTime) {
+    SelectStrategyFactory strategy = SpinStrategy.createFactory(spinTime);
+    return Epoll.isAvailable()
+        ? EpollIoHandler.newFactory(0, strategy)
+        : NioIoHandler.newFactory(SelectorProvider.provider(), strategy);
   }
 
-  /** Creates a group of daemon threads, which start on first use. */
-  public static EventLoopGroup createEventLoopGroup(String threadName, int threadCount) {
+  /** Creates daemon threads, which start on first use and poll for {@code spinTime} when busy. */
+  public static EventLoopGroup createEventLoopGroup(
+      String threadName, int threadCount, Duration spinTime) {
     return new MultiThreadIoEventLoopGroup(
         threadCount,
         ThreadClass.LATENCY_CRITICAL.createFactory(threadName),
-        createIoHandlerFactory());
+        createIoHandlerFactory(spinTime));
   }
 
   public static Class<? extends SocketChannel> getChannelClass() {

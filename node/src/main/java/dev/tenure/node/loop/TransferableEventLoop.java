@@ -14,6 +14,7 @@ import io.netty.util.concurrent.AbstractScheduledEventExecutor;
 import io.netty.util.concurrent.Future;
 import io.netty.util.concurrent.GlobalEventExecutor;
 import io.netty.util.concurrent.Promise;
+import java.time.Duration;
 import java.util.Queue;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
@@ -29,30 +30,26 @@ import org.jspecify.annotations.Nullable;
  * the owner. The task queue is bounded by its producers, which each limit their work in flight.
  */
 final class TransferableEventLoop extends AbstractScheduledEventExecutor implements IoEventLoop {
+  private static final Duration SPIN_TIME = Duration.ofMillis(1);
   private static final int MAX_TASKS_PER_POLL = 4096;
   private static final long MAX_WAIT_NANOS = TimeUnit.SECONDS.toNanos(1);
 
   private final Queue<Runnable> tasks = new MpscUnboundedArrayQueue<>(1024);
   private final Promise<Boolean> termination = GlobalEventExecutor.INSTANCE.newPromise();
-  private final SpinPolicy spinPolicy =
-      new SpinPolicy(Runtime.getRuntime().availableProcessors(), System.nanoTime());
+
   private final IoHandler ioHandler;
   private final IoHandlerContext ioContext;
   private volatile @Nullable Thread owner;
   private volatile boolean shuttingDown;
-  private boolean hadInput;
 
   /** The loop does not wait for I/O while {@code hasOtherWork} is true. */
   TransferableEventLoop(BooleanSupplier hasOtherWork) {
-    ioHandler = SocketTransport.createIoHandlerFactory().newHandler(this);
+    ioHandler = SocketTransport.createIoHandlerFactory(SPIN_TIME).newHandler(this);
     ioContext =
         new IoHandlerContext() {
           @Override
           public boolean canBlock() {
-            return tasks.isEmpty()
-                && !hasOtherWork.getAsBoolean()
-                && !hasScheduledTasks()
-                && !spinPolicy.shouldSpin(System.nanoTime());
+            return tasks.isEmpty() && !hasOtherWork.getAsBoolean() && !hasScheduledTasks();
           }
 
           @Override
@@ -77,10 +74,7 @@ final class TransferableEventLoop extends AbstractScheduledEventExecutor impleme
 
   /** Waits for work, then runs socket events, queued tasks and due timers, in that order. */
   void poll() {
-    if (hadInput) {
-      spinPolicy.recordInput(System.nanoTime());
-    }
-    hadInput = ioHandler.run(ioContext) > 0 || !tasks.isEmpty();
+    ioHandler.run(ioContext);
     runQueuedTasks();
     long nowNanos = ticker().nanoTime();
     for (Runnable timer; (timer = pollScheduledTask(nowNanos)) != null; ) {
