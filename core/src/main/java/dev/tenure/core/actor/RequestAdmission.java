@@ -37,7 +37,7 @@ final class RequestAdmission {
   /** {@code outstandingCount} includes the new request. */
   boolean tryAdmit(int outstandingCount) {
     AdmissionWindow.Sample sample =
-        window.needsSamples(outstandingCount)
+        window.observeRequest(outstandingCount)
             ? window.startSampleIfDue(getNowNanos(), outstandingCount)
             : null;
     if (sample != null) {

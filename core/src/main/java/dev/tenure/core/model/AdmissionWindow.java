@@ -33,6 +33,7 @@ public final class AdmissionWindow {
   /** Without a follower the bucket commits, which takes about a target even without a queue. */
   private static final int SINGLE_MEMBER_TARGET_FACTOR = 10;
 
+  private static final double FULL_RATIO = 0.75;
   private static final double MIN_STEP_RATIO = 0.5;
   private static final double MAX_STEP_RATIO = 1.25;
 
@@ -45,6 +46,7 @@ public final class AdmissionWindow {
   private final long baseTargetNanos;
   private final int increment;
   private int size = MAX_SIZE;
+  private long peakOutstandingCount;
   private long lastStartNanos;
   private long lastActivityNanos;
   private long lastResizeNanos;
@@ -66,8 +68,11 @@ public final class AdmissionWindow {
     return size < MAX_SIZE;
   }
 
-  /** Whether a request that is admitted as one of {@code outstandingCount} could be a sample. */
-  public boolean needsSamples(long outstandingCount) {
+  /**
+   * Counts a request as one of {@code outstandingCount}, and returns whether samples are needed.
+   */
+  public boolean observeRequest(long outstandingCount) {
+    peakOutstandingCount = Math.max(peakOutstandingCount, outstandingCount);
     return outstandingCount > increment || isLimiting() || period != null;
   }
 
@@ -96,7 +101,9 @@ public final class AdmissionWindow {
     if (isLimiting()) {
       // An earlier sample shows the queue of an earlier size.
       if (sample.startNanos() - lastResizeNanos >= 0) {
-        resize(size * Math.clamp(ratio, MIN_STEP_RATIO, MAX_STEP_RATIO), nowNanos);
+        // A source that has not filled its window has not built the queue.
+        double minRatio = peakOutstandingCount < size * FULL_RATIO ? 1 : MIN_STEP_RATIO;
+        resize(size * Math.clamp(ratio, minRatio, MAX_STEP_RATIO), nowNanos);
       }
     } else if (ratio >= 1) {
       period = null;
@@ -121,6 +128,7 @@ public final class AdmissionWindow {
   private void resize(double scaledSize, long nowNanos) {
     size = (int) Math.min(scaledSize + increment, MAX_SIZE);
     period = null;
+    peakOutstandingCount = 0;
     lastResizeNanos = nowNanos;
   }
 }

@@ -77,7 +77,7 @@ final class SendWindow {
   void handleForwarded(Send send, int heldCount) {
     long outstandingCount = countOutstanding(send, heldCount);
     AdmissionWindow.Sample sample =
-        window.needsSamples(outstandingCount)
+        window.observeRequest(outstandingCount)
             ? window.startSampleIfDue(getNowNanos(), outstandingCount)
             : null;
     if (sample != null) {

@@ -57,6 +57,18 @@ final class OverloadTest {
   }
 
   @Test
+  void sparesAQuietClientWhileAnOverloadedOwnerAlsoPauses() {
+    startClient(0, 2 * CAPACITY, true);
+    PacedClient quiet = startClient(2, 30, true);
+    for (int count = 0; count < 20; count++) {
+      fleet.runFor(Duration.ofMillis(700));
+      fleet.object.pauseService(Duration.ofMillis(400));
+    }
+
+    assertThat(quiet.shedCount).isZero();
+  }
+
+  @Test
   void limitsASuddenFivefoldLoadWithinASecond() {
     PacedClient client = startClient(0, 5 * CAPACITY, true);
 
