@@ -48,6 +48,16 @@ nor were other lengths of the spin under load.
 
 The journal delay saves 17% of the CPU at a low load, where CPU is plentiful, and adds 0.1 ms.
 
+## A longer spin, only when busy
+
+A write spends about 250 µs in a sync, so a spin of 100 µs ends before the answer comes. Switched every 2 s
+in one cluster at 2,500/s, the p99 of single seconds was 1.6 to 2.2 ms with 100 µs (apart from two outliers) and
+1.2 to 1.5 ms with 1 ms; p50 was 0.86 and 0.65 ms, and CPU 1,500 and 1,570 µs a write.
+
+An unconditional 1 ms after each keep-alive would cost an idle node several percent of a core. `SpinStrategy`
+therefore polls only while the mean gap between inputs is below the spin time: 1 ms on the core loop, and
+200 µs on the gateway's threads. This replaces the fixed 100 µs.
+
 ## Wrong guesses
 
 The delays were expected to save CPU at 150,000 writes/s, and saved none. The spin's 5 to 15% at
