@@ -27,8 +27,8 @@ public final class AdmissionWindow {
   private static final int STANDING_PERIOD_COUNT = 2;
   private static final int EXPIRY_TARGET_COUNT = 20;
 
-  /** The first size spares a quiet source while the queue that others have built drains. */
-  private static final int ONSET_INCREMENT_COUNT = 3;
+  /** Slack in the first size, and in one that is not filled, for a quiet source during a spike. */
+  private static final int SPARE_INCREMENT_COUNT = 3;
 
   /** Without a follower the bucket commits, which takes about a target even without a queue. */
   private static final int SINGLE_MEMBER_TARGET_FACTOR = 10;
@@ -101,9 +101,9 @@ public final class AdmissionWindow {
     if (isLimiting()) {
       // An earlier sample shows the queue of an earlier size.
       if (sample.startNanos() - lastResizeNanos >= 0) {
-        // A source that has not filled its window has not built the queue.
-        double minRatio = peakOutstandingCount < size * FULL_RATIO ? 1 : MIN_STEP_RATIO;
-        resize(size * Math.clamp(ratio, minRatio, MAX_STEP_RATIO), nowNanos);
+        double scaledSize = size * Math.clamp(ratio, MIN_STEP_RATIO, MAX_STEP_RATIO);
+        boolean isFull = peakOutstandingCount >= size * FULL_RATIO;
+        resize(Math.max(scaledSize, isFull ? 0 : SPARE_INCREMENT_COUNT * increment), nowNanos);
       }
     } else if (ratio >= 1) {
       period = null;
@@ -113,7 +113,7 @@ public final class AdmissionWindow {
       int risingCount = delayNanos < period.firstDelayNanos() ? 0 : period.risingCount() + 1;
       period = new Period(nowNanos, delayNanos, risingCount);
       if (risingCount == STANDING_PERIOD_COUNT) {
-        resize(sample.outstandingCount() * ratio + ONSET_INCREMENT_COUNT * increment, nowNanos);
+        resize(sample.outstandingCount() * ratio + SPARE_INCREMENT_COUNT * increment, nowNanos);
       }
     }
   }
