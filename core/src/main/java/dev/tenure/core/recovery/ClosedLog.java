@@ -56,6 +56,10 @@ final class ClosedLog {
     }
   }
 
+  boolean isLoaded() {
+    return index != null;
+  }
+
   void handleDrained() {
     pending.cancel();
     publishIndex(new RecordIndex(List.of()));

@@ -25,6 +25,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 
 /**
  * Gives objects their tails of closed logs: from this node's copy, else from a member of the
@@ -42,6 +43,8 @@ final class TailService {
     PARTIAL,
     /** The server is still loading the log, and the client asks again. */
     LOADING,
+    /** The server would have to read most of the log from segments, and was not asked to. */
+    INCOMPLETE,
     /** The log is drained, and the earlier pages are void. */
     DRAINED
   }
@@ -51,6 +54,8 @@ final class TailService {
   private final Map<IncarnationId, ClosedLog> closedLogs = new HashMap<>();
   private final Map<IncarnationId, Pending<RecordIndex>> localIndexes = new HashMap<>();
   private final Map<IncarnationId, Set<Peer>> failedServers = new HashMap<>();
+  private final Map<IncarnationId, Set<Peer>> incompleteServers = new HashMap<>();
+  private final Map<IncarnationId, Boolean> isCopyCompleteByLog = new HashMap<>();
 
   TailService(RecoveryContext context) {
     this.context = context;
@@ -104,6 +109,8 @@ final class TailService {
   void handleDrained(IncarnationId incarnation) {
     localIndexes.remove(incarnation);
     failedServers.remove(incarnation);
+    incompleteServers.remove(incarnation);
+    isCopyCompleteByLog.remove(incarnation);
     ClosedLog log = closedLogs.remove(incarnation);
     if (log != null) {
       log.handleDrained();
@@ -113,6 +120,25 @@ final class TailService {
   private boolean isDrained(Lease lease) {
     LeaseDirectory.Observation known = context.leases().find(lease.incarnation());
     return (known == null ? lease : known.getLease()).state() == Lease.State.DRAINED;
+  }
+
+  /**
+   * Whether this node needs at most the last few segments. A follower that joined above the floor,
+   * or has left the ensemble, needs hundreds.
+   */
+  private boolean canServeQuickly(Lease lease) {
+    ClosedLog log = closedLogs.get(lease.incarnation());
+    long floorOffset = lease.floor().offset();
+    return isDrained(lease)
+        || lease.getClosure().endOffset() == floorOffset
+        || (log != null && log.isLoaded())
+        || isCopyCompleteByLog.computeIfAbsent(
+            lease.incarnation(),
+            incarnation ->
+                context.copies().getCopies(incarnation).stream()
+                    .anyMatch(
+                        copy ->
+                            copy.getEntries().findGap(floorOffset) >= lease.uploaded().offset()));
   }
 
   /** The caller knows that the lease is closed, so a read that starts now shows it. */
@@ -129,27 +155,40 @@ final class TailService {
     var incarnation = new IncarnationId(request.readUuid());
     ObjectKey key = ObjectKey.read(request);
     Position after = request.readPosition();
+    boolean mayLoad = request.readBoolean();
     long deadlineNanos = cluster.getNowNanos() + LOADING_REPLY_NANOS;
     Cancellable loadingReply =
         cluster
             .scheduler()
             .schedule(
                 LOADING_REPLY_NANOS, () -> reply.accept(encodePage(PageKind.LOADING, List.of())));
+    Consumer<Runnable> replyIfInTime =
+        action -> {
+          if (cluster.getNowNanos() - deadlineNanos < 0) {
+            loadingReply.cancel();
+            action.run();
+          }
+        };
     getClosedLease(
         incarnation,
-        lease ->
+        lease -> {
+          if (mayLoad || canServeQuickly(lease)) {
             getIndex(
                 lease,
-                index -> {
-                  if (cluster.getNowNanos() - deadlineNanos < 0) {
-                    loadingReply.cancel();
-                    cluster
-                        .scheduler()
-                        .runUrgently(
-                            () -> index.getTail(key, after, MAX_PAGE_BYTES),
-                            page -> reply.accept(encodePage(getPageKind(lease, page), page)));
-                  }
-                }));
+                index -> replyIfInTime.accept(() -> sendPage(lease, index, key, after, reply)));
+          } else {
+            replyIfInTime.accept(() -> reply.accept(encodePage(PageKind.INCOMPLETE, List.of())));
+          }
+        });
+  }
+
+  private void sendPage(
+      Lease lease, RecordIndex index, ObjectKey key, Position after, Consumer<ByteWriter> reply) {
+    cluster
+        .scheduler()
+        .runUrgently(
+            () -> index.getTail(key, after, MAX_PAGE_BYTES),
+            page -> reply.accept(encodePage(getPageKind(lease, page), page)));
   }
 
   private PageKind getPageKind(Lease lease, List<byte[]> page) {
@@ -199,11 +238,11 @@ final class TailService {
               server.get(),
               Lane.BULK,
               Service.READ_TAIL,
-              request.writePosition(cursor),
+              request.writePosition(cursor).writeBoolean(isIncomplete(server.get())),
               CALL_TIMEOUT_NANOS,
               page -> {
                 if (page.isPresent()) {
-                  handlePage(page.get(), cursor);
+                  handlePage(server.get(), page.get(), cursor);
                 } else {
                   failedServers
                       .computeIfAbsent(lease.incarnation(), _ -> new HashSet<>())
@@ -213,7 +252,7 @@ final class TailService {
               });
     }
 
-    private void handlePage(ByteReader page, Position cursor) {
+    private void handlePage(Peer server, ByteReader page, Position cursor) {
       PageKind kind = page.readEnum(PageKind.values());
       while (page.hasRemaining()) {
         records.add(page.readBytes());
@@ -222,16 +261,21 @@ final class TailService {
         case LAST -> callback.accept(records);
         case PARTIAL -> requestPage(new ByteReader(records.getLast()).readPosition());
         case LOADING -> requestPage(cursor);
+        case INCOMPLETE -> {
+          cluster.events().recordEvent("tail_server_incomplete");
+          incompleteServers.computeIfAbsent(lease.incarnation(), _ -> new HashSet<>()).add(server);
+          requestPage(cursor);
+        }
         case DRAINED -> callback.accept(List.of());
       }
     }
 
-    /** Spreads the objects over the followers, which have just sealed, and asks the owner last. */
+    /**
+     * Spreads the objects over the followers, which have just sealed, preferring those with a
+     * complete copy, and asks the owner last. An empty result means this node.
+     */
     private Optional<Peer> chooseServer() {
-      if (isDrained(lease)
-          || lease.getClosure().endOffset() == lease.floor().offset()
-          || closedLogs.containsKey(lease.incarnation())
-          || !context.copies().getCopies(lease.incarnation()).isEmpty()) {
+      if (canServeQuickly(lease)) {
         return Optional.empty();
       }
       Set<Peer> failed = failedServers.getOrDefault(lease.incarnation(), Set.of());
@@ -241,9 +285,17 @@ final class TailService {
               .filter(peer -> !failed.contains(peer))
               .toList();
       List<Peer> followers = servers.stream().filter(peer -> !peer.equals(lease.owner())).toList();
-      return followers.isEmpty()
-          ? servers.stream().findFirst()
-          : Optional.of(followers.get(Math.floorMod(key.hashCode(), followers.size())));
+      List<Peer> complete = followers.stream().filter(peer -> !isIncomplete(peer)).toList();
+      return Stream.of(complete, followers, servers)
+          .filter(candidates -> !candidates.isEmpty())
+          .findFirst()
+          .map(candidates -> candidates.get(Math.floorMod(key.hashCode(), candidates.size())))
+          .filter(peer -> !peer.equals(cluster.localPeer()));
+    }
+
+    private boolean isIncomplete(Peer server) {
+      return server.equals(cluster.localPeer())
+          || incompleteServers.getOrDefault(lease.incarnation(), Set.of()).contains(server);
     }
   }
 }
