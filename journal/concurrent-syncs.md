@@ -25,6 +25,16 @@ nodes shared one virtual disk.
 | CPU, µs a write | 58–60 | 60–63 |
 | Saturation, 1,000/s | 425–507 | 432–460 |
 
+A second series had three runs of each, with everything on 8 cores of a shared machine and 4 GiB heaps.
+Its ranges all overlap.
+
+| | One | Three |
+|---|---|---|
+| 2,500/s: p50, p99, ms | 0.6–1.9, 2.9–7.6 | 0.6–1.4, 2.2–10 |
+| CPU, µs a write | 599–943 | 577–1,030 |
+| 50,000/s: CPU, µs a write | 83–84 | 78–90 |
+| Saturation, 1,000/s | 148–185 | 145–200 |
+
 ## Choice
 
 One. Three were expected to lower p50 by about half a sync, and did not: at a low load they were slower

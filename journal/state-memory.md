@@ -13,7 +13,7 @@ Resident state is most of the live heap, and the collector has to trace it.
 
 One thread committed 4 million puts of 200 bytes into 1,000 `ObjectState`s with a Zipf-like choice, under
 ZGC with a pre-touched heap of 2.5 GB. Three alternating runs, on a busy machine, so all times are CPU
-times. There is no usable measurement through a cluster.
+times.
 
 | | On the heap | Off the heap |
 |---|---|---|
@@ -21,6 +21,18 @@ times. There is no usable measurement through a cluster.
 | Whole process, µs a put | 1.29–1.60 | 1.98–2.45 |
 | One full collection, s | 1.67–1.77 | 1.87–2.36 |
 | Live heap, MB | 1,080 | 380, plus the slabs |
+
+Through a cluster of three nodes with pre-touched 4 GiB heaps, and the generator and the emulator on the
+same 8 cores of a shared machine (`bench-local`). Each cell is the range of three alternating runs. Off the
+heap, saturation was lower and cost more CPU in each of the three rounds.
+
+| | On the heap | Off the heap |
+|---|---|---|
+| 2,500/s: p50, p99, ms | 0.6–1.9, 2.9–7.6 | 0.6–1.5, 3.0–15 |
+| 50,000/s: p99, ms | 23–108 | 11–103 |
+| CPU, µs a write | 83–84 | 74–90 |
+| Saturation, 1,000/s | 148–185 | 142–176 |
+| CPU, µs a write | 30–33 | 31–38 |
 
 ## Wrong guess
 

@@ -1,4 +1,4 @@
-# The write path: collectors, scheduling and socket threads
+# The write path: scheduling and socket threads
 
 ## Roofline
 
@@ -8,23 +8,6 @@ A forwarded write makes three loopback round trips (client, gateway to owner, ow
 2.5. For CPU, an unbatched send and receive on the client socket is 5.5 µs, and the loop took 2.5 µs a write in
 the first profile. Saturation costs 29 µs: client sockets about 40% of the samples, the loop 10 to 30%, and
 compression and the S3 client about 25%.
-
-## The collector
-
-Three runs each on an idle machine, `simple`, 12 GiB heaps. Rows come from separate sessions.
-
-| Setting | p99 at 150,000/s, ms | p99.9 | Saturation, thousands/s |
-|---|---|---|---|
-| ZGC, 16 GiB heap that grows | 35 to 92 | 46 to 149 | 221 to 301 |
-| ZGC, touched at start | 7.8 to 10.4 | 17 to 20 | 394 to 495 |
-| Generational Shenandoah, touched | 9 to 20 | 19 to 36 | 389 to 460 |
-| G1 with huge pages, touched | 9 to 20 | 50 to 75 | 419 to 543 |
-| The same with an 8 ms pause goal | 18 to 26 | 27 to 43 | 378 to 484 |
-
-My first guess for the poor first row was the code. It was first-touch page faults, which are very slow on a
-virtual machine that returns free pages to its host. A pause goal made G1's p99 worse. ZGC stays, because p99
-matters most. It costs some throughput, and a slower `kill -9` (see `failover.md`). Touching the heap is not the
-default, because three nodes on a laptop would take most of its memory.
 
 ## Changes
 
@@ -36,7 +19,7 @@ default, because three nodes on a laptop would take most of its memory.
 - **Reusing journal files** halves the bytes written. I expected the disk to be the limit at saturation, and
   was wrong. These two changes and running turns one iteration earlier were timed only together on 32 cores, and
   gained nothing there: 466,000 to 530,000/s before, and 419,000 to 543,000 after.
-- The spin before sleeping is in `batching-delay.md`.
+- The spin before sleeping is in `batching-delay.md`, and the collector in `garbage-collector.md`.
 
 ## Sockets on the core loop: built and removed
 
@@ -49,5 +32,4 @@ test and the watchdog that had been added for it. I should have removed it on th
 
 ## Not done
 
-One log for each core was not built. Handlers on a pool reached 518,000 to 610,000/s (`handler-threads.md`), which
-suggests that the busiest node's loop is the limit. The slow seconds of the 7-minute run were not traced.
+The slow seconds of the 7-minute run were not traced.
