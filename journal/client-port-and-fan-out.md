@@ -67,3 +67,11 @@ with the rounds and was not measured by itself.
 
 The first two rows move about 1.5 GB/s and take two cores of I/O threads. They miss S6, and no run
 kept other boards within 20%; the generator and the nodes competed for cores in all of them.
+
+## A megabyte
+
+`tenure bench-interfaces` showed no gap between the interfaces, and one between sizes: a 1 MB write takes 15 to 20 ms of CPU over
+three nodes. I expected the copies of a forwarded body to dominate. In a profile of all threads on busy cores the loops had 27% of
+the samples; their largest items were socket reads and TLS at 1.6% each, and no copy had over 0.7%. One copy was needless, since a
+frame's body was moved to make room for its length, and is gone; its gain was not timed. Removing the others needs shared buffers
+across the peer transport, and was not done.

@@ -16,7 +16,11 @@ machine, one run each, with strokes of 48 points:
 
 Every append repainted every stroke. Now the newest shapes, the pending ones and the cursors have
 their own compositor layers. The split and the layers were changed together, so their shares are not
-known. Erasing across a dense board is still slow.
+known.
+
+For the eraser I blamed `elementFromPoint`, and tested the shapes' geometry instead. Crossing 100 of 10,000 strokes went only from
+1.4 to 1.3 s, though it now erased all 100, where it had missed 13. Chromium's counters then showed 0.2 s of script and 1.3 s of
+other work. The erased strokes were dimmed with `opacity`; with `stroke-opacity` it took 0.4 s (one run each).
 
 ## No token in development, none admitted by accident
 

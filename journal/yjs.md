@@ -21,3 +21,9 @@ many, so consecutive runs of one client are joined. One run each, on a busy mach
 The last newcomer was dropped four times as a slow reader: one handler queued more than the 16 MiB
 that a socket may fall behind, and the API gives a plain socket no way to pace its output. Each attempt
 keeps what it received, so the client converged.
+
+## Pacing without a host feature
+
+A larger backlog for plain sockets would only have moved the limit to the 64 MiB of one transaction. But `y-websocket` answers every
+state vector that it is sent, so the object sends 2 MiB and its vector, and takes the answer as a request for more. A newcomer to
+30 MB went from 4.6 s and four dropped sockets to 1.2 s and none (one run each).
