@@ -37,11 +37,12 @@ except the first, which fails every test, and the last.
 | The same, with only a hibernating object on the node | An object larger than the limit needed a node without claims, and hibernation keeps the claim | 1 of 200,000 |
 | A self-deleted object is never erased | It waits for its outbox, and refused its own message, or that of another such object | 6 of 8,600 |
 | A task's result applies twice (P6) | Salvage added the task's outbox entry again, under a new id, and dropped its removal | 1 of 8,600 |
-| A node runs no handler, and no fault is active | To spread checkpoints, objects lag the checkpoint target. An idle one held the floor, and a full log never moves its target | 1 of about 15,000, skewed |
-| An object is refused as `overloaded`, a third time | The object that held the memory could not hibernate, because its outbox had a message for the refused one | 1 of about 15,000, skewed |
+| A node runs no handler, and no fault is active | To spread checkpoints, objects lag the checkpoint target. An idle one held the floor, and a full log never moves its target | 1 of 30,000, skewed |
+| An object is refused as `overloaded`, a third time | The object that held the memory could not hibernate, because its outbox had a message for the refused one | 1 of 30,000, skewed |
 | `restore` reports corrupt data | The object moved and was deleted while its former owner read the history | 1 of 8,600 |
 
 "Skewed" runs drew a short memory limit, deletions, restores, effects and losses two to four times as often.
+After the last fix, 20,000 of them passed.
 For the first two refusals I had blamed the simulation's 32 KiB limit. Both occur at any limit, with objects
 of a proportional size.
 
