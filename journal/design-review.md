@@ -51,3 +51,8 @@ It used the product through its commands and over HTTP, with bad input, and read
 
 `s3-adapter.md` lists the mismatches with libraries. A search for repeated code found only field and option
 declarations; the history commands now share theirs. Five peer services and the ranged read had no user.
+
+Packages had cycles through a few shared classes: the core's root with `activation`, `actor` and `routing`,
+`node.config` with `disk` and `gateway`, and `cli.admin` with `cli.history`. Those classes moved, and
+`PackageCycleTest` keeps it so. `core.actor` stays one package of about 60 files: nearly all are package-private and
+use `Actor` or `ObjectRuntime`, so a split would make them public and hide nothing.

@@ -25,7 +25,7 @@ import dev.tenure.harness.bench.BenchMergeCommand;
 import dev.tenure.harness.bench.LocalBenchCommand;
 import dev.tenure.harness.fault.FaultRunCommand;
 import dev.tenure.harness.interfaces.InterfaceBenchCommand;
-import dev.tenure.node.config.OperatorException;
+import dev.tenure.node.common.OperatorException;
 import dev.tenure.node.config.OptionSources;
 import java.io.IOException;
 import java.io.PrintWriter;

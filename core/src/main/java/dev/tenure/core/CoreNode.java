@@ -7,6 +7,7 @@ import dev.tenure.core.actor.Application;
 import dev.tenure.core.bucket.BucketClient;
 import dev.tenure.core.bucket.BucketClient.Urgency;
 import dev.tenure.core.cluster.ClusterContext;
+import dev.tenure.core.cluster.NodeContext;
 import dev.tenure.core.model.Peer;
 import dev.tenure.core.peer.Messenger;
 import dev.tenure.core.port.Bucket;

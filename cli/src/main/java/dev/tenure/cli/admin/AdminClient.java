@@ -1,7 +1,7 @@
 package dev.tenure.cli.admin;
 
+import dev.tenure.node.common.OperatorException;
 import dev.tenure.node.config.AdminTokenOption;
-import dev.tenure.node.config.OperatorException;
 import java.io.IOException;
 import java.net.URI;
 import java.net.http.HttpClient;

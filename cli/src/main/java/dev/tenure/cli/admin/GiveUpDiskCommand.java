@@ -6,7 +6,7 @@ import dev.tenure.core.lease.Lease;
 import dev.tenure.core.model.Peer;
 import dev.tenure.core.recovery.AbandonedDisks;
 import dev.tenure.node.admin.BucketStatus;
-import dev.tenure.node.config.OperatorException;
+import dev.tenure.node.common.OperatorException;
 import dev.tenure.node.s3.BucketOptions;
 import java.time.Duration;
 import java.util.List;

@@ -18,7 +18,7 @@ import dev.tenure.core.port.Bucket;
 import dev.tenure.core.state.ObjectState;
 import dev.tenure.node.admin.BucketStatus;
 import dev.tenure.node.admin.BucketStatusReader;
-import dev.tenure.node.config.OperatorException;
+import dev.tenure.node.common.OperatorException;
 import dev.tenure.node.loop.CoreLoop;
 import dev.tenure.node.s3.BucketOptions;
 import dev.tenure.node.s3.S3Config;

@@ -2,7 +2,7 @@ package dev.tenure.cli.dev;
 
 import dev.tenure.harness.cluster.LoopbackHttp;
 import dev.tenure.harness.cluster.Polling;
-import dev.tenure.node.config.OperatorException;
+import dev.tenure.node.common.OperatorException;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.charset.StandardCharsets;

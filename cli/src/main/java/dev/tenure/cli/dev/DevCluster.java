@@ -3,7 +3,7 @@ package dev.tenure.cli.dev;
 import static dev.tenure.cli.dev.DevLayout.formatAddress;
 import static dev.tenure.cli.dev.DevLayout.formatUrl;
 
-import dev.tenure.node.config.OperatorException;
+import dev.tenure.node.common.OperatorException;
 import dev.tenure.node.disk.FileOperations;
 import java.io.IOException;
 import java.io.PrintWriter;

@@ -1,7 +1,7 @@
 package dev.tenure.cli.dev;
 
 import dev.tenure.harness.cluster.Installation;
-import dev.tenure.node.config.OperatorException;
+import dev.tenure.node.common.OperatorException;
 import dev.tenure.node.disk.DirectoryLock;
 import java.io.IOException;
 import java.io.PrintWriter;

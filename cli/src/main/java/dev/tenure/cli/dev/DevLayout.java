@@ -1,6 +1,6 @@
 package dev.tenure.cli.dev;
 
-import dev.tenure.node.config.OperatorException;
+import dev.tenure.node.common.OperatorException;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;

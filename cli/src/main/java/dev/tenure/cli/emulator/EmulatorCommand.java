@@ -1,8 +1,8 @@
 package dev.tenure.cli.emulator;
 
 import dev.tenure.emulator.Emulator;
-import dev.tenure.node.config.HostPort;
-import dev.tenure.node.config.OperatorException;
+import dev.tenure.node.common.HostPort;
+import dev.tenure.node.common.OperatorException;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Path;

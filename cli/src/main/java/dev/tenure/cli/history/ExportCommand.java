@@ -8,7 +8,7 @@ import dev.tenure.cli.common.Output;
 import dev.tenure.core.history.BucketHistories.StoredObject;
 import dev.tenure.core.history.HistoryPoint;
 import dev.tenure.core.state.ObjectState;
-import dev.tenure.node.config.OperatorException;
+import dev.tenure.node.common.OperatorException;
 import dev.tenure.node.disk.FileOperations;
 import dev.tenure.node.s3.BucketOptions;
 import java.io.IOException;

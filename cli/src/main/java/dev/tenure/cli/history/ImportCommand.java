@@ -10,7 +10,7 @@ import dev.tenure.core.history.ObjectImporter;
 import dev.tenure.core.history.ObjectImporter.Outcome;
 import dev.tenure.core.history.ObjectImporter.Source;
 import dev.tenure.core.model.ObjectKey;
-import dev.tenure.node.config.OperatorException;
+import dev.tenure.node.common.OperatorException;
 import dev.tenure.node.s3.BucketOptions;
 import java.io.IOException;
 import java.nio.file.Files;

@@ -1,6 +1,6 @@
 package dev.tenure.cli.init;
 
-import dev.tenure.node.config.OperatorException;
+import dev.tenure.node.common.OperatorException;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.concurrent.Callable;

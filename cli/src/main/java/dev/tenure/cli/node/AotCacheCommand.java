@@ -4,7 +4,7 @@ import dev.tenure.harness.cluster.ClusterOptions;
 import dev.tenure.harness.cluster.Directories;
 import dev.tenure.harness.cluster.LocalCluster;
 import dev.tenure.harness.cluster.LocalNode;
-import dev.tenure.node.config.OperatorException;
+import dev.tenure.node.common.OperatorException;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

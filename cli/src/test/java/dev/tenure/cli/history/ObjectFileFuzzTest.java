@@ -6,7 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.tenure.core.history.ObjectImporter.Source;
 import dev.tenure.core.state.Operation;
 import dev.tenure.core.state.OperationBatch;
-import dev.tenure.node.config.OperatorException;
+import dev.tenure.node.common.OperatorException;
 import dev.tenure.wire.ByteWriter;
 import java.io.IOException;
 import java.io.InputStream;

@@ -16,7 +16,7 @@ import dev.tenure.core.state.ObjectState;
 import dev.tenure.core.state.Operation;
 import dev.tenure.core.state.Operation.Put;
 import dev.tenure.core.state.WriteRecord;
-import dev.tenure.node.config.OperatorException;
+import dev.tenure.node.common.OperatorException;
 import java.io.ByteArrayInputStream;
 import java.io.StringWriter;
 import java.nio.charset.StandardCharsets;

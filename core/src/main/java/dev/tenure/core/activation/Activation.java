@@ -56,7 +56,8 @@ final class Activation<R extends ResidentObject> {
      * @param isPrefetched whether this node has started to load the state, and so keeps the object
      *     if it can, although load reports may have changed the target since
      */
-    Optional<Location<R>> place(int schemaVersion, long restoreBytes, boolean isPrefetched);
+    Optional<Location<R>> selectPlacement(
+        int schemaVersion, long restoreBytes, boolean isPrefetched);
   }
 
   private final Ownership<R> ownership;
@@ -145,7 +146,7 @@ final class Activation<R extends ResidentObject> {
         host.cluster().getMembers().stream().anyMatch(member -> member.incarnation().equals(owner));
     if (!isMember
         && !hasBaseState
-        && placer.place(stored.head().schemaVersion(), 0, false).orElse(null)
+        && placer.selectPlacement(stored.head().schemaVersion(), 0, false).orElse(null)
             instanceof Remote<R> target) {
       // The target prefetches during the recovery only if it gets the request now.
       callback.accept(target);
@@ -183,7 +184,9 @@ final class Activation<R extends ResidentObject> {
     var history = new History(key, head.manifest());
     if (hasBaseState
         || isCancelled
-        || placer.place(head.schemaVersion(), history.estimateRestoreBytes(), false).isPresent()) {
+        || placer
+            .selectPlacement(head.schemaVersion(), history.estimateRestoreBytes(), false)
+            .isPresent()) {
       return;
     }
     host.recordEvent("state_prefetched");
@@ -228,7 +231,7 @@ final class Activation<R extends ResidentObject> {
     var history = new History(key, stored.head().manifest(), tail.runs());
     int schemaVersion = Math.max(stored.head().schemaVersion(), tail.schemaVersion());
     Optional<Location<R>> elsewhere =
-        placer.place(
+        placer.selectPlacement(
             schemaVersion, hasBaseState ? 0 : history.estimateRestoreBytes(), hasBaseState);
     IncarnationId incarnation = ownership.getLog().getIncarnation();
     if (elsewhere.isPresent() && !incarnation.equals(stored.head().owner())) {

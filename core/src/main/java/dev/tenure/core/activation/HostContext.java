@@ -1,7 +1,7 @@
 package dev.tenure.core.activation;
 
-import dev.tenure.core.NodeContext;
 import dev.tenure.core.cluster.Cluster;
+import dev.tenure.core.cluster.NodeContext;
 import dev.tenure.core.history.HistoryStore;
 import dev.tenure.core.placement.Placement;
 import dev.tenure.core.port.Scheduler;

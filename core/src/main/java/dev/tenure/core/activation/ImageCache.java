@@ -1,8 +1,8 @@
 package dev.tenure.core.activation;
 
 import dev.tenure.api.Position;
-import dev.tenure.core.NodeContext;
 import dev.tenure.core.bucket.Envelope;
+import dev.tenure.core.cluster.NodeContext;
 import dev.tenure.core.history.Fields;
 import dev.tenure.core.history.History;
 import dev.tenure.core.model.ObjectKey;

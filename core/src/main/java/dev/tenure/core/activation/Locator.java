@@ -180,7 +180,8 @@ final class Locator<R extends ResidentObject> implements ObjectDirectory<R> {
         complete(answer);
         return;
       }
-      activation = new Activation<>(ownership, id, key, this::place, this::handleActivation);
+      activation =
+          new Activation<>(ownership, id, key, this::selectPlacement, this::handleActivation);
       scheduleSearch();
       activation.start(knownHead, knownState);
     }
@@ -217,10 +218,12 @@ final class Locator<R extends ResidentObject> implements ObjectDirectory<R> {
       if (recent != null || hints.hopCount() > 0) {
         return recent;
       }
-      return place(0, 0, false).filter(location -> location instanceof Remote<R>).orElse(null);
+      return selectPlacement(0, 0, false)
+          .filter(location -> location instanceof Remote<R>)
+          .orElse(null);
     }
 
-    private Optional<Location<R>> place(
+    private Optional<Location<R>> selectPlacement(
         int schemaVersion, long restoreBytes, boolean isPrefetched) {
       int localVersion = host.factory().getSchemaVersions().getOrDefault(id.type(), -1);
       boolean canHost = localVersion >= schemaVersion && ownership.canAccept(restoreBytes);

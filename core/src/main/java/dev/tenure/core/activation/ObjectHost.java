@@ -1,9 +1,9 @@
 package dev.tenure.core.activation;
 
 import dev.tenure.api.ObjectId;
-import dev.tenure.core.NodeContext;
 import dev.tenure.core.cluster.ClusterListener;
 import dev.tenure.core.cluster.LogConsumer;
+import dev.tenure.core.cluster.NodeContext;
 import dev.tenure.core.cluster.ReplicatedLog;
 import dev.tenure.core.model.IncarnationId;
 import dev.tenure.core.model.Member;

@@ -1,10 +1,10 @@
 package dev.tenure.core.actor;
 
 import dev.tenure.api.ObjectId;
-import dev.tenure.core.NodeContext;
 import dev.tenure.core.activation.OwnedObject;
 import dev.tenure.core.activation.ResidentFactory;
 import dev.tenure.core.cluster.ClusterListener;
+import dev.tenure.core.cluster.NodeContext;
 import dev.tenure.core.cluster.ReplicatedLog;
 import dev.tenure.core.endpoint.Invocation;
 import dev.tenure.core.endpoint.InvocationResult;

@@ -1,8 +1,8 @@
 package dev.tenure.core.actor;
 
 import dev.tenure.api.ObjectId;
-import dev.tenure.core.NodeContext;
 import dev.tenure.core.bucket.BucketClient;
+import dev.tenure.core.cluster.NodeContext;
 import dev.tenure.core.endpoint.Invocation;
 import dev.tenure.core.history.Head;
 import dev.tenure.core.history.HistoryKeys;

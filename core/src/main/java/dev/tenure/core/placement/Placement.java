@@ -1,6 +1,6 @@
 package dev.tenure.core.placement;
 
-import dev.tenure.core.NodeContext;
+import dev.tenure.core.cluster.NodeContext;
 import dev.tenure.core.model.IncarnationId;
 import dev.tenure.core.model.Member;
 import dev.tenure.core.model.ObjectKey;

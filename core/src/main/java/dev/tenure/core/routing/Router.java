@@ -2,10 +2,10 @@ package dev.tenure.core.routing;
 
 import dev.tenure.api.ObjectId;
 import dev.tenure.api.Principal;
-import dev.tenure.core.NodeContext;
 import dev.tenure.core.activation.ObjectDirectory;
 import dev.tenure.core.activation.ResidentObject;
 import dev.tenure.core.cluster.ClusterListener;
+import dev.tenure.core.cluster.NodeContext;
 import dev.tenure.core.cluster.ReplicatedLog;
 import dev.tenure.core.endpoint.Invocation;
 import dev.tenure.core.endpoint.InvocationResult;

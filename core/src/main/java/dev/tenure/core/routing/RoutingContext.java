@@ -1,7 +1,7 @@
 package dev.tenure.core.routing;
 
-import dev.tenure.core.NodeContext;
 import dev.tenure.core.cluster.Cluster;
+import dev.tenure.core.cluster.NodeContext;
 import dev.tenure.core.cluster.ReplicatedLog;
 import dev.tenure.core.model.Member;
 import dev.tenure.core.port.EventRecorder;

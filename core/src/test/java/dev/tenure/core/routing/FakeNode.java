@@ -3,11 +3,11 @@ package dev.tenure.core.routing;
 import static dev.tenure.core.routing.PartialFakes.createFake;
 
 import dev.tenure.api.ObjectId;
-import dev.tenure.core.NodeContext;
 import dev.tenure.core.activation.ObjectDirectory;
 import dev.tenure.core.activation.ResidentObject;
 import dev.tenure.core.cluster.Cluster;
 import dev.tenure.core.cluster.ClusterListener;
+import dev.tenure.core.cluster.NodeContext;
 import dev.tenure.core.cluster.ReplicatedLog;
 import dev.tenure.core.endpoint.ObjectEndpoint;
 import dev.tenure.core.model.IncarnationId;

@@ -1,7 +1,7 @@
 package dev.tenure.node.admin;
 
 import com.sun.net.httpserver.Headers;
-import dev.tenure.node.config.HostPort;
+import dev.tenure.node.common.HostPort;
 import java.nio.charset.StandardCharsets;
 import java.security.MessageDigest;
 import java.util.Optional;

@@ -1,7 +1,7 @@
 package dev.tenure.node.admin;
 
-import dev.tenure.core.NodeContext;
 import dev.tenure.core.bucket.BucketClient;
+import dev.tenure.core.cluster.NodeContext;
 import dev.tenure.core.model.Member;
 import dev.tenure.core.model.Peer;
 import dev.tenure.core.peer.Service;

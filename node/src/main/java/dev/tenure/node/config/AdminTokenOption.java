@@ -1,5 +1,6 @@
 package dev.tenure.node.config;
 
+import dev.tenure.node.common.OperatorException;
 import java.nio.file.Path;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;

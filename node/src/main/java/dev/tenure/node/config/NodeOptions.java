@@ -2,6 +2,7 @@ package dev.tenure.node.config;
 
 import static picocli.CommandLine.Help.Visibility.ALWAYS;
 
+import dev.tenure.node.common.HostPort;
 import dev.tenure.node.config.OptionTypes.ByteSize;
 import dev.tenure.node.disk.SyncMode;
 import dev.tenure.node.s3.BucketOptions;

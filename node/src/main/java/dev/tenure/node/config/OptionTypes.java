@@ -1,5 +1,6 @@
 package dev.tenure.node.config;
 
+import dev.tenure.node.common.HostPort;
 import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.Map;

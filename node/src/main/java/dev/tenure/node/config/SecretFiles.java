@@ -1,5 +1,6 @@
 package dev.tenure.node.config;
 
+import dev.tenure.node.common.OperatorException;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -1,6 +1,6 @@
 package dev.tenure.node.gateway;
 
-import dev.tenure.node.config.HostPort;
+import dev.tenure.node.common.HostPort;
 import dev.tenure.wire.ErrorCode;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpHeaders;

@@ -1,6 +1,6 @@
 package dev.tenure.node.loop;
 
-import dev.tenure.node.config.OperatorException;
+import dev.tenure.node.common.OperatorException;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.EventLoopGroup;

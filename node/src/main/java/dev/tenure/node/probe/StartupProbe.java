@@ -1,6 +1,6 @@
 package dev.tenure.node.probe;
 
-import dev.tenure.node.config.OperatorException;
+import dev.tenure.node.common.OperatorException;
 import dev.tenure.node.probe.CheckResult.Status;
 import dev.tenure.node.s3.BlockingBucket;
 import dev.tenure.node.s3.S3Store;

@@ -1,7 +1,7 @@
 package dev.tenure.node.transport;
 
 import dev.tenure.core.model.Peer;
-import dev.tenure.node.config.HostPort;
+import dev.tenure.node.common.HostPort;
 import dev.tenure.node.loop.SocketTransport;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.channel.Channel;

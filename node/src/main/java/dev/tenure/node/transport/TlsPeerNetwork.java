@@ -2,7 +2,7 @@ package dev.tenure.node.transport;
 
 import dev.tenure.core.model.Peer;
 import dev.tenure.core.port.PeerNetwork;
-import dev.tenure.node.config.OpenFileBudget;
+import dev.tenure.node.common.OpenFileBudget;
 import dev.tenure.node.loop.CoreLoop;
 import dev.tenure.node.loop.SocketTransport;
 import dev.tenure.node.transport.AcceptHandshake.Decision;

@@ -3,6 +3,7 @@ package dev.tenure.node.config;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.tenure.node.common.HostPort;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

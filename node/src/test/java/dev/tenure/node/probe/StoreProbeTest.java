@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 
 import dev.tenure.core.port.Bucket.Page;
-import dev.tenure.node.config.OperatorException;
+import dev.tenure.node.common.OperatorException;
 import dev.tenure.node.probe.CheckResult.Status;
 import dev.tenure.node.s3.BlockingBucket;
 import dev.tenure.node.s3.EmulatedStore;

@@ -1,4 +1,4 @@
-package dev.tenure.node.config;
+package dev.tenure.node.common;
 
 import com.sun.management.UnixOperatingSystemMXBean;
 import java.lang.management.ManagementFactory;
@@ -8,7 +8,7 @@ import java.lang.management.ManagementFactory;
  * the journal, the peers and the bucket need. It is immutable.
  */
 public record OpenFileBudget(long openFileLimit) {
-  static final int MIN_OPEN_FILE_LIMIT = 1024;
+  public static final int MIN_OPEN_FILE_LIMIT = 1024;
 
   /** Covers the bucket's 416 connections, the admin port's 256, the journal, and a few peers. */
   private static final int MIN_RESERVED_COUNT = 896;

@@ -1,4 +1,4 @@
-package dev.tenure.node.config;
+package dev.tenure.node.common;
 
 import java.net.InetSocketAddress;
 import java.util.regex.Matcher;

@@ -1,4 +1,4 @@
-package dev.tenure.node.config;
+package dev.tenure.node.common;
 
 /**
  * A failure that the operator can act on. The command prints its message alone and exits with 1.

@@ -1,7 +1,6 @@
-package dev.tenure.core;
+package dev.tenure.core.cluster;
 
 import dev.tenure.core.bucket.BucketClient;
-import dev.tenure.core.cluster.Cluster;
 import dev.tenure.core.peer.Messenger;
 import dev.tenure.core.port.Disk;
 import dev.tenure.core.port.EventRecorder;
