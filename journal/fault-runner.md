@@ -100,6 +100,10 @@ the concurrency, which I had assumed to bound the rate too. With 3,000 waiting a
 at once, three simulated nodes sent 6,700 requests a second. After 64 failures in a row, a failed attempt now keeps its
 slot for 20 ms, which gives 600. A longer hold would make requests for working keys queue behind failing ones.
 
+**A full log never drained** (`bounded-disks`, the one failure among 42 scenarios on `51cb7ae`). The owner's log stood just
+over its limit with everything uploaded, and its floor did not move for 120 s. Objects lag the checkpoint target, and
+the target of a log that cannot grow does not advance. `0cb32d9` removes the lag while the log is full.
+
 ## Long runs
 
 | `random-mix` | Episodes | Socket writes | Violations | Build |
@@ -107,6 +111,7 @@ slot for 20 ms, which gives 600. A longer hold would make requests for working k
 | 60 minutes | 330 | 546,152 | 0 | before all of the fixes above |
 | 42 minutes | 228 | 382,783 | 0 | with the first isolation fix and the relocation |
 | 20 minutes | | 354,340 | 0 | `f86bdc6`, with the load that resends |
+| 20 minutes | | 355,475 | 0 | `3fd101f`, with the sector checksums |
 
 The first two used the load from before the mutants, which resent few applied writes. Neither could have found the
 isolation defects, because an episode heals its partition before it asks for progress.
