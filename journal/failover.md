@@ -44,11 +44,55 @@ The whole stall went from 2.6 to 4.2 s (four trials) to a median of 2.3 s (twent
   huge pages were off on this machine. ZGC stays the default for its p99.
 - **A profile showed about 60 deoptimizations on the loop** in the 3.5 s after a kill, but had too few samples to price them.
 
+## After the notice was fixed
+
+With [the sockets closing at once](failure-detection.md), a kill at 150,000 writes/s on 32 idle cores took 925,
+973 and 1,212 ms, and 471 and 660 ms without bucket latency. Timestamps and stack samples of the loop showed:
+
+| Finding | Change |
+|---|---|
+| The final segment took 240 to 330 ms in those three trials. Where the owner's last upload has the slot, the recoverer uploads in vain, reads the slot back, reads it again in the scan, and uploads. | The scan starts with the first upload, and cancels it. |
+| Merging the copy entry by entry, at the revocation and at the close, was among the largest parts of loop stalls of up to 47 ms. | Copies and gap searches go by pages, and the list is built off the loop. |
+| The seal took 55 to 105 ms, behind that merge and the rerouting of clients. | Rerouting starts 10 ms later. |
+| One revocation needed further attempts, about 120 ms later, probably after a renewal. | It is retried at once if a renewal came first. |
+
+These were measured together, and not alternately: the median became 0.80 s (14 trials). Without bucket latency it was
+0.61 s (13), so they gained nothing that shows there. What remains of that stall is CPU time in code that has
+not run before: decoding and replaying tails, the SDK, and the resent backlog.
+
+**Wrong guess.** Deoptimization seemed the cause of the other owners' stalls. With `-XX:PerMethodTrapLimit=0
+-XX:PerBytecodeTrapLimit=0`, their p99 was 76 and 95 ms, against 66 and 104 ms without. The flags are not used.
+
+## A partitioned owner outran its recoverer
+
+An owner without followers uploads segments back to back, and won slot after slot until its next lease
+write told it of the revocation. `--fault partition` at 25,000 writes/s on 8 shared cores:
+
+| Build | Final segment | Slowest write |
+|---|---|---|
+| Before | 630 to 1,080 ms | 2.73, 2.77, 3.08, 3.17 s |
+| An owner with silent followers reads its lease; gaps are filled from the copy's last known segment | 400 to 730 ms | 2.25, 2.46, 2.62, 2.75 s |
+| The scan reads 24 slots at once instead of 4, with the changes of the section above | 230 to 510 ms | 1.72, 2.08, 2.21, 2.34, 2.47, 2.57 s |
+
+## Moves to a cold node
+
+A rolling restart moved 64 boards at a time to a JVM that had just started, and then closed up to 2,400
+sockets at once. A detached socket also searched for its board from scratch, and a running search made the
+target drop the state and the head that it was handed.
+
+Moves now ramp up, sockets close over 3 s, and the handed-over head replaces a search. At 5,000 writes/s on 8
+shared cores, the p99 of a moved board fell from 2,222 to 464 ms (one run each, the three together). A detached
+socket then learned to ask its old owner: in the simulation, a drain's head reads fell from 19 to 3, and its state reads
+from 3 to 0.
+
+A warm-up before readiness was not built. It cannot run the application's handlers, which have effects, and
+it would add seconds to a mass restart. The ramp warms the real code. The AOT cache's profiles were not measured here.
+
 ## Not tried
 
-- A suspicion timeout of 0.5 s. It would gain 0.5 s, and needs a long run that counts false revocations.
-- A socket in a thread with a private descriptor table, which should close before the heap is unmapped.
-- A warm-up load before a node reports ready, for the slow moves of a rolling restart.
+- Decoding and replaying tails between the revocation and the close. It could hide about 150 ms behind the
+  bucket's requests, and gains nothing without bucket latency.
+- Pacing the takeover to protect the other owners' p99. It would lengthen the stall of the boards that wait.
 
 ## Cold opens and bucket requests
 

@@ -20,7 +20,7 @@ A handler is one transaction, costs about a microsecond, and is foreign code: it
 
 The turn's items run again, and the call that hung fails without running. A Send thereby gets a logged Reject, so its client does not resend it and take another thread. A stack overflow inside the tree takes the same path, because the undo log cannot be trusted then. `RunawayHandlerTest` shows both in a real node.
 
-**Quarantine.** Counting takeovers alone would punish every object of a node that is killed a few times. A marker per turn would too: a busy object is inside a turn much of the time. The marker therefore holds a fingerprint of each request, and counts attempts per fingerprint. It is written only for a minute, and only after two takeovers in five minutes. The price is that a poisoned request crashes five nodes before it stops; in `LifecycleTest` the object that shares those nodes stays available.
+**Quarantine.** Counting takeovers alone would punish every object of a node that is killed a few times. A marker per turn would too: a busy object is inside a turn much of the time. The marker therefore holds a fingerprint of each request, and counts attempts per fingerprint. It is written only after two takeovers in five minutes: for 3 s then, because two unrelated failures also lead there, and for a minute after any further one. A request that returns later than 3 s after the second takeover costs one more crash. The price is that a poisoned request crashes five nodes before it stops; in `LifecycleTest` the object that shares those nodes stays available.
 
 **Continuations instead of futures.** A handler that awaited a call would hold its transaction open. `Pending` runs the rest as a new transaction. With an `Idempotency-Key`, the first transaction that has side effects stores a marker, so a repeat after a failover is answered "unknown" and does not call twice.
 

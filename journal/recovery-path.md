@@ -11,7 +11,7 @@ read the head, upload the tail, claim.
 - **The owner sends each lease version to its followers.** They revoke without a read, and never poll.
 - **Probing starts at the last slot that the owner reported,** which every append carries. Slots at or
   above the frozen floor are not deleted before the drain, so this is as safe as starting at the floor. The
-  final segment is created without reading the slot first; only a conflict starts a parallel scan.
+  final segment is created without reading the slot first; a scan of the slots runs beside it (see [failover](failover.md)).
 - **The winner of the revocation recovers first,** not the follower with the longest copy. The two
   followers differ by microseconds of log, and finding the longer one costs as much as fetching the rest.
 - **The closer announces the closed lease** to all members, so waiting gateways do not poll for it.
