@@ -58,6 +58,9 @@ final class FramedSession extends GatewaySession {
   /** After a Retry, later Sends that were already on their way are dropped until this one. */
   private long retryFromNumber = NO_RETRY;
 
+  /** The last unanswered Send that a former owner may have applied, or 0. A Retry keeps it. */
+  private long interruptedThrough;
+
   /** Null until the client pipelines more Sends than are always admitted, or is refused. */
   private @Nullable SendWindow window;
 
@@ -207,6 +210,9 @@ final class FramedSession extends GatewaySession {
 
   private void releaseAnswered(long number) {
     initialResendAgeMillis = 0;
+    if (number >= interruptedThrough) {
+      interruptedThrough = 0;
+    }
     while (!sends.isEmpty() && sends.getFirst().number() <= number) {
       addHeldBytes(-InputBudget.getCost(sends.removeFirst().payload()));
     }
@@ -259,6 +265,9 @@ final class FramedSession extends GatewaySession {
   @Override
   void handleOwnerChanged(boolean isFailover) {
     context.events.recordEvent("session_reattached");
+    if (!sends.isEmpty()) {
+      interruptedThrough = Math.max(interruptedThrough, sends.getLast().number());
+    }
     if (window != null) {
       window.discardSamples();
     }
@@ -291,9 +300,10 @@ final class FramedSession extends GatewaySession {
 
   @Override
   public void fail(HostError error) {
-    // An earlier owner may have applied the held Sends, whatever the current one says.
+    // An earlier owner may have applied the unanswered Sends, whatever the current one says.
+    boolean mayBeApplied = !sends.isEmpty() || interruptedThrough > 0;
     sendGatewayFrame(
-        new ServerFrame.Close(sends.isEmpty() ? error : error.withOutcome(Outcome.UNKNOWN)));
+        new ServerFrame.Close(mayBeApplied ? error.withOutcome(Outcome.UNKNOWN) : error));
     super.fail(error);
   }
 }

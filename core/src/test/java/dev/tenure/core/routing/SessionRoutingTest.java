@@ -7,6 +7,9 @@ import dev.tenure.core.endpoint.PlainMessage;
 import dev.tenure.core.endpoint.SessionAttachment;
 import dev.tenure.core.endpoint.SessionOutput;
 import dev.tenure.wire.ClientFrame;
+import dev.tenure.wire.ErrorCode;
+import dev.tenure.wire.HostError;
+import dev.tenure.wire.Outcome;
 import dev.tenure.wire.ServerFrame;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -96,6 +99,30 @@ final class SessionRoutingTest {
     assertThat(resumed.hello().mirrors())
         .containsExactly(new ClientFrame.Mirror("shape/", new Position(1, 2)));
     assertThat(gateway.router.getStatus().heldInputBytes()).isZero();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void closesWithAnUnknownOutcomeUntilTheFormerOwnersWritesAreAnswered(boolean isResent) {
+    FakeClient client = openAttachedClient();
+    object.isAnswering = false;
+    client.sendWrites(1, 2);
+    fleet.runUntil(() -> object.receivedNumbers.size() == 2);
+    fleet.failOver(true);
+    fleet.runUntil(() -> object.receivedNumbers.size() == 4);
+    SessionOutput output = object.outputs.getLast();
+    output.sendFrame(new ServerFrame.Retry(1, 100, ErrorCode.OVERLOADED.getCode()));
+    fleet.runUntil(() -> !client.getFrames(ServerFrame.Retry.class).isEmpty());
+    object.isAnswering = true;
+    int answerCount = isResent ? 2 : 1;
+    client.sendWrites(1, answerCount);
+    fleet.runUntil(() -> client.getConfirmedNumbers().size() == answerCount);
+
+    output.fail(HostError.of(ErrorCode.FORBIDDEN, "refused by the new owner"));
+    fleet.runUntil(() -> client.closeStatusCode != 0);
+
+    assertThat(client.getFrames(ServerFrame.Close.class).getFirst().error().outcome())
+        .isEqualTo(isResent ? Outcome.REFUSED : Outcome.UNKNOWN);
   }
 
   @Test
