@@ -12,6 +12,8 @@ An alarm or an undelivered message must be acted on although no client opens its
 
 **The order of a message is (epoch, outbox id).** The receiver stores the last order per sender in the record that applies the message. The id alone restarts after a deletion or a declared loss, and the receiver would silently drop new messages.
 
+**A task's id is a UUID of (cluster, object, epoch, outbox id),** stored in its entry. It was the outbox id at first, which has the same defect: a webhook would have dropped a new task as a repeat. Packing the epoch into the number would not separate clusters, and salvage renumbers entries.
+
 **A failed alarm is rescheduled by a write,** so its backoff survives a failover and needs no state in memory.
 
 ## What went wrong

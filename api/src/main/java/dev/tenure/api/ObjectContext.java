@@ -3,6 +3,7 @@ package dev.tenure.api;
 import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
+import java.util.UUID;
 
 /**
  * An object's access to its host. Use it only inside a handler or the constructor, on the thread
@@ -62,9 +63,9 @@ public interface ObjectContext {
    * Commits a task with this transaction. The type's {@link TaskRunner} runs it at least once, and
    * {@link DurableObject#onTaskResult} receives the result.
    *
-   * @return the task's id, which is unique in this object
+   * @return the task's {@link Task#id}
    */
-  long startTask(String name, byte[] payload);
+  UUID startTask(String name, byte[] payload);
 
   History getHistory();
 

@@ -10,6 +10,9 @@ public interface Salvage {
   /** Whether the object has had no write since the loss, apart from earlier salvage of it. */
   boolean isObjectUnchanged();
 
-  /** Applies the writes again after this transaction, each at a new position. */
+  /**
+   * Applies the writes again after this transaction, each at a new position. If one of them deleted
+   * the object and {@link #isObjectUnchanged} is false, all are kept for the operator instead.
+   */
   void reapply();
 }

@@ -1,9 +1,12 @@
 package dev.tenure.api;
 
+import java.util.UUID;
+
 /**
  * Work outside an object, such as a webhook.
  *
- * @param id is the same in every attempt; with {@code objectId} it serves as an idempotency key
+ * @param id is the same in every attempt, and no other task of any object or cluster has it, so it
+ *     serves as an idempotency key
  * @param attempt counts from 1, and restarts when the object is activated
  */
-public record Task(ObjectId objectId, long id, String name, byte[] payload, int attempt) {}
+public record Task(ObjectId objectId, UUID id, String name, byte[] payload, int attempt) {}

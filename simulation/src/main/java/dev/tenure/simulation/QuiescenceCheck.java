@@ -92,8 +92,8 @@ final class QuiescenceCheck {
       case SET_ALARM, START_TASK ->
           history.findLast(Ledger.getFollowUpCommand(write)::equals) != null;
       case SEND -> isDeliveredOrErased(write);
-      // Salvage applies the writes of a transaction again, but not its deletion.
-      case DELETE -> checker.isInLostLog(write);
+      // A completed deletion erases the history that contains it.
+      case DELETE -> false;
     };
   }
 

@@ -85,6 +85,43 @@ class LossScenarioTest {
   }
 
   @Test
+  void salvageOfADeletingTransactionDeletesTheObject() {
+    var cluster = startNodes(ActivationConfig.createDefault());
+    HttpClient client = cluster.createHttpClient(OBJECT_ID, cluster.activateObject(OBJECT_ID));
+    cluster.startBucketOutage();
+    client.writeOnce(Command.Kind.DELETE, 0);
+    cluster.runFor(Duration.ofSeconds(1));
+    DataDirectory lateDisk = replaceAllDisks(cluster).getFirst();
+    assertThat(cluster.read(OBJECT_ID).execution().getGeneration()).isZero();
+
+    startNodeOn(cluster, lateDisk);
+
+    cluster.checkFinalState();
+    assertThat(cluster.read(OBJECT_ID).execution().getGeneration()).isEqualTo(1);
+  }
+
+  /** The checker compares the ids of the tasks that have run. */
+  @Test
+  void reusesNoTaskIdAfterALoss() {
+    var cluster = startNodes(ActivationConfig.createDefault());
+    HttpClient client = cluster.createHttpClient(OBJECT_ID, cluster.activateObject(OBJECT_ID));
+    cluster.startBucketOutage();
+    client.writeOnce(Command.Kind.START_TASK, 0);
+    cluster.runFor(Duration.ofSeconds(1));
+    replaceAllDisks(cluster);
+    assertThat(cluster.read(OBJECT_ID).execution().isRoot()).isTrue();
+
+    cluster
+        .createHttpClient(OBJECT_ID, cluster.activateObject(OBJECT_ID))
+        .writeOnce(Command.Kind.START_TASK, 0);
+    cluster.runFor(Duration.ofSeconds(1));
+
+    cluster.checkFinalState();
+    assertThat(cluster.read(OBJECT_ID).execution().getParent().getCommand().kind())
+        .isEqualTo(Command.Kind.START_TASK);
+  }
+
+  @Test
   void ignoresAnImageOfLostWrites() {
     // With one byte of memory, an object hibernates, and writes its image, whenever it is idle.
     var cluster = startNodes(ActivationConfig.create(Duration.ofMinutes(1), null, 1, 1 << 20));

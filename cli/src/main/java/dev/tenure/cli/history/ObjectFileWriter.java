@@ -91,7 +91,10 @@ final class ObjectFileWriter implements Closeable {
     generator.writeStartObject().writeNumberProperty("id", stored.id());
     OutboxEntry entry = OutboxEntry.decode(stored);
     switch (entry) {
-      case OutboxEntry.OutsideTask task -> generator.writeStringProperty("task", task.name());
+      case OutboxEntry.OutsideTask task -> {
+        generator.writeStringProperty("task", task.name());
+        generator.writeStringProperty("taskId", task.taskId().toString());
+      }
       case OutboxEntry.Delivery delivery -> {
         generator.writeStringProperty("target", delivery.target().toString());
         generator.writeStringProperty("cluster", delivery.clusterId().toString());

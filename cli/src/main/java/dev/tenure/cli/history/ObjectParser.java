@@ -46,7 +46,7 @@ final class ObjectParser {
   private static final Set<String> ENTRY_FIELDS = Set.of("key", "text", "base64");
   private static final Set<String> ALARM_FIELDS =
       Set.of("name", "time", "originalTime", "failureCount");
-  private static final Set<String> TASK_FIELDS = Set.of("id", "task", "text", "base64");
+  private static final Set<String> TASK_FIELDS = Set.of("id", "task", "taskId", "text", "base64");
   private static final Set<String> MESSAGE_FIELDS =
       Set.of("id", "target", "cluster", "order", "text", "base64");
 
@@ -145,7 +145,10 @@ final class ObjectParser {
     OutboxEntry entry =
         fields.has("task")
             ? new OutboxEntry.OutsideTask(
-                id, fields.getString("task", Limits.MAX_KEY_BYTES), payload)
+                id,
+                UUID.fromString(fields.getString("taskId")),
+                fields.getString("task", Limits.MAX_KEY_BYTES),
+                payload)
             : new OutboxEntry.Delivery(
                 id,
                 ObjectId.parse(fields.getString("target")),

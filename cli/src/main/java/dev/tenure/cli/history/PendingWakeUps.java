@@ -53,7 +53,7 @@ final class PendingWakeUps {
     return switch (operation) {
       case Operation.SetAlarm alarm -> Math.max(nowMillis, alarm.timeMillis());
       case Operation.AddOutboxEntry entry when entry.payload().length > 0 -> nowMillis;
-      case Operation.SystemPut put when put.key().equals(SystemKeys.DELETED) -> nowMillis;
+      case Operation.SystemPut _ when SystemKeys.isDeletion(operation) -> nowMillis;
       default -> NO_WAKE_UP;
     };
   }

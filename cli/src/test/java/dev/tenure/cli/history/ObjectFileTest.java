@@ -81,7 +81,8 @@ class ObjectFileTest {
         new Operation.SetAlarm("last", WakeUpEntry.MAX_TIME_MILLIS, new byte[0]),
         new Operation.SetAlarm("failing", 9, new AlarmRetry(5, 2).encode()),
         new Operation.AddOutboxEntry(3, delivery.encode()),
-        new Operation.AddOutboxEntry(4, new OutboxEntry.OutsideTask(4, "hook", bytes).encode()),
+        new Operation.AddOutboxEntry(
+            4, new OutboxEntry.OutsideTask(4, new UUID(3, 4), "hook", bytes).encode()),
         new Operation.AddOutboxEntry(5, bytes),
         new Operation.RemoveOutboxEntry(5),
         new Operation.SystemPut("migration", bytes),

@@ -12,12 +12,14 @@ import dev.tenure.api.Storage;
 import dev.tenure.core.history.WakeUpEntry;
 import dev.tenure.core.state.ObjectState;
 import dev.tenure.core.state.Operation;
+import dev.tenure.wire.ByteWriter;
 import dev.tenure.wire.ErrorCode;
 import dev.tenure.wire.Limits;
 import java.time.Instant;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.UUID;
 import java.util.function.Predicate;
 
 /**
@@ -128,15 +130,16 @@ final class HandlerContext implements ObjectContext {
   }
 
   @Override
-  public long startTask(String name, byte[] payload) {
+  public UUID startTask(String name, byte[] payload) {
     if (runtime.getDefinition().taskRunner() == null) {
       throw new IllegalStateException(
           "type " + getId().type() + " has no task runner: set @ObjectType(tasks = ...)");
     }
     Bytes.checkKey("the task's name", name);
     long id = getState().getNextOutboxId();
-    addToOutbox(new OutboxEntry.OutsideTask(id, name, checkMessage(payload)));
-    return id;
+    UUID taskId = createTaskId(id);
+    addToOutbox(new OutboxEntry.OutsideTask(id, taskId, name, checkMessage(payload)));
+    return taskId;
   }
 
   @Override
@@ -182,6 +185,13 @@ final class HandlerContext implements ObjectContext {
     runtime
         .getTransaction()
         .addOutput(actor -> actor.getSessions().broadcast(copy, filter), copy.length);
+  }
+
+  /** {@code outboxId} restarts after a deletion or a declared loss, and the epoch does not. */
+  private UUID createTaskId(long outboxId) {
+    var writer = new ByteWriter().writeUuid(runtime.getClusterId()).writeString(getId().toString());
+    writer.writeVarint(runtime.getEpoch()).writeVarint(outboxId);
+    return UUID.nameUUIDFromBytes(writer.toByteArray());
   }
 
   private void addToOutbox(OutboxEntry entry) {

@@ -27,7 +27,13 @@ public sealed interface OutboxEntry {
   record Delivery(long id, ObjectId target, UUID clusterId, Position order, byte[] payload)
       implements OutboxEntry {}
 
-  record OutsideTask(long id, String name, byte[] payload) implements OutboxEntry {}
+  /**
+   * Work for the type's task runner.
+   *
+   * @param taskId the id that the application sees. It is stored, so that it survives an import,
+   *     and salvage, which may change {@code id}.
+   */
+  record OutsideTask(long id, UUID taskId, String name, byte[] payload) implements OutboxEntry {}
 
   default byte[] encode() {
     var writer = new ByteWriter();
@@ -38,7 +44,11 @@ public sealed interface OutboxEntry {
         writer.writeBytes(delivery.payload());
       }
       case OutsideTask task ->
-          writer.writeByte(TASK_TAG).writeString(task.name()).writeBytes(task.payload());
+          writer
+              .writeByte(TASK_TAG)
+              .writeUuid(task.taskId())
+              .writeString(task.name())
+              .writeBytes(task.payload());
     }
     return writer.toByteArray();
   }
@@ -52,6 +62,6 @@ public sealed interface OutboxEntry {
             reader.readUuid(),
             reader.readPosition(),
             reader.readBytes())
-        : new OutsideTask(stored.id(), reader.readString(), reader.readBytes());
+        : new OutsideTask(stored.id(), reader.readUuid(), reader.readString(), reader.readBytes());
   }
 }

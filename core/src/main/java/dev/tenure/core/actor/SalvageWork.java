@@ -53,7 +53,8 @@ record SalvageWork(
                 && fresh.stream().allMatch(record -> record.schemaVersion() == schemaVersion));
     HandlerTransaction transaction = runtime.begin(Principal.SYSTEM, false);
     Refusal refusal = runtime.invoke("onSalvage", object -> object.onSalvage(salvage));
-    boolean reapplies = refusal == null && salvage.isReapplyRequested;
+    boolean reapplies =
+        refusal == null && salvage.isReapplyRequested && !salvage.erasesNewerWrites();
     LOGGER.warn(
         "salvaged writes delivered: object={}, count={}, reapplied={}",
         runtime.getObjectId(),
@@ -109,6 +110,14 @@ record SalvageWork(
     @Override
     public void reapply() {
       isReapplyRequested = true;
+    }
+
+    /** A deletion cannot be undone, and {@link #getWrites} does not show it to the handler. */
+    boolean erasesNewerWrites() {
+      return !isObjectUnchanged
+          && records.stream()
+              .flatMap(record -> record.operations().stream())
+              .anyMatch(SystemKeys::isDeletion);
     }
   }
 
@@ -177,6 +186,8 @@ record SalvageWork(
         case Operation.RemoveOutboxEntry(long id) ->
             transaction.applyUnchecked(
                 new Operation.RemoveOutboxEntry(getOutboxId(state, record, id)));
+        case Operation.SystemPut _ when SystemKeys.isDeletion(operation) ->
+            transaction.deleteObject();
         case Operation.SystemPut put when !put.key().startsWith(SystemKeys.INBOX_PREFIX) -> {}
         case Operation.SystemDelete _ -> {}
         default -> transaction.applyUnchecked(operation);

@@ -24,6 +24,11 @@ public final class SystemKeys {
 
   private SystemKeys() {}
 
+  /** Whether {@code operation} is the record of a call of {@code deleteObject}. */
+  public static boolean isDeletion(Operation operation) {
+    return operation instanceof Operation.SystemPut put && put.key().equals(DELETED);
+  }
+
   static Operation.SystemPut putNumber(String key, long value) {
     return new Operation.SystemPut(key, new ByteWriter().writeVarint(value).toByteArray());
   }

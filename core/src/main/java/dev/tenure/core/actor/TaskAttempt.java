@@ -38,7 +38,11 @@ final class TaskAttempt implements Turn {
     this.entry = entry;
     this.task =
         new Task(
-            actor.getOwned().getId(), entry.id(), entry.name(), entry.payload().clone(), attempt);
+            actor.getOwned().getId(),
+            entry.taskId(),
+            entry.name(),
+            entry.payload().clone(),
+            attempt);
     this.taskRunner = actor.getDefinition().taskRunner();
     this.onDone = onDone;
   }
@@ -100,7 +104,7 @@ final class TaskAttempt implements Turn {
     timeout.cancel();
     onDone.run();
     if (result != null) {
-      actor.enqueue(new ResultWork(result, 0));
+      actor.enqueue(new ResultWork(entry.id(), result, 0));
     } else {
       actor.getHost().recordEvent("task_retried");
       retryLater(actor, task.attempt(), () -> start(actor, entry, task.attempt() + 1));
@@ -124,10 +128,10 @@ final class TaskAttempt implements Turn {
     host.getScheduler().schedule(host.getConfig().getRetryDelay(failureCount).toNanos(), retry);
   }
 
-  private record ResultWork(TaskResult result, int failureCount) implements Work {
+  private record ResultWork(long outboxId, TaskResult result, int failureCount) implements Work {
     @Override
     public void run(ObjectRuntime runtime) {
-      if (!runtime.getState().hasOutboxEntry(result.task().id())) {
+      if (!runtime.getState().hasOutboxEntry(outboxId)) {
         // Salvage has applied the result of an earlier run.
         runtime.emit(actor -> actor.getOutbox().handleTaskRemoved());
         return;
@@ -146,13 +150,13 @@ final class TaskAttempt implements Turn {
       if (refusal.error().hasCode(ErrorCode.OBJECT_DELETED)) {
         removeTask(runtime, runtime.begin(Principal.SYSTEM, false));
       } else {
-        var next = new ResultWork(result, failureCount + 1);
+        var next = new ResultWork(outboxId, result, failureCount + 1);
         runtime.emit(actor -> retryLater(actor, next.failureCount, () -> actor.enqueue(next)));
       }
     }
 
     private void removeTask(ObjectRuntime runtime, HandlerTransaction transaction) {
-      transaction.applyUnchecked(new Operation.RemoveOutboxEntry(result.task().id()));
+      transaction.applyUnchecked(new Operation.RemoveOutboxEntry(outboxId));
       transaction.commit();
       runtime.emit(actor -> actor.getOutbox().handleTaskRemoved());
     }

@@ -73,7 +73,7 @@ public final class HostStateExport {
     return messages;
   }
 
-  /** Outside systems deduplicate on task ids, so an id is not given out again. */
+  /** The counter exceeds the id of every entry that has been removed. */
   private static List<Operation> replayOutboxCounter(long lastId) {
     return List.of(
         new Operation.AddOutboxEntry(lastId, HostTable.NO_BYTES),

@@ -57,9 +57,8 @@ public final class Checker {
     return durability;
   }
 
-  /** Whether a loss record names the log of {@code write}. */
-  public boolean isInLostLog(Execution write) {
-    return losses.isInLostLog(write);
+  public void checkTaskId(UUID taskId, Execution cause) {
+    once.checkTaskId(taskId, cause);
   }
 
   public boolean isInBucket(Execution execution) {

@@ -5,6 +5,7 @@ import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.Map;
 import java.util.Set;
+import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,6 +18,7 @@ final class OnceInvariant implements Invariant {
 
   private final NoSilentLossInvariant losses;
   private final Map<Command, Answer> answers = new HashMap<>();
+  private final Map<UUID, Execution> causesByTaskId = new HashMap<>();
   private final Set<Command> refusedCommands = new LinkedHashSet<>();
 
   OnceInvariant(NoSilentLossInvariant losses) {
@@ -32,7 +34,7 @@ final class OnceInvariant implements Invariant {
       throw new Violation("P6", "%s follows %s", execution, previous);
     }
     Execution parent = execution.getParent();
-    if (parent.getCommand().kind() == Command.Kind.DELETE && !losses.isInLostLog(parent)) {
+    if (parent.getCommand().kind() == Command.Kind.DELETE) {
       throw new Violation("P6", "%s follows the deletion by %s", execution, parent);
     }
   }
@@ -52,6 +54,14 @@ final class OnceInvariant implements Invariant {
         && !losses.isInLostLog(first.execution())
         && first.execution().getGeneration() == answer.execution().getGeneration()) {
       throw new Violation("P6", "a repeat was answered with %s after %s", answer, first);
+    }
+  }
+
+  /** {@code taskId} is an idempotency key, so it belongs to one {@code cause} only. */
+  void checkTaskId(UUID taskId, Execution cause) {
+    Execution first = causesByTaskId.putIfAbsent(taskId, cause);
+    if (first != null && !first.equals(cause)) {
+      throw new Violation("P6", "the tasks of %s and %s have the id %s", first, cause, taskId);
     }
   }
 

@@ -130,6 +130,7 @@ public final class Ledger implements DurableObject {
   private static byte[] runTask(Checker checker, Task task) {
     Execution cause = checker.resolveMarker(task.objectId(), task.payload(), Position.START);
     checker.recordHandlerObservation(new Observation("a task", cause, null, List.of(), null));
+    checker.checkTaskId(task.id(), cause);
     if (cause.getId() % 3 == 0 && task.attempt() == 1) {
       throw new IllegalStateException("the first attempt of task " + task.name() + " fails");
     }

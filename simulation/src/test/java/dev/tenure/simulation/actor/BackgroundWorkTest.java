@@ -25,6 +25,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /** Alarms, the outbox and tasks, which make progress without a client. */
@@ -172,8 +173,11 @@ class BackgroundWorkTest {
     assertThat(fleet.get(FIRST, "get").body()).isEmpty();
   }
 
-  @Test
-  void hibernatesWhileADeliveryBacksOffAndCompletesItLater() {
+  @ParameterizedTest
+  @CsvSource({"1, true", "16384, false"})
+  void hibernatesOnlyWithASmallOutboxWhileADeliveryBacksOffAndCompletesItLater(
+      int valueBytes, boolean expectsHibernation) {
+    String value = "1".repeat(valueBytes);
     var isAccepting = new AtomicBoolean();
     ObjectDefinition definition =
         ObjectDefinition.of(
@@ -194,13 +198,13 @@ class BackgroundWorkTest {
             definition);
     TestSocket socket = fleet.connect(FIRST, "client");
 
-    socket.send("fill a 1000;send second append a 1");
+    socket.send("fill a 1000;send second append a " + value);
     fleet.runFor(Duration.ofSeconds(20));
 
-    assertThat(fleet.getEventCount("object_hibernated")).isPositive();
+    assertThat(fleet.getEventCount("object_hibernated") > 0).isEqualTo(expectsHibernation);
     isAccepting.set(true);
     fleet.runFor(Duration.ofMinutes(10));
-    assertThat(fleet.get(SECOND, "get").body()).isEqualTo("a=1");
+    assertThat(fleet.get(SECOND, "get").body()).isEqualTo("a=" + value);
     assertThat(fleet.fleet.getBucket().listKeys("wakeups/")).isEmpty();
   }
 

@@ -14,16 +14,22 @@ import dev.tenure.api.Salvage;
 import dev.tenure.api.StorageView;
 import dev.tenure.core.actor.Application;
 import dev.tenure.core.actor.ObjectDefinition;
+import dev.tenure.core.actor.OutboxEntry;
+import dev.tenure.core.actor.SystemKeys;
 import dev.tenure.core.state.Operation;
 import dev.tenure.core.state.WriteRecord;
 import dev.tenure.simulation.fleet.SimulatedNode;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.UUID;
 import org.junit.jupiter.api.Test;
 
 /** Migration, salvage (R11) and quarantine. */
 class LifecycleTest {
+  private static final Operation DELETION =
+      new Operation.SystemPut(SystemKeys.DELETED, new byte[0]);
+
   private final List<String> calls = new ArrayList<>();
   private boolean failsMigration;
   private boolean crashesHost = true;
@@ -100,6 +106,42 @@ class LifecycleTest {
   }
 
   @Test
+  void reappliesTheDeletionOfASalvagedTransactionAfterItsOutboxIsEmpty() {
+    ObjectFleet fleet = startSalvageFleet();
+    WriteRecord lost = createLostRecords(fleet).getFirst();
+    var delivery =
+        new OutboxEntry.Delivery(1, SECOND, new UUID(1, 1), lost.position(), toBytes("put b 1"));
+
+    deliverSalvage(
+        fleet,
+        List.of(addOperations(lost, new Operation.AddOutboxEntry(1, delivery.encode()), DELETION)));
+    fleet.runFor(Duration.ofSeconds(5));
+
+    assertThat(fleet.get(FIRST, "get").body()).isEmpty();
+    assertThat(fleet.get(SECOND, "get").body()).isEqualTo("b=1");
+  }
+
+  @Test
+  void keepsASalvagedDeletionThatWouldEraseNewerWritesEvenIfReapplyIsCalled() {
+    ObjectFleet fleet =
+        ObjectFleet.start(
+            context ->
+                new ScriptedObject(context) {
+                  @Override
+                  public void onSalvage(Salvage salvage) {
+                    salvage.reapply();
+                  }
+                });
+    WriteRecord lost = createLostRecords(fleet).getFirst();
+    fleet.post(FIRST, "append a x");
+
+    deliverSalvage(fleet, List.of(addOperations(lost, DELETION)));
+    fleet.runFor(Duration.ofSeconds(5));
+
+    assertThat(fleet.get(FIRST, "get").body()).isEqualTo("a=1x");
+  }
+
+  @Test
   void quarantinesOnlyTheObjectWhoseRequestKeepsCrashingItsHosts() {
     var fleets = new ObjectFleet[1];
     ObjectFleet fleet =
@@ -159,6 +201,12 @@ class LifecycleTest {
       records.add(new WriteRecord(position, 0, "user", 1, List.of(append)));
     }
     return records;
+  }
+
+  private static WriteRecord addOperations(WriteRecord record, Operation... added) {
+    var operations = new ArrayList<>(record.operations());
+    operations.addAll(List.of(added));
+    return new WriteRecord(record.position(), 0, record.principal(), 1, operations);
   }
 
   private static void deliverSalvage(ObjectFleet fleet, List<WriteRecord> records) {
