@@ -55,8 +55,19 @@ in one cluster at 2,500/s, the p99 of single seconds was 1.6 to 2.2 ms with 100 
 1.2 to 1.5 ms with 1 ms; p50 was 0.86 and 0.65 ms, and CPU 1,500 and 1,570 µs a write.
 
 An unconditional 1 ms after each keep-alive would cost an idle node several percent of a core. `SpinStrategy`
-therefore polls only while the mean gap between inputs is below the spin time: 1 ms on the core loop, and
-200 µs on the gateway's threads. This replaces the fixed 100 µs.
+therefore polls only while the mean gap between inputs is below the spin time of 1 ms. This replaces the
+fixed 100 µs.
+
+## A spin in the gateway's threads: built and removed
+
+1d2cb4f gave them the same strategy with 200 µs. Three alternating runs of 12 s at 150,000/s, on an idle machine:
+
+| | p50, ms | p99, ms | CPU a write, µs |
+|---|---|---|---|
+| Sleeping | 1.89, 1.63, 1.69 | 7.3, 5.1, 5.3 | 62, 62, 63 |
+| Polling | 1.47, 1.45, 1.43 | 6.0, 6.3, 4.7 | 107, 106, 106 |
+
+It takes 0.2 ms off p50 and nothing measurable off p99, for 70% more CPU.
 
 ## Wrong guesses
 

@@ -15,7 +15,7 @@ running load, so each got several seconds of the same cluster. Those figures are
 ## Stalls on the loop
 
 In 37 s at 40,000 writes/s, iterations with over 1 ms of CPU added up to 1,446 ms on three nodes before the
-first three changes below, and to 341 ms after them. What remains is mostly class loading and the
+first three changes below, and to 341 ms after them (one run each, on a busy machine). What remains is mostly class loading and the
 linking of lambdas on first use.
 
 | Cause | Stall | Change |
@@ -25,7 +25,7 @@ linking of lambdas on first use.
 | Completing an upload summed the weights of entries that had left the cache. | about 50 of the 1,446 | Summed with the compression, off the loop. |
 | All busy objects have records in the oldest segment, so they all checkpointed in one tick. | not timed alone | Each lags the target by its own fraction. |
 | An object's record buffer doubled up to 4 MiB. | not timed alone | Runs of 128 KiB. |
-| The watchdog replaced a loop thread that was only preempted: 46 times in a minute on a busy machine. | not timed alone | It now needs a blocked thread or CPU time; 1 to 3 times a minute. |
+| The watchdog replaced a loop thread that was only preempted: 46 times in about a minute on a busy machine. | not timed alone | It now needs a blocked thread or CPU time; 1 to 3 times a minute. |
 
 The lag had a bug that the simulation found within the hour: a full log does not grow, so an idle object
 inside its lag held the floor for 10 minutes. There is no lag while the log is full.
@@ -44,7 +44,7 @@ by at most the link's window of 4 MiB, while the other follower commits.
 
 - **Gateway threads.** One thread that never slept gave p50 1.3 to 1.4 ms, two 1.5, and four 1.7 to 2.1. Each
   sleeping thread costs the loop a wake-up in each iteration. The whiteboard profile needs three on 8 cores,
-  so the count stays, and a busy thread polls instead (`batching-delay.md`).
+  so the count stays. Letting them poll was not worth its CPU (`batching-delay.md`).
 - **A core for each hot thread, all polling,** gave p50 1.1 ms and a p99 of 1.8 ms in its best seconds. Its worst
   were 30 to 140 ms, probably because new threads inherited the loop's single core. Pinning is not in the
   product: a node cannot know which cores its neighbours use.

@@ -30,6 +30,4 @@ quiet, and back under load. On 32 cores p50 went from 0.88–1.05 to 0.73–0.88
 the races has that symptom, but we could not show that it was the cause. 5dff1a4 removed the feature, its
 test and the watchdog that had been added for it. I should have removed it on the first measurement.
 
-## Not done
-
-The slow seconds of the 7-minute run were not traced.
+The tail under load is in `tail-latency.md`.

@@ -15,7 +15,6 @@ import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.util.concurrent.EventExecutor;
 import java.io.IOException;
 import java.net.InetSocketAddress;
-import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
@@ -35,7 +34,7 @@ import org.slf4j.LoggerFactory;
  */
 public final class Gateway implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(Gateway.class);
-  private static final Duration SPIN_TIME = Duration.ofNanos(200_000);
+
   private static final int ACCEPT_BACKLOG = 4096;
   private static final long CLOSE_TIMEOUT_SECONDS = 10;
 
@@ -64,7 +63,7 @@ public final class Gateway implements AutoCloseable {
     group =
         config.threadCount() == 0
             ? loop.getEventLoop()
-            : SocketTransport.createEventLoopGroup("gateway", config.threadCount(), SPIN_TIME);
+            : SocketTransport.createEventLoopGroup("gateway", config.threadCount());
     group.forEach(executor -> workers.put(executor, new IoWorker(context, executor)));
     ChannelFuture bound =
         new ServerBootstrap()

@@ -3,6 +3,7 @@ package dev.tenure.node.loop;
 import dev.tenure.node.common.OperatorException;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.ChannelFuture;
+import io.netty.channel.DefaultSelectStrategyFactory;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.IoHandlerFactory;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
@@ -18,26 +19,23 @@ import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.channel.socket.nio.NioSocketChannel;
 import java.net.InetSocketAddress;
 import java.nio.channels.spi.SelectorProvider;
-import java.time.Duration;
 
 /** Selects Netty's transport: epoll where it is available, and NIO elsewhere. */
 public final class SocketTransport {
   private SocketTransport() {}
 
-  static IoHandlerFactory createIoHandlerFactory(Duration spinTime) {
-    SelectStrategyFactory strategy = SpinStrategy.createFactory(spinTime);
+  static IoHandlerFactory createIoHandlerFactory(SelectStrategyFactory strategy) {
     return Epoll.isAvailable()
         ? EpollIoHandler.newFactory(0, strategy)
         : NioIoHandler.newFactory(SelectorProvider.provider(), strategy);
   }
 
-  /** Creates daemon threads, which start on first use and poll for {@code spinTime} when busy. */
-  public static EventLoopGroup createEventLoopGroup(
-      String threadName, int threadCount, Duration spinTime) {
+  /** Creates a group of daemon threads, which start on first use. */
+  public static EventLoopGroup createEventLoopGroup(String threadName, int threadCount) {
     return new MultiThreadIoEventLoopGroup(
         threadCount,
         ThreadClass.LATENCY_CRITICAL.createFactory(threadName),
-        createIoHandlerFactory(spinTime));
+        createIoHandlerFactory(DefaultSelectStrategyFactory.INSTANCE));
   }
 
   public static Class<? extends SocketChannel> getChannelClass() {

@@ -44,7 +44,9 @@ final class TransferableEventLoop extends AbstractScheduledEventExecutor impleme
 
   /** The loop does not wait for I/O while {@code hasOtherWork} is true. */
   TransferableEventLoop(BooleanSupplier hasOtherWork) {
-    ioHandler = SocketTransport.createIoHandlerFactory(SPIN_TIME).newHandler(this);
+    ioHandler =
+        SocketTransport.createIoHandlerFactory(SpinStrategy.createFactory(SPIN_TIME))
+            .newHandler(this);
     ioContext =
         new IoHandlerContext() {
           @Override

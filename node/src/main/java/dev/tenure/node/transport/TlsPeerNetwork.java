@@ -12,7 +12,6 @@ import io.netty.channel.ChannelInitializer;
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
 import java.net.InetSocketAddress;
-import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
@@ -34,9 +33,9 @@ public final class TlsPeerNetwork implements PeerNetwork, AutoCloseable {
   private final CoreLoop loop;
   private final ProcessCertificate certificate;
   private final EventLoopGroup bulkThreads =
-      SocketTransport.createEventLoopGroup("tenure-peer-bulk", BULK_THREAD_COUNT, Duration.ZERO);
+      SocketTransport.createEventLoopGroup("tenure-peer-bulk", BULK_THREAD_COUNT);
   private final EventLoopGroup heartbeatThread =
-      SocketTransport.createEventLoopGroup("tenure-peer-heartbeat", 1, Duration.ZERO);
+      SocketTransport.createEventLoopGroup("tenure-peer-heartbeat", 1);
   private final Map<OutboundConnection.Key, OutboundConnection> outboundLinks = new HashMap<>();
   private final Connections connections = new Connections();
   private volatile @Nullable Receiver receiver;
