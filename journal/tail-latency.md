@@ -30,6 +30,12 @@ linking of lambdas on first use.
 The lag had a bug that the simulation found within the hour: a full log does not grow, so an idle object
 inside its lag held the floor for 10 minutes. There is no lag while the log is full.
 
+## Deleting journal files
+
+After a drop in load, one second sometimes had a p99 of 30 to 60 ms. The unneeded journal files are then
+deleted together, on the thread that syncs, and each `unlink` of 32 MiB took 6 to 11 ms in a probe. A file is
+now unlinked while it is open, and another thread closes it, which is when its blocks are freed.
+
 ## System calls and wake-ups
 
 p50 in ms at 150,000 writes/s. Each figure is the median of 4 to 8 seconds, and each column one cluster.

@@ -4,6 +4,7 @@ import dev.tenure.core.port.Disk;
 import dev.tenure.node.loop.ThreadClass;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
@@ -12,6 +13,8 @@ import java.util.concurrent.Callable;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import java.util.stream.Stream;
@@ -30,6 +33,7 @@ import org.slf4j.LoggerFactory;
 public final class FileDisk implements Disk, AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(FileDisk.class);
   private static final Done DONE = new Done();
+  private static final int MAX_PENDING_CLOSES = 32;
 
   private final Path directory;
   private final SyncMode syncMode;
@@ -38,6 +42,7 @@ public final class FileDisk implements Disk, AutoCloseable {
   private final BlockWriter blockWriter;
   private final ExecutorService orderedThread;
   private final ExecutorService allocationThread;
+  private final AtomicInteger pendingCloseCount = new AtomicInteger();
 
   private interface FileAction {
     void run() throws IOException;
@@ -153,9 +158,32 @@ public final class FileDisk implements Disk, AutoCloseable {
         orderedThread,
         () -> {
           blockWriter.releaseFile(path);
-          Files.deleteIfExists(path);
+          unlinkFile(path);
         },
         callback);
+  }
+
+  /**
+   * Freeing a journal file's blocks takes about 8 ms, for which syncs must not wait. The file
+   * system frees them at the last close, so the file stays open until the allocation thread closes
+   * it.
+   */
+  private void unlinkFile(Path path) throws IOException {
+    if (!Files.isReadable(path) || pendingCloseCount.get() >= MAX_PENDING_CLOSES) {
+      Files.deleteIfExists(path);
+      return;
+    }
+    FileChannel file = FileChannel.open(path);
+    pendingCloseCount.incrementAndGet();
+    try {
+      Files.delete(path);
+    } finally {
+      try {
+        submitAction(allocationThread, file::close, _ -> pendingCloseCount.decrementAndGet());
+      } catch (RejectedExecutionException _) {
+        file.close();
+      }
+    }
   }
 
   private List<String> listNames() throws IOException {
