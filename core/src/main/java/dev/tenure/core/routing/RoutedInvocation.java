@@ -61,8 +61,19 @@ final class RoutedInvocation extends RoutedWork {
 
   @Override
   void forward(OutboundLink link) {
+    if (!lookupFailure.isEmpty() && isDeadlineNear()) {
+      // A lookup that is in flight at the deadline would turn a refusal into an unknown outcome.
+      retry();
+      return;
+    }
     beginAttempt(link.getOwner().peer());
     link.sendInvocation(this);
+  }
+
+  /** Whether the last tenth of the request timeout has begun. */
+  private boolean isDeadlineNear() {
+    long elapsedNanos = context.scheduler.getMonotonicNanos() - startNanos;
+    return elapsedNanos >= context.config.requestTimeout().toNanos() / 10 * 9;
   }
 
   private void beginAttempt(Peer owner) {

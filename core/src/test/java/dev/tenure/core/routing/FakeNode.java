@@ -18,6 +18,9 @@ import dev.tenure.core.model.Verdict;
 import dev.tenure.core.peer.Messenger;
 import dev.tenure.core.port.PeerNetwork;
 import dev.tenure.core.port.Scheduler;
+import dev.tenure.wire.ErrorCode;
+import dev.tenure.wire.HostError;
+import java.time.Duration;
 import java.util.List;
 import java.util.UUID;
 import java.util.function.Consumer;
@@ -36,6 +39,9 @@ final class FakeNode implements ObjectDirectory<FakeNode.Resident> {
 
   /** Where this node wrongly believes the object to be, or null if it knows the truth. */
   FakeNode believedOwner;
+
+  /** If set, every lookup at this node fails after this delay. */
+  Duration lookupFailureDelay;
 
   final FakeFleet fleet;
 
@@ -106,6 +112,11 @@ final class FakeNode implements ObjectDirectory<FakeNode.Resident> {
   @Override
   public void locate(ObjectId objectId, Hints hints, Consumer<Location<Resident>> callback) {
     lookupCount++;
+    if (lookupFailureDelay != null) {
+      HostError error = HostError.of(ErrorCode.UNAVAILABLE, "no node can run the object");
+      fleet.schedule(lookupFailureDelay.toNanos(), () -> callback.accept(new Failed<>(error)));
+      return;
+    }
     Resident resident = findResident(objectId);
     callback.accept(
         resident != null ? new Local<>(resident) : new Remote<>(getBelievedOwner().member, true));

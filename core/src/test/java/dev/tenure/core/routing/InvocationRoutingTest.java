@@ -73,6 +73,17 @@ final class InvocationRoutingTest {
   }
 
   @Test
+  void refusesAtTheDeadlineIfEverySlowLookupFailed() {
+    gateway.believedOwner = fleet.nodes.getLast();
+    fleet.nodes.getLast().lookupFailureDelay = Duration.ofSeconds(2);
+
+    for (int count = 0; count < 10; count++) {
+      assertThat(waitForResult(submitRequest("PUT", null)).describeError())
+          .isEqualTo("unavailable refused");
+    }
+  }
+
+  @Test
   void neverRepeatsAWriteWithoutAnIdempotencyKey() {
     var result = submitUnansweredRequest("POST", null);
     fleet.silenceOwner();
