@@ -1,6 +1,13 @@
 import type { Random } from './random.js';
 import type { BoardRecord } from './record.js';
 
+export interface Phase {
+  /** The board whose clients send far more than their windows allow. */
+  overloadedBoard?: BoardRecord;
+  /** False once faults may exceed the budget, and so erase an Idempotency-Key. */
+  isWithinBudget: boolean;
+}
+
 export interface ClientOptions {
   name: string;
   board: BoardRecord;
@@ -8,6 +15,8 @@ export interface ClientOptions {
   random: Random;
   /** After this much silence the client tries another node. */
   timeoutMillis: number;
+  /** Shared by all clients, and changed by the driver. */
+  phase: Phase;
 }
 
 export interface Client {

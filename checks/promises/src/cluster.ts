@@ -48,6 +48,7 @@ export class Cluster {
     private readonly directory: string,
     private readonly dev: ChildProcess,
     private readonly file: ClusterFile,
+    private readonly sparePort: number,
   ) {
     this.nodes = file.nodes;
   }
@@ -57,7 +58,8 @@ export class Cluster {
       [
         ...['bin/tenure', 'dev', '--nodes', String(nodeCount), '--base-port', String(basePort)],
         ...['--data-dir', directory, '--', '--lease-duration', `${LEASE_MILLIS}ms`],
-        ...['--idle-timeout', '2s'],
+        // The low delay target lets a load that one process can record cause throttling.
+        ...['--idle-timeout', '2s', '--queue-delay-target', '5ms'],
       ],
       { TENURE_JAVA_OPTS: process.env.TENURE_JAVA_OPTS ?? '-Xmx2g' },
       join(directory, 'dev.log'),
@@ -69,7 +71,7 @@ export class Cluster {
       return existsSync(path);
     });
     const file = JSON.parse(readFileSync(path, 'utf8')) as ClusterFile;
-    const cluster = new Cluster(directory, dev, file);
+    const cluster = new Cluster(directory, dev, file, basePort + 10 * (nodeCount + 1));
     process.on('exit', () => {
       for (const node of file.nodes) cluster.signalNode(node, 'SIGKILL');
     });
@@ -90,6 +92,33 @@ export class Cluster {
       join(this.directory, `${node.name}.restarts.log`),
     );
     node.pid = node.child.pid;
+  }
+
+  /** Starts a second process for `node`, with its own ports, and expects it to exit with 1. */
+  async runDuplicateNode(node: ClusterNode, dataDir: string): Promise<void> {
+    logStep(`start a duplicate of ${node.name} on ${dataDir}`);
+    const options = ['--listen', '--peer-listen', '--admin-listen'].flatMap((option, index) => [
+      option,
+      `127.0.0.1:${this.sparePort + index}`,
+    ]);
+    const child = spawnLogged(
+      [...node.command, '--data-dir', dataDir, ...options],
+      this.file.environment,
+      join(this.directory, `${node.name}.duplicate.log`),
+    );
+    process.on('exit', () => child.kill('SIGKILL'));
+    await waitUntil(`the duplicate of ${node.name} has exited`, () => child.exitCode !== null);
+    if (child.exitCode !== 1) {
+      this.errors.push(`the duplicate of ${node.name} exited with ${String(child.exitCode)}`);
+    }
+  }
+
+  /** Returns the owner that a response of the board names, if one arrives. */
+  async findOwner(boardName: string): Promise<ClusterNode | undefined> {
+    const path = `/objects/board/${encodeURIComponent(boardName)}/counters/a`;
+    const request = { method: 'GET', path, timeoutMillis: 5000 };
+    const response = await sendHttpRequest(this.nodes[0]?.url ?? '', request);
+    return this.nodes.find(({ name }) => name === response?.headers['tenure-owner']);
   }
 
   signalNode(node: ClusterNode, signal: NodeJS.Signals): void {

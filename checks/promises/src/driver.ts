@@ -82,6 +82,7 @@ async function injectFaults(
     }
   } while (performance.now() < deadline);
 
+  load.phase.isWithinBudget = false;
   const episode = await startEpisode('loss beyond the budget');
   run.lossCountWithinBudget = await countLosses(cluster);
   await cluster.waitUntilRepaired();

@@ -1,7 +1,8 @@
 // Each episode starts on a repaired cluster, and ends with all nodes started and no bucket outage.
-import { cp, rename } from 'node:fs/promises';
+import { cp, rename, rm } from 'node:fs/promises';
 import { setTimeout as sleep } from 'node:timers/promises';
 import { LEASE_MILLIS, type Cluster, type ClusterNode } from './cluster.js';
+import { corruptLastJournalSector } from './journal.js';
 import type { Load } from './load.js';
 import type { Random } from './random.js';
 import { logStep, waitUntil } from './wait.js';
@@ -40,16 +41,44 @@ export const EPISODES: Record<string, (episode: Episode) => Promise<void>> = {
   },
 
   'old-disk': async ({ cluster, random, victim }) => {
-    const copyDirectory = `${victim.dataDir}-copy`;
-    cluster.signalNode(victim, 'SIGSTOP');
-    await cp(victim.dataDir, copyDirectory, { recursive: true });
-    cluster.signalNode(victim, 'SIGCONT');
+    const copyDirectory = await copyDisk(cluster, victim);
     await sleep(random.drawInteger(3000));
     await cluster.killNodes([victim]);
     cluster.wipeDisk(victim);
     await rename(copyDirectory, victim.dataDir);
     cluster.startNode(victim);
   },
+
+  // Without bucket faults: a copy may take the place of an original that cannot renew its lease.
+  'duplicate-disk': async ({ cluster, victim }) => {
+    await cluster.setBucketFaults({});
+    const copyDirectory = await copyDisk(cluster, victim);
+    await cluster.runDuplicateNode(victim, copyDirectory);
+    await rm(copyDirectory, { recursive: true });
+  },
+
+  'kill-in-overload': (episode) =>
+    runFaultInOverload(episode, async (owner) => {
+      await episode.cluster.killNodes([owner]);
+      episode.cluster.wipeDisk(owner);
+      episode.cluster.startNode(owner);
+    }),
+
+  'pause-in-overload': (episode) =>
+    runFaultInOverload(episode, (owner) => pauseNode(episode.cluster, owner, 3000)),
+
+  // The owner then commits in a slow bucket, so a queue stands even for HTTP requests.
+  'lone-owner-in-overload': (episode) =>
+    runFaultInOverload(episode, async (owner) => {
+      const { cluster, bucketFaults } = episode;
+      const otherNodes = cluster.nodes.filter((node) => node !== owner);
+      await cluster.setBucketFaults({ ...bucketFaults, latencyMillis: 300 });
+      await cluster.killNodes(otherNodes);
+      await sleep(6000);
+      await cluster.killNodes([owner]);
+      await cluster.setBucketFaults(bucketFaults);
+      for (const node of cluster.nodes) cluster.startNode(node);
+    }),
 
   'node-without-bucket': async ({ cluster, random, victim, bucketFaults }) => {
     const rules = [{ nodes: [victim.name], outage: random.drawItem(OUTAGES) }];
@@ -76,16 +105,22 @@ export const EPISODES: Record<string, (episode: Episode) => Promise<void>> = {
 
   'long-outage': (episode) => loseNodeInOutage(episode, LEASE_MILLIS * 1.5),
 
-  // The last writes are then on exactly two disks, and one of those is wiped.
   'minimal-quorum': async (episode) => {
     const { cluster, random, victim } = episode;
-    await startOutage(episode);
-    await cluster.killNodes([drawOtherNode(episode)]);
-    await sleep(2000);
-    await cluster.killNodes(cluster.nodes);
+    await killWithMinimalQuorum(episode);
     cluster.wipeDisk(victim);
-    await cluster.setBucketFaults(episode.bucketFaults);
     await startOnSwappedDisks(cluster, random);
+  },
+
+  // The damaged disk and the outdated one return first, and must not close a log by themselves.
+  'corrupt-last-write': async (episode) => {
+    const { cluster, random, victim } = episode;
+    const outdatedNode = await killWithMinimalQuorum(episode);
+    await corruptLastJournalSector(victim.dataDir, random);
+    const earlyNodes = [victim, outdatedNode];
+    for (const node of earlyNodes) cluster.startNode(node);
+    await sleep(LEASE_MILLIS);
+    for (const node of cluster.nodes) if (!earlyNodes.includes(node)) cluster.startNode(node);
   },
 
   // A second node dies while it recovers the paused node's log, or hands objects over to it.
@@ -139,6 +174,41 @@ export async function exceedBudget(episode: Episode): Promise<{ start: number; e
   });
   load.resumeBoards();
   return { start, end };
+}
+
+/**
+ * Kills all nodes so that the last writes are on the disks of all but one, which is returned, and
+ * are not in the bucket.
+ */
+async function killWithMinimalQuorum(episode: Episode): Promise<ClusterNode> {
+  const { cluster } = episode;
+  const outdatedNode = drawOtherNode(episode);
+  await startOutage(episode);
+  await cluster.killNodes([outdatedNode]);
+  await sleep(2000);
+  await cluster.killNodes(cluster.nodes);
+  await cluster.setBucketFaults(episode.bucketFaults);
+  return outdatedNode;
+}
+
+async function runFaultInOverload(
+  { cluster, load, random, victim }: Episode,
+  runFault: (owner: ClusterNode) => Promise<void>,
+): Promise<void> {
+  const board = random.drawItem(load.boards.slice(1));
+  await load.runWithOverload(board, async () => {
+    await sleep(3000);
+    await runFault((await cluster.findOwner(board.name)) ?? victim);
+    await sleep(4000);
+  });
+}
+
+async function copyDisk(cluster: Cluster, node: ClusterNode): Promise<string> {
+  const copyDirectory = `${node.dataDir}-copy`;
+  cluster.signalNode(node, 'SIGSTOP');
+  await cp(node.dataDir, copyDirectory, { recursive: true });
+  cluster.signalNode(node, 'SIGCONT');
+  return copyDirectory;
 }
 
 async function loseNodeInOutage(episode: Episode, outageMillis: number): Promise<void> {

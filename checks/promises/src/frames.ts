@@ -16,6 +16,7 @@ export const SERVER_FRAME = {
   synced: 73,
   diverged: 77,
   close: 79,
+  window: 80,
 };
 
 type Field = number | string | Buffer | Position;

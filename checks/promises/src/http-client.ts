@@ -9,6 +9,8 @@ import { getId, SHAPE_PREFIX, type PendingWrite } from './requests.js';
 
 const METHODS = { put: 'PUT', increment: 'POST', delete: 'DELETE' };
 
+const REUSED_KEY_ID = 'reused-key';
+
 interface HttpWrite extends PendingWrite {
   method: string;
   idempotencyKey?: string;
@@ -74,11 +76,14 @@ export class HttpClient implements Client {
   }
 
   private async sendNextRequest(): Promise<void> {
-    const { random } = this.options;
+    const { phase, random } = this.options;
     if (this.unansweredWrite) await this.sendWrite(this.unansweredWrite);
     else if (random.drawBoolean(0.5)) await this.sendWrite(this.createHttpWrite());
     else if (random.drawBoolean(0.2) && this.repeatableWrites.length > 0) {
-      await this.sendWrite(random.drawItem(this.repeatableWrites));
+      const pending = random.drawItem(this.repeatableWrites);
+      const isKeyStored = phase.isWithinBudget && pending.write.answers.length > 0;
+      if (isKeyStored && random.drawBoolean(0.2)) await this.reuseKey(pending);
+      else await this.sendWrite(pending);
     } else if (random.drawBoolean(0.05)) await this.readShapes();
     else await this.readKey(drawReadKey(random));
   }
@@ -112,6 +117,15 @@ export class HttpClient implements Client {
       reply: computeDigest(result.response.body),
     });
     this.lastAnsweredSendTime = Math.max(this.lastAnsweredSendTime, write.sentAt);
+  }
+
+  /** Sends a stored key with another path. No write explains that path's key, were it applied. */
+  private async reuseKey({ method, body, write, idempotencyKey }: HttpWrite): Promise<void> {
+    const path = `${getPath(write.key).replace(/[^/]*$/, '')}${REUSED_KEY_ID}`;
+    const result = await this.sendRequest(method, path, body, idempotencyKey);
+    if (result.kind === 'answered') {
+      throw new Error(`${method} ${path} with the key of ${write.id} was not refused`);
+    }
   }
 
   private readKey(key: string): Promise<boolean> {
@@ -169,9 +183,12 @@ export class HttpClient implements Client {
     if (problem.code === 'history_diverged') {
       this.session.survivingPosition = parsePosition(problem.survivingPosition ?? '');
       this.session = startSession(board, name);
+    } else if (problem.code === 'idempotency_key_reused' && path.endsWith(REUSED_KEY_ID)) {
+      board.refusalCounts.keyReused++;
     } else if (!response.headers['retry-after'] || problem.code === 'internal_error') {
       board.protocolErrors.push(`${method} ${path} is answered with ${response.body.toString()}`);
     }
+    if (problem.code === 'overloaded') board.refusalCounts.overloaded++;
     if (problem.outcome === 'refused') return { kind: 'refused' };
     return { kind: problem.code === 'history_diverged' ? 'diverged' : 'unknown' };
   }

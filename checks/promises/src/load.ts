@@ -1,4 +1,4 @@
-import type { Client } from './client.js';
+import type { Client, ClientOptions, Phase } from './client.js';
 import { HttpClient } from './http-client.js';
 import { Random } from './random.js';
 import type { BoardRecord } from './record.js';
@@ -8,30 +8,53 @@ import { waitUntil } from './wait.js';
 const STEP_INTERVAL_MILLIS = 20;
 // Clients with the long timeout stay on a paused node, and so would receive its stale answers.
 const TIMEOUTS_MILLIS = [2000, 40_000];
+// More than the 64 requests in progress that an object never refuses.
+const OVERLOAD_HTTP_CLIENT_COUNT = 300;
 
 /** Seven clients for each board. The first board is the busiest, and the last two often go idle. */
 export class Load {
+  readonly phase: Phase = { isWithinBudget: true };
   private readonly clients: Client[] = [];
   private readonly timer: NodeJS.Timeout;
   private suspendedBoards: BoardRecord[] = [];
   private isStopping = false;
 
   constructor(
-    private readonly boards: BoardRecord[],
-    nodeUrls: string[],
-    seed: number,
+    readonly boards: BoardRecord[],
+    private readonly nodeUrls: string[],
+    private readonly seed: number,
   ) {
     for (const [boardIndex, board] of boards.entries()) {
       for (let index = 0; index < 7; index++) {
-        const name = `b${boardIndex}c${index}`;
-        const timeoutMillis = TIMEOUTS_MILLIS[index % 2] ?? 0;
-        const options = { name, board, nodeUrls, random: new Random(seed, name), timeoutMillis };
+        const options = this.createOptions(board, `b${boardIndex}c${index}`, index);
         this.clients.push(
-          index < 4 ? new SocketClient(options, index < 3) : new HttpClient(options),
+          index < 4 ? new SocketClient(options, index < 3, index < 2) : new HttpClient(options),
         );
       }
     }
     this.timer = setInterval(() => this.runStep(), STEP_INTERVAL_MILLIS);
+  }
+
+  /** Runs `action` while one board gets up to 8,000 Sends a second and many more HTTP clients. */
+  async runWithOverload(board: BoardRecord, action: () => Promise<void>): Promise<void> {
+    const prefix = `b${this.boards.indexOf(board)}o`;
+    const extraClients = Array.from(
+      { length: OVERLOAD_HTTP_CLIENT_COUNT },
+      (_, index) => new HttpClient(this.createOptions(board, prefix + String(index), index)),
+    );
+    const timer = setInterval(() => {
+      for (const client of extraClients) client.runStep(this.phase.overloadedBoard === board);
+    }, STEP_INTERVAL_MILLIS);
+    this.phase.overloadedBoard = board;
+    try {
+      await action();
+      this.phase.overloadedBoard = undefined;
+      await waitUntil('the overloading HTTP clients have no pending request', () =>
+        extraClients.every((client) => !client.hasPendingRequests()),
+      );
+    } finally {
+      clearInterval(timer);
+    }
   }
 
   /** Stops all traffic of half of the boards, resends included, until `resumeBoards`. */
@@ -78,6 +101,12 @@ export class Load {
     for (const client of this.clients) client.closeConnection();
   }
 
+  private createOptions(board: BoardRecord, name: string, index: number): ClientOptions {
+    const { nodeUrls, phase, seed } = this;
+    const timeoutMillis = TIMEOUTS_MILLIS[index % 2] ?? 0;
+    return { name, board, nodeUrls, phase, random: new Random(seed, name), timeoutMillis };
+  }
+
   private async waitForClients(
     description: string,
     isSatisfied: (client: Client) => boolean,
@@ -99,7 +128,9 @@ export class Load {
       if (this.isSuspended(client)) continue;
       const boardIndex = this.boards.indexOf(client.options.board);
       const isIdle = this.isStopping || (isIdlePhase && boardIndex >= this.boards.length - 2);
-      client.runStep(!isIdle && client.options.random.drawBoolean(boardIndex === 0 ? 1 : 0.15));
+      const isOverloading = this.phase.overloadedBoard === client.options.board;
+      const probability = boardIndex === 0 ? 1 : 0.15;
+      client.runStep(isOverloading || (!isIdle && client.options.random.drawBoolean(probability)));
     }
   }
 }

@@ -48,7 +48,7 @@ export interface Write {
   value: Digest;
   /** Whether the write must follow the earlier ones of its session. */
   isOrdered: boolean;
-  /** When the first attempt began. */
+  /** When the first attempt that was not refused began. */
   sentAt: number;
   /** False while every attempt has been refused. */
   mayBeApplied: boolean;
@@ -96,6 +96,8 @@ export interface SalvagedRecord extends HistoryRecord {
   isApplied: boolean;
 }
 
+export type RefusalKind = 'window' | 'retry' | 'overloaded' | 'keyReused';
+
 export interface BoardRecord {
   name: string;
   writes: Write[];
@@ -104,6 +106,8 @@ export interface BoardRecord {
   sessions: Session[];
   /** Frames and responses that contradict the documentation by themselves. */
   protocolErrors: string[];
+  /** How often each kind of throttling or refusal was received. */
+  refusalCounts: Record<RefusalKind, number>;
   /** From the bucket alone. */
   history: HistoryRecord[];
   exported: Entries;
@@ -129,6 +133,7 @@ export function createBoardRecord(name: string): BoardRecord {
     mirrorSteps: [],
     sessions: [],
     protocolErrors: [],
+    refusalCounts: { window: 0, retry: 0, overloaded: 0, keyReused: 0 },
     history: [],
     exported: [],
     salvaged: [],

@@ -18,6 +18,8 @@ const OPERATION_CODES: Record<WriteKind, number> = {
   invalid: 99,
 };
 const MAX_PENDING_COUNT = 200;
+const MAX_WINDOW_SIZE = 4096;
+const OVERLOAD_BURST_COUNT = 25;
 const PING_INTERVAL_MILLIS = 500;
 
 interface Connection {
@@ -27,11 +29,17 @@ interface Connection {
   lastPingAt: number;
   connectionId?: number;
   nextNumber: number;
+  windowSize: number;
+  /** An earlier socket or owner may have run the Sends up to this number, whatever a Retry says. */
+  inheritedThrough: number;
   /** When the socket will be cut. Until then answers are recorded, but treated as lost. */
   disconnectAt?: number;
 }
 
-/** A tenure.v1 client. It drops answers and sockets on purpose, so that applied writes are resent. */
+/**
+ * A tenure.v1 client. It drops answers and sockets on purpose, so that applied writes are resent.
+ * Unless it `obeysWindow`, it sends beyond the announced window, and so provokes Retry frames.
+ */
 export class SocketClient implements Client {
   private clientId = randomUUID();
   private session: Session;
@@ -48,13 +56,14 @@ export class SocketClient implements Client {
   constructor(
     readonly options: ClientOptions,
     private readonly isSubscribed: boolean,
+    private readonly obeysWindow: boolean,
   ) {
     this.session = startSession(options.board, options.name);
     this.mirrors = new Mirrors(options.board, this.session);
   }
 
   runStep(mayStartRequest: boolean): void {
-    const { board, random, timeoutMillis } = this.options;
+    const { board, phase, random, timeoutMillis } = this.options;
     const now = performance.now();
     const connection = this.connection;
     if (!connection) {
@@ -71,8 +80,11 @@ export class SocketClient implements Client {
       connection.socket.send(encodeFrame(CLIENT_FRAME.ping, [1]));
     }
     if (mayStartRequest) {
-      const burstCount = random.drawBoolean(0.02) ? 30 : 1;
-      const writeCount = Math.min(burstCount, MAX_PENDING_COUNT - this.pendingWrites.length);
+      const isOverloading = phase.overloadedBoard === board;
+      const usualCount = isOverloading ? OVERLOAD_BURST_COUNT : 1;
+      const burstCount = usualCount * (random.drawBoolean(0.02) ? 30 : 1);
+      const maxPendingCount = isOverloading ? MAX_WINDOW_SIZE : MAX_PENDING_COUNT;
+      const writeCount = Math.min(burstCount, maxPendingCount - this.pendingWrites.length);
       for (let index = 0; index < writeCount; index++) {
         this.pendingWrites.push(createWrite(board, this.session, drawWriteKind(random), random));
       }
@@ -112,6 +124,8 @@ export class SocketClient implements Client {
       lastInputAt: now,
       lastPingAt: now,
       nextNumber: this.confirmedThrough + 1,
+      windowSize: MAX_WINDOW_SIZE,
+      inheritedThrough: this.getLastUncertainNumber(),
     };
     this.connection = connection;
     const handleClose = () => {
@@ -120,6 +134,11 @@ export class SocketClient implements Client {
     socket.on('error', handleClose).on('close', handleClose);
     socket.on('open', () => this.sendHello(socket));
     socket.on('message', (message: Buffer) => this.handleMessage(connection, message));
+  }
+
+  private getLastUncertainNumber(): number {
+    const lastIndex = this.pendingWrites.findLastIndex(({ write }) => write.mayBeApplied);
+    return this.confirmedThrough + lastIndex + 1;
   }
 
   private sendHello(socket: WebSocket): void {
@@ -143,8 +162,10 @@ export class SocketClient implements Client {
   private sendWrites(connection: Connection): void {
     const firstIndex = Math.max(0, connection.nextNumber - this.confirmedThrough - 1);
     connection.nextNumber = this.confirmedThrough + firstIndex + 1;
-    for (const { write, body } of this.pendingWrites.slice(firstIndex)) {
+    const windowSize = this.obeysWindow ? connection.windowSize : MAX_WINDOW_SIZE;
+    for (const { write, body } of this.pendingWrites.slice(firstIndex, windowSize)) {
       const payload = encodeBoardPayload(OPERATION_CODES[write.kind], getId(write.key), body);
+      if (!write.mayBeApplied) write.sentAt = performance.now();
       write.mayBeApplied = true;
       connection.socket.send(
         encodeFrame(CLIENT_FRAME.send, [connection.nextNumber++, this.confirmedThrough, payload]),
@@ -184,6 +205,7 @@ export class SocketClient implements Client {
     if (number <= this.confirmedThrough) return;
     const write = this.pendingWrites[number - this.confirmedThrough - 1]?.write;
     if (!write) throw new Error(`answer for number ${number}, which was never sent`);
+    if (!write.mayBeApplied) throw new Error(`answer for number ${number}, which Retry refused`);
     const isDropped = connection.disconnectAt !== undefined;
     const position = body.readPosition();
     write.answers.push({
@@ -210,13 +232,20 @@ export class SocketClient implements Client {
         if ((connection.connectionId ??= connectionId) !== connectionId) {
           throw new Error(`connectionId went from ${connection.connectionId} to ${connectionId}`);
         }
+        connection.inheritedThrough = this.getLastUncertainNumber();
         this.readPosition(body);
         this.mirrors.suspendAll();
         break;
       }
       case SERVER_FRAME.retry:
-        connection.nextNumber = Math.min(connection.nextNumber, body.readVarint());
-        this.resumeAt = performance.now() + body.readVarint();
+        this.handleRetry(connection, body.readVarint(), body.readVarint());
+        break;
+      case SERVER_FRAME.window:
+        connection.windowSize = body.readVarint();
+        if (connection.windowSize < 1 || connection.windowSize > MAX_WINDOW_SIZE) {
+          throw new Error(`Window has size ${connection.windowSize}`);
+        }
+        this.options.board.refusalCounts.window++;
         break;
       case SERVER_FRAME.answer:
         this.handleQueryAnswer(body.readVarint(), this.readPosition(body), body.readBytes());
@@ -255,6 +284,19 @@ export class SocketClient implements Client {
         break;
       }
     }
+  }
+
+  /** A Send that was not run gets a new `sentAt`, so its position must follow its resend. */
+  private handleRetry(connection: Connection, fromNumber: number, delayMillis: number): void {
+    if (fromNumber <= this.confirmedThrough) {
+      throw new Error(`Retry from number ${fromNumber}, which was answered`);
+    }
+    const firstRefusedNumber = Math.max(fromNumber, connection.inheritedThrough + 1);
+    const refused = this.pendingWrites.slice(firstRefusedNumber - this.confirmedThrough - 1);
+    for (const { write } of refused) write.mayBeApplied = false;
+    connection.nextNumber = Math.min(connection.nextNumber, fromNumber);
+    this.resumeAt = performance.now() + delayMillis;
+    this.options.board.refusalCounts.retry++;
   }
 
   private handleQueryAnswer(id: number, position: Position, reply: Buffer): void {
