@@ -54,8 +54,8 @@ every 10 ms, took 1.3 s; the slowest write of each board had p50 186 ms and p99 
 With three real nodes under the whiteboard profile at 2,500 writes/s, I stopped one cleanly (265 boards, 4.6 s) and
 started it again; it had 170 boards back after 40 s, and the moves then stopped. No write failed and no socket closed.
 The 238 writes that crossed a move took p50 148 ms and p99 1,317 ms, which misses the target. The load average was 96,
-and the slowest were in the drain, so this needs measuring on a quiet machine. One suspect is that small heads are
-encoded in the background pool, behind snapshots and images; I have not measured doing that on the loop.
+and the slowest were in the drain. One suspect was that small heads were encoded in the background pool, behind
+snapshots and images. [The failover entry](failover.md#moves-to-a-cold-node) has the changes that followed.
 
 ## Placement
 
@@ -65,7 +65,8 @@ target at or below the mean lowers the sum of squares, so a steady load cannot o
 
 Not built: a bound that each gateway applies to the loads that it has heard of. In a mass activation every node's
 own load is fresher, and so higher, than what it knows of the others, and all would pass their objects on and miss
-their images. Instead a node declares itself overloaded after five seconds above the bound.
+their images. Instead a node declares itself overloaded, at first after five seconds above the bound; the next section
+has today's rule.
 
 In `PlacementScenarioTest`, a fourth node beside three with 600 boards gets 110 to 151 of them, and no board moves
 twice. Zones only break ties: a move prefers the source's zone. Rendezvous order already spreads objects over

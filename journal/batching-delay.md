@@ -41,7 +41,7 @@ minute, used 5% of a core for each node. By thread, one node's largest parts wer
 
 ## Choice
 
-No delay, and a spin of 100 µs on machines with at least 8 cores. The spin nearly halves p99 at a low
+No delay, and a spin on machines with at least 8 cores, at first of 100 µs. The spin nearly halves p99 at a low
 load. It costs about a quarter of a core for each node at 2,500 writes/s, and nothing measurable at a
 high load or when idle. The threshold of 8 cores is a judgement: smaller machines were not measured,
 nor were other lengths of the spin under load.

@@ -25,10 +25,12 @@ thread changes suffer most from that load, so read the ratios as upper bounds.
 
 ## Choice
 
-Turns run inline, and the loop serves the replication and forwarding sockets. A watchdog samples a
+Turns run inline, and the loop serves the replication and forwarding sockets, which
+[now share a connection](tail-latency.md#system-calls-and-wake-ups). A watchdog samples a
 counter every 2 ms. When it sees the same turn three times, it takes the loop with a compare-and-set
 and starts a new thread on it; the old thread posts the completion and exits. The turn pays two
-atomic operations and no clock read. The watchdog parks after 10 ms without a turn.
+atomic operations and no clock read. The watchdog parks after 10 ms without a turn. A turn that only
+waits for a core gets 50 samples, because [replacing its thread gained nothing](tail-latency.md#stalls-on-the-loop).
 
 A blocked handler held the loop for 6.7 ms at the median and 14 ms at most, in 100 trials. That is
 the price, and it is paid once per object, because the object is then marked as slow. None of 20

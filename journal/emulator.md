@@ -9,7 +9,7 @@ the fleet test needs 3 million keys at 10,000 requests/s.
 
 ## Options
 
-Measurements made before the project started, on the same kind of machine:
+Earlier measurements on the same kind of machine, which were not repeated:
 
 | | MinIO 2025-01-20 | SeaweedFS 4.18 |
 |---|---|---|

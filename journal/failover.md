@@ -4,7 +4,7 @@
 
 The simulation has no CPU time, and fails over in about 0.2 s. Real nodes at 150,000 writes/s took 2.6 to 4.2 s.
 I put temporary timestamps on each step of recovery and activation. The machine's load average was 40 to 140 on
-32 cores throughout, and I had no time for alternating runs. So the gains below are of single steps, from two or
+32 cores throughout, and the runs did not alternate. So the gains below are of single steps, from two or
 three trials on each side, and several changes were measured together.
 
 ## Changes
@@ -38,7 +38,7 @@ The whole stall went from 2.6 to 4.2 s (four trials) to a median of 2.3 s (twent
 
 - **I blamed the seal's delay on a TLS handshake** for the bulk lane, and moved its first page to the replication
   lane. The step got no faster. The change stays, as it saves a connection.
-- **I timed from the revocation, and so missed the largest part for most of the work.** A second had passed before it.
+- **I timed from the revocation, and so at first missed the largest part.** A second had passed before it.
   The kernel unmaps the heap before it closes the sockets; [the manual](../docs/failover.md) has the figures.
   Pre-touching 8 GiB, which helps p99, turns a kill into a silent failure. ZGC's heap is shared memory, for which
   huge pages were off on this machine. ZGC stays the default for its p99.

@@ -59,7 +59,7 @@ also hit the survivor of a real double crash. Being fenced is proof that a peer 
 about 1.2 s. Using it gave 2.1, 2.8 and 2.9 s (at half the rate, on 300 boards).
 
 **A node without peers and bucket held its clients forever** (`unaware-owner`). It sees neither a renewal
-nor its own fence. It now counts as isolated once its lease has expired. Releasing its objects was not
+nor its own fence. The first fix counted it as isolated once its lease had expired. Releasing its objects was not
 enough to free their local sockets, because their output never passes the gate, so the gateway closes all
 of its sockets itself. That left those clients waiting for one lease duration, because acting on a second of
 peer silence would release every object in a short outage. The node now acts once its peers have been lost for 2 s and
@@ -81,7 +81,7 @@ writes. The loader reads them all. At 15 MB/s that would have been 9 GB, and a c
 
 **Boards moved as a long outage ended** (`long-outage`, in one of three runs). Four epochs changed with no
 fence and no closed socket, which leaves only rebalancing; I did not catch it in the act. The backlog that
-runs after a pause looks like load, so a node now moves nothing for 30 s after one.
+runs after a pause looks like load, so a node now moves nothing for a minute after one.
 
 **Two failures were the scenarios' own.** `evict-and-wake` expected boards with open sockets to be
 released; they keep their claim by design, so the load now disconnects, and the assertion is unchanged.

@@ -5,7 +5,7 @@
 between them, or keeps a record of each write would measure itself: a 15-minute run has 135 million
 writes.
 
-All figures are from a 32-core machine that other builds were using (load average 4 to 8), against a
+All figures are from a shared 32-core machine (load average 4 to 8), against a
 server that only confirms (`FakeBoardServer`, 6 threads).
 
 ## One thread owns pacing and sockets

@@ -10,12 +10,14 @@ has touched a socket can only be reported as "outcome unknown", even when the ne
 the token is bad. The client waits for Welcome, so that offline edits that meet `unauthorized` or
 `history_diverged` fail as "refused", and the application can safely repeat them.
 
-## No timeout and no persistence for writes
+## No timeout for writes, and persistence only across a reload
 
 Numbers have no gaps, so one write cannot be withdrawn; a timeout could only fail the whole queue.
-The queue is bounded by bytes instead. Saving it across page loads was considered and not built: a
+The queue is bounded by bytes instead. Saving each write as it is queued was rejected: a
 duplicated tab would restore the same client id, and its new writes would be confirmed with the other
-tab's answers without being applied.
+tab's answers without being applied. At first nothing was saved, so a reload lost the unconfirmed edits.
+Now `suspend()` ends the client and returns its queue. The whiteboard stores that in `pagehide` and removes
+it when it resumes, so no two live clients have one id.
 
 ## Mistakes in the mirror
 
