@@ -55,3 +55,30 @@ Packages had cycles through a few shared classes: the core's root with `activati
 `node.config` with `disk` and `gateway`, and `cli.admin` with `cli.history`. Those classes moved, and
 `PackageCycleTest` keeps it so. `core.actor` stays one package of about 60 files: nearly all are package-private and
 use `Actor` or `ObjectRuntime`, so a split would make them public and hide nothing.
+
+## A reading against the libraries' texts
+
+| Code | Text | Checked |
+|---|---|---|
+| `node.s3`, `node.probe`, the commands' listings, the emulator's answers | Excerpts and notes from S3's API reference and user guide | Conditional writes; 404, 409 and 412; key order; short and empty pages |
+| `node.s3` | Sources of `sdk-core` 2.59.7, and an earlier version of `Apache5HttpClient` | No hidden retry or redirect; clock correction without retries; closing and aborting a response stream |
+| `node.gateway`, `node.transport`, `node.loop`, the Java client, the emulator | Sources of Netty 4.2.21 (transport, buffer, HTTP), and an earlier version of `EpollIoHandler` | `IoHandler` and `SelectStrategy`; registering a channel again; wrapped buffers; responses without a body |
+| `node.disk`, `node.admin`, the commands, the emulator's store | Sources of JDK 25; fsync(2), fcntl(2) | `force`, syncs of directories, file locks, HTTP timeouts |
+| `AddressSpaceHolder` | clone(2), close_range(2), setvbuf(3), glibc's `fileops.c` | Inherited descriptors, locks and signal handlers |
+
+The sources of the SDK's `s3` and `auth` modules and of Netty's TLS handler were not available, so credential
+providers and TLS were read without their texts.
+
+| Mismatch | How it showed | Fix |
+|---|---|---|
+| glibc locks `stdout` before it reads an unbuffered stream. If the JVM died with that lock while the holder started, the holder kept the heap for ever. | A process that took the lock first left its holder behind | A fully buffered stream |
+| The timeout of an `HttpRequest` ends with the response headers, so `status` and `drain` hung on a node that stalled after them | A server that sends half a body | The timeout covers the whole exchange |
+| The emulator's compaction deleted a log file without syncing the directory entry of the file that replaced it | Reading | It syncs the directory |
+
+Left as they are:
+
+- The admin port's `maxReqTime` is in seconds in the JDK's code, and in milliseconds in its Javadoc.
+- A refused second `DirectoryLock` within one process would release the first, as closing any descriptor of a file
+  does. No command takes two.
+- The holder blocks the four signals that terminals and supervisors send. Another that is sent to it, such as
+  `SIGUSR2`, would run the JVM's handler there.

@@ -2,12 +2,14 @@ package dev.tenure.cli.admin;
 
 import dev.tenure.node.common.OperatorException;
 import dev.tenure.node.config.AdminTokenOption;
-import java.io.IOException;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.time.Duration;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import tools.jackson.core.JacksonException;
 import tools.jackson.databind.json.JsonMapper;
 
@@ -28,16 +30,19 @@ public record AdminClient(URI url, AdminTokenOption token) {
       throws InterruptedException {
     HttpRequest.Builder request =
         HttpRequest.newBuilder(url.resolve(path))
-            .timeout(timeout)
             .method(method, HttpRequest.BodyPublishers.noBody());
     token.readToken().ifPresent(value -> request.header("Authorization", "Bearer " + value));
-    try (HttpClient client =
+    HttpClient client =
         HttpClient.newBuilder()
             .version(HttpClient.Version.HTTP_1_1)
             .connectTimeout(CONNECT_TIMEOUT)
-            .build()) {
+            .build();
+    try {
+      // HttpRequest's own timeout ends with the response headers, and leaves the body unbounded.
       HttpResponse<String> response =
-          client.send(request.build(), HttpResponse.BodyHandlers.ofString());
+          client
+              .sendAsync(request.build(), HttpResponse.BodyHandlers.ofString())
+              .get(timeout.toMillis(), TimeUnit.MILLISECONDS);
       if (response.statusCode() != 200) {
         String body = response.body().strip();
         throw new OperatorException(
@@ -48,11 +53,17 @@ public record AdminClient(URI url, AdminTokenOption token) {
                     body.substring(0, Math.min(body.length(), MAX_EXCERPT_LENGTH))));
       }
       return JsonMapper.shared().readValue(response.body(), type);
-    } catch (IOException e) {
-      throw new OperatorException("no answer from the admin port at " + url + ": " + e, e);
+    } catch (ExecutionException e) {
+      throw new OperatorException(
+          "no answer from the admin port at " + url + ": " + e.getCause(), e);
+    } catch (TimeoutException e) {
+      throw new OperatorException(
+          "no answer from the admin port at %s within %d ms".formatted(url, timeout.toMillis()), e);
     } catch (JacksonException e) {
       throw new OperatorException(
           url + " is not a node's admin port: " + e.getOriginalMessage(), e);
+    } finally {
+      client.shutdownNow();
     }
   }
 }

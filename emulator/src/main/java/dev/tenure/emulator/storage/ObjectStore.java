@@ -241,6 +241,9 @@ public final class ObjectStore implements Closeable {
       for (LogFile file : remainingFiles) {
         file.sync();
       }
+      try (var entries = FileChannel.open(directory)) {
+        entries.force(true);
+      }
       lock.lock();
       try {
         files.removeFirst();

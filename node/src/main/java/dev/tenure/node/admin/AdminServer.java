@@ -62,6 +62,7 @@ public final class AdminServer implements AutoCloseable {
     routes = createRoutes(backend, metrics);
     // The JDK's server takes its limits only from properties.
     System.setProperty("jdk.httpserver.maxConnections", "256");
+    // In seconds, although the module's Javadoc says milliseconds.
     System.setProperty("sun.net.httpserver.maxReqTime", "30");
     System.setProperty("sun.net.httpserver.nodelay", "true");
     try {

@@ -41,7 +41,8 @@ public final class AddressSpaceHolder {
   private static final int O_CLOEXEC = 0x80000;
   private static final int CLOSE_RANGE_UNSHARE = 2;
   private static final int LAST_DESCRIPTOR = -1;
-  private static final int UNBUFFERED = 2;
+  private static final int FULLY_BUFFERED = 0;
+  private static final long STREAM_BUFFER_BYTES = 128;
   private static final int SIG_BLOCK = 0;
   private static final int SIGNAL_SET_BYTES = 128;
   private static final int STACK_BYTES = 64 << 10;
@@ -61,7 +62,11 @@ public final class AddressSpaceHolder {
   private final MethodHandle cloneProcess =
       link("clone", JAVA_INT, ADDRESS, ADDRESS, JAVA_INT, ADDRESS);
 
-  /** On an unbuffered stream it takes no lock and allocates nothing. */
+  /**
+   * On a fully buffered stream with a given buffer, it takes no lock and allocates nothing. On an
+   * unbuffered one, glibc locks stdout, and the holder would never exit if the JVM died with that
+   * lock.
+   */
   private final MemorySegment readCharacter = linker.defaultLookup().findOrThrow("fgetc_unlocked");
 
   private AddressSpaceHolder() {}
@@ -101,7 +106,9 @@ public final class AddressSpaceHolder {
     int readEnd = pipe.get(JAVA_INT, 0);
     var stream = (MemorySegment) openStream.invokeExact(readEnd, arena.allocateFrom("r"));
     checkResult("fdopen", stream.address() == 0 ? -1 : 0);
-    checkResult("setvbuf", (int) setBuffer.invokeExact(stream, MemorySegment.NULL, UNBUFFERED, 0L));
+    MemorySegment buffer = arena.allocate(STREAM_BUFFER_BYTES);
+    checkResult(
+        "setvbuf", (int) setBuffer.invokeExact(stream, buffer, FULLY_BUFFERED, buffer.byteSize()));
 
     MemorySegment signals = arena.allocate(SIGNAL_SET_BYTES, Long.BYTES);
     signals.set(JAVA_LONG, 0, PROCESS_GROUP_SIGNALS);

@@ -1,13 +1,18 @@
 package dev.tenure.node.transport;
 
+import static java.lang.foreign.ValueLayout.ADDRESS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import java.io.IOException;
+import java.lang.foreign.FunctionDescriptor;
+import java.lang.foreign.Linker;
+import java.lang.foreign.MemorySegment;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Optional;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
@@ -19,10 +24,23 @@ class AddressSpaceHolderTest {
   static final class HeldProcess {
     private HeldProcess() {}
 
-    public static void main(String[] arguments) throws IOException {
+    public static void main(String[] arguments) throws Throwable {
+      lockStandardOutput();
       try (var _ = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
         System.out.println(PREFIX + AddressSpaceHolder.start().orElse(0));
         var _ = System.in.readAllBytes();
+      }
+    }
+
+    /** A holder that waited for this lock of the C library would outlive the process. */
+    private static void lockStandardOutput() throws Throwable {
+      Linker linker = Linker.nativeLinker();
+      Optional<MemorySegment> variable = linker.defaultLookup().find("stdout");
+      if (variable.isPresent()) {
+        linker
+            .downcallHandle(
+                linker.defaultLookup().findOrThrow("flockfile"), FunctionDescriptor.ofVoid(ADDRESS))
+            .invokeExact(variable.get().reinterpret(ADDRESS.byteSize()).get(ADDRESS, 0));
       }
     }
   }
