@@ -151,10 +151,11 @@ export class Cluster {
     if (!response.ok) throw new Error(`faults ${body} are refused: ${await response.text()}`);
   }
 
-  async waitUntilReady(): Promise<void> {
-    await waitUntil('all nodes are ready', async () =>
-      (await this.getStatuses()).every((status) => status?.ready),
-    );
+  async waitUntilReady(nodes = this.nodes): Promise<void> {
+    await waitUntil(`${nodes.map(({ name }) => name).join(', ')} are ready`, async () => {
+      const statuses = await this.getStatuses();
+      return nodes.every((node) => statuses[this.nodes.indexOf(node)]?.ready);
+    });
   }
 
   /** Waits until no log depends on a disk that is gone, which renews the fault budget. */

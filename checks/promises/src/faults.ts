@@ -2,7 +2,7 @@
 import { cp, rename, rm } from 'node:fs/promises';
 import { setTimeout as sleep } from 'node:timers/promises';
 import { LEASE_MILLIS, type Cluster, type ClusterNode } from './cluster.js';
-import { corruptLastJournalSector } from './journal.js';
+import { corruptLastJournalFrame } from './journal.js';
 import type { Load } from './load.js';
 import type { Random } from './random.js';
 import { logStep, waitUntil } from './wait.js';
@@ -114,12 +114,13 @@ export const EPISODES: Record<string, (episode: Episode) => Promise<void>> = {
 
   // The damaged disk and the outdated one return first, and must not close a log by themselves.
   'corrupt-last-write': async (episode) => {
-    const { cluster, random, victim } = episode;
+    const { cluster, victim } = episode;
     const outdatedNode = await killWithMinimalQuorum(episode);
-    await corruptLastJournalSector(victim.dataDir, random);
+    await corruptLastJournalFrame(victim.dataDir);
     const earlyNodes = [victim, outdatedNode];
     for (const node of earlyNodes) cluster.startNode(node);
-    await sleep(LEASE_MILLIS);
+    await cluster.waitUntilReady(earlyNodes);
+    await sleep(LEASE_MILLIS / 2);
     for (const node of cluster.nodes) if (!earlyNodes.includes(node)) cluster.startNode(node);
   },
 

@@ -1,13 +1,13 @@
 // Damages a journal, whose files docs/formats.md describes.
 import { readdir, readFile, writeFile } from 'node:fs/promises';
 import { join } from 'node:path';
-import type { Random } from './random.js';
 import { logStep } from './wait.js';
 
 const SECTOR_BYTES = 512;
+const SECTOR_PAYLOAD_BYTES = 508;
 
-/** Flips one bit in the last sector that is not all zeros. */
-export async function corruptLastJournalSector(dataDir: string, random: Random): Promise<void> {
+/** Flips one bit in the last nonzero byte of payload, which belongs to the last frame. */
+export async function corruptLastJournalFrame(dataDir: string): Promise<void> {
   const directory = join(dataDir, 'journal');
   const names = (await readdir(directory)).filter((name) => name.startsWith('journal-'));
   for (const name of names.sort().reverse()) {
@@ -15,7 +15,8 @@ export async function corruptLastJournalSector(dataDir: string, random: Random):
     const content = await readFile(path);
     const lastOffset = content.findLastIndex((byte) => byte !== 0);
     if (lastOffset < 0) continue;
-    const offset = lastOffset - (lastOffset % SECTOR_BYTES) + random.drawInteger(SECTOR_BYTES);
+    const payloadEnd = lastOffset - (lastOffset % SECTOR_BYTES) + SECTOR_PAYLOAD_BYTES;
+    const offset = content.subarray(0, payloadEnd).findLastIndex((byte) => byte !== 0);
     logStep(`flip a bit at offset ${offset} of ${path}`);
     content.writeUInt8(content.readUInt8(offset) ^ 1, offset);
     await writeFile(path, content);
