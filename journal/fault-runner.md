@@ -104,6 +104,19 @@ slot for 20 ms, which gives 600. A longer hold would make requests for working k
 over its limit with everything uploaded, and its floor did not move for 120 s. Objects lag the checkpoint target, and
 the target of a log that cannot grow does not advance. `0cb32d9` removes the lag while the log is full.
 
+**Three nodes ran out of heap in turn** (`bounded-disks`, the one failure among 42 scenarios on `627ede5`). One node exited
+during the writes of 1 MiB, and the other two during the recoveries that followed. Five more runs with the collector's log
+passed, and show how little room that build has in a heap of 768 MB, for a board of 4 MB:
+
+| Collector | Runs | Largest heap after a full collection |
+|---|---|---|
+| G1 with regions of 1 MiB, where each such array takes two | 2 | 752 MB |
+| G1 with regions of 4 MiB | 2 | 446 MB |
+| ZGC | 1 | Not measured; the heap filled, with 74 allocation stalls |
+
+The limit of an eighth of the heap applies to each log. The likely cause, which no heap dump has confirmed, is that the
+copies of closed logs and their decoded tails come on top of it.
+
 ## Long runs
 
 | `random-mix` | Episodes | Socket writes | Violations | Build |
