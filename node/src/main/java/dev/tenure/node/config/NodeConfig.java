@@ -158,7 +158,8 @@ public final class NodeConfig {
             applicationVersion,
             options.leaseDuration,
             options.recoveryGrace,
-            Math.min(MAX_LOG_BYTES, heapBytes / 8)),
+            // A recovering node holds about five logs at the limit, and each object its records.
+            Math.min(MAX_LOG_BYTES, heapBytes / 16)),
         ActivationConfig.create(
             options.idleTimeout,
             options.retention,
