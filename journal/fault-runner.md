@@ -115,7 +115,8 @@ passed, and show how little room that build has in a heap of 768 MB, for a board
 | ZGC | 1 | Not measured; the heap filled, with 74 allocation stalls |
 
 The limit of an eighth of the heap applies to each log. The likely cause, which no heap dump has confirmed, is that the
-copies of closed logs and their decoded tails come on top of it.
+copies of closed logs and their decoded tails come on top of it: a recovering node holds about five logs at the limit.
+The limit is now a sixteenth of the heap. There is still no budget for the sum.
 
 ## Long runs
 

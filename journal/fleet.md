@@ -90,3 +90,79 @@ default mode. The test therefore also ran `--sync-mode buffered`, and a control 
 library turned `fsync` and `fdatasync` into no-ops. The bucket refused all requests for the last 4 s,
 so those writes were only in journals. Both real modes lost nothing. In the control no disk gave a
 complete answer, and all three logs were declared as possible losses.
+
+## Idle boards delayed a failover's writers
+
+**Problem.** On 15 machines at 37,500 `whiteboard` writes/s, a killed node's log was closed after 0.5 to 0.7 s, but the
+slowest write took 2.3 to 3.4 s in the first three kills of two runs.
+
+**Cause.** All 667 boards have sockets, so all were activated at once, and fetched about 60 MB of tails from one follower.
+Only about 80 of them were being written.
+
+**Options.** A priority in the activation request would have to pass the gateway, the locator, the tail service and the
+bucket client, and be raised when a write arrives. The gateway already knows which sockets wait.
+
+**Choice.** A socket that has seen no write for 3 s reattaches 1 to 2.5 s late, or with its next Send. The first three kills then
+took 1.7, 1.9 and 3.1 s, in one run. The next four did not improve (up to 4.6 s, against 4.5 and 5.4 s). I put that down to the
+cold JVMs of the restarted nodes; the next entry is the likelier cause. The price is that a viewer of a quiet board may
+see its first change after a failover up to 2.5 s late.
+
+## New followers served tails from the bucket
+
+**Problem.** On 60 machines at peak, the first two kills stalled 99.9% of the writes for at most 1.7 s, and most later ones for 5 to 10 s.
+
+**Wrong guesses.** The stalls ended just when the previously killed node came back, which was a coincidence of the
+schedule. A tail request's fixed 2 s timeout was the next suspect.
+
+**Cause.** The nodes' counters showed 250 to 750 segment GETs on two to four nodes after each slow kill. Each had joined
+the victim's ensemble above the floor, or had left it and kept a part of the log. Any node with any copy served itself,
+and the others asked a follower without knowing what it held. Every failure replaces followers, so each made the next slower.
+
+**Options.** Sending a new follower the log from the floor costs up to 256 MiB in every ensemble change. Recording each
+member's first offset in the lease changes a stored format. Asking costs one round trip.
+
+**Choice.** A node with an incomplete copy says so, and loads the log only if no follower has a complete one. In ten later kills at peak,
+99.9% of the writes stalled for at most 2.6 to 5.5 s; the same measure is 2.3 s without a fault on that network.
+
+## Requests to the bucket (S9)
+
+Three nodes on one 8-core machine, 7,500 `whiteboard` writes/s, minutes 4.5 to 11, and then one kill. Each column is one run, on its own machine.
+
+| Records that stay in the head | 32 KiB | 512 KiB |
+|---|---|---|
+| Heads: 2.4 claims, 2.4 releases and 4.7 checkpoints, a second | 9.7 | 9.7 |
+| Chunks and snapshots | 6.5 | 2.0 |
+| Segments, leases and listings | 5.3 | 5.3 |
+| PUTs and LISTs per 1,000 writes | 2.87 | 2.26 |
+| Bytes of heads written in the minute of the kill | 72 MB | 139 MB |
+| Slowest write of the kill | 3.0 s | 2.6 s |
+
+The larger head meets the target in these minutes, which flatter it, because every head started nearly empty. I kept 32 KiB:
+the larger one doubles the bytes that a failover and a full restart must claim, and `list` and `collect` would read up to
+512 KiB for each of 3 million boards. A larger log above the floor would save checkpoints, and lengthen the tails in the same
+proportion.
+
+Above 60 segments a second on 60 nodes, the uploads are those of owners whose followers took over 100 ms to answer, so that the
+bucket commits instead (R1). That is the test network's doing: on loopback each node uploads one a second.
+
+## A cold open (S8)
+
+The 152 ms of the first runs included about seven round trips through the tunnel. On loopback, three runs of 200 opens of
+1 MB had p50 99, 104 and 105 ms; 50 KB took 92 ms, and an empty board 80 to 83 ms. Without bucket latency an empty board takes
+7 ms. Drawing from the emulator's distributions, a GET followed by the slower of a PUT and a GET of 1 MB has a median
+of 85 ms. Hedging the head's GET after 25 ms instead of 80 ms would save 2 ms in that model, and always sending it twice
+11 ms. Neither was built: the second doubles the reads of a mass activation.
+
+## Memory outside the heap (S7)
+
+The resident set had grown by 10 to 11 KiB for each board, outside the heap. Opening and closing 16,000 boards three times showed that
+it does not come back and does not grow again: it is about 270 MB of free memory that glibc's arenas keep. The allocations
+that are in use differ by 0.9 KiB a board between the full and the empty node.
+
+## 600 nodes
+
+Each node listed `members/` every 5 s, which was 7,201 keys a minute at 600 nodes. The interval now grows with the fleet
+from 60 nodes on: 1,420 keys a minute, of which about 900 are the sweep of the node's share of `logs/`.
+
+Connections still grow. Sending load reports to 16 fixed neighbours would bound them in the simulation, but not in use, where
+1,400 sockets on a gateway lead to nearly every owner. It would also hide the other nodes' schema versions from placement.
