@@ -116,7 +116,8 @@ passed, and show how little room that build has in a heap of 768 MB, for a board
 
 The limit of an eighth of the heap applies to each log. The likely cause, which no heap dump has confirmed, is that the
 copies of closed logs and their decoded tails come on top of it: a recovering node holds about five logs at the limit.
-The limit is now a sixteenth of the heap. There is still no budget for the sum.
+The limit is now a sixteenth of the heap. There is still no budget for the sum. `bounded-disks` and `log-limit` then passed
+three runs each, which is weak evidence, since five runs without the change had passed too.
 
 ## Long runs
 

@@ -124,6 +124,9 @@ member's first offset in the lease changes a stored format. Asking costs one rou
 **Choice.** A node with an incomplete copy says so, and loads the log only if no follower has a complete one. In ten later kills at peak,
 99.9% of the writes stalled for at most 2.6 to 5.5 s; the same measure is 2.3 s without a fault on that network.
 
+The kills, the pauses and the 30-minute run were on 9debfb4. The other faults and the saturation of 60 nodes were on
+7845e03, before this change, and S5 on 81503c1.
+
 ## Requests to the bucket (S9)
 
 Three nodes on one 8-core machine, 7,500 `whiteboard` writes/s, minutes 4.5 to 11, and then one kill. Each column is one run, on its own machine.
