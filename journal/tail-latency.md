@@ -63,7 +63,8 @@ by at most the link's window of 4 MiB, while the other follower commits.
 ## Wrong guesses
 
 - I took the slow second in every 30 for the kernel's write-back of the emulator's files. The expiry here
-  is 600 s. It matches the period of the checkpoint burst and of the trim that followed it.
+  is 600 s, so it was not that timer. I then took it for the checkpoint burst, and the long run below shows
+  that removing the burst was not enough.
 - I read 150 ms/s of run-queue delay in the disk thread as threads stacked on one core. It is about what
   three wake-ups for each sync cost on a virtual machine.
 - My first gateway spin never started, because it missed the input that ended a sleep. Two series said
@@ -72,3 +73,9 @@ by at most the link's window of 4 MiB, while the other follower commits.
 ## Left
 
 Nearly every second has one sync of about 4 ms on the disk that the three nodes share. I did not find out why.
+
+The changes helped short runs, and not the long one. Over 15 minutes on b782b39, the median second had p99 5.6 ms, but 81
+seconds had 20 to 561 ms, and the whole run had p99 112 ms. The earlier run of 7 minutes had 41 ms. No board moved, and the
+generator's lag stayed under 15 ms. Untested suspects: write-back of the emulator's 30 GB, which starts by volume too,
+discards after deletions, and collections of the old generation. All my traces were of about a minute, too short for
+any of them. The next step is this run with the emulator on another disk, and the nodes' sync and GC times by second.
