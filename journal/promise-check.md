@@ -17,9 +17,13 @@ without reading the project's clients, codec or harness.
 | P5 | With all nodes dead, `verify` passes, the history has no hole, the export equals its replay, and nodes on empty disks serve the same shapes. |
 | P6 | All surviving answers to one write are equal. Each stored operation is explained by a write that was not refused, once. Counters rise by one. A socket's writes apply in order. |
 | `client-protocol.md` | Mirrors have no gap or repeat. A Change precedes its Confirm. Answers come in number order. `connectionId` survives a change of owner. Valid input gets no final error. |
+| Overload | A Window is 1 to 4,096. A Send that Retry refused is not answered before its resend, and its position follows every position seen before that resend. A request that got `overloaded` is not in the history. |
+| `http.md` | A stored `Idempotency-Key` with another path gets `idempotency_key_reused`, and writes nothing. |
+| `promises.md` | A node on a copied disk exits with 1, and the original keeps running. A disk with a damaged last write closes no log together with an outdated disk. |
 | `operations.md` | The cluster repairs itself after each fault, no node exits by itself, and SIGTERM ends with 0 (seen only for processes that the driver started). |
 
 Not checked: partitions, power loss, full disks, clocks, tokens, plain WebSockets, alarms, calls between objects,
+the export of alarms and outboxes (a board has neither), the size limits, that swept segments are gone,
 the 24-hour lifetime of deduplication, and every claim about time. That a long outage keeps owners and epochs is not
 asserted, because a busy machine causes legal takeovers.
 
@@ -85,3 +89,39 @@ and 19, and on `b782b39` with seed 20: 217,130 writes, 7,287 of them answered tw
 
 The review beside it found one wrong answer. After a failover and a Retry, a Close frame said `refused` for Sends that the
 former owner might have applied. `4d77c35` keeps their outcome unknown.
+
+## Second round: overload and damaged disks
+
+Flow control, journal sector checksums, the check for copied disks and a shorter recovery were added after the runs
+above. The client was extended from the protocol page, and a round now has 15 episodes.
+
+The nodes run with a queue delay target of 5 ms, so that a load which one process can record causes throttling. In an
+overload episode four sockets offer up to 8,000 Sends a second to one board, beside 300 more HTTP clients. That alone
+(seed 11, with 200 clients and 14 episodes) caused no HTTP refusal. The episode `lone-owner-in-overload`, in which the
+owner commits in a bucket with 300 ms of latency, was added for that.
+
+Up to three runs shared 8 cores, with the JVM options above. Each detected all 26 planted defects.
+
+| Seed | Commit | Nodes | Writes | Window frames | Retry frames | HTTP `overloaded` | Reused keys | Salvaged | Result |
+|---|---|---|---|---|---|---|---|---|---|
+| 11 | `3d10389` | 3 | 167,712 | 8,089 | 36 | 0 | 735 | 3,554 | passed |
+| 12 | `4d77c35` | 3 | 197,214 | 6,028 | 47 | 86 | 703 | 2,649 | passed |
+| 13 | `4d77c35` | 5 | 197,817 | 7,137 | 20 | 125 | 788 | 3,990 | passed |
+| 14 | `4724459` | 3 | 177,377 | 4,273 | 54 | 133 | 743 | 3,055 | passed |
+| 15 | `4724459` | 4 | 197,595 | 7,113 | 31 | 91 | 822 | 3,463 | passed |
+| 16 | `4724459` | 3 | 200,467 | 8,267 | 55 | 791 | 846 | 2,999 | passed |
+| 17 | `4724459` | 5 | 219,127 | 9,420 | 47 | 118 | 794 | 3,035 | passed |
+| 18 | `51666dd` | 3 | 188,106 | 5,122 | 37 | 105 | 691 | 3,873 | passed |
+| 19 | `51666dd` | 4 | 199,122 | 6,520 | 52 | 424 | 728 | 3,518 | passed |
+| 20 | `b782b39` | 3 | 217,130 | 5,891 | 20 | 37 | 963 | 3,166 | passed |
+
+1. **A Retry does not mean "never applied".** The page said that the Sends "were not run". After a change of owner the
+   gateway resends what the former owner may have applied, and the new owner can answer that with Retry. The gateway
+   then forgot those Sends, and a later Close called the outcome refused. This was found by reading the code for that
+   claim, not by a run, and `SessionRoutingTest` reproduces it. Both libraries report such writes as unknown anyway. The
+   gateway and the page are fixed.
+2. **The first `corrupt-last-write` proved nothing.** A build whose `JournalLoader` ignores damaged sectors passed four
+   such episodes. The bit was anywhere in the last sector, including its padding, and the third node returned after a
+   fixed 8 s, however slowly the others started. Now the bit is in the last frame, and the third node waits until they
+   are ready. In five episodes that build lost 4 confirmed writes, and the real one (`a3e0dee`) none. Seeds 11 to 17
+   had the weak episode.
