@@ -82,14 +82,6 @@ No promise was violated.
 In seed 3 only 7 clients diverged, probably because the surviving node owned most boards. The driver now picks the
 node with the fewest objects, so that a run cannot end without a real loss for that reason.
 
-## After flow control and the sector checksums
-
-The check now also covers overload, reused keys, copied disks and damaged journals. It passed on `51666dd` with seeds 18
-and 19, and on `b782b39` with seed 20: 217,130 writes, 7,287 of them answered twice, 5,891 Window frames and 20 Retry frames.
-
-The review beside it found one wrong answer. After a failover and a Retry, a Close frame said `refused` for Sends that the
-former owner might have applied. `4d77c35` keeps their outcome unknown.
-
 ## Second round: overload and damaged disks
 
 Flow control, journal sector checksums, the check for copied disks and a shorter recovery were added after the runs
