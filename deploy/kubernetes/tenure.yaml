@@ -37,7 +37,7 @@ spec:
             matchLabels: { app: tenure }
       containers:
         - name: tenure
-          image: tenure:0.1.0
+          image: tenure:0.2.0
           envFrom:
             - secretRef: { name: tenure }
           env:
