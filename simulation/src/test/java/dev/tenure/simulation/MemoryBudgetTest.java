@@ -40,7 +40,7 @@ class MemoryBudgetTest {
     assertThat(budget.tryReserve(LOG, 190 * MEGABYTE)).isTrue();
     assertThat(budget.tryReserve(RESPONSE, 40 * MEGABYTE)).isTrue();
     assertThat(budget.tryReserve(REQUEST, 40 * MEGABYTE)).isTrue();
-    assertThat(budget.isOverdrawn()).isFalse();
+    assertThat(budget.isOverLimit()).isFalse();
   }
 
   @Test

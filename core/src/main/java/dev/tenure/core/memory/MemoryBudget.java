@@ -39,10 +39,10 @@ public final class MemoryBudget {
               .thenComparingLong(Waiter::number));
   private long waitTotal;
   private long refusalTotal;
-  private boolean isOverdraftTaken;
-  private volatile boolean isScarce;
-  private volatile boolean isOverdrawn;
-  private volatile boolean isInputScarce;
+  private boolean isOvercommitActive;
+  private volatile boolean isUnderPressure;
+  private volatile boolean isOverLimit;
+  private volatile boolean isInputUnderPressure;
   private volatile long availableStateBytes;
 
   /** Large writes in progress, which their states may not count yet. */
@@ -103,23 +103,23 @@ public final class MemoryBudget {
   }
 
   /** Whether caches should shrink, because little is unused or work waits. It takes no lock. */
-  public boolean isScarce() {
-    return isScarce;
+  public boolean isUnderPressure() {
+    return isUnderPressure;
   }
 
   /** Whether input holds more than half of what it can get. It takes no lock. */
-  public boolean isInputScarce() {
-    return isInputScarce;
+  public boolean isInputUnderPressure() {
+    return isInputUnderPressure;
   }
 
   /** Whether output that clients have not read holds memory that other work needs. */
   public synchronized boolean isOutputCongested() {
-    return isScarce && ledger.getUnusedGuarantee(MemoryPool.OUTPUT) < 2 * headroomBytes;
+    return isUnderPressure && ledger.getUnusedGuarantee(MemoryPool.OUTPUT) < 2 * headroomBytes;
   }
 
   /** Whether memory that could not be refused exceeds the budget. It takes no lock. */
-  public boolean isOverdrawn() {
-    return isOverdrawn;
+  public boolean isOverLimit() {
+    return isOverLimit;
   }
 
   /**
@@ -224,14 +224,14 @@ public final class MemoryBudget {
    * Lets one handler at a time exceed its reservation, because most of what a handler has read may
    * be garbage already. It then asks {@link #hasHeapRoom} instead.
    */
-  public synchronized boolean tryStartOverdraft() {
-    boolean wasTaken = isOverdraftTaken;
-    isOverdraftTaken = true;
+  public synchronized boolean tryStartOvercommit() {
+    boolean wasTaken = isOvercommitActive;
+    isOvercommitActive = true;
     return !wasTaken;
   }
 
-  public synchronized void endOverdraft() {
-    isOverdraftTaken = false;
+  public synchronized void endOvercommit() {
+    isOvercommitActive = false;
   }
 
   /** Measures the heap, which may take a collection. */
@@ -282,7 +282,7 @@ public final class MemoryBudget {
       case REPLICATION -> true;
       case CONNECTION ->
           ledger.getUsedBytes(purpose) + byteCount <= ledger.getCapacityBytes(purpose.pool);
-      case STATE -> hasRoomForSmallState(byteCount) && (byteCount <= smallBytes || !isOverdrawn);
+      case STATE -> hasRoomForSmallState(byteCount) && (byteCount <= smallBytes || !isOverLimit);
       default -> byteCount <= ledger.getAvailableBytes(purpose, true);
     };
   }
@@ -346,12 +346,12 @@ public final class MemoryBudget {
   }
 
   private void publishPressure() {
-    isOverdrawn = ledger.getUnusedBytes() < 0;
+    isOverLimit = ledger.getUnusedBytes() < 0;
     uncommittedBytes = ledger.getUsedBytes(MemoryPurpose.WRITE) / WRITE_COPY_COUNT;
-    isInputScarce =
+    isInputUnderPressure =
         ledger.getUsedBytes(MemoryPool.INPUT)
             >= ledger.getAvailableBytes(MemoryPurpose.REQUEST, true);
-    isScarce = !waiters.isEmpty() || ledger.getUnusedBytes() < limitBytes / 10;
+    isUnderPressure = !waiters.isEmpty() || ledger.getUnusedBytes() < limitBytes / 10;
     availableStateBytes =
         ledger.getCapacityBytes(MemoryPool.STATE) - ledger.getUsedBytes(MemoryPool.STATE);
   }

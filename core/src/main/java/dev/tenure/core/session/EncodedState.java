@@ -55,7 +55,7 @@ final class EncodedState {
 
   /** Admits any number of readers until {@code onEnded} runs. After false, it admits one. */
   boolean tryShare(Runnable onEnded) {
-    if (context.isMemoryScarce() || !context.tryReserve(snapshot.getStorageByteSize())) {
+    if (context.isMemoryUnderPressure() || !context.tryReserve(snapshot.getStorageByteSize())) {
       return false;
     }
     reservedBytes = snapshot.getStorageByteSize();

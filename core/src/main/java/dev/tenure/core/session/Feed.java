@@ -146,7 +146,9 @@ final class Feed {
     }
     while (head.next != null
         && head.readerCount == 0
-        && (!isCrowded() || head.sweepCount >= RETAINED_SWEEP_COUNT || context.isMemoryScarce())) {
+        && (!isCrowded()
+            || head.sweepCount >= RETAINED_SWEEP_COUNT
+            || context.isMemoryUnderPressure())) {
       dropHead();
     }
   }

@@ -30,7 +30,7 @@ public final class SessionContext {
     memory.release(MemoryPurpose.FEED, byteCount);
   }
 
-  boolean isMemoryScarce() {
-    return memory.getBudget().isScarce();
+  boolean isMemoryUnderPressure() {
+    return memory.getBudget().isUnderPressure();
   }
 }

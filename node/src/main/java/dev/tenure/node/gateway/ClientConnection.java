@@ -120,9 +120,9 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
   }
 
   private void handlePartialInput(boolean isFirstPart) {
-    // While memory for input is scarce, slow uploads time out and release it.
+    // While memory for input is under pressure, slow uploads time out and release it.
     if (incompleteBytes - incompleteBytesAtProgress >= MIN_PROGRESS_BYTES
-        && !context.memory.isInputScarce()) {
+        && !context.memory.isInputUnderPressure()) {
       incompleteBytesAtProgress = incompleteBytes;
       incompleteMillis = 0;
     }

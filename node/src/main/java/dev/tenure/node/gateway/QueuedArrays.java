@@ -33,7 +33,7 @@ final class QueuedArrays {
 
   /** Whether the frames of other nodes' objects, which nothing reserves, exceed the budget. */
   boolean isOverLimit() {
-    return budget.isOverdrawn()
+    return budget.isOverLimit()
         && budget.getUsedBytes(MemoryPurpose.SOCKET)
             > budget.getCapacityBytes(MemoryPurpose.SOCKET);
   }

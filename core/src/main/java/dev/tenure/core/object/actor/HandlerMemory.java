@@ -44,7 +44,7 @@ final class HandlerMemory {
   private long writtenBytes;
   private long firstRefusalMillis;
   private long lastRefusalMillis;
-  private boolean hasOverdraft;
+  private boolean hasOvercommit;
   private boolean isOverMemoryLimit;
   private @Nullable Reservation handlerReservation;
   private @Nullable Reservation writeReservation;
@@ -60,7 +60,7 @@ final class HandlerMemory {
   }
 
   void beginTransaction() {
-    allowanceBytes = budget.getSmallBytes() / (budget.isOverdrawn() ? 16 : 1);
+    allowanceBytes = budget.getSmallBytes() / (budget.isOverLimit() ? 16 : 1);
     coveredScratchBytes = SCRATCH_ALLOWANCE_FACTOR * allowanceBytes;
     scratchBytes = 0;
     applicationBytes = 0;
@@ -77,8 +77,8 @@ final class HandlerMemory {
     }
     long nextBytes = scratchBytes + SCRATCH_ALLOWANCE_FACTOR * allowanceBytes;
     if (!getHandlerReservation().tryGrowTo(nextBytes + outputBytes)) {
-      hasOverdraft = hasOverdraft || budget.tryStartOverdraft();
-      if (!hasOverdraft) {
+      hasOvercommit = hasOvercommit || budget.tryStartOvercommit();
+      if (!hasOvercommit) {
         long expectedBytes =
             Math.max(
                 2 * nextBytes,
@@ -194,9 +194,9 @@ final class HandlerMemory {
 
   /** Returns the shortage of the handler that has just ended, even if the handler caught it. */
   @Nullable MemoryShortage endHandler() {
-    if (hasOverdraft) {
-      hasOverdraft = false;
-      budget.endOverdraft();
+    if (hasOvercommit) {
+      hasOvercommit = false;
+      budget.endOvercommit();
     }
     return shortage;
   }

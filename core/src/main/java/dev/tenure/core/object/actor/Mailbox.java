@@ -33,19 +33,19 @@ final class Mailbox {
   boolean hasCapacity(Work work) {
     return items.size() < config.maxMailboxCount()
         && byteCount < config.maxMailboxBytes()
-        && ((items.isEmpty() && !memory.getBudget().isOverdrawn())
+        && ((items.isEmpty() && !memory.getBudget().isOverLimit())
             || memory.hasRoomFor(MemoryPurpose.MAILBOX, work.getByteCount()));
   }
 
   void add(Work work) {
     items.add(work);
-    account(work, 1);
+    updateByteCount(work, 1);
   }
 
   /** Puts {@code work} in front of all other items. */
   void addFirst(Work work) {
     items.addFirst(work);
-    account(work, 1);
+    updateByteCount(work, 1);
   }
 
   /** Puts {@code batch} from {@code startIndex} on in front of all other items. */
@@ -60,7 +60,7 @@ final class Mailbox {
     var batch = new Work[Math.min(maxCount, items.size())];
     for (int index = 0; index < batch.length; index++) {
       batch[index] = items.remove();
-      account(batch[index], -1);
+      updateByteCount(batch[index], -1);
     }
     if (hasGrown && items.isEmpty()) {
       hasGrown = false;
@@ -83,7 +83,7 @@ final class Mailbox {
     }
   }
 
-  private void account(Work work, int sign) {
+  private void updateByteCount(Work work, int sign) {
     long difference =
         sign * (MemoryBudget.getArrayBytes(work.getByteCount()) + ITEM_OVERHEAD_BYTES);
     byteCount += difference;

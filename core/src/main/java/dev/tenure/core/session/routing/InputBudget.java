@@ -36,8 +36,8 @@ final class InputBudget {
   }
 
   /** Whether input is admitted only from sources whose earlier input is being answered. */
-  boolean isScarce() {
-    return memory.getBudget().isInputScarce();
+  boolean isUnderPressure() {
+    return memory.getBudget().isInputUnderPressure();
   }
 
   boolean hasRoomFor(byte[] payload) {
@@ -45,8 +45,8 @@ final class InputBudget {
   }
 
   /** Input that cannot be refused, such as a plain socket's, is taken until this is true. */
-  boolean isOverdrawn() {
-    return isScarce() && memory.getBudget().isOverdrawn();
+  boolean isOverLimit() {
+    return isUnderPressure() && memory.getBudget().isOverLimit();
   }
 
   /** Adds {@code byteCount}, which is negative when input is released. */

@@ -28,7 +28,8 @@ final class InvocationTable {
 
   void submit(ObjectId objectId, Invocation invocation, Router.OutcomeCallback callback) {
     InputBudget budget = context.inputBudget;
-    if (!budget.hasRoomFor(invocation.body()) || (budget.isScarce() && isStalled(objectId))) {
+    if (!budget.hasRoomFor(invocation.body())
+        || (budget.isUnderPressure() && isStalled(objectId))) {
       context.events.recordEvent("gateway_overloaded");
       callback.handleOutcome(new InvocationResult.Failed(InputBudget.EXHAUSTED, null), "");
       return;

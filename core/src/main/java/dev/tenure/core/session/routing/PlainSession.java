@@ -33,7 +33,7 @@ final class PlainSession extends GatewaySession {
     if (isFinished()) {
       return;
     }
-    if (context.inputBudget.isOverdrawn()) {
+    if (context.inputBudget.isOverLimit()) {
       context.events.recordEvent("gateway_overloaded");
       fail(InputBudget.EXHAUSTED);
       return;
@@ -86,6 +86,6 @@ final class PlainSession extends GatewaySession {
   @Override
   boolean isInputWindowFull() {
     return unacknowledged.size()
-        >= (context.inputBudget.isScarce() ? 1 : MAX_UNACKNOWLEDGED_MESSAGES);
+        >= (context.inputBudget.isUnderPressure() ? 1 : MAX_UNACKNOWLEDGED_MESSAGES);
   }
 }

@@ -76,7 +76,8 @@ final class RelaySender implements Relay {
       while (!cache.isEmpty() && cachedBytes + frame.length() > MAX_CACHED_BYTES) {
         removeOldest();
       }
-      if (memory.getBudget().isScarce() || !memory.tryReserve(MemoryPurpose.FEED, frame.length())) {
+      if (memory.getBudget().isUnderPressure()
+          || !memory.tryReserve(MemoryPurpose.FEED, frame.length())) {
         session.transmitFrame(part);
         return part.length();
       }

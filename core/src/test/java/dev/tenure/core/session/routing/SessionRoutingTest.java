@@ -284,7 +284,7 @@ final class SessionRoutingTest {
   }
 
   @Test
-  void closesPlainSocketsOnceTheyOverdrawTheNodeBudget() {
+  void closesPlainSocketsOnceTheyExceedTheNodeBudget() {
     FakeNode smallGateway = createSmallFleet(1, 1 << 19).nodes.getFirst();
     var closeStatusCodes = new ArrayList<Integer>();
     for (int count = 0; count < 4; count++) {
