@@ -1,16 +1,17 @@
 package dev.tenure.node.config;
 
-import com.sun.management.HotSpotDiagnosticMXBean;
 import com.sun.management.OperatingSystemMXBean;
-import com.sun.management.VMOption;
 import java.lang.management.ManagementFactory;
 
 /**
  * The memory that a node really has, and the budget that follows from it.
  *
- * @param processBytes the machine's memory, the container's limit or {@code -XX:MaxRAM}
+ * @param processBytes the machine's memory, the container's limit or {@link #LIMIT_PROPERTY}
  */
 record ProcessMemory(long maxHeapBytes, long processBytes) {
+  /** A system property that lowers {@code processBytes}, for tests that have no container. */
+  private static final String LIMIT_PROPERTY = "tenure.processMemoryBytes";
+
   /** Code, class metadata, thread stacks and the pools of direct buffers. */
   private static final long NATIVE_BYTES = 256 << 20;
 
@@ -22,13 +23,9 @@ record ProcessMemory(long maxHeapBytes, long processBytes) {
   static ProcessMemory readFromProcess() {
     long totalBytes =
         ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize();
-    VMOption maxRam =
-        ManagementFactory.getPlatformMXBean(HotSpotDiagnosticMXBean.class).getVMOption("MaxRAM");
     return new ProcessMemory(
         Runtime.getRuntime().maxMemory(),
-        maxRam.getOrigin() == VMOption.Origin.DEFAULT
-            ? totalBytes
-            : Math.min(totalBytes, Long.parseLong(maxRam.getValue())));
+        Math.min(totalBytes, Long.getLong(LIMIT_PROPERTY, totalBytes)));
   }
 
   long getBudgetBytes() {

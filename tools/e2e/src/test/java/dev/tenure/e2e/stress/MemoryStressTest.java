@@ -58,7 +58,8 @@ class MemoryStressTest {
         new ClusterOptions(directory)
             .setApplicationJar(jar)
             .setNodeJavaOptions(
-                "-Xmx%dm -XX:MaxRAM=%dm -XX:ActiveProcessorCount=4".formatted(HEAP_MIB, PROCESS_MIB)
+                "-Xmx%dm -Dtenure.processMemoryBytes=%d -XX:ActiveProcessorCount=4"
+                        .formatted(HEAP_MIB, (long) PROCESS_MIB << 20)
                     + " -XX:+HeapDumpOnOutOfMemoryError -XX:HeapDumpPath="
                     + directory)
             .addNodeArguments("--idle-timeout", "5s", "--image-capacity", "256MiB")
