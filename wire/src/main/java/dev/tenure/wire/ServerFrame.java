@@ -5,9 +5,18 @@ import java.util.List;
 
 /** A tenure.v1 frame from server to client. docs/client-protocol.md is the specification. */
 public sealed interface ServerFrame {
-  /** The connection is attached to the object. Repeated after each change of owner. */
-  record Welcome(long connectionId, Position position, String ownerName, String ownerUrl)
-      implements ServerFrame {}
+  /**
+   * The connection is attached to the object. Repeated after each change of owner.
+   *
+   * @param principal the name under which the connection's writes run; empty if not stated
+   */
+  record Welcome(
+      long connectionId, Position position, String ownerName, String ownerUrl, String principal)
+      implements ServerFrame {
+    public Welcome(long connectionId, Position position, String ownerName, String ownerUrl) {
+      this(connectionId, position, ownerName, ownerUrl, "");
+    }
+  }
 
   /** Send {@code number} is applied and durable at {@code position}. */
   record Confirm(long number, Position position, byte[] reply) implements ServerFrame {}

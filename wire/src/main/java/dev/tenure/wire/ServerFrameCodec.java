@@ -103,7 +103,12 @@ public final class ServerFrameCodec {
       case EPHEMERAL_FROM ->
           new EphemeralFrom(body.readVarint(), body.readString(), body.readBytes());
       case WELCOME ->
-          new Welcome(body.readVarint(), body.readPosition(), body.readString(), body.readString());
+          new Welcome(
+              body.readVarint(),
+              body.readPosition(),
+              body.readString(),
+              body.readString(),
+              body.hasRemaining() ? body.readString() : "");
       case REJECT ->
           new Reject(body.readVarint(), body.readPosition(), body.readString(), body.readString());
       case RETRY -> new Retry(body.readVarint(), body.readVarint(), body.readString());
@@ -148,9 +153,14 @@ public final class ServerFrameCodec {
         writer.writeBytes(payload);
         yield MESSAGE;
       }
-      case Welcome(long connectionId, Position position, String ownerName, String ownerUrl) -> {
+      case Welcome(
+              long connectionId,
+              Position position,
+              String ownerName,
+              String ownerUrl,
+              String principal) -> {
         writer.writeVarint(connectionId).writePosition(position);
-        writer.writeString(ownerName).writeString(ownerUrl);
+        writer.writeString(ownerName).writeString(ownerUrl).writeString(principal);
         yield WELCOME;
       }
       case Reject(long number, Position position, String code, String message) -> {

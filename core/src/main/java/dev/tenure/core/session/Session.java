@@ -127,7 +127,7 @@ public final class Session implements SessionInput {
     }
     isAccepted = true;
     if (!isPlain()) {
-      backlog.sendFrame(new ServerFrame.Welcome(id, position, "", ""), 0);
+      backlog.sendFrame(new ServerFrame.Welcome(id, position, "", "", principal.name()), 0);
     }
     table.handleAccepted(this);
   }

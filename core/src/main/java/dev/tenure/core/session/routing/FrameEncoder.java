@@ -29,7 +29,11 @@ final class FrameEncoder {
         writer,
         frame instanceof ServerFrame.Welcome welcome
             ? new ServerFrame.Welcome(
-                welcome.connectionId(), welcome.position(), ownerName, ownerUrl)
+                welcome.connectionId(),
+                welcome.position(),
+                ownerName,
+                ownerUrl,
+                welcome.principal())
             : frame);
     return EncodedFrame.read(takeBytes());
   }
