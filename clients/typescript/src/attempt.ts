@@ -14,11 +14,14 @@ export interface AttemptListener extends Omit<SocketListener, 'onOpen'> {
 /** One connection to one URL: it gets a token, opens a socket, and keeps the token fresh. */
 export class Attempt {
   readonly url: URL;
+  /** The id in this attempt's Hello, once that is sent. */
+  clientId = '';
   readonly #token: ClientOptions['token'];
   readonly #listener: AttemptListener;
   #socket: FrameSocket | undefined;
   /** The timeout of the token provider, or the next refresh. */
   #timer: ReturnType<typeof setTimeout> | undefined;
+  #isActivated = false;
   #isClosed = false;
 
   constructor(options: SocketOptions, token: ClientOptions['token'], listener: AttemptListener) {
@@ -39,6 +42,15 @@ export class Attempt {
 
   get openSocket(): FrameSocket | undefined {
     return this.#socket?.isOpen ? this.#socket : undefined;
+  }
+
+  /** Answers Ready, which is repeated if the owner changes before the Welcome. */
+  activateStandby(): void {
+    if (!this.#isActivated) {
+      this.#isActivated = true;
+      this.openSocket?.writeFrame({ type: 'activate', connectionId: 0 });
+      this.openSocket?.flush();
+    }
   }
 
   close(): void {

@@ -15,14 +15,21 @@ export type ClientFrame =
       confirmedThrough: number;
       resendAgeMillis: number;
       mirrors: readonly MirrorPosition[];
+      /** An earlier id of this client, whose connection is to end. */
+      previousClientId?: string;
+      /** Whether the socket gets Ready, and has no effect until its Activate. */
+      isStandby?: boolean;
     }
   | { type: 'send'; number: number; confirmedThrough: number; payload: Uint8Array }
   | { type: 'query'; id: number; payload: Uint8Array }
   | { type: 'ephemeral'; channel: string; payload: Uint8Array }
   | { type: 'refresh'; token: string }
-  | { type: 'ping'; id: number };
+  | { type: 'ping'; id: number }
+  | { type: 'activate'; connectionId: number };
 
-const TYPE_CODES = { hello: 1, send: 2, query: 3, ephemeral: 4, refresh: 5, ping: 6 };
+export type Hello = Extract<ClientFrame, { type: 'hello' }>;
+
+const TYPE_CODES = { hello: 1, send: 2, query: 3, ephemeral: 4, refresh: 5, ping: 6, activate: 7 };
 
 /** Appends `frame` with its header to `writer`. */
 export function writeClientFrame(writer: ByteWriter, frame: ClientFrame): void {
@@ -45,6 +52,10 @@ export function writeClientFrame(writer: ByteWriter, frame: ClientFrame): void {
       for (const mirror of frame.mirrors) {
         body.writeString(mirror.prefix).writePosition(mirror.position);
       }
+      body.writeString(frame.previousClientId ?? '').writeByte(frame.isStandby ? 1 : 0);
+      break;
+    case 'activate':
+      body.writeVarint(frame.connectionId);
       break;
     case 'query':
       body.writeVarint(frame.id).writeBytes(frame.payload);

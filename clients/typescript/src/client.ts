@@ -1,5 +1,5 @@
 import { copyPayload, encodeText, type Payload } from './bytes.js';
-import type { ClientFrame } from './client-frames.js';
+import type { Hello } from './client-frames.js';
 import { Connector } from './connector.js';
 import { Emitter } from './emitter.js';
 import { TenureError } from './errors.js';
@@ -225,7 +225,7 @@ export class TenureClient extends Emitter<ClientEvents> {
     );
   }
 
-  #createHello(token: string): ClientFrame {
+  #createHello(token: string): Hello {
     const mirrors = [...this.#mirrors.values()].flatMap(({ prefix, position }) =>
       position === undefined ? [] : [{ prefix, position }],
     );
@@ -303,6 +303,7 @@ export class TenureClient extends Emitter<ClientEvents> {
         this.#handleClose(frame.error);
         return;
       case 'pong':
+      case 'ready':
         return;
     }
   }

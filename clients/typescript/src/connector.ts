@@ -1,5 +1,5 @@
 import { Attempt } from './attempt.js';
-import type { ClientFrame } from './client-frames.js';
+import type { Hello } from './client-frames.js';
 import { TenureError } from './errors.js';
 import type { ClientOptions } from './options.js';
 import { RefusalPolicy } from './refusal-policy.js';
@@ -9,7 +9,7 @@ import type { FrameSocket } from './socket.js';
 import { UrlSelector } from './url-selector.js';
 
 export interface ConnectorListener {
-  createHello(token: string): ClientFrame;
+  createHello(token: string): Hello;
   hasPendingRequests(): boolean;
   /** Whether this client, or one that it continues, has had a Welcome. */
   hasBeenAttached(): boolean;
@@ -30,7 +30,8 @@ const TOKEN_CODES = ['unauthorized', 'token_expired'];
 
 /**
  * Keeps a client connected. While its primary attempt is silent, a hedge tries other URLs. The
- * hedge replaces the primary if it gets a Welcome before the primary gets any message.
+ * hedge is a standby socket, which the object does not see. It is activated, and replaces the
+ * primary, if it gets Ready before the primary gets any message.
  *
  * Invariant: only the primary carries requests and delivers frames. The client therefore does not
  * advance while a hedge exists, and the hedge's Hello stays valid.
@@ -44,6 +45,8 @@ export class Connector {
   #primary: Attempt | undefined;
   #hedge: Attempt | undefined;
   #nextAttemptTimer: ReturnType<typeof setTimeout> | undefined;
+  /** The last id under which the object may have a connection of this client. */
+  #connectedClientId = '';
   #backoffDoublings = 0;
   #refusedHelloCount = 0;
   #hedgeCount = 0;
@@ -127,7 +130,7 @@ export class Connector {
     const attempt: Attempt = new Attempt(socketOptions, this.#options.token, {
       isAwaitingAnswer: () =>
         attempt === this.#hedge || !this.#isWelcomed || this.#listener.hasPendingRequests(),
-      onOpen: (socket, token) => socket.writeFrame(this.#listener.createHello(token)),
+      onOpen: (socket, token) => this.#sendHello(attempt, socket, token),
       onFrames: (frames) => frames.forEach((frame) => this.#handleFrame(attempt, frame)),
       onSuspicionChanged: (isSuspected) => this.#handleSuspicion(attempt, isSuspected),
       onFailure: (error) => {
@@ -154,6 +157,16 @@ export class Connector {
     }
   }
 
+  #sendHello(attempt: Attempt, socket: FrameSocket, token: string): void {
+    const hello = this.#listener.createHello(token);
+    attempt.clientId = hello.clientId;
+    socket.writeFrame({
+      ...hello,
+      previousClientId: hello.clientId === this.#connectedClientId ? '' : this.#connectedClientId,
+      isStandby: attempt === this.#hedge,
+    });
+  }
+
   #handleFrame(attempt: Attempt, frame: ServerFrame): void {
     if (attempt === this.#hedge && frame.type === 'close') {
       this.#replaceHedge(frame.error.retryAfterMillis);
@@ -165,7 +178,9 @@ export class Connector {
     if (attempt !== this.#primary) {
       return;
     }
-    if (frame.type === 'change' || frame.type === 'confirm') {
+    if (frame.type === 'ready') {
+      attempt.activateStandby();
+    } else if (frame.type === 'change' || frame.type === 'confirm') {
       this.#lastWriteAtMillis = performance.now();
     } else if (
       frame.type === 'close' &&
@@ -175,6 +190,7 @@ export class Connector {
       this.#refusedHelloCount++;
     } else if (frame.type === 'welcome') {
       this.#welcomedAtMillis = Math.min(this.#welcomedAtMillis, performance.now());
+      this.#connectedClientId = attempt.clientId;
       this.#refusedHelloCount = 0;
       this.#refusalPolicy.recordWelcome();
       this.#urlSelector.restartRotation();

@@ -88,6 +88,7 @@ const BODY_READERS = {
   78: (body: ByteReader) => ({ type: 'pong' as const, id: body.readVarint() }),
   79: (body: ByteReader) => ({ type: 'close' as const, error: readError(body) }),
   80: (body: ByteReader) => ({ type: 'window' as const, size: body.readVarint() }),
+  81: () => ({ type: 'ready' as const }),
 };
 
 type TypeCode = keyof typeof BODY_READERS;

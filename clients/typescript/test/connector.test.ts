@@ -11,6 +11,7 @@ import {
   CONFIRM,
   createPosition,
   PONG,
+  READY,
   startClient,
   startServer,
   waitUntil,
@@ -67,7 +68,35 @@ test.each([1, 100_000])('moves a write of %i bytes off a silent node', async (by
   expect(errorCodes).toEqual(['connection_timeout', undefined]);
 });
 
-test('keeps the first socket if it answers before the second has a Welcome', async () => {
+test('activates a hedge once, after its Ready', async () => {
+  const { client, silent, secondServer } = await startClientOfSilentNode();
+  const answer = client.send('a');
+  const hedge = await secondServer.acceptConnection();
+  expect([silent, hedge].map(({ hellos }) => hellos[0]?.isStandby)).toEqual([false, true]);
+
+  hedge.sendFrame(READY);
+  hedge.sendFrame(READY);
+  await waitUntil(() => hedge.activations.length > 0);
+  hedge.sendFrame(WELCOME, 8, createPosition(0), 'node-1', '');
+  await confirmFirstWrite(hedge);
+
+  await answer;
+  expect(hedge.activations).toEqual([0]);
+});
+
+test('names its previous client id until a Welcome for the next', async () => {
+  const { server } = await startClient();
+  const first = await welcomeClient(server);
+  first.sendFrame(CLOSE, 'deduplication_expired', 1, 'too old', 0);
+  const second = await welcomeClient(server);
+  second.sendFrame(CLOSE, 'connection_replaced', 1, 'replaced', 1);
+  const third = await server.acceptConnection();
+
+  expect(second.hellos[0]?.previousClientId).toBe(first.hellos[0]?.clientId);
+  expect(third.hellos[0]?.previousClientId).toBe('');
+});
+
+test('keeps the first socket if it answers before the second is ready', async () => {
   const { client, silent, secondServer, errorCodes } = await startClientOfSilentNode();
   const answer = client.send('a');
   const hedge = await secondServer.acceptConnection();
@@ -76,7 +105,7 @@ test('keeps the first socket if it answers before the second has a Welcome', asy
 
   await answer;
   await waitUntil(() => hedge.socket.readyState === hedge.socket.CLOSED);
-  expect(hedge.sends).toEqual([]);
+  expect([hedge.sends, hedge.activations]).toEqual([[], []]);
   expect(errorCodes).toEqual([]);
 });
 

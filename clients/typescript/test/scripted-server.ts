@@ -7,8 +7,8 @@ import { TenureClient, type ClientOptions } from '../src/index.js';
 import type { Position } from '../src/position.js';
 
 export const [WELCOME, CONFIRM, REJECT, RETRY, ANSWER, QUERY_ERROR] = [65, 66, 67, 68, 69, 70];
-export const [STATE, SYNCED, PRESENCE, DIVERGED, PONG, CLOSE, WINDOW] = [
-  71, 73, 76, 77, 78, 79, 80,
+export const [STATE, SYNCED, PRESENCE, DIVERGED, PONG, CLOSE, WINDOW, READY] = [
+  71, 73, 76, 77, 78, 79, 80, 81,
 ];
 
 const WAIT_OPTIONS = { timeout: 10_000, interval: 2 };
@@ -24,6 +24,7 @@ export class ScriptedConnection {
   readonly ephemerals: string[][] = [];
   readonly refreshedTokens: string[] = [];
   readonly pingIds: number[] = [];
+  readonly activations: number[] = [];
   answersPings = true;
 
   constructor(
@@ -73,6 +74,8 @@ export class ScriptedConnection {
       if (this.answersPings) {
         this.sendFrame(PONG, id);
       }
+    } else if (typeCode === 7) {
+      this.activations.push(body.readVarint());
     }
   }
 }
@@ -85,6 +88,8 @@ function readHello(body: ByteReader) {
     confirmedThrough: body.readVarint(),
     resendAgeMillis: body.readVarint(),
     mirrors: body.readList(() => [body.readString(), body.readPosition()]),
+    previousClientId: body.readString(),
+    isStandby: body.readBoolean(),
   };
 }
 

@@ -24,6 +24,8 @@ public sealed interface ClientFrame {
    * @param lastPosition the highest position that the client has seen, or {@link Position#START}
    * @param confirmedThrough the client has the answers to all of its Sends up to this number
    * @param resendAgeMillis time since the oldest unanswered Send was first sent; 0 if none was
+   * @param previousClientId an earlier id of this client, whose connection is to end; or empty
+   * @param isStandby whether the socket gets Ready, and has no effect until its {@link Activate}
    */
   record Hello(
       String clientId,
@@ -31,8 +33,28 @@ public sealed interface ClientFrame {
       Position lastPosition,
       long confirmedThrough,
       long resendAgeMillis,
-      List<Mirror> mirrors)
-      implements ClientFrame {}
+      List<Mirror> mirrors,
+      String previousClientId,
+      boolean isStandby)
+      implements ClientFrame {
+    /** Creates a Hello without the optional fields. */
+    public Hello(
+        String clientId,
+        String token,
+        Position lastPosition,
+        long confirmedThrough,
+        long resendAgeMillis,
+        List<Mirror> mirrors) {
+      this(clientId, token, lastPosition, confirmedThrough, resendAgeMillis, mirrors, "", false);
+    }
+  }
+
+  /**
+   * Makes a standby socket the client's socket.
+   *
+   * @param connectionId the connection that moves to this socket, or 0 to open a new one
+   */
+  record Activate(long connectionId) implements ClientFrame {}
 
   /** Part of a Hello: the client holds all keys under {@code prefix} as of {@code position}. */
   record Mirror(String prefix, Position position) {}

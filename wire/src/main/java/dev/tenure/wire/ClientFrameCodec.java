@@ -1,6 +1,7 @@
 package dev.tenure.wire;
 
 import dev.tenure.api.Position;
+import dev.tenure.wire.ClientFrame.Activate;
 import dev.tenure.wire.ClientFrame.Ephemeral;
 import dev.tenure.wire.ClientFrame.Hello;
 import dev.tenure.wire.ClientFrame.Mirror;
@@ -22,6 +23,7 @@ public final class ClientFrameCodec {
   private static final int EPHEMERAL = 4;
   private static final int REFRESH = 5;
   private static final int PING = 6;
+  private static final int ACTIVATE = 7;
 
   private ClientFrameCodec() {}
 
@@ -60,6 +62,7 @@ public final class ClientFrameCodec {
       case HELLO -> readHelloBody(body);
       case REFRESH -> new Refresh(body.readString());
       case PING -> new Ping(body.readVarint());
+      case ACTIVATE -> new Activate(body.readVarint());
       default -> throw new MalformedDataException("unknown client frame type " + type);
     };
   }
@@ -91,6 +94,10 @@ public final class ClientFrameCodec {
         writer.writeVarint(id);
         yield PING;
       }
+      case Activate(long connectionId) -> {
+        writer.writeVarint(connectionId);
+        yield ACTIVATE;
+      }
     };
   }
 
@@ -104,6 +111,9 @@ public final class ClientFrameCodec {
         .writeVarint(hello.mirrors().size());
     for (Mirror mirror : hello.mirrors()) {
       writer.writeString(mirror.prefix()).writePosition(mirror.position());
+    }
+    if (hello.isStandby() || !hello.previousClientId().isEmpty()) {
+      writer.writeString(hello.previousClientId()).writeBoolean(hello.isStandby());
     }
   }
 
@@ -122,6 +132,16 @@ public final class ClientFrameCodec {
     for (int index = 0; index < mirrorCount; index++) {
       mirrors.add(new Mirror(body.readString(), body.readPosition()));
     }
-    return new Hello(clientId, token, lastPosition, confirmedThrough, resendAgeMillis, mirrors);
+    String previousClientId = body.hasRemaining() ? body.readString() : "";
+    boolean isStandby = body.hasRemaining() && body.readBoolean();
+    return new Hello(
+        clientId,
+        token,
+        lastPosition,
+        confirmedThrough,
+        resendAgeMillis,
+        mirrors,
+        previousClientId,
+        isStandby);
   }
 }

@@ -28,7 +28,7 @@ public final class ClientFrameValidator {
       case Query query -> checkSize("payload", query.payload().length, Limits.MAX_MESSAGE_BYTES);
       case Hello hello -> checkHello(hello);
       case Refresh refresh -> checkText("token", refresh.token(), Limits.MAX_TOKEN_BYTES);
-      case Ping _ -> null;
+      case Ping _, ClientFrame.Activate _ -> null;
     };
   }
 
@@ -54,6 +54,9 @@ public final class ClientFrameValidator {
       }
     }
     HostError error = checkText("clientId", hello.clientId(), Limits.MAX_CLIENT_ID_BYTES);
+    if (error == null) {
+      error = checkText("previousClientId", hello.previousClientId(), Limits.MAX_CLIENT_ID_BYTES);
+    }
     return error != null ? error : checkText("token", hello.token(), Limits.MAX_TOKEN_BYTES);
   }
 

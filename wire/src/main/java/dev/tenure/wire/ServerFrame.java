@@ -62,6 +62,9 @@ public sealed interface ServerFrame {
   /** The client may have {@code size} unanswered Sends on this socket, until the next Window. */
   record Window(long size) implements ServerFrame {}
 
+  /** A standby socket has reached the object's owner, and waits for its Activate. */
+  record Ready() implements ServerFrame {}
+
   /** The reason for which the socket closes next. */
   record Close(HostError error) implements ServerFrame {}
 }

@@ -43,6 +43,7 @@ public final class ServerFrameCodec {
   public static final int PONG = 78;
   public static final int CLOSE = 79;
   public static final int WINDOW = 80;
+  public static final int READY = 81;
 
   private static final int PUT = 1;
   private static final int APPEND = 2;
@@ -122,6 +123,7 @@ public final class ServerFrameCodec {
       case DIVERGED -> new Diverged(body.readPosition());
       case PONG -> new Pong(body.readVarint());
       case WINDOW -> new Window(body.readVarint());
+      case READY -> new ServerFrame.Ready();
       case CLOSE -> new Close(HostError.readFrom(body));
       default -> null;
     };
@@ -200,6 +202,7 @@ public final class ServerFrameCodec {
         writer.writeVarint(size);
         yield WINDOW;
       }
+      case ServerFrame.Ready _ -> READY;
       case Close(HostError error) -> {
         error.writeTo(writer);
         yield CLOSE;

@@ -25,7 +25,7 @@ final class FrameArbitraries {
   }
 
   private ClientFrame drawClientFrame() {
-    return switch (random.nextInt(6)) {
+    return switch (random.nextInt(7)) {
       case 0 ->
           new ClientFrame.Hello(
               drawText(),
@@ -33,17 +33,20 @@ final class FrameArbitraries {
               drawPosition(),
               drawNumber(),
               drawNumber(),
-              drawList(() -> new ClientFrame.Mirror(drawText(), drawPosition())));
+              drawList(() -> new ClientFrame.Mirror(drawText(), drawPosition())),
+              random.nextBoolean() ? "" : drawText(),
+              random.nextBoolean());
       case 1 -> new ClientFrame.Send(drawNumber(), drawNumber(), drawBytes());
       case 2 -> new ClientFrame.Query(drawNumber(), drawBytes());
       case 3 -> new ClientFrame.Ephemeral(drawText(), drawBytes());
       case 4 -> new ClientFrame.Refresh(drawText());
+      case 5 -> new ClientFrame.Activate(drawNumber());
       default -> new ClientFrame.Ping(drawNumber());
     };
   }
 
   private ServerFrame drawServerFrame() {
-    return switch (random.nextInt(16)) {
+    return switch (random.nextInt(17)) {
       case 0 ->
           new ServerFrame.Welcome(drawNumber(), drawPosition(), drawText(), drawText(), drawText());
       case 1 -> new ServerFrame.Confirm(drawNumber(), drawPosition(), drawBytes());
@@ -67,6 +70,7 @@ final class FrameArbitraries {
       case 12 -> new ServerFrame.Diverged(drawPosition());
       case 13 -> new ServerFrame.Pong(drawNumber());
       case 14 -> new ServerFrame.Window(drawNumber());
+      case 15 -> new ServerFrame.Ready();
       default -> new ServerFrame.Close(drawError());
     };
   }

@@ -202,7 +202,7 @@ final class EphemeralRelay {
         ServerFrameCodec.writeFrame(
             writer,
             new ServerFrame.EphemeralFrom(
-                sender.session.getId(), slot.frame.channel(), slot.frame.payload()),
+                sender.session.getConnectionId(), slot.frame.channel(), slot.frame.payload()),
             slot.frame.payload().length);
       }
     }

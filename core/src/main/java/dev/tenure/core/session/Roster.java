@@ -30,7 +30,7 @@ final class Roster {
 
   static ServerFrame.Presence createFrame(Session session, byte @Nullable [] info) {
     return new ServerFrame.Presence(
-        session.getId(),
+        session.getConnectionId(),
         info != null,
         session.getPrincipal().name(),
         info == null ? new byte[0] : info);
@@ -57,6 +57,7 @@ final class Roster {
     if (page == null) {
       return;
     }
+    session.rosterPage = null;
     page.members.remove(session);
     page.encoded = null;
     if (page.members.isEmpty()) {

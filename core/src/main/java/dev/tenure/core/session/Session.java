@@ -20,6 +20,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.BooleanSupplier;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,9 +29,12 @@ import org.jspecify.annotations.Nullable;
  * <p>Invariant: {@code state} is what has passed the output gate. The frames that arrive before the
  * client's positions are checked (R15) are held, so that none of a diverged client runs.
  *
- * <p>Thread: the loop. Turns read the attachment and the principal.
+ * <p>Thread: the loop. Turns read the attachment and the principal, and set the connection id.
  */
 public final class Session implements SessionInput {
+  public static final HostError REPLACED =
+      HostError.of(ErrorCode.CONNECTION_REPLACED, "another socket of this client is connected");
+
   private static final long RETRY_AFTER_MILLIS = 50;
   private static final int MAX_HELD_FRAME_COUNT = 2 * Limits.MAX_UNCONFIRMED_SENDS;
 
@@ -46,6 +50,8 @@ public final class Session implements SessionInput {
   private final @Nullable String clientId;
 
   private volatile Principal principal;
+  private volatile long connectionId;
+  private @Nullable LongConsumer activationCallback;
   private ConnectionState state = ConnectionState.INITIAL;
   private List<ClientFrame.Mirror> mirrors = List.of();
   private @Nullable List<Runnable> heldInput = new ArrayList<>(0);
@@ -73,7 +79,9 @@ public final class Session implements SessionInput {
 
   @Override
   public void handleFrame(ClientFrame frame) {
-    if (heldInput != null) {
+    if (frame instanceof ClientFrame.Activate activate) {
+      handleActivate(activate);
+    } else if (heldInput != null) {
       hold(heldInput, () -> handleFrame(frame));
     } else if (frame instanceof ClientFrame.Send send) {
       handleSend(send);
@@ -106,6 +114,11 @@ public final class Session implements SessionInput {
     end(mayResume ? SessionEnd.LINK_LOST : SessionEnd.CLOSED);
   }
 
+  /** Passes the {@code connectionId} of this standby socket's Activate to {@code callback}. */
+  public void awaitActivation(LongConsumer callback) {
+    activationCallback = callback;
+  }
+
   /** Queues the open with {@code offerOpen}, and then the frames that were held. */
   public void open(BooleanSupplier offerOpen, List<ClientFrame.Mirror> validMirrors) {
     List<Runnable> held = heldInput;
@@ -127,7 +140,8 @@ public final class Session implements SessionInput {
     }
     isAccepted = true;
     if (!isPlain()) {
-      backlog.sendFrame(new ServerFrame.Welcome(id, position, "", "", principal.name()), 0);
+      backlog.sendFrame(
+          new ServerFrame.Welcome(connectionId, position, "", "", principal.name()), 0);
     }
     table.handleAccepted(this);
   }
@@ -144,7 +158,7 @@ public final class Session implements SessionInput {
     ConnectionState oldState = state;
     state = newState;
     if (savedPosition != null) {
-      output.saveState(new SavedConnection(savedPosition, newState).encode());
+      output.saveState(new SavedConnection(connectionId, savedPosition, newState).encode());
     }
     if (!newState.prefixes().equals(oldState.prefixes())) {
       table
@@ -173,6 +187,22 @@ public final class Session implements SessionInput {
     isAccepted = false;
     backlog.unsubscribeFromChanges();
     backlog.unsubscribeFromPresence();
+  }
+
+  /** Closes a socket whose client has a newer one, after the output that is already queued. */
+  public void retire() {
+    leaveFanOut();
+    table.hideFromJoiners(this);
+    backlog.addAction(() -> fail(REPLACED));
+  }
+
+  /** Takes over the presence of {@code predecessor} without an announcement. */
+  public void inheritPresence(Session predecessor) {
+    byte[] presence = predecessor.state.presence();
+    if (presence != null) {
+      state = state.withPresence(presence);
+      table.addToRoster(this);
+    }
   }
 
   public void requestResend(long number) {
@@ -211,8 +241,19 @@ public final class Session implements SessionInput {
     }
   }
 
+  /** Returns the id of the socket, by which routing knows it. */
   public long getId() {
     return id;
+  }
+
+  /** Returns the id that the application and the clients see, which outlives a move. */
+  public long getConnectionId() {
+    return connectionId;
+  }
+
+  /** Precedes {@link #accept}. */
+  public void setConnectionId(long connectionId) {
+    this.connectionId = connectionId;
   }
 
   public String getClientId() {
@@ -256,6 +297,14 @@ public final class Session implements SessionInput {
 
   public Request createRequest() {
     return new Request("GET", path, query, Map.of(), new byte[0]);
+  }
+
+  private void handleActivate(ClientFrame.Activate activate) {
+    LongConsumer callback = activationCallback;
+    activationCallback = null;
+    if (callback != null) {
+      callback.accept(activate.connectionId());
+    }
   }
 
   private void handleSend(ClientFrame.Send send) {

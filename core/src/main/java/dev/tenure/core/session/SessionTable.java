@@ -109,11 +109,8 @@ public final class SessionTable {
    * Tells every {@code tenure.v1} session that {@code subject} is present, or with null has left.
    */
   public void announcePresence(Session subject, byte @Nullable [] info) {
-    if (info != null && !subject.isEnded()) {
-      if (roster == null) {
-        roster = new Roster();
-      }
-      roster.put(subject);
+    if (info != null) {
+      addToRoster(subject);
     }
     ServerFrame.Presence frame = Roster.createFrame(subject, info);
     presenceFeed.append(frame, frame.info().length, Position.START);
@@ -126,6 +123,15 @@ public final class SessionTable {
 
   public int getCount() {
     return sessions.size();
+  }
+
+  void addToRoster(Session session) {
+    if (!session.isEnded()) {
+      if (roster == null) {
+        roster = new Roster();
+      }
+      roster.put(session);
+    }
   }
 
   void handleAccepted(Session session) {
@@ -156,6 +162,11 @@ public final class SessionTable {
     if (waitingJoiners != null) {
       waitingJoiners.remove(session);
     }
+    hideFromJoiners(session);
+  }
+
+  /** Keeps the presence and the ephemeral frames of {@code session} from later sessions. */
+  void hideFromJoiners(Session session) {
     if (roster != null) {
       roster.remove(session);
     }
@@ -175,12 +186,13 @@ public final class SessionTable {
     return ephemerals == null ? 0 : ephemerals.getVersion();
   }
 
-  /** A socket that resumes, or that has unanswered writes, never waits for other joiners. */
+  /** A socket that resumes, is a standby or has unanswered writes never waits for other joiners. */
   private boolean tryDelayJoin(Session session, SessionAttachment attachment) {
     long delayNanos = subscriptions.getJoinDelayNanos();
     if (delayNanos <= 0
         || attachment.savedState() != null
         || attachment.hello() == null
+        || attachment.hello().isStandby()
         || attachment.hello().resendAgeMillis() > 0) {
       return false;
     }

@@ -36,6 +36,10 @@ public final class ClientSession {
 
   private WriteQueue writes = new WriteQueue();
   private String clientId;
+
+  /** The last id under which the object may have a connection of this client, or empty. */
+  private String connectedClientId = "";
+
   private Position lastPosition = Position.START;
   private ClientFrame.@Nullable Hello pendingHello;
   private @Nullable HostError terminalError;
@@ -108,18 +112,20 @@ public final class ClientSession {
   /** Reports that a socket has opened. */
   public void handleConnected(String token) {
     handleHelloSent();
-    pendingHello = createHello(token);
+    pendingHello = createHello(token, false);
   }
 
   /** Returns the Hello for a new socket. It is valid until the next frame is handled. */
-  public ClientFrame.Hello createHello(String token) {
+  public ClientFrame.Hello createHello(String token, boolean isStandby) {
     return new ClientFrame.Hello(
         clientId,
         token,
         lastPosition,
         writes.getConfirmedThrough(),
         writes.getResendAgeMillis(transport.getTimeMillis()),
-        mirrors.listPositions());
+        mirrors.listPositions(),
+        connectedClientId.equals(clientId) ? "" : connectedClientId,
+        isStandby);
   }
 
   /** Like {@link #handleConnected}, for a socket on which the transport has sent the Hello. */
@@ -186,6 +192,7 @@ public final class ClientSession {
       case ServerFrame.EphemeralFrom _,
           ServerFrame.Message _,
           ServerFrame.Presence _,
+          ServerFrame.Ready _,
           ServerFrame.Pong _ -> {}
       case ServerFrame.Reject(long number, Position position, String code, String message) ->
           completeWrite(
@@ -194,6 +201,7 @@ public final class ClientSession {
               new CallResult.Rejected(position, new HostError(code, Outcome.REFUSED, message, 0)));
       case ServerFrame.Welcome welcome -> {
         welcomed = true;
+        connectedClientId = clientId;
         observePosition(welcome.position());
         mirrors.restartSubscriptions();
       }

@@ -14,7 +14,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps a session connected. While its primary socket is silent, a hedge socket tries other nodes.
- * The hedge replaces the primary if it gets a Welcome before the primary gets any byte.
+ * The hedge is a standby socket, which the object does not see. It is activated, and replaces the
+ * primary, if it gets Ready before the primary gets any byte.
  *
  * <p>Invariant: only the primary carries calls and delivers frames. The session therefore does not
  * advance while a hedge exists, and the hedge's Hello stays valid.
@@ -52,6 +53,9 @@ final class Connector implements FrameSocket.Listener {
 
   /** The silent node for which this session holds a share of the {@link HedgeBudget}. */
   private @Nullable URI budgetedUrl;
+
+  /** The silent node whose socket a hedge has replaced, until the next Welcome. */
+  private @Nullable URI replacedUrl;
 
   private @Nullable String ownerName;
   private long lastWriteNanos = System.nanoTime();
@@ -121,7 +125,7 @@ final class Connector implements FrameSocket.Listener {
   public void onOpened(FrameSocket socket) {
     String token = options.tokenSupplier().get();
     hasToken = !token.isEmpty();
-    socket.sendHello(session.createHello(token));
+    socket.sendHello(session.createHello(token, socket.equals(hedge)));
     if (socket.equals(primary)) {
       session.handleHelloSent();
     }
@@ -134,12 +138,7 @@ final class Connector implements FrameSocket.Listener {
         replaceHedge(socket, error.retryAfterMillis());
         return;
       }
-      if (budgetedUrl != null
-          && ownerName != null
-          && frame instanceof ServerFrame.Welcome welcome
-          && !welcome.ownerName().equals(ownerName)) {
-        options.hedgeBudget().recordFailover(budgetedUrl, System.nanoTime());
-      }
+      replacedUrl = budgetedUrl;
       promoteHedge(socket, "the node is silent, and " + socket.getNodeUrl() + " answers");
       if (!socket.equals(primary)) {
         return;
@@ -147,6 +146,7 @@ final class Connector implements FrameSocket.Listener {
     }
     switch (frame) {
       case ServerFrame.Welcome welcome -> handleWelcome(socket, welcome);
+      case ServerFrame.Ready _ -> socket.activateStandby();
       case ServerFrame.Close(HostError error) -> handleClose(error);
       default -> {
         if (frame instanceof ServerFrame.Change || frame instanceof ServerFrame.Confirm) {
@@ -207,6 +207,10 @@ final class Connector implements FrameSocket.Listener {
   }
 
   private void handleWelcome(FrameSocket socket, ServerFrame.Welcome welcome) {
+    if (replacedUrl != null && ownerName != null && !welcome.ownerName().equals(ownerName)) {
+      options.hedgeBudget().recordFailover(replacedUrl, System.nanoTime());
+    }
+    replacedUrl = null;
     ownerName = welcome.ownerName();
     refusedHelloCount = 0;
     refusalPolicy.recordWelcome();

@@ -56,6 +56,7 @@ final class FrameSocket implements Link.Handler, SilenceDetector.Handler {
   private final long startNanos = System.nanoTime();
   private @Nullable Link link;
   private boolean isOpen;
+  private boolean isActivated;
 
   /** The id of the Ping behind the last large message, until its Pong; otherwise 0. */
   private long uploadPingId;
@@ -122,6 +123,16 @@ final class FrameSocket implements Link.Handler, SilenceDetector.Handler {
     var frames = new ByteWriter();
     ClientFrameCodec.writeFrame(frames, hello);
     sendWithPing(frames, getTimestampMillis());
+  }
+
+  /** Answers Ready, which is repeated if the owner changes before the Welcome. */
+  void activateStandby() {
+    if (!isActivated) {
+      isActivated = true;
+      var frames = new ByteWriter();
+      ClientFrameCodec.writeFrame(frames, new ClientFrame.Activate(0));
+      writeMessage(frames);
+    }
   }
 
   void recordCallSent() {

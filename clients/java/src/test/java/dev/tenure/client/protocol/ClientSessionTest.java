@@ -111,7 +111,9 @@ class ClientSessionTest {
         .containsExactly("sent history_diverged UNKNOWN", "unsent history_diverged REFUSED");
     assertThat(events).containsExactly("reconnect", "diverged 1.5");
     assertThat(connect())
-        .isEqualTo(new ClientFrame.Hello("client-2", "", Position.START, 0, 0, List.of()));
+        .isEqualTo(
+            new ClientFrame.Hello(
+                "client-2", "", Position.START, 0, 0, List.of(), "client-1", false));
   }
 
   @Test

@@ -93,7 +93,10 @@ final class HandlerContext implements ObjectContext {
 
   @Override
   public void broadcastExcept(Connection excluded, byte[] payload) {
-    long excludedId = excluded.getId();
+    long excludedId =
+        excluded instanceof HostedConnection hosted
+            ? hosted.getSession().getId()
+            : excluded.getId();
     broadcast(payload, (sessions, copy) -> sessions.broadcast(copy, excludedId));
   }
 
@@ -179,7 +182,7 @@ final class HandlerContext implements ObjectContext {
   private List<Connection> findConnections(@Nullable String tag) {
     runtime.getTransaction().checkStateIntact();
     runtime.getFences().recordLookup(tag);
-    return runtime.getConnections().values().stream()
+    return runtime.getConnections().stream()
         .filter(connection -> !connection.isClosed())
         .filter(connection -> tag == null || connection.getState().tags().contains(tag))
         .map(Connection.class::cast)

@@ -31,14 +31,17 @@ final class HostedConnection implements Connection {
   private static final int MAX_CLOSE_REASON_BYTES = 123;
 
   private final ObjectRuntime runtime;
-  private final Session session;
+
+  /** Changes in a move, so an effect, which runs on the loop, must capture its value. */
+  private Session session;
+
   private ConnectionState committedState;
   private ConnectionState state;
   private boolean isChanged;
   private @Nullable Effect pendingClose;
   private boolean isCloseCommitted;
   private boolean isResumable;
-  private boolean hasUnsubscribed;
+  private boolean needsSnapshot;
   private boolean isChangeLogged;
   private long requestedResendNumber;
 
@@ -51,7 +54,7 @@ final class HostedConnection implements Connection {
 
   @Override
   public long getId() {
-    return session.getId();
+    return session.getConnectionId();
   }
 
   @Override
@@ -87,8 +90,9 @@ final class HostedConnection implements Connection {
     Bytes.checkSize("the close reason", Codec.STRING.encode(reason).length, MAX_CLOSE_REASON_BYTES);
     if (!isClosed()) {
       joinTransaction(runtime.getTransaction());
-      pendingClose = _ -> session.close(code, reason);
-      Effect leave = _ -> session.leaveFanOut();
+      Session target = session;
+      pendingClose = _ -> target.close(code, reason);
+      Effect leave = _ -> target.leaveFanOut();
       runtime.getTransaction().addRestriction(leave);
       runtime.getTransaction().addOutput(leave, 0);
       if (isResumable) {
@@ -119,8 +123,9 @@ final class HostedConnection implements Connection {
     HandlerTransaction transaction = runtime.getTransaction();
     if (state.prefixes().contains(prefix) && !isClosed()) {
       Position position = runtime.getPosition();
-      transaction.addRestriction(_ -> session.unsubscribe(prefix, position));
-      hasUnsubscribed = true;
+      Session target = session;
+      transaction.addRestriction(_ -> target.unsubscribe(prefix, position));
+      needsSnapshot = true;
     }
     setState(state.withPrefixes(remove(state.prefixes(), prefix)));
   }
@@ -165,9 +170,10 @@ final class HostedConnection implements Connection {
   void sendMessage(byte[] payload, boolean isText) {
     byte[] copy = Bytes.copyWithin("the message", payload, Limits.MAX_MESSAGE_BYTES);
     if (!isClosed()) {
+      Session target = session;
       Effect effect =
           isPlain()
-              ? _ -> session.sendPlainMessage(new PlainMessage(copy, isText))
+              ? _ -> target.sendPlainMessage(new PlainMessage(copy, isText))
               : new Effect.Frame(session, new ServerFrame.Message(copy), copy.length);
       runtime.getTransaction().addOutput(effect, copy.length);
     }
@@ -182,6 +188,14 @@ final class HostedConnection implements Connection {
   void restoreState(HandlerTransaction transaction, ConnectionState restored) {
     joinTransaction(transaction);
     state = restored;
+  }
+
+  /** Continues on {@code successor}, whose subscriptions start when {@code transaction} commits. */
+  void moveTo(Session successor, HandlerTransaction transaction) {
+    session = successor;
+    requestedResendNumber = 0;
+    needsSnapshot = true;
+    joinTransaction(transaction);
   }
 
   Session getSession() {
@@ -203,7 +217,8 @@ final class HostedConnection implements Connection {
   /** Closes the socket with a host error, and skips its remaining messages. */
   void fail(Refusal refusal) {
     isCloseCommitted = true;
-    runtime.emit(_ -> session.fail(refusal.error()));
+    Session target = session;
+    runtime.emit(_ -> target.fail(refusal.error()));
   }
 
   /** Returns true once for each {@code number}, so that one gap causes one Retry. */
@@ -215,8 +230,8 @@ final class HostedConnection implements Connection {
 
   /** Runs after the transaction's record is applied, so that a new subscription includes it. */
   void commit() {
-    boolean hasNewPrefixes = hasUnsubscribed || !state.prefixes().equals(committedState.prefixes());
-    hasUnsubscribed = false;
+    boolean hasNewPrefixes = needsSnapshot || !state.prefixes().equals(committedState.prefixes());
+    needsSnapshot = false;
     StateSnapshot snapshot = hasNewPrefixes ? runtime.getState().snapshot() : StateSnapshot.EMPTY;
     var position = new Position(runtime.getEpoch(), runtime.getState().getPosition().sequence());
     isResumable = !isPlain() && pendingClose == null;

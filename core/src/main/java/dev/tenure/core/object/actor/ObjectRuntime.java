@@ -13,8 +13,6 @@ import dev.tenure.core.storage.state.ObjectState;
 import dev.tenure.core.storage.state.Operation;
 import dev.tenure.wire.ErrorCode;
 import dev.tenure.wire.HostError;
-import java.util.LinkedHashMap;
-import java.util.Map;
 import java.util.Objects;
 import java.util.UUID;
 import java.util.function.Consumer;
@@ -41,7 +39,7 @@ final class ObjectRuntime {
   private final long epoch;
   private final ObjectDefinition definition;
   private final ActorConfig config;
-  private final Map<Session, HostedConnection> connections = new LinkedHashMap<>();
+  private final ConnectionTable connections = new ConnectionTable();
   private final InstanceHolder instanceHolder;
   private final HandlerMemory memory;
   private final ConnectionFences fences = new ConnectionFences(this);
@@ -234,7 +232,7 @@ final class ObjectRuntime {
   }
 
   void restoreConnection(Session session, ConnectionState committedState) {
-    connections.put(session, new HostedConnection(this, session, committedState));
+    connections.add(new HostedConnection(this, session, committedState));
   }
 
   void setQuarantineEnd(long timeMillis) {
@@ -336,7 +334,7 @@ final class ObjectRuntime {
     return instanceHolder;
   }
 
-  Map<Session, HostedConnection> getConnections() {
+  ConnectionTable getConnections() {
     return connections;
   }
 
@@ -344,7 +342,7 @@ final class ObjectRuntime {
   @Nullable HostedConnection findOpenConnection(Session session) {
     HostedConnection connection = lastConnection;
     if (connection == null || !connection.getSession().equals(session)) {
-      connection = connections.get(session);
+      connection = connections.find(session);
       lastConnection = connection;
     }
     return connection == null || connection.isClosed() ? null : connection;

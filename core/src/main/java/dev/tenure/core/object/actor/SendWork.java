@@ -97,7 +97,7 @@ record SendWork(Session session, ClientFrame.Send send) implements Work {
     if (refusal != null) {
       refusal.writeTo(writer.writeByte(REJECTED_FLAG));
     } else if (connection.hasUncommittedState()) {
-      writer.writeByte(CONNECTION_STATE_FLAG).writeVarint(session.getId());
+      writer.writeByte(CONNECTION_STATE_FLAG).writeVarint(connection.getId());
       writer.writeBytes(connection.getState().encode()).writeRaw(reply);
     } else if (reply.length > 0) {
       writer.writeByte(0).writeRaw(reply);
@@ -144,7 +144,8 @@ record SendWork(Session session, ClientFrame.Send send) implements Work {
     if (flag == CONNECTION_STATE_FLAG) {
       long connectionId = reader.readVarint();
       ConnectionState state = ConnectionState.decode(reader.readBytes());
-      if (connectionId == session.getId() && state.revision() > connection.getState().revision()) {
+      if (connectionId == connection.getId()
+          && state.revision() > connection.getState().revision()) {
         HandlerTransaction transaction = runtime.begin(Principal.SYSTEM, true);
         connection.restoreState(transaction, state);
         transaction.commit();

@@ -1,35 +1,39 @@
 package dev.tenure.core.object.actor;
 
 import dev.tenure.api.Position;
+import dev.tenure.core.port.Cancellable;
 import dev.tenure.core.session.SavedConnection;
 import dev.tenure.core.session.Session;
+import dev.tenure.core.session.SessionTable;
 import dev.tenure.core.session.endpoint.SessionAttachment;
 import dev.tenure.core.storage.history.HistoryResult;
-import dev.tenure.core.storage.state.Deduplication;
 import dev.tenure.wire.ClientFrame;
 import dev.tenure.wire.ErrorCode;
 import dev.tenure.wire.HostError;
 import dev.tenure.wire.MalformedDataException;
 import dev.tenure.wire.Outcome;
+import dev.tenure.wire.ServerFrame;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 
 /**
- * Checks the positions that a client presents (R15), and then opens its session.
+ * Checks the positions that a client presents (R15), and then opens its session. For a standby
+ * socket both wait for its Activate, so a hedge that the client discards has had no effect.
  *
  * <p>Thread: the loop.
  */
 final class SessionOpener {
-  /** A client that resends for longer than this may have outlived its deduplication state. */
-  private static final long MAX_SAFE_RESEND_AGE_MILLIS = Deduplication.LIFETIME_MILLIS / 2;
+  private static final Duration STANDBY_TIMEOUT = Duration.ofSeconds(30);
 
   private final Actor actor;
   private final Session session;
-  private final SocketWork.Open work;
+  private final OpenWork work;
   private final List<ClientFrame.Mirror> validMirrors = new ArrayList<>();
 
-  private SessionOpener(Actor actor, Session session, SocketWork.Open work) {
+  private SessionOpener(Actor actor, Session session, OpenWork work) {
     this.actor = actor;
     this.session = session;
     this.work = work;
@@ -46,18 +50,48 @@ final class SessionOpener {
       return;
     }
     ClientFrame.Hello hello = attachment.hello();
-    long resendAgeMillis = hello == null ? 0 : hello.resendAgeMillis();
-    var work =
-        new SocketWork.Open(
-            session,
-            savedState,
-            savedState != null || resendAgeMillis > 0,
-            resendAgeMillis > MAX_SAFE_RESEND_AGE_MILLIS);
     if (hello == null) {
+      var work = new OpenWork(session, savedState, "", SessionTable.NO_CONNECTION, 0);
       session.open(() -> actor.offer(work), List.of());
-    } else {
-      new SessionOpener(actor, session, work).checkLastPosition(hello);
+      return;
     }
+    LongConsumer start =
+        movedConnectionId -> {
+          var work =
+              new OpenWork(
+                  session,
+                  savedState,
+                  hello.previousClientId(),
+                  movedConnectionId,
+                  hello.resendAgeMillis());
+          new SessionOpener(actor, session, work).checkLastPosition(hello);
+        };
+    if (hello.isStandby()) {
+      awaitActivation(actor, session, start);
+    } else {
+      start.accept(SessionTable.NO_CONNECTION);
+    }
+  }
+
+  /** Ready passes the gate, so that an owner that cannot commit attracts no client. */
+  private static void awaitActivation(Actor actor, Session session, LongConsumer start) {
+    String message =
+        "no Activate followed the standby Hello within %d s".formatted(STANDBY_TIMEOUT.toSeconds());
+    Cancellable timeout =
+        actor
+            .getHost()
+            .getScheduler()
+            .schedule(
+                STANDBY_TIMEOUT.toNanos(),
+                () -> session.fail(HostError.of(ErrorCode.REQUEST_TIMEOUT, message)));
+    session.awaitActivation(
+        movedConnectionId -> {
+          timeout.cancel();
+          if (!actor.isStopping()) {
+            start.accept(movedConnectionId);
+          }
+        });
+    actor.getGate().submit(new Effect.Frame(session, new ServerFrame.Ready(), 0));
   }
 
   private void checkLastPosition(ClientFrame.Hello hello) {

@@ -1,16 +1,10 @@
 package dev.tenure.core.object.actor;
 
 import dev.tenure.api.Message;
-import dev.tenure.api.Position;
-import dev.tenure.api.Principal;
-import dev.tenure.core.session.ConnectionState;
-import dev.tenure.core.session.SavedConnection;
 import dev.tenure.core.session.Session;
 import dev.tenure.core.session.SessionEnd;
 import dev.tenure.core.session.endpoint.PlainMessage;
 import dev.tenure.wire.ClientFrame;
-import dev.tenure.wire.ErrorCode;
-import dev.tenure.wire.HostError;
 import dev.tenure.wire.Limits;
 import dev.tenure.wire.ServerFrame;
 import org.jspecify.annotations.Nullable;
@@ -20,66 +14,6 @@ final class SocketWork {
   static final String RESUME_HANDLER = "onResume";
 
   private SocketWork() {}
-
-  /**
-   * Accepts a socket, or resumes it if an earlier activation saved its state.
-   *
-   * @param mayHaveApplied whether an earlier attachment may have applied unanswered Sends
-   * @param needsDeduplicationState whether those Sends are so old that it may have expired
-   */
-  record Open(
-      Session session,
-      @Nullable SavedConnection savedState,
-      boolean mayHaveApplied,
-      boolean needsDeduplicationState)
-      implements Work {
-    @Override
-    public ShortagePolicy getShortagePolicy() {
-      return ShortagePolicy.FAIL;
-    }
-
-    @Override
-    public void run(ObjectRuntime runtime) {
-      Principal principal = session.getPrincipal();
-      if (needsDeduplicationState
-          && runtime.getState().getClient(principal.name(), session.getClientId()) == null) {
-        String message = "the unconfirmed messages are too old to be deduplicated";
-        refuse(runtime, Refusal.of(ErrorCode.DEDUPLICATION_EXPIRED, message));
-        return;
-      }
-      if (savedState != null && runtime.getFences().isFenced(session.getId(), savedState)) {
-        String message =
-            "the object addressed this connection while it was detached; connect again";
-        refuse(runtime, Refusal.of(ErrorCode.UNAVAILABLE, message));
-        return;
-      }
-      var connection = new HostedConnection(runtime, session, ConnectionState.INITIAL);
-      runtime.getConnections().put(session, connection);
-      runtime.getOutput().countConnectionEvent();
-      HandlerTransaction transaction = runtime.begin(principal, false);
-      connection.restoreState(
-          transaction, savedState == null ? ConnectionState.INITIAL : savedState.state());
-      Refusal refusal =
-          savedState == null
-              ? runtime.invoke("onOpen", object -> object.onOpen(connection))
-              : runtime.invoke(RESUME_HANDLER, object -> object.onResume(connection));
-      if (refusal != null) {
-        runtime.getConnections().remove(session);
-        connection.markRemoved();
-        refuse(runtime, refusal);
-        return;
-      }
-      Position position = runtime.getPosition();
-      runtime.emit(_ -> session.accept(position));
-      transaction.commit();
-    }
-
-    @Override
-    public void refuse(ObjectRuntime runtime, Refusal refusal) {
-      HostError error = (mayHaveApplied ? refusal.withUnknownOutcome() : refusal).error();
-      runtime.emit(_ -> session.fail(error));
-    }
-  }
 
   /** Removes a connection. If the socket has attached again, the application is not told. */
   record Close(Session session, SessionEnd cause) implements Work {

@@ -7,7 +7,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Everything that an owner needs to open a connection, or to resume one that another owner served.
  *
- * @param connectionId random, below 2^53, and the same in every attachment of one socket
+ * @param connectionId random, below 2^53, and the same in every attachment of one socket. A
+ *     connection has the id of the socket that opened it.
  * @param path the rest of the URL path after the object's name, still percent-encoded: empty or
  *     starting with a slash
  * @param query the URL's query without the question mark, still percent-encoded

@@ -64,6 +64,12 @@ final class FramedSession extends GatewaySession {
 
   private boolean isWelcomed;
 
+  /** The Hello's optional fields, and the Activate, are repeated to each owner until a Welcome. */
+  private final String previousClientId;
+
+  private final boolean isStandby;
+  private ClientFrame.@Nullable Activate activation;
+
   /** Null until the client pipelines more Sends than are always admitted, or is refused. */
   private @Nullable SendWindow window;
 
@@ -76,6 +82,8 @@ final class FramedSession extends GatewaySession {
       RoutingContext context, Router.SessionRequest request, Hello hello, ClientSocket socket) {
     super(context, request, socket);
     clientId = hello.clientId();
+    previousClientId = hello.previousClientId();
+    isStandby = hello.isStandby();
     mirrors = new MirrorTracker(hello.mirrors());
     lastPosition = hello.lastPosition();
     lastWriteNanos = context.scheduler.getMonotonicNanos();
@@ -93,7 +101,11 @@ final class FramedSession extends GatewaySession {
       case ClientFrame.Ephemeral _ -> forwardIfAttached(frame);
       case Query query -> handleQuery(query);
       case ClientFrame.Ping(long id) -> sendGatewayFrame(new ServerFrame.Pong(id));
-      case Hello _, ClientFrame.Refresh _ ->
+      case ClientFrame.Activate activate when isStandby && activation == null -> {
+        activation = activate;
+        forwardIfAttached(activate);
+      }
+      case Hello _, ClientFrame.Refresh _, ClientFrame.Activate _ ->
           fail(
               HostError.of(
                   ErrorCode.PROTOCOL_ERROR, "unexpected " + frame.getClass().getSimpleName()));
@@ -259,11 +271,21 @@ final class FramedSession extends GatewaySession {
       resendAgeMillis += getWaitNanos() / 1_000_000;
     }
     return new Hello(
-        clientId, "", lastPosition, confirmedThrough, resendAgeMillis, mirrors.suspendMirrors());
+        clientId,
+        "",
+        lastPosition,
+        confirmedThrough,
+        resendAgeMillis,
+        mirrors.suspendMirrors(),
+        isWelcomed ? "" : previousClientId,
+        isStandby && !isWelcomed);
   }
 
   @Override
   void forwardHeldInput(Upstream target) {
+    if (activation != null && !isWelcomed) {
+      target.forwardFrame(activation);
+    }
     // A local object can answer with Retry inside the call, which removes the later Sends.
     for (Send send : List.copyOf(sends)) {
       if (send.number() < retryFromNumber) {
