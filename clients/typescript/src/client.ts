@@ -6,15 +6,19 @@ import { TenureError } from './errors.js';
 import type { ClientEvents, Owner, Participant, Status } from './events.js';
 import { checkSize, LIMITS } from './limits.js';
 import { MirrorState, type Mirror, type MirrorContent } from './mirror.js';
-import type { OfflineStore, StoredState } from './offline-store.js';
+import type { Erasure, OfflineStore } from './offline-store.js';
 import type { ClientOptions } from './options.js';
+import { PrincipalGuard } from './principal-guard.js';
 import { QueryTable } from './query-table.js';
 import { formatPosition, START_POSITION, type Position } from './position.js';
 import type { FrameOfType, ServerFrame } from './server-frames.js';
 import type { FrameSocket } from './socket.js';
 import { decodeSuspendedWrites, encodeSuspendedWrites } from './suspended-writes.js';
 import { WriteChain } from './write-chain.js';
-import type { Result } from './write-queue.js';
+import type { AdoptedWrite, HeldWrite, QueueState, Result } from './write-queue.js';
+
+/** After these errors, the user at the screen may not be allowed to see the mirrors. */
+const ACCESS_CODES = ['unauthorized', 'forbidden', 'object_deleted', 'principal_changed'];
 
 /**
  * A `tenure.v1` session with one object. It connects at once, and reconnects until `close` or an
@@ -22,7 +26,7 @@ import type { Result } from './write-queue.js';
  *
  * Invariant: writes are applied once, in the order of the `send` calls, over any number of
  * sockets and owners. Requests are sent only after a Welcome, so a write that never had one is
- * known to be refused.
+ * known to be refused, and none runs as another principal. A write that fails is held, not dropped.
  */
 export class TenureClient extends Emitter<ClientEvents> {
   /** The answers to the writes of the `resume` or `store` option, in order. */
@@ -31,6 +35,7 @@ export class TenureClient extends Emitter<ClientEvents> {
   readonly #objectId: string;
   readonly #connector: Connector;
   readonly #writes: WriteChain;
+  readonly #principalGuard: PrincipalGuard;
   readonly #queries: QueryTable;
   readonly #mirrors = new Map<string, MirrorState>();
   readonly #participants = new Map<number, Participant>();
@@ -49,18 +54,19 @@ export class TenureClient extends Emitter<ClientEvents> {
     this.#queries = new QueryTable(options.queryTimeoutMillis ?? 30_000);
     this.#objectId = `${options.type}/${options.name}`;
     this.#store = options.store;
+    this.#principalGuard = new PrincipalGuard(options);
     this.#connector = new Connector(options, {
       createHello: (token) => this.#createHello(token),
       hasPendingRequests: () => this.#writes.size + this.#queries.size > 0,
-      hasBeenAttached: () => this.#hasHadWelcome || this.#position.sequence > 0,
+      getRefusalContext: () => ({
+        hasBeenAttached: this.#hasHadWelcome || this.#position.sequence > 0,
+        hasPendingWrites: this.#writes.size > 0,
+      }),
       onFrame: (frame) => this.#receiveFrame(frame),
       onRefusal: (error) => this.#terminate(error),
       onDisconnect: (error) => this.#handleDisconnect(error),
     });
-    const { queues = [], mirrors = [], position = START_POSITION } = this.#loadState(options);
-    this.#observePosition(position);
-    this.resumedWrites = this.#writes.resume(queues);
-    mirrors.forEach((content) => this.#createMirror(content.prefix, content));
+    this.resumedWrites = this.#loadState(options).map(({ answer }) => answer);
     this.#connector.start();
   }
 
@@ -90,13 +96,35 @@ export class TenureClient extends Emitter<ClientEvents> {
     return this.#participants;
   }
 
+  /** It excludes the held writes. */
   get pendingWriteCount(): number {
     return this.#writes.size;
   }
 
   /** Returns the unanswered writes in order, resumed ones first. Callers must not modify them. */
   listPendingPayloads(): Uint8Array[] {
-    return this.#writes.queues.flatMap((queue) => queue.listPayloads());
+    return this.#writes.pendingQueues.flatMap((queue) => queue.listPayloads());
+  }
+
+  /** Returns the writes that have failed without an answer from the object, oldest first. */
+  listHeldWrites(): HeldWrite[] {
+    return this.#writes.listHeldWrites();
+  }
+
+  /**
+   * Queues held writes as new ones, in the given order. One with the outcome `unknown` may then be
+   * applied twice. Throws, and keeps them, if the client is closed.
+   */
+  resendHeldWrites(writes: readonly HeldWrite[]): Promise<Result>[] {
+    this.#closeController.signal.throwIfAborted();
+    const answers = this.#writes.resendHeldWrites(writes);
+    this.#announceHeldWrites();
+    return answers;
+  }
+
+  discardHeldWrites(writes: readonly HeldWrite[]): void {
+    this.#writes.discardHeldWrites(writes);
+    this.#announceHeldWrites();
   }
 
   /**
@@ -147,27 +175,89 @@ export class TenureClient extends Emitter<ClientEvents> {
 
   /** Closes the client, and returns its unconfirmed writes for the `resume` option of another. */
   suspend(): string {
-    const state = {
-      queues: this.#writes.suspend(),
+    const queues = this.#writes.queues
+      .filter((queue) => queue.size > 0)
+      .map((queue) => ({
+        ...queue.suspend(),
+        principal: queue.principal ?? this.#principalGuard.expectedPrincipal,
+      }));
+    const text = encodeSuspendedWrites({
+      queues,
       objectId: this.#objectId,
       position: this.#position,
-    };
+    });
     this.close();
-    return encodeSuspendedWrites(state);
+    return text;
   }
 
-  #loadState({ resume, store }: ClientOptions): Partial<StoredState> {
-    if (store === undefined) {
-      return resume === undefined ? {} : decodeSuspendedWrites(resume, this.#objectId);
-    }
-    if (resume !== undefined) {
+  #loadState({ resume, store }: ClientOptions): AdoptedWrite[] {
+    if (resume !== undefined && store !== undefined) {
       throw new TypeError('the options resume and store exclude each other');
     }
-    return store.attach(this.#objectId, {
+    if (resume !== undefined) {
+      const { queues, position } = decodeSuspendedWrites(resume, this.#objectId);
+      this.#observePosition(position);
+      return queues.flatMap((state) => this.#writes.adopt(state, true));
+    }
+    let loadedWrites: AdoptedWrite[] = [];
+    store?.attach(this.#objectId, {
       listQueues: () => this.#writes.queues,
       getPosition: () => this.#position,
+      getPrincipal: () => this.#principalGuard.boundPrincipal,
+      isConnected: () => this.status === 'connected',
+      restoreMirror: (content) => this.#createMirror(content.prefix, content),
+      adoptQueues: (states, onAdded) => (loadedWrites = this.#adoptQueues(states, onAdded)),
       onSaved: () => this.#flush(),
     });
+    return loadedWrites.splice(0);
+  }
+
+  #adoptQueues(states: readonly QueueState[], onAdded: () => void): AdoptedWrite[] {
+    const previousQueue = this.#writes.current;
+    const writes = states.flatMap((state) =>
+      this.#writes.adopt({ ...state, position: this.#mergePosition(state) }, false),
+    );
+    onAdded();
+    if (this.#hasHadWelcome) {
+      if (this.#writes.current !== previousQueue) {
+        this.#connector.reconnectNow('sending the writes of a tab that has ended');
+      }
+      if (writes.length > 0) {
+        this.emit('adopted', writes);
+      }
+      if (states.some(({ holdCause }) => holdCause !== undefined)) {
+        this.#announceHeldWrites();
+      }
+    }
+    return writes;
+  }
+
+  /** Returns the queue's position if the check of this client's own would not cover it. */
+  #mergePosition({ position = START_POSITION, holdCause }: QueueState): Position | undefined {
+    if (position.sequence === 0 || holdCause !== undefined) {
+      return undefined;
+    }
+    const hasPosition = this.#hasHadWelcome || this.#position.sequence > 0;
+    if (hasPosition && position.epoch !== this.#position.epoch) {
+      return position;
+    }
+    this.#observePosition(position);
+    return undefined;
+  }
+
+  #announceHeldWrites(): void {
+    this.#scheduleFlush();
+    this.emit('held', this.listHeldWrites());
+  }
+
+  /** Holds the current queue's writes, and continues with the next queue on a new socket. */
+  #holdCurrentQueue(error: TenureError): void {
+    const hasWrites = this.#writes.current.size > 0;
+    this.#writes.holdCurrent(error);
+    this.#connector.reconnect(error);
+    if (hasWrites) {
+      this.#announceHeldWrites();
+    }
   }
 
   #enqueueRequest(queue: WriteChain | QueryTable, payload: Payload): Promise<Result> {
@@ -195,17 +285,14 @@ export class TenureClient extends Emitter<ClientEvents> {
     if (socket !== undefined && this.#welcome !== undefined) {
       this.#writeRequests(socket);
     }
-    if (this.#store !== undefined && this.#writes.queues.some((queue) => queue.needsSave)) {
-      this.#store.requestSave();
-    }
+    this.#store?.saveChangedQueues();
   }
 
   #writeRequests(socket: FrameSocket): void {
     if (this.#pauseTimer === undefined) {
-      const nowMillis = Date.now();
-      for (let frame; (frame = this.#writes.current.takeNextFrame(nowMillis));) {
-        socket.writeFrame(frame);
-      }
+      const queue = this.#writes.current;
+      const limits = this.#store?.getSendLimits(queue);
+      queue.takeFrames(Date.now(), limits).forEach((frame) => socket.writeFrame(frame));
       this.#queries.takeFrames().forEach((frame) => socket.writeFrame(frame));
     }
     this.#unsentEphemerals.forEach((payload, channel) =>
@@ -229,11 +316,15 @@ export class TenureClient extends Emitter<ClientEvents> {
     const mirrors = [...this.#mirrors.values()].flatMap(({ prefix, position }) =>
       position === undefined ? [] : [{ prefix, position }],
     );
-    const resumeState = this.#writes.current.getResumeState();
-    return { type: 'hello', token, lastPosition: this.#position, mirrors, ...resumeState };
+    const queue = this.#writes.current;
+    const lastPosition = queue.uncheckedPosition ?? this.#position;
+    return { type: 'hello', token, lastPosition, mirrors, ...queue.getResumeState() };
   }
 
   #receiveFrame(frame: ServerFrame): void {
+    if (frame.type === 'welcome' && !this.#acceptWelcome(frame)) {
+      return;
+    }
     if ('position' in frame) {
       this.#observePosition(frame.position);
     }
@@ -308,38 +399,74 @@ export class TenureClient extends Emitter<ClientEvents> {
     }
   }
 
+  /** Returns whether the socket may carry the current queue. Otherwise the socket is dropped. */
+  #acceptWelcome({ principal }: FrameOfType<'welcome'>): boolean {
+    const queue = this.#writes.current;
+    const clientError = this.#principalGuard.bindClient(principal);
+    if (clientError !== undefined) {
+      this.#terminate(clientError);
+      return false;
+    }
+    const queueError = this.#principalGuard.bindQueue(queue);
+    if (queueError !== undefined) {
+      this.#holdCurrentQueue(queueError);
+      return false;
+    }
+    if (queue.uncheckedPosition !== undefined) {
+      queue.uncheckedPosition = undefined;
+      this.#connector.reconnectNow("the adopted writes' position is valid; checking the client's");
+      return false;
+    }
+    return true;
+  }
+
   #handleWelcome(frame: FrameOfType<'welcome'>): void {
     const wasConnected = this.#welcome !== undefined;
     this.#welcome = frame;
     this.#hasHadWelcome = true;
     this.#forgetAttachment();
     if (!wasConnected) {
+      this.#store?.startAdoption();
       this.emit('status', { status: this.status });
     }
     this.emit('owner', { name: frame.ownerName, url: frame.ownerUrl });
   }
 
   #handleDivergence(survivingPosition: Position): void {
-    const lastPosition = this.#position;
+    const { uncheckedPosition } = this.#writes.current;
+    const lastPosition = uncheckedPosition ?? this.#position;
     const message = `writes after position ${formatPosition(survivingPosition)} were lost`;
     const error = new TenureError('history_diverged', 'unknown', message);
-    this.#position = START_POSITION;
-    this.#writes.failAll(error);
-    this.#connector.reconnect(error);
-    this.#mirrors.forEach((mirror) => mirror.clear());
-    this.#store?.requestSave();
+    if (uncheckedPosition === undefined) {
+      const hasWrites = this.#writes.size > 0;
+      this.#position = START_POSITION;
+      this.#writes.holdAll(error);
+      this.#connector.reconnect(error);
+      this.#clearMirrors('mirrors');
+      if (hasWrites) {
+        this.#announceHeldWrites();
+      }
+    } else {
+      this.#holdCurrentQueue(error);
+    }
     this.emit('diverged', { survivingPosition, lastPosition });
   }
 
   #handleClose(error: TenureError): void {
     if (error.code === 'deduplication_expired') {
-      this.#writes.current.failAll(error);
-      this.#writes.advanceQueue();
-      this.#store?.requestSave();
-      this.#connector.reconnect(error);
-    } else {
-      this.#connector.handleFailure(error);
+      this.#holdCurrentQueue(error);
+      return;
     }
+    this.#connector.handleFailure(error);
+    // The token provider is asked again, but nothing shows that the stored mirrors are permitted.
+    if (error.code === 'unauthorized' && !this.#hasHadWelcome && this.status !== 'closed') {
+      this.#clearMirrors('mirrors');
+    }
+  }
+
+  #clearMirrors(erasure: Erasure): void {
+    this.#store?.requestErasure(erasure);
+    this.#mirrors.forEach((mirror) => mirror.clear());
   }
 
   #handleDisconnect(error: TenureError): void {
@@ -358,14 +485,22 @@ export class TenureClient extends Emitter<ClientEvents> {
     if (this.status !== 'closed') {
       this.#closeController.abort(error.withOutcome('refused'));
       this.#connector.stop();
-      if (this.#store === undefined) {
-        this.#writes.failAll(error);
+      const isDeleted = error.code === 'object_deleted';
+      const holdsWrites = this.#writes.size > 0 && (this.#store === undefined || isDeleted);
+      if (holdsWrites) {
+        this.#writes.holdAll(error);
       } else {
-        this.#writes.queues.forEach((queue) => queue.abandonAll(error));
-        this.#store.detach(error.code === 'object_deleted');
+        this.#writes.pendingQueues.forEach((queue) => queue.abandonAll(error));
       }
+      if (ACCESS_CODES.includes(error.code)) {
+        this.#clearMirrors(isDeleted ? 'object' : 'mirrors');
+      }
+      this.#store?.detach();
       this.#queries.failAll(error);
       this.#handleDisconnect(error);
+      if (holdsWrites) {
+        this.#announceHeldWrites();
+      }
     }
   }
 

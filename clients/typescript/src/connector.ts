@@ -2,7 +2,7 @@ import { Attempt } from './attempt.js';
 import type { Hello } from './client-frames.js';
 import { TenureError } from './errors.js';
 import type { ClientOptions } from './options.js';
-import { RefusalPolicy } from './refusal-policy.js';
+import { RefusalPolicy, type RefusalContext } from './refusal-policy.js';
 import { RoundTripEstimate } from './round-trip-estimate.js';
 import type { ServerFrame } from './server-frames.js';
 import type { FrameSocket } from './socket.js';
@@ -11,8 +11,7 @@ import { UrlSelector } from './url-selector.js';
 export interface ConnectorListener {
   createHello(token: string): Hello;
   hasPendingRequests(): boolean;
-  /** Whether this client, or one that it continues, has had a Welcome. */
-  hasBeenAttached(): boolean;
+  getRefusalContext(): RefusalContext;
   onFrame(frame: ServerFrame): void;
   /** No retry can fix `error`, and no attempt is scheduled. */
   onRefusal(error: TenureError): void;
@@ -91,7 +90,11 @@ export class Connector {
     if (
       error.retryAfterMillis > 0 ||
       this.#urlSelector.isUnconfirmedOwner(this.#primary?.url) ||
-      this.#refusalPolicy.recordRefusal(error, this.#listener.hasBeenAttached(), performance.now())
+      this.#refusalPolicy.recordRefusal(
+        error,
+        this.#listener.getRefusalContext(),
+        performance.now(),
+      )
     ) {
       this.reconnect(error);
     } else {

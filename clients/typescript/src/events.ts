@@ -1,5 +1,6 @@
 import type { TenureError } from './errors.js';
 import type { Position } from './position.js';
+import type { AdoptedWrite, HeldWrite } from './write-queue.js';
 
 /** `connecting` covers the first attempt and every later one; `closed` is final. */
 export type Status = 'connecting' | 'connected' | 'closed';
@@ -28,7 +29,11 @@ export interface ClientEvents {
   presence: { participant: Participant; joined: boolean };
   /**
    * Writes that this client saw, up to `lastPosition`, were lost after `survivingPosition`. The
-   * client has failed its pending writes and emptied its mirrors, and reconnects.
+   * client holds the pending writes that may depend on them, and reconnects.
    */
   diverged: { survivingPosition: Position; lastPosition: Position };
+  /** The result of `listHeldWrites()` has changed to this. */
+  held: readonly HeldWrite[];
+  /** The client sends these writes, which a tab that has ended left in the offline store. */
+  adopted: readonly AdoptedWrite[];
 }

@@ -11,4 +11,5 @@ export {
 } from './offline-store.js';
 export type { ClientOptions, ExpiringToken, TokenProvider } from './options.js';
 export { formatPosition, type Position } from './position.js';
-export type { Result } from './write-queue.js';
+export type { UnsentObject } from './queue-records.js';
+export type { AdoptedWrite, HeldWrite, Result } from './write-queue.js';

@@ -1,5 +1,8 @@
 const DATABASE_NAME = 'tenure-client';
-const DATABASE_VERSION = 1;
+/** Version 2 has the same tables. Its queues can be held, and a reader of version 1 would send them. */
+const DATABASE_VERSION = 2;
+const OPEN_TIMEOUT_MILLIS = 5000;
+const TRANSACTION_TIMEOUT_MILLIS = 60_000;
 
 /** The keys start with the partition, which names one principal's copy of one object. */
 export interface Tables {
@@ -13,13 +16,63 @@ export interface Tables {
   readonly entries: IDBObjectStore;
 }
 
-export const TABLE_NAMES = ['queues', 'writes', 'mirrors', 'entries'] as const;
+const TABLE_NAMES = ['queues', 'writes', 'mirrors', 'entries'] as const;
 
-export function openDatabase(): Promise<IDBDatabase> {
+/** A connection that is opened on demand, and again after an error, an eviction or a deletion. */
+export class Database {
+  readonly #onConnectionLost: () => void;
+  #connection: IDBDatabase | undefined;
+
+  /** After `onConnectionLost`, the stored data may be gone. */
+  constructor(onConnectionLost: () => void = () => undefined) {
+    this.#onConnectionLost = onConnectionLost;
+  }
+
+  /**
+   * Runs `action` atomically, and resolves when the commit is on disk. It may await only its own
+   * requests. Calls must not overlap.
+   */
+  async runTransaction<Value>(
+    mode: IDBTransactionMode,
+    action: (tables: Tables) => Promise<Value> | Value,
+  ): Promise<Value> {
+    try {
+      if (this.#connection === undefined) {
+        this.#connection = await openConnection();
+        this.#connection.onversionchange = this.#connection.onclose = () => {
+          this.close();
+          this.#onConnectionLost();
+        };
+      }
+      return await runTransaction(this.#connection, mode, action);
+    } catch (error) {
+      this.close();
+      throw error;
+    }
+  }
+
+  close(): void {
+    this.#connection?.close();
+    this.#connection = undefined;
+  }
+}
+
+function openConnection(): Promise<IDBDatabase> {
   const request = indexedDB.open(DATABASE_NAME, DATABASE_VERSION);
-  request.onupgradeneeded = () =>
-    TABLE_NAMES.forEach((name) => request.result.createObjectStore(name));
-  return awaitRequest(request);
+  request.onupgradeneeded = ({ oldVersion }) => {
+    if (oldVersion === 0) {
+      TABLE_NAMES.forEach((name) => request.result.createObjectStore(name));
+    }
+  };
+  const connection = awaitRequest(request);
+  return new Promise((resolve, reject) => {
+    // A frozen tab blocks an upgrade or a deletion, and every later request waits behind that.
+    const timer = setTimeout(() => {
+      reject(new Error(`IndexedDB did not open in ${OPEN_TIMEOUT_MILLIS} ms`));
+      connection.then((lateConnection) => lateConnection.close(), reject);
+    }, OPEN_TIMEOUT_MILLIS);
+    void connection.then(resolve, reject).finally(() => clearTimeout(timer));
+  });
 }
 
 export function awaitRequest<Value>(request: IDBRequest<Value>): Promise<Value> {
@@ -29,17 +82,24 @@ export function awaitRequest<Value>(request: IDBRequest<Value>): Promise<Value> 
   });
 }
 
-/** Runs `action` atomically, and resolves after the commit. It may await only its own requests. */
-export async function runTransaction<Value>(
-  database: IDBDatabase,
+async function runTransaction<Value>(
+  connection: IDBDatabase,
   mode: IDBTransactionMode,
   action: (tables: Tables) => Promise<Value> | Value,
 ): Promise<Value> {
-  const transaction = database.transaction(TABLE_NAMES, mode);
+  const transaction = connection.transaction(TABLE_NAMES, mode, { durability: 'strict' });
+  const abortTransaction = () => {
+    try {
+      transaction.abort();
+    } catch {
+      // It is already committing or aborted, and `commit` reports which.
+    }
+  };
+  const timer = setTimeout(abortTransaction, TRANSACTION_TIMEOUT_MILLIS);
   const commit = new Promise((resolve, reject) => {
     transaction.oncomplete = resolve;
     transaction.onabort = () => reject(transaction.error ?? new Error('the transaction aborted'));
-  });
+  }).finally(() => clearTimeout(timer));
   const runAction = async () => {
     try {
       return await action({
@@ -50,13 +110,16 @@ export async function runTransaction<Value>(
       });
     } catch (error) {
       // Otherwise the requests before the exception would commit.
-      if (transaction.error === null) {
-        transaction.abort();
-      }
+      abortTransaction();
       throw error;
     }
   };
   return (await Promise.all([runAction(), commit]))[0];
+}
+
+/** Returns the keys that start with `prefix`, in order. */
+export async function readKeys(table: IDBObjectStore, ...prefix: string[]): Promise<string[][]> {
+  return (await awaitRequest(table.getAllKeys(createPrefixRange(...prefix)))) as string[][];
 }
 
 /** Returns the values whose keys start with `prefix`, in the order of the keys. */
@@ -67,4 +130,30 @@ export function readValues<Value>(table: IDBObjectStore, ...prefix: string[]): P
 /** Returns the range of the keys that start with `prefix`. An array sorts after any other part. */
 export function createPrefixRange(...prefix: string[]): IDBKeyRange {
   return IDBKeyRange.bound(prefix, [...prefix, []]);
+}
+
+/** Names one principal's copy of one object. */
+export interface Partition {
+  readonly type: string;
+  readonly name: string;
+  /** The name that the object's access rule gives to the user of the client's tokens. */
+  readonly principal: string;
+}
+
+export function formatPartition({ principal, type, name }: Partition): string {
+  return JSON.stringify([principal, type, name]);
+}
+
+export function parsePartition(partition: string): Partition {
+  const [principal, type, name] = JSON.parse(partition) as [string, string, string];
+  return { principal, type, name };
+}
+
+/** Deletes the rows of `tableNames` in `partition`. */
+export function erasePartition(
+  tables: Tables,
+  partition: string,
+  tableNames: readonly (keyof Tables)[] = TABLE_NAMES,
+): void {
+  tableNames.forEach((name) => tables[name].delete(createPrefixRange(partition)));
 }

@@ -1,99 +1,170 @@
 import { Emitter } from './emitter.js';
-import { createPrefixRange, openDatabase, runTransaction, TABLE_NAMES } from './indexed-db.js';
+import {
+  Database,
+  erasePartition,
+  formatPartition,
+  readValues,
+  type Partition,
+  type Tables,
+} from './indexed-db.js';
 import type { Mirror, MirrorContent } from './mirror.js';
-import type { Position } from './position.js';
-import { readMirrors, StoredMirror } from './stored-mirror.js';
-import { StoredQueues } from './stored-queues.js';
-import type { SuspendedWrites } from './suspended-writes.js';
-import type { WriteQueue } from './write-queue.js';
+import { QueueLocks } from './queue-locks.js';
+import {
+  deleteQueueRecord,
+  listUnsentObjects,
+  readQueueRecord,
+  writeCorrection,
+  type QueueHeader,
+  type QueueRecord,
+  type UnsentObject,
+} from './queue-records.js';
+import { eraseMirrors, readMirrors, StoredMirror } from './stored-mirror.js';
+import { StoredQueues, type QueueSource } from './stored-queues.js';
+import type { QueueState, SendLimits, WriteQueue } from './write-queue.js';
 
-/** A page that is being reloaded may release its lock a little after its successor has started. */
-const LOCK_TIMEOUT_MILLIS = 500;
 const MIRROR_SAVE_DELAY_MILLIS = 500;
-const MAX_FAILURE_COUNT = 3;
+const ADOPTION_INTERVAL_MILLIS = 1000;
+const RETRY_DELAY_MILLIS = { min: 250, max: 10_000 };
 
-export interface OfflineStoreOptions {
-  readonly type: string;
-  readonly name: string;
-  /** Names the user. A write is applied once only if the same principal sends it again. */
-  readonly principal: string;
+export interface OfflineStoreOptions extends Partition {
+  /**
+   * Whether the mirrors are filled from the store before the object has admitted the client. Default
+   * true. Pass false if the user is known to have lost access, as with an expired token.
+   */
+  readonly loadsMirrors?: boolean;
 }
 
 export interface OfflineStoreEvents {
-  /** A save has failed, as on a full disk. The client continues without the store. */
+  /** The store has begun to fail, as on a full disk. The client continues, and the store retries. */
   error: unknown;
+  /** After an `error`, everything is saved again. */
+  recovered: undefined;
 }
 
-export interface StoredState extends SuspendedWrites {
-  readonly mirrors: readonly MirrorContent[];
-}
-
-/** What a store reads from its client. */
-export interface StoreSource {
-  listQueues(): readonly WriteQueue[];
-  getPosition(): Position;
+/** What a store needs from its client. */
+export interface StoreSource extends QueueSource {
+  isConnected(): boolean;
+  restoreMirror(content: MirrorContent): void;
+  /** Continues the queues of ended clients. Calls `onAdded` before any event or Send for them. */
+  adoptQueues(states: readonly QueueState[], onAdded: () => void): void;
   /** Writes that waited for the store may be sent. */
   onSaved(): void;
 }
 
+/** `mirrors`: this principal's. `object`: also its writes, and every principal's mirrors. */
+export type Erasure = 'mirrors' | 'object';
+
 /**
  * Keeps one client's unanswered writes and mirrors in IndexedDB.
  *
- * Invariant: each transaction saves the queues and the mirrors together, so after a crash a saved
- * edit is still pending or in the mirror. Writes are adopted only from clients that have ended.
+ * Invariant: one task runs at a time. Unless the store is failing, a transaction saves the queues
+ * and the mirrors together, so after a crash a saved edit is still pending or in the mirror. Writes
+ * are adopted only from clients that have ended.
  */
 export class OfflineStore extends Emitter<OfflineStoreEvents> {
-  readonly #database: IDBDatabase;
+  readonly principal: string;
+  readonly #objectId: string;
   readonly #partition: string;
+  readonly #database = new Database(() => this.requestSave());
+  readonly #locks = new QueueLocks();
   readonly #queues: StoredQueues;
   readonly #mirrors: StoredMirror[] = [];
-  readonly #lockReleases: (() => void)[] = [];
-  #loadedState: StoredState | undefined;
+  #loadedRecords: QueueRecord[] = [];
+  #loadedMirrors: MirrorContent[] = [];
   #source: StoreSource | undefined;
-  #lastSave = Promise.resolve();
+  #state: 'open' | 'attached' | 'detached' = 'open';
+  #lastTask = Promise.resolve();
   #isSaveQueued = false;
-  #failureCount = 0;
+  #erasure: Erasure | undefined;
+  #failure: { error: unknown } | undefined;
+  #retryDelayMillis = RETRY_DELAY_MILLIS.min;
+  #isRetryDue = false;
+  #hasRequestedPersistence = false;
   #mirrorTimer: ReturnType<typeof setTimeout> | undefined;
+  #retryTimer: ReturnType<typeof setTimeout> | undefined;
+  #adoptionTimer: ReturnType<typeof setTimeout> | undefined;
 
-  private constructor(database: IDBDatabase, partition: string) {
+  private constructor(options: Partition) {
     super();
-    this.#database = database;
-    this.#partition = partition;
-    this.#queues = new StoredQueues(partition);
-    database.onversionchange = () => database.close();
-  }
-
-  /** Loads the object's mirrors, and the writes that closed or crashed tabs have left. */
-  static async open({ type, name, principal }: OfflineStoreOptions): Promise<OfflineStore> {
     if (!globalThis.isSecureContext) {
       throw new TypeError('OfflineStore needs a browser page on HTTPS or localhost');
     }
-    const store = new OfflineStore(await openDatabase(), JSON.stringify([principal, type, name]));
+    this.principal = options.principal;
+    this.#objectId = `${options.type}/${options.name}`;
+    this.#partition = formatPartition(options);
+    this.#queues = new StoredQueues(this.#partition);
+  }
+
+  /**
+   * Loads the object's mirrors, and the writes that closed or crashed tabs have left. If IndexedDB
+   * fails, the store starts with an {@link error}, and those writes are adopted when it recovers.
+   */
+  static async open(options: OfflineStoreOptions): Promise<OfflineStore> {
+    const store = new OfflineStore(options);
+    await store.#locks.acquireIfFree(store.#queues.lockName);
     try {
-      await store.#loadState(`${type}/${name}`);
+      store.#loadedRecords = await store.#takeRecords('acquireAfterReload');
+      if (options.loadsMirrors ?? true) {
+        store.#loadedMirrors = await store.#database.runTransaction('readonly', (tables) =>
+          readMirrors(tables, store.#partition),
+        );
+      }
     } catch (error) {
-      store.#releaseResources();
-      throw error;
+      store.#recordFailure(error);
     }
     return store;
   }
 
-  /** Saves the client's current state now. Resolves with false if the store has failed. */
+  /** Lists the objects for which `principal` has writes in this browser that are not confirmed. */
+  static listUnsentObjects(principal: string): Promise<UnsentObject[]> {
+    const database = new Database();
+    return database
+      .runTransaction('readonly', (tables) => listUnsentObjects(tables, principal))
+      .finally(() => database.close());
+  }
+
+  /** Deletes the object's pending and held writes, except those of clients that are running. */
+  static async discardUnsentWrites(options: Partition): Promise<void> {
+    const store = new OfflineStore(options);
+    try {
+      const records = await store.#takeRecords('acquireIfFree');
+      const clientIds = records.map(({ header }) => header.clientId);
+      await store.#database.runTransaction('readwrite', (tables) =>
+        clientIds.forEach((clientId) => deleteQueueRecord(tables, store.#partition, clientId)),
+      );
+      clientIds.forEach((clientId) => writeCorrection(clientId, undefined));
+    } finally {
+      store.#releaseResources();
+    }
+  }
+
+  /** Why the store is failing; undefined while it works. */
+  get error(): unknown {
+    return this.#failure?.error;
+  }
+
+  /** Saves the client's current state now. Resolves with whether all of it is on disk. */
   async flush(): Promise<boolean> {
-    this.requestSave();
-    await this.#lastSave;
-    return !this.#hasFailed;
+    if (this.#state === 'attached') {
+      this.#mirrors.forEach((mirror) => mirror.requestCheck());
+    }
+    this.#retrySave();
+    await this.#lastTask;
+    return this.#failure === undefined;
   }
 
   /** @internal Binds the store to its only client, and hands over what it has loaded. */
-  attach(objectId: string, source: StoreSource): StoredState {
-    const state = this.#loadedState;
-    if (state?.objectId !== objectId) {
+  attach(objectId: string, source: StoreSource): void {
+    if (this.#state !== 'open' || this.#objectId !== objectId) {
       throw new TypeError(`store must be opened for ${objectId}, and used by one client`);
     }
-    this.#loadedState = undefined;
+    this.#state = 'attached';
     this.#source = source;
-    return state;
+    this.#loadedMirrors.splice(0).forEach((content) => source.restoreMirror(content));
+    this.#handOverRecords(source, this.#loadedRecords.splice(0));
+    if (this.#failure !== undefined) {
+      this.#retrySave();
+    }
   }
 
   /** @internal */
@@ -105,95 +176,181 @@ export class OfflineStore extends Emitter<OfflineStoreEvents> {
   }
 
   /** @internal */
-  requestSave(): void {
-    const source = this.#source;
-    clearTimeout(this.#mirrorTimer);
-    this.#mirrorTimer = undefined;
-    if (source !== undefined && !this.#isSaveQueued && this.#failureCount < MAX_FAILURE_COUNT) {
-      this.#isSaveQueued = true;
-      this.#lastSave = this.#lastSave.then(() => this.#save(source));
+  getSendLimits(queue: WriteQueue): SendLimits {
+    return this.#queues.getSendLimits(queue);
+  }
+
+  /** @internal */
+  saveChangedQueues(): void {
+    if (!this.#isSaveQueued && this.#queues.needsSave(this.#source?.listQueues() ?? [])) {
+      this.requestSave();
     }
   }
 
-  /** @internal Saves the client's last state, or erases everything, and releases the queues. */
-  detach(erasesObject: boolean): void {
-    this.requestSave();
-    this.#source = undefined;
-    this.#lastSave = this.#lastSave
-      .then(() => (erasesObject ? this.#erasePartition() : undefined))
-      .catch((error: unknown) => this.emit('error', error))
-      .finally(() => this.#releaseResources());
+  /** @internal */
+  requestSave(): void {
+    clearTimeout(this.#mirrorTimer);
+    this.#mirrorTimer = undefined;
+    if (this.#source !== undefined && !this.#isSaveQueued) {
+      this.#isSaveQueued = true;
+      this.#enqueueTask((source) => this.#save(source));
+    }
   }
 
-  get #hasFailed(): boolean {
-    return this.#failureCount > 0;
+  /** @internal */
+  requestErasure(erasure: Erasure): void {
+    this.#erasure = erasure;
+    this.#retrySave();
   }
 
-  async #loadState(objectId: string): Promise<void> {
-    await this.#tryAcquireLock(this.#queues.lockName, {});
-    const lockNames = await runTransaction(this.#database, 'readonly', (tables) =>
-      this.#queues.listLockNames(tables),
-    );
-    const signal = AbortSignal.timeout(LOCK_TIMEOUT_MILLIS);
-    const acquired = await Promise.all(
-      lockNames.map(
-        async (name) =>
-          (await this.#tryAcquireLock(name, { signal })) ||
-          // On a busy machine, the timeout can precede the grant of a free lock.
-          this.#tryAcquireLock(name, { ifAvailable: true }),
-      ),
-    );
-    const endedLockNames = lockNames.filter((_, index) => acquired[index]);
-    this.#loadedState = await runTransaction(this.#database, 'readonly', async (tables) => ({
-      objectId,
-      queues: await this.#queues.adoptQueues(tables, endedLockNames),
-      position: this.#queues.position,
-      mirrors: await readMirrors(tables, this.#partition),
-    }));
-  }
-
-  /** Holds the lock until {@link #releaseResources}. */
-  #tryAcquireLock(name: string, options: LockOptions): Promise<boolean> {
-    return new Promise((resolve) => {
-      navigator.locks
-        .request(name, options, (lock) => {
-          resolve(lock !== null);
-          return new Promise<void>((release) => this.#lockReleases.push(release));
-        })
-        .catch(() => resolve(false));
+  /** @internal Adopts the writes of ended clients, now and for as long as the client is connected. */
+  startAdoption(): void {
+    this.#enqueueTask(async (source) => {
+      clearTimeout(this.#adoptionTimer);
+      if (source.isConnected()) {
+        const records = await this.#takeRecords('acquireIfFree').catch((error: unknown) => {
+          this.#recordFailure(error);
+          return [];
+        });
+        if (this.#state === 'attached') {
+          this.#adoptionTimer = setTimeout(() => this.startAdoption(), ADOPTION_INTERVAL_MILLIS);
+          if (records.length > 0) {
+            this.#handOverRecords(source, records);
+          }
+        }
+      }
     });
+  }
+
+  /** @internal Saves the client's last state, retrying if necessary, and then releases its queues. */
+  detach(): void {
+    this.#state = 'detached';
+    this.#retrySave();
+  }
+
+  #enqueueTask(task: (source: StoreSource) => Promise<void>): void {
+    this.#lastTask = this.#lastTask.then(() => this.#source && task(this.#source));
+  }
+
+  /** Locks and reads the queues of the clients that have ended, oldest first. */
+  async #takeRecords(method: 'acquireIfFree' | 'acquireAfterReload'): Promise<QueueRecord[]> {
+    const readHeaders = (tables: Tables) => readValues<QueueHeader>(tables.queues, this.#partition);
+    const headers = await this.#database.runTransaction('readonly', readHeaders);
+    const lockNames = [...new Set(headers.map(({ lockName }) => lockName))];
+    const acquired = await Promise.all(lockNames.map((name) => this.#locks[method](name)));
+    const endedLockNames = lockNames.filter((_, index) => acquired[index]);
+    if (endedLockNames.length === 0) {
+      return [];
+    }
+    try {
+      return await this.#database.runTransaction('readonly', async (tables) =>
+        Promise.all(
+          (await readHeaders(tables))
+            .filter(({ lockName }) => endedLockNames.includes(lockName))
+            .sort((left, right) => left.createdAtMillis - right.createdAtMillis)
+            .map((header) => readQueueRecord(tables, this.#partition, header)),
+        ),
+      );
+    } catch (error) {
+      this.#locks.releaseLocks(endedLockNames);
+      throw error;
+    }
+  }
+
+  #handOverRecords(source: StoreSource, records: readonly QueueRecord[]): void {
+    source.adoptQueues(
+      records.map(({ state }) => state),
+      () => this.#queues.addRecords(records, source.listQueues()),
+    );
   }
 
   async #save(source: StoreSource): Promise<void> {
     this.#isSaveQueued = false;
-    const queues = source.listQueues();
-    try {
-      await runTransaction(this.#database, 'readwrite', (tables) => {
-        // After a failure, new writes would leave a gap in the numbers, and changed keys an
-        // incomplete mirror. The writes that are stored still age, and are deleted when answered.
-        const override = this.#hasFailed ? { newWrites: [] } : {};
-        const mirrors = this.#hasFailed ? [] : this.#mirrors;
-        const updates = queues.map((queue) => ({ ...queue.beginSave(), ...override }));
-        this.#queues.saveQueues(tables, updates, source.getPosition());
-        return Promise.all(mirrors.map((mirror) => mirror.save(tables)));
-      });
-    } catch (error) {
-      if (this.#failureCount++ === 0) {
-        this.emit('error', error);
-      }
+    const isLastSave = this.#state === 'detached';
+    // The mirrors may be what exceeds the quota, so a failing store saves the writes without them.
+    const includesMirrors = this.#failure === undefined || this.#isRetryDue;
+    this.#isRetryDue = false;
+    const isComplete = includesMirrors && (await this.#trySave(source, true));
+    const hasSavedQueues = isComplete || (await this.#trySave(source, false));
+    if (!hasSavedQueues) {
+      this.#queues.correctCopies();
+    } else if (!this.#queues.isEmpty && !this.#hasRequestedPersistence) {
+      this.#hasRequestedPersistence = true;
+      void requestPersistence();
     }
-    queues.forEach((queue) => queue.finishSave(this.#hasFailed));
+    if (isComplete && this.#failure !== undefined) {
+      this.#failure = undefined;
+      this.#retryDelayMillis = RETRY_DELAY_MILLIS.min;
+      this.emit('recovered', undefined);
+    }
+    const hasUnsavedState =
+      !hasSavedQueues && (!this.#queues.isEmpty || this.#erasure !== undefined);
+    if (isLastSave && !hasUnsavedState) {
+      this.#releaseResources();
+    }
     source.onSaved();
   }
 
-  #erasePartition(): Promise<void> {
-    return runTransaction(this.#database, 'readwrite', (tables) =>
-      TABLE_NAMES.forEach((name) => tables[name].delete(createPrefixRange(this.#partition))),
-    );
+  async #trySave(source: StoreSource, includesMirrors: boolean): Promise<boolean> {
+    const mirrors = includesMirrors ? this.#mirrors : [];
+    const erasure = this.#erasure;
+    // No later save may store a deleted object's writes again.
+    this.#erasure = erasure === 'object' ? erasure : undefined;
+    try {
+      await this.#database.runTransaction('readwrite', async (tables) => {
+        await this.#queues.save(tables, source);
+        if (erasure !== undefined) {
+          await eraseMirrors(tables, this.#partition, erasure === 'object');
+        }
+        if (erasure === 'object') {
+          erasePartition(tables, this.#partition);
+        }
+        await Promise.all(mirrors.map((mirror) => mirror.save(tables)));
+      });
+    } catch (error) {
+      this.#erasure ??= erasure;
+      this.#queues.finishSave(false);
+      mirrors.forEach((mirror) => mirror.handleFailedSave());
+      this.#recordFailure(error);
+      return false;
+    }
+    this.#queues.finishSave(true);
+    return true;
+  }
+
+  #recordFailure(error: unknown): void {
+    if (this.#retryTimer === undefined) {
+      this.#retryTimer = setTimeout(() => this.#retrySave(), this.#retryDelayMillis);
+      this.#retryDelayMillis = Math.min(2 * this.#retryDelayMillis, RETRY_DELAY_MILLIS.max);
+    }
+    const isFirstFailure = this.#failure === undefined;
+    this.#failure = { error };
+    if (isFirstFailure) {
+      this.emit('error', error);
+    }
+  }
+
+  /** Requests a save that includes the mirrors even if the store is failing. */
+  #retrySave(): void {
+    clearTimeout(this.#retryTimer);
+    this.#retryTimer = undefined;
+    this.#isRetryDue = true;
+    this.requestSave();
   }
 
   #releaseResources(): void {
+    this.#source = undefined;
+    [this.#mirrorTimer, this.#retryTimer, this.#adoptionTimer].forEach(clearTimeout);
     this.#database.close();
-    this.#lockReleases.forEach((release) => release());
+    this.#locks.releaseLocks();
+  }
+}
+
+/** Asks the browser not to evict the origin's data. It may refuse, or ask the user. */
+async function requestPersistence(): Promise<void> {
+  try {
+    await navigator.storage.persist();
+  } catch {
+    // A worker has no `persist`.
   }
 }

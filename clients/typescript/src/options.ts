@@ -24,7 +24,12 @@ export interface ClientOptions {
   /** Query parameters that the object's `authorize` and `onOpen` can read. */
   readonly parameters?: Readonly<Record<string, string>>;
   readonly token?: string | TokenProvider;
-  /** Memory for unconfirmed writes, including those made offline. Default 64 MiB. */
+  /**
+   * The user of the tokens, as the access rule names it. Default: that of `store`, or else that of
+   * the first connection. A connection as another user closes the client with `principal_changed`.
+   */
+  readonly principal?: string | undefined;
+  /** Memory for unconfirmed writes, including held ones and those made offline. Default 64 MiB. */
   readonly maxPendingBytes?: number;
   /** Default 30,000. */
   readonly queryTimeoutMillis?: number;

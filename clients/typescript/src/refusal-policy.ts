@@ -8,9 +8,15 @@ const MIN_REFUSAL_COUNT = 4;
 /** Refusals that depend on one node's code, or on a service that its handlers call. */
 const DEPLOYMENT_CODES = ['unknown_type', 'handler_failed', 'handler_timeout'];
 
+export interface RefusalContext {
+  /** Whether this client, or one that it continues, has had a Welcome. */
+  readonly hasBeenAttached: boolean;
+  readonly hasPendingWrites: boolean;
+}
+
 /**
  * Decides whether an error that one node calls final closes the client. Another node, a new token
- * or a later attempt may still succeed, and closing discards the queued writes.
+ * or a later attempt may still succeed, and closing stops the queued writes.
  */
 export class RefusalPolicy {
   readonly #options: ClientOptions;
@@ -26,9 +32,17 @@ export class RefusalPolicy {
   }
 
   /** Records an error that is not retryable, and returns whether to connect again. */
-  recordRefusal({ code }: TenureError, hasBeenAttached: boolean, nowMillis: number): boolean {
+  recordRefusal(
+    { code }: TenureError,
+    { hasBeenAttached, hasPendingWrites }: RefusalContext,
+    nowMillis: number,
+  ): boolean {
     const isDeploymentError = DEPLOYMENT_CODES.includes(code);
-    if (hasBeenAttached && (isDeploymentError || code === 'upgrade_refused')) {
+    if (
+      isDeploymentError
+        ? hasBeenAttached || hasPendingWrites
+        : hasBeenAttached && code === 'upgrade_refused'
+    ) {
       return true;
     }
     const canReplaceToken = code === 'unauthorized' && typeof this.#options.token === 'function';

@@ -18,6 +18,8 @@ const BODY_READERS = {
     position: body.readPosition(),
     ownerName: body.readString(),
     ownerUrl: body.readString(),
+    /** Empty from a node that does not state it. */
+    principal: body.hasRemaining() ? body.readString() : '',
   }),
   66: (body: ByteReader) => ({
     type: 'confirm' as const,

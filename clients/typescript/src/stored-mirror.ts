@@ -1,4 +1,12 @@
-import { awaitRequest, createPrefixRange, readValues, type Tables } from './indexed-db.js';
+import {
+  awaitRequest,
+  createPrefixRange,
+  erasePartition,
+  parsePartition,
+  readKeys,
+  readValues,
+  type Tables,
+} from './indexed-db.js';
 import type { Mirror, MirrorContent } from './mirror.js';
 import type { Position } from './position.js';
 
@@ -14,11 +22,29 @@ export async function readMirrors(tables: Tables, partition: string): Promise<Mi
   );
 }
 
+/** Deletes the mirrors of `partition`, or with `isForAllPrincipals` every mirror of its object. */
+export async function eraseMirrors(
+  tables: Tables,
+  partition: string,
+  isForAllPrincipals: boolean,
+): Promise<void> {
+  const { type, name } = parsePartition(partition);
+  for (const [other = ''] of await readKeys(tables.mirrors)) {
+    const object = parsePartition(other);
+    if (
+      other === partition ||
+      (isForAllPrincipals && object.type === type && object.name === name)
+    ) {
+      erasePartition(tables, other, ['mirrors', 'entries']);
+    }
+  }
+}
+
 /**
  * Saves one mirror into the copy that all tabs share.
  *
- * Invariant: the stored entries are the object's state at the stored position. A tab replaces only
- * an older state, and writes only its changed keys if that state is among those that it has passed.
+ * Invariant: the stored entries are the object's state at the stored position. Within an epoch, a
+ * tab replaces only an older state. It writes only its changed keys if that state is among those that it has passed.
  */
 export class StoredMirror {
   readonly #mirror: Mirror;
@@ -26,35 +52,52 @@ export class StoredMirror {
   /** The keys that have changed since `#basePosition`. */
   readonly #changedKeys = new Set<string>();
   #basePosition: Position | undefined;
-  #hasDiverged = false;
+  #needsSave = false;
 
   constructor(mirror: Mirror, partition: string, onChange: () => void) {
     this.#mirror = mirror;
     this.#key = [partition, mirror.prefix];
     this.#basePosition = mirror.position;
+    const handleChange = () => {
+      this.#needsSave = true;
+      onChange();
+    };
     mirror.on('change', ({ keys }) => {
       keys.forEach((key) => this.#changedKeys.add(key));
-      onChange();
+      handleChange();
     });
     mirror.on('reset', () => {
       this.#basePosition = undefined;
-      this.#hasDiverged ||= mirror.position === undefined;
-      onChange();
+      handleChange();
     });
+    mirror.on('synced', handleChange);
+  }
+
+  /** Makes the next save check the stored copy, which may be gone. */
+  requestCheck(): void {
+    this.#needsSave = true;
+  }
+
+  /** The last save was rolled back, and the keys that it had are no longer known. */
+  handleFailedSave(): void {
+    this.#needsSave = true;
+    this.#basePosition = undefined;
   }
 
   async save(tables: Tables): Promise<void> {
-    if (this.#hasDiverged) {
-      this.#hasDiverged = false;
-      this.#deleteCopy(tables);
-    }
-    if (this.#basePosition !== undefined && this.#changedKeys.size === 0) {
+    if (!this.#needsSave) {
       return;
     }
     const request = tables.mirrors.get(this.#key) as IDBRequest<MirrorHeader | undefined>;
     const stored = (await awaitRequest(request))?.position;
-    const { prefix, position, entries } = this.#mirror;
-    if (position === undefined || (stored && comparePositions(stored, position) > 0)) {
+    const { prefix, position, entries, isSynced } = this.#mirror;
+    this.#needsSave = false;
+    if (position === undefined) {
+      return;
+    }
+    // A higher epoch may be that of a cluster that no longer exists, so a live mirror replaces it.
+    const isLiveInOtherEpoch = isSynced && stored?.epoch !== position.epoch;
+    if (stored && comparePositions(stored, position) > 0 && !isLiveInOtherEpoch) {
       return;
     }
     let keys: Iterable<string> = this.#changedKeys;

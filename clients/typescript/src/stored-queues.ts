@@ -1,81 +1,192 @@
-import { createPrefixRange, readValues, type Tables } from './indexed-db.js';
-import { START_POSITION, type Position } from './position.js';
-import type { QueueState } from './suspended-writes.js';
-import type { QueueUpdate } from './write-queue.js';
+import { readKeys, type Tables } from './indexed-db.js';
+import type { Position } from './position.js';
+import {
+  applyCorrection,
+  deleteQueueRecord,
+  writeCorrection,
+  type QueueHeader,
+  type QueueRecord,
+} from './queue-records.js';
+import type { QueueProgress, SendLimits, WriteQueue } from './write-queue.js';
 
-interface QueueHeader {
-  readonly clientId: string;
-  /** The Web Lock that the queue's client holds for as long as it runs. */
-  readonly lockName: string;
-  /** Orders the queues. */
-  readonly createdAtMillis: number;
-  readonly confirmedThrough: number;
-  readonly firstSentAtMillis: number | undefined;
-  readonly position: Position;
+/** What a save reads from the client. */
+export interface QueueSource {
+  listQueues(): readonly WriteQueue[];
+  getPosition(): Position;
+  getPrincipal(): string | undefined;
 }
 
-/** The stored write queues of one client. Invariant: only the holder of its lock changes a queue. */
+/** What the store knows about one queue. A progress is undefined if there is no such copy. */
+interface Copy {
+  /** Undefined if all its writes were answered before this client adopted it. */
+  readonly queue: WriteQueue | undefined;
+  createdAtMillis: number;
+  committed?: QueueProgress;
+  /** What a successor would read: `committed` with its correction. */
+  corrected?: QueueProgress;
+  /** In the running transaction. */
+  saving?: QueueProgress;
+  /** In the last save, even if that failed. */
+  attempted?: QueueProgress;
+}
+
+/**
+ * The stored copies of one client's queues.
+ *
+ * Invariant: whatever a crash leaves is safe to continue. A write that a copy calls unsent has not
+ * been sent, under any client id, and the object keeps the outcomes of all writes in a copy. Only
+ * the holder of a copy's lock changes it.
+ */
 export class StoredQueues {
   readonly lockName = `tenure-client/${crypto.randomUUID()}`;
-  /** The highest position that the clients of the adopted queues had seen. */
-  position = START_POSITION;
   readonly #partition: string;
-  /** The `createdAtMillis` of each stored queue of this client, by client id. */
-  #creationTimes = new Map<string, number>();
+  /** By client id. A queue stays here until the deletion of its copy has committed. */
+  readonly #copies = new Map<string, Copy>();
 
   constructor(partition: string) {
     this.#partition = partition;
   }
 
-  async listLockNames(tables: Tables): Promise<string[]> {
-    return [...new Set((await this.#readHeaders(tables)).map(({ lockName }) => lockName))];
+  get isEmpty(): boolean {
+    return this.#copies.size === 0;
   }
 
-  /** Takes over the queues of the clients that held `lockNames`, and returns them oldest first. */
-  async adoptQueues(tables: Tables, lockNames: readonly string[]): Promise<QueueState[]> {
-    const headers = (await this.#readHeaders(tables))
-      .filter(({ lockName }) => lockNames.includes(lockName))
-      .sort((left, right) => left.createdAtMillis - right.createdAtMillis);
-    const queues: QueueState[] = [];
-    for (const { clientId, confirmedThrough, firstSentAtMillis, ...header } of headers) {
-      const payloads = await readValues<Uint8Array>(tables.writes, this.#partition, clientId);
-      const writes = payloads.map((payload) => ({ payload, firstSentAtMillis }));
-      queues.push({ clientId, confirmedThrough, writes });
-      this.#creationTimes.set(clientId, header.createdAtMillis);
-      if (header.position.sequence > this.position.sequence) {
-        this.position = header.position;
+  /** Takes over `records`, which the client continues among `queues`. */
+  addRecords(records: readonly QueueRecord[], queues: readonly WriteQueue[]): void {
+    for (const { header, committed, corrected } of records) {
+      const { clientId, createdAtMillis } = header;
+      const queue = queues.find((candidate) => candidate.clientId === clientId);
+      this.#copies.set(clientId, { queue, createdAtMillis, committed, corrected });
+    }
+  }
+
+  needsSave(queues: readonly WriteQueue[]): boolean {
+    this.#trackQueues(queues);
+    return [...this.#copies.values()].some(
+      ({ queue, attempted }) => !isSameProgress(getProgress(queue), attempted),
+    );
+  }
+
+  getSendLimits(queue: WriteQueue): SendLimits {
+    const { corrected, saving } = this.#copies.get(queue.clientId) ?? {};
+    let sendableThrough = Infinity;
+    for (const progress of [corrected, saving]) {
+      if (progress !== undefined && progress.sentThrough < progress.lastNumber) {
+        sendableThrough = Math.min(sendableThrough, progress.sentThrough);
       }
     }
-    return queues;
+    if ([...this.#copies.values()].some(hasUnsavedDecision)) {
+      sendableThrough = 0;
+    }
+    const releasedThrough = (corrected ?? saving ?? queue.getProgress()).confirmedThrough;
+    return { releasedThrough, sendableThrough };
   }
 
-  /** Applies `updates`, and deletes this client's queues that are empty or not among them. */
-  saveQueues(tables: Tables, updates: readonly QueueUpdate[], position: Position): void {
-    const { lockName } = this;
-    const previousTimes = this.#creationTimes;
-    this.#creationTimes = new Map();
-    let createdAtMillis = 0;
-    for (const { newWrites, isEmpty, ...queue } of updates) {
-      if (isEmpty) {
-        continue;
+  /** Brings all copies up to date. {@link finishSave} must follow the transaction. */
+  async save(tables: Tables, source: QueueSource): Promise<void> {
+    // An eviction or another tab may have erased a copy, which then needs all its payloads again.
+    const storedKeys = await readKeys(tables.queues, this.#partition);
+    const storedIds = new Set(storedKeys.map(([, clientId]) => clientId));
+    this.#trackQueues(source.listQueues());
+    for (const [clientId, copy] of this.#copies) {
+      const progress = (copy.saving = copy.attempted = getProgress(copy.queue));
+      const isIncremental =
+        storedIds.has(clientId) && copy.committed?.decisionCount === progress.decisionCount;
+      if (isEmpty(progress) || !isIncremental) {
+        deleteQueueRecord(tables, this.#partition, clientId);
       }
-      const key = [this.#partition, queue.clientId];
-      createdAtMillis =
-        previousTimes.get(queue.clientId) ?? Math.max(Date.now(), createdAtMillis + 1);
-      previousTimes.delete(queue.clientId);
-      this.#creationTimes.set(queue.clientId, createdAtMillis);
-      const header: QueueHeader = { ...queue, lockName, createdAtMillis, position };
-      tables.queues.put(header, key);
-      tables.writes.delete(IDBKeyRange.bound(key, [...key, queue.confirmedThrough]));
-      newWrites.forEach(({ number, payload }) => tables.writes.put(payload, [...key, number]));
-    }
-    for (const clientId of previousTimes.keys()) {
-      tables.queues.delete([this.#partition, clientId]);
-      tables.writes.delete(createPrefixRange(this.#partition, clientId));
+      if (copy.queue !== undefined && !isEmpty(progress)) {
+        const { confirmedThrough, sentThrough, firstSentAtMillis, holdCause } = progress;
+        const key = [this.#partition, clientId];
+        const header: QueueHeader = {
+          ...{ clientId, confirmedThrough, sentThrough, firstSentAtMillis, holdCause },
+          lockName: this.lockName,
+          createdAtMillis: copy.createdAtMillis,
+          position: copy.queue.uncheckedPosition ?? source.getPosition(),
+          principal: copy.queue.principal ?? source.getPrincipal(),
+        };
+        tables.queues.put(header, key);
+        tables.writes.delete(IDBKeyRange.bound(key, [...key, confirmedThrough]));
+        let number = Math.max(confirmedThrough, (isIncremental && copy.committed?.lastNumber) || 0);
+        for (const payload of copy.queue.listPayloads(number)) {
+          tables.writes.put(payload, [...key, ++number]);
+        }
+      }
     }
   }
 
-  #readHeaders(tables: Tables): Promise<QueueHeader[]> {
-    return readValues(tables.queues, this.#partition);
+  finishSave(hasCommitted: boolean): void {
+    for (const [clientId, copy] of this.#copies) {
+      const progress = copy.saving;
+      copy.saving = undefined;
+      if (hasCommitted && progress !== undefined) {
+        if (copy.corrected !== copy.committed) {
+          writeCorrection(clientId, undefined);
+        }
+        copy.committed = copy.corrected = isEmpty(progress) ? undefined : progress;
+      }
+      if (copy.committed === undefined && isEmpty(getProgress(copy.queue))) {
+        this.#copies.delete(clientId);
+      }
+    }
   }
+
+  /** After a failed save, records the progress elsewhere, so that sending can continue. */
+  correctCopies(): void {
+    for (const [clientId, copy] of this.#copies) {
+      const progress = (copy.attempted = getProgress(copy.queue));
+      if (copy.corrected !== undefined && copy.committed !== undefined) {
+        // The stored payloads have their old numbers, so any of them may be one that was resent.
+        const isRenumbered = progress.decisionCount !== copy.committed.decisionCount;
+        const corrected = applyCorrection(
+          { ...copy.corrected, decisionCount: progress.decisionCount },
+          isRenumbered
+            ? { ...progress, sentThrough: copy.committed.lastNumber, firstSentAtMillis: Date.now() }
+            : progress,
+        );
+        if (writeCorrection(clientId, corrected)) {
+          copy.corrected = corrected;
+        }
+      }
+    }
+  }
+
+  #trackQueues(queues: readonly WriteQueue[]): void {
+    for (const queue of queues) {
+      if (queue.size > 0 && !this.#copies.has(queue.clientId)) {
+        const times = Array.from(this.#copies.values(), (copy) => copy.createdAtMillis + 1);
+        const createdAtMillis = Math.max(Date.now(), ...times);
+        this.#copies.set(queue.clientId, { queue, createdAtMillis });
+      }
+    }
+  }
+}
+
+const EMPTY_PROGRESS: QueueProgress = {
+  confirmedThrough: 0,
+  sentThrough: 0,
+  lastNumber: 0,
+  firstSentAtMillis: undefined,
+  holdCause: undefined,
+  decisionCount: 0,
+};
+
+function getProgress(queue: WriteQueue | undefined): QueueProgress {
+  return queue?.getProgress() ?? EMPTY_PROGRESS;
+}
+
+function isEmpty(progress: QueueProgress): boolean {
+  return progress.lastNumber === progress.confirmedThrough;
+}
+
+function isSameProgress(progress: QueueProgress, other: QueueProgress | undefined): boolean {
+  return Object.entries(progress).every(
+    ([field, value]) => other?.[field as keyof QueueProgress] === value,
+  );
+}
+
+/** Whether a write that may have been resent is still in a copy, as pending or as unsent. */
+function hasUnsavedDecision({ queue, corrected, saving }: Copy): boolean {
+  const { decisionCount } = getProgress(queue);
+  return [corrected, saving].some((copy) => copy && copy.decisionCount !== decisionCount);
 }

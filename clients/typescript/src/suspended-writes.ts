@@ -1,13 +1,8 @@
 import type { Position } from './position.js';
+import type { QueueState } from './write-queue.js';
 
-const FORMAT_VERSION = 2;
-
-/** What a later client needs in order to continue a write queue without repeating a write. */
-export interface QueueState {
-  readonly clientId: string;
-  readonly confirmedThrough: number;
-  readonly writes: readonly { payload: Uint8Array; firstSentAtMillis?: number | undefined }[];
-}
+/** Version 3 adds held queues, which an earlier reader would send. */
+const FORMAT_VERSION = 3;
 
 export interface SuspendedWrites {
   /** The object, as `TYPE/NAME`. */
@@ -31,12 +26,13 @@ export function decodeSuspendedWrites(text: string, objectId: string): Suspended
     key === 'payload' ? Uint8Array.from(atob(String(value)), (char) => char.charCodeAt(0)) : value,
   ) as { version?: number; state: SuspendedWrites };
 
-  if (version !== 1 && version !== FORMAT_VERSION) {
+  if (version !== 1 && version !== 2 && version !== FORMAT_VERSION) {
     throw new TypeError(`resume has format version ${version}, expected 1 to ${FORMAT_VERSION}`);
   }
   if (state.objectId !== objectId) {
     throw new TypeError(`resume holds writes to ${state.objectId}, not to ${objectId}`);
   }
   // In version 1, the fields of the only queue are in `state` itself.
-  return version === 1 ? { ...state, queues: [state as SuspendedWrites & QueueState] } : state;
+  const queue = { ...(state as SuspendedWrites & QueueState), position: undefined };
+  return version === 1 ? { ...state, queues: [queue] } : state;
 }

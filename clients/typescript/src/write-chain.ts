@@ -1,16 +1,24 @@
 import { TenureError } from './errors.js';
-import type { QueueState } from './suspended-writes.js';
-import { WRITE_OVERHEAD_BYTES, WriteQueue, type Result } from './write-queue.js';
+import {
+  WRITE_OVERHEAD_BYTES,
+  WriteQueue,
+  type AdoptedWrite,
+  type HeldWrite,
+  type QueueState,
+  type Result,
+} from './write-queue.js';
 
 /**
- * All unanswered writes of a client: the resumed queues, and then its own.
+ * All unanswered writes of a client: the adopted queues, then its own, and those that are held.
  *
- * Invariant: no write is added to a resumed queue. Any number of clients can therefore resume the
- * same state, and a client id and number still name one write.
+ * Invariant: a write leaves only with the object's answer, or by the application's decision. No
+ * write is added to an adopted queue. Any number of clients can therefore resume the same state,
+ * and a client id and number still name one write.
  */
 export class WriteChain {
-  readonly #resumedQueues: WriteQueue[] = [];
-  readonly #ownQueue = new WriteQueue();
+  readonly #adoptedQueues: WriteQueue[] = [];
+  #ownQueue = new WriteQueue();
+  #heldQueues: WriteQueue[] = [];
   readonly #maxQueuedBytes: number;
 
   constructor(maxQueuedBytes: number) {
@@ -19,51 +27,114 @@ export class WriteChain {
 
   /** The queue whose client id the socket uses. */
   get current(): WriteQueue {
-    return this.#resumedQueues[0] ?? this.#ownQueue;
+    return this.#adoptedQueues[0] ?? this.#ownQueue;
+  }
+
+  get pendingQueues(): WriteQueue[] {
+    return [...this.#adoptedQueues, this.#ownQueue];
   }
 
   get queues(): WriteQueue[] {
-    return [...this.#resumedQueues, this.#ownQueue];
+    return [...this.#heldQueues, ...this.#adoptedQueues, this.#ownQueue];
   }
 
+  /** The number of pending writes, which excludes the held ones. */
   get size(): number {
-    return this.#resumedQueues.reduce((sum, queue) => sum + queue.size, this.#ownQueue.size);
+    return this.#adoptedQueues.reduce((sum, queue) => sum + queue.size, this.#ownQueue.size);
   }
 
   /** Takes ownership of `payload`. Throws `queue_full` without consuming a number. */
   add(payload: Uint8Array): Promise<Result> {
-    const queuedBytes = this.#resumedQueues.reduce(
-      (sum, queue) => sum + queue.queuedBytes,
-      this.#ownQueue.queuedBytes,
-    );
+    const queuedBytes =
+      sumBytes(this.#heldQueues) + sumBytes(this.#adoptedQueues) + this.#ownQueue.queuedBytes;
     if (queuedBytes + payload.length + WRITE_OVERHEAD_BYTES > this.#maxQueuedBytes) {
-      const message = `${this.size} pending writes fill maxPendingBytes=${this.#maxQueuedBytes}`;
+      const heldCount = this.#heldQueues.reduce((sum, queue) => sum + queue.size, 0);
+      const message = `${this.size} pending and ${heldCount} held writes fill maxPendingBytes=${this.#maxQueuedBytes}`;
       throw new TenureError('queue_full', 'refused', message, 100);
     }
     return this.#ownQueue.add(payload);
   }
 
-  /** Continues `states` before the first socket opens, and returns the answers to their writes. */
-  resume(states: readonly QueueState[]): Promise<Result>[] {
-    return states
-      .filter(({ writes }) => writes.length > 0)
-      .flatMap((state) => {
-        const queue = new WriteQueue();
-        this.#resumedQueues.push(queue);
-        return queue.resume(state);
-      });
+  /**
+   * Continues `state`, ahead of the client's own writes, and returns its pending writes. `current`
+   * may change. `isShared` says whether other clients may continue the same state.
+   */
+  adopt(state: QueueState, isShared: boolean): AdoptedWrite[] {
+    const queue = new WriteQueue(state.clientId, state.confirmedThrough);
+    queue.principal = state.principal;
+    queue.uncheckedPosition = state.position;
+    if (isShared) {
+      queue.markShared();
+    }
+    const writes = state.writes.map(({ payload, firstSentAtMillis }) => {
+      const answer = queue.add(payload, firstSentAtMillis);
+      // The application has not made this call, and learns of a failure through the held writes.
+      answer.catch(() => undefined);
+      return { payload, answer };
+    });
+    if (state.holdCause !== undefined) {
+      this.#holdQueue(
+        queue,
+        new TenureError(state.holdCause.code, 'unknown', state.holdCause.message),
+      );
+      return [];
+    }
+    if (queue.size > 0) {
+      this.#ownQueue.rewind();
+      this.#ownQueue.setWindowSize();
+      this.#adoptedQueues.push(queue);
+    }
+    return writes;
   }
 
-  suspend(): QueueState[] {
-    return this.queues.map((queue) => queue.suspend());
-  }
-
-  /** Drops the current queue if it is resumed and empty. Returns whether `current` has changed. */
+  /** Drops the current queue if it is adopted and empty. Returns whether `current` has changed. */
   advanceQueue(): boolean {
-    return this.#resumedQueues[0]?.size === 0 && this.#resumedQueues.shift() !== undefined;
+    return this.#adoptedQueues[0]?.size === 0 && this.#adoptedQueues.shift() !== undefined;
   }
 
-  failAll(cause: TenureError): void {
-    [...this.#resumedQueues.splice(0), this.#ownQueue].forEach((queue) => queue.failAll(cause));
+  /** Holds the writes of the current queue. The next socket needs a new Hello. */
+  holdCurrent(cause: TenureError): void {
+    const queue = this.#adoptedQueues.shift() ?? this.#ownQueue;
+    if (queue === this.#ownQueue) {
+      this.#ownQueue = new WriteQueue();
+    }
+    this.#holdQueue(queue, cause);
   }
+
+  holdAll(cause: TenureError): void {
+    this.pendingQueues.forEach(() => this.holdCurrent(cause));
+  }
+
+  listHeldWrites(): HeldWrite[] {
+    return this.#heldQueues.flatMap((queue) => queue.listHeldWrites());
+  }
+
+  /** Queues `writes` as new ones, in the given order. They already count as queued bytes. */
+  resendHeldWrites(writes: readonly HeldWrite[]): Promise<Result>[] {
+    this.discardHeldWrites(writes);
+    return writes.map(({ payload }) => this.#ownQueue.add(payload));
+  }
+
+  /** Throws, and changes nothing, unless `writes` are distinct and held. */
+  discardHeldWrites(writes: readonly HeldWrite[]): void {
+    const heldWrites = new Set(this.listHeldWrites());
+    const index = writes.findIndex((write) => !heldWrites.delete(write));
+    if (index >= 0) {
+      throw new TypeError(`writes[${index}] is repeated, or is not in listHeldWrites()`);
+    }
+    const decidedWrites = new Set(writes);
+    this.#heldQueues.forEach((queue) => queue.removeHeldWrites(decidedWrites));
+    this.#heldQueues = this.#heldQueues.filter((queue) => queue.size > 0);
+  }
+
+  #holdQueue(queue: WriteQueue, cause: TenureError): void {
+    queue.hold(cause);
+    if (queue.size > 0) {
+      this.#heldQueues.push(queue);
+    }
+  }
+}
+
+function sumBytes(queues: readonly WriteQueue[]): number {
+  return queues.reduce((sum, queue) => sum + queue.queuedBytes, 0);
 }

@@ -3,7 +3,6 @@ import { RejectedError, type TenureError } from './errors.js';
 import { LIMITS } from './limits.js';
 import type { Position } from './position.js';
 import type { FrameOfType } from './server-frames.js';
-import type { QueueState } from './suspended-writes.js';
 
 /** The answer to a write or a query. */
 export interface Result {
@@ -12,22 +11,62 @@ export interface Result {
   readonly reply: Uint8Array;
 }
 
+/** A write that the client could not deliver. It is kept until it is resent or discarded. */
+export interface HeldWrite {
+  /** Callers must not modify it. */
+  readonly payload: Uint8Array;
+  /** `outcome` is `refused` if no client has sent the write, and otherwise `unknown`. */
+  readonly error: TenureError;
+}
+
+/** A write of an ended client that this one continues. */
+export interface AdoptedWrite {
+  readonly payload: Uint8Array;
+  readonly answer: Promise<Result>;
+}
+
+export type HoldCause = Pick<TenureError, 'code' | 'message'>;
+
+/** What a later client needs in order to continue a write queue without repeating a write. */
+export interface QueueState {
+  readonly clientId: string;
+  readonly confirmedThrough: number;
+  readonly writes: readonly { payload: Uint8Array; firstSentAtMillis?: number | undefined }[];
+  readonly principal?: string | undefined;
+  /** The last position that the writes' author had seen. */
+  readonly position?: Position | undefined;
+  /** Set if the writes are held. */
+  readonly holdCause?: HoldCause | undefined;
+}
+
+/** A queue's state without its payloads. */
+export interface QueueProgress {
+  readonly confirmedThrough: number;
+  /** No write above this number has been sent. */
+  readonly sentThrough: number;
+  readonly lastNumber: number;
+  /** That of the oldest write. */
+  readonly firstSentAtMillis: number | undefined;
+  readonly holdCause: HoldCause | undefined;
+  /** How many held writes have been resent or discarded. The others are then renumbered. */
+  readonly decisionCount: number;
+}
+
+/** The constraints that a copy in an offline store puts on sending. */
+export interface SendLimits {
+  /** The copy's `confirmedThrough`. A client that resumes it needs all later outcomes. */
+  readonly releasedThrough: number;
+  /** The copy calls the next write unsent, which must stay true until it is replaced. */
+  readonly sendableThrough: number;
+}
+
 interface PendingWrite {
   readonly payload: Uint8Array;
   readonly resolve: (result: Result) => void;
   readonly reject: (error: TenureError) => void;
   /** Wall-clock time, which unlike the monotonic clock advances while the machine sleeps. */
   firstSentAtMillis: number | undefined;
-}
-
-/** What an offline store needs in order to bring its copy of a queue up to date. */
-export interface QueueUpdate {
-  readonly clientId: string;
-  readonly confirmedThrough: number;
-  /** That of the oldest write. */
-  readonly firstSentAtMillis: number | undefined;
-  readonly isEmpty: boolean;
-  readonly newWrites: readonly { number: number; payload: Uint8Array }[];
+  heldWrite?: HeldWrite;
 }
 
 /** Bounds the socket's send buffer, and the amount that a reconnect sends twice. */
@@ -40,41 +79,40 @@ export const WRITE_OVERHEAD_BYTES = 256;
  *
  * Invariant (R16): the queue holds the numbers `confirmedThrough + 1` to `lastNumber` without
  * gaps, and a number always carries the same payload. A single write therefore cannot be
- * cancelled; `failAll` abandons all of them together with the client id.
+ * cancelled; `hold` stops all of them, and the client id is never used again.
  */
 export class WriteQueue {
-  #clientId = createClientId();
+  readonly clientId: string;
+  /** The principal of the first Welcome. The object deduplicates by principal and client id. */
+  principal: string | undefined;
+  /** The author's position, until the object has confirmed that it is in its history. */
+  uncheckedPosition: Position | undefined;
   readonly #writes = new Map<number, PendingWrite>();
-  #confirmedThrough = 0;
-  #sentThrough = 0;
+  #confirmedThrough: number;
+  /** The last write on the current socket. */
+  #writtenThrough: number;
+  /** The last write that has a `firstSentAtMillis`. */
+  #sentThrough: number;
   #queuedBytes = 0;
   #bytesInFlight = 0;
   #windowSize: number = LIMITS.maxUnconfirmedSends;
-  /** For a resumed queue, its initial `confirmedThrough`. */
-  #resumedAfter: number | undefined;
-  /** The copies that a crash could leave in an offline store: the last, and one being saved. */
-  #storedCopy: QueueUpdate | undefined;
-  #savingCopy: QueueUpdate | undefined;
-  #storedThrough = 0;
+  /** If other clients may have the same writes, the `confirmedThrough` of their copies. */
+  #sharedAfter: number | undefined;
+  #holdCause: HoldCause | undefined;
+  #decisionCount = 0;
 
-  /** The memory of the pending writes. */
+  constructor(clientId = createClientId(), confirmedThrough = 0) {
+    this.clientId = clientId;
+    this.#confirmedThrough = this.#writtenThrough = this.#sentThrough = confirmedThrough;
+  }
+
+  /** The memory of the writes. */
   get queuedBytes(): number {
     return this.#queuedBytes;
   }
 
   get size(): number {
     return this.#writes.size;
-  }
-
-  /** Whether an offline store's copy of this queue is out of date. */
-  get needsSave(): boolean {
-    const copy = this.#savingCopy ?? this.#storedCopy;
-    return copy === undefined
-      ? this.size > 0
-      : copy.confirmedThrough !== this.#confirmedThrough ||
-          copy.firstSentAtMillis !==
-            this.#writes.get(this.#confirmedThrough + 1)?.firstSentAtMillis ||
-          this.#writes.has(this.#storedThrough + 1);
   }
 
   get isWindowFull(): boolean {
@@ -88,22 +126,35 @@ export class WriteQueue {
 
   /** Takes ownership of `payload`. */
   add(payload: Uint8Array, firstSentAtMillis?: number): Promise<Result> {
-    this.#queuedBytes += payload.length + WRITE_OVERHEAD_BYTES;
-    return new Promise((resolve, reject) => {
-      const number = this.#confirmedThrough + this.#writes.size + 1;
-      this.#writes.set(number, { payload, resolve, reject, firstSentAtMillis });
-    });
+    return new Promise((resolve, reject) =>
+      this.#appendWrite({ payload, resolve, reject, firstSentAtMillis }),
+    );
   }
 
-  listPayloads(): Uint8Array[] {
-    return Array.from(this.#writes.values(), ({ payload }) => payload);
+  /** Returns the payloads above `afterNumber`, in order. */
+  listPayloads(afterNumber = 0): Uint8Array[] {
+    const payloads = [];
+    let number = Math.max(afterNumber, this.#confirmedThrough);
+    for (let write; (write = this.#writes.get(++number));) {
+      payloads.push(write.payload);
+    }
+    return payloads;
   }
 
-  /** Makes an unused queue continue `state`, and returns the answers to its writes. */
-  resume(state: QueueState): Promise<Result>[] {
-    this.#clientId = state.clientId;
-    this.#confirmedThrough = this.#sentThrough = this.#resumedAfter = state.confirmedThrough;
-    return state.writes.map((write) => this.add(write.payload, write.firstSentAtMillis));
+  getProgress(): QueueProgress {
+    return {
+      confirmedThrough: this.#confirmedThrough,
+      sentThrough: this.#sentThrough,
+      lastNumber: this.#confirmedThrough + this.size,
+      firstSentAtMillis: this.#writes.get(this.#confirmedThrough + 1)?.firstSentAtMillis,
+      holdCause: this.#holdCause,
+      decisionCount: this.#decisionCount,
+    };
+  }
+
+  /** Records that another client may send the same writes. */
+  markShared(): void {
+    this.#sharedAfter ??= this.#confirmedThrough;
   }
 
   /** Returns the queue's state. Its writes then count as sent, because a successor may send them. */
@@ -112,79 +163,61 @@ export class WriteQueue {
       payload,
       firstSentAtMillis,
     }));
-    this.#writes.forEach((write) => (write.firstSentAtMillis ??= Date.now()));
-    return { clientId: this.#clientId, confirmedThrough: this.#confirmedThrough, writes };
-  }
-
-  /** Returns what has changed since the last save. One save runs at a time. */
-  beginSave(): QueueUpdate {
-    const confirmedThrough = this.#confirmedThrough;
-    const newWrites = [];
-    this.#storedThrough = Math.max(this.#storedThrough, confirmedThrough);
-    for (let write; (write = this.#writes.get(this.#storedThrough + 1));) {
-      newWrites.push({ number: ++this.#storedThrough, payload: write.payload });
-    }
-    const firstSentAtMillis = this.#writes.get(confirmedThrough + 1)?.firstSentAtMillis;
-    const isEmpty = this.size === 0;
-    const update = {
-      clientId: this.#clientId,
-      confirmedThrough,
-      firstSentAtMillis,
-      isEmpty,
-      newWrites,
+    this.#writes.forEach((write, number) => this.#markSent(write, number, Date.now()));
+    return {
+      clientId: this.clientId,
+      confirmedThrough: this.#confirmedThrough,
+      principal: this.principal,
+      position: this.uncheckedPosition,
+      holdCause: this.#holdCause,
+      writes,
     };
-    this.#savingCopy = isEmpty ? undefined : update;
-    return update;
-  }
-
-  finishSave(hasFailed: boolean): void {
-    this.#storedCopy = hasFailed ? undefined : this.#savingCopy;
-    this.#savingCopy = undefined;
   }
 
   /** Returns the fields of a Hello that let the owner deduplicate this queue. */
   getResumeState(): { clientId: string; confirmedThrough: number; resendAgeMillis: number } {
     const sentAtMillis = this.#writes.get(this.#confirmedThrough + 1)?.firstSentAtMillis;
     return {
-      clientId: this.#clientId,
+      clientId: this.clientId,
       confirmedThrough: this.#confirmedThrough,
       resendAgeMillis: sentAtMillis === undefined ? 0 : Math.max(1, Date.now() - sentAtMillis),
     };
   }
 
-  /** Returns the next Send, or undefined if there is none or it has to wait. */
-  takeNextFrame(nowMillis: number): ClientFrame | undefined {
-    const number = this.#sentThrough + 1;
-    const write = this.#writes.get(number);
-    // A client that resumes the stored copy needs the outcomes of all its writes, and their age.
-    const storedCopy = this.#storedCopy ?? this.#savingCopy;
-    const releasedThrough = storedCopy?.confirmedThrough ?? this.#confirmedThrough;
-    if (
-      write === undefined ||
-      number - releasedThrough > this.#windowSize ||
-      this.#bytesInFlight >= MAX_BYTES_IN_FLIGHT
-    ) {
-      return undefined;
+  /** Returns the Sends that are due. Those that only `limits` delay count as sent already. */
+  takeFrames(nowMillis: number, limits: SendLimits | undefined): ClientFrame[] {
+    const releasedThrough = limits?.releasedThrough ?? this.#confirmedThrough;
+    const frames: ClientFrame[] = [];
+    let byteCount = this.#bytesInFlight;
+    for (let number = this.#writtenThrough + 1; ; number++) {
+      const write = this.#writes.get(number);
+      if (
+        write === undefined ||
+        number - releasedThrough > this.#windowSize ||
+        byteCount >= MAX_BYTES_IN_FLIGHT
+      ) {
+        return frames;
+      }
+      this.#markSent(write, number, nowMillis);
+      byteCount += write.payload.length;
+      if (number <= (limits?.sendableThrough ?? number)) {
+        this.#writtenThrough = number;
+        this.#bytesInFlight = byteCount;
+        // The object keeps the outcomes above `confirmedThrough`, which another client with the
+        // same writes needs. A shared queue therefore reports the least that the window allows.
+        const confirmedThrough = Math.max(
+          this.#sharedAfter ?? releasedThrough,
+          number - this.#windowSize,
+        );
+        frames.push({ type: 'send', number, confirmedThrough, payload: write.payload });
+      }
     }
-    write.firstSentAtMillis ??= nowMillis;
-    if (isStoredAsUnsent(this.#storedCopy) || isStoredAsUnsent(this.#savingCopy)) {
-      return undefined;
-    }
-    this.#sentThrough = number;
-    this.#bytesInFlight += write.payload.length;
-    // The object keeps the outcomes above `confirmedThrough`, which another client that has resumed
-    // the same writes needs. A resumed queue therefore reports the least that the window allows.
-    const confirmedThrough = Math.max(
-      this.#resumedAfter ?? releasedThrough,
-      number - this.#windowSize,
-    );
-    return { type: 'send', number, confirmedThrough, payload: write.payload };
   }
 
-  /** Marks the unanswered writes from `fromNumber` on as not yet sent. */
+  /** Makes the unanswered writes from `fromNumber` on due again. */
   rewind(fromNumber = 0): void {
-    while (this.#sentThrough >= fromNumber && this.#sentThrough > this.#confirmedThrough) {
-      this.#bytesInFlight -= this.#writes.get(this.#sentThrough--)?.payload.length ?? 0;
+    while (this.#writtenThrough >= fromNumber && this.#writtenThrough > this.#confirmedThrough) {
+      this.#bytesInFlight -= this.#writes.get(this.#writtenThrough--)?.payload.length ?? 0;
     }
   }
 
@@ -200,10 +233,10 @@ export class WriteQueue {
     this.#writes.delete(frame.number);
     this.#confirmedThrough = frame.number;
     this.#queuedBytes -= write.payload.length + WRITE_OVERHEAD_BYTES;
-    if (frame.number <= this.#sentThrough) {
+    if (frame.number <= this.#writtenThrough) {
       this.#bytesInFlight -= write.payload.length;
     } else {
-      this.#sentThrough = frame.number;
+      this.#writtenThrough = frame.number;
     }
     if (frame.type === 'confirm') {
       write.resolve({ position: frame.position, reply: frame.reply });
@@ -213,30 +246,52 @@ export class WriteQueue {
     return true;
   }
 
-  /** Fails every write as `unknown`, but keeps it for the last save of an offline store. */
+  /** Fails every write as `unknown`, but leaves it pending for the next client of the store. */
   abandonAll(cause: TenureError): void {
     const unknown = cause.withOutcome('unknown');
     this.#writes.forEach((write) => write.reject(unknown));
   }
 
-  /** Fails every write, as `unknown` if any client may have sent it, and takes a new client id. */
-  failAll(cause: TenureError): void {
+  /** Fails every write, as `unknown` if any client may have sent it, and keeps it as held. */
+  hold(cause: TenureError): void {
     const refused = cause.withOutcome('refused');
     const unknown = cause.withOutcome('unknown');
+    this.#holdCause = { code: cause.code, message: cause.message };
     for (const write of this.#writes.values()) {
-      const isUnsent = write.firstSentAtMillis === undefined && this.#resumedAfter === undefined;
-      write.reject(isUnsent ? refused : unknown);
+      const isUnsent = write.firstSentAtMillis === undefined && this.#sharedAfter === undefined;
+      write.heldWrite = { payload: write.payload, error: isUnsent ? refused : unknown };
+      write.reject(write.heldWrite.error);
     }
-    this.#writes.clear();
-    this.#storedCopy = this.#savingCopy = undefined;
-    this.#storedThrough = 0;
-    this.#clientId = createClientId();
-    this.#confirmedThrough = this.#sentThrough = this.#queuedBytes = this.#bytesInFlight = 0;
   }
-}
 
-function isStoredAsUnsent(copy: QueueUpdate | undefined): boolean {
-  return copy !== undefined && copy.firstSentAtMillis === undefined;
+  listHeldWrites(): HeldWrite[] {
+    return [...this.#writes.values()].flatMap(({ heldWrite }) => heldWrite ?? []);
+  }
+
+  removeHeldWrites(decidedWrites: ReadonlySet<HeldWrite | undefined>): void {
+    const remaining = [...this.#writes.values()].filter(
+      ({ heldWrite }) => !decidedWrites.has(heldWrite),
+    );
+    this.#decisionCount += this.size - remaining.length;
+    this.#writes.clear();
+    this.#queuedBytes = 0;
+    this.#sentThrough = this.#confirmedThrough;
+    remaining.forEach((write) => this.#appendWrite(write));
+  }
+
+  #appendWrite(write: PendingWrite): void {
+    const number = this.#confirmedThrough + this.size + 1;
+    this.#writes.set(number, write);
+    this.#queuedBytes += write.payload.length + WRITE_OVERHEAD_BYTES;
+    if (write.firstSentAtMillis !== undefined) {
+      this.#sentThrough = number;
+    }
+  }
+
+  #markSent(write: PendingWrite, number: number, nowMillis: number): void {
+    write.firstSentAtMillis ??= nowMillis;
+    this.#sentThrough = Math.max(this.#sentThrough, number);
+  }
 }
 
 /** Returns 128 random bits. `crypto.randomUUID` is missing on pages served without TLS. */

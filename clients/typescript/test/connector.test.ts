@@ -168,12 +168,25 @@ test.each<[string, ClientOptions['token'], boolean, number]>([
 ])('retries %s (token %s, attached %s) for %i s', (code, token = '', wasAttached, expected) => {
   const policy = new RefusalPolicy({ urls: URLS, ...OBJECT, token });
   const error = new TenureError(code, 'refused', '');
+  const context = { hasBeenAttached: wasAttached, hasPendingWrites: false };
   let seconds = 0;
-  while (seconds < 1000 && policy.recordRefusal(error, wasAttached, seconds * 1000)) {
+  while (seconds < 1000 && policy.recordRefusal(error, context, seconds * 1000)) {
     seconds++;
   }
   expect(seconds).toBe(expected);
 });
+
+test.each(['unknown_type', 'handler_failed', 'handler_timeout'])(
+  'retries %s without a limit while writes are pending, even before the first Welcome',
+  (code) => {
+    const policy = new RefusalPolicy({ urls: URLS, ...OBJECT });
+    const error = new TenureError(code, 'refused', '');
+    const context = { hasBeenAttached: false, hasPendingWrites: true };
+    for (let seconds = 0; seconds < 1000; seconds++) {
+      expect(policy.recordRefusal(error, context, seconds * 1000)).toBe(true);
+    }
+  },
+);
 
 test.each([1, 2, 3, 100, 301, 1000])('joins frames from messages of %i bytes', (messageBytes) => {
   const stream = new ByteWriter();

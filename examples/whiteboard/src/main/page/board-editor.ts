@@ -1,4 +1,11 @@
-import { decodeText, RejectedError, type Mirror, type TenureClient } from '@tenure/client';
+import {
+  decodeText,
+  RejectedError,
+  TenureError,
+  type HeldWrite,
+  type Mirror,
+  type TenureClient,
+} from '@tenure/client';
 import { concatenateBytes, decodeCommand, encodeCommand, OPERATIONS } from './commands.js';
 import { describeError, getElement, showNotice } from './dom.js';
 import { joinBounds, type Bounds } from './hit-test.js';
@@ -50,6 +57,9 @@ export class BoardEditor {
     client
       .listPendingPayloads()
       .forEach((command, index) => void this.#showWrite(command, client.resumedWrites[index]));
+    client.on('adopted', (writes) =>
+      writes.forEach(({ payload, answer }) => void this.#showWrite(payload, answer)),
+    );
   }
 
   /** Returns undefined for an empty board. */
@@ -87,6 +97,11 @@ export class BoardEditor {
     this.#sendCommand(encodeCommand('incrementCounter', id));
   }
 
+  resendEdits(writes: readonly HeldWrite[]): void {
+    const answers = this.#client.resendHeldWrites(writes);
+    writes.forEach(({ payload }, index) => void this.#showWrite(payload, answers[index]));
+  }
+
   #sendCommand(command: Uint8Array): void {
     void this.#showWrite(command, this.#client.send(command));
   }
@@ -109,7 +124,7 @@ export class BoardEditor {
     } catch (error) {
       if (error instanceof RejectedError && error.code === 'not_found') {
         draft.bytes = undefined;
-      } else {
+      } else if (!isKeptByClient(error)) {
         showNotice(`An edit was not confirmed: ${describeError(error)}`);
       }
       this.#onWriteEvent();
@@ -146,6 +161,15 @@ export class BoardEditor {
     }
     this.onShapesChange?.();
   }
+}
+
+/** Whether a write that failed with `error` is held or stored, which the page shows elsewhere. */
+function isKeptByClient(error: unknown): boolean {
+  return (
+    error instanceof TenureError &&
+    !(error instanceof RejectedError) &&
+    !['too_large', 'queue_full'].includes(error.code)
+  );
 }
 
 function applyOperation(

@@ -1,6 +1,6 @@
 // The page's address is /?board=NAME&name=DISPLAY_NAME#token=TOKEN, and every part is optional.
 // The token is in the fragment, which browsers do not send to servers or their access logs.
-import { formatPosition, type TenureClient } from '@tenure/client';
+import { decodeText, formatPosition, type TenureClient } from '@tenure/client';
 import { BoardEditor } from './board-editor.js';
 import { BoardHttp, fetchNodeUrls } from './board-http.js';
 import { describeError, getElement, setText, showNotice } from './dom.js';
@@ -9,33 +9,58 @@ import { installNavigation } from './navigation.js';
 import { showParticipants } from './participants.js';
 import { createStoredClient } from './stored-client.js';
 import { installTools } from './tools.js';
+import {
+  formatEditCount,
+  showHeldEdits,
+  showStoreWarning,
+  showUnsentBoards,
+} from './unsent-edits.js';
 import { Viewport } from './viewport.js';
 
 const SAVED_DELAY_MILLIS = 200;
+/** How long the stored board stays hidden while the first connection attempt has no result. */
+const ADMISSION_TIMEOUT_MILLIS = 2000;
 let savedTimer: number | undefined;
 
 /** The claims select the tools and the offline store. Only the board verifies them. */
-function readClaims(token: string): { sub?: string; role?: string } {
+function readClaims(token: string): { sub?: string; role?: string; exp?: number } {
   try {
     const claims = atob((token.split('.')[1] ?? '').replaceAll('-', '+').replaceAll('_', '/'));
-    return { ...(JSON.parse(claims) as object) };
+    const bytes = Uint8Array.from(claims, (symbol) => symbol.charCodeAt(0));
+    return { ...(JSON.parse(decodeText(bytes)) as object) };
   } catch {
     return {};
   }
 }
 
-function describeStatus(client: TenureClient, isViewer: boolean): [state: string, text: string] {
+function describeStatus(
+  client: TenureClient,
+  heldCount: number,
+  isViewer: boolean,
+): [state: string, text: string] {
   const pendingCount = client.pendingWriteCount;
+  const unsentCount = pendingCount + heldCount;
   switch (client.status) {
     case 'closed':
-      return ['closed', 'Disconnected'];
+      return ['closed', unsentCount > 0 ? `Disconnected, ${unsentCount} unsent` : 'Disconnected'];
     case 'connecting':
       return ['connecting', pendingCount > 0 ? `Offline, ${pendingCount} pending` : 'Connecting'];
     case 'connected':
+      if (heldCount > 0) {
+        return ['held', `${formatEditCount(heldCount)} not delivered`];
+      }
       return pendingCount > 0
         ? ['pending', `${pendingCount} pending`]
         : ['saved', isViewer ? 'View only' : 'All edits confirmed'];
   }
+}
+
+/** Hides the stored board until the object admits this tab, or cannot be reached. */
+function hideUntilAdmitted(client: TenureClient): void {
+  const showBoard = () => document.body.classList.remove('unadmitted');
+  document.body.classList.add('unadmitted');
+  client.on('status', showBoard);
+  setTimeout(showBoard, ADMISSION_TIMEOUT_MILLIS);
 }
 
 /** Between two appends of a stroke nothing is pending, so "saved" waits in order not to flicker. */
@@ -59,7 +84,7 @@ async function startPage(): Promise<void> {
   const boardName = parameters.get('board') ?? 'demo';
   const displayName = parameters.get('name') ?? `Guest ${Math.floor(100 + Math.random() * 900)}`;
   const token = new URLSearchParams(location.hash.slice(1)).get('token') ?? '';
-  const { sub: principal = 'anonymous', role } = readClaims(token);
+  const { sub: principal = 'anonymous', role, exp = Infinity } = readClaims(token);
   const isViewer = role === 'viewer';
   const toolbar = getElement('#toolbar', HTMLFieldSetElement);
   setText('#board-name', boardName);
@@ -67,14 +92,23 @@ async function startPage(): Promise<void> {
 
   const urls = await fetchNodeUrls();
   const http = new BoardHttp(urls, boardName, token);
-  const client = await createStoredClient(
-    { urls, type: 'board', name: boardName, token, parameters: { displayName } },
-    principal,
+  const storedClient = await createStoredClient(
+    { urls, type: 'board', name: boardName, token, principal, parameters: { displayName } },
+    exp * 1000 > Date.now(),
   );
-  const history = new HistorySlider(http, (isPast) => (toolbar.disabled = isViewer || isPast));
+  const { client, store } = storedClient;
+  const isClosed = () => client.status === 'closed';
+  const history = new HistorySlider(
+    http,
+    (isPast) => (toolbar.disabled = isViewer || isPast || isClosed()),
+  );
+  const renderStoreWarning = showStoreWarning(storedClient);
+  let heldCount = client.listHeldWrites().length;
+  hideUntilAdmitted(client);
 
   const renderStatus = (latencyMillis?: number) => {
-    showStatus(...describeStatus(client, isViewer));
+    showStatus(...describeStatus(client, heldCount, isViewer));
+    renderStoreWarning();
     setText('#owner', client.owner?.name ?? 'none');
     setText('#position', formatPosition(client.position));
     history.setLastSequence(client.position.sequence);
@@ -85,9 +119,14 @@ async function startPage(): Promise<void> {
   client.getMirror('shape/').on('change', () => renderStatus());
   client.getMirror('counter/').on('change', () => renderStatus());
   client.on('owner', () => renderStatus());
+  client.on('held', (writes) => {
+    heldCount = writes.length;
+    renderStatus();
+  });
   client.on('status', ({ status, error }) => {
     renderStatus();
     if (status === 'closed') {
+      history.showLiveBoard();
       showNotice(`The board refused the connection: ${describeError(error)}`, true);
     }
   });
@@ -102,6 +141,10 @@ async function startPage(): Promise<void> {
   installTools(editor, viewport);
   installNavigation(viewport, editor);
   showParticipants(client, viewport);
+  showHeldEdits(client, editor);
+  if (store !== undefined) {
+    showUnsentBoards(client, { principal, boardName, hasToken: token !== '' });
+  }
   renderStatus();
 }
 

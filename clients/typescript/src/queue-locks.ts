@@ -1,0 +1,37 @@
+/** A page that is being reloaded may release its lock a little after its successor has started. */
+const RELOAD_TIMEOUT_MILLIS = 500;
+
+/** The Web Locks of one store. The browser releases them when their tab ends. */
+export class QueueLocks {
+  readonly #releases = new Map<string, () => void>();
+
+  /** Resolves with false if another client holds the lock, and rejects if locks are denied. */
+  acquireIfFree(name: string): Promise<boolean> {
+    return this.#requestLock(name, { ifAvailable: true });
+  }
+
+  /** Like {@link acquireIfFree}, but waits for a page that is being unloaded. */
+  acquireAfterReload(name: string): Promise<boolean> {
+    const signal = AbortSignal.timeout(RELOAD_TIMEOUT_MILLIS);
+    // On a busy machine, the timeout can precede the grant of a free lock.
+    return this.#requestLock(name, { signal }).catch(() => this.acquireIfFree(name));
+  }
+
+  releaseLocks(names: Iterable<string> = this.#releases.keys()): void {
+    for (const name of names) {
+      this.#releases.get(name)?.();
+      this.#releases.delete(name);
+    }
+  }
+
+  #requestLock(name: string, options: LockOptions): Promise<boolean> {
+    return new Promise((resolve, reject) => {
+      navigator.locks
+        .request(name, options, (lock) => {
+          resolve(lock !== null);
+          return lock && new Promise<void>((release) => this.#releases.set(name, release));
+        })
+        .catch(reject);
+    });
+  }
+}
