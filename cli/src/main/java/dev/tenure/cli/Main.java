@@ -1,6 +1,7 @@
 package dev.tenure.cli;
 
 import dev.tenure.cli.admin.DrainCommand;
+import dev.tenure.cli.admin.EnableFormatCommand;
 import dev.tenure.cli.admin.ForgetNodeCommand;
 import dev.tenure.cli.admin.GiveUpDiskCommand;
 import dev.tenure.cli.admin.StatusCommand;
@@ -70,6 +71,7 @@ public final class Main {
           DrainCommand.class,
           GiveUpDiskCommand.class,
           ForgetNodeCommand.class,
+          EnableFormatCommand.class,
           EmulatorCommand.class,
           DoctorCommand.class,
           VerifyCommand.class,

@@ -16,6 +16,7 @@ import dev.tenure.core.cluster.recovery.DuplicateDiskGuard;
 import dev.tenure.core.cluster.recovery.RecoveryContext;
 import dev.tenure.core.cluster.recovery.RecoveryCoordinator;
 import dev.tenure.core.cluster.recovery.SegmentSweeper;
+import dev.tenure.core.cluster.startup.FormatGate;
 import dev.tenure.core.log.journal.CopyStore;
 import dev.tenure.core.log.journal.LogCopy;
 import dev.tenure.core.log.replication.Follower;
@@ -57,7 +58,8 @@ final class ClusterNode implements ClusterServices, PeerNetwork.Listener, OwnerL
       CopyStore copies,
       Follower follower,
       RecoveryCoordinator recovery,
-      DuplicateDiskGuard guard) {}
+      DuplicateDiskGuard guard,
+      FormatGate formatGate) {}
 
   private final ClusterContext context;
   private final LeaseDirectory leases;
@@ -90,8 +92,8 @@ final class ClusterNode implements ClusterServices, PeerNetwork.Listener, OwnerL
     leases.addStateListener(this::handleLeaseState);
   }
 
-  void start(Disk journalDisk, PeerNetwork network, Consumer<String> onDuplicateDisk) {
-    var guard = new DuplicateDiskGuard(context, network, membership, onDuplicateDisk);
+  void start(Disk journalDisk, PeerNetwork network, Consumer<String> onRefused) {
+    var guard = new DuplicateDiskGuard(context, network, membership, onRefused);
     guard.listPredecessors();
     CopyStore.load(
         context,
@@ -99,11 +101,12 @@ final class ClusterNode implements ClusterServices, PeerNetwork.Listener, OwnerL
         () -> shards.notifyListeners(ClusterListener::handleDiskFull),
         copies -> {
           network.setListener(this);
-          guard.waitForPredecessors(() -> startRoles(copies, guard));
+          guard.waitForPredecessors(
+              () -> startRoles(copies, guard, new FormatGate(context, onRefused)));
         });
   }
 
-  private void startRoles(CopyStore copies, DuplicateDiskGuard guard) {
+  private void startRoles(CopyStore copies, DuplicateDiskGuard guard, FormatGate formatGate) {
     var recoveryContext =
         new RecoveryContext(
             context,
@@ -117,7 +120,9 @@ final class ClusterNode implements ClusterServices, PeerNetwork.Listener, OwnerL
             copies,
             new Follower(context, copies),
             new RecoveryCoordinator(recoveryContext, shards),
-            guard);
+            guard,
+            formatGate);
+    formatGate.schedulePoll();
     leases.addStateListener(guard::handleLeaseState);
     new SegmentSweeper(context, membership).schedulePass();
     startIncarnation();
@@ -247,14 +252,16 @@ final class ClusterNode implements ClusterServices, PeerNetwork.Listener, OwnerL
     }
     membership.join(
         new Member(created.getIncarnation(), context.localPeer()),
-        () -> {
-          if (created.equals(log)) {
-            LOGGER.info("incarnation started: incarnation={}", created.getIncarnation());
-            serving = true;
-            shards.startIncarnation(created);
-            balancer.startIncarnation(created.getIncarnation());
-          }
-        });
+        () -> getRoles().formatGate().admitIncarnation(() -> startServing(created)));
+  }
+
+  private void startServing(OwnerLog created) {
+    if (created.equals(log)) {
+      LOGGER.info("incarnation started: incarnation={}", created.getIncarnation());
+      serving = true;
+      shards.startIncarnation(created);
+      balancer.startIncarnation(created.getIncarnation());
+    }
   }
 
   @Override

@@ -5,6 +5,7 @@ import dev.tenure.core.bucket.BucketClient;
 import dev.tenure.core.bucket.BucketClient.Urgency;
 import dev.tenure.core.cluster.ClusterContext;
 import dev.tenure.core.cluster.ClusterIdentity;
+import dev.tenure.core.cluster.EnabledFormat;
 import dev.tenure.core.memory.MemoryAccount;
 import dev.tenure.core.memory.MemoryBudget;
 import dev.tenure.core.model.Member;
@@ -52,6 +53,7 @@ public final class CoreNode {
         new ClusterContext(
             config.cluster(),
             localPeer,
+            new EnabledFormat(),
             ports.scheduler(),
             ports.random(),
             ports.events(),
@@ -100,12 +102,12 @@ public final class CoreNode {
   /**
    * Reads the journal, then accepts peers and acquires a lease.
    *
-   * @param onDuplicateDisk gets a message if another process runs on a copy of the data directory,
-   *     and must end this process
+   * @param onRefused gets a message if another process runs on a copy of the data directory, or if
+   *     the cluster has enabled a format that this release lacks; it must end this process
    */
-  public void start(Consumer<String> onDuplicateDisk) {
+  public void start(Consumer<String> onRefused) {
     shardSet.getShards().forEach(shard -> shard.send(Shard::start));
-    cluster.start(ports.journalDisk(), ports.network(), onDuplicateDisk);
+    cluster.start(ports.journalDisk(), ports.network(), onRefused);
   }
 
   /**

@@ -32,6 +32,7 @@ import dev.tenure.node.probe.BucketOrigin;
 import dev.tenure.node.tracing.NodeTracer;
 import dev.tenure.wire.ErrorCode;
 import dev.tenure.wire.HostError;
+import dev.tenure.wire.SupportedVersions;
 import java.io.IOException;
 import java.util.List;
 import java.util.Objects;
@@ -185,14 +186,14 @@ public final class Node implements AdminBackend {
     var fleet = new FleetCollector(core, adminBucket, registry, this::collectStatus);
     var started = new Running(core, peer, registry, fleet, new ObjectViewCollector(core));
     running = started;
-    core.start(this::stopAsDuplicate);
+    core.start(this::stopAsRefused);
     registry.registerLocalNode();
     gateway.beginSlowStart(() -> core.isReady() ? core.getClusterStatus().memberCount() : 0);
     return started;
   }
 
-  /** Ends the process without a handover, which would act for the other process's disk. */
-  private void stopAsDuplicate(String message) {
+  /** Ends the process without a handover, because it must not act in the cluster. */
+  private void stopAsRefused(String message) {
     LOG.error("Stopping: {}", message);
     stopped.complete(false);
   }
@@ -356,6 +357,8 @@ public final class Node implements AdminBackend {
         config.getName(),
         config.getZone(),
         Objects.requireNonNullElse(Node.class.getPackage().getImplementationVersion(), ""),
+        SupportedVersions.LOCAL,
+        current == null ? null : current.core().getContext().enabledFormat().getVersion(),
         jar.getApplication().getVersion(),
         readiness == Readiness.READY,
         readiness.getDescription(),

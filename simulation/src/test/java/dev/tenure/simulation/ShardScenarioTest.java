@@ -90,6 +90,8 @@ class ShardScenarioTest {
     cluster.runFor(Duration.ofMillis(100));
     cluster.isolateNodes(owner);
     cluster.waitUntil("the owner is fenced", () -> cluster.getEventCount("incarnation_fenced") > 0);
+    // Otherwise the node's next incarnation may claim the object, and confirm the resent write.
+    cluster.startBucketOutage();
 
     resumeShard.run();
     cluster.runFor(Duration.ofMillis(500));

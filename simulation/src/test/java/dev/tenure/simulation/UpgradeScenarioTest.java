@@ -1,10 +1,10 @@
 package dev.tenure.simulation;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tenure.api.ObjectId;
 import dev.tenure.core.bucket.Json;
+import dev.tenure.core.cluster.ClusterIdentity;
 import dev.tenure.simulation.check.Observation;
 import dev.tenure.simulation.fleet.SimulatedNode;
 import dev.tenure.simulation.port.BucketStore;
@@ -12,9 +12,10 @@ import dev.tenure.simulation.workload.Ledger;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
-import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
-/** The running nodes stand for an older release, because {@code cluster.json} has version 1. */
+/** The running nodes stand for an older release, because their member keys state no versions. */
 class UpgradeScenarioTest {
   private static final ObjectId OBJECT_ID = Ledger.getObjectId(0);
   private static final String CLUSTER_KEY = "cluster.json";
@@ -24,14 +25,21 @@ class UpgradeScenarioTest {
   private final List<SimulatedNode> oldNodes = List.copyOf(cluster.getNodes());
 
   @BeforeEach
-  void setFormatVersion1() {
-    String document = new String(bucket.getBody(CLUSTER_KEY), UTF_8);
-    byte[] body = document.replace("\"formatVersion\":2", "\"formatVersion\":1").getBytes(UTF_8);
+  void removeMemberVersions() {
+    bucket
+        .listKeys("members/")
+        .forEach(key -> bucket.put(key, bucket.getEtag(key), new byte[] {'\n'}));
+  }
+
+  private void setFormatVersion(int version) {
+    byte[] body = Json.encode(ClusterIdentity.decode(bucket.getBody(CLUSTER_KEY)), version);
     bucket.put(CLUSTER_KEY, bucket.getEtag(CLUSTER_KEY), body);
   }
 
-  @Test
-  void newNodeWritesNothingWhileOldNodesRunEvenAfterABucketOutage() {
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void newNodeWritesNothingWhileOldNodesRunEvenAfterABucketOutage(int formatVersion) {
+    setFormatVersion(formatVersion);
     List<String> leaseKeys = bucket.listKeys("leases/");
     SimulatedNode newNode = cluster.getFleet().addNode("zone-0");
     cluster.runFor(Duration.ofMinutes(1));
@@ -45,11 +53,13 @@ class UpgradeScenarioTest {
     assertThat(newNode.isReady()).isFalse();
     assertThat(newNode.getDirectory().getJournal().copyFiles()).isEmpty();
     assertThat(bucket.listKeys("leases/")).isEqualTo(leaseKeys);
-    assertThat(Json.hasOlderVersion(bucket.getBody(CLUSTER_KEY))).isTrue();
+    assertThat(Json.findFormatVersion(bucket.getBody(CLUSTER_KEY))).hasValue(formatVersion);
   }
 
-  @Test
-  void killedClusterUpgradesWithTheWritesInItsJournals() {
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void killedClusterUpgradesWithTheWritesInItsJournals(int formatVersion) {
+    setFormatVersion(formatVersion);
     cluster.activateObject(OBJECT_ID);
     oldNodes.forEach(node -> cluster.read(OBJECT_ID, node));
     cluster.startBucketOutage();

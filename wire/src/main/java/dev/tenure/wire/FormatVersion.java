@@ -1,18 +1,24 @@
 package dev.tenure.wire;
 
-/** The version of the stored formats. All of them share one number. */
+/**
+ * The version of the stored formats. All of them share one number, and each stored item states the
+ * lowest version that has its layout, from {@link #CURRENT} on.
+ */
 public final class FormatVersion {
-  /** The version that this release writes. It reads every version from 1 up to this one. */
+  /**
+   * The version that may always be written. It never rises: a new layout raises {@link
+   * SupportedVersions#maxFormat}, and is written only in a cluster that has enabled it.
+   */
   public static final int CURRENT = 2;
 
   private FormatVersion() {}
 
   /** Returns {@code storedVersion}, or throws {@link MalformedDataException} if it is unknown. */
   public static int requireReadable(long storedVersion) {
-    if (storedVersion < 1 || storedVersion > CURRENT) {
+    if (storedVersion < 1 || storedVersion > SupportedVersions.LOCAL.maxFormat()) {
       throw new MalformedDataException(
           "format version is %d, but this release reads versions up to %d"
-              .formatted(storedVersion, CURRENT));
+              .formatted(storedVersion, SupportedVersions.LOCAL.maxFormat()));
     }
     return (int) storedVersion;
   }

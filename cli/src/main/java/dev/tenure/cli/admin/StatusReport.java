@@ -5,12 +5,14 @@ import dev.tenure.core.monitoring.ObjectStatus;
 import dev.tenure.node.admin.FleetHealth;
 import dev.tenure.node.admin.FleetStatus;
 import dev.tenure.node.admin.ObjectView;
+import dev.tenure.wire.SupportedVersions;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -26,7 +28,7 @@ final class StatusReport {
   private static final int LISTED_OBJECT_COUNT = 10;
   private static final String LATENCY_COLUMNS = "OBJECT,OWNER,ACTIVATION,QUEUE,HANDLER,COMMIT";
   private static final String NODE_COLUMNS =
-      "NAME,ZONE,STATE,APPLICATION,OBJECTS,CONNECTIONS,LEASE LEFT,WRITES NOT IN BUCKET";
+      "NAME,ZONE,STATE,APPLICATION,RELEASE,PROTOCOL,FORMAT,OBJECTS,CONNECTIONS,LEASE LEFT,WRITES NOT IN BUCKET";
 
   private final List<String> lines = new ArrayList<>();
 
@@ -108,16 +110,29 @@ final class StatusReport {
         health.statusIndex() == null
             ? MissingNode.getInstance()
             : fleet.nodes().get(health.statusIndex());
+    Optional<SupportedVersions> versions =
+        node.optional("supportedVersions")
+            .map(json -> JsonMapper.shared().treeToValue(json, SupportedVersions.class));
     JsonNode leaseMillis = node.at("/core/cluster/log/leaseRemainingMillis");
     return List.of(
         health.name(),
         node.path("zone").asString(""),
         health.state(),
         node.path("applicationVersion").asString(""),
+        node.path("version").asString(""),
+        versions.map(SupportedVersions::formatPeerProtocols).orElse(""),
+        versions.map(known -> formatStoredVersions(node.path("enabledFormat"), known)).orElse(""),
         node.at("/core/objects/residentCount").asString(""),
         node.at("/gateway/connectionCount").asString(""),
         leaseMillis.isNumber() ? leaseMillis.asLong() / 1000 + " s" : "",
         Objects.toString(health.writesNotInBucket(), "unknown"));
+  }
+
+  private static String formatStoredVersions(JsonNode enabledFormat, SupportedVersions versions) {
+    String enabled = enabledFormat.isInt() ? enabledFormat.asString() : "unknown";
+    return enabledFormat.asInt(0) == versions.maxFormat()
+        ? enabled
+        : "%s (supports %d)".formatted(enabled, versions.maxFormat());
   }
 
   private void addLeases(FleetStatus fleet) {

@@ -7,6 +7,7 @@ import dev.tenure.core.bucket.Envelope;
 import dev.tenure.core.bucket.Json;
 import dev.tenure.core.cluster.ClusterIdentity;
 import dev.tenure.core.cluster.lease.Lease;
+import dev.tenure.core.cluster.startup.FormatGate;
 import dev.tenure.core.log.segment.SegmentReader;
 import dev.tenure.core.model.IncarnationId;
 import dev.tenure.core.model.ObjectKey;
@@ -125,15 +126,18 @@ public final class BucketSession implements AutoCloseable {
     }
   }
 
-  /** Throws for a backup, and for a cluster of an older release, which could not read a write. */
+  /** Throws for a backup, and for a cluster whose enabled format this release does not write. */
   public void checkWritable() {
     if (readKey(BucketMarkers.BACKUP_KEY).isPresent()) {
       throw new OperatorException(
           config.url() + " holds a backup, which only 'tenure backup' changes");
     }
-    if (readKey(ClusterIdentity.KEY)
-        .filter(found -> Json.hasOlderVersion(found.body()))
-        .isPresent()) {
+    Optional<byte[]> clusterBody = readKey(ClusterIdentity.KEY).map(Bucket.Found::body);
+    Optional<String> refusal = clusterBody.flatMap(FormatGate::findRefusal);
+    if (refusal.isPresent()) {
+      throw new OperatorException(refusal.get());
+    }
+    if (clusterBody.filter(Json::hasOlderVersion).isPresent()) {
       throw new OperatorException(
           config.url()
               + " holds a cluster of an older release; upgrade its nodes first, or run this command with that release");

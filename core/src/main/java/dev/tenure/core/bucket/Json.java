@@ -4,6 +4,7 @@ import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.Nulls;
 import dev.tenure.wire.FormatVersion;
 import dev.tenure.wire.MalformedDataException;
+import java.util.OptionalInt;
 import java.util.UUID;
 import java.util.function.Consumer;
 import tools.jackson.core.JacksonException;
@@ -39,8 +40,12 @@ public final class Json {
   private Json() {}
 
   public static byte[] encode(Object value) {
+    return encode(value, FormatVersion.CURRENT);
+  }
+
+  public static byte[] encode(Object value, int formatVersion) {
     JsonNode valueNode = MAPPER.valueToTree(value);
-    ObjectNode document = MAPPER.createObjectNode().put("formatVersion", FormatVersion.CURRENT);
+    ObjectNode document = MAPPER.createObjectNode().put("formatVersion", formatVersion);
     document.put("checksum", computeChecksum(valueNode)).set("value", valueNode);
     return MAPPER.writeValueAsBytes(document);
   }
@@ -71,13 +76,23 @@ public final class Json {
     }
   }
 
-  /** Whether {@code stored} states a format version below the one that this release writes. */
-  public static boolean hasOlderVersion(byte[] stored) {
+  /** Returns the format version that {@code stored} states, also one that this release lacks. */
+  public static OptionalInt findFormatVersion(byte[] stored) {
+    return findInteger(stored, "/formatVersion");
+  }
+
+  /** Returns the integer at a JSON pointer, without verifying the document. */
+  public static OptionalInt findInteger(byte[] stored, String pointer) {
     try {
-      return MAPPER.readTree(stored).required("formatVersion").asLong() < FormatVersion.CURRENT;
+      return MAPPER.readTree(stored).at(pointer).intValueOpt();
     } catch (JacksonException e) {
-      return false;
+      return OptionalInt.empty();
     }
+  }
+
+  /** Whether {@code stored} states a format version that this release no longer writes. */
+  public static boolean hasOlderVersion(byte[] stored) {
+    return findFormatVersion(stored).orElse(FormatVersion.CURRENT) < FormatVersion.CURRENT;
   }
 
   private static long computeChecksum(JsonNode valueNode) {

@@ -20,6 +20,7 @@ import java.util.random.RandomGenerator;
 public record ClusterContext(
     ClusterConfig config,
     Peer localPeer,
+    EnabledFormat enabledFormat,
     Scheduler scheduler,
     RandomGenerator random,
     EventRecorder events,

@@ -9,6 +9,7 @@ import dev.tenure.core.port.Scheduler;
 import dev.tenure.wire.ByteReader;
 import dev.tenure.wire.ByteWriter;
 import dev.tenure.wire.MalformedDataException;
+import dev.tenure.wire.SupportedVersions;
 import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.LinkedHashMap;
@@ -91,6 +92,13 @@ public final class Messenger implements FrameTransport.Receiver {
 
   public void addConnectionLossListener(BiConsumer<Peer, Lane> listener) {
     connectionLossListeners.add(listener);
+  }
+
+  /** Returns the newest peer protocol version that may be used; see {@link FrameTransport}. */
+  public int getProtocolVersion(Address target, Lane lane) {
+    return isLocal(target)
+        ? SupportedVersions.LOCAL.maxPeerProtocol()
+        : transport.getProtocolVersion(target, lane);
   }
 
   /** Sends a copy of {@code message}, so the caller may reuse the writer. */
@@ -208,11 +216,15 @@ public final class Messenger implements FrameTransport.Receiver {
   }
 
   private void sendFrame(Address target, Lane lane, byte[] frame) {
-    if (target.peer().processId().equals(localAddress.peer().processId())) {
+    if (isLocal(target)) {
       localMessengers.deliverFrame(target.loopIndex(), lane, frame);
     } else {
       transport.send(target, lane, frame);
     }
+  }
+
+  private boolean isLocal(Address target) {
+    return target.peer().processId().equals(localAddress.peer().processId());
   }
 
   private byte[] encodeFrame(Service service, Kind kind, long callId, ByteWriter body) {

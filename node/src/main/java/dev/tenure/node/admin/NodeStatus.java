@@ -8,12 +8,14 @@ import dev.tenure.core.session.routing.Router;
 import dev.tenure.node.gateway.Gateway;
 import dev.tenure.node.loop.CoreLoop;
 import dev.tenure.node.transport.LoopTransport;
+import dev.tenure.wire.SupportedVersions;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The state of one node, summed over its loops.
  *
+ * @param enabledFormat the highest stored format that the node writes; null with {@code core}
  * @param readiness a sentence that explains {@code ready}
  * @param downNodeCount the nodes that are expected to run, and are not members
  * @param core null while the starting node waits for the bucket
@@ -22,6 +24,8 @@ public record NodeStatus(
     String name,
     String zone,
     String version,
+    SupportedVersions supportedVersions,
+    @Nullable Integer enabledFormat,
     String applicationVersion,
     boolean ready,
     String readiness,

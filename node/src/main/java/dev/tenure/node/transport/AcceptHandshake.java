@@ -95,12 +95,10 @@ final class AcceptHandshake extends ChannelInboundHandlerAdapter {
   }
 
   private void handlePreamble(ChannelHandlerContext context, Preamble preamble) throws IOException {
-    var reply = new Preamble(Preamble.CURRENT_VERSION, preamble.purposeCode());
-    try {
-      preamble.checkVersion();
-    } catch (Preamble.VersionMismatchException e) {
+    Preamble reply = preamble.createReply();
+    if (reply.version() > preamble.version()) {
       var _ = context.writeAndFlush(reply.encode());
-      throw e;
+      throw new Preamble.VersionMismatchException(preamble.version());
     }
     purpose = Purpose.fromCode(preamble.purposeCode());
     loopIndex = Purpose.getLoopIndex(preamble.purposeCode());

@@ -116,9 +116,9 @@ final class HeartbeatExchange {
   private void handleConnectResult(PeerConnector.Result result) {
     connecting = false;
     switch (result) {
-      case PeerConnector.Connected(Channel connected) when stopped ->
+      case PeerConnector.Connected(Channel connected, _) when stopped ->
           PeerChannels.abortChannel(connected);
-      case PeerConnector.Connected(Channel connected) -> {
+      case PeerConnector.Connected(Channel connected, _) -> {
         channel = connected;
         refused = false;
         recordReply();

@@ -4,6 +4,7 @@ import dev.tenure.core.model.Address;
 import dev.tenure.core.port.PeerNetwork;
 import dev.tenure.core.port.PeerNetwork.Lane;
 import dev.tenure.node.loop.CoreLoop;
+import dev.tenure.wire.SupportedVersions;
 import io.netty.channel.Channel;
 import java.util.ArrayList;
 import java.util.List;
@@ -41,6 +42,7 @@ final class OutboundConnection {
   private List<byte[]> pendingFrames = new ArrayList<>();
   private long pendingBytes;
   private @Nullable Channel channel;
+  private int protocolVersion = SupportedVersions.LOCAL.minPeerProtocol();
   private boolean lossReportPending;
 
   record Key(Address address, Lane lane) {}
@@ -66,10 +68,10 @@ final class OutboundConnection {
         key,
         result -> {
           switch (result) {
-            case PeerConnector.Connected(Channel connected) -> {
+            case PeerConnector.Connected(Channel connected, int version) -> {
               PeerChannels.addFrameHandler(
                   connected, (_, _) -> PeerChannels.abortChannel(connected));
-              loop.execute(() -> handleConnected(connected));
+              loop.execute(() -> handleConnected(connected, version));
             }
             case PeerConnector.Failed failure -> loop.execute(() -> handleFailure(failure));
           }
@@ -88,6 +90,10 @@ final class OutboundConnection {
     pendingFrames.add(frame);
     pendingBytes += frame.length + FRAME_OVERHEAD_BYTES;
     return true;
+  }
+
+  int getProtocolVersion() {
+    return protocolVersion;
   }
 
   long getQueuedBytes() {
@@ -133,7 +139,8 @@ final class OutboundConnection {
     pendingBytes = 0;
   }
 
-  private void handleConnected(Channel connected) {
+  private void handleConnected(Channel connected, int version) {
+    protocolVersion = version;
     channel = connected;
     var _ = connected.closeFuture().addListener(_ -> loop.execute(this::handleClosed));
     flushFrames();

@@ -40,7 +40,7 @@ final class PeerConnector {
 
   sealed interface Result {}
 
-  record Connected(Channel channel) implements Result {}
+  record Connected(Channel channel, int protocolVersion) implements Result {}
 
   /** If {@code refused}, the peer's process is no longer at its address. */
   record Failed(boolean refused, String reason) implements Result {}
@@ -70,6 +70,7 @@ final class PeerConnector {
     private final Consumer<Result> callback;
     private @Nullable Future<?> timeout;
     private @Nullable Channel channel;
+    private int protocolVersion;
     private boolean helloSent;
     private boolean completed;
 
@@ -145,20 +146,20 @@ final class PeerConnector {
       PeerChannels.configureSocket(context.channel());
       context.pipeline().addFirst(new Preamble.Decoder());
       var _ =
-          context.writeAndFlush(
-              new Preamble(Preamble.CURRENT_VERSION, purpose.encodeWithLoop(loopIndex)).encode());
+          context.writeAndFlush(Preamble.createOffer(purpose.encodeWithLoop(loopIndex)).encode());
     }
 
     @Override
     public void channelRead(ChannelHandlerContext context, Object message) throws IOException {
       if (message instanceof Preamble reply) {
         reply.checkVersion();
+        protocolVersion = reply.version();
         context
             .pipeline()
             .addFirst(certificate.createClientHandler(context.alloc()), new FrameCodec());
       } else if (helloSent && !completed) {
         context.pipeline().remove(this);
-        complete(new Connected(context.channel()));
+        complete(new Connected(context.channel(), protocolVersion));
       }
     }
 

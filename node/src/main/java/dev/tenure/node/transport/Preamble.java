@@ -1,5 +1,6 @@
 package dev.tenure.node.transport;
 
+import dev.tenure.wire.SupportedVersions;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.ChannelHandlerContext;
@@ -9,10 +10,10 @@ import java.util.List;
 
 /**
  * The 7 bytes that each side sends before TLS: magic, protocol version and purpose. The connecting
- * side goes first. The layout is the same in all versions, so that a refusal can be explained.
+ * side goes first, with its highest version, and the reply has the highest version of both. The
+ * layout is the same in all versions, so that a refusal can be explained.
  */
 record Preamble(int version, int purposeCode) {
-  static final int CURRENT_VERSION = 2;
   private static final int MAGIC = 0x544e5250;
   private static final int BYTES = 7;
 
@@ -20,8 +21,19 @@ record Preamble(int version, int purposeCode) {
     return Unpooled.buffer(BYTES).writeInt(MAGIC).writeShort(version).writeByte(purposeCode);
   }
 
+  static Preamble createOffer(int purposeCode) {
+    return new Preamble(SupportedVersions.LOCAL.maxPeerProtocol(), purposeCode);
+  }
+
+  /** Returns the reply to this offer: the nearest version that this release supports. */
+  Preamble createReply() {
+    SupportedVersions local = SupportedVersions.LOCAL;
+    return new Preamble(
+        Math.clamp(version, local.minPeerProtocol(), local.maxPeerProtocol()), purposeCode);
+  }
+
   void checkVersion() throws VersionMismatchException {
-    if (version != CURRENT_VERSION) {
+    if (!SupportedVersions.LOCAL.supportsPeerProtocol(version)) {
       throw new VersionMismatchException(version);
     }
   }
@@ -32,8 +44,8 @@ record Preamble(int version, int purposeCode) {
 
     VersionMismatchException(int version) {
       super(
-          "the peer speaks peer protocol version %d, and this node supports version %d; upgrade the older node"
-              .formatted(version, CURRENT_VERSION));
+          "the peer speaks peer protocol version %d, and this node supports %s; upgrade the older node"
+              .formatted(version, SupportedVersions.LOCAL.formatPeerProtocols()));
     }
   }
 

@@ -7,19 +7,23 @@ import dev.tenure.core.model.Peer;
 import dev.tenure.core.port.PeerNetwork;
 import dev.tenure.core.port.PeerNetwork.Lane;
 import dev.tenure.core.port.Turn;
+import dev.tenure.wire.SupportedVersions;
 import io.netty.buffer.ByteBufUtil;
 import java.io.IOException;
 import java.net.InetAddress;
+import java.net.ServerSocket;
 import java.net.Socket;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 class TlsPeerNetworkTest {
@@ -159,13 +163,45 @@ class TlsPeerNetworkTest {
   }
 
   @Test
-  void answersANewerProtocolVersionWithItsOwnAndCloses() throws IOException {
+  void answersAnOlderProtocolVersionWithItsOwnAndCloses() throws IOException {
     int purposeCode = Purpose.BULK.code;
+    int minVersion = SupportedVersions.LOCAL.minPeerProtocol();
     try (var socket = new Socket(InetAddress.getLoopbackAddress(), receiver.port)) {
-      socket.getOutputStream().write(encodePreamble(Preamble.CURRENT_VERSION + 1, purposeCode));
+      socket.getOutputStream().write(encodePreamble(minVersion - 1, purposeCode));
 
       assertThat(socket.getInputStream().readAllBytes())
-          .isEqualTo(encodePreamble(Preamble.CURRENT_VERSION, purposeCode));
+          .isEqualTo(encodePreamble(minVersion, purposeCode));
+    }
+  }
+
+  @Test
+  void answersANewerProtocolVersionWithItsHighest() throws IOException {
+    int purposeCode = Purpose.BULK.code;
+    int maxVersion = SupportedVersions.LOCAL.maxPeerProtocol();
+    try (var socket = new Socket(InetAddress.getLoopbackAddress(), receiver.port)) {
+      socket.getOutputStream().write(encodePreamble(maxVersion + 1, purposeCode));
+
+      byte[] expected = encodePreamble(maxVersion, purposeCode);
+      assertThat(socket.getInputStream().readNBytes(expected.length)).isEqualTo(expected);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void sendsNothingAfterAReplyWithAnUnsupportedVersion(boolean isNewer) throws IOException {
+    SupportedVersions local = SupportedVersions.LOCAL;
+    int version = isNewer ? local.maxPeerProtocol() + 1 : local.minPeerProtocol() - 1;
+    try (var server = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+      UUID id = UUID.randomUUID();
+      var other = new Peer(id, id, "other", "", "127.0.0.1:" + server.getLocalPort(), "");
+      sender.sendFrame(other, Lane.BULK, new byte[] {1});
+      try (Socket socket = server.accept()) {
+        byte[] offer = encodePreamble(local.maxPeerProtocol(), Purpose.BULK.code);
+        assertThat(socket.getInputStream().readNBytes(offer.length)).isEqualTo(offer);
+        socket.getOutputStream().write(encodePreamble(version, Purpose.BULK.code));
+
+        assertThat(socket.getInputStream().read()).isEqualTo(-1);
+      }
     }
   }
 

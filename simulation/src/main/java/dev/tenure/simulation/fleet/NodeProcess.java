@@ -3,6 +3,7 @@ package dev.tenure.simulation.fleet;
 import dev.tenure.core.CoreNode;
 import dev.tenure.core.cluster.ClusterIdentity;
 import dev.tenure.core.cluster.startup.DiskIdentity;
+import dev.tenure.core.cluster.startup.FormatGate;
 import dev.tenure.core.memory.MemoryBudget;
 import dev.tenure.core.model.Peer;
 import dev.tenure.core.port.Bucket;
@@ -139,7 +140,7 @@ final class NodeProcess {
             fleet.getConfig(),
             fleet.createApplication(processId),
             new MemoryBudget(fleet.getMemoryBudgetBytes()));
-    core.start(message -> exitAsDuplicate(identity.diskId(), message));
+    core.start(message -> exitAsRefused(identity.diskId(), message));
   }
 
   private ShardPorts createShardPorts(NetworkEndpoint network) {
@@ -155,10 +156,11 @@ final class NodeProcess {
         new SimulatedBucket(world, fleet.getBucket(), shardLoop, node.getBucketFaults(), traffic));
   }
 
-  private void exitAsDuplicate(UUID diskId, String message) {
-    if (fleet.getNodes().stream()
-        .noneMatch(
-            other -> !other.equals(node) && diskId.equals(other.getDirectory().getDiskId()))) {
+  private void exitAsRefused(UUID diskId, String message) {
+    if (FormatGate.findRefusal(fleet.getBucket().getBody(ClusterIdentity.KEY)).isEmpty()
+        && fleet.getNodes().stream()
+            .noneMatch(
+                other -> !other.equals(node) && diskId.equals(other.getDirectory().getDiskId()))) {
       throw new AssertionError("no other node has this disk id, but the core reports: " + message);
     }
     loop.post(0, node::kill);

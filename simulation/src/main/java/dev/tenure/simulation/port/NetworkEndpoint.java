@@ -5,6 +5,7 @@ import dev.tenure.core.model.Peer;
 import dev.tenure.core.peer.Service;
 import dev.tenure.core.port.FrameTransport;
 import dev.tenure.core.port.PeerNetwork;
+import dev.tenure.wire.SupportedVersions;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -130,6 +131,11 @@ public final class NetworkEndpoint implements PeerNetwork {
     @Override
     public void setReceiver(Receiver newReceiver) {
       receiver = newReceiver;
+    }
+
+    @Override
+    public int getProtocolVersion(Address target, Lane lane) {
+      return SupportedVersions.LOCAL.maxPeerProtocol();
     }
 
     @Override

@@ -64,7 +64,7 @@ public final class Membership {
         .write(
             MemberKeys.getKey(member),
             null,
-            new byte[] {'\n'},
+            MemberVersions.encodeLocalVersions(),
             _ -> {
               localMember = member;
               refresh(onJoined);

@@ -9,6 +9,8 @@ import dev.tenure.core.port.Bucket;
 import dev.tenure.core.port.Disk;
 import dev.tenure.core.port.Scheduler;
 import dev.tenure.wire.MalformedDataException;
+import dev.tenure.wire.SupportedVersions;
+import java.util.Optional;
 import java.util.UUID;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -19,6 +21,7 @@ import org.jspecify.annotations.Nullable;
 public record DiskIdentity(UUID clusterId, UUID diskId) {
 
   private static final String FILE_NAME = "disk.json";
+  private static final int MAX_CONCURRENT_REQUESTS = 32;
 
   public sealed interface Result {}
 
@@ -37,7 +40,9 @@ public record DiskIdentity(UUID clusterId, UUID diskId) {
       Scheduler scheduler,
       RandomGenerator random,
       Consumer<Result> callback) {
-    var client = new BucketClient(bucket, scheduler, random, 2, BucketClient.Urgency.HEDGED);
+    var client =
+        new BucketClient(
+            bucket, scheduler, random, MAX_CONCURRENT_REQUESTS, BucketClient.Urgency.HEDGED);
     new Loader(journalDisk, client, scheduler, random, callback).readDisk();
   }
 
@@ -69,7 +74,7 @@ public record DiskIdentity(UUID clusterId, UUID diskId) {
           ClusterIdentity.KEY,
           found -> {
             if (found.isPresent()) {
-              joinCluster(stored, found.get().body());
+              joinCluster(stored, found.get());
             } else if (stored == null) {
               createCluster();
             } else {
@@ -81,40 +86,45 @@ public record DiskIdentity(UUID clusterId, UUID diskId) {
     }
 
     private void createCluster() {
-      byte[] body = Json.encode(new ClusterIdentity(RandomIds.createId(random), 1));
-      new ConditionalWriter(bucket)
-          .write(
-              ClusterIdentity.KEY,
-              null,
-              body,
-              outcome ->
-                  joinCluster(
-                      null,
-                      switch (outcome) {
-                        case ConditionalWriter.Applied _ -> body;
-                        case ConditionalWriter.Superseded(var current) -> current.body();
-                      }));
+      byte[] body =
+          Json.encode(
+              new ClusterIdentity(RandomIds.createId(random), 1),
+              SupportedVersions.LOCAL.maxFormat());
+      new ConditionalWriter(bucket).write(ClusterIdentity.KEY, null, body, _ -> readCluster(null));
     }
 
-    private void joinCluster(@Nullable DiskIdentity stored, byte[] clusterBody) {
+    private void joinCluster(@Nullable DiskIdentity stored, Bucket.Found found) {
+      Optional<String> refusal = FormatGate.findRefusal(found.body());
+      if (refusal.isPresent()) {
+        refuse(refusal.get());
+        return;
+      }
       decode(
-          () -> ClusterIdentity.decode(clusterBody),
+          () -> ClusterIdentity.decode(found.body()),
           cluster -> {
-            boolean isSameCluster =
-                stored == null || stored.clusterId().equals(cluster.clusterId());
-            if (isSameCluster && Json.hasOlderVersion(clusterBody)) {
-              new UpgradeGate(bucket, scheduler, Json.encode(cluster), () -> readCluster(stored))
+            if (stored == null || stored.clusterId().equals(cluster.clusterId())) {
+              new UpgradeGate(bucket, scheduler, () -> finishLoading(stored, cluster, found))
                   .pollBucket();
-            } else if (stored == null) {
-              writeDisk(cluster);
-            } else if (stored.clusterId().equals(cluster.clusterId())) {
-              callback.accept(new Loaded(stored, cluster));
             } else {
               refuse(
                   "the data directory belongs to cluster %s, but the bucket holds cluster %s"
                       .formatted(stored.clusterId(), cluster.clusterId()));
             }
           });
+    }
+
+    /** Raises a cluster of format 1 to the baseline, after which its release refuses to start. */
+    private void finishLoading(
+        @Nullable DiskIdentity stored, ClusterIdentity cluster, Bucket.Found found) {
+      if (Json.hasOlderVersion(found.body())) {
+        new ConditionalWriter(bucket)
+            .write(
+                ClusterIdentity.KEY, found.etag(), Json.encode(cluster), _ -> readCluster(stored));
+      } else if (stored == null) {
+        writeDisk(cluster);
+      } else {
+        callback.accept(new Loaded(stored, cluster));
+      }
     }
 
     private void writeDisk(ClusterIdentity cluster) {

@@ -1,17 +1,14 @@
 package dev.tenure.core.cluster.startup;
 
 import dev.tenure.core.bucket.BucketClient;
-import dev.tenure.core.bucket.ConditionalWriter;
-import dev.tenure.core.bucket.Json;
-import dev.tenure.core.cluster.ClusterIdentity;
 import dev.tenure.core.cluster.lease.Lease;
-import dev.tenure.core.cluster.membership.MemberKeys;
+import dev.tenure.core.cluster.membership.MemberVersions;
 import dev.tenure.core.model.Countdown;
 import dev.tenure.core.model.Member;
 import dev.tenure.core.port.Bucket;
 import dev.tenure.core.port.Scheduler;
-import dev.tenure.wire.FormatVersion;
 import dev.tenure.wire.MalformedDataException;
+import dev.tenure.wire.SupportedVersions;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -21,11 +18,11 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Raises the format version of {@code cluster.json} once no node of an older release runs. Such a
- * node refuses to start afterwards.
+ * Delays a start while a node runs that shares no peer protocol version with this one. Beside it,
+ * this node would claim objects that the other nodes cannot reach.
  *
- * <p>Invariant: this process writes nothing until every listed lease has ended, or has been
- * unchanged for its duration while the bucket answered. Thread: the loop.
+ * <p>Invariant: this process writes nothing until the lease of every such node has ended, or has
+ * been unchanged for its duration while the bucket answered. Thread: the loop.
  */
 final class UpgradeGate {
   private static final Logger LOGGER = LoggerFactory.getLogger(UpgradeGate.class);
@@ -37,38 +34,26 @@ final class UpgradeGate {
 
   private final BucketClient bucket;
   private final Scheduler scheduler;
-  private final byte[] upgradedDocument;
-  private final Runnable onChanged;
+  private final Runnable onPassed;
   private Set<Lease> lastActiveLeases = Set.of();
   private long unchangedSinceNanos;
   private long lastPollNanos;
   private long lastLogNanos;
 
-  /** {@code onChanged} runs once {@code cluster.json} no longer has an older format version. */
-  UpgradeGate(
-      BucketClient bucket, Scheduler scheduler, byte[] upgradedDocument, Runnable onChanged) {
+  UpgradeGate(BucketClient bucket, Scheduler scheduler, Runnable onPassed) {
     this.bucket = bucket;
     this.scheduler = scheduler;
-    this.upgradedDocument = upgradedDocument;
-    this.onChanged = onChanged;
+    this.onPassed = onPassed;
     this.lastLogNanos = scheduler.getMonotonicNanos() - LOG_INTERVAL_NANOS;
   }
 
   void pollBucket() {
-    bucket.get(
-        ClusterIdentity.KEY,
-        found -> {
-          if (found.isPresent() && Json.hasOlderVersion(found.get().body())) {
-            bucket.listAll(MemberKeys.PREFIX, entries -> readLeases(entries, found.get().etag()));
-          } else {
-            onChanged.run();
-          }
-        });
+    MemberVersions.readAll(bucket, this::readLeases);
   }
 
-  private void readLeases(List<Bucket.Entry> entries, String clusterEtag) {
+  private void readLeases(List<MemberVersions> listed) {
     List<Member> members =
-        entries.stream().flatMap(entry -> MemberKeys.parseKey(entry.key()).stream()).toList();
+        listed.stream().filter(entry -> !entry.isCompatible()).map(MemberVersions::member).toList();
     var activeLeases = new ArrayList<Lease>();
     Countdown.runAll(
         members,
@@ -79,7 +64,7 @@ final class UpgradeGate {
                   decodeActiveLease(member, found).ifPresent(activeLeases::add);
                   onDone.run();
                 }),
-        () -> evaluateLeases(Set.copyOf(activeLeases), clusterEtag));
+        () -> evaluateLeases(Set.copyOf(activeLeases)));
   }
 
   /** A damaged lease does not count, because its owner's next renewal fails. */
@@ -92,7 +77,7 @@ final class UpgradeGate {
     }
   }
 
-  private void evaluateLeases(Set<Lease> activeLeases, String clusterEtag) {
+  private void evaluateLeases(Set<Lease> activeLeases) {
     long nowNanos = scheduler.getMonotonicNanos();
     if (!activeLeases.equals(lastActiveLeases) || nowNanos - lastPollNanos > MAX_POLL_GAP_NANOS) {
       unchangedSinceNanos = nowNanos;
@@ -101,16 +86,15 @@ final class UpgradeGate {
     lastPollNanos = nowNanos;
     long unchangedMillis = TimeUnit.NANOSECONDS.toMillis(nowNanos - unchangedSinceNanos);
     if (activeLeases.stream().allMatch(lease -> unchangedMillis > lease.durationMillis())) {
-      LOGGER.info("upgrading the bucket: formatVersion={}", FormatVersion.CURRENT);
-      new ConditionalWriter(bucket)
-          .write(ClusterIdentity.KEY, clusterEtag, upgradedDocument, _ -> onChanged.run());
+      onPassed.run();
       return;
     }
     if (nowNanos - lastLogNanos >= LOG_INTERVAL_NANOS) {
       lastLogNanos = nowNanos;
       LOGGER.warn(
-          "nodes of an older release hold leases; this node joins after all of them have shut down,"
-              + " or their leases have expired: nodes={}",
+          "nodes of an incompatible release hold leases; this node joins after all of them have shut"
+              + " down, or their leases have expired: localPeerProtocols={}, nodes={}",
+          SupportedVersions.LOCAL.formatPeerProtocols(),
           activeLeases.stream().map(lease -> lease.owner().toString()).sorted().toList());
     }
     scheduler.schedule(POLL_INTERVAL_NANOS, this::pollBucket);

@@ -15,8 +15,8 @@ import dev.tenure.core.storage.state.SnapshotDecoder;
 import dev.tenure.core.storage.state.SnapshotEncoder;
 import dev.tenure.core.storage.state.WriteRecord;
 import dev.tenure.wire.ByteWriter;
-import dev.tenure.wire.FormatVersion;
 import dev.tenure.wire.MalformedDataException;
+import dev.tenure.wire.SupportedVersions;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Random;
@@ -81,7 +81,7 @@ class HistoryFormatTest {
   void refusesANewerFormatVersion() {
     for (Format format : createFormats()) {
       byte[] stored = format.stored().clone();
-      stored[format.magic().length()] = FormatVersion.CURRENT + 1;
+      stored[format.magic().length()] = (byte) (SupportedVersions.LOCAL.maxFormat() + 1);
       int checksumIndex = stored.length - Integer.BYTES;
       ByteBuffer.wrap(stored)
           .putInt(checksumIndex, Envelope.computeChecksum(stored, 0, checksumIndex));

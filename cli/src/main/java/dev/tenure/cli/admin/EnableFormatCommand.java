@@ -1,0 +1,123 @@
+package dev.tenure.cli.admin;
+
+import dev.tenure.cli.common.BucketSession;
+import dev.tenure.cli.common.Output;
+import dev.tenure.core.bucket.Json;
+import dev.tenure.core.cluster.ClusterIdentity;
+import dev.tenure.core.cluster.membership.MemberVersions;
+import dev.tenure.core.cluster.startup.FormatProposal;
+import dev.tenure.core.port.Bucket;
+import dev.tenure.node.admin.BucketStatus;
+import dev.tenure.node.common.OperatorException;
+import dev.tenure.node.s3.BucketOptions;
+import dev.tenure.wire.SupportedVersions;
+import java.util.Arrays;
+import java.util.List;
+import java.util.UUID;
+import java.util.concurrent.Callable;
+import java.util.stream.Stream;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.ExitCode;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Parameters;
+
+/** Raises the enabled format, by the protocol that {@link FormatProposal} describes. */
+@Command(
+    name = "enable-format",
+    description = {
+      "Lets the nodes write a newer stored format, if every node supports it.",
+      "Afterwards no release that lacks the format can run on this cluster."
+    })
+public final class EnableFormatCommand implements Callable<Integer> {
+  @Parameters(paramLabel = "VERSION", description = "The format version; see 'tenure status'.")
+  private int version;
+
+  @Mixin private BucketOptions bucket = new BucketOptions();
+  @Mixin private Output output = new Output();
+
+  private record Result(int previousFormat, int enabledFormat) {}
+
+  @Override
+  public Integer call() {
+    try (var session = BucketSession.open(bucket)) {
+      session.checkWritable();
+      ClusterIdentity cluster =
+          session
+              .readClusterIdentity()
+              .orElseThrow(() -> new OperatorException(session + " holds no cluster"));
+      Bucket.Found current = session.readKey(ClusterIdentity.KEY).orElseThrow();
+      int previous = Json.findFormatVersion(current.body()).orElseThrow();
+      checkVersion(previous);
+      if (version > previous) {
+        // The first check only keeps a refused command from writing.
+        checkNodes(session);
+        String proposalEtag = storeProposal(session, current);
+        checkNodes(session);
+        if (!session.writeKey(ClusterIdentity.KEY, proposalEtag, Json.encode(cluster, version))) {
+          throw createConflictError();
+        }
+      }
+      output.print(
+          new Result(previous, version),
+          "Stored format %d is %s."
+              .formatted(version, version > previous ? "enabled" : "already enabled"));
+      return ExitCode.OK;
+    }
+  }
+
+  private void checkVersion(int enabledVersion) {
+    if (version < enabledVersion) {
+      throw new OperatorException(
+          "cannot enable format %d: format %d is enabled, and its data may be stored already"
+              .formatted(version, enabledVersion));
+    }
+    if (version > SupportedVersions.LOCAL.maxFormat()) {
+      throw new OperatorException(
+          "cannot enable format %d: this release supports formats up to %d"
+              .formatted(version, SupportedVersions.LOCAL.maxFormat()));
+    }
+  }
+
+  /** A node that is down counts as an obstacle, because it may return with any release. */
+  private void checkNodes(BucketSession session) {
+    List<MemberVersions> members =
+        session.await(callback -> MemberVersions.readAll(session.getBucketClient(), callback));
+    BucketStatus status = session.readBucketStatus();
+    List<String> obstacles =
+        Stream.of(
+                status.errors().stream(),
+                members.stream()
+                    .filter(entry -> !entry.supportsFormat(version))
+                    .map(
+                        entry ->
+                            entry.member().peer().name()
+                                + " does not support it, so upgrade that node"),
+                status.findDownNodes().stream()
+                    .map(node -> node.name() + " is down, so start it or run 'tenure forget-node'"))
+            .flatMap(messages -> messages)
+            .distinct()
+            .sorted()
+            .toList();
+    if (!obstacles.isEmpty()) {
+      throw new OperatorException(
+          "cannot enable format %d: %s".formatted(version, String.join("; ", obstacles)));
+    }
+  }
+
+  /** Returns the ETag of the proposal. */
+  private String storeProposal(BucketSession session, Bucket.Found current) {
+    byte[] proposal = FormatProposal.replaceProposal(current.body(), version, UUID.randomUUID());
+    session.writeKey(ClusterIdentity.KEY, current.etag(), proposal);
+    return session
+        .readKey(ClusterIdentity.KEY)
+        .filter(stored -> Arrays.equals(stored.body(), proposal))
+        .orElseThrow(this::createConflictError)
+        .etag();
+  }
+
+  private OperatorException createConflictError() {
+    return new OperatorException(
+        "cannot enable format %d: an older node has joined, or another command has changed %s; run this command again"
+            .formatted(version, ClusterIdentity.KEY));
+  }
+}
