@@ -306,8 +306,9 @@ final class Locator<R extends ResidentObject> implements ObjectDirectory<R> {
       ownership.requestMemory(restoreBytes);
       Member next =
           host.placement().chooseSuccessor(key, id.type(), schemaVersion, this::isUnreachable);
-      if (next != null
-          && hints.hopCount() < Math.min(FINAL_MEMORY_HOP, host.cluster().getMembers().size())) {
+      // Before FINAL_HOP, a node that has room may have passed the request on.
+      int lastHop = FINAL_HOP + host.cluster().getMembers().size() - 1;
+      if (next != null && hints.hopCount() < Math.min(FINAL_MEMORY_HOP, lastHop)) {
         return Optional.of(new Remote<>(next, false));
       } else if (ownership.canAccept(restoreBytes)) {
         return Optional.empty();
