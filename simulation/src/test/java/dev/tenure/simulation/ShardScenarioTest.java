@@ -80,11 +80,10 @@ class ShardScenarioTest {
 
   @Test
   void commitThatIsQueuedForAShardReleasesNoOutputAfterTheFence() {
-    SocketClient socket = cluster.connectSocket(firstId);
-    socket.getClient().setNodeFilter(owner::equals);
-    cluster.writeAndWaitForAck(socket);
+    cluster.writeAndWaitForAck(firstId, owner);
     long appendedEnd = owner.getLogStatus().appendedEnd();
-    socket.write(Command.Kind.WRITE, 0, 0, _ -> {});
+    // A socket could be on another shard, which would learn of the fence and drop the output.
+    List<Observation> answers = startWriteAndWaitForTurn();
     cluster.waitUntil("it is logged", () -> owner.getLogStatus().appendedEnd() > appendedEnd);
     Runnable resumeShard = owner.getLoop(firstId).stall();
     cluster.runFor(Duration.ofMillis(100));
@@ -96,7 +95,7 @@ class ShardScenarioTest {
     resumeShard.run();
     cluster.runFor(Duration.ofMillis(500));
 
-    assertThat(socket.getPendingCallCount()).as("unconfirmed writes after the fence").isOne();
+    assertThat(answers).as("confirmations after the fence").isEmpty();
   }
 
   @Test

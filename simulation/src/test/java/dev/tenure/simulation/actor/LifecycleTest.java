@@ -211,6 +211,7 @@ class LifecycleTest {
         _ -> Application.of(new ObjectDefinition("test", 2, Migrating::new, null, null)));
     fleet.fleet.getNodes().forEach(SimulatedNode::kill);
     fleet.fleet.getNodes().forEach(SimulatedNode::start);
+    fleet.waitUntilSettled();
   }
 
   private ObjectFleet startSalvageFleet() {
