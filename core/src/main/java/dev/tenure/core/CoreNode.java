@@ -75,6 +75,7 @@ public final class CoreNode {
     var services =
         new NodeServices(
             identity,
+            context.enabledFormat(),
             localPeer,
             config.activation(),
             config.actor(),

@@ -29,7 +29,7 @@ public final class ByteReader {
   }
 
   public ByteReader(byte[] buffer, int offset, int length) {
-    this(buffer, offset, length, FormatVersion.CURRENT);
+    this(buffer, offset, length, FormatVersion.BASELINE);
   }
 
   /** Reads bytes that were stored in {@code formatVersion}. */

@@ -2,14 +2,14 @@ package dev.tenure.wire;
 
 /**
  * The version of the stored formats. All of them share one number, and each stored item states the
- * lowest version that has its layout, from {@link #CURRENT} on.
+ * lowest version that has its layout, from {@link #BASELINE} on.
  */
 public final class FormatVersion {
   /**
    * The version that may always be written. It never rises: a new layout raises {@link
    * SupportedVersions#maxFormat}, and is written only in a cluster that has enabled it.
    */
-  public static final int CURRENT = 2;
+  public static final int BASELINE = 2;
 
   private FormatVersion() {}
 

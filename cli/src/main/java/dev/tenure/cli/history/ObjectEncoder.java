@@ -40,7 +40,7 @@ final class ObjectEncoder implements Closeable {
   }
 
   void writeObject(ObjectId id, StateView state) {
-    generator.writeStartObject().writeNumberProperty("formatVersion", FormatVersion.CURRENT);
+    generator.writeStartObject().writeNumberProperty("formatVersion", FormatVersion.BASELINE);
     generator.writeStringProperty("type", id.type()).writeStringProperty("name", id.name());
     generator.writeNumberProperty("schemaVersion", state.getSchemaVersion());
     generator.writeStringProperty("position", state.getPosition().toString());

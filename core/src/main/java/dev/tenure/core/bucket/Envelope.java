@@ -28,7 +28,7 @@ public record Envelope(String formatName, String magic, int maxContentBytes) {
               .formatted(formatName, content.size(), maxContentBytes));
     }
     var header = new ByteWriter().writeRaw(magic.getBytes(StandardCharsets.US_ASCII));
-    header.writeByte(FormatVersion.CURRENT).writeVarint(content.size());
+    header.writeByte(FormatVersion.BASELINE).writeVarint(content.size());
     int maxCompressedSize = (int) Zstd.compressBound(content.size());
     byte[] buffer = Arrays.copyOf(header.getBuffer(), header.size() + maxCompressedSize);
     int size =

@@ -40,7 +40,7 @@ public final class Json {
   private Json() {}
 
   public static byte[] encode(Object value) {
-    return encode(value, FormatVersion.CURRENT);
+    return encode(value, FormatVersion.BASELINE);
   }
 
   public static byte[] encode(Object value, int formatVersion) {
@@ -92,7 +92,7 @@ public final class Json {
 
   /** Whether {@code stored} states a format version that this release no longer writes. */
   public static boolean hasOlderVersion(byte[] stored) {
-    return findFormatVersion(stored).orElse(FormatVersion.CURRENT) < FormatVersion.CURRENT;
+    return findFormatVersion(stored).orElse(FormatVersion.BASELINE) < FormatVersion.BASELINE;
   }
 
   private static long computeChecksum(JsonNode valueNode) {

@@ -18,6 +18,7 @@ import java.util.random.RandomGenerator;
  */
 public record NodeContext(
     ClusterIdentity identity,
+    EnabledFormat enabledFormat,
     int shardIndex,
     Scheduler scheduler,
     RandomGenerator random,

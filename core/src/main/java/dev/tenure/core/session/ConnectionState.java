@@ -45,7 +45,7 @@ public record ConnectionState(
   }
 
   public byte[] encode() {
-    var writer = new ByteWriter().writeByte(FormatVersion.CURRENT).writeVarint(revision);
+    var writer = new ByteWriter().writeByte(FormatVersion.BASELINE).writeVarint(revision);
     writeStrings(writer, tags);
     writeStrings(writer, prefixes);
     writer.writeBytes(attachment).writeBoolean(presence != null);

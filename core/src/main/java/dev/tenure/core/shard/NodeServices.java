@@ -2,6 +2,7 @@ package dev.tenure.core.shard;
 
 import dev.tenure.core.cluster.ClusterIdentity;
 import dev.tenure.core.cluster.ClusterServices;
+import dev.tenure.core.cluster.EnabledFormat;
 import dev.tenure.core.cluster.placement.LoadBalancer;
 import dev.tenure.core.memory.MemoryBudget;
 import dev.tenure.core.model.Peer;
@@ -16,6 +17,7 @@ import dev.tenure.core.session.routing.RoutingConfig;
 /** What the shards of a node have in common. */
 public record NodeServices(
     ClusterIdentity identity,
+    EnabledFormat enabledFormat,
     Peer localPeer,
     ActivationConfig activationConfig,
     ActorConfig actorConfig,

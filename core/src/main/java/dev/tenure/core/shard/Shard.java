@@ -51,6 +51,7 @@ public final class Shard {
     context =
         new NodeContext(
             node.identity(),
+            node.enabledFormat(),
             shardIndex,
             scheduler,
             ports.random(),

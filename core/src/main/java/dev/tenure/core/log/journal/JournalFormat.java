@@ -46,7 +46,7 @@ public final class JournalFormat {
     int checksumIndex = writer.writeLong(salt).size();
     int lengthIndex = writer.writeInt(0).size();
     int bodyIndex = writer.writeInt(0).size();
-    writer.writeByte(FormatVersion.CURRENT);
+    writer.writeByte(FormatVersion.BASELINE);
     for (Item item : items) {
       writer.writeEnum(item.kind()).writeUuid(item.incarnation().value());
       item.run().write(writer.writeVarint(item.copyId()).writeVarint(item.commitMark()));

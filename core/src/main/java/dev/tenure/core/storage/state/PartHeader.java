@@ -11,7 +11,7 @@ import dev.tenure.wire.FormatVersion;
  */
 record PartHeader(StateView.Header state, long index, long partCount, long baseSequence) {
   void write(ByteWriter writer) {
-    writer.writeByte(FormatVersion.CURRENT).writePosition(state.position());
+    writer.writeByte(FormatVersion.BASELINE).writePosition(state.position());
     writer.writeVarint(state.timeMillis()).writeVarint(state.schemaVersion());
     writer.writeVarint(state.clockMillis()).writeVarint(index).writeVarint(partCount);
     writer.writeVarint(baseSequence);

@@ -29,7 +29,7 @@ public record WriteRecord(
   }
 
   public void write(ByteWriter writer) {
-    writer.writePosition(position).writeByte(FormatVersion.CURRENT).writeVarint(timeMillis);
+    writer.writePosition(position).writeByte(FormatVersion.BASELINE).writeVarint(timeMillis);
     writer.writeString(principal).writeVarint(schemaVersion).writeVarint(operations.size());
     for (int index = 0; index < operations.size(); index++) {
       OperationCodec.write(operations.get(index), writer);

@@ -6,6 +6,7 @@ import dev.tenure.api.ObjectId;
 import dev.tenure.core.cluster.Cluster;
 import dev.tenure.core.cluster.ClusterIdentity;
 import dev.tenure.core.cluster.ClusterListener;
+import dev.tenure.core.cluster.EnabledFormat;
 import dev.tenure.core.cluster.NodeContext;
 import dev.tenure.core.cluster.ReplicatedLog;
 import dev.tenure.core.memory.MemoryAccount;
@@ -63,6 +64,7 @@ final class FakeNode implements ObjectDirectory<FakeNode.Resident> {
         new Router(
             new NodeContext(
                 new ClusterIdentity(new UUID(0, 0), 1),
+                new EnabledFormat(),
                 0,
                 scheduler,
                 fleet.random,
