@@ -145,6 +145,30 @@ class MemoryShortageTest {
     assertThat(fleet.post(FIRST, "put b 2;get").body()).isEqualTo("a=1 b=2");
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void doesNotCountAShortageThatHasEndedTowardAFinalRefusal(boolean growsInBetween) {
+    restartWithBudget(1 << 30);
+    fleet.post(FIRST, "put a 1");
+    fleet.connect(FIRST, "client");
+    fillMemory(fleet.fleet.getNodes(), MemoryPurpose.STATE);
+    for (int count = 0; count < (growsInBetween ? 28 : 1); count++) {
+      fleet.submit(FIRST, "POST", "fill b 100000", null, null);
+      fleet.runFor(Duration.ofMillis(500));
+    }
+    releaseMemory();
+    if (growsInBetween) {
+      assertThat(fleet.post(FIRST, "fill b 100000").status()).isEqualTo(200);
+    }
+    fleet.runFor(Duration.ofSeconds(20));
+
+    fillMemory(fleet.fleet.getNodes(), MemoryPurpose.STATE);
+    List<Answer> answers = fleet.submit(FIRST, "POST", "fill c 100000", null, null);
+    fleet.runFor(Duration.ofMillis(500));
+
+    assertThat(answers.getFirst().body()).startsWith("overloaded");
+  }
+
   private void restartWithBudget(long byteCount) {
     fleet.runFor(Duration.ofMinutes(2));
     fleet.fleet.setMemoryBudgetBytes(byteCount);

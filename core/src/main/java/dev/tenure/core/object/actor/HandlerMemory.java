@@ -42,7 +42,11 @@ final class HandlerMemory {
   private long applicationBytes;
   private long outputBytes;
   private long writtenBytes;
-  private long firstRefusalMillis;
+
+  /** The smallest size to which the state could not grow in the current shortage, or 0. */
+  private long refusedStateBytes;
+
+  private long shortageMillis;
   private long lastRefusalMillis;
   private boolean hasOvercommit;
   private boolean isOverMemoryLimit;
@@ -150,8 +154,16 @@ final class HandlerMemory {
     isOverMemoryLimit = isOver;
   }
 
+  /** It also ends a shortage, if the state could now reach the size that was refused. */
   boolean allowsGrowth(long addedBytes) {
-    return !isOverMemoryLimit && budget.allowsGrowth(runtime.getState().getHeapBytes(), addedBytes);
+    long heapBytes = runtime.getState().getHeapBytes();
+    boolean isAllowed = !isOverMemoryLimit && budget.allowsGrowth(heapBytes, addedBytes);
+    if (isAllowed
+        && refusedStateBytes > 0
+        && budget.allowsGrowth(heapBytes, Math.max(addedBytes, refusedStateBytes - heapBytes))) {
+      refusedStateBytes = 0;
+    }
+    return isAllowed;
   }
 
   /** They count as a state of their own, so a large object on a full node can still be emptied. */
@@ -161,19 +173,25 @@ final class HandlerMemory {
 
   /**
    * A refusal is retryable while an eviction or a move may still make room. It is then final, so
-   * that a client's later deletions do not wait behind the write for good.
+   * that a client's later deletions do not wait behind the write for good. Memory may have been
+   * free between two distant refusals, so only a part of that time counts.
    */
   void checkGrowth(long addedBytes) {
     if (addedBytes <= 0 || allowsGrowth(addedBytes)) {
       return;
     }
-    long nowMillis = runtime.getOutput().getTimeMillis();
-    if (Math.abs(nowMillis - lastRefusalMillis) > 3 * RETRYABLE_GROWTH_MILLIS) {
-      firstRefusalMillis = nowMillis;
-    }
-    lastRefusalMillis = nowMillis;
     long newBytes = runtime.getState().getHeapBytes() + addedBytes;
-    throw nowMillis - firstRefusalMillis < RETRYABLE_GROWTH_MILLIS
+    long nowMillis = runtime.getOutput().getTimeMillis();
+    long gapMillis = Math.abs(nowMillis - lastRefusalMillis);
+    lastRefusalMillis = nowMillis;
+    if (refusedStateBytes == 0 || gapMillis > 3 * RETRYABLE_GROWTH_MILLIS) {
+      refusedStateBytes = newBytes;
+      shortageMillis = 0;
+    } else {
+      refusedStateBytes = Math.min(refusedStateBytes, newBytes);
+      shortageMillis += Math.min(gapMillis, RETRYABLE_GROWTH_MILLIS / 3);
+    }
+    throw shortageMillis < RETRYABLE_GROWTH_MILLIS
         ? recordShortage(MemoryPurpose.STATE, newBytes)
         : Bytes.createRefusal(
             ErrorCode.LIMIT_EXCEEDED, createGrowthRefusal("the state", newBytes).message());
