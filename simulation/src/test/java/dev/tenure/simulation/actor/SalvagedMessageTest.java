@@ -10,7 +10,7 @@ import dev.tenure.api.Salvage;
 import dev.tenure.simulation.fleet.DataDirectory;
 import java.time.Duration;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** A message that salvage finds is applied once, also if later ones have overtaken it. */
 class SalvagedMessageTest {
@@ -37,8 +37,8 @@ class SalvagedMessageTest {
   }
 
   @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void appliesASendThatWasLostAtItsSender(boolean wasDelivered) {
+  @CsvSource({"false, 0", "true, 0", "false, 34", "true, 34"})
+  void appliesASendThatWasLostAtItsSender(boolean wasDelivered, int laterEpochCount) {
     fleet.post(FIRST, "send second append a 1");
     DataDirectory disk =
         fleet.loseWrites(
@@ -50,11 +50,16 @@ class SalvagedMessageTest {
     failsDeliveries = false;
     fleet.post(FIRST, "send second append a 4");
 
+    for (int count = 0; count < laterEpochCount; count++) {
+      fleet.waitUntil("the sender is released", () -> fleet.findResidentOwner(FIRST).isEmpty());
+      fleet.post(FIRST, "send second get");
+    }
     fleet.returnDisk(disk);
     fleet.restartOwner(FIRST);
     fleet.post(FIRST, "send second append a 5");
     fleet.runFor(Duration.ofSeconds(20));
 
     assertThat(fleet.get(SECOND, "get").body()).isEqualTo("a=14235");
+    assertThat(fleet.getEventCount("salvaged_message_skipped")).isZero();
   }
 }

@@ -101,7 +101,7 @@ public final class Actor implements ResidentObject, ObjectEndpoint {
       }
       case Invocation.Call call -> {
         try {
-          admit(CallHandler.decode(exchange, call), exchange);
+          admit(CallHandler.decode(exchange, call, owned), exchange);
         } catch (MalformedDataException | IllegalArgumentException e) {
           var error = HostError.of(ErrorCode.PROTOCOL_ERROR, "invalid call: " + e.getMessage());
           exchange.finish(new InvocationResult.Failed(error, null));

@@ -2,6 +2,7 @@ package dev.tenure.core.object.actor;
 
 import dev.tenure.api.ObjectId;
 import dev.tenure.api.Principal;
+import dev.tenure.core.object.activation.OwnedObject;
 import dev.tenure.core.session.endpoint.Invocation;
 import dev.tenure.core.session.endpoint.InvocationResult;
 import dev.tenure.wire.ByteReader;
@@ -33,11 +34,11 @@ interface CallHandler extends Work {
   }
 
   /** Decodes a call, or throws {@link MalformedDataException}. */
-  static CallHandler decode(Exchange exchange, Invocation.Call call) {
+  static CallHandler decode(Exchange exchange, Invocation.Call call, OwnedObject receiver) {
     var reader = new ByteReader(call.body());
     return switch (call.operation()) {
       case CallWork.OPERATION -> CallWork.read(exchange, reader);
-      case DeliveryWork.OPERATION -> DeliveryWork.read(exchange, reader);
+      case DeliveryWork.OPERATION -> DeliveryWork.read(exchange, reader, receiver);
       case CopySource.OPERATION -> CopySource.read(exchange, reader);
       case WakeUpWork.OPERATION -> new WakeUpWork(exchange, reader.readVarint());
       default -> throw new MalformedDataException("unknown call operation: " + call.operation());

@@ -2,6 +2,7 @@ package dev.tenure.core.object.actor;
 
 import dev.tenure.api.ObjectId;
 import dev.tenure.api.Position;
+import dev.tenure.core.object.activation.OwnedObject;
 import dev.tenure.core.session.endpoint.Invocation;
 import dev.tenure.core.storage.state.Operation;
 import dev.tenure.wire.ByteReader;
@@ -18,7 +19,12 @@ import org.slf4j.LoggerFactory;
  * <p>Invariant: a message's record also stores the sender's {@link InboxEntry}, and a message that
  * it covers is skipped. The answer counts the messages that the sender may remove.
  */
-record DeliveryWork(Exchange exchange, ObjectId sender, List<Item> items, int index)
+record DeliveryWork(
+    Exchange exchange,
+    ObjectId sender,
+    InboxEntry.LostEpochs lostEpochs,
+    List<Item> items,
+    int index)
     implements CallHandler {
   static final String OPERATION = "deliver";
 
@@ -26,8 +32,9 @@ record DeliveryWork(Exchange exchange, ObjectId sender, List<Item> items, int in
 
   record Item(UUID clusterId, Position order, byte[] payload, boolean isSalvaged) {}
 
-  static Invocation.Call createCall(ObjectId sender, List<OutboxEntry.Delivery> batch) {
-    var writer = new ByteWriter().writeString(sender.toString());
+  static Invocation.Call createCall(OwnedObject sender, List<OutboxEntry.Delivery> batch) {
+    var writer = new ByteWriter().writeString(sender.getId().toString());
+    writer.writeVarint(EpochWork.getLastLostEpoch(sender));
     batch.forEach(
         delivery ->
             writer
@@ -38,19 +45,39 @@ record DeliveryWork(Exchange exchange, ObjectId sender, List<Item> items, int in
     return new Invocation.Call(OPERATION, writer.toByteArray(), true);
   }
 
-  static DeliveryWork read(Exchange exchange, ByteReader reader) {
+  static DeliveryWork read(Exchange exchange, ByteReader reader, OwnedObject receiver) {
     ObjectId sender = ObjectId.parse(reader.readString());
+    var lostEpochs =
+        new InboxEntry.LostEpochs(reader.readVarint(), EpochWork.getLastLostEpoch(receiver));
     var items = new ArrayList<Item>();
     do {
       items.add(
           new Item(
               reader.readUuid(), reader.readPosition(), reader.readBytes(), reader.readBoolean()));
     } while (reader.hasRemaining());
-    return new DeliveryWork(exchange, sender, items, 0);
+    return new DeliveryWork(exchange, sender, lostEpochs, items, 0);
   }
 
   static int decodeAppliedCount(byte[] answer) {
     return (int) new ByteReader(answer).readVarint();
+  }
+
+  /** Whether a message is to be skipped. It reports one that may not have been applied. */
+  static boolean isApplied(
+      ObjectRuntime runtime,
+      String inboxKey,
+      InboxEntry inbox,
+      Position order,
+      boolean isSalvaged) {
+    if (isSalvaged && inbox.isForgotten(order)) {
+      LOGGER.error(
+          "a salvaged message is skipped, because it is too old to be told from a repeat: target={}, sender={}, order={}",
+          runtime.getObjectId(),
+          SystemKeys.parseInboxSender(inboxKey),
+          order);
+      runtime.emit(actor -> actor.getHost().recordEvent("salvaged_message_skipped"));
+    }
+    return inbox.isApplied(order, isSalvaged);
   }
 
   @Override
@@ -58,7 +85,7 @@ record DeliveryWork(Exchange exchange, ObjectId sender, List<Item> items, int in
     Item item = items.get(index);
     String inboxKey = SystemKeys.getInboxKey(item.clusterId(), sender);
     InboxEntry inbox = InboxEntry.load(runtime.getState(), inboxKey);
-    if (!inbox.isApplied(item.order(), item.isSalvaged())) {
+    if (!isApplied(runtime, inboxKey, inbox, item.order(), item.isSalvaged())) {
       HandlerTransaction transaction = runtime.begin(CallHandler.createPrincipal(sender), false);
       Refusal refusal =
           runtime.invoke("onDelivery", object -> object.onDelivery(sender, item.payload()));
@@ -73,12 +100,14 @@ record DeliveryWork(Exchange exchange, ObjectId sender, List<Item> items, int in
             sender,
             refusal.error().code());
       }
-      InboxEntry updated = inbox.addMessage(item.order(), runtime.getEpoch());
+      InboxEntry updated = inbox.addMessage(item.order(), runtime.getEpoch(), lostEpochs);
       transaction.applyUnchecked(new Operation.SystemPut(inboxKey, updated.encode()));
       transaction.commit();
     }
     if (index + 1 < items.size()) {
-      runtime.getOutput().setFollowUp(new DeliveryWork(exchange, sender, items, index + 1));
+      runtime
+          .getOutput()
+          .setFollowUp(new DeliveryWork(exchange, sender, lostEpochs, items, index + 1));
     } else {
       answerCount(runtime, items.size());
     }

@@ -11,8 +11,13 @@ import java.util.List;
 record EpochWork() implements Work {
   /** Whether the history ends in an epoch that a declared loss has ended. */
   static boolean isNeeded(OwnedObject owned) {
+    return getLastLostEpoch(owned) >= Math.max(1, owned.getLastPosition().epoch());
+  }
+
+  /** Returns the last epoch that a declared loss has ended, or 0. */
+  static long getLastLostEpoch(OwnedObject owned) {
     List<LossEntry> losses = owned.getClaim().losses();
-    return !losses.isEmpty() && owned.getLastPosition().epoch() <= losses.getLast().epoch();
+    return losses.isEmpty() ? 0 : losses.getLast().epoch();
   }
 
   @Override

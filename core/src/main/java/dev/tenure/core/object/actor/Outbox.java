@@ -181,7 +181,7 @@ final class Outbox {
         .getHost()
         .callObject(
             target,
-            DeliveryWork.createCall(actor.getOwned().getId(), batch),
+            DeliveryWork.createCall(actor.getOwned(), batch),
             body -> {
               onDone.run();
               acknowledge(target, queue, DeliveryWork.decodeAppliedCount(body));

@@ -5,26 +5,21 @@ import dev.tenure.core.storage.history.HistoryResult;
 import dev.tenure.core.storage.history.SalvageMarks;
 import dev.tenure.core.storage.state.Operation;
 import dev.tenure.core.storage.state.WriteRecord;
+import java.time.Duration;
 import java.util.List;
 
 /**
- * Finds out, for salvaged records (R11), whether the object has been written since they were lost,
- * and then queues them. Only a change of a key that is not itself salvage counts as a write.
+ * Finds out, for one epoch's salvaged records (R11), whether the object has been written since they
+ * were lost, and then queues them. Only a change of a key that is not itself salvage counts as a
+ * write.
  *
- * <p>Thread: the loop.
+ * <p>Invariant: the verdict "changed" follows only from a write in the history, or from a history
+ * that cannot be read for good. Anything else repeats the check, because kept records wait for an
+ * operator. Thread: the loop.
  */
-final class SalvageCheck {
+record SalvageCheck(Actor actor, List<WriteRecord> records, Runnable onDone) {
   private static final long PAGE_BYTES = 1 << 20;
-
-  private final Actor actor;
-  private final List<WriteRecord> records;
-  private final Runnable onDone;
-
-  private SalvageCheck(Actor actor, List<WriteRecord> records, Runnable onDone) {
-    this.actor = actor;
-    this.records = records;
-    this.onDone = onDone;
-  }
+  private static final long RETRY_NANOS = Duration.ofSeconds(1).toNanos();
 
   /** Delivers one epoch after the other, because each has its own mark of what was delivered. */
   static void start(Actor actor, List<WriteRecord> records, Runnable onDone) {
@@ -32,31 +27,25 @@ final class SalvageCheck {
       onDone.run();
       return;
     }
-    Position first = records.getFirst().position();
+    long epoch = records.getFirst().position().epoch();
     int count =
-        (int)
-            records.stream()
-                .takeWhile(record -> record.position().epoch() == first.epoch())
-                .count();
-    var delivery =
-        new SalvageCheck(
+        (int) records.stream().takeWhile(record -> record.position().epoch() == epoch).count();
+    new SalvageCheck(
             actor,
             records.subList(0, count),
-            () -> start(actor, records.subList(count, records.size()), onDone));
-    actor
-        .getOwned()
-        .findSurvivingPosition(
-            first,
-            result -> {
-              if (result instanceof HistoryResult.Success<Position>(Position surviving)) {
-                delivery.scanHistory(surviving.sequence(), surviving.sequence());
-              } else {
-                delivery.enqueue(0, SalvageWork.CHANGED);
-              }
-            });
+            () -> start(actor, records.subList(count, records.size()), onDone))
+        .findSurvivingPosition();
   }
 
-  private void scanHistory(long survivingSequence, long checkedSequence) {
+  /** Starts again after a delay, unless the object stops first. */
+  void retryLater() {
+    if (!actor.isStopping()) {
+      actor.getHost().getScheduler().schedule(RETRY_NANOS, this::findSurvivingPosition);
+    }
+  }
+
+  /** Continues the check with the records after {@code checkedSequence}. */
+  void scanHistory(long survivingSequence, long checkedSequence) {
     if (checkedSequence >= actor.getOwned().getLastPosition().sequence()) {
       enqueue(survivingSequence, checkedSequence);
       return;
@@ -67,18 +56,44 @@ final class SalvageCheck {
             checkedSequence,
             PAGE_BYTES,
             result -> {
-              if (result instanceof HistoryResult.Success<List<WriteRecord>>(List<WriteRecord> page)
-                  && !page.isEmpty()
-                  && page.stream().noneMatch(SalvageCheck::isNewWrite)) {
-                scanHistory(survivingSequence, page.getLast().position().sequence());
-              } else {
-                enqueue(survivingSequence, SalvageWork.CHANGED);
+              switch (result) {
+                case HistoryResult.Success<List<WriteRecord>>(List<WriteRecord> page) -> {
+                  if (page.isEmpty() || page.stream().anyMatch(SalvageCheck::isNewWrite)) {
+                    enqueue(survivingSequence, SalvageWork.CHANGED);
+                  } else {
+                    scanHistory(survivingSequence, page.getLast().position().sequence());
+                  }
+                }
+                case HistoryResult.Failure<List<WriteRecord>> failure ->
+                    handleFailure(survivingSequence, failure);
               }
             });
   }
 
+  private void findSurvivingPosition() {
+    actor
+        .getOwned()
+        .findSurvivingPosition(
+            records.getFirst().position(),
+            result -> {
+              switch (result) {
+                case HistoryResult.Success<Position>(Position surviving) ->
+                    scanHistory(surviving.sequence(), surviving.sequence());
+                case HistoryResult.Failure<Position> failure -> handleFailure(0, failure);
+              }
+            });
+  }
+
+  private void handleFailure(long survivingSequence, HistoryResult.Failure<?> failure) {
+    if (failure.cause() == HistoryResult.Cause.NO_MEMORY) {
+      retryLater();
+    } else {
+      enqueue(survivingSequence, SalvageWork.CHANGED);
+    }
+  }
+
   private void enqueue(long survivingSequence, long checkedSequence) {
-    actor.enqueue(new SalvageWork(records, survivingSequence, checkedSequence, onDone));
+    actor.enqueue(new SalvageWork(this, survivingSequence, checkedSequence));
   }
 
   private static boolean isNewWrite(WriteRecord record) {

@@ -13,6 +13,7 @@ import dev.tenure.core.storage.state.Operation;
 import dev.tenure.core.storage.state.StateView;
 import dev.tenure.core.storage.state.WriteRecord;
 import dev.tenure.wire.ByteReader;
+import dev.tenure.wire.ErrorCode;
 import java.util.List;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -25,8 +26,7 @@ import org.slf4j.LoggerFactory;
  *
  * @param checkedSequence no write up to it has changed a key since the loss, or {@link #CHANGED}
  */
-record SalvageWork(
-    List<WriteRecord> records, long survivingSequence, long checkedSequence, Runnable onDone)
+record SalvageWork(SalvageCheck check, long survivingSequence, long checkedSequence)
     implements Work {
   static final long CHANGED = -1;
   private static final long NO_OUTBOX_ID = 0;
@@ -36,6 +36,8 @@ record SalvageWork(
   @Override
   public void run(ObjectRuntime runtime) {
     ObjectState state = runtime.getState();
+    List<WriteRecord> records = check.records();
+    Runnable onDone = check.onDone();
     String markKey = getMarkKey(records.getFirst());
     long deliveredSequence = SystemKeys.getNumber(state, markKey, survivingSequence);
     List<WriteRecord> fresh =
@@ -44,6 +46,11 @@ record SalvageWork(
             .toList();
     if (fresh.isEmpty()) {
       runtime.emit(_ -> onDone.run());
+      return;
+    }
+    // The writes since the check may all be salvage, such as that of another disk.
+    if (checkedSequence != CHANGED && runtime.getLastKeyWriteSequence() > checkedSequence) {
+      runtime.emit(_ -> check.scanHistory(survivingSequence, checkedSequence));
       return;
     }
     // A part of a copy, and what follows it, is delivered separately and kept.
@@ -72,7 +79,7 @@ record SalvageWork(
     var salvage =
         new Delivered(
             fresh,
-            runtime.getLastKeyWriteSequence() <= checkedSequence
+            checkedSequence != CHANGED
                 && fresh.getFirst().position().sequence() == deliveredSequence + 1
                 && state.getSystemValue(keptKey) == null
                 && fresh.stream().allMatch(record -> record.schemaVersion() == schemaVersion));
@@ -100,8 +107,12 @@ record SalvageWork(
   /** The records stay in the bucket, so an object that cannot run does not hold up the node. */
   @Override
   public void refuse(ObjectRuntime runtime, Refusal refusal) {
-    LOGGER.warn("salvaged writes are kept for the operator: {}", refusal.error().message());
-    runtime.emit(_ -> onDone.run());
+    if (refusal.error().hasCode(ErrorCode.OVERLOADED)) {
+      runtime.emit(_ -> check.retryLater());
+    } else {
+      LOGGER.warn("salvaged writes are kept for the operator: {}", refusal.error().message());
+      runtime.emit(_ -> check.onDone().run());
+    }
   }
 
   private static String getMarkKey(WriteRecord record) {
@@ -159,7 +170,8 @@ record SalvageWork(
       WriteRecord record = records.get(index);
       ObjectState state = runtime.getState();
       HandlerTransaction transaction = runtime.begin(Principal.named(record.principal()), false);
-      if (record.operations().stream().noneMatch(operation -> isResent(state, record, operation))) {
+      if (record.operations().stream()
+          .noneMatch(operation -> isResent(runtime, record, operation))) {
         record.operations().forEach(operation -> reapply(runtime, transaction, record, operation));
       } else {
         if (CopyMarks.hasPartialCopy(state)) {
@@ -188,7 +200,9 @@ record SalvageWork(
       return false;
     }
 
-    private static boolean isResent(StateView state, WriteRecord record, Operation operation) {
+    private static boolean isResent(
+        ObjectRuntime runtime, WriteRecord record, Operation operation) {
+      StateView state = runtime.getState();
       return switch (operation) {
         case Operation.ClientMessage message -> {
           ClientWindow window = state.getClient(record.principal(), message.clientId());
@@ -198,8 +212,12 @@ record SalvageWork(
             state.getIdempotentResponse(record.principal(), request.key()) != null
                 || state.isIdempotencyKeyExpired(record.principal(), request.key());
         case Operation.SystemPut put when put.key().startsWith(SystemKeys.INBOX_PREFIX) ->
-            InboxEntry.load(state, put.key())
-                .isApplied(InboxEntry.decode(put.value()).order(), true);
+            DeliveryWork.isApplied(
+                runtime,
+                put.key(),
+                InboxEntry.load(state, put.key()),
+                InboxEntry.decode(put.value()).order(),
+                true);
         case Operation.RemoveOutboxEntry(long id) ->
             !state.hasOutboxEntry(getOutboxId(state, record, id));
         default -> false;
@@ -240,7 +258,10 @@ record SalvageWork(
         case Operation.SystemPut put when put.key().startsWith(SystemKeys.INBOX_PREFIX) -> {
           InboxEntry inbox =
               InboxEntry.load(state, put.key())
-                  .addMessage(InboxEntry.decode(put.value()).order(), runtime.getEpoch());
+                  .addMessage(
+                      InboxEntry.decode(put.value()).order(),
+                      runtime.getEpoch(),
+                      InboxEntry.LostEpochs.NONE);
           transaction.applyUnchecked(new Operation.SystemPut(put.key(), inbox.encode()));
         }
         case Operation.SystemPut _, Operation.SystemDelete _

@@ -9,6 +9,7 @@ import org.junit.jupiter.api.Test;
 
 class InboxEntryTest {
   private InboxEntry entry = InboxEntry.EMPTY;
+  private InboxEntry.LostEpochs lostEpochs = InboxEntry.LostEpochs.NONE;
 
   @Test
   void acceptsOnlyFromSalvageTheMessagesThatTheReceiverLost() {
@@ -39,6 +40,30 @@ class InboxEntryTest {
     assertThat(entry.ranges()).hasSize(InboxEntry.MAX_RANGE_COUNT);
     assertThat(listMissingIds(1)).isEmpty();
     assertThat(listMissingIds(2)).containsExactly(7L, 8L);
+    assertThat(entry.isForgotten(new Position(1, 7))).isTrue();
+    assertThat(entry.isForgotten(new Position(2, 7))).isFalse();
+  }
+
+  @Test
+  void keepsTheGapsOfDeclaredLossesBelowTheForgottenRanges() {
+    addMessage(1, 2, 1);
+    lostEpochs = new InboxEntry.LostEpochs(0, 1);
+    addMessage(1, 5, 2);
+    lostEpochs = new InboxEntry.LostEpochs(2, 1);
+    for (int epoch = 3; epoch <= 3 * InboxEntry.MAX_RANGE_COUNT; epoch++) {
+      addMessage(epoch, 6, 2);
+    }
+    assertThat(entry.gaps()).hasSize(2);
+    assertThat(listMissingIds(1)).containsExactly(3L, 4L, 6L, 7L, 8L);
+    assertThat(entry.isForgotten(new Position(1, 2))).isFalse();
+
+    addMessage(2, 6, 2);
+    addMessage(1, 3, 2);
+
+    assertThat(listMissingIds(1)).containsExactly(4L, 6L, 7L, 8L);
+    assertThat(listMissingIds(2)).containsExactly(7L, 8L);
+    assertThat(listMissingIds(4)).isEmpty();
+    assertThat(entry.isApplied(new Position(1, 4), false)).isTrue();
   }
 
   @Test
@@ -51,7 +76,8 @@ class InboxEntryTest {
 
   private void addMessage(long senderEpoch, long id, long receiverEpoch) {
     entry =
-        InboxEntry.decode(entry.addMessage(new Position(senderEpoch, id), receiverEpoch).encode());
+        InboxEntry.decode(
+            entry.addMessage(new Position(senderEpoch, id), receiverEpoch, lostEpochs).encode());
   }
 
   private List<Long> listMissingIds(long senderEpoch) {
