@@ -6,16 +6,23 @@ import static dev.tenure.core.memory.MemoryPurpose.LOG;
 import static dev.tenure.core.memory.MemoryPurpose.REQUEST;
 import static dev.tenure.core.memory.MemoryPurpose.RESPONSE;
 import static dev.tenure.core.memory.MemoryPurpose.STATE;
+import static dev.tenure.core.memory.MemoryPurpose.TASK;
+import static dev.tenure.core.memory.MemoryPurpose.UNTRACKED;
+import static dev.tenure.core.memory.MemoryPurpose.UPLOAD;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tenure.core.memory.MemoryAccount;
 import dev.tenure.core.memory.MemoryBudget;
 import dev.tenure.core.memory.MemoryPurpose;
+import dev.tenure.core.port.Scheduler;
 import dev.tenure.simulation.port.SimulatedProcess;
 import dev.tenure.simulation.port.World;
+import java.lang.reflect.Proxy;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -128,6 +135,61 @@ class MemoryBudgetTest {
 
     assertThat(peakBytes.get()).isBetween(byteCount, budget.getCapacityBytes(HANDLER));
     assertThat(budget.getUsedBytes(HANDLER)).isZero();
+  }
+
+  @Test
+  void leavesHalfOfAPoolToWorkThatDoesNotWaitForALongLivedPurpose() {
+    long uploadBytes = fillPurpose(UPLOAD);
+    long taskBytes = fillPurpose(TASK);
+    reserve(first, "upload", UPLOAD, 4);
+    reserve(first, "task", TASK, 4);
+
+    assertThat(uploadBytes).isBetween(100 * MEGABYTE, 125 * MEGABYTE);
+    assertThat(budget.isUnderPressure()).isFalse();
+    assertThat(budget.tryReserve(REQUEST, 100 * MEGABYTE)).isTrue();
+    assertThat(budget.tryReserve(HANDLER, taskBytes / 2)).isTrue();
+    assertThat(events).isEmpty();
+    release(TASK, 300);
+    assertThat(events).containsExactly("task");
+  }
+
+  @Test
+  void evictsStatesAndRefusesGrowthForUntrackedMemory() {
+    budget.addBytes(STATE, 300 * MEGABYTE);
+    assertThat(budget.allowsGrowth(10 * MEGABYTE, MEGABYTE)).isTrue();
+
+    budget.addBytes(UNTRACKED, 300 * MEGABYTE);
+
+    assertThat(budget.allowsGrowth(10 * MEGABYTE, MEGABYTE)).isFalse();
+    assertThat(budget.getEvictionBytes()).isPositive();
+    assertThat(budget.getStateBytes()).isEqualTo(300 * MEGABYTE);
+  }
+
+  @Test
+  void servesTheLogWhileAnotherThreadIsSuspendedInsideAGrant() throws Exception {
+    var isGranting = new CompletableFuture<Boolean>();
+    var mayResume = new CompletableFuture<Boolean>();
+    var suspendingLoop =
+        (Scheduler)
+            Proxy.newProxyInstance(
+                getClass().getClassLoader(),
+                new Class<?>[] {Scheduler.class},
+                (_, method, _) ->
+                    (method.getName().equals("execute") && isGranting.complete(true))
+                        ? mayResume.join()
+                        : null);
+    fillPurpose(HANDLER);
+    reserve(new MemoryAccount(budget, suspendingLoop), "waiter", HANDLER, 10);
+    Thread.ofPlatform().daemon().start(() -> budget.addBytes(HANDLER, -10 * MEGABYTE));
+    isGranting.join();
+
+    try {
+      CompletableFuture.runAsync(() -> budget.addBytes(LOG, MEGABYTE)).get(1, TimeUnit.MINUTES);
+    } finally {
+      mayResume.complete(true);
+    }
+
+    assertThat(budget.getUsedBytes(LOG)).isEqualTo(MEGABYTE);
   }
 
   private long fillPurpose(MemoryPurpose purpose) {

@@ -101,18 +101,19 @@ public final class MemoryAccount {
       return;
     }
     var timeout = new Cancellable[1];
-    Runnable grant =
-        () -> {
+    Consumer<Reservation> grant =
+        granted -> {
           timeout[0].cancel();
-          onGranted.accept(new Reservation(budget, purpose, byteCount));
+          onGranted.accept(granted);
         };
-    MemoryBudget.Waiter waiter =
-        budget.addWaiter(purpose, byteCount, () -> scheduler.execute(grant));
+    MemoryBudget.PendingReservation wait =
+        budget.reserveLater(
+            purpose, byteCount, granted -> scheduler.execute(() -> grant.accept(granted)));
     timeout[0] =
         scheduler.schedule(
             WAIT_TIMEOUT_NANOS,
             () -> {
-              if (budget.removeWaiter(waiter)) {
+              if (wait.tryCancel()) {
                 refuse.run();
               }
             });

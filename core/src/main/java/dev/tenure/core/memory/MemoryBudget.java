@@ -1,22 +1,28 @@
 package dev.tenure.core.memory;
 
+import dev.tenure.core.memory.WaiterQueues.Waiter;
 import dev.tenure.wire.ErrorCode;
 import dev.tenure.wire.HostError;
-import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.Map;
-import java.util.TreeSet;
+import java.util.Objects;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Consumer;
 import java.util.function.LongPredicate;
-import org.jspecify.annotations.Nullable;
+import java.util.function.Predicate;
 
 /**
  * The memory of one node, from which everything that grows with data reserves. See
  * journal/memory-budget.md.
  *
- * <p>Invariants: a large reservation never overtakes a waiter of its pool, and leaves room for
+ * <p>Invariants: large reservations keep the order of {@link WaiterQueues}, and leave room for
  * small ones, which never wait behind a large one. Every wait has a timeout.
  *
- * <p>Thread: any. Most methods take a lock, so a loop uses its {@link MemoryAccount} for each
+ * <p>Thread: any. No method takes a lock, so a shard that is descheduled cannot delay the log. A
+ * change is a compare-and-set of shared state, so a loop uses its {@link MemoryAccount} for each
  * write.
  */
 public final class MemoryBudget {
@@ -30,26 +36,16 @@ public final class MemoryBudget {
   private final long limitBytes;
   private final long smallBytes;
   private final long headroomBytes;
-  private final long stateCapacityBytes;
+  private final long maxStateBytes;
   private final LongPredicate heapProbe;
-  private final MemoryLedger ledger;
-  private final TreeSet<Waiter> waiters =
-      new TreeSet<>(
-          Comparator.comparing((Waiter waiter) -> waiter.purpose().pool)
-              .thenComparingLong(Waiter::number));
-  private long waitTotal;
-  private long refusalTotal;
-  private boolean isOvercommitActive;
-  private volatile boolean isUnderPressure;
-  private volatile boolean isOverLimit;
-  private volatile boolean isInputUnderPressure;
-  private volatile long availableStateBytes;
+  private final AtomicReference<MemoryLedger> ledger;
+  private final WaiterQueues waiters = new WaiterQueues();
 
-  /** Large writes in progress, which their states may not count yet. */
-  private volatile long uncommittedBytes;
+  /** Whoever raises this from 0 serves the waiters, for the threads that raise it further too. */
+  private final AtomicInteger grantRequestCount = new AtomicInteger();
 
-  /** {@code onGranted} runs on any thread, under the lock. */
-  record Waiter(MemoryPurpose purpose, long byteCount, long number, Runnable onGranted) {}
+  private final AtomicLong refusalTotal = new AtomicLong();
+  private final AtomicBoolean isOvercommitActive = new AtomicBoolean();
 
   /**
    * The gauges and counters of the budget.
@@ -62,6 +58,12 @@ public final class MemoryBudget {
       int waiterCount,
       long waitTotal,
       long refusalTotal) {}
+
+  /** A wait for memory. */
+  public interface PendingReservation {
+    /** Ends the wait, and returns false if it has been granted. */
+    boolean tryCancel();
+  }
 
   /** Creates a budget for a heap that cannot be measured, as in a simulation. */
   public MemoryBudget(long limitBytes) {
@@ -77,11 +79,11 @@ public final class MemoryBudget {
   public MemoryBudget(long limitBytes, long socketLimitBytes, LongPredicate heapProbe) {
     this.limitBytes = limitBytes;
     this.smallBytes = Math.min(MAX_SMALL_BYTES, limitBytes / 2048);
-    this.headroomBytes = limitBytes / 128;
     this.heapProbe = heapProbe;
-    this.ledger = new MemoryLedger(limitBytes, socketLimitBytes);
-    this.stateCapacityBytes = ledger.getCapacityBytes(MemoryPool.STATE);
-    publishPressure();
+    var empty = new MemoryLedger(limitBytes, socketLimitBytes);
+    this.ledger = new AtomicReference<>(empty);
+    this.headroomBytes = empty.getHeadroomBytes();
+    this.maxStateBytes = empty.getAvailableStateBytes() - 2 * headroomBytes - getLoadBufferBytes();
   }
 
   /** Returns the heap that an array takes: a collector gives a large one whole pages of its own. */
@@ -96,45 +98,78 @@ public final class MemoryBudget {
     return tryReserve(purpose, byteCount, isSmall(purpose, byteCount));
   }
 
+  /**
+   * Waits in turn for {@code byteCount}. The caller cancels the wait after {@link
+   * MemoryAccount#WAIT_TIMEOUT_NANOS}.
+   *
+   * @param onGranted runs on any thread, possibly inside this call, and only queues a task
+   */
+  public PendingReservation reserveLater(
+      MemoryPurpose purpose, long byteCount, Consumer<Reservation> onGranted) {
+    Waiter waiter =
+        waiters.addWaiter(
+            purpose, byteCount, () -> onGranted.accept(new Reservation(this, purpose, byteCount)));
+    grantWaiters();
+    return () -> {
+      boolean wasWaiting = waiters.removeWaiter(waiter);
+      grantWaiters();
+      return wasWaiting;
+    };
+  }
+
   /** Counts memory that cannot be refused, or with a negative {@code difference} releases any. */
-  public synchronized void addBytes(MemoryPurpose purpose, long difference) {
-    ledger.addBytes(purpose, difference);
+  public void addBytes(MemoryPurpose purpose, long difference) {
+    ledger.updateAndGet(current -> current.withAddedBytes(purpose, difference));
     grantWaiters();
   }
 
-  /** Whether caches should shrink, because little is unused or work waits. It takes no lock. */
+  /** Whether caches should shrink, because little is unused or work waits for what they hold. */
   public boolean isUnderPressure() {
-    return isUnderPressure;
+    MemoryLedger current = getLedger();
+    return current.getUnusedBytes() < limitBytes / 10
+        || (waiters.getWaiterCount() > 0 && waiters.hasWaiterBelowCeiling(current));
   }
 
-  /** Whether input holds more than half of what it can get. It takes no lock. */
+  /** Whether input holds more than half of what it can get. */
   public boolean isInputUnderPressure() {
-    return isInputUnderPressure;
+    MemoryLedger current = getLedger();
+    return current.getUsedBytes(MemoryPool.INPUT)
+        >= current.getAvailableBytes(MemoryPool.INPUT, true);
   }
 
   /** Whether output that clients have not read holds memory that other work needs. */
-  public synchronized boolean isOutputCongested() {
-    return isUnderPressure && ledger.getUnusedGuarantee(MemoryPool.OUTPUT) < 2 * headroomBytes;
+  public boolean isOutputCongested() {
+    return hasWaiters(MemoryPurpose.RESPONSE)
+        || hasWaiters(MemoryPurpose.SOCKET)
+        || (isUnderPressure()
+            && getLedger().getUnusedGuarantee(MemoryPool.OUTPUT) < 2 * headroomBytes);
   }
 
-  /** Whether memory that could not be refused exceeds the budget. It takes no lock. */
+  /** Whether memory that could not be refused exceeds the budget. */
   public boolean isOverLimit() {
-    return isOverLimit;
+    return getLedger().getUnusedBytes() < 0;
+  }
+
+  public boolean hasWaiters(MemoryPurpose purpose) {
+    return waiters.hasWaiters(purpose);
   }
 
   /**
    * Whether a state of {@code stateBytes} may grow by {@code addedBytes}. The last of the memory is
    * left to small writes, and then to small objects. Other work only delays growth, through {@link
-   * MemoryPurpose#WRITE}. It takes no lock.
+   * MemoryPurpose#WRITE}.
    */
   public boolean allowsGrowth(long stateBytes, long addedBytes) {
+    MemoryLedger current = getLedger();
     long newBytes = stateBytes + addedBytes;
     if (isSmall(MemoryPurpose.STATE, newBytes)) {
-      return hasRoomForSmallState(addedBytes);
+      return hasRoomForSmallState(current, addedBytes);
     }
     long keptBytes = addedBytes <= smallBytes / 16 ? headroomBytes / 2 : headroomBytes;
-    return addedBytes + keptBytes + uncommittedBytes <= availableStateBytes
-        && newBytes <= getMaxStateBytes();
+    // Large writes in progress, which their states may not count yet.
+    long uncommittedBytes = current.getUsedBytes(MemoryPurpose.WRITE) / WRITE_COPY_COUNT;
+    return addedBytes + keptBytes + uncommittedBytes <= current.getAvailableStateBytes()
+        && newBytes <= maxStateBytes;
   }
 
   /** Whether a connection may get a large state, which leaves half of the pool to others. */
@@ -144,7 +179,7 @@ public final class MemoryBudget {
 
   /** Returns the largest state that an empty node can load. */
   public long getMaxStateBytes() {
-    return stateCapacityBytes - 2 * headroomBytes - getLoadBufferBytes();
+    return maxStateBytes;
   }
 
   /** Returns what one load may hold beside its state. */
@@ -152,9 +187,10 @@ public final class MemoryBudget {
     return limitBytes / 32;
   }
 
-  /** Returns the memory of resident and loading states. It takes no lock. */
+  /** Returns the memory of resident and loading states. */
   public long getStateBytes() {
-    return stateCapacityBytes - availableStateBytes;
+    MemoryLedger current = getLedger();
+    return current.getUsedBytes(MemoryPurpose.STATE) + current.getUsedBytes(MemoryPurpose.LOAD);
   }
 
   public long getLimitBytes() {
@@ -168,54 +204,71 @@ public final class MemoryBudget {
 
   /** Returns the largest reservation that an otherwise empty node grants. */
   public long getCapacityBytes(MemoryPurpose purpose) {
-    return Math.min(ledger.getCapacityBytes(purpose.pool), ledger.getCeilingBytes(purpose))
-        - headroomBytes;
+    return getLedger().getCapacityBytes(purpose);
   }
 
   /** Returns the largest reservation that needs no eviction, once other work has ended. */
-  public synchronized long getAttainableBytes(MemoryPurpose purpose) {
-    return Math.min(ledger.getAttainableBytes(purpose) - headroomBytes, getCapacityBytes(purpose));
+  public long getAttainableBytes(MemoryPurpose purpose) {
+    return getLedger().getAttainableBytes(purpose);
   }
 
-  public synchronized long getUsedBytes(MemoryPurpose purpose) {
-    return ledger.getUsedBytes(purpose);
+  /** Returns the largest reservation that fits now, if none waits. */
+  public long getAvailableBytes(MemoryPurpose purpose) {
+    return Math.max(0, getSmallAvailableBytes(getLedger(), purpose) - headroomBytes);
+  }
+
+  public long getUsedBytes(MemoryPurpose purpose) {
+    return getLedger().getUsedBytes(purpose);
+  }
+
+  /** Returns what all purposes hold, apart from {@link MemoryPurpose#UNTRACKED}. */
+  public long getTrackedBytes() {
+    MemoryLedger current = getLedger();
+    return current.getUsedTotal() - current.getUsedBytes(MemoryPurpose.UNTRACKED);
   }
 
   /**
    * Returns how many bytes of states the shards have to evict, so that every waiter can fit and
    * states can grow.
    */
-  public synchronized long getEvictionBytes() {
-    long byteCount = limitBytes / 16 - ledger.getAttainableBytes(MemoryPurpose.STATE);
-    for (Waiter waiter : waiters) {
-      byteCount = Math.max(byteCount, getMissingBytes(waiter));
-    }
-    return Math.max(0, byteCount);
+  public long getEvictionBytes() {
+    MemoryLedger current = getLedger();
+    long stateBytes = limitBytes / 16 - headroomBytes;
+    return waiters
+        .streamWaiters()
+        .mapToLong(waiter -> waiter.getMissingBytes(current))
+        .reduce(
+            Math.max(0, stateBytes - current.getAttainableBytes(MemoryPurpose.STATE)), Math::max);
   }
 
-  public synchronized Status getStatus() {
+  public Status getStatus() {
+    MemoryLedger current = getLedger();
     var usedBytes = new LinkedHashMap<String, Long>();
-    for (MemoryPurpose purpose : MemoryPurpose.values()) {
-      usedBytes.put(purpose.getLabel(), ledger.getUsedBytes(purpose));
+    for (MemoryPurpose purpose : WaiterQueues.PURPOSES) {
+      usedBytes.put(purpose.getLabel(), current.getUsedBytes(purpose));
     }
-    return new Status(limitBytes, usedBytes, waiters.size(), waitTotal, refusalTotal);
+    return new Status(
+        limitBytes,
+        usedBytes,
+        waiters.getWaiterCount(),
+        waiters.getWaitTotal(),
+        refusalTotal.get());
   }
 
   /** Counts a refusal, and returns its retryable error. */
-  public synchronized HostError createRefusal(String message) {
-    refusalTotal++;
+  public HostError createRefusal(String message) {
+    refusalTotal.incrementAndGet();
     return HostError.of(ErrorCode.OVERLOADED, message);
   }
 
-  public synchronized HostError createRefusal(
-      Object subject, MemoryPurpose purpose, long byteCount) {
+  public HostError createRefusal(Object subject, MemoryPurpose purpose, long byteCount) {
     return createRefusal(
         "%s needs %d bytes of memory (%s); the node has %d available for that, at most %d, of a budget of %d"
             .formatted(
                 subject,
                 byteCount,
                 purpose.getLabel(),
-                Math.max(0, ledger.getAvailableBytes(purpose, true) - headroomBytes),
+                getAvailableBytes(purpose),
                 getCapacityBytes(purpose),
                 limitBytes));
   }
@@ -224,14 +277,12 @@ public final class MemoryBudget {
    * Lets one handler at a time exceed its reservation, because most of what a handler has read may
    * be garbage already. It then asks {@link #hasHeapRoom} instead.
    */
-  public synchronized boolean tryStartOvercommit() {
-    boolean wasTaken = isOvercommitActive;
-    isOvercommitActive = true;
-    return !wasTaken;
+  public boolean tryStartOvercommit() {
+    return isOvercommitActive.compareAndSet(false, true);
   }
 
-  public synchronized void endOvercommit() {
-    isOvercommitActive = false;
+  public void endOvercommit() {
+    isOvercommitActive.set(false);
   }
 
   /** Measures the heap, which may take a collection. */
@@ -239,13 +290,14 @@ public final class MemoryBudget {
     return heapProbe.test(byteCount);
   }
 
-  synchronized boolean tryReserve(MemoryPurpose purpose, long byteCount, boolean isSmall) {
-    if (isSmall ? !fitsSmall(purpose, byteCount) : !fitsBehindWaiters(purpose, byteCount)) {
-      return false;
-    }
-    ledger.addBytes(purpose, byteCount);
-    publishPressure();
-    return true;
+  boolean tryReserve(MemoryPurpose purpose, long byteCount, boolean isSmall) {
+    return tryAddBytes(
+        purpose,
+        byteCount,
+        current ->
+            isSmall
+                ? fitsSmall(current, purpose, byteCount)
+                : waiters.fitsInOrder(current, purpose, byteCount, Long.MAX_VALUE));
   }
 
   boolean isSmall(MemoryPurpose purpose, long byteCount) {
@@ -253,106 +305,79 @@ public final class MemoryBudget {
   }
 
   /** Changes the purpose of reserved memory, without a moment in which a waiter could take it. */
-  synchronized void transferBytes(MemoryPurpose source, MemoryPurpose target, long byteCount) {
-    ledger.addBytes(source, -byteCount);
-    addBytes(target, byteCount);
+  void transferBytes(MemoryPurpose source, MemoryPurpose target, long byteCount) {
+    ledger.updateAndGet(
+        current -> current.withAddedBytes(source, -byteCount).withAddedBytes(target, byteCount));
+    grantWaiters();
   }
 
-  synchronized Waiter addWaiter(MemoryPurpose purpose, long byteCount, Runnable onGranted) {
-    var waiter = new Waiter(purpose, byteCount, waitTotal++, onGranted);
-    waiters.add(waiter);
-    grantWaiters();
-    return waiter;
+  private MemoryLedger getLedger() {
+    return Objects.requireNonNull(ledger.get());
   }
 
-  /** Returns false if {@code waiter} has been granted. */
-  synchronized boolean removeWaiter(Waiter waiter) {
-    boolean wasWaiting = waiters.remove(waiter);
-    grantWaiters();
-    return wasWaiting;
+  private boolean tryAddBytes(MemoryPurpose purpose, long byteCount, Predicate<MemoryLedger> fits) {
+    for (MemoryLedger current = getLedger(); fits.test(current); current = getLedger()) {
+      if (ledger.compareAndSet(current, current.withAddedBytes(purpose, byteCount))) {
+        return true;
+      }
+    }
+    return false;
   }
 
   /** Strokes go on for a while after what cannot be refused has taken the room for small states. */
-  private boolean hasRoomForSmallState(long addedBytes) {
-    return addedBytes <= availableStateBytes + (addedBytes <= smallBytes ? 4 * headroomBytes : 0);
+  private boolean hasRoomForSmallState(MemoryLedger current, long addedBytes) {
+    return addedBytes
+        <= current.getAvailableStateBytes() + (addedBytes <= smallBytes ? 4 * headroomBytes : 0);
   }
 
-  private boolean fitsSmall(MemoryPurpose purpose, long byteCount) {
+  private boolean fitsSmall(MemoryLedger current, MemoryPurpose purpose, long byteCount) {
     return switch (purpose.pool) {
       case REPLICATION -> true;
       case CONNECTION ->
-          ledger.getUsedBytes(purpose) + byteCount <= ledger.getCapacityBytes(purpose.pool);
-      case STATE -> hasRoomForSmallState(byteCount) && (byteCount <= smallBytes || !isOverLimit);
-      default -> byteCount <= ledger.getAvailableBytes(purpose, true);
+          current.getUsedBytes(purpose) + byteCount <= current.getCapacityBytes(purpose.pool);
+      case STATE ->
+          hasRoomForSmallState(current, byteCount)
+              && (byteCount <= smallBytes || current.getUnusedBytes() >= 0);
+      default -> byteCount <= getSmallAvailableBytes(current, purpose);
     };
   }
 
-  private boolean fitsBehindWaiters(MemoryPurpose purpose, long byteCount) {
-    Waiter first = findFirstWaiter(null);
-    return findFirstWaiter(purpose) == null
-        && fits(
-            purpose, byteCount, first == null || first.purpose().pool.compareTo(purpose.pool) > 0);
-  }
-
-  private boolean fits(MemoryPurpose purpose, long byteCount, boolean mayUseCommon) {
-    // A checkpoint or a recovery frees the logs that may have filled its pool, so one always runs.
-    if (purpose.pool == MemoryPool.REPLICATION && ledger.getUsedBytes(purpose) <= headroomBytes) {
-      return true;
-    }
-    return byteCount + headroomBytes <= ledger.getAvailableBytes(purpose, mayUseCommon)
-        && (purpose.pool == MemoryPool.REPLICATION || byteCount <= ledger.getUnusedBytes());
-  }
-
-  /**
-   * Finds the first waiter in the pool of {@code purpose}, or with null in any pool. One that needs
-   * an eviction is skipped, because busy objects may prevent that for good.
-   */
-  private @Nullable Waiter findFirstWaiter(@Nullable MemoryPurpose purpose) {
-    for (Waiter waiter :
-        purpose == null
-            ? waiters
-            : waiters.subSet(createBound(purpose, -1), createBound(purpose, Long.MAX_VALUE))) {
-      if (getMissingBytes(waiter) <= 0) {
-        return waiter;
-      }
-    }
-    return null;
+  private static long getSmallAvailableBytes(MemoryLedger current, MemoryPurpose purpose) {
+    return Math.min(
+        current.getAvailableBytes(purpose.pool, true), current.getBytesBelowCeiling(purpose));
   }
 
   private void grantWaiters() {
-    boolean mayUseCommon = true;
-    Waiter waiter = waiters.isEmpty() ? null : waiters.first();
-    while (waiter != null) {
-      if (fits(waiter.purpose(), waiter.byteCount(), mayUseCommon)) {
-        waiters.remove(waiter);
-        ledger.addBytes(waiter.purpose(), waiter.byteCount());
-        waiter.onGranted().run();
-      } else if (getMissingBytes(waiter) <= 0) {
-        mayUseCommon = false;
-        waiter = createBound(waiter.purpose(), Long.MAX_VALUE);
-      }
-      waiter = waiters.higher(waiter);
+    if (waiters.getWaiterCount() == 0 || grantRequestCount.getAndIncrement() > 0) {
+      return;
     }
-    publishPressure();
+    for (int requestCount = 1; requestCount > 0; ) {
+      boolean hasGranted = false;
+      for (MemoryPurpose purpose : WaiterQueues.PURPOSES) {
+        hasGranted |= tryGrantFirst(purpose);
+      }
+      if (!hasGranted) {
+        requestCount = grantRequestCount.addAndGet(-requestCount);
+      }
+    }
   }
 
-  /** Returns what {@code waiter} lacks even when all transient memory is released. */
-  private long getMissingBytes(Waiter waiter) {
-    return waiter.byteCount() - getAttainableBytes(waiter.purpose());
-  }
-
-  private static Waiter createBound(MemoryPurpose purpose, long number) {
-    return new Waiter(purpose, 0, number, () -> {});
-  }
-
-  private void publishPressure() {
-    isOverLimit = ledger.getUnusedBytes() < 0;
-    uncommittedBytes = ledger.getUsedBytes(MemoryPurpose.WRITE) / WRITE_COPY_COUNT;
-    isInputUnderPressure =
-        ledger.getUsedBytes(MemoryPool.INPUT)
-            >= ledger.getAvailableBytes(MemoryPurpose.REQUEST, true);
-    isUnderPressure = !waiters.isEmpty() || ledger.getUnusedBytes() < limitBytes / 10;
-    availableStateBytes =
-        ledger.getCapacityBytes(MemoryPool.STATE) - ledger.getUsedBytes(MemoryPool.STATE);
+  private boolean tryGrantFirst(MemoryPurpose purpose) {
+    Waiter waiter = waiters.findFirst(getLedger(), purpose);
+    if (waiter == null
+        || !tryAddBytes(
+            purpose,
+            waiter.byteCount(),
+            current ->
+                waiters.fitsInOrder(current, purpose, waiter.byteCount(), waiter.number()))) {
+      return false;
+    }
+    if (waiters.removeWaiter(waiter)) {
+      waiter.onGranted().run();
+    } else {
+      // Its timeout came first.
+      addBytes(purpose, -waiter.byteCount());
+    }
+    return true;
   }
 }

@@ -6,14 +6,18 @@ import java.util.Locale;
 public enum MemoryPurpose {
   /** The node's own log, and its copies of other logs. */
   LOG(MemoryPool.REPLICATION),
-  /** Closed logs and the tails of their objects. */
+  /** Closed logs. */
   RECOVERY(MemoryPool.REPLICATION),
+  /** Long tails of objects, on their way from a closed log to the bucket. */
+  TAIL(MemoryPool.REPLICATION),
   /** Records that wait for a checkpoint, and the blobs that are being uploaded. */
   CHECKPOINT(MemoryPool.REPLICATION),
   /** Resident objects. */
   STATE(MemoryPool.STATE),
   /** States that are being loaded, received or copied. */
   LOAD(MemoryPool.STATE),
+  /** What the heap or the process is measured to hold beyond all reservations. */
+  UNTRACKED(MemoryPool.STATE),
   /** What a running handler has read, encoded and sent. */
   HANDLER(MemoryPool.WORK),
   /** Large writes, from their handler to their commit. */
@@ -32,7 +36,9 @@ public enum MemoryPurpose {
   RESPONSE(MemoryPool.OUTPUT),
   /** The output that waits for the clients of WebSockets. */
   SOCKET(MemoryPool.OUTPUT),
-  /** Requests and messages at their gateway, from their first byte to their answer. */
+  /** Requests and messages whose bytes are still arriving, or that wait to be decoded. */
+  UPLOAD(MemoryPool.INPUT),
+  /** Complete requests and messages at their gateway, until their answer. */
   REQUEST(MemoryPool.INPUT),
   /** Work that waits for an object's turn. */
   MAILBOX(MemoryPool.INPUT),
@@ -45,6 +51,11 @@ public enum MemoryPurpose {
 
   MemoryPurpose(MemoryPool pool) {
     this.pool = pool;
+  }
+
+  /** Whether a client, a task or the bucket decides how long it is held. */
+  boolean isLongLived() {
+    return this == UPLOAD || this == RESPONSE || this == TASK || this == TAIL;
   }
 
   public String getLabel() {
