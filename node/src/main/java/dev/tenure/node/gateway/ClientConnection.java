@@ -1,10 +1,11 @@
 package dev.tenure.node.gateway;
 
+import dev.tenure.core.memory.MemoryAccount;
 import dev.tenure.core.memory.MemoryPurpose;
-import dev.tenure.core.memory.Reservation;
 import dev.tenure.wire.ErrorCode;
 import dev.tenure.wire.HostError;
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
@@ -12,16 +13,19 @@ import io.netty.channel.ChannelOutboundBuffer;
 import io.netty.channel.epoll.EpollChannelOption;
 import io.netty.handler.codec.DecoderException;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.Objects;
+import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * One TCP connection, whatever protocol it speaks. It sees all input before it is decoded, and
- * bounds what a client can make the node hold: incomplete input, and output that it does not read.
- * Its timeouts measure the time without progress, so a slow link carries a message of any size.
+ * One TCP connection, whatever protocol it speaks. All its input is in its {@link InputBuffer} or
+ * {@link MessageBuffer}, and it stops reading while its protocol takes none. Its timeouts measure
+ * the time without progress, so a slow link carries a message of any size; a shortage of memory
+ * only shortens them.
  *
  * <p>Thread: an HTTP thread, and from a WebSocket upgrade on the object's shard.
  */
@@ -31,8 +35,8 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
   /** The heap of an idle WebSocket and its session. */
   private static final int CONNECTION_BYTES = 6 << 10;
 
-  /** Up to this much input or output is left out of the node-wide limits. */
-  private static final int SMALL_BUFFER_BYTES = 64 << 10;
+  /** The time without progress after which a connection yields memory that others wait for. */
+  private static final long CONTENDED_TIMEOUT_MILLIS = 5_000;
 
   /** This much input restarts the read timeout. Less would let a trickle hold a buffer for days. */
   private static final int MIN_PROGRESS_BYTES = 16 << 10;
@@ -44,6 +48,23 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
 
   /** The HTTP or WebSocket handler of the connection. */
   interface Protocol {
+    /** Consumes as much of {@code input} as it can, and gets the rest again with the next call. */
+    void readInput(ByteBuf input);
+
+    /** Whether it consumes nothing until it calls {@link #resumeInput}. */
+    boolean isBlocked();
+
+    /** Whether it has consumed a part of a request or message. */
+    boolean hasPartialInput();
+
+    /** Returns the size of decoded input that it holds without a reservation. */
+    default int getUnreservedBytes() {
+      return 0;
+    }
+
+    /** Ends the protocol. {@code input} holds the bytes that it has not consumed. */
+    void handleClosed(ByteBuf input);
+
     /** Tells the client about {@code error} if possible, and closes the connection. */
     void fail(HostError error);
 
@@ -63,12 +84,15 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
   /** False if the budget has no room for this connection, which is then refused. */
   final boolean hasMemory;
 
+  final MessageBuffer message;
+  private final InputBuffer input;
+  private boolean isDecoding;
   private boolean isPaused;
   private @Nullable Protocol protocol;
-  private long incompleteBytes;
-  private @Nullable Reservation inputMemory;
   private long incompleteMillis;
-  private long incompleteBytesAtProgress;
+  private long creditWaitMillis;
+  private int messageBytesAtProgress;
+  private boolean wasIncomplete;
   private long nextLivenessNanos;
   private long idleMillis;
   private long unwrittenBytes;
@@ -82,6 +106,9 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
     this.worker = worker;
     this.channel = channel;
     channel.config().setOption(EpollChannelOption.TCP_NOTSENT_LOWAT, MAX_KERNEL_UNSENT_BYTES);
+    message = new MessageBuffer(context.memory, this::execute, this::resumeInput);
+    input = new InputBuffer(context.memory, message);
+    channel.config().setRecvByteBufAllocator(input);
     context.connectionCount.incrementAndGet();
     hasMemory = context.memory.tryReserve(MemoryPurpose.CONNECTION, CONNECTION_BYTES);
     worker.addConnection(this);
@@ -96,38 +123,68 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
     return Objects.requireNonNull(protocol);
   }
 
-  @Override
-  public void channelRead(ChannelHandlerContext handlerContext, Object message) {
-    int byteCount = ((ByteBuf) message).readableBytes();
-    idleMillis = 0;
-    incompleteBytes += byteCount;
-
-    handlerContext.fireChannelRead(message);
-    if (incompleteBytes > 0) {
-      handlePartialInput(incompleteBytes == byteCount);
+  /** Runs {@code task} on the connection's thread. Any thread may call it. */
+  void execute(Runnable task) {
+    try {
+      channel.eventLoop().execute(task);
+    } catch (RejectedExecutionException _) {
+      // The thread has stopped, and its connections are closed.
     }
-    if (incompleteBytes > SMALL_BUFFER_BYTES && channel.isActive()) {
-      if (inputMemory == null) {
-        inputMemory = new Reservation(context.memory, MemoryPurpose.REQUEST);
-      }
-      // The buffer of a message grows ahead of its bytes.
-      if (!inputMemory.tryGrowTo(2 * incompleteBytes)) {
-        getProtocol()
-            .fail(HostError.of(ErrorCode.OVERLOADED, "the node receives too many large messages"));
-        markInputComplete();
+  }
+
+  @Override
+  public void channelRead(ChannelHandlerContext handlerContext, Object received) {
+    idleMillis = 0;
+    try {
+      decodeInput((ByteBuf) received);
+    } finally {
+      ((ByteBuf) received).release();
+    }
+    if (hasIncompleteInput()) {
+      reportLivenessDuringUpload();
+    }
+  }
+
+  /**
+   * Continues after the protocol was blocked. Inside {@link Protocol#readInput} it does nothing.
+   */
+  void resumeInput() {
+    if (!isDecoding) {
+      try {
+        decodeInput(Unpooled.EMPTY_BUFFER);
+      } catch (RuntimeException e) {
+        closeAfterException(e);
       }
     }
   }
 
-  private void handlePartialInput(boolean isFirstPart) {
-    // While memory for input is under pressure, slow uploads time out and release it.
-    if (incompleteBytes - incompleteBytesAtProgress >= MIN_PROGRESS_BYTES
-        && !context.memory.isInputUnderPressure()) {
-      incompleteBytesAtProgress = incompleteBytes;
-      incompleteMillis = 0;
+  private void decodeInput(ByteBuf received) {
+    if (!channel.isActive()) {
+      return;
     }
+    isDecoding = true;
+    try {
+      input.decodeInput(received, getProtocol()::readInput);
+    } finally {
+      isDecoding = false;
+    }
+    input.updateCharge(message.getUnreservedBytes() + getProtocol().getUnreservedBytes());
+    // Until input is left over, reading costs nothing, and notices pings and the connection's end.
+    boolean shouldPause = isBlocked() && !input.isEmpty();
+    if (isPaused != shouldPause) {
+      isPaused = shouldPause;
+      channel.config().setAutoRead(!shouldPause);
+    }
+  }
+
+  private boolean isBlocked() {
+    return message.isWaiting() || getProtocol().isBlocked();
+  }
+
+  private void reportLivenessDuringUpload() {
     long nowNanos = System.nanoTime();
-    if (isFirstPart) {
+    if (!wasIncomplete) {
+      wasIncomplete = true;
       nextLivenessNanos = nowNanos + LIVENESS_INTERVAL_NANOS;
     } else if (nowNanos - nextLivenessNanos >= 0) {
       nextLivenessNanos = nowNanos + LIVENESS_INTERVAL_NANOS;
@@ -136,33 +193,31 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
   }
 
   boolean hasIncompleteInput() {
-    return incompleteBytes > 0;
+    return !input.isEmpty() || getProtocol().hasPartialInput();
   }
 
   /** Reports that the input so far has formed a whole request or message, or is discarded. */
   void markInputComplete() {
-    incompleteBytes = 0;
-    incompleteBytesAtProgress = 0;
+    wasIncomplete = false;
+    messageBytesAtProgress = 0;
     incompleteMillis = 0;
-    if (inputMemory != null) {
-      inputMemory.release();
-      inputMemory = null;
+    creditWaitMillis = 0;
+  }
+
+  @Override
+  public void channelInactive(ChannelHandlerContext handlerContext) {
+    try {
+      input.decodeInput(Unpooled.EMPTY_BUFFER, getProtocol()::handleClosed);
+    } finally {
+      message.discardMessage();
+      input.discardInput();
+      input.updateCharge(0);
     }
   }
 
-  /** Leaves out input that may arrive in the middle of a message without completing it. */
-  void discountInput(int byteCount) {
-    incompleteBytes -= byteCount;
-    if (incompleteBytes <= 0) {
-      markInputComplete();
-    }
-  }
-
-  void setPaused(boolean shouldPause) {
-    if (isPaused != shouldPause) {
-      isPaused = shouldPause;
-      channel.config().setAutoRead(!shouldPause);
-    }
+  @Override
+  public void exceptionCaught(ChannelHandlerContext handlerContext, Throwable cause) {
+    closeAfterException(cause);
   }
 
   /**
@@ -216,37 +271,60 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
   }
 
   /** Time passes in steps of one sweep, so a stall of this process does not count. */
-  void checkTimeouts(long elapsedMillis, boolean isOutputOverLimit) {
+  void checkTimeouts(long elapsedMillis, boolean isOutputCongested) {
     if (unwrittenBytes > 0) {
-      // While memory for output is exhausted, only a completed write counts as progress.
-      if (updateOutputMark() && !isOutputOverLimit) {
+      if (updateOutputMark()) {
         stalledMillis = 0;
         // The client reads, but a ping waits behind the output.
         idleMillis = 0;
       }
-      boolean wasStalled = stalledMillis > 0;
       stalledMillis += elapsedMillis;
-      if (stalledMillis > context.config.slowReaderTimeout().toMillis()
-          || (isOutputOverLimit && wasStalled && unwrittenBytes > SMALL_BUFFER_BYTES)) {
+      if (stalledMillis > getTimeoutMillis(context.config.slowReaderTimeout(), isOutputCongested)) {
         dropSlowReader();
         return;
       }
     }
-    if (!isPaused) {
-      idleMillis += elapsedMillis;
-      incompleteMillis += incompleteBytes > 0 ? elapsedMillis : 0;
-    }
-    long timeoutMillis = context.config.requestReadTimeout().toMillis();
-    if (incompleteMillis > timeoutMillis) {
-      markInputComplete();
-      getProtocol()
-          .fail(
-              createTimeoutError(
-                  "the rest of the message, or %d more bytes of it,"
-                      .formatted(MIN_PROGRESS_BYTES)));
-    } else {
+    idleMillis += isPaused || message.isWaiting() ? 0 : elapsedMillis;
+    HostError error =
+        message.isWaiting() ? checkCreditWait(elapsedMillis) : checkInputProgress(elapsedMillis);
+    if (error == null) {
       getProtocol().checkTimeouts(elapsedMillis, idleMillis);
+    } else {
+      markInputComplete();
+      getProtocol().fail(error);
     }
+  }
+
+  private @Nullable HostError checkCreditWait(long elapsedMillis) {
+    creditWaitMillis += elapsedMillis;
+    getProtocol().reportLiveness();
+    return TimeUnit.MILLISECONDS.toNanos(creditWaitMillis) > MemoryAccount.WAIT_TIMEOUT_NANOS
+        ? message.createRefusal()
+        : null;
+  }
+
+  private @Nullable HostError checkInputProgress(long elapsedMillis) {
+    if (getProtocol().isBlocked()
+        || !hasIncompleteInput()
+        || message.getSize() - messageBytesAtProgress >= MIN_PROGRESS_BYTES) {
+      messageBytesAtProgress = message.getSize();
+      incompleteMillis = 0;
+      return null;
+    }
+    incompleteMillis += elapsedMillis;
+    long timeoutMillis =
+        getTimeoutMillis(
+            context.config.requestReadTimeout(),
+            message.hasReservation() && context.memory.hasWaiters(MemoryPurpose.UPLOAD));
+    return incompleteMillis > timeoutMillis
+        ? createTimeoutError(
+            "the rest of the message, or %d more bytes of it,".formatted(MIN_PROGRESS_BYTES),
+            timeoutMillis)
+        : null;
+  }
+
+  private static long getTimeoutMillis(Duration timeout, boolean isContended) {
+    return Math.min(timeout.toMillis(), isContended ? CONTENDED_TIMEOUT_MILLIS : Long.MAX_VALUE);
   }
 
   /** Returns whether output has left since the last call, even as part of one large buffer. */
@@ -259,11 +337,10 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
     return outputMark != previousMark;
   }
 
-  HostError createTimeoutError(String expectedInput) {
+  static HostError createTimeoutError(String expectedInput, long timeoutMillis) {
     return HostError.of(
         ErrorCode.REQUEST_TIMEOUT,
-        "expected %s within %d ms"
-            .formatted(expectedInput, context.config.requestReadTimeout().toMillis()));
+        "expected %s within %d ms".formatted(expectedInput, timeoutMillis));
   }
 
   /** Closes at once: an error message would wait behind the output that is not being read. */
@@ -294,7 +371,6 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
   }
 
   private void handleClosed() {
-    markInputComplete();
     context.connectionCount.decrementAndGet();
     if (hasMemory) {
       context.memory.addBytes(MemoryPurpose.CONNECTION, -CONNECTION_BYTES);

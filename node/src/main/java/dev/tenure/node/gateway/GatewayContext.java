@@ -72,12 +72,12 @@ final class GatewayContext {
   }
 
   /**
-   * Counts a body in transit with a {@code sign} of 1, and releases it with -1. A small one is gone
-   * at once.
+   * Counts a response that routing has admitted with a {@code sign} of 1, and releases it with -1.
+   * A connection's own reservation covers a small one.
    */
-  void countArray(MemoryPurpose purpose, byte[] body, int sign) {
-    if (body.length > memory.getSmallBytes()) {
-      memory.addBytes(purpose, sign * MemoryBudget.getArrayBytes(body.length));
+  void countResponse(byte[] body, int sign) {
+    if (body.length > MessageBuffer.UNRESERVED_BYTES) {
+      memory.addBytes(MemoryPurpose.RESPONSE, sign * MemoryBudget.getArrayBytes(body.length));
     }
   }
 

@@ -3,7 +3,6 @@ package dev.tenure.node.gateway;
 import dev.tenure.api.ObjectId;
 import dev.tenure.api.Principal;
 import dev.tenure.core.Readiness;
-import dev.tenure.core.memory.MemoryPurpose;
 import dev.tenure.core.session.endpoint.Invocation;
 import dev.tenure.core.session.endpoint.InvocationResult;
 import dev.tenure.core.session.routing.Router;
@@ -17,14 +16,13 @@ import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import java.util.Optional;
-import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Answers one complete HTTP request: a health check, a static page, a request to an object, or a
- * WebSocket upgrade.
+ * WebSocket upgrade. It holds the memory of the request, which may outlast the connection.
  *
  * <p>Thread: the connection's I/O thread, except inside the tasks that are handed to a loop.
  */
@@ -35,16 +33,23 @@ final class HttpExchange {
 
   private final HttpHandler handler;
   private final HttpRequest request;
-  private final byte[] body;
+  private final HeadMemory headMemory;
+  private final MessageBuffer.Message body;
   private @Nullable String allowedOrigin;
   private @Nullable RequestSpan span;
 
-  HttpExchange(ClientConnection connection, HttpHandler handler, HttpRequest request, byte[] body) {
+  HttpExchange(
+      ClientConnection connection,
+      HttpHandler handler,
+      HttpRequest request,
+      HeadMemory headMemory,
+      MessageBuffer.Message body) {
     this.connection = connection;
     this.context = connection.context;
 
     this.handler = handler;
     this.request = request;
+    this.headMemory = headMemory;
     this.body = body;
   }
 
@@ -94,7 +99,7 @@ final class HttpExchange {
               isLivenessCheck || readiness == Readiness.READY
                   ? HttpReply.createText("ok\n")
                   : HttpReply.createProblem(createNotReadyError(readiness));
-          runOnConnection(() -> sendReply(reply));
+          connection.execute(() -> sendReply(reply));
         };
     for (GatewayShard shard : context.shards) {
       shard.loop.execute(
@@ -108,14 +113,6 @@ final class HttpExchange {
 
   private static HostError createNotReadyError(Readiness readiness) {
     return HostError.of(ErrorCode.UNAVAILABLE, "not ready: " + readiness.getDescription());
-  }
-
-  private void runOnConnection(Runnable task) {
-    try {
-      connection.channel.eventLoop().execute(task);
-    } catch (RejectedExecutionException _) {
-      // The thread has stopped, and its connections are closed.
-    }
   }
 
   private void serveObject(RequestTarget target) throws RequestRejectedException {
@@ -167,32 +164,35 @@ final class HttpExchange {
       WebSocketUpgrade upgrade, ObjectId objectId, @Nullable Principal principal) {
     if (!handler.isKeepAlive()) {
       sendProblem(HostError.of(ErrorCode.UNAVAILABLE, "the connection is closing"));
-    } else if (connection.channel.isActive()) {
+      return;
+    }
+    body.release();
+    headMemory.retainUntilClosed(connection.channel);
+    if (connection.channel.isActive()) {
       GatewayShard shard = context.placeSocket(objectId, connection.channel);
-      connection.moveToWorker(shard.worker, () -> upgrade.complete(handler, shard, principal));
+      connection.moveToWorker(shard.worker, () -> upgrade.complete(shard, principal));
     }
   }
 
   private void submitRequest(GatewayShard shard, ObjectRequest objectRequest, Principal principal) {
     Invocation.Http invocation =
-        traceRequest(objectRequest.objectId(), objectRequest.createInvocation(principal, body));
+        traceRequest(
+            objectRequest.objectId(), objectRequest.createInvocation(principal, body.bytes()));
     Router.OutcomeCallback callback =
         (outcome, ownerName) -> {
           byte[] responseBody =
               outcome instanceof InvocationResult.Answered answered ? answered.body() : new byte[0];
-          context.countArray(MemoryPurpose.RESPONSE, responseBody, 1);
-          runOnConnection(
+          context.countResponse(responseBody, 1);
+          connection.execute(
               () -> {
                 sendOutcome(outcome, ownerName);
-                context.countArray(MemoryPurpose.RESPONSE, responseBody, -1);
+                context.countResponse(responseBody, -1);
               });
         };
-    // The body counts as incomplete input until the shard has taken it.
-    context.countArray(MemoryPurpose.REQUEST, body, 1);
     shard.loop.execute(
         () -> {
-          context.countArray(MemoryPurpose.REQUEST, body, -1);
           shard.getRouter().submitRequest(objectRequest.objectId(), invocation, callback);
+          body.release();
         });
   }
 
@@ -208,7 +208,7 @@ final class HttpExchange {
     try {
       sendReply(HttpReply.createFromOutcome(outcome, ownerName));
     } catch (RuntimeException e) {
-
+      headMemory.release();
       connection.closeAfterException(e);
     }
   }
@@ -219,6 +219,8 @@ final class HttpExchange {
   }
 
   private void sendReply(HttpReply reply) {
+    body.release();
+    headMemory.release();
     if (span != null) {
       span.endWithStatus(reply.status().code());
     }

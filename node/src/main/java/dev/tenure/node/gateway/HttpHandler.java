@@ -1,64 +1,52 @@
 package dev.tenure.node.gateway;
 
-import dev.tenure.core.memory.MemoryPurpose;
 import dev.tenure.wire.ErrorCode;
 import dev.tenure.wire.HostError;
 import dev.tenure.wire.Limits;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
-import io.netty.channel.ChannelHandlerContext;
-import io.netty.channel.ChannelInboundHandlerAdapter;
-import io.netty.handler.codec.TooLongFrameException;
 import io.netty.handler.codec.http.DefaultFullHttpResponse;
 import io.netty.handler.codec.http.DefaultHttpContent;
 import io.netty.handler.codec.http.DefaultHttpResponse;
 import io.netty.handler.codec.http.DefaultLastHttpContent;
 import io.netty.handler.codec.http.EmptyHttpHeaders;
 import io.netty.handler.codec.http.HttpContent;
-import io.netty.handler.codec.http.HttpDecoderConfig;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpHeaderValues;
 import io.netty.handler.codec.http.HttpHeaders;
-import io.netty.handler.codec.http.HttpObject;
+import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpRequest;
+import io.netty.handler.codec.http.HttpResponseEncoder;
 import io.netty.handler.codec.http.HttpResponseStatus;
-import io.netty.handler.codec.http.HttpServerCodec;
 import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.HttpVersion;
 import io.netty.handler.codec.http.LastHttpContent;
+import io.netty.util.ByteProcessor;
 import io.netty.util.ReferenceCountUtil;
-import java.util.ArrayDeque;
-import java.util.Arrays;
+import java.util.List;
 import java.util.Objects;
-import java.util.Queue;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Reads the HTTP/1.1 requests of one connection, and writes their responses.
  *
  * <p>Invariant: one request is in progress at a time, from its first line until its response has
- * been written. Pipelined input waits meanwhile, and stops the connection from reading more.
+ * been written. Pipelined input is not decoded meanwhile, and stops the connection from reading.
  *
  * <p>Thread: the connection's I/O thread.
  */
-final class HttpHandler extends ChannelInboundHandlerAdapter implements ClientConnection.Protocol {
-  private static final int MAX_REQUEST_LINE_BYTES = 16 << 10;
-  private static final int MAX_HEADER_BYTES = 32 << 10;
-  private static final int MAX_PIECE_BYTES = 256 << 10;
-  private static final int BODY_GROWTH_FACTOR = 2;
-
-  /** More requests than one read can hold, so that backpressure acts before the codec's limit. */
-  private static final int MAX_PIPELINE_DEPTH = 8192;
+final class HttpHandler implements ClientConnection.Protocol {
+  /** A piece is copied to direct memory, where it stays until the client has room for it. */
+  private static final int MAX_PIECE_BYTES = 64 << 10;
 
   private static final long IDLE_TIMEOUT_MILLIS = 620_000;
 
   /** How long input is discarded after an error, so that a reset does not destroy the response. */
   private static final long LINGER_MILLIS = 5_000;
 
-  private static final byte[] NO_BODY = new byte[0];
-
   private enum State {
     IDLE,
+    READING_HEAD,
     READING_BODY,
     RESPONDING,
     DISCARDING
@@ -66,12 +54,15 @@ final class HttpHandler extends ChannelInboundHandlerAdapter implements ClientCo
 
   private final ClientConnection connection;
   private final boolean isOverConnectionLimit;
-  private final Queue<Object> pipelinedInput = new ArrayDeque<>(0);
   private State state = State.IDLE;
+  private @Nullable RequestDecoder decoder;
+  private @Nullable HeadMemory headMemory;
   private @Nullable HttpRequest request;
-  private byte[] body = NO_BODY;
-  private int bodySize;
-  private int maxBodySize;
+
+  /** The declared length of the body, or -1 if it is chunked. */
+  private int contentLength;
+
+  private boolean isContinueExpected;
   private boolean isKeepAlive = true;
   private boolean hasServedRequest;
   private long discardingMillis;
@@ -82,61 +73,82 @@ final class HttpHandler extends ChannelInboundHandlerAdapter implements ClientCo
   }
 
   static void install(ClientConnection connection, boolean isOverConnectionLimit) {
-    var handler = new HttpHandler(connection, isOverConnectionLimit);
-    connection.setProtocol(handler);
-    var codec =
-        new HttpServerCodec(
-            new HttpDecoderConfig()
-                .setMaxInitialLineLength(MAX_REQUEST_LINE_BYTES)
-                .setMaxHeaderSize(MAX_HEADER_BYTES)
-                .setMaxChunkSize(MAX_PIECE_BYTES),
-            MAX_PIPELINE_DEPTH);
-    connection.channel.pipeline().addLast(connection, codec, handler);
+    connection.setProtocol(new HttpHandler(connection, isOverConnectionLimit));
+    connection.channel.pipeline().addLast(connection, new HttpResponseEncoder());
   }
 
   @Override
-  public void channelRead(ChannelHandlerContext handlerContext, Object input) {
-    if (input instanceof LastHttpContent) {
-      connection.markInputComplete();
-    }
-    if (state == State.RESPONDING || !pipelinedInput.isEmpty()) {
-      pipelinedInput.add(input);
-      connection.setPaused(true);
-    } else {
-      handleInput(input);
-    }
-  }
-
-  private void handleInput(Object input) {
+  public void readInput(ByteBuf input) {
     try {
-      if (state == State.DISCARDING) {
-        connection.markInputComplete();
-        return;
-      }
-      if (input instanceof HttpObject object && object.decoderResult().isFailure()) {
-        throw describeDecodingFailure(object.decoderResult().cause());
-      }
-      if (input instanceof HttpRequest head) {
-        beginRequest(head);
-      }
-      if (input instanceof HttpContent content) {
-        appendContent(content);
-      }
+      while (state != State.RESPONDING && state != State.DISCARDING && readParts(input)) {}
     } catch (RequestRejectedException e) {
       fail(e.getError());
-    } finally {
-      ReferenceCountUtil.release(input);
+    }
+    if (state == State.DISCARDING) {
+      input.skipBytes(input.readableBytes());
     }
   }
 
-  private static RequestRejectedException describeDecodingFailure(Throwable cause) {
-    return cause instanceof TooLongFrameException
-        ? new RequestRejectedException(
-            ErrorCode.HEADERS_TOO_LARGE,
-            "the limits are %d bytes for the request line and %d bytes for the headers"
-                .formatted(MAX_REQUEST_LINE_BYTES, MAX_HEADER_BYTES))
-        : new RequestRejectedException(
-            ErrorCode.BAD_REQUEST, "malformed HTTP request: " + cause.getMessage());
+  @Override
+  public boolean isBlocked() {
+    return state == State.RESPONDING;
+  }
+
+  @Override
+  public boolean hasPartialInput() {
+    return state == State.READING_HEAD || state == State.READING_BODY;
+  }
+
+  /** Returns false if it needs more input, or waits for credit. */
+  private boolean readParts(ByteBuf input) throws RequestRejectedException {
+    if (state == State.IDLE) {
+      // Empty lines after a request do not start the next one (RFC 9112, section 2.2).
+      int firstIndex = input.forEachByte(ByteProcessor.FIND_NON_CRLF);
+      input.readerIndex(firstIndex < 0 ? input.writerIndex() : firstIndex);
+    }
+    if ((state == State.READING_BODY && !tryMakeRoom(input)) || !input.isReadable()) {
+      return false;
+    }
+    if (state == State.IDLE) {
+      state = State.READING_HEAD;
+      decoder = new RequestDecoder();
+      headMemory = new HeadMemory(connection.context.memory);
+    }
+    RequestDecoder current = Objects.requireNonNull(decoder);
+    int startIndex = input.readerIndex();
+    List<Object> parts = current.decodeParts(connection.channel.pipeline().lastContext(), input);
+    try {
+      Objects.requireNonNull(headMemory).growTo(current.getHeadBytes());
+      for (Object part : parts) {
+        if (part instanceof HttpRequest head) {
+          beginRequest(head);
+        }
+        if (part instanceof HttpContent content) {
+          appendContent(content);
+        }
+      }
+    } finally {
+      parts.forEach(ReferenceCountUtil::release);
+    }
+    return input.readerIndex() > startIndex || !parts.isEmpty();
+  }
+
+  /** A client that expects 100 Continue sends its body only when there is room for it. */
+  private boolean tryMakeRoom(ByteBuf input) {
+    MessageBuffer body = connection.message;
+    boolean hasRoom =
+        contentLength >= 0
+            ? body.tryEnsureCapacity(contentLength, contentLength)
+            : body.tryEnsureCapacity(
+                Math.min(Limits.MAX_MESSAGE_BYTES, body.getSize() + input.readableBytes()),
+                Limits.MAX_MESSAGE_BYTES);
+    if (hasRoom && isContinueExpected) {
+      isContinueExpected = false;
+      var _ =
+          connection.channel.writeAndFlush(
+              new DefaultFullHttpResponse(HttpVersion.HTTP_1_1, HttpResponseStatus.CONTINUE));
+    }
+    return hasRoom;
   }
 
   private void beginRequest(HttpRequest head) throws RequestRejectedException {
@@ -157,33 +169,40 @@ final class HttpHandler extends ChannelInboundHandlerAdapter implements ClientCo
               .formatted(connection.context.connectionCount.get()));
     }
     checkTransferCoding(head);
-    long contentLength = HttpUtil.getContentLength(head, 0L);
-    checkBodySize(contentLength);
-    bodySize = 0;
-    maxBodySize = contentLength > 0 ? (int) contentLength : Limits.MAX_MESSAGE_BYTES;
-    if (HttpUtil.is100ContinueExpected(head)) {
-      var _ =
-          connection.channel.writeAndFlush(
-              new DefaultFullHttpResponse(HttpVersion.HTTP_1_1, HttpResponseStatus.CONTINUE));
-    }
+    long declaredBytes = HttpUtil.getContentLength(head, 0L);
+    checkBodySize(declaredBytes);
+    contentLength = HttpUtil.isTransferEncodingChunked(head) ? -1 : (int) declaredBytes;
+    isContinueExpected = HttpUtil.is100ContinueExpected(head);
   }
 
   private void appendContent(HttpContent content) throws RequestRejectedException {
+    MessageBuffer body = connection.message;
     int length = content.content().readableBytes();
-    checkBodySize((long) bodySize + length);
-    if (bodySize + length > body.length) {
-      // The declared length is only a claim, so the buffer grows with what has arrived.
-      int capacity = Math.min(maxBodySize, BODY_GROWTH_FACTOR * (bodySize + length));
-      body = Arrays.copyOf(body, Math.max(capacity, bodySize + length));
-    }
-    content.content().readBytes(body, bodySize, length);
-    bodySize += length;
+    checkBodySize((long) body.getSize() + length);
+    body.appendBytes(content.content(), length);
     if (content instanceof LastHttpContent) {
-      byte[] bytes = bodySize == body.length ? body : Arrays.copyOf(body, bodySize);
-      body = NO_BODY;
-      state = State.RESPONDING;
-      new HttpExchange(connection, this, Objects.requireNonNull(request), bytes).start();
+      var exchange =
+          new HttpExchange(
+              connection,
+              this,
+              Objects.requireNonNull(request),
+              Objects.requireNonNull(headMemory),
+              body.takeMessage());
+      headMemory = null;
+      endInput(State.RESPONDING);
+      exchange.start();
     }
+  }
+
+  private void endInput(State nextState) {
+    state = nextState;
+    decoder = null;
+    if (headMemory != null) {
+      headMemory.release();
+      headMemory = null;
+    }
+    connection.message.discardMessage();
+    connection.markInputComplete();
   }
 
   /** Netty removes only the chunked coding, and would pass on a body that is still encoded. */
@@ -213,10 +232,13 @@ final class HttpHandler extends ChannelInboundHandlerAdapter implements ClientCo
     } else if (request != null && !request.protocolVersion().isKeepAliveDefault()) {
       headers.set(HttpHeaderNames.CONNECTION, HttpHeaderValues.KEEP_ALIVE);
     }
+    boolean isHead = request != null && request.method().equals(HttpMethod.HEAD);
+    HttpReply sent = isHead ? new HttpReply(reply.status(), headers, new byte[0]) : reply;
+    request = null;
     // The extra byte stands for the head, so that an empty response is timed as well.
-    connection.addUnwrittenBytes(reply.body().length + 1);
-    connection.context.countArray(MemoryPurpose.RESPONSE, reply.body(), 1);
-    writePiece(reply, 0);
+    connection.addUnwrittenBytes(sent.body().length + 1);
+    connection.context.countResponse(sent.body(), 1);
+    writePiece(sent, 0);
   }
 
   /** Writes one piece at a time, so that a large body is not copied whole into socket buffers. */
@@ -249,7 +271,7 @@ final class HttpHandler extends ChannelInboundHandlerAdapter implements ClientCo
                 write -> {
                   connection.markWritten(isLast ? length + 1 : length);
                   if (isLast || !write.isSuccess()) {
-                    connection.context.countArray(MemoryPurpose.RESPONSE, reply.body(), -1);
+                    connection.context.countResponse(reply.body(), -1);
                   }
                   if (!write.isSuccess()) {
                     connection.closeAfterException(write.cause());
@@ -273,31 +295,19 @@ final class HttpHandler extends ChannelInboundHandlerAdapter implements ClientCo
       return;
     }
     state = State.IDLE;
-    request = null;
     hasServedRequest = true;
-    if (!pipelinedInput.isEmpty()) {
-      connection.channel.eventLoop().execute(this::handlePipelinedInput);
-    }
-  }
-
-  private void handlePipelinedInput() {
-    while (state != State.RESPONDING && !pipelinedInput.isEmpty()) {
-      handleInput(pipelinedInput.remove());
-    }
-    if (pipelinedInput.isEmpty()) {
-      connection.setPaused(false);
-    }
+    connection.resumeInput();
   }
 
   /** Refuses the request that is being read. The connection is not usable afterwards. */
   @Override
   public void fail(HostError error) {
     isKeepAlive = false;
-    if (state == State.IDLE || state == State.READING_BODY) {
-      state = State.DISCARDING;
-      body = NO_BODY;
+    if (state != State.RESPONDING && state != State.DISCARDING) {
+      endInput(State.DISCARDING);
       connection.context.errorTotal.increment();
       sendReply(HttpReply.createProblem(error));
+      connection.resumeInput();
     }
   }
 
@@ -306,8 +316,6 @@ final class HttpHandler extends ChannelInboundHandlerAdapter implements ClientCo
     long readTimeoutMillis = connection.context.config.requestReadTimeout().toMillis();
     if (state == State.DISCARDING) {
       discardingMillis += elapsedMillis;
-    } else if (state == State.READING_BODY && idleMillis > readTimeoutMillis) {
-      fail(connection.createTimeoutError("the request body"));
     }
     long idleTimeoutMillis = hasServedRequest ? IDLE_TIMEOUT_MILLIS : readTimeoutMillis;
     if (discardingMillis > LINGER_MILLIS
@@ -319,7 +327,7 @@ final class HttpHandler extends ChannelInboundHandlerAdapter implements ClientCo
   @Override
   public void shutDown() {
     isKeepAlive = false;
-    if (state == State.IDLE || state == State.DISCARDING) {
+    if (state != State.READING_BODY && state != State.RESPONDING) {
       connection.close();
     }
   }
@@ -329,14 +337,7 @@ final class HttpHandler extends ChannelInboundHandlerAdapter implements ClientCo
   }
 
   @Override
-  public void handlerRemoved(ChannelHandlerContext handlerContext) {
-    pipelinedInput.forEach(ReferenceCountUtil::release);
-    pipelinedInput.clear();
-    connection.setPaused(false);
-  }
-
-  @Override
-  public void exceptionCaught(ChannelHandlerContext handlerContext, Throwable cause) {
-    connection.closeAfterException(cause);
+  public void handleClosed(ByteBuf input) {
+    endInput(State.DISCARDING);
   }
 }

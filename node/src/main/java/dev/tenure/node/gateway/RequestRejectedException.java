@@ -15,6 +15,10 @@ final class RequestRejectedException extends Exception {
     this.code = code;
   }
 
+  RequestRejectedException(HostError overload) {
+    this(ErrorCode.OVERLOADED, overload.message());
+  }
+
   HostError getError() {
     return HostError.of(code, Objects.requireNonNull(getMessage()));
   }

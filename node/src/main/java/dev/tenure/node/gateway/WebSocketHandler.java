@@ -4,6 +4,8 @@ import dev.tenure.api.Principal;
 import dev.tenure.core.session.endpoint.EncodedFrame;
 import dev.tenure.core.session.endpoint.PlainMessage;
 import dev.tenure.core.session.routing.CloseCodes;
+import dev.tenure.node.gateway.WebSocketReader.Mode;
+import dev.tenure.wire.ByteReader;
 import dev.tenure.wire.ClientFrame;
 import dev.tenure.wire.ClientFrameCodec;
 import dev.tenure.wire.ClientFrameValidator;
@@ -11,48 +13,38 @@ import dev.tenure.wire.ErrorCode;
 import dev.tenure.wire.HostError;
 import dev.tenure.wire.MalformedDataException;
 import dev.tenure.wire.ServerFrame;
-import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.ChannelFutureListener;
-import io.netty.channel.ChannelHandlerContext;
-import io.netty.channel.SimpleChannelInboundHandler;
-import io.netty.handler.codec.CorruptedFrameException;
-import io.netty.handler.codec.TooLongFrameException;
-import io.netty.handler.codec.http.websocketx.CloseWebSocketFrame;
-import io.netty.handler.codec.http.websocketx.CorruptedWebSocketFrameException;
-import io.netty.handler.codec.http.websocketx.PingWebSocketFrame;
-import io.netty.handler.codec.http.websocketx.PongWebSocketFrame;
-import io.netty.handler.codec.http.websocketx.TextWebSocketFrame;
-import io.netty.handler.codec.http.websocketx.WebSocketFrame;
-import java.util.ArrayDeque;
-import java.util.List;
-import java.util.Queue;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Reads one WebSocket: it validates the client's messages and passes them to its session.
  *
  * <p>Invariant: nothing reaches routing before the socket is authorized, and a message with one
- * invalid frame is dropped whole.
+ * invalid frame is dropped whole. At most one message waits for the session, and its frames are
+ * decoded one at a time, because decoded frames can take many times their bytes.
  *
  * <p>Thread: the object's shard.
  */
-final class WebSocketHandler extends SimpleChannelInboundHandler<WebSocketFrame>
-    implements ClientConnection.Protocol {
-  private static final int CONTROL_HEADER_BYTES = 6;
+final class WebSocketHandler implements ClientConnection.Protocol, WebSocketReader.Listener {
   private static final long PING_AFTER_MILLIS = 30_000;
   private static final long IDLE_TIMEOUT_MILLIS = 120_000;
   private static final long CLOSE_TIMEOUT_MILLIS = 2_000;
 
   private final ClientConnection connection;
   private final boolean isFramed;
-  private final int maxMessageBytes;
+  private final WebSocketReader reader;
   private final WebSocketWriter writer;
   private final SessionBridge bridge;
   private final SocketAuthorization authorization;
 
-  private final Queue<ClientFrame> queuedFrames = new ArrayDeque<>(0);
-  private final Queue<PlainMessage> queuedMessages = new ArrayDeque<>(0);
+  /** The message that the session has not taken whole. */
+  private MessageBuffer.@Nullable Message message;
+
+  private boolean isText;
+  private @Nullable ClientFrame nextFrame;
+  private @Nullable ByteReader laterFrames;
   private boolean isAuthorizing;
   private boolean hasSession;
   private boolean hasFailed;
@@ -69,8 +61,8 @@ final class WebSocketHandler extends SimpleChannelInboundHandler<WebSocketFrame>
     this.connection = connection;
     this.isFramed = isFramed;
     isAuthorizing = !isFramed;
-    this.maxMessageBytes = maxMessageBytes;
-    bridge = new SessionBridge(connection, shard, request.objectId(), this::forwardQueuedInput);
+    reader = new WebSocketReader(connection.message, maxMessageBytes, this);
+    bridge = new SessionBridge(connection, shard, request.objectId(), connection::resumeInput);
     writer = bridge.getWriter();
     authorization = new SocketAuthorization(connection, request, this::fail);
   }
@@ -84,69 +76,117 @@ final class WebSocketHandler extends SimpleChannelInboundHandler<WebSocketFrame>
   }
 
   @Override
-  protected void channelRead0(ChannelHandlerContext handlerContext, WebSocketFrame message) {
-    if (message instanceof CloseWebSocketFrame close) {
-      writer.close(close.statusCode() < 0 ? CloseCodes.NORMAL : close.statusCode(), "");
-      var _ =
-          handlerContext
-              .writeAndFlush(Unpooled.EMPTY_BUFFER)
-              .addListener(ChannelFutureListener.CLOSE);
-      return;
-    }
-    if (message instanceof PingWebSocketFrame || message instanceof PongWebSocketFrame) {
-      connection.discountInput(CONTROL_HEADER_BYTES + message.content().readableBytes());
-    } else {
-      connection.markInputComplete();
-    }
-    if (isEnding() || message instanceof PongWebSocketFrame) {
-      return;
-    }
-    byte[] payload = ByteBufUtil.getBytes(message.content());
-    boolean isText = message instanceof TextWebSocketFrame;
-    if (message instanceof PingWebSocketFrame) {
-      writer.sendPong(payload);
-    } else if (!isFramed) {
-      queuedMessages.add(new PlainMessage(payload, isText));
-    } else if (isText) {
-      failProtocol("tenure.v1 messages must be binary");
-    } else {
-      handleFramedMessage(payload);
-    }
-    forwardQueuedInput();
+  public void readInput(ByteBuf input) {
+    do {
+      forwardMessage();
+    } while (message == null
+        && readFrame(input, isEnding() ? Mode.DISCARD : Mode.READ_WITH_CREDIT));
   }
 
-  private void handleFramedMessage(byte[] payload) {
-    List<ClientFrame> frames;
+  private boolean readFrame(ByteBuf input, Mode mode) {
+    if (mode == Mode.DISCARD) {
+      connection.message.discardMessage();
+    }
     try {
-      frames = ClientFrameCodec.decodeAll(payload);
+      return reader.readFrame(input, mode);
+    } catch (RequestRejectedException e) {
+      fail(e.getError());
+      return true;
+    }
+  }
+
+  @Override
+  public boolean isBlocked() {
+    return message != null;
+  }
+
+  @Override
+  public boolean hasPartialInput() {
+    return reader.isInsideMessage();
+  }
+
+  @Override
+  public int getUnreservedBytes() {
+    return message == null ? 0 : message.getUnreservedBytes();
+  }
+
+  @Override
+  public void handlePing(byte[] payload) {
+    if (!isEnding()) {
+      writer.sendPong(payload);
+    }
+  }
+
+  @Override
+  public void handleClose(int statusCode) {
+    writer.close(statusCode < 0 ? CloseCodes.NORMAL : statusCode, "");
+    var _ =
+        connection
+            .channel
+            .writeAndFlush(Unpooled.EMPTY_BUFFER)
+            .addListener(ChannelFutureListener.CLOSE);
+  }
+
+  @Override
+  public void handleMessage(MessageBuffer.Message received, boolean isTextMessage) {
+    connection.markInputComplete();
+    message = received;
+    isText = isTextMessage;
+    if (isFramed && isText) {
+      failProtocol("tenure.v1 messages must be binary");
+    } else if (isFramed) {
+      validateFrames(received.bytes());
+    }
+  }
+
+  /** Keeps the first frame, which is usually the only one. */
+  private void validateFrames(byte[] payload) {
+    var frames = new ByteReader(payload);
+    try {
+      while (frames.hasRemaining() && !hasFailed) {
+        ClientFrame frame = ClientFrameCodec.readFrame(frames);
+        HostError violation = ClientFrameValidator.findViolation(frame);
+        if (violation != null) {
+          fail(violation);
+        } else if (nextFrame == null) {
+          nextFrame = frame;
+          laterFrames =
+              frames.hasRemaining()
+                  ? new ByteReader(payload, frames.getIndex(), frames.getRemaining())
+                  : null;
+        }
+      }
     } catch (MalformedDataException e) {
       failProtocol("malformed frame: " + e.getMessage());
-      return;
     }
-    for (ClientFrame frame : frames) {
-      HostError violation = ClientFrameValidator.findViolation(frame);
-      if (violation != null) {
-        fail(violation);
-        return;
-      }
-    }
-    queuedFrames.addAll(frames);
   }
 
-  /** Forwards queued input as far as the session takes it, and reads on only if none is left. */
-  private void forwardQueuedInput() {
-    while (!isEnding() && !isAuthorizing && bridge.hasCapacity() && hasQueuedInput()) {
-      if (isFramed) {
-        handleFrame(queuedFrames.remove());
+  /** Forwards the waiting message as far as the session takes it. */
+  private void forwardMessage() {
+    while (message != null && !isEnding() && !isAuthorizing && bridge.hasCapacity()) {
+      if (!isFramed) {
+        bridge.forwardPlainMessage(new PlainMessage(message.bytes(), isText));
+      } else if (nextFrame != null) {
+        handleFrame(nextFrame);
+      }
+      if (laterFrames != null && laterFrames.hasRemaining()) {
+        nextFrame = ClientFrameCodec.readFrame(laterFrames);
       } else {
-        bridge.forwardPlainMessage(queuedMessages.remove());
+        releaseMessage();
       }
     }
-    connection.setPaused(hasQueuedInput() && !isEnding());
+    if (isEnding()) {
+      releaseMessage();
+    }
   }
 
-  private boolean hasQueuedInput() {
-    return !queuedFrames.isEmpty() || !queuedMessages.isEmpty();
+  private void releaseMessage() {
+    if (message != null) {
+      message.release();
+    }
+    message = null;
+    nextFrame = null;
+    laterFrames = null;
   }
 
   private boolean isEnding() {
@@ -176,7 +216,7 @@ final class WebSocketHandler extends SimpleChannelInboundHandler<WebSocketFrame>
     isAuthorizing = false;
     bridge.openSession(authorization.createSessionRequest(principal, hello));
     authorization.setPrincipal(principal);
-    forwardQueuedInput();
+    connection.resumeInput();
   }
 
   private void failProtocol(String message) {
@@ -194,12 +234,14 @@ final class WebSocketHandler extends SimpleChannelInboundHandler<WebSocketFrame>
     }
     if (hasSession) {
       bridge.failSession(error);
-      return;
+    } else {
+      if (isFramed) {
+        writer.sendFrame(EncodedFrame.encode(new ServerFrame.Close(error)));
+      }
+      writer.close(CloseCodes.getStatusCode(error), CloseCodes.getReason(error));
     }
-    if (isFramed) {
-      writer.sendFrame(EncodedFrame.encode(new ServerFrame.Close(error)));
-    }
-    writer.close(CloseCodes.getStatusCode(error), CloseCodes.getReason(error));
+    // Releases the input, and reads on until the client's Close frame.
+    connection.resumeInput();
   }
 
   @Override
@@ -210,8 +252,9 @@ final class WebSocketHandler extends SimpleChannelInboundHandler<WebSocketFrame>
     } else if (!hasSession && !isAuthorizing) {
       // The Hello may share its message with a large Send.
       helloWaitMillis += connection.hasIncompleteInput() ? 0 : elapsedMillis;
-      if (helloWaitMillis > connection.context.config.requestReadTimeout().toMillis()) {
-        fail(connection.createTimeoutError("a Hello"));
+      long timeoutMillis = connection.context.config.requestReadTimeout().toMillis();
+      if (helloWaitMillis > timeoutMillis) {
+        fail(ClientConnection.createTimeoutError("a Hello", timeoutMillis));
       }
     } else if (isAuthorizing || bridge.isSessionWindowFull()) {
       reportLiveness();
@@ -243,28 +286,15 @@ final class WebSocketHandler extends SimpleChannelInboundHandler<WebSocketFrame>
   }
 
   @Override
-  public void channelInactive(ChannelHandlerContext handlerContext) {
+  public void handleClosed(ByteBuf input) {
     authorization.cancel();
     // A plain client cannot know that its last messages had not been forwarded when it closed.
-    queuedMessages.forEach(bridge::forwardPlainMessage);
-    queuedMessages.clear();
-    queuedFrames.clear();
+    do {
+      if (message != null && !isFramed) {
+        bridge.forwardPlainMessage(new PlainMessage(message.bytes(), isText));
+      }
+      releaseMessage();
+    } while (!isFramed && !hasFailed && readFrame(input, Mode.READ_WITHOUT_CREDIT));
     bridge.reportClosed();
-  }
-
-  @Override
-  public void exceptionCaught(ChannelHandlerContext handlerContext, Throwable cause) {
-    if (cause instanceof TooLongFrameException
-        || (cause instanceof CorruptedWebSocketFrameException corrupted
-            && corrupted.closeStatus().code() == CloseCodes.MESSAGE_TOO_BIG)) {
-      fail(
-          HostError.of(
-              ErrorCode.TOO_LARGE,
-              "the WebSocket message exceeds the limit of " + maxMessageBytes + " bytes"));
-    } else if (cause instanceof CorruptedFrameException) {
-      failProtocol("malformed WebSocket frame: " + cause.getMessage());
-    } else {
-      connection.closeAfterException(cause);
-    }
   }
 }

@@ -4,17 +4,23 @@ import dev.tenure.api.Principal;
 import dev.tenure.wire.ClientFrame;
 import dev.tenure.wire.ErrorCode;
 import dev.tenure.wire.Limits;
-import io.netty.handler.codec.http.DefaultFullHttpRequest;
+import io.netty.channel.ChannelFuture;
+import io.netty.handler.codec.http.DefaultFullHttpResponse;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpHeaderValues;
 import io.netty.handler.codec.http.HttpHeaders;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpRequest;
-import io.netty.handler.codec.http.websocketx.Utf8FrameValidator;
-import io.netty.handler.codec.http.websocketx.WebSocketDecoderConfig;
-import io.netty.handler.codec.http.websocketx.WebSocketFrameAggregator;
+import io.netty.handler.codec.http.HttpResponseEncoder;
+import io.netty.handler.codec.http.HttpResponseStatus;
+import io.netty.handler.codec.http.HttpVersion;
+import io.netty.handler.codec.http.websocketx.WebSocket13FrameEncoder;
 import io.netty.handler.codec.http.websocketx.WebSocketServerHandshaker13;
+import java.nio.charset.StandardCharsets;
+import java.security.MessageDigest;
+import java.security.NoSuchAlgorithmException;
 import java.util.Arrays;
+import java.util.Base64;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -79,7 +85,7 @@ final class WebSocketUpgrade {
   }
 
   /** Switches the connection to WebSocket. {@code principal} is null if a Hello will supply it. */
-  void complete(HttpHandler httpHandler, GatewayShard shard, @Nullable Principal principal) {
+  void complete(GatewayShard shard, @Nullable Principal principal) {
     int maxMessageBytes =
         isFramed() ? Limits.MAX_CLIENT_WEBSOCKET_MESSAGE_BYTES : Limits.MAX_MESSAGE_BYTES;
     var handler =
@@ -88,35 +94,50 @@ final class WebSocketUpgrade {
       handler.enableSplitFrames();
     }
     connection.setProtocol(handler);
+    ChannelFuture handshake = connection.channel.writeAndFlush(createResponse());
     connection
         .channel
         .pipeline()
-        .remove(httpHandler)
-        .addLast(
-            new Utf8FrameValidator(false), new WebSocketFrameAggregator(maxMessageBytes), handler);
-
-    var handshake =
-        new DefaultFullHttpRequest(request.protocolVersion(), request.method(), request.uri());
-    handshake.headers().set(request.headers()).remove(HttpHeaderNames.SEC_WEBSOCKET_PROTOCOL);
-    if (subprotocol != null) {
-      handshake.headers().set(HttpHeaderNames.SEC_WEBSOCKET_PROTOCOL, subprotocol);
-    }
-    WebSocketDecoderConfig decoderConfig =
-        WebSocketDecoderConfig.newBuilder()
-            .maxFramePayloadLength(maxMessageBytes)
-            .closeOnProtocolViolation(false)
-            .build();
+        .replace(HttpResponseEncoder.class, "wsencoder", new WebSocket13FrameEncoder(false));
     var _ =
-        new WebSocketServerHandshaker13(request.uri(), subprotocol, decoderConfig)
-            .handshake(connection.channel, handshake)
-            .addListener(
-                written -> {
-                  handler.handleHandshakeWritten();
-                  if (!written.isSuccess()) {
-                    connection.closeAfterException(written.cause());
-                  } else if (principal != null) {
-                    handler.openSession(principal, null);
-                  }
-                });
+        handshake.addListener(
+            written -> {
+              handler.handleHandshakeWritten();
+              if (!written.isSuccess()) {
+                connection.closeAfterException(written.cause());
+              } else if (principal != null) {
+                handler.openSession(principal, null);
+              }
+              connection.resumeInput();
+            });
+  }
+
+  /** Netty's handshaker cannot be used, because it installs its own frame decoder. */
+  private DefaultFullHttpResponse createResponse() {
+    var response =
+        new DefaultFullHttpResponse(HttpVersion.HTTP_1_1, HttpResponseStatus.SWITCHING_PROTOCOLS);
+    response
+        .headers()
+        .set(HttpHeaderNames.UPGRADE, HttpHeaderValues.WEBSOCKET)
+        .set(HttpHeaderNames.CONNECTION, HttpHeaderValues.UPGRADE)
+        .set(
+            HttpHeaderNames.SEC_WEBSOCKET_ACCEPT,
+            computeAcceptValue(request.headers().get(HttpHeaderNames.SEC_WEBSOCKET_KEY)));
+    if (subprotocol != null) {
+      response.headers().set(HttpHeaderNames.SEC_WEBSOCKET_PROTOCOL, subprotocol);
+    }
+    return response;
+  }
+
+  /** RFC 6455, section 4.2.2. */
+  private static String computeAcceptValue(String key) {
+    String input = key + WebSocketServerHandshaker13.WEBSOCKET_13_ACCEPT_GUID;
+    try {
+      return Base64.getEncoder()
+          .encodeToString(
+              MessageDigest.getInstance("SHA-1").digest(input.getBytes(StandardCharsets.US_ASCII)));
+    } catch (NoSuchAlgorithmException e) {
+      throw new IllegalStateException("every JDK has SHA-1", e);
+    }
   }
 }

@@ -164,7 +164,7 @@ final class WebSocketWriter implements FlushScheduler.Writer, WritePacer.Waiter 
       return;
     }
     isClosing = true;
-    connection.setPaused(false);
+    connection.execute(connection::resumeInput);
     int validCode =
         WebSocketCloseStatus.isValidStatusCode(statusCode) ? statusCode : CloseCodes.INTERNAL_ERROR;
     ByteBuffer text = ByteBuffer.allocate(MAX_CLOSE_REASON_BYTES);

@@ -1,0 +1,62 @@
+package dev.tenure.node.gateway;
+
+import dev.tenure.core.memory.MemoryBudget;
+import dev.tenure.core.memory.MemoryPurpose;
+import dev.tenure.core.memory.Reservation;
+import io.netty.channel.Channel;
+
+/**
+ * Reserves the request line and the headers of one request, from their first byte to the response,
+ * or for as long as the WebSocket that they opened.
+ *
+ * <p>Thread: one at a time.
+ */
+final class HeadMemory {
+  /** The parser's line buffer and headers, and the {@link ObjectRequest}. */
+  private static final int REQUEST_COPY_COUNT = 3;
+
+  /** A connection's own reservation covers this much. */
+  private static final int INCLUDED_BYTES = 1 << 10;
+
+  /** A browser's head with a few cookies. Larger ones leave half of the pool to others. */
+  private static final int MAX_ORDINARY_BYTES = 8 << 10;
+
+  private final MemoryBudget budget;
+  private final Reservation reservation;
+  private long headBytes;
+
+  HeadMemory(MemoryBudget budget) {
+    this.budget = budget;
+    reservation = new Reservation(budget, MemoryPurpose.CONNECTION);
+  }
+
+  void growTo(long newHeadBytes) throws RequestRejectedException {
+    boolean isGrowing = newHeadBytes > headBytes;
+    headBytes = newHeadBytes;
+    if (!isGrowing || headBytes <= INCLUDED_BYTES) {
+      return;
+    }
+    long byteCount = REQUEST_COPY_COUNT * (headBytes - INCLUDED_BYTES);
+    boolean isAllowed =
+        headBytes <= MAX_ORDINARY_BYTES
+            ? reservation.tryGrowTo(byteCount)
+            : budget.allowsLargeConnection() && !budget.isOverLimit();
+    if (!isAllowed) {
+      throw new RequestRejectedException(
+          budget.createRefusal("the request's head", MemoryPurpose.CONNECTION, byteCount));
+    }
+    reservation.resizeTo(byteCount);
+  }
+
+  /** Keeps the one copy that a WebSocket's access rule needs for a Refresh. */
+  void retainUntilClosed(Channel channel) {
+    reservation.resizeTo(Math.max(0, headBytes - INCLUDED_BYTES));
+    if (headBytes > INCLUDED_BYTES) {
+      var _ = channel.closeFuture().addListener(_ -> release());
+    }
+  }
+
+  void release() {
+    reservation.release();
+  }
+}
