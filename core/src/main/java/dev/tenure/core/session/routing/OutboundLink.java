@@ -51,7 +51,7 @@ final class OutboundLink {
     this.owner = owner;
     this.stream = stream;
     relay = new RelayReceiver(context.memory);
-    bodies = new BodyReceiver(stream, context.memory);
+    bodies = new BodyReceiver(stream);
     monitor = new OwnerMonitor(context, owner, stream);
   }
 

@@ -2,6 +2,9 @@ package dev.tenure.core.session.routing;
 
 import dev.tenure.api.ObjectId;
 import dev.tenure.api.Position;
+import dev.tenure.core.memory.MemoryBudget;
+import dev.tenure.core.memory.MemoryPurpose;
+import dev.tenure.core.memory.Reservation;
 import dev.tenure.core.model.Peer;
 import dev.tenure.core.session.endpoint.Invocation;
 import dev.tenure.core.session.endpoint.InvocationResult;
@@ -9,13 +12,16 @@ import dev.tenure.core.session.endpoint.ObjectEndpoint;
 import dev.tenure.wire.ErrorCode;
 import dev.tenure.wire.HostError;
 import dev.tenure.wire.Outcome;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One HTTP request or call, from its arrival at the gateway to its single outcome.
  *
  * <p>Invariant: an attempt follows another only if the earlier one is known not to have run, or the
  * invocation is repeatable. An error says "refused" only if no attempt can have written, or can
- * still write.
+ * still write. A large response reaches the callback only with its memory reserved, so it is never
+ * dropped for memory after its first byte.
  *
  * <p>Thread: the loop.
  */
@@ -24,6 +30,7 @@ final class RoutedInvocation extends RoutedWork {
   final long startNanos;
   private final InvocationTable table;
   private final Router.OutcomeCallback callback;
+  private @Nullable Reservation responseMemory;
   private String ownerName = "";
   private String lookupFailure = "";
   private boolean isAttemptOutstanding;
@@ -56,7 +63,84 @@ final class RoutedInvocation extends RoutedWork {
       return;
     }
     beginAttempt(context.cluster.getLocalPeer());
-    endpoint.invoke(invocation, this::handleOutcome);
+    endpoint.invoke(invocation, this::handleLocalOutcome);
+  }
+
+  private void handleLocalOutcome(InvocationResult outcome) {
+    if (!(outcome instanceof InvocationResult.Answered answered)
+        || answered.body().length <= context.memory.getBudget().getSmallBytes()) {
+      handleOutcome(outcome);
+      return;
+    }
+    long byteCount = MemoryBudget.getArrayBytes(answered.body().length);
+    context.memory.addBytes(MemoryPurpose.OUTPUT, byteCount);
+    reserveResponse(
+        answered.body().length,
+        isAccepted -> {
+          context.memory.release(MemoryPurpose.OUTPUT, byteCount);
+          if (isAccepted) {
+            handleOutcome(outcome);
+          }
+        });
+  }
+
+  /**
+   * Reserves a response body of {@code length} until the outcome has been passed on. If {@code
+   * onDecision} gets false, the caller drops the response, and this invocation goes on by itself: a
+   * read waits without its body and runs again, and a write fails.
+   */
+  void reserveResponse(int length, Consumer<Boolean> onDecision) {
+    long byteCount = MemoryBudget.getArrayBytes(length);
+    if (responseMemory == null) {
+      responseMemory = new Reservation(context.memory.getBudget(), MemoryPurpose.RESPONSE);
+    }
+    if (isFinished || responseMemory.tryGrowTo(byteCount)) {
+      onDecision.accept(!isFinished);
+    } else if (isRead()) {
+      onDecision.accept(false);
+      isAttemptOutstanding = false;
+      context.events.recordEvent("response_deferred");
+      // The response may have grown when the read runs again.
+      waitForResponseMemory(
+          MemoryBudget.getArrayBytes(length + length / 32), this::retry, () -> {});
+    } else {
+      waitForResponseMemory(
+          byteCount, () -> onDecision.accept(true), () -> onDecision.accept(false));
+    }
+  }
+
+  private void waitForResponseMemory(long byteCount, Runnable onGranted, Runnable onAbandoned) {
+    releaseResponseMemory();
+    context.memory.reserve(
+        "a response of " + objectId,
+        MemoryPurpose.RESPONSE,
+        byteCount,
+        granted -> {
+          releaseResponseMemory();
+          responseMemory = granted;
+          if (isFinished) {
+            releaseResponseMemory();
+            onAbandoned.run();
+          } else {
+            onGranted.run();
+          }
+        },
+        error -> {
+          onAbandoned.run();
+          handleOutcome(
+              new InvocationResult.Failed(
+                  isRead() ? error : error.withOutcome(Outcome.UNKNOWN), null));
+        });
+  }
+
+  private void releaseResponseMemory() {
+    if (responseMemory != null) {
+      responseMemory.release();
+    }
+  }
+
+  private boolean isRead() {
+    return invocation instanceof Invocation.Http http && http.isReadOnly();
   }
 
   @Override
@@ -139,13 +223,13 @@ final class RoutedInvocation extends RoutedWork {
   private void finish(InvocationResult.Final outcome) {
     isFinished = true;
     table.remove(this);
-    boolean mayHaveWritten =
-        wasInterrupted && !(invocation instanceof Invocation.Http http && http.isReadOnly());
+    boolean mayHaveWritten = wasInterrupted && !isRead();
     callback.handleOutcome(
         mayHaveWritten
                 && outcome instanceof InvocationResult.Failed(HostError error, Position position)
             ? new InvocationResult.Failed(error.withOutcome(Outcome.UNKNOWN), position)
             : outcome,
         ownerName);
+    releaseResponseMemory();
   }
 }
