@@ -5,7 +5,13 @@ import { Emitter } from './emitter.js';
 import { TenureError } from './errors.js';
 import type { ClientEvents, Owner, Participant, Status } from './events.js';
 import { checkSize, LIMITS } from './limits.js';
-import { MirrorState, type Mirror, type MirrorContent } from './mirror.js';
+import {
+  beginState,
+  MirrorState,
+  presentMirrors,
+  type Mirror,
+  type MirrorContent,
+} from './mirror.js';
 import type { Erasure, OfflineStore } from './offline-store.js';
 import type { ClientOptions } from './options.js';
 import { PrincipalGuard } from './principal-guard.js';
@@ -313,9 +319,7 @@ export class TenureClient extends Emitter<ClientEvents> {
   }
 
   #createHello(token: string): Hello {
-    const mirrors = [...this.#mirrors.values()].flatMap(({ prefix, position }) =>
-      position === undefined ? [] : [{ prefix, position }],
-    );
+    const mirrors = presentMirrors(this.#mirrors.values());
     const queue = this.#writes.current;
     const lastPosition = queue.uncheckedPosition ?? this.#position;
     return { type: 'hello', token, lastPosition, mirrors, ...queue.getResumeState() };
@@ -354,12 +358,15 @@ export class TenureClient extends Emitter<ClientEvents> {
         return;
       case 'state':
         if (frame.first) {
-          this.#mirrors.forEach((mirror) => (mirror.receivesEveryChange = false));
+          beginState(this.#mirrors.values(), frame.prefix);
         }
         this.#getMirrorState(frame.prefix).applyState(frame);
         return;
       case 'synced':
-        this.#getMirrorState(frame.prefix).markSynced(frame.position);
+        if (!this.#getMirrorState(frame.prefix).markSynced(frame.position)) {
+          const message = `Synced without a State: prefix=${frame.prefix}`;
+          this.#connector.reconnect(new TenureError('protocol_error', 'unknown', message, 1));
+        }
         return;
       case 'ephemeral':
         this.emit('ephemeral', frame);

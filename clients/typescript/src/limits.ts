@@ -5,6 +5,7 @@ export const LIMITS = {
   maxMessageBytes: 4 * 1024 * 1024,
   maxEphemeralBytes: 16 * 1024,
   maxChannelBytes: 64,
+  maxHelloMirrors: 64,
   maxNameBytes: 256,
   maxUnconfirmedSends: 4096,
 } as const;

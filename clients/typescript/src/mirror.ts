@@ -1,4 +1,6 @@
+import type { MirrorPosition } from './client-frames.js';
 import { Emitter } from './emitter.js';
+import { LIMITS } from './limits.js';
 import type { Position } from './position.js';
 import type { FrameOfType, Operation } from './server-frames.js';
 
@@ -16,7 +18,7 @@ export interface Mirror extends Emitter<MirrorEvents> {
   readonly prefix: string;
   /** Full keys, in no particular order. Callers must not modify the values. */
   readonly entries: ReadonlyMap<string, Uint8Array>;
-  /** The position through which `entries` is complete; undefined while a state is awaited. */
+  /** The position through which `entries` is complete; undefined until the next whole state. */
   readonly position: Position | undefined;
   readonly isSynced: boolean;
   /** Resolves when `isSynced` is true, and rejects if the client closes first. */
@@ -70,8 +72,7 @@ export class MirrorState extends Emitter<MirrorEvents> implements Mirror {
 
   applyState(frame: FrameOfType<'state'>): void {
     if (frame.first) {
-      this.markUnsynced();
-      this.position = undefined;
+      this.stopUpdates();
       this.#incomingEntries = new Map();
     }
     for (const [key, value] of frame.entries) {
@@ -101,12 +102,23 @@ export class MirrorState extends Emitter<MirrorEvents> implements Mirror {
     }
   }
 
-  markSynced(position: Position): void {
-    if (this.position === undefined || position.sequence > this.position.sequence) {
+  /** Returns false if the mirror awaits a state, and so cannot be synced. */
+  markSynced(position: Position): boolean {
+    if (this.position === undefined) {
+      return false;
+    }
+    if (position.sequence > this.position.sequence) {
       this.position = position;
     }
     this.isSynced = this.receivesEveryChange = true;
     this.emit('synced', position);
+    return true;
+  }
+
+  /** Keeps the entries readable, but ignores Changes until the next state. */
+  stopUpdates(): void {
+    this.markUnsynced();
+    this.position = undefined;
   }
 
   markUnsynced(): void {
@@ -149,6 +161,38 @@ export class MirrorState extends Emitter<MirrorEvents> implements Mirror {
       this.entries.delete(key);
     }
   }
+}
+
+/**
+ * Prepares `mirrors` for a state of `prefix`. The Changes that follow cover only that prefix, so a
+ * mirror of an overlapping one would advance past the writes that they omit.
+ */
+export function beginState(mirrors: Iterable<MirrorState>, prefix: string): void {
+  for (const mirror of mirrors) {
+    mirror.receivesEveryChange = false;
+    if (havePrefixOverlap(mirror.prefix, prefix)) {
+      mirror.stopUpdates();
+    }
+  }
+}
+
+/** Returns what a Hello presents, and stops the overlapping mirrors that a store may have held. */
+export function presentMirrors(mirrors: Iterable<MirrorState>): MirrorPosition[] {
+  const candidates = [...mirrors].filter(({ position }) => position !== undefined);
+  for (const mirror of candidates) {
+    if (
+      candidates.some((other) => other !== mirror && havePrefixOverlap(other.prefix, mirror.prefix))
+    ) {
+      mirror.stopUpdates();
+    }
+  }
+  return candidates
+    .flatMap(({ prefix, position }) => (position === undefined ? [] : [{ prefix, position }]))
+    .slice(0, LIMITS.maxHelloMirrors);
+}
+
+function havePrefixOverlap(first: string, second: string): boolean {
+  return first.startsWith(second) || second.startsWith(first);
 }
 
 /** Appends in amortized constant time. `value` must start at index 0 of a buffer that it owns. */

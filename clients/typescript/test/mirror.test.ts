@@ -1,6 +1,6 @@
 import { expect, test } from 'vitest';
 import { decodeText, encodeText } from '../src/bytes.js';
-import { MirrorState } from '../src/mirror.js';
+import { beginState, MirrorState, presentMirrors } from '../src/mirror.js';
 import type { Operation } from '../src/server-frames.js';
 
 function applyState(mirror: MirrorState, keys: string[], first: boolean, last: boolean): void {
@@ -49,6 +49,25 @@ test('does not advance on the catch-up of another prefix until it is synced', ()
   mirror.markSynced({ epoch: 1, sequence: 9 });
   applyChange(mirror, 10, { type: 'delete', key: 'other/2' });
   expect(mirror.position?.sequence).toBe(10);
+});
+
+test.each(['', 'k/public/'])('ignores Changes after a state of the prefix %j', (prefix) => {
+  const mirror = createMirror('k/public/a');
+  beginState([mirror], prefix);
+  applyChange(mirror, 9, { type: 'delete', key: 'k/public/a' });
+
+  expect([...mirror.entries.keys()]).toEqual(['k/public/a']);
+  expect(presentMirrors([mirror])).toEqual([]);
+  expect(mirror.markSynced({ epoch: 1, sequence: 9 })).toBe(false);
+});
+
+test('presents at most 64 mirrors, and none that overlaps another', () => {
+  const prefixes = ['k/', 'k/public/', ...Array.from({ length: 70 }, (_, index) => `${index}/`)];
+  const mirrors = prefixes.map((prefix) => new MirrorState(prefix, new AbortController().signal));
+  mirrors.forEach((mirror) => applyState(mirror, [], true, true));
+
+  expect(presentMirrors(mirrors).map(({ prefix }) => prefix)).toEqual(prefixes.slice(2, 66));
+  expect(mirrors.slice(0, 2).map(({ position }) => position)).toEqual([undefined, undefined]);
 });
 
 test('deletes a range with an exclusive or absent end', () => {

@@ -61,7 +61,9 @@ public final class Mirror {
     live = false;
   }
 
-  /** A State has begun to replace this mirror, or its subscription has ended. It stays readable. */
+  /**
+   * A State has begun for an overlapping prefix, or the subscription has ended. It stays readable.
+   */
   void markSuperseded() {
     superseded = true;
   }

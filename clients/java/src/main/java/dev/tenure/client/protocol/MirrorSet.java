@@ -2,6 +2,7 @@ package dev.tenure.client.protocol;
 
 import dev.tenure.wire.ClientFrame;
 import dev.tenure.wire.Limits;
+import dev.tenure.wire.Prefixes;
 import dev.tenure.wire.ServerFrame;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -12,7 +13,8 @@ import org.jspecify.annotations.Nullable;
  * The mirrors of one session, by prefix.
  *
  * <p>Invariant: a State replaces a mirror only with its last piece, so a connection that breaks in
- * the middle of a transfer leaves the previous entries readable.
+ * the middle of a transfer leaves the previous entries readable. The mirrors that are not
+ * superseded never overlap, because a Change covers only the subscribed one of two nested prefixes.
  *
  * <p>Thread: the session's.
  */
@@ -32,10 +34,11 @@ final class MirrorSet {
   /** Returns false if {@code piece} does not continue a transfer. */
   boolean applyState(ServerFrame.State piece) {
     if (piece.first()) {
-      complete.values().forEach(Mirror::markCatchingUp);
-      Mirror previous = complete.get(piece.prefix());
-      if (previous != null) {
-        previous.markSuperseded();
+      for (Mirror previous : complete.values()) {
+        previous.markCatchingUp();
+        if (Prefixes.overlap(previous.getPrefix(), piece.prefix())) {
+          previous.markSuperseded();
+        }
       }
       loading.put(piece.prefix(), new Mirror(piece.prefix(), piece.position(), retainsValues));
     }
@@ -60,13 +63,14 @@ final class MirrorSet {
     return isNew;
   }
 
-  /** Returns false if there is no mirror of the prefix. */
+  /** Returns false if the prefix has no mirror that follows its Changes. */
   boolean applySynced(ServerFrame.Synced synced) {
     Mirror mirror = complete.get(synced.prefix());
-    if (mirror != null) {
-      mirror.markSynced(synced.position());
+    if (mirror == null || mirror.isSuperseded()) {
+      return false;
     }
-    return mirror != null;
+    mirror.markSynced(synced.position());
+    return true;
   }
 
   /** Called for each attachment to an owner, which starts every subscription again. */

@@ -11,6 +11,7 @@ import dev.tenure.core.session.endpoint.PlainMessage;
 import dev.tenure.core.storage.state.StateSnapshot;
 import dev.tenure.wire.ErrorCode;
 import dev.tenure.wire.Limits;
+import dev.tenure.wire.Prefixes;
 import dev.tenure.wire.ServerFrame;
 import java.util.Collections;
 import java.util.LinkedHashSet;
@@ -108,7 +109,7 @@ final class HostedConnection implements Connection {
     }
     Bytes.checkKey("the prefix", prefix);
     for (String other : state.prefixes()) {
-      if (!other.equals(prefix) && (other.startsWith(prefix) || prefix.startsWith(other))) {
+      if (!other.equals(prefix) && Prefixes.overlap(other, prefix)) {
         throw new IllegalArgumentException(
             "prefix '%s' overlaps the subscription to '%s'".formatted(prefix, other));
       }

@@ -3,6 +3,7 @@ package dev.tenure.core.session.routing;
 import dev.tenure.api.Position;
 import dev.tenure.wire.ClientFrame.Mirror;
 import dev.tenure.wire.Limits;
+import dev.tenure.wire.Prefixes;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -35,9 +36,11 @@ final class MirrorTracker {
     }
   }
 
+  /** The client stops updating every mirror that overlaps {@code prefix}. */
   void handleState(String prefix) {
-    live.removeIf(mirror -> mirror.prefix().equals(prefix));
-    suspended = suspended.stream().filter(mirror -> !mirror.prefix().equals(prefix)).toList();
+    live.removeIf(mirror -> Prefixes.overlap(mirror.prefix(), prefix));
+    suspended =
+        suspended.stream().filter(mirror -> !Prefixes.overlap(mirror.prefix(), prefix)).toList();
   }
 
   void handleSynced(String prefix, Position position) {

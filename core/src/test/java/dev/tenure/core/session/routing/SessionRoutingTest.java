@@ -143,6 +143,18 @@ final class SessionRoutingTest {
     assertThat(client.frames.getLast()).isInstanceOf(ServerFrame.Change.class);
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"", "a/", "a/b/"})
+  void forgetsAMirrorThatOverlapsANewState(String prefix) {
+    var other = new ClientFrame.Mirror("b/", new Position(1, 3));
+    var mirrors =
+        new MirrorTracker(List.of(new ClientFrame.Mirror("a/", new Position(1, 3)), other));
+
+    mirrors.handleState(prefix);
+
+    assertThat(mirrors.suspendMirrors()).isEqualTo(prefix.isEmpty() ? List.of() : List.of(other));
+  }
+
   @Test
   void forgetsAMirrorThatWasStillCatchingUp() {
     var mirrors = new MirrorTracker(List.of(new ClientFrame.Mirror("a/", new Position(1, 3))));
