@@ -5,6 +5,7 @@ import dev.tenure.client.protocol.SessionListener;
 import dev.tenure.wire.HostError;
 import dev.tenure.wire.ServerFrame;
 import java.lang.System.Logger.Level;
+import java.util.List;
 
 /** Passes a session's events to an {@link ObjectListener}, whose exceptions are only logged. */
 final class ListenerAdapter implements SessionListener {
@@ -44,8 +45,12 @@ final class ListenerAdapter implements SessionListener {
 
   @Override
   public void onFailed(HostError error) {
-    runGuarded(() -> listener.onFailed(TenureException.fromFailure(error)));
     onProgress.run();
+    runGuarded(() -> listener.onFailed(TenureException.fromFailure(error)));
+  }
+
+  void reportHeldWrites(List<HeldWrite> writes) {
+    runGuarded(() -> listener.onWritesHeld(writes));
   }
 
   private void dispatchFrame(ServerFrame frame) {

@@ -10,6 +10,7 @@ import dev.tenure.wire.ClientFrame;
 import dev.tenure.wire.ClientFrameValidator;
 import dev.tenure.wire.ErrorCode;
 import dev.tenure.wire.HostError;
+import dev.tenure.wire.Limits;
 import dev.tenure.wire.Outcome;
 import io.netty.channel.EventLoop;
 import java.util.ArrayList;
@@ -26,7 +27,8 @@ import java.util.function.Consumer;
 /**
  * A connection to one object that outlives sockets, nodes and owners.
  *
- * <p>Invariant: writes are applied once each, in the order of the {@link #send} calls.
+ * <p>Invariant: writes are applied once each, in the order of the {@link #send} calls. A pending
+ * write that gets no answer is held until the application resends or discards it.
  *
  * <p>Thread: any thread may call it. Futures complete on the connection's I/O thread, so their
  * dependent actions must not block.
@@ -42,6 +44,7 @@ public final class ObjectConnection implements AutoCloseable {
       String prefix, long minimumSequence, CompletableFuture<MirrorSnapshot> result) {}
 
   private final EventLoop eventLoop;
+  private final ListenerAdapter adapter;
   private final SessionDriver driver;
   private final ClientSession session;
   private final long maxPendingBytes;
@@ -49,6 +52,9 @@ public final class ObjectConnection implements AutoCloseable {
   private final AtomicLong pendingBytes = new AtomicLong();
   private final Map<String, byte[]> latestEphemerals = new ConcurrentHashMap<>();
   private final List<MirrorRead> mirrorReads = new ArrayList<>();
+  private final HeldWrites heldWrites = new HeldWrites();
+  private volatile boolean isEnded;
+  private boolean isHoldReportDue;
 
   ObjectConnection(
       EventLoop eventLoop,
@@ -60,7 +66,7 @@ public final class ObjectConnection implements AutoCloseable {
     this.eventLoop = eventLoop;
     this.maxPendingBytes = maxPendingBytes;
     this.onClosed = onClosed;
-    var adapter = new ListenerAdapter(listener, this::completeMirrorReads);
+    this.adapter = new ListenerAdapter(listener, this::handleProgress);
     this.driver = new SessionDriver(eventLoop, options, requestTarget, adapter, true);
     this.session = driver.getSession();
   }
@@ -72,7 +78,7 @@ public final class ObjectConnection implements AutoCloseable {
    * @return completes when the write is durable, or fails with a {@link TenureException}
    */
   public CompletableFuture<Reply> send(byte[] payload) {
-    return submitCall(payload, session::send);
+    return submitCall(payload, isEnded ? session::send : this::queueWrite);
   }
 
   /**
@@ -80,15 +86,50 @@ public final class ObjectConnection implements AutoCloseable {
    * would have to wait for an overloaded node. Later writes are sent all the same.
    */
   public CompletableFuture<Reply> trySend(byte[] payload) {
-    return submitCall(payload, this::sendUnlessThrottled);
+    return isEnded ? send(payload) : submitCall(payload, this::sendUnlessThrottled);
   }
 
   private void sendUnlessThrottled(byte[] payload, Consumer<CallResult> callback) {
     if (session.isThrottled()) {
       callback.accept(new CallResult.Failed(THROTTLED));
     } else {
-      session.send(payload, callback);
+      queueWrite(payload, callback);
     }
+  }
+
+  /** Returns the writes that failed without an answer of the object, in the order of the calls. */
+  public List<HeldWrite> listHeldWrites() {
+    return heldWrites.listAll();
+  }
+
+  /**
+   * Sends {@code writes} as new writes, in the given order. One whose outcome was unknown may then
+   * be applied twice.
+   *
+   * @throws IllegalArgumentException if one is repeated or is not held
+   * @throws IllegalStateException if the connection has ended; the writes stay held
+   */
+  public List<CompletableFuture<Reply>> resendHeldWrites(List<HeldWrite> writes) {
+    if (isEnded) {
+      throw new IllegalStateException("the connection has ended; send the payloads on a new one");
+    }
+    heldWrites.removeAll(writes);
+    var futures = new ArrayList<CompletableFuture<Reply>>();
+    for (HeldWrite write : writes) {
+      // No limit refuses it, because it only moves from one queue to another.
+      pendingBytes.addAndGet(write.getByteCount());
+      futures.add(startCall(write.getPayload(), this::queueWrite));
+    }
+    return futures;
+  }
+
+  /**
+   * Forgets {@code writes}.
+   *
+   * @throws IllegalArgumentException if one is repeated or is not held
+   */
+  public void discardHeldWrites(List<HeldWrite> writes) {
+    heldWrites.removeAll(writes);
   }
 
   /** Calls a read-only handler, which sees every write that was confirmed before this call. */
@@ -139,9 +180,10 @@ public final class ObjectConnection implements AutoCloseable {
     return read.result();
   }
 
-  /** Closes the socket. Pending writes that were already sent fail with an unknown outcome. */
+  /** Closes the socket. Pending writes fail and are held, the sent ones with an unknown outcome. */
   @Override
   public void close() {
+    isEnded = true;
     onClosed.accept(this);
     execute(
         () -> {
@@ -154,29 +196,70 @@ public final class ObjectConnection implements AutoCloseable {
     execute(driver::start);
   }
 
+  static long getCallBytes(byte[] payload) {
+    return (long) payload.length + CALL_OVERHEAD_BYTES;
+  }
+
   private CompletableFuture<Reply> submitCall(
       byte[] payload, BiConsumer<byte[], Consumer<CallResult>> call) {
-    long callBytes = (long) payload.length + CALL_OVERHEAD_BYTES;
+    long callBytes = getCallBytes(payload);
+    String message;
     if (pendingBytes.addAndGet(callBytes) > maxPendingBytes) {
-      pendingBytes.addAndGet(-callBytes);
-      String message =
+      message =
           "a payload of %d bytes would exceed maxPendingBytes=%d"
               .formatted(payload.length, maxPendingBytes);
-      return CompletableFuture.failedFuture(
-          TenureException.fromFailure(HostError.of(ErrorCode.OVERLOADED, message)));
+    } else if (heldWrites.getByteCount() > maxPendingBytes) {
+      message =
+          "the held writes exceed maxPendingBytes=%d; resend or discard them"
+              .formatted(maxPendingBytes);
+    } else {
+      return startCall(payload.clone(), call);
     }
+    pendingBytes.addAndGet(-callBytes);
+    return CompletableFuture.failedFuture(
+        TenureException.fromFailure(HostError.of(ErrorCode.OVERLOADED, message)));
+  }
+
+  /** Takes ownership of {@code payload}, which {@code pendingBytes} already includes. */
+  private CompletableFuture<Reply> startCall(
+      byte[] payload, BiConsumer<byte[], Consumer<CallResult>> call) {
     var future = new CompletableFuture<Reply>();
-    byte[] copy = payload.clone();
     Consumer<CallResult> callback =
         result -> {
-          pendingBytes.addAndGet(-callBytes);
+          pendingBytes.addAndGet(-getCallBytes(payload));
           completeFuture(future, result);
         };
-    if (!execute(() -> call.accept(copy, callback))) {
-      pendingBytes.addAndGet(-callBytes);
+    if (!execute(() -> call.accept(payload, callback))) {
+      pendingBytes.addAndGet(-getCallBytes(payload));
       future.completeExceptionally(createClosedException());
     }
     return future;
+  }
+
+  private void queueWrite(byte[] payload, Consumer<CallResult> callback) {
+    session.send(
+        payload,
+        result -> {
+          // An oversized write could never be resent.
+          if (result instanceof CallResult.Failed(HostError error)
+              && payload.length <= Limits.MAX_MESSAGE_BYTES) {
+            holdWrite(payload, error);
+          }
+          callback.accept(result);
+        });
+  }
+
+  private void holdWrite(byte[] payload, HostError error) {
+    heldWrites.add(new HeldWrite(payload, TenureException.fromFailure(error)));
+    if (!isHoldReportDue) {
+      // One report for all writes that fail together.
+      isHoldReportDue = true;
+      execute(
+          () -> {
+            isHoldReportDue = false;
+            adapter.reportHeldWrites(heldWrites.listAll());
+          });
+    }
   }
 
   private static void completeFuture(CompletableFuture<Reply> future, CallResult result) {
@@ -188,6 +271,13 @@ public final class ObjectConnection implements AutoCloseable {
       case CallResult.Failed(HostError error) ->
           future.completeExceptionally(TenureException.fromFailure(error));
     }
+  }
+
+  private void handleProgress() {
+    if (session.getTerminalError() != null) {
+      isEnded = true;
+    }
+    completeMirrorReads();
   }
 
   private void completeMirrorReads() {

@@ -2,6 +2,7 @@ package dev.tenure.client;
 
 import dev.tenure.api.Position;
 import dev.tenure.wire.ServerFrame;
+import java.util.List;
 
 /** Events of an {@link ObjectConnection}. They run on its I/O thread, and must not block. */
 public interface ObjectListener {
@@ -26,9 +27,15 @@ public interface ObjectListener {
 
   /**
    * Writes after {@code survivingPosition} that this client saw are lost, because faults exceeded
-   * the budget. Pending writes have failed, and the mirrors are loaded again.
+   * the budget. Pending writes have failed and are held, and the mirrors are loaded again.
    */
   default void onDiverged(Position survivingPosition) {}
+
+  /**
+   * Pending writes have failed without an answer of the object. {@code writes} are all that the
+   * connection now holds for {@link ObjectConnection#resendHeldWrites}.
+   */
+  default void onWritesHeld(List<HeldWrite> writes) {}
 
   /** The connection has ended with an error that a retry cannot fix, such as a bad token. */
   default void onFailed(TenureException error) {}

@@ -12,6 +12,7 @@ import java.util.ArrayDeque;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -21,11 +22,24 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Invariant: each call gets exactly one result, and accepted writes get theirs in the order of
  * the calls. A write keeps its client id and number over all resends, so it is applied once (P6).
+ * Writes are sent only after a Welcome, so a socket that is refused has carried none, and all of
+ * them run as the principal of the first Welcome.
  *
  * <p>Thread: any single thread. The caller bounds the number of pending calls.
  */
 public final class ClientSession {
   private record PendingQuery(ClientFrame.Query frame, Consumer<CallResult> callback) {}
+
+  /** The code with which a session ends if a token belongs to another principal than the first. */
+  public static final String PRINCIPAL_CHANGED = "principal_changed";
+
+  /** After these errors, the user may no longer read what the mirrors hold. */
+  private static final Set<String> REVOCATION_CODES =
+      Set.of(
+          ErrorCode.UNAUTHORIZED.getCode(),
+          ErrorCode.FORBIDDEN.getCode(),
+          ErrorCode.OBJECT_DELETED.getCode(),
+          PRINCIPAL_CHANGED);
 
   private final SessionTransport transport;
   private final SessionListener listener;
@@ -40,12 +54,14 @@ public final class ClientSession {
   /** The last id under which the object may have a connection of this client, or empty. */
   private String connectedClientId = "";
 
+  /** Empty until a Welcome states it. */
+  private String principalName = "";
+
   private Position lastPosition = Position.START;
   private ClientFrame.@Nullable Hello pendingHello;
   private @Nullable HostError terminalError;
   private long nextQueryId = 1;
   private long socketGeneration;
-  private long sentThroughBeforeSocket;
   private boolean connected;
   private boolean welcomed;
   private boolean writesPaused;
@@ -147,6 +163,9 @@ public final class ClientSession {
 
   /** Reports a refusal that no retry can fix, in a Close frame or in the HTTP upgrade. */
   public void handleRefusal(HostError error) {
+    if (REVOCATION_CODES.contains(error.code())) {
+      mirrors.clear();
+    }
     close(error);
     listener.onFailed(error);
   }
@@ -167,7 +186,7 @@ public final class ClientSession {
     if (frame == null) {
       frame = controlFrames.poll();
     }
-    if (frame == null && !writesPaused) {
+    if (frame == null && welcomed && !writesPaused) {
       frame = writes.pollSend(transport);
     }
     if (frame == null && !latestEphemerals.isEmpty()) {
@@ -200,10 +219,9 @@ public final class ClientSession {
               position,
               new CallResult.Rejected(position, new HostError(code, Outcome.REFUSED, message, 0)));
       case ServerFrame.Welcome welcome -> {
-        welcomed = true;
-        connectedClientId = clientId;
-        observePosition(welcome.position());
-        mirrors.restartSubscriptions();
+        if (!tryAttach(welcome)) {
+          return;
+        }
       }
       case ServerFrame.Retry retry -> pauseWrites(retry);
       case ServerFrame.Window(long size) -> {
@@ -248,6 +266,10 @@ public final class ClientSession {
     return terminalError;
   }
 
+  public boolean hasPendingWrites() {
+    return writes.size() > 0;
+  }
+
   public int getPendingCallCount() {
     return writes.size() + queries.size();
   }
@@ -271,6 +293,24 @@ public final class ClientSession {
       callback.accept(new CallResult.Failed(error.withOutcome(Outcome.REFUSED)));
     }
     return error == null;
+  }
+
+  private boolean tryAttach(ServerFrame.Welcome welcome) {
+    if (principalName.isEmpty()) {
+      principalName = welcome.principal();
+    } else if (!welcome.principal().isEmpty() && !welcome.principal().equals(principalName)) {
+      String message =
+          "the connection belongs to the principal '%s', but its token is that of '%s'"
+              .formatted(principalName, welcome.principal());
+      handleRefusal(new HostError(PRINCIPAL_CHANGED, Outcome.REFUSED, message, 0));
+      return false;
+    }
+    welcomed = true;
+    connectedClientId = clientId;
+    observePosition(welcome.position());
+    mirrors.restartSubscriptions();
+    requestFlush();
+    return true;
   }
 
   private void completeWrite(long number, Position position, CallResult result) {
@@ -324,7 +364,6 @@ public final class ClientSession {
     String message =
         "position %s is not in the object's history, which continues from %s"
             .formatted(lastPosition, survivingPosition);
-    forgetSendsIfUnattached();
     lastPosition = Position.START;
     mirrors.clear();
     replaceClientId(HostError.of(ErrorCode.HISTORY_DIVERGED, message));
@@ -332,9 +371,6 @@ public final class ClientSession {
   }
 
   private void handleClose(HostError error) {
-    if (error.outcome() == Outcome.REFUSED) {
-      forgetSendsIfUnattached();
-    }
     if (error.hasCode(ErrorCode.DEDUPLICATION_EXPIRED)) {
       replaceClientId(error);
     } else if (error.isRetryable()) {
@@ -344,7 +380,7 @@ public final class ClientSession {
     }
   }
 
-  /** Abandons all pending writes. Unsent ones fail too, as they may depend on the earlier ones. */
+  /** Fails all pending writes, the unsent ones too, as they may depend on the earlier ones. */
   private void replaceClientId(HostError error) {
     WriteQueue abandoned = writes;
     writes = new WriteQueue();
@@ -358,13 +394,6 @@ public final class ClientSession {
     handleDisconnected(reason);
   }
 
-  /** After a refusal of the Hello, no Send of this socket has run. */
-  private void forgetSendsIfUnattached() {
-    if (!welcomed) {
-      writes.markUnsentAfter(sentThroughBeforeSocket);
-    }
-  }
-
   private void resetSocketState() {
     socketGeneration++;
     connected = false;
@@ -376,7 +405,6 @@ public final class ClientSession {
     mirrors.restartSubscriptions();
     writes.rewindTo(0);
     writes.setWindowSize(Limits.MAX_UNCONFIRMED_SENDS);
-    sentThroughBeforeSocket = writes.getSentThrough();
   }
 
   private void scheduleOnSocket(long delayMillis, Runnable task) {

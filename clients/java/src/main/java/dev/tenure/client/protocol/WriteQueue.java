@@ -70,15 +70,6 @@ final class WriteQueue {
     }
   }
 
-  /** Records that no attempt of the writes after {@code number} has been run. */
-  void markUnsentAfter(long number) {
-    sentThrough = Math.max(number, confirmedThrough);
-    rewindTo(0);
-    waiting.stream()
-        .skip(sentThrough - confirmedThrough)
-        .forEach(write -> write.firstSentMillis = NEVER_SENT);
-  }
-
   /** Fails every write: as unknown if it was sent, and otherwise as refused. */
   void failAll(HostError error) {
     var writes = new ArrayList<>(inFlight);

@@ -8,7 +8,6 @@ import io.netty.channel.EventLoop;
 import java.net.URI;
 import java.util.Map;
 import java.util.concurrent.Future;
-import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -41,6 +40,7 @@ final class Connector implements FrameSocket.Listener {
 
   private final EventLoop eventLoop;
   private final TransportOptions options;
+  private final ClientEnvironment environment;
   private final String requestTarget;
   private final ClientSession session;
   private final Runnable requestFlush;
@@ -58,7 +58,7 @@ final class Connector implements FrameSocket.Listener {
   private @Nullable URI replacedUrl;
 
   private @Nullable String ownerName;
-  private long lastWriteNanos = System.nanoTime();
+  private long lastWriteNanos;
   private int backoffDoublings;
   private int refusedHelloCount;
   private int hedgeCount;
@@ -72,6 +72,8 @@ final class Connector implements FrameSocket.Listener {
       Runnable requestFlush) {
     this.eventLoop = eventLoop;
     this.options = options;
+    this.environment = options.environment();
+    this.lastWriteNanos = environment.getMonotonicNanos();
     this.requestTarget = requestTarget;
     this.session = session;
     this.requestFlush = requestFlush;
@@ -85,7 +87,9 @@ final class Connector implements FrameSocket.Listener {
   /** Opens the primary socket, or the hedge if there is a primary. */
   void openSocket() {
     if (primary != null && budgetedUrl == null) {
-      if (!options.hedgeBudget().tryAcquire(primary.getNodeUrl(), System.nanoTime())) {
+      if (!options
+          .hedgeBudget()
+          .tryAcquire(primary.getNodeUrl(), environment.getMonotonicNanos())) {
         nextAttempt =
             eventLoop.schedule(this::openSocket, BUDGET_POLL_MILLIS, TimeUnit.MILLISECONDS);
         return;
@@ -150,7 +154,7 @@ final class Connector implements FrameSocket.Listener {
       case ServerFrame.Close(HostError error) -> handleClose(error);
       default -> {
         if (frame instanceof ServerFrame.Change || frame instanceof ServerFrame.Confirm) {
-          lastWriteNanos = System.nanoTime();
+          lastWriteNanos = environment.getMonotonicNanos();
         }
         if (frame instanceof ServerFrame.Confirm
             || frame instanceof ServerFrame.Answer
@@ -193,10 +197,11 @@ final class Connector implements FrameSocket.Listener {
       replaceHedge(socket, 0);
     } else if (hedge != null) {
       promoteHedge(hedge, reason);
-    } else if (!isAwaitingAnswer(socket) && System.nanoTime() - lastWriteNanos > IDLE_NANOS) {
+    } else if (!isAwaitingAnswer(socket)
+        && environment.getMonotonicNanos() - lastWriteNanos > IDLE_NANOS) {
       closeSockets();
       reconnectAfterIdleDelay(
-          ThreadLocalRandom.current().nextLong(MIN_IDLE_DELAY_MILLIS, MAX_IDLE_DELAY_MILLIS));
+          environment.getRandom().nextLong(MIN_IDLE_DELAY_MILLIS, MAX_IDLE_DELAY_MILLIS));
       session.handleDisconnected(reason);
     } else if (permanentError == null || refusalPolicy.hasBeenAttached()) {
       reconnect(0);
@@ -208,7 +213,7 @@ final class Connector implements FrameSocket.Listener {
 
   private void handleWelcome(FrameSocket socket, ServerFrame.Welcome welcome) {
     if (replacedUrl != null && ownerName != null && !welcome.ownerName().equals(ownerName)) {
-      options.hedgeBudget().recordFailover(replacedUrl, System.nanoTime());
+      options.hedgeBudget().recordFailover(replacedUrl, environment.getMonotonicNanos());
     }
     replacedUrl = null;
     ownerName = welcome.ownerName();
@@ -229,11 +234,15 @@ final class Connector implements FrameSocket.Listener {
     if (!session.isAttached() && error.getHttpStatus() != ErrorCode.UNAUTHORIZED.getHttpStatus()) {
       refusedHelloCount++;
     }
-    long nowMillis = TimeUnit.NANOSECONDS.toMillis(System.nanoTime());
+    long nowMillis = TimeUnit.NANOSECONDS.toMillis(environment.getMonotonicNanos());
     boolean isTransient =
         !error.isRetryable()
             && refusalPolicy.recordRefusal(
-                error, hasToken, options.nodeUrls().get().size(), nowMillis);
+                error,
+                hasToken,
+                session.hasPendingWrites(),
+                options.nodeUrls().get().size(),
+                nowMillis);
     session.handleFrame(new ServerFrame.Close(isTransient ? error.withRetryAfterMillis(1) : error));
   }
 
@@ -287,7 +296,7 @@ final class Connector implements FrameSocket.Listener {
   private void scheduleAttempt(long minimumDelayMillis) {
     int doublings = nodeSelector.isAtRoundStart() ? Math.min(backoffDoublings++, 16) : 0;
     long backoffMillis = Math.min(MAX_BACKOFF_MILLIS, FIRST_BACKOFF_MILLIS << doublings);
-    long delayMillis = minimumDelayMillis + ThreadLocalRandom.current().nextLong(backoffMillis);
+    long delayMillis = minimumDelayMillis + environment.getRandom().nextLong(backoffMillis);
     nextAttempt = eventLoop.schedule(this::openSocket, delayMillis, TimeUnit.MILLISECONDS);
   }
 }

@@ -53,7 +53,7 @@ final class FrameSocket implements Link.Handler, SilenceDetector.Handler {
   private final Listener listener;
   private final URI socketUri;
   private final SilenceDetector silenceDetector;
-  private final long startNanos = System.nanoTime();
+  private final long startNanos;
   private @Nullable Link link;
   private boolean isOpen;
   private boolean isActivated;
@@ -70,12 +70,12 @@ final class FrameSocket implements Link.Handler, SilenceDetector.Handler {
       Listener listener) {
     this.eventLoop = eventLoop;
     this.options = options;
+    this.startNanos = options.environment().getMonotonicNanos();
     this.nodeUrl = nodeUrl;
     this.roundTrip = roundTrip;
     this.listener = listener;
     socketUri = ObjectUris.buildWebSocketUri(nodeUrl, requestTarget);
-    silenceDetector =
-        new SilenceDetector(eventLoop, options.silenceTimeout().toMillis(), roundTrip, this);
+    silenceDetector = new SilenceDetector(eventLoop, options, roundTrip, this);
   }
 
   /** {@code attemptNumber} is 0, or else makes a hashing load balancer choose another node. */
@@ -238,6 +238,7 @@ final class FrameSocket implements Link.Handler, SilenceDetector.Handler {
   }
 
   private long getTimestampMillis() {
-    return 1 + TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos);
+    return 1
+        + TimeUnit.NANOSECONDS.toMillis(options.environment().getMonotonicNanos() - startNanos);
   }
 }

@@ -5,7 +5,7 @@ import dev.tenure.wire.HostError;
 
 /**
  * Decides whether a Close that one node calls final ends the session. Another node, a new token or
- * a later attempt may still succeed, and ending the session discards its queued writes.
+ * a later attempt may still succeed, and ending the session stops its queued writes.
  *
  * <p>Thread: the session's event loop.
  */
@@ -30,7 +30,8 @@ final class RefusalPolicy {
   }
 
   /** Records {@code error}, which is not retryable, and returns whether to connect again. */
-  boolean recordRefusal(HostError error, boolean hasToken, int nodeCount, long nowMillis) {
+  boolean recordRefusal(
+      HostError error, boolean hasToken, boolean hasPendingWrites, int nodeCount, long nowMillis) {
     boolean isTokenRefused = hasToken && error.hasCode(ErrorCode.UNAUTHORIZED);
     if (!isTokenRefused
         && !error.hasCode(ErrorCode.UNKNOWN_TYPE)
@@ -38,7 +39,7 @@ final class RefusalPolicy {
         && !error.hasCode(ErrorCode.HANDLER_TIMEOUT)) {
       return false;
     }
-    if (hasBeenAttached && !isTokenRefused) {
+    if ((hasBeenAttached || hasPendingWrites) && !isTokenRefused) {
       return true;
     }
     if (refusalCount++ == 0) {

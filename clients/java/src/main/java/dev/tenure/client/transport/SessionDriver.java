@@ -10,8 +10,6 @@ import dev.tenure.wire.ErrorCode;
 import dev.tenure.wire.HostError;
 import io.netty.channel.EventLoop;
 import java.net.URI;
-import java.util.Base64;
-import java.util.UUID;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -33,6 +31,7 @@ public final class SessionDriver {
       ThreadLocal.withInitial(ByteWriter::new);
 
   private final EventLoop eventLoop;
+  private final ClientEnvironment environment;
   private final ClientSession session;
   private final Connector connector;
   private final Runnable flushTask = this::flush;
@@ -52,6 +51,7 @@ public final class SessionDriver {
       SessionListener listener,
       boolean retainsValues) {
     this.eventLoop = eventLoop;
+    this.environment = options.environment();
     this.session = new ClientSession(new Transport(), listener, retainsValues);
     this.connector = new Connector(eventLoop, options, requestTarget, session, this::requestFlush);
   }
@@ -124,14 +124,12 @@ public final class SessionDriver {
   private final class Transport implements SessionTransport {
     @Override
     public long getTimeMillis() {
-      return System.currentTimeMillis();
+      return environment.getWallMillis();
     }
 
     @Override
     public String createClientId() {
-      // Every write's record contains the id: 22 characters instead of a UUID's 36.
-      byte[] bytes = new ByteWriter(16).writeUuid(UUID.randomUUID()).toByteArray();
-      return Base64.getUrlEncoder().withoutPadding().encodeToString(bytes);
+      return environment.createClientId();
     }
 
     @Override

@@ -2,7 +2,6 @@ package dev.tenure.client.transport;
 
 import io.netty.channel.EventLoop;
 import java.util.concurrent.Future;
-import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -45,7 +44,7 @@ final class SilenceDetector {
   private final long timeoutMillis;
   private final RoundTripEstimate roundTrip;
   private final Handler handler;
-  private final int jitterTickCount = ThreadLocalRandom.current().nextInt(MAX_JITTER_TICKS + 1);
+  private final int jitterTickCount;
   private @Nullable Future<?> timer;
   private long tickMillis;
   private int silentTickCount;
@@ -58,9 +57,10 @@ final class SilenceDetector {
   private boolean isIdle;
 
   SilenceDetector(
-      EventLoop eventLoop, long timeoutMillis, RoundTripEstimate roundTrip, Handler handler) {
+      EventLoop eventLoop, TransportOptions options, RoundTripEstimate roundTrip, Handler handler) {
     this.eventLoop = eventLoop;
-    this.timeoutMillis = timeoutMillis;
+    this.timeoutMillis = options.silenceTimeout().toMillis();
+    this.jitterTickCount = options.environment().getRandom().nextInt(MAX_JITTER_TICKS + 1);
     this.roundTrip = roundTrip;
     this.handler = handler;
   }

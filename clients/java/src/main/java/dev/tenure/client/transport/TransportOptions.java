@@ -23,7 +23,8 @@ public record TransportOptions(
     Link.Factory linkFactory,
     boolean movesToOwner,
     NodeOrder nodeOrder,
-    HedgeBudget hedgeBudget) {
+    HedgeBudget hedgeBudget,
+    ClientEnvironment environment) {
   public static final Duration DEFAULT_SILENCE_TIMEOUT = Duration.ofSeconds(10);
 
   public TransportOptions {
@@ -47,7 +48,8 @@ public record TransportOptions(
         linkFactory,
         movesToOwner,
         nodeOrder,
-        new HedgeBudget());
+        new HedgeBudget(),
+        ClientEnvironment.SYSTEM);
   }
 
   /** Creates options with {@link Link#createChannelFactory} and {@link NodeOrder#HASHED}. */

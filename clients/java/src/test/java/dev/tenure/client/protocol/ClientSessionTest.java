@@ -123,11 +123,11 @@ class ClientSessionTest {
     pollSends();
     session.handleDisconnected("reset");
     send("backlog");
-    connect();
+    openSocket();
     pollSends();
-    session.handleFrame(new ServerFrame.Close(HostError.of(ErrorCode.UNAVAILABLE, "")));
-    connect();
-    assertThat(pollSends()).containsExactly("1:earlier", "2:backlog");
+    session.handleDisconnected("reset before the Welcome");
+    openSocket();
+    assertThat(pollSends()).isEmpty();
     session.handleFrame(new ServerFrame.Diverged(new Position(1, 5)));
 
     assertThat(results)
@@ -153,7 +153,7 @@ class ClientSessionTest {
     pollSends();
     session.handleDisconnected("reset");
     send("later");
-    connect();
+    openSocket();
     pollSends();
     session.handleFrame(new ServerFrame.Close(HostError.of(ErrorCode.UNAUTHORIZED, "")));
     send("after");
@@ -164,6 +164,35 @@ class ClientSessionTest {
             "later unauthorized REFUSED",
             "after unauthorized REFUSED");
     assertThat(events).containsExactly("disconnect");
+  }
+
+  @Test
+  void sendsNoWriteAndKeepsNoMirrorUnderAnotherPrincipal() {
+    connect();
+    loadMirror("shape/", 4, "shape/a");
+    session.handleDisconnected("reset");
+    send("a");
+    openSocket();
+    welcome("grace");
+
+    assertThat(pollFrames()).isEmpty();
+    assertThat(results).containsExactly("a principal_changed REFUSED");
+    assertThat(session.findMirror("shape/")).isNull();
+  }
+
+  @Test
+  void stopsAMirrorWhoseSubscriptionNarrowsOnAnotherSocket() {
+    connect();
+    loadMirror("doc/", 4, "doc/public/a", "doc/private/b");
+    connect();
+    loadMirror("doc/public/", 5, "doc/public/a");
+    change(7, new ChangeOperation.Delete("doc/public/a"));
+
+    assertThat(session.findMirror("doc/").getPosition().sequence()).isEqualTo(4);
+    assertThat(connect().mirrors())
+        .containsExactly(new ClientFrame.Mirror("doc/public/", new Position(1, 7)));
+    session.handleFrame(new ServerFrame.Synced("doc/", new Position(1, 7)));
+    assertThat(events).containsExactly("violation", "reconnect");
   }
 
   @Test
@@ -239,6 +268,16 @@ class ClientSessionTest {
   }
 
   private ClientFrame.Hello connect() {
+    ClientFrame.Hello hello = openSocket();
+    welcome("ada");
+    return hello;
+  }
+
+  private void welcome(String principal) {
+    session.handleFrame(new ServerFrame.Welcome(1, Position.START, "node", "", principal));
+  }
+
+  private ClientFrame.Hello openSocket() {
     session.handleConnected("");
     return (ClientFrame.Hello) session.pollFrame();
   }

@@ -6,11 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tenure.api.Position;
 import dev.tenure.client.protocol.SessionListener;
 import dev.tenure.wire.ServerFrame;
-import dev.tenure.wire.ServerFrameCodec;
-import io.netty.buffer.Unpooled;
 import io.netty.channel.embedded.EmbeddedChannel;
-import java.net.URI;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
@@ -26,45 +22,10 @@ final class HedgeBudgetTest {
   private final List<FakeLink> openLinks = new ArrayList<>();
   private final List<FakeLink> primaries = new ArrayList<>();
 
-  private final class FakeLink implements Link {
-    private final Handler handler;
-
-    FakeLink(Handler handler) {
-      this.handler = handler;
-      openLinks.add(this);
-      loop.eventLoop().execute(handler::onOpened);
-    }
-
-    void receiveFrame(ServerFrame frame) {
-      handler.onBytesReceived();
-      handler.onMessage(Unpooled.wrappedBuffer(ServerFrameCodec.encode(frame)));
-    }
-
-    @Override
-    public boolean isWritable() {
-      return true;
-    }
-
-    @Override
-    public void writeMessage(byte[] bytes, int length) {}
-
-    @Override
-    public void close() {
-      openLinks.remove(this);
-    }
-  }
-
   @BeforeEach
   void connectSessions() {
     loop.freezeTime();
-    var options =
-        new TransportOptions(
-            () -> List.of(URI.create("http://127.0.0.1:1")),
-            () -> "",
-            Duration.ofHours(1),
-            (_, _, _, handler) -> new FakeLink(handler),
-            false,
-            NodeOrder.HASHED);
+    TransportOptions options = FakeLink.createOptions(openLinks);
     for (int index = 0; index < SESSION_COUNT; index++) {
       var driver =
           new SessionDriver(
@@ -106,7 +67,9 @@ final class HedgeBudgetTest {
   void hedgesEverySessionOnceOneHasFoundANewOwner() {
     runForTwoSeconds();
 
-    listHedges().getFirst().receiveFrame(createWelcome("second"));
+    FakeLink hedge = listHedges().getFirst();
+    hedge.receiveFrame(new ServerFrame.Ready());
+    hedge.receiveFrame(createWelcome("second"));
     runForTwoSeconds();
 
     assertThat(listHedges()).hasSize(SESSION_COUNT);

@@ -11,17 +11,23 @@ import org.junit.jupiter.params.provider.CsvSource;
 final class RefusalPolicyTest {
   @ParameterizedTest
   @CsvSource({
-    "FORBIDDEN,      true,  true,  3,  0",
-    "UNAUTHORIZED,   false, false, 3,  0",
-    "UNAUTHORIZED,   true,  false, 60, 10",
-    "UNAUTHORIZED,   true,  true,  3,  60",
-    "UNKNOWN_TYPE,   false, false, 3,  10",
-    "UNKNOWN_TYPE,   false, false, 60, 119",
-    "UNKNOWN_TYPE,   false, true,  3,  1000",
-    "HANDLER_FAILED, false, true,  3,  1000"
+    "FORBIDDEN,      true,  true,  true,  3,  0",
+    "UNAUTHORIZED,   false, false, false, 3,  0",
+    "UNAUTHORIZED,   true,  false, true,  60, 10",
+    "UNAUTHORIZED,   true,  true,  false, 3,  60",
+    "UNKNOWN_TYPE,   false, false, false, 3,  10",
+    "UNKNOWN_TYPE,   false, false, false, 60, 119",
+    "UNKNOWN_TYPE,   false, false, true,  3,  1000",
+    "UNKNOWN_TYPE,   false, true,  false, 3,  1000",
+    "HANDLER_FAILED, false, true,  false, 3,  1000"
   })
   void retriesRefusalsThatArriveOnceASecond(
-      ErrorCode code, boolean hasToken, boolean wasAttached, int nodeCount, int expectedRetries) {
+      ErrorCode code,
+      boolean hasToken,
+      boolean wasAttached,
+      boolean hasPendingWrites,
+      int nodeCount,
+      int expectedRetries) {
     var policy = new RefusalPolicy();
     if (wasAttached) {
       policy.recordWelcome();
@@ -31,7 +37,9 @@ final class RefusalPolicyTest {
     assertThat(
             LongStream.range(0, 1000)
                 .takeWhile(
-                    second -> policy.recordRefusal(error, hasToken, nodeCount, second * 1000)))
+                    second ->
+                        policy.recordRefusal(
+                            error, hasToken, hasPendingWrites, nodeCount, second * 1000)))
         .hasSize(expectedRetries);
   }
 }

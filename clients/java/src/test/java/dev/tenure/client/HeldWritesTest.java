@@ -1,0 +1,151 @@
+package dev.tenure.client;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.tenure.api.Codec;
+import dev.tenure.api.Position;
+import dev.tenure.client.transport.FakeLink;
+import dev.tenure.wire.ClientFrame;
+import dev.tenure.wire.ErrorCode;
+import dev.tenure.wire.HostError;
+import dev.tenure.wire.ServerFrame;
+import io.netty.channel.embedded.EmbeddedChannel;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** One write went into a dead socket, and two more were never sent. */
+final class HeldWritesTest {
+  private static final long MAX_PENDING_BYTES = 3 * ObjectConnection.getCallBytes(new byte[1]);
+  private static final ServerFrame DIVERGED = new ServerFrame.Diverged(Position.START);
+
+  private final EmbeddedChannel loop = new EmbeddedChannel();
+  private final List<FakeLink> links = new ArrayList<>();
+  private final List<List<HeldWrite>> reports = new ArrayList<>();
+  private final ObjectConnection connection =
+      new ObjectConnection(
+          loop.eventLoop(),
+          FakeLink.createOptions(links),
+          "/objects/board/plan",
+          new ObjectListener() {
+            @Override
+            public void onWritesHeld(List<HeldWrite> writes) {
+              reports.add(writes);
+            }
+          },
+          MAX_PENDING_BYTES,
+          _ -> {});
+  private final List<CompletableFuture<Reply>> futures = new ArrayList<>();
+
+  @BeforeEach
+  void queueWrites() {
+    loop.freezeTime();
+    connection.start();
+    send("a");
+    receiveWelcome();
+    links.getFirst().fail();
+    send("b");
+    send("c");
+  }
+
+  @Test
+  void holdsWritesAfterADivergenceUntilTheApplicationDecides() {
+    receiveFrame(DIVERGED);
+    receiveWelcome();
+
+    List<HeldWrite> held = connection.listHeldWrites();
+    assertThat(describeHeldWrites()).containsExactly("a OutcomeUnknown", "b Refused", "c Refused");
+    assertThat(reports).containsExactly(held);
+    assertThat(futures).allMatch(CompletableFuture::isCompletedExceptionally);
+    assertThat(listSentTexts()).isEmpty();
+
+    connection.discardHeldWrites(held.subList(0, 1));
+    CompletableFuture<Reply> resent = connection.resendHeldWrites(held.subList(1, 3)).getFirst();
+    receiveFrame(new ServerFrame.Confirm(1, new Position(2, 1), new byte[0]));
+
+    assertThat(listSentTexts()).containsExactly("b", "c");
+    assertThat(resent).isCompleted();
+    assertThat(connection.listHeldWrites()).isEmpty();
+  }
+
+  @Test
+  void knowsWhichWritesWereNeverSentAfterDeduplicationHasExpired() {
+    receiveFrame(new ServerFrame.Close(HostError.of(ErrorCode.DEDUPLICATION_EXPIRED, "")));
+
+    assertThat(describeHeldWrites()).containsExactly("a OutcomeUnknown", "b Refused", "c Refused");
+  }
+
+  @Test
+  void keepsHeldWritesAfterAFinalRefusal() {
+    receiveFrame(new ServerFrame.Close(HostError.of(ErrorCode.FORBIDDEN, "")));
+
+    assertThatThrownBy(() -> connection.resendHeldWrites(connection.listHeldWrites()))
+        .isInstanceOf(IllegalStateException.class);
+    CompletableFuture<Reply> late = send("d");
+    loop.runPendingTasks();
+    assertThatThrownBy(late::join).hasMessageContaining("forbidden");
+    assertThat(describeHeldWrites()).containsExactly("a OutcomeUnknown", "b Refused", "c Refused");
+  }
+
+  @Test
+  void refusesToResendAWriteTwice() {
+    receiveFrame(DIVERGED);
+    HeldWrite write = connection.listHeldWrites().getFirst();
+
+    assertThatThrownBy(() -> connection.resendHeldWrites(List.of(write, write)))
+        .hasMessage("writes[1] is repeated, or is not in listHeldWrites()");
+    assertThat(connection.listHeldWrites()).hasSize(3);
+  }
+
+  @Test
+  void acceptsNewWritesUntilTheHeldOnesExceedTheLimit() {
+    receiveFrame(DIVERGED);
+    assertThat(send("d")).isNotDone();
+    receiveFrame(DIVERGED);
+
+    assertThatThrownBy(send("e")::join).hasMessageContaining("resend or discard");
+    connection.discardHeldWrites(connection.listHeldWrites());
+    assertThat(send("f")).isNotDone();
+  }
+
+  private CompletableFuture<Reply> send(String text) {
+    futures.add(connection.send(Codec.STRING.encode(text)));
+    return futures.getLast();
+  }
+
+  private void receiveWelcome() {
+    receiveFrame(new ServerFrame.Welcome(1, Position.START, "node", ""));
+  }
+
+  /** Waits for the next socket if there is none. */
+  private void receiveFrame(ServerFrame frame) {
+    loop.runPendingTasks();
+    while (links.isEmpty()) {
+      loop.advanceTimeBy(10, TimeUnit.MILLISECONDS);
+      loop.runPendingTasks();
+    }
+    loop.runPendingTasks();
+    links.getFirst().receiveFrame(frame);
+    loop.runPendingTasks();
+  }
+
+  private List<String> listSentTexts() {
+    return links.getFirst().listSentFrames(ClientFrame.Send.class).stream()
+        .map(send -> Codec.STRING.decode(send.payload()))
+        .toList();
+  }
+
+  private List<String> describeHeldWrites() {
+    return connection.listHeldWrites().stream()
+        .map(
+            write ->
+                Codec.STRING.decode(write.getPayload())
+                    + " "
+                    + write.getError().getClass().getSimpleName())
+        .toList();
+  }
+}

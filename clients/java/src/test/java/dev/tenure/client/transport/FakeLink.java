@@ -1,0 +1,67 @@
+package dev.tenure.client.transport;
+
+import dev.tenure.wire.ClientFrame;
+import dev.tenure.wire.ClientFrameCodec;
+import dev.tenure.wire.ServerFrame;
+import dev.tenure.wire.ServerFrameCodec;
+import io.netty.buffer.Unpooled;
+import java.net.URI;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+
+/** A link that opens at once, records the client's frames, and delivers what a test says. */
+public final class FakeLink implements Link {
+  private final Handler handler;
+  private final List<FakeLink> openLinks;
+  private final List<ClientFrame> sentFrames = new ArrayList<>();
+
+  private FakeLink(Handler handler, List<FakeLink> openLinks) {
+    this.handler = handler;
+    this.openLinks = openLinks;
+  }
+
+  /** Returns options whose links are in {@code openLinks} until they close. */
+  public static TransportOptions createOptions(List<FakeLink> openLinks) {
+    return new TransportOptions(
+        () -> List.of(URI.create("http://127.0.0.1:1")),
+        () -> "",
+        Duration.ofHours(1),
+        (eventLoop, _, _, handler) -> {
+          openLinks.add(new FakeLink(handler, openLinks));
+          eventLoop.execute(handler::onOpened);
+          return openLinks.getLast();
+        },
+        false,
+        NodeOrder.HASHED);
+  }
+
+  public void receiveFrame(ServerFrame frame) {
+    handler.onBytesReceived();
+    handler.onMessage(Unpooled.wrappedBuffer(ServerFrameCodec.encode(frame)));
+  }
+
+  public void fail() {
+    handler.onLost("reset", NO_STATUS);
+  }
+
+  public <T extends ClientFrame> List<T> listSentFrames(Class<T> type) {
+    return sentFrames.stream().filter(type::isInstance).map(type::cast).toList();
+  }
+
+  @Override
+  public boolean isWritable() {
+    return true;
+  }
+
+  @Override
+  public void writeMessage(byte[] bytes, int length) {
+    sentFrames.addAll(ClientFrameCodec.decodeAll(Arrays.copyOf(bytes, length)));
+  }
+
+  @Override
+  public void close() {
+    openLinks.remove(this);
+  }
+}
