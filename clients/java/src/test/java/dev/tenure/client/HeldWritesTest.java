@@ -45,11 +45,11 @@ final class HeldWritesTest {
   void queueWrites() {
     loop.freezeTime();
     connection.start();
-    send("a");
+    futures.add(send("a"));
     receiveWelcome();
     links.getFirst().fail();
-    send("b");
-    send("c");
+    futures.add(send("b"));
+    futures.add(send("c"));
   }
 
   @Test
@@ -113,8 +113,7 @@ final class HeldWritesTest {
   }
 
   private CompletableFuture<Reply> send(String text) {
-    futures.add(connection.send(Codec.STRING.encode(text)));
-    return futures.getLast();
+    return connection.send(Codec.STRING.encode(text));
   }
 
   private void receiveWelcome() {

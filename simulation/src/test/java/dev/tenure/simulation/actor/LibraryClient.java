@@ -1,0 +1,266 @@
+package dev.tenure.simulation.actor;
+
+import static dev.tenure.simulation.actor.ObjectFleet.FIRST;
+
+import dev.tenure.api.Principal;
+import dev.tenure.client.protocol.ClientSession;
+import dev.tenure.client.protocol.SessionListener;
+import dev.tenure.client.transport.ClientEnvironment;
+import dev.tenure.client.transport.HedgeBudget;
+import dev.tenure.client.transport.Link;
+import dev.tenure.client.transport.NodeOrder;
+import dev.tenure.client.transport.ObjectUris;
+import dev.tenure.client.transport.SessionDriver;
+import dev.tenure.client.transport.TransportOptions;
+import dev.tenure.core.port.Cancellable;
+import dev.tenure.core.session.endpoint.PlainMessage;
+import dev.tenure.core.session.routing.Router;
+import dev.tenure.simulation.fleet.Fleet;
+import dev.tenure.simulation.fleet.SimulatedNode;
+import dev.tenure.simulation.fleet.SimulatedSocket;
+import dev.tenure.simulation.port.World;
+import dev.tenure.wire.ClientFrame;
+import dev.tenure.wire.ClientFrameCodec;
+import dev.tenure.wire.ServerFrame;
+import dev.tenure.wire.ServerFrameCodec;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.EventLoop;
+import io.netty.util.concurrent.ScheduledFuture;
+import java.lang.reflect.InvocationHandler;
+import java.lang.reflect.Proxy;
+import java.net.URI;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.random.RandomGenerator;
+
+/**
+ * The Java library, with its silence detection, hedges and backoff, in virtual time. Each socket's
+ * query is its index in {@link #links}, so that an object can tell the sockets apart.
+ */
+final class LibraryClient implements ClientEnvironment {
+  /** How long a node keeps a socket from which it receives nothing. */
+  private static final Duration NODE_TIMEOUT = Duration.ofMinutes(2);
+
+  final String name;
+  final List<FaultyLink> links = new ArrayList<>();
+
+  private final Fleet fleet;
+  private final World world;
+  private final SessionDriver driver;
+  private long onlineAtNanos;
+  private long clockOffsetMillis;
+  private int clientIdCount;
+
+  LibraryClient(Fleet fleet, String name, SessionListener listener) {
+    this.fleet = fleet;
+    this.world = fleet.getWorld();
+    this.name = name;
+    List<URI> urls =
+        fleet.getNodes().stream()
+            .map(node -> URI.create("http://127.0.0.1:" + (1 + node.getIndex())))
+            .toList();
+    var options =
+        new TransportOptions(
+            () -> urls,
+            () -> "",
+            TransportOptions.DEFAULT_SILENCE_TIMEOUT,
+            (_, uri, _, handler) -> openLink(fleet.getNodes().get(uri.getPort() - 1), handler),
+            false,
+            NodeOrder.HASHED,
+            new HedgeBudget(),
+            this);
+    driver =
+        new SessionDriver(createEventLoop(), options, ObjectUris.buildPath(FIRST), listener, true);
+    driver.start();
+  }
+
+  ClientSession getSession() {
+    return driver.getSession();
+  }
+
+  List<FaultyLink> listOpenLinks() {
+    return links.stream().filter(link -> !link.isClosed).toList();
+  }
+
+  /** Cuts the client off. Its wall clock advances by {@code suspension} more than the fleet's. */
+  void goOffline(long durationNanos, Duration suspension) {
+    onlineAtNanos = world.getNowNanos() + durationNanos;
+    world.schedule(durationNanos, () -> clockOffsetMillis += suspension.toMillis());
+    listOpenLinks().forEach(FaultyLink::makeHalfOpen);
+  }
+
+  @Override
+  public long getMonotonicNanos() {
+    return world.getNowNanos();
+  }
+
+  @Override
+  public long getWallMillis() {
+    return world.getWallMillis() + clockOffsetMillis;
+  }
+
+  @Override
+  public RandomGenerator getRandom() {
+    return world.getRandom();
+  }
+
+  @Override
+  public String createClientId() {
+    return name + "-" + clientIdCount++;
+  }
+
+  private Link openLink(SimulatedNode node, Link.Handler handler) {
+    var link = new FaultyLink(handler, links.size());
+    links.add(link);
+    world.schedule(world.drawNanos(1, 100), () -> link.finishHandshake(node));
+    return link;
+  }
+
+  /** The library uses only {@code execute}, {@code schedule} and the future's {@code cancel}. */
+  private EventLoop createEventLoop() {
+    return createProxy(
+        EventLoop.class,
+        (_, method, arguments) -> {
+          long delayNanos =
+              switch (method.getName()) {
+                case "execute" -> 0;
+                case "schedule" -> ((TimeUnit) arguments[2]).toNanos((Long) arguments[1]);
+                default -> throw new UnsupportedOperationException(method.toString());
+              };
+          Cancellable timer = world.schedule(delayNanos, (Runnable) arguments[0]);
+          return createProxy(
+              ScheduledFuture.class,
+              (_, _, _) -> {
+                timer.cancel();
+                return true;
+              });
+        });
+  }
+
+  private static <T> T createProxy(Class<T> type, InvocationHandler handler) {
+    return type.cast(Proxy.newProxyInstance(type.getClassLoader(), new Class<?>[] {type}, handler));
+  }
+
+  /** A socket that can stall, or lose everything without either end being told. */
+  final class FaultyLink implements Link, SimulatedSocket.Listener {
+    /** Whether this is a hedge that the client has not activated. */
+    boolean isStandby;
+
+    private final Handler handler;
+    private final int index;
+    private final ArrayDeque<Runnable> stalledEvents = new ArrayDeque<>();
+    private SimulatedSocket socket;
+    private boolean isStalled;
+    private boolean isHalfOpen;
+    private boolean isClosed;
+
+    private FaultyLink(Handler handler, int index) {
+      this.handler = handler;
+      this.index = index;
+    }
+
+    void stall(long durationNanos) {
+      isStalled = true;
+      world.schedule(
+          durationNanos,
+          () -> {
+            isStalled = false;
+            while (!stalledEvents.isEmpty()) {
+              stalledEvents.remove().run();
+            }
+          });
+    }
+
+    void makeHalfOpen() {
+      if (!isHalfOpen && socket != null) {
+        world.schedule(NODE_TIMEOUT.toNanos(), socket::closeFromClient);
+      }
+      isHalfOpen = true;
+    }
+
+    /** Tells the client that the socket is gone, but not the node. */
+    void resetAtClient() {
+      makeHalfOpen();
+      handler.onLost("reset", NO_STATUS);
+    }
+
+    @Override
+    public boolean isWritable() {
+      return true;
+    }
+
+    @Override
+    public void writeMessage(byte[] bytes, int length) {
+      for (ClientFrame frame : ClientFrameCodec.decodeAll(Arrays.copyOf(bytes, length))) {
+        if (frame instanceof ClientFrame.Hello hello) {
+          // Judged by the client's sockets, and not by the flag that is under test.
+          isStandby = listOpenLinks().size() > 1;
+          var request =
+              new Router.SessionRequest(FIRST, Principal.named(name), "", "" + index, hello);
+          transmit(() -> socket.open(request));
+        } else {
+          isStandby &= !(frame instanceof ClientFrame.Activate);
+          transmit(() -> socket.sendFromClient(session -> session.handleFrame(frame)));
+        }
+      }
+    }
+
+    @Override
+    public void close() {
+      if (!isClosed && socket != null) {
+        transmit(socket::closeFromClient);
+      }
+      isClosed = true;
+    }
+
+    @Override
+    public void handleFrame(ServerFrame frame) {
+      deliver(handler::onBytesReceived);
+      deliver(() -> handler.onMessage(Unpooled.wrappedBuffer(ServerFrameCodec.encode(frame))));
+    }
+
+    @Override
+    public void handlePlainMessage(PlainMessage message) {
+      throw new IllegalStateException("a plain message was sent to a tenure.v1 socket");
+    }
+
+    @Override
+    public void handleClosed() {
+      deliver(() -> handler.onLost("closed", NO_STATUS));
+    }
+
+    private void finishHandshake(SimulatedNode node) {
+      if (world.getNowNanos() < onlineAtNanos || !fleet.getReadyNodes().contains(node)) {
+        handleClosed();
+      } else if (!isClosed) {
+        socket = new SimulatedSocket(world, node, FIRST, this);
+        deliver(handler::onBytesReceived);
+        deliver(handler::onOpened);
+      }
+    }
+
+    private void deliver(Runnable event) {
+      transmit(
+          () -> {
+            if (!isClosed) {
+              event.run();
+            }
+          });
+    }
+
+    private void transmit(Runnable event) {
+      if (isHalfOpen) {
+        return;
+      }
+      if (isStalled || !stalledEvents.isEmpty()) {
+        stalledEvents.add(event);
+      } else {
+        event.run();
+      }
+    }
+  }
+}
