@@ -19,6 +19,7 @@ import dev.tenure.core.port.Bucket;
 import dev.tenure.core.port.LoopBound;
 import dev.tenure.core.port.Ports;
 import dev.tenure.core.port.ShardPorts;
+import dev.tenure.core.session.routing.Router;
 import dev.tenure.core.shard.NodeServices;
 import dev.tenure.core.shard.Shard;
 import dev.tenure.core.shard.ShardSet;
@@ -96,8 +97,9 @@ public final class CoreNode {
           .getBalancer()
           .addShard(
               new LoopBound<>(shardPorts.scheduler(), shard.getObjectHost()),
-              new LoopBound<>(shardPorts.scheduler(), shard.getRouter().getCensus()));
+              new LoopBound<>(shardPorts.scheduler(), shard.getCensus()));
     }
+    Router.connectShards(shards.stream().map(Shard::getRouter).toList());
   }
 
   /**

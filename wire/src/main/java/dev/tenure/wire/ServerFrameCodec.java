@@ -47,8 +47,8 @@ public final class ServerFrameCodec {
 
   private static final int PUT = 1;
   private static final int APPEND = 2;
-  private static final int DELETE = 3;
-  private static final int DELETE_RANGE = 4;
+  public static final int DELETE = 3;
+  public static final int DELETE_RANGE = 4;
 
   private ServerFrameCodec() {}
 
@@ -231,7 +231,7 @@ public final class ServerFrameCodec {
     return new State(prefix, position, first, last, entries);
   }
 
-  private static void writeOperation(ByteWriter writer, ChangeOperation operation) {
+  public static void writeOperation(ByteWriter writer, ChangeOperation operation) {
     switch (operation) {
       case ChangeOperation.Put(String key, byte[] value) ->
           writer.writeByte(PUT).writeString(key).writeBytes(value);

@@ -28,6 +28,14 @@ public interface Scheduler {
    */
   void defer(Runnable task);
 
+  /**
+   * Runs {@code task} at the end of this iteration, after the deferred tasks and the turns. If such
+   * a task calls this, the loop polls its input first.
+   */
+  default void deferFlush(Runnable task) {
+    schedule(0, task);
+  }
+
   /** Runs CPU-heavy {@code work} on immutable input off the loop, then {@code onResult} on it. */
   <T> void runInBackground(Supplier<T> work, Consumer<T> onResult);
 

@@ -1,10 +1,14 @@
 package dev.tenure.core.session;
 
+import dev.tenure.api.Position;
 import dev.tenure.core.model.TaskLimiter;
 import dev.tenure.core.port.Cancellable;
+import dev.tenure.core.session.endpoint.EncodedFrame;
+import dev.tenure.core.session.endpoint.SessionEvent;
+import dev.tenure.core.session.output.ChangeFilter;
 import dev.tenure.core.storage.state.Operation;
 import dev.tenure.core.storage.state.WriteRecord;
-import dev.tenure.wire.ServerFrame;
+import dev.tenure.wire.ByteWriter;
 import dev.tenure.wire.ServerFrameCodec;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -32,39 +36,54 @@ final class ChangePageCache {
   private Cancellable expiry = Cancellable.NONE;
 
   /**
-   * Consecutive records of about one block, and their Changes under the prefixes last asked for.
+   * Consecutive records of about half a piece, and their Changes under the prefixes last asked for.
    */
   static final class Run {
     private final List<WriteRecord> records;
-    private final int byteCount;
-    private List<String> encodedPrefixes = List.of();
-    private @Nullable FeedBlock block;
 
-    private Run(List<WriteRecord> records, int byteCount) {
+    private List<String> encodedPrefixes = List.of();
+    private @Nullable EncodedFrame encoded;
+
+    private Run(List<WriteRecord> records) {
       this.records = records;
-      this.byteCount = byteCount;
     }
 
     long getLastSequence() {
       return records.getLast().position().sequence();
     }
 
-    int getEncodingCost(List<String> prefixes) {
-      return prefixes.equals(encodedPrefixes) ? 0 : byteCount;
+    /**
+     * Returns the Changes in a range of this run. Sessions that need all of it share the result.
+     */
+    SessionEvent.Frame encodeChanges(
+        List<String> prefixes, long afterSequence, long throughSequence) {
+      long baseSequence = getLastSequence() - records.size();
+      List<WriteRecord> selected =
+          records.subList(
+              (int) (afterSequence - baseSequence), (int) (throughSequence - baseSequence));
+      if (selected.size() < records.size()) {
+        return new SessionEvent.Frame(encodeRecords(selected, prefixes), false);
+      }
+      if (encoded == null || !prefixes.equals(encodedPrefixes)) {
+        encodedPrefixes = prefixes;
+        encoded = encodeRecords(records, prefixes);
+      }
+      return new SessionEvent.Frame(encoded, true);
     }
 
-    FeedBlock encodeChanges(List<String> prefixes) {
-      if (block == null || !prefixes.equals(encodedPrefixes)) {
-        encodedPrefixes = prefixes;
-        block = new FeedBlock(ServerFrameCodec.CHANGE, getLastSequence() - records.size(), 0);
-        for (WriteRecord record : records) {
-          ServerFrame.Change change = ChangeFilter.createChange(record, prefixes);
-          if (change != null) {
-            block.append(change, ChangeFilter.getByteCount(change), record.position());
-          }
+    private static EncodedFrame encodeRecords(List<WriteRecord> selected, List<String> prefixes) {
+      var writer = new ByteWriter();
+      Position lastPosition = Position.START;
+      for (WriteRecord record : selected) {
+        EncodedFrame whole = ChangeEncoder.encodeChange(record, _ -> true);
+        EncodedFrame change = whole == null ? null : ChangeFilter.restrictChange(whole, prefixes);
+        if (change != null) {
+          writer.writeRaw(change.toByteArray());
+          lastPosition = change.getPosition();
         }
       }
-      return block;
+      return EncodedFrame.wrapRun(
+          writer.toByteArray(), writer.size(), ServerFrameCodec.CHANGE, lastPosition);
     }
   }
 
@@ -94,15 +113,15 @@ final class ChangePageCache {
   }
 
   private void readPage(long afterSequence, Runnable onDone) {
-    context.events.recordEvent("subscription_read_changes");
+    context.events().recordEvent("subscription_read_changes");
     history.readRecords(
         afterSequence,
-        (long) PIECES_PER_PAGE * context.limits.pieceBytes(),
+        (long) PIECES_PER_PAGE * context.limits().pieceBytes(),
         records -> {
           if (!records.isEmpty()) {
             page = splitIntoRuns(records);
             expiry.cancel();
-            expiry = context.scheduler.schedule(LIFETIME_NANOS, () -> page = List.of());
+            expiry = context.scheduler().schedule(LIFETIME_NANOS, () -> page = List.of());
           }
           onDone.run();
         });
@@ -120,8 +139,8 @@ final class ChangePageCache {
               default -> 0;
             };
       }
-      if (byteCount >= context.limits.pieceBytes() / 2 || index == records.size() - 1) {
-        runs.add(new Run(records.subList(startIndex, index + 1), byteCount));
+      if (byteCount >= context.limits().pieceBytes() / 2 || index == records.size() - 1) {
+        runs.add(new Run(records.subList(startIndex, index + 1)));
         startIndex = index + 1;
         byteCount = 0;
       }

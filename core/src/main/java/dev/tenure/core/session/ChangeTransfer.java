@@ -1,19 +1,18 @@
 package dev.tenure.core.session;
 
 import dev.tenure.core.port.Cancellable;
-import dev.tenure.core.session.endpoint.SessionOutput;
+import dev.tenure.core.session.endpoint.SessionEvent;
 import dev.tenure.core.storage.state.StateSnapshot;
 import java.time.Duration;
 import java.util.List;
-import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Sends the changes that a client has missed and that no feed holds, from the object's history. It
- * sends a snapshot instead if they turn out to be longer, or if the history is slow, as in a bucket
+ * Sends the changes that a client has missed, from the object's history. It sends the snapshot at
+ * their end instead if they turn out to be longer, or if the history is slow, as in a bucket
  * outage.
  *
- * <p>Thread: the loop.
+ * <p>Thread: the object's shard.
  */
 final class ChangeTransfer implements Transfer {
   private static final long READ_TIMEOUT_NANOS = Duration.ofMillis(500).toNanos();
@@ -21,9 +20,8 @@ final class ChangeTransfer implements Transfer {
   private final SessionContext context;
   private final ChangePageCache pages;
   private final List<String> prefixes;
-  private final long throughSequence;
   private final StateSnapshot snapshot;
-  private @Nullable Successor successor;
+
   private List<ChangePageCache.Run> runs = List.of();
   private long sentSequence;
   private long sentBytes;
@@ -31,59 +29,46 @@ final class ChangeTransfer implements Transfer {
   private boolean isClosed;
   private @Nullable Transfer fallback;
 
-  /** The subscription that follows this transfer, and the snapshot's position in its feed. */
-  private record Successor(Subscription subscription, FeedMark snapshotMark) {}
-
   ChangeTransfer(
       SessionContext context,
       ChangePageCache pages,
       List<String> prefixes,
       long afterSequence,
-      long throughSequence,
       StateSnapshot snapshot) {
     this.context = context;
     this.pages = pages;
     this.prefixes = prefixes;
     this.sentSequence = afterSequence;
-    this.throughSequence = throughSequence;
     this.snapshot = snapshot;
   }
 
-  /** Precedes the first piece, and the feed's next write. */
-  void bindSubscription(Subscription subscription) {
-    successor = new Successor(subscription, subscription.feed.getEnd());
-  }
-
   @Override
-  public int sendPiece(SessionOutput output) {
+  public SessionEvent.@Nullable Frame takePiece(Runnable onReady) {
     if (fallback == null && runs.isEmpty() && !isReading) {
-      readPage();
+      readPage(onReady);
     }
     if (fallback != null) {
-      return fallback.sendPiece(output);
+      return fallback.takePiece(onReady);
     }
     if (runs.isEmpty()) {
-      return WAITING;
+      return null;
     }
     ChangePageCache.Run run = runs.getFirst();
     runs = runs.subList(1, runs.size());
-    int costBytes = run.getEncodingCost(prefixes);
-    FeedBlock block = run.encodeChanges(prefixes);
-    int startIndex = block.findMark(sentSequence).index();
-    sentSequence = Math.min(throughSequence, run.getLastSequence());
-    FeedMark end = block.findMark(sentSequence);
-    sentBytes += end.index() - startIndex;
+    long throughSequence = Math.min(snapshot.getPosition().sequence(), run.getLastSequence());
+    SessionEvent.Frame piece = run.encodeChanges(prefixes, sentSequence, throughSequence);
+    sentSequence = throughSequence;
+    sentBytes += piece.frame().getLength();
     if (sentBytes > snapshot.getStorageByteSize()) {
-      fallBack();
-    } else if (end.index() > startIndex) {
-      costBytes += Objects.requireNonNull(successor).subscription().sendSlice(startIndex, end);
+      fallBack(onReady);
+      return null;
     }
-    return costBytes;
+    return piece;
   }
 
   @Override
   public boolean isDone() {
-    return fallback != null ? fallback.isDone() : sentSequence == throughSequence;
+    return fallback != null ? fallback.isDone() : sentSequence == snapshot.getPosition().sequence();
   }
 
   @Override
@@ -94,9 +79,9 @@ final class ChangeTransfer implements Transfer {
     }
   }
 
-  private void readPage() {
+  private void readPage(Runnable onReady) {
     isReading = true;
-    Cancellable timeout = context.scheduler.schedule(READ_TIMEOUT_NANOS, this::fallBack);
+    Cancellable timeout = context.scheduler().schedule(READ_TIMEOUT_NANOS, () -> fallBack(onReady));
     pages.readAfter(
         sentSequence,
         () -> fallback == null && !isClosed,
@@ -105,25 +90,19 @@ final class ChangeTransfer implements Transfer {
           isReading = false;
           runs = page;
           if (page.isEmpty()) {
-            fallBack();
+            fallBack(onReady);
           } else {
-            requestCatchUp();
+            onReady.run();
           }
         });
   }
 
-  private void fallBack() {
+  private void fallBack(Runnable onReady) {
     runs = List.of();
     if (fallback == null && !isClosed) {
-      context.events.recordEvent("subscription_fell_back_to_state");
-      FeedMark mark = Objects.requireNonNull(successor).snapshotMark();
-      successor.subscription().moveTo(mark);
+      context.events().recordEvent("subscription_fell_back_to_state");
       fallback = new EncodedState(context, prefixes, snapshot).openTransfer();
-      requestCatchUp();
+      onReady.run();
     }
-  }
-
-  private void requestCatchUp() {
-    Objects.requireNonNull(successor).subscription().session.backlog.requestCatchUp();
   }
 }

@@ -1,14 +1,12 @@
 package dev.tenure.core.session;
 
+import dev.tenure.core.memory.MemoryPurpose;
 import dev.tenure.core.port.Cancellable;
 import dev.tenure.core.session.endpoint.EncodedFrame;
-import dev.tenure.core.session.endpoint.SessionOutput;
+import dev.tenure.core.session.endpoint.SessionEvent;
 import dev.tenure.core.storage.state.Entry;
 import dev.tenure.core.storage.state.StateSnapshot;
-import dev.tenure.wire.ByteReader;
-import dev.tenure.wire.ByteWriter;
 import dev.tenure.wire.ServerFrame;
-import dev.tenure.wire.ServerFrameCodec;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Iterator;
@@ -28,7 +26,6 @@ import org.jspecify.annotations.Nullable;
 final class EncodedState {
   private static final long SHARING_NANOS = Duration.ofSeconds(2).toNanos();
   private static final int ENTRY_OVERHEAD_BYTES = 8;
-  private static final int FRAME_OVERHEAD_BYTES = 40;
 
   private final SessionContext context;
   private final List<String> prefixes;
@@ -55,13 +52,14 @@ final class EncodedState {
 
   /** Admits any number of readers until {@code onEnded} runs. After false, it admits one. */
   boolean tryShare(Runnable onEnded) {
-    if (context.isMemoryUnderPressure() || !context.tryReserve(snapshot.getStorageByteSize())) {
+    if (context.memory().getBudget().isUnderPressure()
+        || !context.memory().tryReserve(MemoryPurpose.FEED, snapshot.getStorageByteSize())) {
       return false;
     }
     reservedBytes = snapshot.getStorageByteSize();
     sharing =
         new Sharing(
-            new Piece(), context.scheduler.schedule(SHARING_NANOS, this::stopSharing), onEnded);
+            new Piece(), context.scheduler().schedule(SHARING_NANOS, this::stopSharing), onEnded);
     return true;
   }
 
@@ -79,20 +77,14 @@ final class EncodedState {
       private @Nullable Piece next = sharing == null ? new Piece() : sharing.first();
 
       @Override
-      public int sendPiece(SessionOutput output) {
+      public SessionEvent.Frame takePiece(Runnable onReady) {
         Piece piece = Objects.requireNonNull(next);
-        int encodedBytes = 0;
         if (piece.frame == null) {
           piece.frame = encodePiece();
-          encodedBytes = piece.frame.length();
           piece.next = prefixIndex < prefixes.size() ? new Piece() : null;
         }
         next = piece.next;
-        if (reservedBytes > 0) {
-          return encodedBytes + output.sendCached(piece.frame, piece.frame);
-        }
-        output.sendEncoded(piece.frame);
-        return encodedBytes;
+        return new SessionEvent.Frame(piece.frame, reservedBytes > 0);
       }
 
       @Override
@@ -110,7 +102,7 @@ final class EncodedState {
 
   private void releaseIfUnused() {
     if (readerCount == 0 && sharing == null) {
-      context.release(reservedBytes);
+      context.memory().release(MemoryPurpose.FEED, reservedBytes);
     }
   }
 
@@ -122,7 +114,7 @@ final class EncodedState {
     }
     var piece = new ArrayList<ServerFrame.Entry>();
     int payloadBytes = 0;
-    while (payloadBytes + piece.size() * ENTRY_OVERHEAD_BYTES < context.limits.pieceBytes()
+    while (payloadBytes + piece.size() * ENTRY_OVERHEAD_BYTES < context.limits().pieceBytes()
         && entries.hasNext()) {
       var entry = entries.next();
       piece.add(new ServerFrame.Entry(entry.key(), entry.value()));
@@ -133,16 +125,9 @@ final class EncodedState {
       entries = null;
       prefixIndex++;
     }
-    var writer =
-        new ByteWriter(
-            FRAME_OVERHEAD_BYTES
-                + prefix.length()
-                + payloadBytes
-                + piece.size() * ENTRY_OVERHEAD_BYTES);
-    ServerFrameCodec.writeFrame(
-        writer,
+    return EncodedFrame.encode(
         new ServerFrame.State(prefix, snapshot.getPosition(), isFirst, isLast, piece),
-        payloadBytes);
-    return EncodedFrame.read(new ByteReader(writer.getBuffer(), 0, writer.size()));
+        prefix.length() + payloadBytes,
+        piece.size() + 1);
   }
 }

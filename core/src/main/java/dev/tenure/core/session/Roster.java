@@ -81,7 +81,7 @@ final class Roster {
                   writer, createFrame(member, member.getState().presence())));
       page.encoded =
           EncodedFrame.wrapRun(
-              writer.getBuffer(), 0, writer.size(), ServerFrameCodec.PRESENCE, Position.START);
+              writer.getBuffer(), writer.size(), ServerFrameCodec.PRESENCE, Position.START);
     }
     return page.encoded;
   }

@@ -3,8 +3,11 @@ package dev.tenure.core.session;
 import dev.tenure.api.Position;
 import dev.tenure.api.Principal;
 import dev.tenure.api.Request;
+import dev.tenure.core.session.endpoint.EncodedFrame;
 import dev.tenure.core.session.endpoint.PlainMessage;
+import dev.tenure.core.session.endpoint.Relay;
 import dev.tenure.core.session.endpoint.SessionAttachment;
+import dev.tenure.core.session.endpoint.SessionEvent;
 import dev.tenure.core.session.endpoint.SessionInput;
 import dev.tenure.core.session.endpoint.SessionOutput;
 import dev.tenure.core.storage.state.StateSnapshot;
@@ -29,7 +32,8 @@ import org.jspecify.annotations.Nullable;
  * <p>Invariant: {@code state} is what has passed the output gate. The frames that arrive before the
  * client's positions are checked (R15) are held, so that none of a diverged client runs.
  *
- * <p>Thread: the loop. Turns read the attachment and the principal, and set the connection id.
+ * <p>Thread: the object's shard. Turns read the attachment and the principal, and set the
+ * connection id.
  */
 public final class Session implements SessionInput {
   public static final HostError REPLACED =
@@ -38,12 +42,13 @@ public final class Session implements SessionInput {
   private static final long RETRY_AFTER_MILLIS = 50;
   private static final int MAX_HELD_FRAME_COUNT = 2 * Limits.MAX_UNCONFIRMED_SENDS;
 
-  final SessionOutput output;
-  final SessionBacklog backlog;
+  final SessionWriter writer;
+  final Relay relay;
   Roster.@Nullable Page rosterPage;
 
   private final SessionTable table;
   private final SessionHandler handler;
+  private final Runnable removeFromCensus;
   private final long id;
   private final String path;
   private final String query;
@@ -55,6 +60,7 @@ public final class Session implements SessionInput {
   private ConnectionState state = ConnectionState.INITIAL;
   private List<ClientFrame.Mirror> mirrors = List.of();
   private @Nullable List<Runnable> heldInput = new ArrayList<>(0);
+  private @Nullable EphemeralSender ephemerals;
   private boolean isAccepted;
   private boolean isEnded;
 
@@ -65,7 +71,8 @@ public final class Session implements SessionInput {
       SessionTable table,
       SessionHandler handler,
       SessionAttachment attachment,
-      SessionOutput output) {
+      SessionOutput output,
+      Relay relay) {
     this.table = table;
     this.handler = handler;
     this.id = attachment.connectionId();
@@ -73,28 +80,34 @@ public final class Session implements SessionInput {
     this.query = attachment.query();
     this.clientId = attachment.hello() == null ? null : attachment.hello().clientId();
     this.principal = attachment.principal();
-    this.output = output;
-    this.backlog = new SessionBacklog(table, this, output);
+    this.relay = relay;
+    writer = new SessionWriter(table.context, table.objectId, output);
+    removeFromCensus =
+        table.context.census().addSocket(table.objectId, relay.getProcessId(), isPlain());
   }
 
   @Override
   public void handleFrame(ClientFrame frame) {
-    if (frame instanceof ClientFrame.Activate activate) {
+    if (isEnded) {
+      return;
+    }
+    if (frame instanceof ClientFrame.Ephemeral ephemeral) {
+      handleEphemeral(ephemeral);
+    } else if (frame instanceof ClientFrame.Activate activate) {
       handleActivate(activate);
     } else if (heldInput != null) {
-      hold(heldInput, () -> handleFrame(frame));
+      queueInput(heldInput, () -> handleFrame(frame));
     } else if (frame instanceof ClientFrame.Send send) {
       handleSend(send);
-    } else if (frame instanceof ClientFrame.Ephemeral ephemeral) {
-      table.getEphemerals().add(this, ephemeral);
+
     } else if (frame instanceof ClientFrame.Query request && !handler.offerQuery(this, request)) {
-      backlog.sendFrame(new ServerFrame.QueryError(request.id(), handler.createOverloadError()), 0);
+      writer.sendFrame(new ServerFrame.QueryError(request.id(), handler.createOverloadError()), 0);
     }
   }
 
   @Override
   public void handlePlainMessage(PlainMessage message) {
-    if (!handler.offerPlainMessage(this, message)) {
+    if (!isEnded && !handler.offerPlainMessage(this, message)) {
       fail(handler.createOverloadError());
     }
   }
@@ -105,13 +118,13 @@ public final class Session implements SessionInput {
   }
 
   @Override
-  public void handleWritable() {
-    backlog.requestCatchUp();
+  public void handlePiecesTaken(int byteCount) {
+    writer.handlePiecesTaken(byteCount);
   }
 
   @Override
   public void handleClosed(boolean mayResume) {
-    end(mayResume ? SessionEnd.LINK_LOST : SessionEnd.CLOSED);
+    end(mayResume ? SessionEnd.LINK_LOST : SessionEnd.CLOSED, null);
   }
 
   /** Passes the {@code connectionId} of this standby socket's Activate to {@code callback}. */
@@ -140,10 +153,20 @@ public final class Session implements SessionInput {
     }
     isAccepted = true;
     if (!isPlain()) {
-      backlog.sendFrame(
-          new ServerFrame.Welcome(connectionId, position, "", "", principal.name()), 0);
+      writer.sendFrame(
+          new ServerFrame.Welcome(
+              connectionId,
+              position,
+              table.context.node().cluster().getLocalPeer().name(),
+              table.context.ownerUrl(),
+              principal.name()),
+          0);
     }
     table.handleAccepted(this);
+    if (ephemerals != null) {
+      // Deferred, because the transaction that accepts the session may also forbid them.
+      table.context.scheduler().defer(this::publishHeldEphemerals);
+    }
   }
 
   /**
@@ -158,18 +181,24 @@ public final class Session implements SessionInput {
     ConnectionState oldState = state;
     state = newState;
     if (savedPosition != null) {
-      output.saveState(new SavedConnection(connectionId, savedPosition, newState).encode());
+      writer.sendEvent(
+          new SessionEvent.StateSaved(
+              new SavedConnection(connectionId, savedPosition, newState).encode()));
     }
     if (!newState.prefixes().equals(oldState.prefixes())) {
-      table
-          .getSubscriptions()
-          .changePrefixes(backlog, oldState.prefixes(), newState.prefixes(), mirrors, snapshot);
+      Subscriptions subscriptions = table.getSubscriptions();
+      subscriptions.replacePrefixes(
+          writer, oldState.prefixes(), newState.prefixes(), snapshot.getPosition());
+      List<String> added =
+          newState.prefixes().stream()
+              .filter(prefix -> !oldState.prefixes().contains(prefix))
+              .toList();
+      subscriptions.synchronizePrefixes(writer, added, mirrors, snapshot, this::fail);
     }
     mirrors = List.of();
     if (!Arrays.equals(newState.presence(), oldState.presence())) {
       table.announcePresence(this, newState.presence());
     }
-    table.handleStateApplied(this);
   }
 
   /** Ends a subscription after the write at {@code position}, ahead of {@link #applyState}. */
@@ -178,22 +207,24 @@ public final class Session implements SessionInput {
     if (isAccepted() && oldPrefixes.contains(prefix)) {
       state =
           state.withPrefixes(oldPrefixes.stream().filter(other -> !other.equals(prefix)).toList());
-      table.getSubscriptions().reducePrefixes(backlog, oldPrefixes, state.prefixes(), position);
+      table.getSubscriptions().replacePrefixes(writer, oldPrefixes, state.prefixes(), position);
     }
   }
 
   /** Ends all output but the session's own, ahead of {@link #close}. */
   public void leaveFanOut() {
-    isAccepted = false;
-    backlog.unsubscribeFromChanges();
-    backlog.unsubscribeFromPresence();
+    if (isAccepted) {
+      isAccepted = false;
+      table.removeReader(this);
+      writer.sendEvent(new SessionEvent.FeedLeft());
+    }
   }
 
   /** Closes a socket whose client has a newer one, after the output that is already queued. */
   public void retire() {
     leaveFanOut();
     table.hideFromJoiners(this);
-    backlog.addAction(() -> fail(REPLACED));
+    writer.runAfterTransfers(() -> fail(REPLACED));
   }
 
   /** Takes over the presence of {@code predecessor} without an announcement. */
@@ -207,38 +238,27 @@ public final class Session implements SessionInput {
 
   public void requestResend(long number) {
     var retry = new ServerFrame.Retry(number, RETRY_AFTER_MILLIS, ErrorCode.OVERLOADED.getCode());
-    backlog.sendFrame(retry, 0);
+    writer.sendFrame(retry, 0);
   }
 
   /** Closes the socket after the output that is already queued. */
   public void close(int code, String reason) {
-    backlog.addAction(
-        () -> {
-          if (end(SessionEnd.CLOSED)) {
-            output.close(code, reason);
-          }
-        });
+    writer.runAfterTransfers(() -> end(SessionEnd.CLOSED, new SessionEvent.Closed(code, reason)));
   }
 
   /** Closes the socket at once. Answers that were still queued leave their outcome unknown. */
   public void fail(HostError error) {
-    boolean dropsOutput = !backlog.isLive();
-    if (end(SessionEnd.CLOSED)) {
-      output.fail(dropsOutput ? error.withOutcome(Outcome.UNKNOWN) : error);
-    }
+    end(SessionEnd.CLOSED, new SessionEvent.Failed(error));
   }
 
   public void endAsDiverged(Position survivingPosition) {
-    if (end(SessionEnd.CLOSED)) {
-      output.sendFrame(new ServerFrame.Diverged(survivingPosition));
-    }
+    EncodedFrame frame = EncodedFrame.encode(new ServerFrame.Diverged(survivingPosition));
+    end(SessionEnd.CLOSED, new SessionEvent.Frame(frame, false));
   }
 
   /** Ends this attachment of a socket that lives on. */
   public void detach() {
-    if (end(SessionEnd.DETACHED)) {
-      output.detach();
-    }
+    end(SessionEnd.DETACHED, new SessionEvent.Detached());
   }
 
   /** Returns the id of the socket, by which routing knows it. */
@@ -265,7 +285,7 @@ public final class Session implements SessionInput {
   }
 
   boolean isAccepted() {
-    return isAccepted && !isEnded;
+    return isAccepted;
   }
 
   boolean isEnded() {
@@ -282,17 +302,15 @@ public final class Session implements SessionInput {
 
   /** Sends a frame that has passed the output gate. */
   public void sendFrame(ServerFrame frame, int payloadBytes) {
-    backlog.sendFrame(frame, payloadBytes);
+    writer.sendFrame(frame, payloadBytes);
   }
 
   public void sendPlainMessage(PlainMessage message) {
-    backlog.sendPlainMessage(message, 1);
+    writer.sendEvent(new SessionEvent.Frame(EncodedFrame.wrapPlain(message), false));
   }
 
   public void acknowledgePlainMessage() {
-    if (!isEnded) {
-      output.acknowledgePlainMessage();
-    }
+    writer.sendEvent(new SessionEvent.PlainAcknowledged());
   }
 
   public Request createRequest() {
@@ -304,6 +322,29 @@ public final class Session implements SessionInput {
     activationCallback = null;
     if (callback != null) {
       callback.accept(activate.connectionId());
+    }
+  }
+
+  private void handleEphemeral(ClientFrame.Ephemeral frame) {
+    if (ephemerals == null) {
+      ephemerals = new EphemeralSender(table.context.memory());
+    }
+    if (!ephemerals.tryUseChannel(frame.channel())) {
+      String message =
+          "a connection uses at most %d ephemeral channels"
+              .formatted(EphemeralSender.MAX_CHANNEL_COUNT);
+      fail(HostError.of(ErrorCode.LIMIT_EXCEEDED, message).withOutcome(Outcome.UNKNOWN));
+    } else if (isAccepted) {
+      ephemerals.dropHeldFrame(frame.channel());
+      table.publishEphemeral(this, frame);
+    } else {
+      ephemerals.holdFrame(frame);
+    }
+  }
+
+  private void publishHeldEphemerals() {
+    if (ephemerals != null) {
+      ephemerals.takeHeldFrames().forEach(frame -> table.publishEphemeral(this, frame));
     }
   }
 
@@ -319,7 +360,7 @@ public final class Session implements SessionInput {
     }
   }
 
-  private void hold(List<Runnable> held, Runnable input) {
+  private void queueInput(List<Runnable> held, Runnable input) {
     if (held.size() < MAX_HELD_FRAME_COUNT) {
       held.add(input);
     } else {
@@ -327,17 +368,18 @@ public final class Session implements SessionInput {
     }
   }
 
-  /** Returns false if the session had already ended. */
-  private boolean end(SessionEnd cause) {
+  private void end(SessionEnd cause, @Nullable SessionEvent lastEvent) {
     if (isEnded) {
-      return false;
+      return;
     }
     isEnded = true;
-    backlog.discard();
+    writer.end(lastEvent);
+    leaveFanOut();
+    publishHeldEphemerals();
+    removeFromCensus.run();
     table.remove(this);
     if (heldInput == null) {
       handler.handleEnded(this, cause);
     }
-    return true;
   }
 }

@@ -1,36 +1,32 @@
 package dev.tenure.core.session;
 
+import dev.tenure.core.cluster.NodeContext;
+import dev.tenure.core.cluster.placement.SocketCensus;
 import dev.tenure.core.memory.MemoryAccount;
-import dev.tenure.core.memory.MemoryPurpose;
 import dev.tenure.core.port.EventRecorder;
 import dev.tenure.core.port.Scheduler;
+import dev.tenure.core.session.output.OutputStage;
 
-/** What the sessions of all objects of a shard share. Thread: the loop. */
-public final class SessionContext {
-  final Scheduler scheduler;
-  final EventRecorder events;
-  final SessionLimits limits;
-  final CatchUpScheduler catchUps;
-  final MemoryAccount memory;
-
-  public SessionContext(
-      Scheduler scheduler, EventRecorder events, MemoryAccount memory, SessionLimits limits) {
-    this.scheduler = scheduler;
-    this.events = events;
-    this.limits = limits;
-    this.memory = memory;
-    catchUps = new CatchUpScheduler(scheduler, memory);
+/**
+ * What the sessions of all objects of a shard share. Thread: the shard.
+ *
+ * @param ownerUrl where clients reach this node, announced in Welcome; may be empty
+ */
+public record SessionContext(
+    NodeContext node,
+    OutputStage stage,
+    SocketCensus census,
+    SessionLimits limits,
+    String ownerUrl) {
+  Scheduler scheduler() {
+    return node.scheduler();
   }
 
-  boolean tryReserve(long byteCount) {
-    return memory.tryReserve(MemoryPurpose.FEED, byteCount);
+  EventRecorder events() {
+    return node.events();
   }
 
-  void release(long byteCount) {
-    memory.release(MemoryPurpose.FEED, byteCount);
-  }
-
-  boolean isMemoryUnderPressure() {
-    return memory.getBudget().isUnderPressure();
+  MemoryAccount memory() {
+    return node.memory();
   }
 }

@@ -1,30 +1,28 @@
 package dev.tenure.core.session;
 
 import dev.tenure.api.ObjectId;
-import dev.tenure.api.Position;
 import dev.tenure.core.session.endpoint.EncodedFrame;
-import dev.tenure.core.session.endpoint.Exclusions;
 import dev.tenure.core.session.endpoint.PlainMessage;
+import dev.tenure.core.session.endpoint.Relay;
 import dev.tenure.core.session.endpoint.SessionAttachment;
+import dev.tenure.core.session.endpoint.SessionEvent;
 import dev.tenure.core.session.endpoint.SessionOutput;
+import dev.tenure.wire.ClientFrame;
 import dev.tenure.wire.ErrorCode;
 import dev.tenure.wire.HostError;
 import dev.tenure.wire.ServerFrame;
-import dev.tenure.wire.ServerFrameCodec;
-import java.util.ArrayDeque;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The sessions of one object, and the fan-out to them.
  *
- * <p>Invariant: every accepted {@code tenure.v1} session subscribes to the presence feed, whose
- * audience therefore also takes broadcasts and ephemeral frames.
+ * <p>Invariant: the accepted sessions are the readers of the object's feed, which carries its
+ * Changes, presence, broadcasts and ephemeral frames.
  *
- * <p>Thread: the loop.
+ * <p>Thread: the object's shard.
  */
 public final class SessionTable {
   /** No connection has this id. */
@@ -33,35 +31,37 @@ public final class SessionTable {
   private static final int MAX_CONNECTION_COUNT = 32_768;
 
   final SessionContext context;
-  final ArrayDeque<SessionBacklog> catchUpQueue = new ArrayDeque<>(1);
 
-  private final ObjectId objectId;
+  final ObjectId objectId;
   private final SessionHandler handler;
   private final Subscriptions subscriptions;
-  private final Feed presenceFeed;
+  private final FeedPublisher publisher;
   private final Map<Long, Session> sessions = new LinkedHashMap<>(2);
   private @Nullable Roster roster;
-  private @Nullable EphemeralRelay ephemerals;
+
   private @Nullable Map<Session, SessionAttachment> waitingJoiners;
-  private int plainCount;
 
   public SessionTable(
-      SessionContext context, ObjectId objectId, ChangeHistory history, SessionHandler handler) {
+      SessionContext context,
+      ObjectId objectId,
+      long feedId,
+      ChangeHistory history,
+      SessionHandler handler) {
     this.context = context;
     this.objectId = objectId;
     this.handler = handler;
-    subscriptions = new Subscriptions(context, history);
-    presenceFeed = new Feed(context, ServerFrameCodec.PRESENCE, 0, () -> {});
+    publisher = new FeedPublisher(feedId);
+    subscriptions = new Subscriptions(context, history, publisher);
   }
 
-  public Session attach(SessionAttachment attachment, SessionOutput output) {
-    var session = new Session(this, handler, attachment, output);
+  public Session attach(SessionAttachment attachment, SessionOutput output, Relay relay) {
+    var session = new Session(this, handler, attachment, output, relay);
     Session previous = sessions.get(session.getId());
     if (previous != null) {
       previous.detach();
     }
     sessions.put(session.getId(), session);
-    plainCount += session.isPlain() ? 1 : 0;
+
     if (sessions.size() > MAX_CONNECTION_COUNT) {
       session.fail(
           HostError.of(
@@ -86,23 +86,18 @@ public final class SessionTable {
 
   /** Sends a message to every session but {@code excludedId}. */
   public void broadcast(byte[] payload, long excludedId) {
-    if (plainCount > 0) {
-      broadcast(payload, session -> session.getId() != excludedId);
-      return;
-    }
-    EncodedFrame frame = EncodedFrame.encode(new ServerFrame.Message(payload));
-    List<Subscription> behind = presenceFeed.listCursors();
-    presenceFeed.audience.sendToAll(
-        frame, new Exclusions(new long[] {excludedId}, new int[] {frame.length()}));
-    for (Subscription cursor : behind) {
-      if (cursor.session.getId() != excludedId) {
-        cursor.session.backlog.sendShared(frame, behind.size());
-      }
-    }
+    publisher.publishFrame(encodeMessage(payload), excludedId);
   }
 
   public void broadcastToTag(byte[] payload, String tag) {
-    broadcast(payload, session -> session.getState().tags().contains(tag));
+    var framed = new SessionEvent.Frame(encodeMessage(payload), true);
+    var plain =
+        new SessionEvent.Frame(EncodedFrame.wrapPlain(new PlainMessage(payload, false)), true);
+    for (Session session : sessions.values()) {
+      if (session.isAccepted() && session.getState().tags().contains(tag)) {
+        session.writer.sendEvent(session.isPlain() ? plain : framed);
+      }
+    }
   }
 
   /**
@@ -112,9 +107,7 @@ public final class SessionTable {
     if (info != null) {
       addToRoster(subject);
     }
-    ServerFrame.Presence frame = Roster.createFrame(subject, info);
-    presenceFeed.append(frame, frame.info().length, Position.START);
-    presenceFeed.publish();
+    publisher.publishFrame(EncodedFrame.encode(Roster.createFrame(subject, info)), NO_CONNECTION);
   }
 
   public Subscriptions getSubscriptions() {
@@ -135,55 +128,45 @@ public final class SessionTable {
   }
 
   void handleAccepted(Session session) {
-    if (session.isPlain() || session.isEnded()) {
-      return;
-    }
-    session.backlog.subscribeToPresence(presenceFeed);
-    if (roster != null) {
-      for (EncodedFrame page : roster.encodePages()) {
-        if (presenceFeed.isCrowded()) {
-          session.backlog.sendCached(page);
-        } else {
-          session.backlog.sendShared(page, 1);
-        }
-      }
+    publisher.addReader(session.relay, session.writer::sendEvent);
+    if (roster != null && !session.isPlain()) {
+      boolean isShared = publisher.getReaderCount() >= context.limits().crowdSize();
+      roster
+          .encodePages()
+          .forEach(page -> session.writer.sendEvent(new SessionEvent.Frame(page, isShared)));
     }
   }
 
-  void handleStateApplied(Session session) {
-    if (ephemerals != null) {
-      ephemerals.queueHeldFrames(session);
+  void removeReader(Session session) {
+    publisher.removeReader(session.relay);
+    subscriptions.removePrefixes(session.getState().prefixes());
+  }
+
+  void publishEphemeral(Session sender, ClientFrame.Ephemeral frame) {
+    if (publisher.getReaderCount() > 1
+        && sender.isAccepted()
+        && sender.getState().isEphemeralAllowed()) {
+      var relayed =
+          new ServerFrame.EphemeralFrom(sender.getConnectionId(), frame.channel(), frame.payload());
+      publisher.publishFrame(
+          EncodedFrame.encode(relayed, frame.payload().length, 1), sender.getId());
     }
   }
 
   void remove(Session session) {
     sessions.remove(session.getId(), session);
-    plainCount -= session.isPlain() ? 1 : 0;
+
     if (waitingJoiners != null) {
       waitingJoiners.remove(session);
     }
     hideFromJoiners(session);
   }
 
-  /** Keeps the presence and the ephemeral frames of {@code session} from later sessions. */
+  /** Keeps the presence of {@code session} from later sessions. */
   void hideFromJoiners(Session session) {
     if (roster != null) {
       roster.remove(session);
     }
-    if (ephemerals != null) {
-      ephemerals.removeSender(session);
-    }
-  }
-
-  EphemeralRelay getEphemerals() {
-    if (ephemerals == null) {
-      ephemerals = new EphemeralRelay(presenceFeed.audience, context.scheduler);
-    }
-    return ephemerals;
-  }
-
-  long getEphemeralVersion() {
-    return ephemerals == null ? 0 : ephemerals.getVersion();
   }
 
   /** A socket that resumes, is a standby or has unanswered writes never waits for other joiners. */
@@ -199,29 +182,20 @@ public final class SessionTable {
     if (waitingJoiners == null) {
       var joiners = new LinkedHashMap<Session, SessionAttachment>();
       waitingJoiners = joiners;
-      context.scheduler.schedule(
-          delayNanos,
-          () -> {
-            waitingJoiners = null;
-            joiners.forEach(handler::handleAttached);
-          });
+      context
+          .scheduler()
+          .schedule(
+              delayNanos,
+              () -> {
+                waitingJoiners = null;
+                joiners.forEach(handler::handleAttached);
+              });
     }
     waitingJoiners.put(session, attachment);
     return true;
   }
 
-  private void broadcast(byte[] payload, Predicate<Session> filter) {
-    List<Session> receivers =
-        sessions.values().stream().filter(Session::isAccepted).filter(filter).toList();
-    var message = new PlainMessage(payload, false);
-    EncodedFrame frame = null;
-    for (Session session : receivers) {
-      if (session.isPlain()) {
-        session.backlog.sendPlainMessage(message, receivers.size());
-      } else {
-        frame = frame != null ? frame : EncodedFrame.encode(new ServerFrame.Message(payload));
-        session.backlog.sendShared(frame, receivers.size());
-      }
-    }
+  private static EncodedFrame encodeMessage(byte[] payload) {
+    return EncodedFrame.encode(new ServerFrame.Message(payload), payload.length, 0);
   }
 }

@@ -2,10 +2,14 @@ package dev.tenure.core.session;
 
 import dev.tenure.core.memory.MemoryBudget;
 import dev.tenure.core.port.Cancellable;
-import dev.tenure.core.session.endpoint.SessionOutput;
+import dev.tenure.core.session.endpoint.SessionEvent;
 import dev.tenure.core.storage.state.StateSnapshot;
+import dev.tenure.wire.ErrorCode;
+import dev.tenure.wire.HostError;
 import java.time.Duration;
 import java.util.LinkedHashSet;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The transfers of one object that keep a snapshot alive. When writes have made the oldest costly
@@ -24,20 +28,20 @@ final class SnapshotTransfers {
   private long snapshotBytes;
 
   private final class PinningTransfer implements Transfer {
-    private final SessionBacklog backlog;
+    private final Consumer<HostError> onDropped;
     private final Transfer delegate;
     private final long heapBytes;
     private final long startSupersededBytes = history.getSupersededBytes();
 
-    PinningTransfer(SessionBacklog backlog, Transfer delegate, long heapBytes) {
-      this.backlog = backlog;
+    PinningTransfer(Consumer<HostError> onDropped, Transfer delegate, long heapBytes) {
+      this.onDropped = onDropped;
       this.delegate = delegate;
       this.heapBytes = heapBytes;
     }
 
     @Override
-    public int sendPiece(SessionOutput output) {
-      return delegate.sendPiece(output);
+    public SessionEvent.@Nullable Frame takePiece(Runnable onReady) {
+      return delegate.takePiece(onReady);
     }
 
     @Override
@@ -62,14 +66,15 @@ final class SnapshotTransfers {
     this.context = context;
     this.history = history;
     this.onEmpty = onEmpty;
-    check = context.scheduler.schedule(CHECK_INTERVAL_NANOS, this::dropCostlyReaders);
+    check = context.scheduler().schedule(CHECK_INTERVAL_NANOS, this::dropCostlyReaders);
   }
 
-  void start(SessionBacklog backlog, Transfer transfer, StateSnapshot snapshot) {
-    var pinning = new PinningTransfer(backlog, transfer, snapshot.getHeapBytes());
+  /** {@code onDropped} has to close the result. */
+  Transfer trackTransfer(Transfer transfer, StateSnapshot snapshot, Consumer<HostError> onDropped) {
+    var pinning = new PinningTransfer(onDropped, transfer, snapshot.getHeapBytes());
     transfers.add(pinning);
     snapshotBytes += pinning.heapBytes;
-    backlog.addTransfer(pinning);
+    return pinning;
   }
 
   long getRetainedBytes() {
@@ -81,10 +86,12 @@ final class SnapshotTransfers {
   }
 
   private void dropCostlyReaders() {
-    check = context.scheduler.schedule(CHECK_INTERVAL_NANOS, this::dropCostlyReaders);
-    MemoryBudget budget = context.memory.getBudget();
+    check = context.scheduler().schedule(CHECK_INTERVAL_NANOS, this::dropCostlyReaders);
+    MemoryBudget budget = context.memory().getBudget();
     while (getRetainedBytes() > budget.getLimitBytes() / 256 && budget.getEvictionBytes() > 0) {
-      transfers.getFirst().backlog.dropSlowReader(getRetainedBytes());
+      context.events().recordEvent("slow_reader_dropped");
+      String message = "the client's download retains %d bytes".formatted(getRetainedBytes());
+      transfers.getFirst().onDropped.accept(HostError.of(ErrorCode.SLOW_READER, message));
     }
   }
 }

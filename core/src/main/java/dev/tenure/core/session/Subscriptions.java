@@ -1,26 +1,29 @@
 package dev.tenure.core.session;
 
 import dev.tenure.api.Position;
+import dev.tenure.core.session.endpoint.EncodedFrame;
+import dev.tenure.core.session.endpoint.SessionEvent;
 import dev.tenure.core.storage.state.StateSnapshot;
 import dev.tenure.core.storage.state.WriteRecord;
 import dev.tenure.wire.ClientFrame;
+import dev.tenure.wire.HostError;
 import dev.tenure.wire.ServerFrame;
-import dev.tenure.wire.ServerFrameCodec;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The feeds of one object's committed changes, one for each set of prefixes, and how a session
- * starts on one (R15).
+ * Publishes one object's committed changes, each encoded once whatever the subscribers' prefixes,
+ * and brings a new subscriber up to date (R15).
  *
  * <p>Invariant: a subscription changes when its transaction passes the output gate, so its snapshot
- * is the state at the end of every feed.
+ * is the state at the end of the feed.
  *
- * <p>Thread: the loop.
+ * <p>Thread: the object's shard.
  */
 public final class Subscriptions {
   private static final long MAX_JOIN_DELAY_NANOS = Duration.ofMillis(500).toNanos();
@@ -30,53 +33,38 @@ public final class Subscriptions {
 
   private final SessionContext context;
   private final ChangeHistory history;
-  private final Map<List<String>, ChangeFeed> feeds = new LinkedHashMap<>(2);
+  private final FeedPublisher publisher;
+  private final PrefixCounts prefixCounts = new PrefixCounts();
+
+  /** By their prefixes. A state is shared until the next write. */
+  private final Map<List<String>, EncodedState> sharedStates = new LinkedHashMap<>(0);
+
   private @Nullable ChangePageCache changePages;
   private @Nullable SnapshotTransfers transfers;
   private long nextStateNanos;
   private long purgedSequence;
 
-  private static final class ChangeFeed {
-    final List<String> prefixes;
-    final Feed ring;
-    @Nullable EncodedState sharedState;
-
-    ChangeFeed(List<String> prefixes, Feed ring) {
-      this.prefixes = prefixes;
-      this.ring = ring;
-    }
-  }
-
-  Subscriptions(SessionContext context, ChangeHistory history) {
+  Subscriptions(SessionContext context, ChangeHistory history, FeedPublisher publisher) {
     this.context = context;
-    nextStateNanos = context.scheduler.getMonotonicNanos();
     this.history = history;
+    this.publisher = publisher;
+    nextStateNanos = context.scheduler().getMonotonicNanos();
   }
 
-  /** Encodes a committed write. {@link #publishChanges} follows before any other output. */
-  public void appendChange(WriteRecord record) {
-    for (ChangeFeed feed : feeds.values()) {
-      if (feed.sharedState != null) {
-        feed.sharedState.stopSharing();
-      }
-      ServerFrame.Change change = ChangeFilter.createChange(record, feed.prefixes);
-      if (change != null) {
-        feed.ring.append(change, ChangeFilter.getByteCount(change), record.position());
-      }
+  /** Shows a committed write to the subscribers. */
+  public void publishChange(WriteRecord record) {
+    if (!sharedStates.isEmpty()) {
+      List.copyOf(sharedStates.values()).forEach(EncodedState::stopSharing);
     }
-  }
-
-  /** Sends the appended writes, and returns the number of sessions that they went to. */
-  public int publishChanges() {
-    int receiverCount = 0;
-    for (ChangeFeed feed : feeds.values()) {
-      receiverCount += feed.ring.publish();
+    EncodedFrame change =
+        prefixCounts.isEmpty() ? null : ChangeEncoder.encodeChange(record, prefixCounts::coversKey);
+    if (change != null) {
+      publisher.publishFrame(change, SessionTable.NO_CONNECTION);
     }
-    return receiverCount;
   }
 
   /**
-   * Keeps the changes through {@code sequence} from later subscribers, though a ring may hold them.
+   * Keeps the changes through {@code sequence} from later subscribers, though a page may hold them.
    */
   public void handlePurge(long sequence) {
     purgedSequence = Math.max(purgedSequence, sequence);
@@ -96,140 +84,88 @@ public final class Subscriptions {
    * Returns how long joiners should wait, so that they start at one position and share its state.
    */
   long getJoinDelayNanos() {
-    return nextStateNanos - context.scheduler.getMonotonicNanos();
+    return nextStateNanos - context.scheduler().getMonotonicNanos();
   }
 
-  void changePrefixes(
-      SessionBacklog backlog,
-      List<String> oldPrefixes,
-      List<String> newPrefixes,
-      List<ClientFrame.Mirror> mirrors,
-      StateSnapshot snapshot) {
-    if (leaveFeed(backlog, oldPrefixes, newPrefixes, snapshot.getPosition())) {
-      List<String> added =
-          newPrefixes.stream().filter(prefix -> !oldPrefixes.contains(prefix)).toList();
-      startFeed(
-          backlog, getOrCreateFeed(newPrefixes, snapshot.getPosition()), added, mirrors, snapshot);
-      added.forEach(
-          prefix -> backlog.sendFrame(new ServerFrame.Synced(prefix, snapshot.getPosition()), 0));
-    }
-  }
-
-  /** Continues with a subset of {@code oldPrefixes} after the write at {@code position}. */
-  void reducePrefixes(
-      SessionBacklog backlog,
-      List<String> oldPrefixes,
-      List<String> newPrefixes,
-      Position position) {
-    if (leaveFeed(backlog, oldPrefixes, newPrefixes, position)) {
-      Feed ring = getOrCreateFeed(newPrefixes, position).ring;
-      backlog.subscribeToChanges(ring, ring.getEnd());
-    }
-  }
-
-  /** Returns whether the session goes on to the feed of {@code newPrefixes}. */
-  private static boolean leaveFeed(
-      SessionBacklog backlog,
-      List<String> oldPrefixes,
-      List<String> newPrefixes,
-      Position position) {
-    backlog.unsubscribeFromChanges();
+  /** Makes {@code writer} continue with {@code newPrefixes} after the write at {@code position}. */
+  void replacePrefixes(
+      SessionWriter writer, List<String> oldPrefixes, List<String> newPrefixes, Position position) {
+    prefixCounts.replacePrefixes(oldPrefixes, newPrefixes);
+    writer.sendEvent(new SessionEvent.PrefixesChanged(newPrefixes));
     for (String prefix : oldPrefixes) {
       if (!newPrefixes.contains(prefix)) {
         // A State that never ends stops the mirror from advancing with other prefixes' Changes.
-        backlog.sendFrame(new ServerFrame.State(prefix, position, true, false, List.of()), 0);
+        writer.sendFrame(new ServerFrame.State(prefix, position, true, false, List.of()), 0);
       }
     }
-    return !newPrefixes.isEmpty() && !backlog.hasEnded();
+  }
+
+  void removePrefixes(List<String> prefixes) {
+    prefixCounts.replacePrefixes(prefixes, List.of());
   }
 
   /**
-   * Brings each added prefix to {@code snapshot}: by the changes since the client's mirror, from
-   * the ring if possible, or by the whole state if that is shorter.
+   * Brings each of {@code added} to {@code snapshot}: by the changes since the client's mirror, or
+   * by the whole state if that is shorter.
    */
-  private void startFeed(
-      SessionBacklog backlog,
-      ChangeFeed feed,
+  void synchronizePrefixes(
+      SessionWriter writer,
       List<String> added,
       List<ClientFrame.Mirror> mirrors,
-      StateSnapshot snapshot) {
+      StateSnapshot snapshot,
+      Consumer<HostError> onDropped) {
+    Consumer<Transfer> start =
+        transfer -> writer.addTransfer(getTransfers().trackTransfer(transfer, snapshot, onDropped));
     var missing = new ArrayList<>(added);
     long afterSequence = snapshot.getPosition().sequence();
     for (ClientFrame.Mirror mirror : mirrors) {
       long sequence = mirror.position().sequence();
-      if (isResumable(feed.ring, sequence, snapshot) && missing.remove(mirror.prefix())) {
+      if (isResumable(sequence, snapshot) && missing.remove(mirror.prefix())) {
         afterSequence = Math.min(afterSequence, sequence);
       }
     }
-    List<String> resumed = added.stream().filter(prefix -> !missing.contains(prefix)).toList();
-    FeedMark start = feed.ring.getEnd();
-    long throughSequence = snapshot.getPosition().sequence();
-    if (resumed.equals(feed.prefixes)) {
-      FeedMark found = feed.ring.findMark(afterSequence);
-      start = found != null ? found : feed.ring.getStart();
-      throughSequence = start.block().afterSequence;
+    if (afterSequence < snapshot.getPosition().sequence()) {
+      List<String> resumed = added.stream().filter(prefix -> !missing.contains(prefix)).toList();
+      start.accept(new ChangeTransfer(context, getChangePages(), resumed, afterSequence, snapshot));
     }
-    ChangeTransfer missed = null;
-    if (afterSequence < throughSequence) {
-      missed =
-          new ChangeTransfer(
-              context, getChangePages(), resumed, afterSequence, throughSequence, snapshot);
-      getTransfers().start(backlog, missed, snapshot);
+    List<String> crowded =
+        missing.stream()
+            .filter(prefix -> prefixCounts.getCount(prefix) >= context.limits().crowdSize())
+            .toList();
+    missing.removeAll(crowded);
+    if (!crowded.isEmpty()) {
+      start.accept(getSharedState(crowded, snapshot).openTransfer());
     }
     if (!missing.isEmpty()) {
-      EncodedState state =
-          missing.equals(feed.prefixes) && feed.ring.isCrowded()
-              ? getSharedState(feed, snapshot)
-              : new EncodedState(context, missing, snapshot);
-      getTransfers().start(backlog, state.openTransfer(), snapshot);
+      start.accept(new EncodedState(context, missing, snapshot).openTransfer());
     }
-    Subscription subscription = backlog.subscribeToChanges(feed.ring, start);
-    if (missed != null) {
-      missed.bindSubscription(subscription);
-    }
+    added.forEach(
+        prefix -> writer.sendFrame(new ServerFrame.Synced(prefix, snapshot.getPosition()), 0));
   }
 
-  private boolean isResumable(Feed ring, long sequence, StateSnapshot snapshot) {
+  private boolean isResumable(long sequence, StateSnapshot snapshot) {
     if (sequence >= snapshot.getPosition().sequence()) {
       return sequence == snapshot.getPosition().sequence();
     }
-    FeedMark mark = ring.findMark(sequence);
-    long missedBytes =
-        mark == null
-            ? history.estimateBytesAfter(sequence)
-            : ring.getEnd().getOffset() - mark.getOffset();
-    return sequence >= purgedSequence && missedBytes <= snapshot.getStorageByteSize();
+    return sequence >= purgedSequence
+        && history.estimateBytesAfter(sequence) <= snapshot.getStorageByteSize();
   }
 
-  /** A state is shared until the next write. */
-  private EncodedState getSharedState(ChangeFeed feed, StateSnapshot snapshot) {
-    if (feed.sharedState != null) {
-      context.events.recordEvent("subscription_shared_state");
-      return feed.sharedState;
+  private EncodedState getSharedState(List<String> prefixes, StateSnapshot snapshot) {
+    EncodedState shared = sharedStates.get(prefixes);
+    if (shared != null) {
+      context.events().recordEvent("subscription_shared_state");
+      return shared;
     }
     nextStateNanos =
-        context.scheduler.getMonotonicNanos()
+        context.scheduler().getMonotonicNanos()
             + Math.min(
                 MAX_JOIN_DELAY_NANOS, snapshot.getStorageByteSize() * JOIN_DELAY_NANOS_PER_BYTE);
-    var state = new EncodedState(context, feed.prefixes, snapshot);
-    feed.sharedState = state.tryShare(() -> feed.sharedState = null) ? state : null;
+    var state = new EncodedState(context, prefixes, snapshot);
+    if (state.tryShare(() -> sharedStates.remove(prefixes))) {
+      sharedStates.put(prefixes, state);
+    }
     return state;
-  }
-
-  private ChangeFeed getOrCreateFeed(List<String> prefixes, Position position) {
-    // Deferred, because a feed can lose its last reader during an iteration over the feeds.
-    Runnable onUnused =
-        () ->
-            context.scheduler.defer(
-                () ->
-                    feeds.computeIfPresent(
-                        prefixes, (_, feed) -> feed.ring.isUnused() ? null : feed));
-    return feeds.computeIfAbsent(
-        prefixes,
-        _ ->
-            new ChangeFeed(
-                prefixes,
-                new Feed(context, ServerFrameCodec.CHANGE, position.sequence(), onUnused)));
   }
 
   private SnapshotTransfers getTransfers() {

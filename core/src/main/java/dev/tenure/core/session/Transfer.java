@@ -1,24 +1,17 @@
 package dev.tenure.core.session;
 
-import dev.tenure.core.session.endpoint.SessionOutput;
+import dev.tenure.core.session.endpoint.SessionEvent;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Output of one session that is produced piece by piece, as the client reads it. Thread: the loop.
+ * Output of one session that is produced piece by piece, as the client reads it. Thread: the shard.
  */
-@FunctionalInterface
 interface Transfer {
-  /** Nothing can be sent now. The transfer calls {@link SessionBacklog#requestCatchUp} later. */
-  int WAITING = -1;
+  /** Returns the next piece, or null after arranging for {@code onReady} to run later. */
+  SessionEvent.@Nullable Frame takePiece(Runnable onReady);
 
-  /**
-   * Returns its cost, as the number of bytes that it has encoded or copied, or {@link #WAITING}.
-   */
-  int sendPiece(SessionOutput output);
-
-  default boolean isDone() {
-    return true;
-  }
+  boolean isDone();
 
   /** Runs once, when the transfer is done or its session has ended. */
-  default void close() {}
+  void close();
 }

@@ -5,14 +5,17 @@ import dev.tenure.core.bucket.BucketClient;
 import dev.tenure.core.bucket.BucketClient.Urgency;
 import dev.tenure.core.cluster.NodeContext;
 import dev.tenure.core.cluster.placement.Placement;
+import dev.tenure.core.cluster.placement.SocketCensus;
 import dev.tenure.core.memory.MemoryAccount;
 import dev.tenure.core.object.activation.ObjectHost;
 import dev.tenure.core.object.actor.Actor;
 import dev.tenure.core.object.actor.ActorHost;
 import dev.tenure.core.port.Scheduler;
 import dev.tenure.core.port.ShardPorts;
+import dev.tenure.core.session.SessionContext;
 import dev.tenure.core.session.endpoint.Invocation;
 import dev.tenure.core.session.endpoint.InvocationResult;
+import dev.tenure.core.session.output.OutputStage;
 import dev.tenure.core.session.routing.Router;
 import java.util.function.Consumer;
 
@@ -42,6 +45,7 @@ public final class Shard {
   private final ActorHost actorHost;
   private final ObjectHost<Actor> objectHost;
   private final Router router;
+  private final SocketCensus census;
 
   public Shard(NodeServices node, int shardIndex, ShardPorts ports) {
     Scheduler scheduler = ports.scheduler();
@@ -62,11 +66,20 @@ public final class Shard {
             createClient(ports, BACKGROUND_REQUEST_COUNT, Urgency.BACKGROUND, shardCount),
             ports.imageDisk(),
             new MemoryAccount(node.memory(), scheduler));
-    actorHost = new ActorHost(context, node.actorConfig(), node.application());
+    var stage = new OutputStage(scheduler);
+    census = new SocketCensus(scheduler, node.localPeer().processId());
+    var sessions =
+        new SessionContext(
+            context,
+            stage,
+            census,
+            node.actorConfig().createSessionLimits(),
+            node.routingConfig().publicUrl());
+    actorHost = new ActorHost(context, node.actorConfig(), node.application(), sessions);
     objectHost =
         new ObjectHost<>(
             context, node.activationConfig(), actorHost, new Placement(context, node.balancer()));
-    router = new Router(context, node.routingConfig(), objectHost);
+    router = new Router(context, node.routingConfig(), objectHost, stage);
   }
 
   public void start() {
@@ -86,6 +99,10 @@ public final class Shard {
 
   public NodeContext getContext() {
     return context;
+  }
+
+  public SocketCensus getCensus() {
+    return census;
   }
 
   public Router getRouter() {

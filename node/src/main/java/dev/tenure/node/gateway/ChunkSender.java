@@ -1,13 +1,12 @@
 package dev.tenure.node.gateway;
 
-import io.netty.buffer.ByteBuf;
-import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.unix.Socket;
 import io.netty.channel.unix.UnixChannel;
 import io.netty.handler.ssl.SslHandler;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  * <p>Thread: the shard.
  */
 final class ChunkSender {
-  private final ByteBuf buffer = Unpooled.directBuffer(MessageQueue.MAX_CHUNK_BYTES);
+  private final ByteBuffer buffer = ByteBuffer.allocateDirect(MessageQueue.MAX_CHUNK_BYTES);
 
   /** Returns the socket of a channel whose bytes may bypass its pipeline, or null. */
   static @Nullable Socket findPlainSocket(Channel channel) {
@@ -26,21 +25,19 @@ final class ChunkSender {
         : null;
   }
 
-  /** Returns the empty buffer for the next chunk. */
-  ByteBuf beginChunk() {
+  /** Returns the empty buffer for the next chunk, which the caller fills and flips. */
+  ByteBuffer beginChunk() {
     return buffer.clear();
   }
 
   /** Returns whether the kernel has taken the whole chunk. The channel has no pending output. */
   boolean trySend(Socket socket) throws IOException {
-    buffer.skipBytes(
-        socket.send(buffer.internalNioBuffer(0, buffer.writerIndex()), 0, buffer.writerIndex()));
-    return !buffer.isReadable();
+    buffer.position(socket.send(buffer, 0, buffer.limit()));
+    return !buffer.hasRemaining();
   }
 
   /** Passes a copy of the chunk's unsent part to {@code channel}. */
   ChannelFuture writeRemainder(Channel channel) {
-    return channel.writeAndFlush(
-        channel.alloc().ioBuffer(buffer.readableBytes()).writeBytes(buffer));
+    return channel.writeAndFlush(channel.alloc().ioBuffer(buffer.remaining()).writeBytes(buffer));
   }
 }

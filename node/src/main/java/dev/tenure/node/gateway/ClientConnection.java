@@ -262,10 +262,6 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
     stalledMillis = 0;
   }
 
-  QueuedArrays getQueuedArrays() {
-    return worker.queuedArrays;
-  }
-
   long getUnwrittenBytes() {
     return channel.isActive() ? unwrittenBytes : 0;
   }

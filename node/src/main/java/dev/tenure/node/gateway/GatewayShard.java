@@ -1,5 +1,6 @@
 package dev.tenure.node.gateway;
 
+import dev.tenure.core.memory.MemoryAccount;
 import dev.tenure.core.session.routing.Router;
 import dev.tenure.node.loop.CoreLoop;
 import java.util.Objects;
@@ -13,13 +14,14 @@ import org.jspecify.annotations.Nullable;
 final class GatewayShard {
   final CoreLoop loop;
   final IoWorker worker;
-  final FlushScheduler flushes;
+  final ChunkSender sender = new ChunkSender();
+  final MemoryAccount outputMemory;
   private volatile @Nullable Router router;
 
   GatewayShard(GatewayContext context, CoreLoop loop) {
     this.loop = loop;
     worker = new IoWorker(context, loop.getEventLoop());
-    flushes = new FlushScheduler(loop);
+    outputMemory = new MemoryAccount(context.memory, loop);
   }
 
   void setRouter(Router router) {

@@ -23,7 +23,6 @@ final class IoWorker {
 
   private final GatewayContext context;
   final EventLoop executor;
-  final QueuedArrays queuedArrays;
 
   /** With open addressing, so that a copy reads one array. */
   private final Set<ClientConnection> connections = new ObjectHashSet<>();
@@ -35,7 +34,7 @@ final class IoWorker {
 
   IoWorker(GatewayContext context, EventLoop executor) {
     this.context = context;
-    this.queuedArrays = new QueuedArrays(context.memory);
+
     this.executor = executor;
   }
 

@@ -1,24 +1,23 @@
 package dev.tenure.node.gateway;
 
+import dev.tenure.core.memory.MemoryAccount;
 import dev.tenure.core.session.endpoint.EncodedFrame;
-import dev.tenure.core.session.endpoint.PlainMessage;
-import io.netty.buffer.ByteBuf;
+import dev.tenure.core.session.output.OutputSocket;
+import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
-import org.jspecify.annotations.Nullable;
 
 /**
- * The unwritten output of one WebSocket, as references to arrays that other sockets share. It is
- * copied out in chunks, with the headers of RFC 6455. Consecutive {@code tenure.v1} frames of up to
- * a chunk form one batch, which is one message unless frames are split.
+ * The frames that one WebSocket has pulled and not written. They are copied out in chunks, with the
+ * headers of RFC 6455. Consecutive {@code tenure.v1} frames of up to a chunk form one batch, which
+ * is one message unless frames are split.
  *
  * <p>Thread: the shard.
  */
 final class MessageQueue {
   static final int MAX_HEADER_BYTES = 10;
-  static final int CHUNK_BYTES = 64 << 10;
 
   /** A chunk's payload and its headers, which may be about as large. */
-  static final int MAX_CHUNK_BYTES = 2 * CHUNK_BYTES + MAX_HEADER_BYTES;
+  static final int MAX_CHUNK_BYTES = 2 * OutputSocket.CHUNK_BYTES + MAX_HEADER_BYTES;
 
   private static final int FINAL_FRAGMENT = 0x80;
   private static final int TEXT_OPCODE = 1;
@@ -28,21 +27,19 @@ final class MessageQueue {
   private static final int SPLIT_MESSAGE_BYTES = 8 << 10;
 
   private final ArrayDeque<EncodedFrame> frames = new ArrayDeque<>(2);
-  private final ArrayDeque<PlainMessage> plainMessages = new ArrayDeque<>(0);
-  private final QueuedArrays arrays;
+  private final MemoryAccount memory;
   private int maxMessageBytes = Integer.MAX_VALUE;
   private int payloadBytes;
+  private int smallFrameBytes;
 
-  /** How much of the first frame or plain message has been written. */
+  /** How much of the first frame has been written. */
   private int headIndex;
 
   private int remainingBatchBytes;
   private int remainingMessageBytes;
 
-  private int largeFrameBytes;
-
-  MessageQueue(QueuedArrays arrays) {
-    this.arrays = arrays;
+  MessageQueue(MemoryAccount memory) {
+    this.memory = memory;
   }
 
   void enableSplitFrames() {
@@ -51,14 +48,9 @@ final class MessageQueue {
 
   void add(EncodedFrame frame) {
     frames.add(frame);
-    payloadBytes += frame.length();
-    countArray(frame.buffer(), frame.length(), 1);
-  }
-
-  void add(PlainMessage message) {
-    plainMessages.add(message);
-    payloadBytes += message.payload().length;
-    countArray(message.payload(), message.payload().length, 1);
+    payloadBytes += frame.getLength();
+    smallFrameBytes += frame.getUnsharedBytes();
+    frame.retain(memory);
   }
 
   /** Discards the output of a closed socket. */
@@ -69,13 +61,13 @@ final class MessageQueue {
     payloadBytes = 0;
   }
 
-  /** Returns about the bytes that {@link QueuedArrays} does not count. */
-  int getSmallFrameBytes() {
-    return Math.max(0, payloadBytes - largeFrameBytes);
+  /** Returns the heap of the queue that the frames do not charge themselves. */
+  int getUnchargedBytes() {
+    return smallFrameBytes;
   }
 
   boolean isEmpty() {
-    return frames.isEmpty() && plainMessages.isEmpty();
+    return frames.isEmpty();
   }
 
   /** Whether the chunks so far end with a whole message and a whole frame. */
@@ -88,32 +80,28 @@ final class MessageQueue {
   }
 
   /** Moves the next chunk to the empty {@code buffer}, and returns its size without headers. */
-  int writeChunk(ByteBuf buffer) {
+  int writeChunk(ByteBuffer buffer) {
     int writtenBytes = 0;
     // Ending at the boundary gives control frames their turn.
     boolean continuesBatch = !isAtBoundary();
     while (!isEmpty()
-        && buffer.writerIndex() < CHUNK_BYTES
+        && buffer.position() < OutputSocket.CHUNK_BYTES
         && !(continuesBatch && isAtBoundary())) {
-      PlainMessage plain = plainMessages.peek();
+      EncodedFrame head = frames.element();
       if (remainingMessageBytes == 0) {
-        beginMessage(buffer, plain);
+        beginMessage(buffer, head);
       }
-      int headLength = plain != null ? plain.payload().length : frames.element().length();
       int length =
           Math.min(
-              Math.min(remainingMessageBytes, headLength - headIndex), CHUNK_BYTES - writtenBytes);
-      if (plain != null) {
-        buffer.writeBytes(plain.payload(), headIndex, length);
-      } else {
-        buffer.writeBytes(frames.element().buffer(), frames.element().offset() + headIndex, length);
-      }
+              Math.min(remainingMessageBytes, head.getLength() - headIndex),
+              OutputSocket.CHUNK_BYTES - writtenBytes);
+      head.copyTo(buffer, headIndex, length);
       writtenBytes += length;
       payloadBytes -= length;
       remainingBatchBytes -= length;
       remainingMessageBytes -= length;
       headIndex += length;
-      if (headIndex == headLength) {
+      if (headIndex == head.getLength()) {
         headIndex = 0;
         removeHead();
       }
@@ -122,48 +110,37 @@ final class MessageQueue {
   }
 
   private void removeHead() {
-    PlainMessage plain = plainMessages.poll();
-    if (plain != null) {
-      countArray(plain.payload(), plain.payload().length, -1);
-    } else {
-      EncodedFrame frame = frames.remove();
-      countArray(frame.buffer(), frame.length(), -1);
-    }
+    EncodedFrame frame = frames.remove();
+    smallFrameBytes -= frame.getUnsharedBytes();
+    frame.release(memory);
   }
 
-  private void countArray(byte[] array, int frameBytes, int sign) {
-    if (frameBytes >= QueuedArrays.MIN_FRAME_BYTES) {
-      largeFrameBytes += sign * frameBytes;
-      arrays.addReference(array, sign);
-    }
-  }
-
-  private void beginMessage(ByteBuf buffer, @Nullable PlainMessage plain) {
+  private void beginMessage(ByteBuffer buffer, EncodedFrame head) {
     if (remainingBatchBytes == 0) {
-      remainingBatchBytes = plain != null ? plain.payload().length : measureBatch();
+      remainingBatchBytes = head.isPlain() ? head.getLength() : measureBatch();
     }
     remainingMessageBytes = Math.min(remainingBatchBytes, maxMessageBytes);
-    buffer.writeByte(
-        FINAL_FRAGMENT | (plain != null && plain.isText() ? TEXT_OPCODE : BINARY_OPCODE));
+    int opcode = head.getType() == EncodedFrame.PLAIN_TEXT ? TEXT_OPCODE : BINARY_OPCODE;
+    buffer.put((byte) (FINAL_FRAGMENT | opcode));
     if (remainingMessageBytes < 126) {
-      buffer.writeByte(remainingMessageBytes);
+      buffer.put((byte) remainingMessageBytes);
     } else if (remainingMessageBytes <= 0xffff) {
-      buffer.writeByte(126).writeShort(remainingMessageBytes);
+      buffer.put((byte) 126).putShort((short) remainingMessageBytes);
     } else {
-      buffer.writeByte(127).writeLong(remainingMessageBytes);
+      buffer.put((byte) 127).putLong(remainingMessageBytes);
     }
   }
 
   private int measureBatch() {
-    if (payloadBytes <= CHUNK_BYTES) {
+    if (payloadBytes <= OutputSocket.CHUNK_BYTES) {
       return payloadBytes;
     }
     int byteCount = 0;
     for (EncodedFrame frame : frames) {
-      if (byteCount > 0 && byteCount + frame.length() > CHUNK_BYTES) {
+      if (byteCount > 0 && byteCount + frame.getLength() > OutputSocket.CHUNK_BYTES) {
         break;
       }
-      byteCount += frame.length();
+      byteCount += frame.getLength();
     }
     return byteCount;
   }

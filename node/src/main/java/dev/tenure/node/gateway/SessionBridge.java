@@ -1,6 +1,5 @@
 package dev.tenure.node.gateway;
 
-import dev.tenure.api.ObjectId;
 import dev.tenure.api.Principal;
 import dev.tenure.core.session.endpoint.EncodedFrame;
 import dev.tenure.core.session.endpoint.PlainMessage;
@@ -34,12 +33,13 @@ final class SessionBridge implements ClientSocket {
   private boolean isSessionWindowFull;
 
   /** {@code onCapacity} runs when {@link #hasCapacity} may have become true. */
-  SessionBridge(
-      ClientConnection connection, GatewayShard shard, ObjectId objectId, Runnable onCapacity) {
+  SessionBridge(ClientConnection connection, GatewayShard shard, Runnable onCapacity) {
     this.onCapacity = onCapacity;
     loop = shard.loop;
     router = shard.getRouter();
-    writer = new WebSocketWriter(connection, shard.flushes, objectId, this::reportWritten);
+    writer =
+        new WebSocketWriter(
+            connection, shard, () -> callSession((target, _) -> target.handleWritable(), this));
   }
 
   WebSocketWriter getWriter() {
@@ -90,11 +90,6 @@ final class SessionBridge implements ClientSocket {
     loop.defer(() -> callSession((target, _) -> target.handleClosed(), this));
   }
 
-  private void reportWritten(long byteCount) {
-    // In a later iteration, so that a transfer to a fast reader does not occupy the loop.
-    loop.deferFlush(() -> callSession(ClientSession::handleBytesWritten, byteCount));
-  }
-
   /** An exception from the core stops the node. The pipeline would only close this socket. */
   private <T> void callSession(BiConsumer<ClientSession, T> method, T argument) {
     try {
@@ -107,24 +102,29 @@ final class SessionBridge implements ClientSocket {
   }
 
   @Override
-  public void sendFrame(EncodedFrame frame) {
-    writer.sendFrame(frame);
+  public void queueFrame(EncodedFrame frame) {
+    writer.queueFrame(frame);
   }
 
   @Override
-  public void sendPlainMessage(PlainMessage message) {
-    writer.sendPlainMessage(message);
+  public int getQueuedBytes() {
+    return writer.getQueuedBytes();
+  }
+
+  @Override
+  public boolean isWritable() {
+    return writer.isWritable();
+  }
+
+  @Override
+  public int writeChunk() {
+    return writer.writeChunk();
   }
 
   @Override
   public void setReading(boolean isReading) {
     isSessionWindowFull = !isReading;
     loop.defer(onCapacity);
-  }
-
-  @Override
-  public void runAfterOutput(Runnable task) {
-    loop.deferFlush(task);
   }
 
   @Override

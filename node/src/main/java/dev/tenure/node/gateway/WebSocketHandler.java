@@ -62,7 +62,7 @@ final class WebSocketHandler implements ClientConnection.Protocol, WebSocketRead
     this.isFramed = isFramed;
     isAuthorizing = !isFramed;
     reader = new WebSocketReader(connection.message, maxMessageBytes, this);
-    bridge = new SessionBridge(connection, shard, request.objectId(), connection::resumeInput);
+    bridge = new SessionBridge(connection, shard, connection::resumeInput);
     writer = bridge.getWriter();
     authorization = new SocketAuthorization(connection, request, this::fail);
   }
@@ -236,7 +236,7 @@ final class WebSocketHandler implements ClientConnection.Protocol, WebSocketRead
       bridge.failSession(error);
     } else {
       if (isFramed) {
-        writer.sendFrame(EncodedFrame.encode(new ServerFrame.Close(error)));
+        writer.queueFrame(EncodedFrame.encode(new ServerFrame.Close(error)));
       }
       writer.close(CloseCodes.getStatusCode(error), CloseCodes.getReason(error));
     }

@@ -231,7 +231,7 @@ public final class CoreLoop implements Scheduler, Executor, AutoCloseable {
     deferredTasks.add(task);
   }
 
-  /** Runs {@code task} at the end of this iteration, after all deferred tasks. */
+  @Override
   public void deferFlush(Runnable task) {
     flushTasks.add(task);
   }

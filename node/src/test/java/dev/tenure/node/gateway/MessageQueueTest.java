@@ -3,18 +3,20 @@ package dev.tenure.node.gateway;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tenure.api.Position;
+import dev.tenure.core.memory.MemoryAccount;
 import dev.tenure.core.memory.MemoryBudget;
 import dev.tenure.core.memory.MemoryPurpose;
 import dev.tenure.core.session.endpoint.EncodedFrame;
 import dev.tenure.core.session.endpoint.PlainMessage;
+import dev.tenure.core.session.output.OutputSocket;
 import dev.tenure.wire.ServerFrameCodec;
-import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.embedded.EmbeddedChannel;
 import io.netty.handler.codec.http.websocketx.WebSocket13FrameDecoder;
 import io.netty.handler.codec.http.websocketx.WebSocketFrame;
 import java.io.ByteArrayOutputStream;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashSet;
@@ -29,21 +31,21 @@ import org.junit.jupiter.params.provider.ValueSource;
 class MessageQueueTest {
   private final Random random = new Random(1);
   private final MemoryBudget budget = new MemoryBudget(1 << 30);
-  private final QueuedArrays arrays = new QueuedArrays(budget);
-  private final MessageQueue queue = new MessageQueue(arrays);
+  private final MemoryAccount memory = new MemoryAccount(budget, null);
+  private final MessageQueue queue = new MessageQueue(memory);
 
   @Test
   void countsASharedArrayOnceUntilItsLastSocketHasDroppedIt() {
-    var other = new MessageQueue(arrays);
-    var message = new PlainMessage(new byte[100_000], false);
+    var other = new MessageQueue(memory);
+    EncodedFrame message = EncodedFrame.wrapPlain(new PlainMessage(new byte[100_000], false));
     queue.add(message);
     other.add(message);
-    assertThat(budget.getUsedBytes(MemoryPurpose.SOCKET)).isEqualTo(100_000);
+    assertThat(getChargedBytes()).isEqualTo(100_000);
 
     queue.clear();
-    assertThat(budget.getUsedBytes(MemoryPurpose.SOCKET)).isEqualTo(100_000);
+    assertThat(getChargedBytes()).isEqualTo(100_000);
     other.clear();
-    assertThat(budget.getUsedBytes(MemoryPurpose.SOCKET)).isZero();
+    assertThat(getChargedBytes()).isZero();
   }
 
   private final EmbeddedChannel decoder =
@@ -63,9 +65,8 @@ class MessageQueueTest {
       if (step < 2000 && (queue.isEmpty() || random.nextInt(4) > 0)) {
         byte[] bytes = drawBytes(2);
         queue.add(
-            EncodedFrame.wrapRun(
-                bytes, 1, bytes.length - 1, ServerFrameCodec.CHANGE, Position.START));
-        expected.write(bytes, 1, bytes.length - 1);
+            EncodedFrame.wrapRun(bytes, bytes.length - 1, ServerFrameCodec.CHANGE, Position.START));
+        expected.write(bytes, 0, bytes.length - 1);
         frameEnds.add(expected.size());
       } else {
         decodeChunk();
@@ -84,7 +85,8 @@ class MessageQueueTest {
   @Test
   void writesEachPlainMessageAsOneEvenIfItIsEmpty() {
     List<byte[]> expected = Stream.generate(() -> drawBytes(0)).limit(500).toList();
-    expected.forEach(payload -> queue.add(new PlainMessage(payload, false)));
+    expected.forEach(
+        payload -> queue.add(EncodedFrame.wrapPlain(new PlainMessage(payload, false))));
     while (!queue.isEmpty()) {
       decodeChunk();
     }
@@ -99,12 +101,16 @@ class MessageQueueTest {
   }
 
   private void decodeChunk() {
-    ByteBuf chunk = Unpooled.buffer(MessageQueue.MAX_CHUNK_BYTES, MessageQueue.MAX_CHUNK_BYTES);
-    assertThat(queue.writeChunk(chunk)).isLessThanOrEqualTo(MessageQueue.CHUNK_BYTES);
-    decoder.writeInbound(chunk);
+    ByteBuffer chunk = ByteBuffer.allocate(MessageQueue.MAX_CHUNK_BYTES);
+    assertThat(queue.writeChunk(chunk)).isLessThanOrEqualTo(OutputSocket.CHUNK_BYTES);
+    decoder.writeInbound(Unpooled.wrappedBuffer(chunk.flip()));
     for (WebSocketFrame frame; (frame = decoder.readInbound()) != null; frame.release()) {
       messages.add(ByteBufUtil.getBytes(frame.content()));
       received.writeBytes(messages.getLast());
     }
+  }
+
+  private long getChargedBytes() {
+    return budget.getUsedBytes(MemoryPurpose.SOCKET) - memory.getSpareBytes(MemoryPurpose.SOCKET);
   }
 }

@@ -11,13 +11,18 @@ import dev.tenure.core.shard.Shard;
 import dev.tenure.simulation.port.SimulatedProcess;
 import dev.tenure.simulation.port.World;
 import dev.tenure.wire.ServerFrame;
+import dev.tenure.wire.ServerFrameCodec;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** A WebSocket between a client and one process, with a constant latency. */
+/**
+ * A WebSocket between a client and one process, with a constant latency. Some writes block it for a
+ * round trip.
+ */
 public final class SimulatedSocket implements ClientSocket {
   /** The client's end. */
   public interface Listener {
@@ -36,7 +41,9 @@ public final class SimulatedSocket implements ClientSocket {
   private final long latencyNanos;
   private final ArrayDeque<Runnable> unreadFrames = new ArrayDeque<>();
   private @Nullable ClientSession session;
+  private final List<EncodedFrame> queuedFrames = new ArrayList<>();
   private boolean isReading = true;
+  private boolean isWritable = true;
   private boolean isClosedAtClient;
 
   public SimulatedSocket(World world, SimulatedNode node, ObjectId objectId, Listener listener) {
@@ -77,17 +84,34 @@ public final class SimulatedSocket implements ClientSocket {
   }
 
   @Override
-  public void sendFrame(EncodedFrame frame) {
-    deliverOutput(
-        frame.length(),
-        frame.decodeAll().stream()
-            .<Runnable>map(decoded -> () -> listener.handleFrame(decoded))
-            .toList());
+  public void queueFrame(EncodedFrame frame) {
+    queuedFrames.add(frame);
   }
 
   @Override
-  public void sendPlainMessage(PlainMessage message) {
-    deliverOutput(message.payload().length, List.of(() -> listener.handlePlainMessage(message)));
+  public int getQueuedBytes() {
+    return queuedFrames.stream().mapToInt(frame -> 1 + frame.getLength()).sum();
+  }
+
+  @Override
+  public boolean isWritable() {
+    return isWritable;
+  }
+
+  @Override
+  public int writeChunk() {
+    int byteCount = getQueuedBytes();
+    deliverQueuedFrames();
+    if (world.drawChance(0.1)) {
+      isWritable = false;
+      loop.post(
+          2 * latencyNanos,
+          () -> {
+            isWritable = true;
+            Objects.requireNonNull(session).handleWritable();
+          });
+    }
+    return byteCount;
   }
 
   @Override
@@ -97,19 +121,26 @@ public final class SimulatedSocket implements ClientSocket {
   }
 
   @Override
-  public void runAfterOutput(Runnable task) {
-    loop.post(0, task);
-  }
-
-  @Override
   public void close(int statusCode, String reason) {
+    deliverQueuedFrames();
     deliverToClient(listener::handleClosed);
   }
 
-  private void deliverOutput(int byteCount, List<Runnable> events) {
+  private void deliverQueuedFrames() {
     if (loop.isAlive()) {
-      events.forEach(this::deliverToClient);
-      loop.post(latencyNanos, () -> Objects.requireNonNull(session).handleBytesWritten(byteCount));
+      queuedFrames.forEach(this::deliverFrame);
+    }
+    queuedFrames.clear();
+  }
+
+  private void deliverFrame(EncodedFrame frame) {
+    byte[] content = frame.toByteArray();
+    if (frame.isPlain()) {
+      var message = new PlainMessage(content, frame.getType() == EncodedFrame.PLAIN_TEXT);
+      deliverToClient(() -> listener.handlePlainMessage(message));
+    } else {
+      ServerFrameCodec.decodeAll(content)
+          .forEach(decoded -> deliverToClient(() -> listener.handleFrame(decoded)));
     }
   }
 

@@ -28,7 +28,7 @@ public final class SimulationConfigs {
             "",
             Duration.ofSeconds(drawOneOf(world, 3, 30)),
             Duration.ofMillis(100),
-            drawOneOf(world, 1 << 10, 2 << 20),
+            drawOneOf(world, 4 << 10, 16 << 20),
             drawOneOf(world, 1 << 10, 4 << 20),
             RoutingConfig.createDefault().queueDelayTarget()));
   }
@@ -110,7 +110,6 @@ public final class SimulationConfigs {
         actor.maxObjectStateBytes(),
         drawOneOf(world, 4, actor.maxMailboxCount()),
         actor.maxMailboxBytes(),
-        drawOneOf(world, 4 << 10, 16 << 20),
         drawOneOf(world, 200, 128 << 10),
         Duration.ofMinutes(1),
         actor.taskTimeout(),

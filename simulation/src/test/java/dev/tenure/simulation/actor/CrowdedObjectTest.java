@@ -9,7 +9,7 @@ import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
-/** An object with so many subscribers that its output is released in rounds. */
+/** An object with many subscribers, whose output leaves in frames. */
 class CrowdedObjectTest {
   private static final int SOCKET_COUNT = 60;
   private static final int WRITE_COUNT = 300;
@@ -65,7 +65,7 @@ class CrowdedObjectTest {
 
     assertThat(writer.frames)
         .extracting(frame -> frame.getClass().getSimpleName())
-        .containsExactly("Change", "Change", "Confirm", "Message", "Change", "Confirm", "Confirm");
+        .containsExactly("Change", "Confirm", "Change", "Message", "Confirm", "Change", "Confirm");
   }
 
   /** Returns the length of the one value in the mirror. Each Change appends one byte. */

@@ -56,17 +56,17 @@ class FeedTest {
   }
 
   @Test
-  void servesReconnectsFromTheRing() {
+  void readsTheHistoryOnceForAllReconnects() {
     Position mirrored = fleet.post(FIRST, "fill s/large 3000000").position();
     connectSockets(SOCKET_COUNT, List.of()).forEach(TestSocket::disconnect);
     writeMegabyte();
 
     checkResumedByChanges(mirrored);
-    assertThat(fleet.getEventCount("subscription_read_changes")).isZero();
+    assertThat(fleet.getEventCount("subscription_read_changes")).isOne();
   }
 
   @Test
-  void servesNoPurgedChangeFromTheRing() {
+  void servesNoPurgedChange() {
     Position mirrored = fleet.post(FIRST, "fill s/large 10000").position();
     connectSockets(SOCKET_COUNT, List.of());
     fleet.post(FIRST, "put s/comment erased");
@@ -87,7 +87,9 @@ class FeedTest {
     fleet.restartOwner(FIRST);
 
     checkResumedByChanges(mirrored);
-    assertThat(fleet.getEventCount("subscription_read_changes")).isEqualTo(1);
+    // The second read is for the crash markers that the new owner writes between the first joins.
+    assertThat(fleet.getEventCount("probation_started")).isPositive();
+    assertThat(fleet.getEventCount("subscription_read_changes")).isEqualTo(2);
   }
 
   @Test
@@ -113,7 +115,7 @@ class FeedTest {
   }
 
   @Test
-  void deliversAPasteInOrderThroughCursors() {
+  void deliversAPasteInOrder() {
     List<TestSocket> sockets = connectSockets(SOCKET_COUNT, List.of());
     TestSocket writer = sockets.get(1);
     writer.startSend("append s/log a");
@@ -127,7 +129,7 @@ class FeedTest {
   }
 
   @Test
-  void switchesFeedsWithoutAGapWhileBehind() {
+  void changesPrefixesWithoutAGapWhileBehind() {
     List<TestSocket> sockets = connectSockets(SOCKET_COUNT, List.of());
     TestSocket slow = sockets.get(1);
     slow.setClientReading(false);
@@ -149,12 +151,13 @@ class FeedTest {
   @Test
   void relaysEachCursorToAllButItsSenderHoweverMuchItSends() {
     List<TestSocket> sockets = connectSockets(SOCKET_COUNT, List.of());
-    // Several windows of output, none of which counts against the sender's own.
+
     for (int count = 0; count < 300; count++) {
       sockets.get(1).write(new ClientFrame.Ephemeral("cursor", new byte[16_000]));
       fleet.runFor(Duration.ofMillis(20));
-      sockets.forEach(socket -> socket.frames.clear());
     }
+    fleet.runFor(Duration.ofMillis(100));
+    sockets.forEach(socket -> socket.frames.clear());
     sockets.forEach(socket -> socket.write(new ClientFrame.Ephemeral("cursor", new byte[1])));
     fleet.runFor(Duration.ofSeconds(1));
 
@@ -185,6 +188,69 @@ class FeedTest {
       }
       assertThat(present).isEqualTo(Set.copyOf(listIds(sockets)));
     }
+  }
+
+  @Test
+  void holdsALargeChangeOnceForEachNodeWhateverThePrefixes() {
+    List<TestSocket> sockets = connectSockets(SOCKET_COUNT, List.of());
+    var script = new StringBuilder("fill s/paste 1000000");
+    for (int index = 0; index < SOCKET_COUNT; index++) {
+      sockets.get(index).send("subscribe user/%d/".formatted(index));
+      script.append(";put user/%d/name %d".formatted(index, index));
+    }
+    fleet.runFor(Duration.ofMillis(100));
+    sockets.forEach(socket -> socket.buffers.clear());
+
+    fleet.post(FIRST, script.toString());
+
+    for (int index = 0; index < SOCKET_COUNT; index++) {
+      assertThat(sockets.get(index).waitFor(ServerFrame.Change.class).operations())
+          .extracting(operation -> ((ChangeOperation.Put) operation).key())
+          .containsExactly("s/paste", "user/%d/name".formatted(index));
+    }
+    assertThat(sumDistinctBuffers(sockets)).isBetween(1_000_000L, NODE_COUNT * 1_100_000L);
+  }
+
+  @Test
+  void fallsBackToTheStateWhileTheFeedMovesOn() {
+    Position mirrored = fleet.post(FIRST, "fill other 4000000").position();
+    for (int count = 0; count < 30; count++) {
+      fleet.post(FIRST, "fill s/paste 100000;append s/log a");
+    }
+    connectSockets(SOCKET_COUNT, List.of());
+    TestSocket slow = openSocket(List.of(new ClientFrame.Mirror("s/", mirrored)));
+    slow.setClientReading(false);
+    fleet.runFor(Duration.ofSeconds(6));
+    fleet.post(FIRST, "append s/log b;purge");
+    fleet.runFor(Duration.ofSeconds(6));
+    fleet.post(FIRST, "append s/log c");
+
+    slow.setClientReading(true);
+    slow.waitFor(ServerFrame.Synced.class);
+    fleet.runFor(Duration.ofSeconds(1));
+
+    assertThat(fleet.getEventCount("subscription_fell_back_to_state")).isOne();
+    int stateIndex = slow.frames.indexOf(slow.getFrames(ServerFrame.State.class).getFirst());
+    assertThat(readLog(slow.frames.subList(stateIndex, slow.frames.size())))
+        .isEqualTo("a".repeat(30) + "bc");
+  }
+
+  @Test
+  void sendsAViewerOnePacketForEachFrameAndAWriterEachConfirmAtOnce() {
+    List<TestSocket> sockets = connectSockets(SOCKET_COUNT, List.of());
+    TestSocket viewer = sockets.get(1);
+    viewer.packetCount = 0;
+
+    for (int count = 0; count < 200; count++) {
+      long number = sockets.get(count % 2 * 2).startSend("append s/log x");
+      fleet.runFor(Duration.ofMillis(5));
+      assertThat(sockets.get(count % 2 * 2).getFrames(ServerFrame.Confirm.class))
+          .hasSize((int) number);
+    }
+    fleet.runFor(Duration.ofMillis(20));
+
+    assertThat(readLog(viewer.frames)).hasSize(200);
+    assertThat(viewer.packetCount).isBetween(50, 70);
   }
 
   private void writeMegabyte() {

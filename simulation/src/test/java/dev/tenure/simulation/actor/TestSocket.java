@@ -21,6 +21,9 @@ import java.util.function.Predicate;
 
 /** A WebSocket without a client library, which records every frame that it receives. */
 final class TestSocket implements ClientSocket {
+  /** What the network holds for a client that does not read. */
+  private static final int BUFFER_BYTES = 256 << 10;
+
   final List<ServerFrame> frames = new ArrayList<>();
   final List<String> plainMessages = new ArrayList<>();
 
@@ -29,6 +32,7 @@ final class TestSocket implements ClientSocket {
 
   long connectionId;
   int closeCode;
+  int packetCount;
 
   private final ObjectFleet fleet;
   private final SimulatedProcess loop;
@@ -36,6 +40,7 @@ final class TestSocket implements ClientSocket {
   private long nextNumber;
   private boolean isReading = true;
   private long unreadBytes;
+  private final List<EncodedFrame> queuedFrames = new ArrayList<>();
 
   /** Opens a plain socket if {@code hello} is null. */
   TestSocket(ObjectFleet fleet, SimulatedNode gateway, ObjectId objectId, ClientFrame.Hello hello) {
@@ -99,7 +104,10 @@ final class TestSocket implements ClientSocket {
   /** Stops or resumes taking bytes off the socket, as a slow client does. */
   void setClientReading(boolean reading) {
     isReading = reading;
-    reportBytes(0);
+    if (reading) {
+      unreadBytes = 0;
+      loop.post(0, () -> session.handleWritable());
+    }
   }
 
   void disconnect() {
@@ -107,42 +115,50 @@ final class TestSocket implements ClientSocket {
   }
 
   @Override
-  public void sendFrame(EncodedFrame frame) {
-    frames.addAll(frame.decodeAll());
-    if (frame.type() == ServerFrameCodec.WELCOME) {
-      connectionId = frame.number();
-    }
-    if (frame.type() == ServerFrameCodec.STATE || frame.type() == ServerFrameCodec.CHANGE) {
-      buffers.add(frame.buffer());
-    }
-    reportBytes(frame.length());
+  public void queueFrame(EncodedFrame frame) {
+    queuedFrames.add(frame);
   }
 
   @Override
-  public void sendPlainMessage(PlainMessage message) {
-    plainMessages.add(ObjectFleet.toText(message.payload()));
-    reportBytes(message.payload().length);
+  public int getQueuedBytes() {
+    return queuedFrames.stream().mapToInt(frame -> 1 + frame.getLength()).sum();
+  }
+
+  @Override
+  public boolean isWritable() {
+    return unreadBytes < BUFFER_BYTES;
+  }
+
+  @Override
+  public int writeChunk() {
+    int byteCount = getQueuedBytes();
+    queuedFrames.forEach(this::recordFrame);
+    queuedFrames.clear();
+    unreadBytes += isReading ? 0 : byteCount;
+    packetCount++;
+    return byteCount;
   }
 
   @Override
   public void setReading(boolean reading) {}
 
   @Override
-  public void runAfterOutput(Runnable task) {
-    loop.post(0, task);
-  }
-
-  @Override
   public void close(int statusCode, String reason) {
+    writeChunk();
     closeCode = statusCode;
   }
 
-  private void reportBytes(long byteCount) {
-    unreadBytes += byteCount;
-    if (isReading) {
-      long readBytes = unreadBytes;
-      unreadBytes = 0;
-      loop.post(0, () -> session.handleBytesWritten(readBytes));
+  private void recordFrame(EncodedFrame frame) {
+    if (frame.isPlain()) {
+      plainMessages.add(ObjectFleet.toText(frame.toByteArray()));
+      return;
+    }
+    frames.addAll(ServerFrameCodec.decodeAll(frame.toByteArray()));
+    if (frame.getType() == ServerFrameCodec.WELCOME) {
+      connectionId = frame.getNumber();
+    }
+    if (frame.getType() == ServerFrameCodec.STATE || frame.getType() == ServerFrameCodec.CHANGE) {
+      buffers.add(frame.getBuffer());
     }
   }
 }

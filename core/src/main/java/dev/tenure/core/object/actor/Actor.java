@@ -9,6 +9,7 @@ import dev.tenure.core.session.SessionTable;
 import dev.tenure.core.session.endpoint.Invocation;
 import dev.tenure.core.session.endpoint.InvocationResult;
 import dev.tenure.core.session.endpoint.ObjectEndpoint;
+import dev.tenure.core.session.endpoint.Relay;
 import dev.tenure.core.session.endpoint.SessionAttachment;
 import dev.tenure.core.session.endpoint.SessionInput;
 import dev.tenure.core.session.endpoint.SessionOutput;
@@ -62,7 +63,8 @@ public final class Actor implements ResidentObject, ObjectEndpoint {
     this.gate = new OutputGate(this);
     var dispatcher = new SocketDispatcher(this);
     this.sessions =
-        new SessionTable(host.getSessionContext(), owned.getId(), dispatcher, dispatcher);
+        new SessionTable(
+            host.getSessionContext(), owned.getId(), host.createFeedId(), dispatcher, dispatcher);
     this.outbox = new Outbox(this);
     this.wakeUpTimer = new WakeUpTimer(this);
     this.runner = new TurnSequencer(this, host, mailbox);
@@ -78,8 +80,9 @@ public final class Actor implements ResidentObject, ObjectEndpoint {
   }
 
   @Override
-  public SessionInput attachSession(SessionAttachment attachment, SessionOutput output) {
-    return sessions.attach(attachment, output);
+  public SessionInput attachSession(
+      SessionAttachment attachment, SessionOutput output, Relay relay) {
+    return sessions.attach(attachment, output, relay);
   }
 
   @Override

@@ -11,7 +11,6 @@ import java.time.Duration;
  * @param maxObjectStateBytes bounds an object's storage, and separately its host tables
  * @param maxMailboxCount requests and messages that wait for one object
  * @param maxMailboxBytes bounds one mailbox, and separately the output at one gate
- * @param maxBacklogBytes output that waits for one slow reader before it is dropped
  * @param pieceBytes the size of one piece of a state that is sent to a subscriber or copied
  * @param handlerTimeout after which a handler is interrupted; a tenth later it is abandoned
  * @param retryDelay the first delay before an alarm, a delivery or a task is retried
@@ -23,7 +22,6 @@ public record ActorConfig(
     long maxObjectStateBytes,
     int maxMailboxCount,
     long maxMailboxBytes,
-    long maxBacklogBytes,
     int pieceBytes,
     Duration handlerTimeout,
     Duration taskTimeout,
@@ -45,7 +43,6 @@ public record ActorConfig(
         maxObjectStateBytes,
         16_384,
         32 * MIB,
-        16 * MIB,
         128 << 10,
         handlerTimeout,
         Duration.ofMinutes(5),
@@ -62,7 +59,6 @@ public record ActorConfig(
         maxObjectStateBytes,
         maxMailboxCount,
         Math.min(maxMailboxBytes, maxQueueBytes / 2),
-        maxBacklogBytes,
         pieceBytes,
         handlerTimeout,
         taskTimeout,
@@ -73,8 +69,8 @@ public record ActorConfig(
         crowdSize);
   }
 
-  SessionLimits createSessionLimits() {
-    return new SessionLimits(pieceBytes, maxBacklogBytes, crowdSize);
+  public SessionLimits createSessionLimits() {
+    return new SessionLimits(pieceBytes, crowdSize);
   }
 
   /** Returns the exponential delay that follows {@code failureCount} failures, from 1. */

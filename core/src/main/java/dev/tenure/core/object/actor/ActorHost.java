@@ -6,6 +6,7 @@ import dev.tenure.core.cluster.ClusterListener;
 import dev.tenure.core.cluster.NodeContext;
 import dev.tenure.core.cluster.ReplicatedLog;
 import dev.tenure.core.model.InvariantViolationException;
+import dev.tenure.core.model.Peer;
 import dev.tenure.core.model.TaskLimiter;
 import dev.tenure.core.monitoring.ObjectLatency;
 import dev.tenure.core.monitoring.SlowObjects;
@@ -54,6 +55,7 @@ public final class ActorHost implements ResidentFactory<Actor>, ClusterListener 
   private @Nullable ObjectCaller caller;
   private @Nullable ReplicatedLog log;
   private boolean isStartDeferred;
+  private long feedCount;
 
   /**
    * The gauges and counters of all resident objects.
@@ -85,13 +87,15 @@ public final class ActorHost implements ResidentFactory<Actor>, ClusterListener 
   }
 
   /** Registers with the cluster, so it is created before the cluster starts. */
-  public ActorHost(NodeContext context, ActorConfig config, Application application) {
+  public ActorHost(
+      NodeContext context,
+      ActorConfig config,
+      Application application,
+      SessionContext sessionContext) {
     this.context = context;
     this.config = config;
     this.application = application;
-    this.sessionContext =
-        new SessionContext(
-            context.scheduler(), context.events(), context.memory(), config.createSessionLimits());
+    this.sessionContext = sessionContext;
     this.monitor = new ActorMonitor(context, application.getSchemaVersions().keySet());
     TurnTracer tracer = context.events().getTracer();
     this.sampler = tracer == null ? null : new TurnSampler(tracer);
@@ -260,6 +264,11 @@ public final class ActorHost implements ResidentFactory<Actor>, ClusterListener 
 
   SessionContext getSessionContext() {
     return sessionContext;
+  }
+
+  /** Returns an id that no other object of this process has. */
+  long createFeedId() {
+    return ++feedCount * Peer.MAX_SHARD_COUNT + context.shardIndex();
   }
 
   ActorMonitor getMonitor() {

@@ -1,7 +1,6 @@
 package dev.tenure.core.object.actor;
 
 import dev.tenure.core.session.Session;
-import dev.tenure.core.session.Subscriptions;
 import dev.tenure.core.storage.state.WriteRecord;
 import dev.tenure.wire.ServerFrame;
 
@@ -27,9 +26,7 @@ interface Effect {
 
     @Override
     public void release(Actor actor) {
-      Subscriptions subscriptions = actor.getSessions().getSubscriptions();
-      subscriptions.appendChange(record);
-      subscriptions.publishChanges();
+      actor.getSessions().getSubscriptions().publishChange(record);
       if (hasOutboxEntries) {
         actor.getOutbox().handleCommitted(record);
       }

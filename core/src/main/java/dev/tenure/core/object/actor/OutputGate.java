@@ -23,12 +23,11 @@ final class OutputGate {
 
   private final Actor actor;
   private final long maxHeldBytes;
-  private final int minRoundConnectionCount;
+
   private final ArrayDeque<Batch> batches = new ArrayDeque<>(2);
   private long requiredOffset = NO_OFFSET;
   private long heldBytes;
   private @Nullable Runnable onEmpty;
-  private @Nullable FanOutRounds rounds;
 
   /** The effects of one turn. {@code threshold} is a log offset or a barrier id. */
   final class Batch {
@@ -61,20 +60,20 @@ final class OutputGate {
     void open(long nowNanos) {
       if (turnEndNanos != NO_TURN) {
         actor.getMeter().recordStage(Stage.COMMIT, nowNanos - turnEndNanos, nowNanos);
+        actor
+            .getHost()
+            .getSessionContext()
+            .stage()
+            .recordCommitDelay(nowNanos - turnEndNanos, nowNanos);
       }
       isOpen = true;
-      if (actor.getConnectionCount() < minRoundConnectionCount) {
-        releaseOpenBatches(null);
-      } else {
-        getRounds().requestRound();
-      }
+      releaseOpenBatches();
     }
   }
 
   OutputGate(Actor actor) {
     this.actor = actor;
-    this.minRoundConnectionCount =
-        FanOutRounds.MIN_CROWD_MULTIPLE * actor.getHost().getConfig().crowdSize();
+
     this.maxHeldBytes = actor.getHost().getConfig().maxMailboxBytes();
   }
 
@@ -140,7 +139,7 @@ final class OutputGate {
 
   void runWhenEmpty(Runnable task) {
     onEmpty = task;
-    releaseOpenBatches(null);
+    releaseOpenBatches();
   }
 
   void discard() {
@@ -149,23 +148,12 @@ final class OutputGate {
     onEmpty = null;
   }
 
-  private FanOutRounds getRounds() {
-    if (rounds == null) {
-      rounds = new FanOutRounds(actor, () -> releaseOpenBatches(rounds));
-    }
-    return rounds;
-  }
-
   /** An effect may stop the object, so its batch stays queued until all of them have run. */
-  private void releaseOpenBatches(@Nullable FanOutRounds round) {
+  private void releaseOpenBatches() {
     for (Batch batch = batches.peek(); batch != null && batch.isOpen; batch = batches.peek()) {
       batch.isOpen = false;
       for (int index = 0; index < batch.effects.size(); index++) {
-        if (round == null) {
-          batch.effects.get(index).release(actor);
-        } else {
-          round.release(batch.effects.get(index));
-        }
+        batch.effects.get(index).release(actor);
       }
       batches.poll();
       boolean wasFull = isFull();
@@ -174,9 +162,7 @@ final class OutputGate {
         actor.getRunner().requestTurn();
       }
     }
-    if (round != null) {
-      round.flush();
-    }
+
     Runnable task = onEmpty;
     if (task != null && batches.isEmpty()) {
       onEmpty = null;

@@ -18,7 +18,7 @@ public interface ObjectEndpoint {
    * first frame to a {@code tenure.v1} session is Welcome or Diverged; Synced follows for each of
    * its prefixes, after every attachment.
    */
-  SessionInput attachSession(SessionAttachment attachment, SessionOutput output);
+  SessionInput attachSession(SessionAttachment attachment, SessionOutput output, Relay relay);
 
   /** Runs an HTTP request or a call, and reports exactly one outcome through the output gate. */
   void invoke(Invocation invocation, Consumer<InvocationResult> callback);

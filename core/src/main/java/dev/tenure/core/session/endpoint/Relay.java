@@ -1,23 +1,17 @@
 package dev.tenure.core.session.endpoint;
 
+import java.util.UUID;
+
 /**
- * The loop that holds the sockets of some sessions: the object's own, or one behind a link. Output
- * for a group of them reaches it once, and is expanded there.
+ * The shard that holds the sockets of some sessions: the object's own, another of its node, or one
+ * behind a link. A frame for all sockets of an object reaches each of its relays once.
  *
- * <p>Thread: the loop.
+ * <p>Thread: the object's shard.
  */
 public interface Relay {
-  Group createGroup();
+  /** Identifies the process that holds the sockets. */
+  UUID getProcessId();
 
-  /** Sessions of one relay that get the same frames, in order with each member's own output. */
-  interface Group {
-    void addMember(SessionOutput member);
-
-    void removeMember(SessionOutput member);
-
-    boolean isEmpty();
-
-    /** Counts against each member's window, at a cost that does not grow with their number. */
-    void sendToMembers(EncodedFrame frame, Exclusions exclusions);
-  }
+  /** Appends {@code frame} to a feed, for every reader but the connection {@code excludedId}. */
+  void publishFrame(long feedId, EncodedFrame frame, long excludedId);
 }

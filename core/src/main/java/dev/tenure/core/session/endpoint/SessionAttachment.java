@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  * @param query the URL's query without the question mark, still percent-encoded
  * @param hello null for a plain WebSocket. Its token is empty. On reattachment its positions are
  *     those of the last frames that were delivered to the socket.
- * @param savedState the last argument of {@link SessionOutput#saveState}, or null if there was none
+ * @param savedState that of the last {@link SessionEvent.StateSaved}, or null if there was none
  */
 public record SessionAttachment(
     long connectionId,

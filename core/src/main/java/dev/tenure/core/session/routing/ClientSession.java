@@ -11,8 +11,6 @@ import dev.tenure.wire.HostError;
  * <p>Thread: the loop.
  */
 public interface ClientSession {
-  /** The most output that a socket may have written without {@link #handleBytesWritten}. */
-  int MAX_UNREPORTED_BYTES = 64 << 10;
 
   /** Receives a valid Send, Query, Ephemeral or Ping of a {@code tenure.v1} session. */
   void handleFrame(ClientFrame frame);
@@ -22,11 +20,8 @@ public interface ClientSession {
   /** Replaces the principal by one of the same name. */
   void refreshPrincipal(Principal principal);
 
-  /**
-   * Reports that {@code byteCount} more bytes of frames or plain payloads have left the socket. An
-   * object holds back subscriptions while a session window of output is unreported.
-   */
-  void handleBytesWritten(long byteCount);
+  /** {@link ClientSocket#isWritable} has become true again. */
+  void handleWritable();
 
   /** Tells the client about {@code error}, and closes the socket. */
   void fail(HostError error);

@@ -9,8 +9,8 @@ import dev.tenure.core.session.endpoint.ObjectEndpoint;
 import dev.tenure.wire.HostError;
 import org.jspecify.annotations.Nullable;
 
-/** Views an {@link ObjectDirectory} as a source of endpoints. Thread: the loop. */
-final class EndpointDirectory<R extends ResidentObject & ObjectEndpoint> {
+/** Finds the endpoints of one shard's objects. Thread: the caller's shard. */
+interface EndpointDirectory {
   /** Receives one of the three results of a lookup. */
   interface Callback {
     void handleLocal(ObjectEndpoint endpoint);
@@ -20,31 +20,47 @@ final class EndpointDirectory<R extends ResidentObject & ObjectEndpoint> {
     void handleLookupFailure(HostError error);
   }
 
-  private final ObjectDirectory<R> directory;
-
-  EndpointDirectory(ObjectDirectory<R> directory) {
-    this.directory = directory;
-  }
-
-  @Nullable ObjectEndpoint findResident(ObjectId objectId) {
-    return directory.findResident(objectId);
-  }
+  @Nullable ObjectEndpoint findResident(ObjectId objectId);
 
   /** Locates or activates an object. {@code callback} may run inside this call. */
-  void locate(ObjectId objectId, Hints hints, Callback callback) {
-    directory.locate(
-        objectId,
-        hints,
-        location -> {
-          switch (location) {
-            case ObjectDirectory.Local<R> local -> callback.handleLocal(local.resident());
-            case ObjectDirectory.Remote<R> remote -> callback.handleRedirect(remote.member());
-            case ObjectDirectory.Failed<R> failed -> callback.handleLookupFailure(failed.error());
-          }
-        });
+  void locate(ObjectId objectId, Hints hints, Callback callback);
+
+  void expedite(ObjectId objectId);
+
+  default void findOrLocate(ObjectId objectId, Hints hints, Callback callback) {
+    ObjectEndpoint resident = findResident(objectId);
+    if (resident != null) {
+      callback.handleLocal(resident);
+    } else {
+      locate(objectId, hints, callback);
+    }
   }
 
-  void expedite(ObjectId objectId) {
-    directory.expedite(objectId);
+  /** The objects of the caller's own shard. */
+  record Local<R extends ResidentObject & ObjectEndpoint>(ObjectDirectory<R> directory)
+      implements EndpointDirectory {
+    @Override
+    public @Nullable ObjectEndpoint findResident(ObjectId objectId) {
+      return directory.findResident(objectId);
+    }
+
+    @Override
+    public void locate(ObjectId objectId, Hints hints, Callback callback) {
+      directory.locate(
+          objectId,
+          hints,
+          location -> {
+            switch (location) {
+              case ObjectDirectory.Local<R> local -> callback.handleLocal(local.resident());
+              case ObjectDirectory.Remote<R> remote -> callback.handleRedirect(remote.member());
+              case ObjectDirectory.Failed<R> failed -> callback.handleLookupFailure(failed.error());
+            }
+          });
+    }
+
+    @Override
+    public void expedite(ObjectId objectId) {
+      directory.expedite(objectId);
+    }
   }
 }

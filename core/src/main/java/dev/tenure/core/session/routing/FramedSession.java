@@ -4,6 +4,7 @@ import dev.tenure.api.Position;
 import dev.tenure.core.port.Cancellable;
 import dev.tenure.core.session.endpoint.EncodedFrame;
 import dev.tenure.core.session.endpoint.PlainMessage;
+import dev.tenure.core.session.endpoint.SessionInput;
 import dev.tenure.wire.ClientFrame;
 import dev.tenure.wire.ClientFrame.Hello;
 import dev.tenure.wire.ClientFrame.Query;
@@ -153,7 +154,7 @@ final class FramedSession extends GatewaySession {
 
   private SendWindow getOrCreateWindow() {
     if (window == null) {
-      window = new SendWindow(context, this);
+      window = new SendWindow(context, this::sendGatewayFrame);
     }
     return window;
   }
@@ -193,34 +194,31 @@ final class FramedSession extends GatewaySession {
   }
 
   private void forwardIfAttached(ClientFrame frame) {
-    Upstream upstream = getUpstream();
+    SessionInput upstream = getUpstream();
     if (upstream != null) {
-      upstream.forwardFrame(frame);
+      upstream.handleFrame(frame);
     }
   }
 
   @Override
-  void deliverFrame(EncodedFrame frame) {
-    if (frame.type() == ServerFrameCodec.DIVERGED && !isWelcomed && interruptedThrough > 0) {
+  public void deliverFrame(EncodedFrame frame) {
+    if (frame.getType() == ServerFrameCodec.DIVERGED && !isWelcomed && interruptedThrough > 0) {
       // Diverged before the first Welcome states that no Send of this socket was run.
       fail(HostError.of(ErrorCode.OUTCOME_UNKNOWN, "the owner was lost during the handshake"));
       return;
     }
     super.deliverFrame(frame);
-    if (frame.position().sequence() > lastPosition.sequence()) {
-      lastPosition = frame.position();
-      lastWriteNanos = context.scheduler.getMonotonicNanos();
-    }
-    switch (frame.type()) {
-      case ServerFrameCodec.CHANGE -> mirrors.handleChange(frame.position());
-      case ServerFrameCodec.CONFIRM, ServerFrameCodec.REJECT -> releaseAnswered(frame.number());
+    advancePosition(frame.getPosition());
+    switch (frame.getType()) {
+      case ServerFrameCodec.CHANGE -> mirrors.handleChange(frame.getPosition());
+      case ServerFrameCodec.CONFIRM, ServerFrameCodec.REJECT -> releaseAnswered(frame.getNumber());
       case ServerFrameCodec.RETRY -> {
-        releaseRefused(frame.number());
+        releaseRefused(frame.getNumber());
         getOrCreateWindow().handleQueueFull(sends.size());
       }
-      case ServerFrameCodec.ANSWER, ServerFrameCodec.QUERY_ERROR -> releaseQuery(frame.number());
-      case ServerFrameCodec.STATE -> mirrors.handleState(frame.prefix());
-      case ServerFrameCodec.SYNCED -> mirrors.handleSynced(frame.prefix(), frame.position());
+      case ServerFrameCodec.ANSWER, ServerFrameCodec.QUERY_ERROR -> releaseQuery(frame.getNumber());
+      case ServerFrameCodec.STATE -> mirrors.handleState(frame.getPrefix());
+      case ServerFrameCodec.SYNCED -> mirrors.handleSynced(frame.getPrefix(), frame.getPosition());
       case ServerFrameCodec.WELCOME -> {
         isWelcomed = true;
         resetRetryDelay();
@@ -228,6 +226,28 @@ final class FramedSession extends GatewaySession {
       case ServerFrameCodec.DIVERGED ->
           close(CloseCodes.NORMAL, ErrorCode.HISTORY_DIVERGED.getCode());
       default -> {}
+    }
+  }
+
+  @Override
+  public void handleChangesDelivered(Position position) {
+    advancePosition(position);
+    mirrors.handleChange(position);
+  }
+
+  @Override
+  public void handleWritable() {
+    if (window != null) {
+      // Their answers have waited for the client's network, which says nothing about the cluster.
+      window.discardSamples();
+    }
+    super.handleWritable();
+  }
+
+  private void advancePosition(Position position) {
+    if (position.sequence() > lastPosition.sequence()) {
+      lastPosition = position;
+      lastWriteNanos = context.scheduler.getMonotonicNanos();
     }
   }
 
@@ -282,17 +302,17 @@ final class FramedSession extends GatewaySession {
   }
 
   @Override
-  void forwardHeldInput(Upstream target) {
+  void forwardHeldInput(SessionInput target) {
     if (activation != null && !isWelcomed) {
-      target.forwardFrame(activation);
+      target.handleFrame(activation);
     }
     // A local object can answer with Retry inside the call, which removes the later Sends.
     for (Send send : List.copyOf(sends)) {
       if (send.number() < retryFromNumber) {
-        target.forwardFrame(send);
+        target.handleFrame(send);
       }
     }
-    List.copyOf(queries).forEach(target::forwardFrame);
+    List.copyOf(queries).forEach(target::handleFrame);
   }
 
   @Override
@@ -345,11 +365,10 @@ final class FramedSession extends GatewaySession {
   }
 
   @Override
-  public void fail(HostError error) {
+  void reportFailure(HostError error) {
     // An earlier owner may have applied the unanswered Sends, whatever the current one says.
     boolean mayBeApplied = !sends.isEmpty() || interruptedThrough > 0;
     sendGatewayFrame(
         new ServerFrame.Close(mayBeApplied ? error.withOutcome(Outcome.UNKNOWN) : error));
-    super.fail(error);
   }
 }

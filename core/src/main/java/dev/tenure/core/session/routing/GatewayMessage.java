@@ -9,7 +9,7 @@ enum GatewayMessage {
   FRAME,
   PLAIN,
   PRINCIPAL,
-  WRITTEN,
+  PIECES_TAKEN,
   CLOSE,
   INVOKE,
   /** A session that is not attached yet has input that waits. */

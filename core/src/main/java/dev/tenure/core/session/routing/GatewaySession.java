@@ -1,14 +1,21 @@
 package dev.tenure.core.session.routing;
 
+import dev.tenure.api.Position;
 import dev.tenure.api.Principal;
 import dev.tenure.core.memory.MemoryPurpose;
 import dev.tenure.core.session.endpoint.EncodedFrame;
 import dev.tenure.core.session.endpoint.ObjectEndpoint;
-import dev.tenure.core.session.endpoint.PlainMessage;
 import dev.tenure.core.session.endpoint.SessionAttachment;
+import dev.tenure.core.session.endpoint.SessionEvent;
+import dev.tenure.core.session.endpoint.SessionInput;
+import dev.tenure.core.session.endpoint.SessionOutput;
+import dev.tenure.core.session.output.FeedTable;
+import dev.tenure.core.session.output.SocketOutput;
 import dev.tenure.wire.ClientFrame;
+import dev.tenure.wire.ErrorCode;
 import dev.tenure.wire.HostError;
 import dev.tenure.wire.ServerFrame;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,29 +26,54 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Thread: the loop.
  */
-abstract sealed class GatewaySession extends RoutedWork implements ClientSession
-    permits FramedSession, PlainSession {
+abstract sealed class GatewaySession extends RoutedWork
+    implements ClientSession, SocketOutput.Listener permits FramedSession, PlainSession {
   private static final long MAX_CONNECTION_ID = 1L << 53;
   private static final int MAX_HELD_BYTES = 8 << 20;
 
-  final ClientSocket socket;
-  final long connectionId;
+  private final ClientSocket socket;
+  private final SocketOutput output;
+  private final long connectionId;
   private final String path;
   private final String query;
   private Principal principal;
   private byte @Nullable [] savedState;
-  private @Nullable Upstream upstream;
+  private @Nullable Attachment attachment;
+  private @Nullable SessionInput upstream;
   private @Nullable OutboundLink lastLink;
   private boolean isPrincipalUnsent;
   private boolean hasBeenAttached;
   private boolean isClosed;
   private boolean isReading = true;
   private long heldBytes;
-  private long deliveredTotal;
-  private long writtenTotal;
 
-  /** The part of {@link #deliveredTotal} that did not come from the current attachment. */
-  private long foreignTotal;
+  /** Receives the events of one attachment, until it ends. */
+  private final class Attachment implements SessionOutput {
+    private final FeedTable feeds;
+
+    Attachment(FeedTable feeds) {
+      this.feeds = feeds;
+    }
+
+    @Override
+    public void sendEvent(SessionEvent event) {
+      if (!equals(attachment)) {
+        return;
+      }
+      if (event instanceof SessionEvent.End) {
+        attachment = null;
+        upstream = null;
+      }
+      switch (event) {
+        case SessionEvent.FeedJoined(long feedId) -> output.joinFeed(feeds, feedId);
+        case SessionEvent.PlainAcknowledged _ -> acknowledgePlainMessage();
+        case SessionEvent.StateSaved(byte[] state) -> saveState(state);
+        case SessionEvent.Detached _ -> handleDetached(false);
+        case SessionEvent.Failed(HostError error) -> fail(error);
+        default -> output.addEvent(event);
+      }
+    }
+  }
 
   GatewaySession(RoutingContext context, Router.SessionRequest request, ClientSocket socket) {
     super(context, request.objectId());
@@ -50,13 +82,16 @@ abstract sealed class GatewaySession extends RoutedWork implements ClientSession
     principal = request.principal();
     path = request.path();
     query = request.query();
+    output =
+        new SocketOutput(
+            context.output, socket, this, objectId, connectionId, request.hello() == null);
   }
 
   /** Returns the Hello for the next attachment, or null for a plain socket. */
   abstract ClientFrame.@Nullable Hello createHello();
 
   /** Forwards the input that no owner has answered, after an attachment. */
-  abstract void forwardHeldInput(Upstream target);
+  abstract void forwardHeldInput(SessionInput target);
 
   /** The owner has ended the attachment or is gone, and the socket is still open. */
   abstract void handleOwnerChanged(boolean isFailover);
@@ -77,10 +112,9 @@ abstract sealed class GatewaySession extends RoutedWork implements ClientSession
 
   @Override
   final void runLocally(ObjectEndpoint endpoint) {
-    var local = new LocalSession(context, this);
-    bindUpstream(local);
-    local.attach(objectId, endpoint, context.cluster.getLocalPeer(), createAttachment());
-    resumeInput();
+    attach(
+        context.localFeeds,
+        attached -> endpoint.attachSession(createAttachment(), attached, context.localFeeds));
   }
 
   @Override
@@ -92,7 +126,7 @@ abstract sealed class GatewaySession extends RoutedWork implements ClientSession
   /** Tells a lookup in progress, here or where the attachment was sent, that input now waits. */
   final void expediteLookup() {
     if (upstream == null) {
-      context.directory.expedite(objectId);
+      context.getHomeDirectory(objectId).expedite(objectId);
       if (lastLink != null) {
         lastLink.sendExpedite(objectId);
       }
@@ -104,58 +138,76 @@ abstract sealed class GatewaySession extends RoutedWork implements ClientSession
     return new SessionAttachment(connectionId, principal, path, query, createHello(), savedState);
   }
 
-  final void bindUpstream(Upstream attached) {
-    upstream = attached;
+  /**
+   * Starts an attachment, which may end inside {@code connect}. Its object publishes to {@code
+   * feeds}.
+   */
+  final void attach(FeedTable feeds, Function<SessionOutput, SessionInput> connect) {
+    var started = new Attachment(feeds);
+    attachment = started;
     lastLink = null;
     hasBeenAttached = true;
-    foreignTotal = deliveredTotal;
-  }
-
-  final void resumeInput() {
-    if (upstream != null && isPrincipalUnsent) {
-      upstream.forwardPrincipal(principal);
-    }
-    if (upstream != null) {
-      forwardHeldInput(upstream);
+    SessionInput input = connect.apply(started);
+    if (started.equals(attachment)) {
+      upstream = input;
+      if (isPrincipalUnsent) {
+        input.handlePrincipalRefreshed(principal);
+      }
+      forwardHeldInput(input);
     }
   }
 
-  final @Nullable Upstream getUpstream() {
+  final @Nullable SessionInput getUpstream() {
     return upstream;
   }
 
-  void deliverFrame(EncodedFrame frame) {
-    if (!isClosed) {
-      deliveredTotal += frame.length();
-      socket.sendFrame(frame);
+  @Override
+  public void deliverFrame(EncodedFrame frame) {
+    socket.queueFrame(frame);
+  }
+
+  @Override
+  public void handleChangesDelivered(Position position) {}
+
+  @Override
+  public final void handlePiecesTaken(int byteCount) {
+    SessionInput attached = upstream;
+    if (attached != null) {
+      context.scheduler.defer(() -> attached.handlePiecesTaken(byteCount));
     }
   }
 
-  final void deliverPlainMessage(PlainMessage message) {
-    if (!isClosed) {
-      deliveredTotal += message.payload().length;
-      socket.sendPlainMessage(message);
-    }
+  @Override
+  public final void handleCloseReached(SessionEvent.Closed closed) {
+    close(closed.statusCode(), closed.reason());
+  }
+
+  @Override
+  public final void handleOverflow(long backlogBytes) {
+    context.events.recordEvent("slow_reader_dropped");
+    fail(
+        HostError.of(
+            ErrorCode.SLOW_READER, "the client is %d bytes behind".formatted(backlogBytes)));
+  }
+
+  @Override
+  public void handleWritable() {
+    output.resume();
   }
 
   /** Sends a frame that the gateway itself produced. */
   final void sendGatewayFrame(ServerFrame frame) {
     if (!isClosed) {
-      EncodedFrame encoded = EncodedFrame.encode(frame);
-      foreignTotal += encoded.length();
-      deliveredTotal += encoded.length();
-      socket.sendFrame(encoded);
+      output.sendAhead(EncodedFrame.encode(frame));
     }
   }
 
   void acknowledgePlainMessage() {}
 
-  final void saveState(byte[] state) {
-    if (!isClosed) {
-      countSavedState(-1);
-      savedState = state;
-      countSavedState(1);
-    }
+  private void saveState(byte[] state) {
+    countSavedState(-1);
+    savedState = state;
+    countSavedState(1);
   }
 
   private void countSavedState(int sign) {
@@ -164,7 +216,9 @@ abstract sealed class GatewaySession extends RoutedWork implements ClientSession
   }
 
   final void handleDetached(boolean isFailover) {
+    attachment = null;
     upstream = null;
+    output.drain();
     if (!isClosed) {
       handleOwnerChanged(isFailover);
     }
@@ -189,22 +243,21 @@ abstract sealed class GatewaySession extends RoutedWork implements ClientSession
     principal = refreshed;
     isPrincipalUnsent = upstream == null;
     if (upstream != null) {
-      upstream.forwardPrincipal(refreshed);
+      upstream.handlePrincipalRefreshed(refreshed);
     }
   }
 
   @Override
-  public final void handleBytesWritten(long byteCount) {
-    writtenTotal += byteCount;
-    if (upstream != null && writtenTotal > foreignTotal) {
-      upstream.forwardWrittenTotal(writtenTotal - foreignTotal);
+  public final void fail(HostError error) {
+    if (!isClosed) {
+      output.drain();
+      reportFailure(error);
+      close(CloseCodes.getStatusCode(error), CloseCodes.getReason(error));
     }
   }
 
-  @Override
-  public void fail(HostError error) {
-    close(CloseCodes.getStatusCode(error), CloseCodes.getReason(error));
-  }
+  /** Tells the client about {@code error}, ahead of the WebSocket's own close. */
+  void reportFailure(HostError error) {}
 
   final void close(int statusCode, String reason) {
     if (!isClosed) {
@@ -223,13 +276,15 @@ abstract sealed class GatewaySession extends RoutedWork implements ClientSession
       return;
     }
     isClosed = true;
+    attachment = null;
+    output.close();
     context.sessions.remove(this);
     context.inputBudget.add(-heldBytes);
     countSavedState(-1);
-    Upstream attached = upstream;
+    SessionInput attached = upstream;
     upstream = null;
     if (attached != null) {
-      context.scheduler.defer(() -> attached.forwardClose(false));
+      context.scheduler.defer(() -> attached.handleClosed(false));
     }
   }
 }

@@ -8,7 +8,10 @@ import dev.tenure.core.session.endpoint.EncodedFrame;
 import dev.tenure.core.session.endpoint.Invocation;
 import dev.tenure.core.session.endpoint.ObjectEndpoint;
 import dev.tenure.core.session.endpoint.PlainMessage;
+import dev.tenure.core.session.endpoint.Relay;
 import dev.tenure.core.session.endpoint.SessionAttachment;
+import dev.tenure.core.session.endpoint.SessionEvent;
+import dev.tenure.core.session.endpoint.SessionInput;
 import dev.tenure.wire.ByteReader;
 import dev.tenure.wire.ByteWriter;
 import dev.tenure.wire.ClientFrame;
@@ -16,9 +19,10 @@ import dev.tenure.wire.ClientFrameCodec;
 import dev.tenure.wire.HostError;
 import java.util.List;
 import java.util.Optional;
+import java.util.UUID;
 import java.util.function.Consumer;
 import org.agrona.collections.Long2ObjectHashMap;
-import org.jspecify.annotations.Nullable;
+import org.agrona.collections.LongHashSet;
 
 /**
  * An owner's end of the link from one gateway. It runs what is forwarded on local objects, and
@@ -26,23 +30,25 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Thread: the loop.
  */
-final class InboundLink {
+final class InboundLink implements Relay {
   private static final GatewayMessage[] MESSAGES = GatewayMessage.values();
 
   private final RoutingContext context;
   private final LinkStream stream;
   private final OutcomeSender outcomes;
-  private final RelaySender relay;
-  private final Long2ObjectHashMap<RemoteSession> sessions = new Long2ObjectHashMap<>();
-  private @Nullable Object lastOutput;
-  private @Nullable ByteWriter lastOutputSegment;
+  private final EventEncoder events;
+  private final Long2ObjectHashMap<SessionInput> sessions = new Long2ObjectHashMap<>();
+
+  /** The sessions that are being attached, and that neither end has ended. */
+  private final LongHashSet attachingIds = new LongHashSet();
+
   private int silentTicks;
   private boolean isClosed;
 
   InboundLink(RoutingContext context, LinkStream stream) {
     this.context = context;
     this.stream = stream;
-    relay = new RelaySender(this, context.memory);
+    events = new EventEncoder(stream, context.memory);
     outcomes = new OutcomeSender(stream, context.memory);
   }
 
@@ -65,26 +71,28 @@ final class InboundLink {
     switch (message) {
       case FRAME -> {
         ClientFrame frame = ClientFrameCodec.readFrame(reader);
-        RemoteSession session = sessions.get(id);
+        SessionInput session = sessions.get(id);
         if (session != null) {
-          session.forwardFrame(frame);
+          session.handleFrame(frame);
         }
       }
       case PLAIN -> {
         PlainMessage plain = LinkCodec.readPlainMessage(reader);
-        findSession(id).ifPresent(session -> session.forwardPlainMessage(plain));
+        findSession(id).ifPresent(session -> session.handlePlainMessage(plain));
       }
       case PRINCIPAL -> {
         Principal principal = LinkCodec.readPrincipal(reader);
-        findSession(id).ifPresent(session -> session.forwardPrincipal(principal));
+        findSession(id).ifPresent(session -> session.handlePrincipalRefreshed(principal));
       }
-      case WRITTEN -> {
-        long byteTotal = reader.readVarint();
-        findSession(id).ifPresent(session -> session.forwardWrittenTotal(byteTotal));
+      case PIECES_TAKEN -> {
+        int byteCount = reader.readInt();
+        findSession(id).ifPresent(session -> session.handlePiecesTaken(byteCount));
       }
       case CLOSE -> {
         boolean mayResume = reader.readBoolean();
-        findSession(id).ifPresent(session -> session.forwardClose(mayResume));
+        Optional<SessionInput> closed = findSession(id);
+        removeSession(id);
+        closed.ifPresent(session -> session.handleClosed(mayResume));
       }
       case ATTACH -> handleAttach(id, reader);
       case INVOKE -> handleInvoke(id, reader);
@@ -93,7 +101,7 @@ final class InboundLink {
     }
   }
 
-  private Optional<RemoteSession> findSession(long id) {
+  private Optional<SessionInput> findSession(long id) {
     return Optional.ofNullable(sessions.get(id));
   }
 
@@ -101,18 +109,46 @@ final class InboundLink {
     ObjectId objectId = LinkCodec.readObjectId(reader);
     Hints hints = LinkCodec.readHints(reader);
     SessionAttachment attachment = LinkCodec.readAttachment(reader);
-    var session = new RemoteSession(context, this, id);
-    sessions.put(id, session);
+    attachingIds.add(id);
     locate(
         id,
         objectId,
         hints,
         endpoint -> {
-          if (!session.hasEnded()) {
-            beginMessage(OwnerMessage.ATTACHED, id);
-            session.attach(objectId, endpoint, stream.getPath().peer(), attachment);
+          if (attachingIds.contains(id)) {
+            stream.beginMessage(OwnerMessage.ATTACHED, id);
+            SessionInput input =
+                endpoint.attachSession(attachment, event -> sendEvent(id, event), this);
+            if (attachingIds.remove(id)) {
+              sessions.put(id, input);
+            }
           }
         });
+  }
+
+  private void sendEvent(long id, SessionEvent event) {
+    if (event instanceof SessionEvent.End) {
+      removeSession(id);
+    }
+    events.sendEvent(id, event);
+  }
+
+  @Override
+  public UUID getProcessId() {
+    return stream.getPath().peer().processId();
+  }
+
+  @Override
+  public void publishFrame(long feedId, EncodedFrame frame, long excludedId) {
+    if (frame.isEphemeral() && stream.isCongested()) {
+      return;
+    }
+    ByteWriter writer =
+        frame.isEphemeral()
+            ? stream.beginDelayedMessage(OwnerMessage.FEED_FRAME, feedId)
+            : stream.beginMessage(OwnerMessage.FEED_FRAME, feedId);
+    frame.writeTo(writer);
+    writer.writeVarint(excludedId);
   }
 
   private void handleInvoke(long id, ByteReader reader) {
@@ -127,12 +163,7 @@ final class InboundLink {
   }
 
   private void locate(long id, ObjectId objectId, Hints hints, Consumer<ObjectEndpoint> action) {
-    ObjectEndpoint resident = context.directory.findResident(objectId);
-    if (resident != null) {
-      action.accept(resident);
-      return;
-    }
-    context.directory.locate(
+    context.directory.findOrLocate(
         objectId,
         hints,
         new EndpointDirectory.Callback() {
@@ -146,58 +177,25 @@ final class InboundLink {
           @Override
           public void handleRedirect(Member member) {
             removeSession(id);
-            member.write(beginMessage(OwnerMessage.REDIRECT, id));
+            member.write(stream.beginMessage(OwnerMessage.REDIRECT, id));
           }
 
           @Override
           public void handleLookupFailure(HostError error) {
             removeSession(id);
-            error.writeTo(beginMessage(OwnerMessage.LOOKUP_FAILED, id));
+            error.writeTo(stream.beginMessage(OwnerMessage.LOOKUP_FAILED, id));
           }
         });
   }
 
-  ByteWriter beginMessage(OwnerMessage message, long id) {
-    return stream.beginMessage(message, id);
-  }
-
-  /** Starts a message that carries {@code output}, which {@link #tryRepeat} can then refer to. */
-  ByteWriter beginRepeatable(OwnerMessage message, long id, Object output) {
-    lastOutput = output;
-    boolean isEphemeral = output instanceof EncodedFrame frame && frame.isEphemeral();
-    lastOutputSegment =
-        isEphemeral ? stream.beginDelayedMessage(message, id) : beginMessage(message, id);
-    return lastOutputSegment;
-  }
-
-  /** Addresses {@code output} to one more session if it is the latest in the open segment. */
-  @SuppressWarnings("ReferenceEquality") // A fan-out passes the same instance.
-  boolean tryRepeat(Object output, long id) {
-    ByteWriter segment = stream.getOpenSegment();
-    if (output != lastOutput || segment == null || segment != lastOutputSegment) {
-      return false;
-    }
-    LinkCodec.writeTag(segment, OwnerMessage.REPEAT).writeVarint(id);
-    return true;
-  }
-
-  RelaySender getRelay() {
-    return relay;
-  }
-
-  boolean isCongested() {
-    return stream.isCongested();
-  }
-
-  void removeSession(long id) {
+  private void removeSession(long id) {
+    attachingIds.remove(id);
     sessions.remove(id);
   }
 
   /** Advances the timers, and returns whether the link should be closed. */
   boolean handleTick() {
-    lastOutput = null;
-    lastOutputSegment = null;
-    relay.handleTick();
+    events.handleTick();
     stream.handleTick(false);
     return ++silentTicks >= LinkTable.SILENCE_TIMEOUT_TICKS;
   }
@@ -206,7 +204,7 @@ final class InboundLink {
     isClosed = true;
     stream.close();
     outcomes.close();
-    List.copyOf(sessions.values()).forEach(session -> session.forwardClose(true));
-    relay.close();
+    List.copyOf(sessions.values()).forEach(session -> session.handleClosed(true));
+    events.close();
   }
 }

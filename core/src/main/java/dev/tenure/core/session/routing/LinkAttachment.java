@@ -1,84 +1,91 @@
 package dev.tenure.core.session.routing;
 
 import dev.tenure.api.Principal;
-import dev.tenure.core.session.endpoint.EncodedFrame;
-import dev.tenure.core.session.endpoint.FrameSink;
 import dev.tenure.core.session.endpoint.PlainMessage;
+import dev.tenure.core.session.endpoint.SessionEvent;
+import dev.tenure.core.session.endpoint.SessionInput;
+import dev.tenure.core.session.endpoint.SessionOutput;
+import dev.tenure.core.session.output.FeedTable;
 import dev.tenure.wire.ClientFrame;
 import dev.tenure.wire.ClientFrameCodec;
+import dev.tenure.wire.MalformedDataException;
+import org.jspecify.annotations.Nullable;
 
-/**
- * A gateway's end of an attachment to an object behind an {@link OutboundLink}. Thread: the loop.
- */
-final class LinkAttachment implements Upstream, FrameSink {
+/** A gateway's end of an attachment to an object behind a link. Thread: the socket's shard. */
+final class LinkAttachment implements SessionInput {
   final GatewaySession session;
-  private final OutboundLink link;
+
   private final LinkStream stream;
   private final long id;
-  private boolean isAttached;
-  private boolean isClosed;
+  private final Runnable onClosed;
 
-  LinkAttachment(OutboundLink link, long id, GatewaySession session) {
-    this.link = link;
-    this.stream = link.getStream();
+  /** Null until the owner has attached the session. */
+  private @Nullable SessionOutput output;
+
+  LinkAttachment(LinkStream stream, long id, GatewaySession session, Runnable onClosed) {
+    this.stream = stream;
     this.id = id;
     this.session = session;
+    this.onClosed = onClosed;
   }
 
-  void handleAttached() {
+  void handleAttached(FeedTable feeds) {
     if (session.isFinished()) {
-      forwardClose(false);
-      return;
+      handleClosed(false);
+    } else {
+      session.attach(
+          feeds,
+          attached -> {
+            output = attached;
+            return this;
+          });
     }
-    isAttached = true;
-    session.bindUpstream(this);
-    session.resumeInput();
+  }
+
+  void handleEvent(SessionEvent event) {
+    if (output == null) {
+      throw new MalformedDataException("an event precedes its attachment: id=" + id);
+    }
+    output.sendEvent(event);
   }
 
   void handleLinkEnded(boolean isOwnerRevoked) {
-    forwardClose(true);
+    handleClosed(true);
     session.resetRetryDelay();
-    if (isAttached) {
+    if (output != null) {
       session.handleDetached(isOwnerRevoked);
     } else {
       session.retry();
     }
   }
 
-  /** A group keeps a closed attachment until the owner has learned of the close. */
   @Override
-  public void sendEncoded(EncodedFrame frame) {
-    if (!isClosed) {
-      session.deliverFrame(frame);
-    }
-  }
-
-  @Override
-  public void forwardFrame(ClientFrame frame) {
-    if (!(frame instanceof ClientFrame.Ephemeral && stream.isCongested())) {
+  public void handleFrame(ClientFrame frame) {
+    if (!(frame instanceof ClientFrame.Ephemeral)) {
       ClientFrameCodec.writeFrame(stream.beginMessage(GatewayMessage.FRAME, id), frame);
+    } else if (!stream.isCongested()) {
+      ClientFrameCodec.writeFrame(stream.beginDelayedMessage(GatewayMessage.FRAME, id), frame);
     }
   }
 
   @Override
-  public void forwardPlainMessage(PlainMessage message) {
+  public void handlePlainMessage(PlainMessage message) {
     LinkCodec.writePlainMessage(stream.beginMessage(GatewayMessage.PLAIN, id), message);
   }
 
   @Override
-  public void forwardPrincipal(Principal principal) {
+  public void handlePrincipalRefreshed(Principal principal) {
     LinkCodec.writePrincipal(stream.beginMessage(GatewayMessage.PRINCIPAL, id), principal);
   }
 
   @Override
-  public void forwardWrittenTotal(long byteTotal) {
-    stream.beginMessage(GatewayMessage.WRITTEN, id).writeVarint(byteTotal);
+  public void handlePiecesTaken(int byteCount) {
+    stream.beginMessage(GatewayMessage.PIECES_TAKEN, id).writeInt(byteCount);
   }
 
   @Override
-  public void forwardClose(boolean mayResume) {
-    isClosed = true;
-    link.removeAttachment(id);
+  public void handleClosed(boolean mayResume) {
+    onClosed.run();
     stream.beginMessage(GatewayMessage.CLOSE, id).writeBoolean(mayResume);
   }
 }

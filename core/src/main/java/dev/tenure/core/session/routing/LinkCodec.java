@@ -5,7 +5,6 @@ import dev.tenure.api.Position;
 import dev.tenure.api.Principal;
 import dev.tenure.core.model.IncarnationId;
 import dev.tenure.core.object.activation.ObjectDirectory.Hints;
-import dev.tenure.core.session.endpoint.EncodedFrame;
 import dev.tenure.core.session.endpoint.Invocation;
 import dev.tenure.core.session.endpoint.InvocationResult;
 import dev.tenure.core.session.endpoint.PlainMessage;
@@ -34,15 +33,7 @@ final class LinkCodec {
   private static final int NOT_RUN = 3;
   private static final int INTERRUPTED = 4;
 
-  /** Starts a run of frames. No frame has this type. */
-  private static final int RUN = 0;
-
   private LinkCodec() {}
-
-  @SuppressWarnings("EnumOrdinal") // The ordinals are the wire format.
-  static ByteWriter writeTag(ByteWriter writer, Enum<?> tag) {
-    return writer.writeByte(tag.ordinal());
-  }
 
   static void writeTarget(ByteWriter writer, ObjectId objectId, Hints hints) {
     writer.writeString(objectId.type()).writeString(objectId.name());
@@ -123,29 +114,6 @@ final class LinkCodec {
       return hello;
     }
     throw new MalformedDataException("an attachment has a frame other than Hello");
-  }
-
-  static ByteWriter writeFrame(ByteWriter writer, EncodedFrame frame) {
-    if (frame.isRun()) {
-      writer
-          .writeByte(RUN)
-          .writeByte(frame.type())
-          .writePosition(frame.position())
-          .writeVarint(frame.length());
-    }
-    return writer.writeRaw(frame.buffer(), frame.offset(), frame.length());
-  }
-
-  /** The result shares the buffer of {@code reader}. */
-  static EncodedFrame readFrame(ByteReader reader) {
-    if (!reader.hasRemaining() || reader.getBuffer()[reader.getIndex()] != RUN) {
-      return EncodedFrame.read(reader);
-    }
-    reader.skip(1);
-    int type = reader.readByte();
-    Position position = reader.readPosition();
-    int length = reader.readLength();
-    return EncodedFrame.wrapRun(reader.getBuffer(), reader.skip(length), length, type, position);
   }
 
   static void writePlainMessage(ByteWriter writer, PlainMessage message) {

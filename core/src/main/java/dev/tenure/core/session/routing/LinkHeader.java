@@ -49,7 +49,7 @@ record LinkHeader(
   }
 
   ByteWriter write(ByteWriter writer) {
-    LinkCodec.writeTag(writer, kind).writeBoolean(isToOwner).writeBoolean(isPaused);
+    writer.writeEnum(kind).writeBoolean(isToOwner).writeBoolean(isPaused);
     writer.writeLong(gatewayId).writeLong(ownerId);
     return writer.writeVarint(sequence).writeVarint(acknowledged);
   }

@@ -2,6 +2,7 @@ package dev.tenure.core.session.routing;
 
 import dev.tenure.core.memory.MemoryBudget;
 import dev.tenure.core.memory.MemoryPurpose;
+import dev.tenure.core.session.output.OutputStage;
 import dev.tenure.core.session.routing.LinkHeader.Kind;
 import dev.tenure.wire.ByteReader;
 import dev.tenure.wire.ByteWriter;
@@ -25,9 +26,6 @@ final class LinkStream {
   private static final int MIN_SEGMENT_CAPACITY = 512;
   private static final int PROBE_AFTER_TICKS = 3;
 
-  /** Lets an ephemeral frame share a packet with later output: one frame of a 60 Hz display. */
-  static final long EPHEMERAL_DELAY_NANOS = 16_000_000;
-
   private record Segment(LinkHeader header, ByteWriter packet) {}
 
   private final RoutingContext context;
@@ -38,14 +36,14 @@ final class LinkStream {
   private final Deque<Segment> inFlight = new ArrayDeque<>();
   private final Deque<Segment> queued = new ArrayDeque<>();
   private final Runnable flushTask = this::flush;
-  private final Runnable delayedFlushTask = this::handleDelayedFlush;
+  private final OutputStage.Handle delayedFlush;
   private long ownerId;
   private LinkPath path;
   private boolean isClosed;
 
   private @Nullable Segment openSegment;
   private boolean isFlushRequested;
-  private boolean isDelayedFlushScheduled;
+
   private int segmentCapacity = MIN_SEGMENT_CAPACITY;
   private long createdSequence;
   private long transmittedSequence;
@@ -72,6 +70,7 @@ final class LinkStream {
     this.gatewayId = gatewayId;
     this.ownerId = ownerId;
     windowBytes = context.config.linkWindowBytes();
+    delayedFlush = context.output.stage().addProducer(this, this::flush);
   }
 
   /** Starts a message, which the caller completes before any other call. */
@@ -85,20 +84,13 @@ final class LinkStream {
   }
 
   /**
-   * Starts a message that is sent with the next one from {@link #beginMessage}, or after at most
-   * {@link #EPHEMERAL_DELAY_NANOS}.
+   * Starts a message that is sent with the next one from {@link #beginMessage}, or in the next
+   * frame.
    */
   ByteWriter beginDelayedMessage(Enum<?> tag, long id) {
-    if (!isDelayedFlushScheduled) {
-      isDelayedFlushScheduled = true;
-      context.scheduler.schedule(EPHEMERAL_DELAY_NANOS, delayedFlushTask);
-    }
-    return writeMessageHeader(tag, id);
-  }
-
-  private void handleDelayedFlush() {
-    isDelayedFlushScheduled = false;
-    flush();
+    ByteWriter packet = writeMessageHeader(tag, id);
+    delayedFlush.requestRun(OutputStage.Urgency.NEXT_FRAME);
+    return packet;
   }
 
   private ByteWriter writeMessageHeader(Enum<?> tag, long id) {
@@ -109,17 +101,14 @@ final class LinkStream {
       LinkHeader header = createHeader(Kind.DATA, ++createdSequence);
       openSegment = new Segment(header, header.write(new ByteWriter(segmentCapacity)));
     }
-    return LinkCodec.writeTag(openSegment.packet(), tag).writeVarint(id);
+    return openSegment.packet().writeEnum(tag).writeVarint(id);
   }
 
-  /** Returns the segment that is being filled, or null if the next message starts a new one. */
-  @Nullable ByteWriter getOpenSegment() {
-    return openSegment == null ? null : openSegment.packet();
-  }
-
-  private void flush() {
+  /** Returns the size of the segment that it has closed. */
+  private int flush() {
+    int size = openSegment == null ? 0 : openSegment.packet().size();
     if (openSegment != null && !isClosed) {
-      int size = openSegment.packet().size();
+      delayedFlush.markFlushed();
       segmentCapacity = MIN_SEGMENT_CAPACITY + (size < getSegmentBytes() ? size : 0);
       backlogBytes += size;
       countSegment(openSegment, 1);
@@ -128,6 +117,7 @@ final class LinkStream {
     }
     openSegment = null;
     isFlushRequested = false;
+    return size;
   }
 
   private void transmitQueued() {
@@ -223,6 +213,7 @@ final class LinkStream {
   void close() {
     sendControl(Kind.RESET);
     isClosed = true;
+    delayedFlush.close();
     Stream.concat(inFlight.stream(), queued.stream()).forEach(segment -> countSegment(segment, -1));
     inFlight.clear();
     queued.clear();

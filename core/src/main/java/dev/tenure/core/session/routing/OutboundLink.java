@@ -4,12 +4,12 @@ import dev.tenure.api.ObjectId;
 import dev.tenure.core.model.Member;
 import dev.tenure.core.session.endpoint.EncodedFrame;
 import dev.tenure.core.session.endpoint.InvocationResult;
-import dev.tenure.core.session.endpoint.PlainMessage;
+import dev.tenure.core.session.endpoint.SessionEvent;
+import dev.tenure.core.session.output.FeedTable;
 import dev.tenure.core.storage.history.Fields;
 import dev.tenure.wire.ByteReader;
 import dev.tenure.wire.ByteWriter;
 import dev.tenure.wire.HostError;
-import dev.tenure.wire.MalformedDataException;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
@@ -37,7 +37,8 @@ final class OutboundLink {
   private final Member owner;
   private final LinkStream stream;
   private final OwnerMonitor monitor;
-  private final RelayReceiver relay;
+  private final EventDecoder events;
+  private final FeedTable feeds;
   private final Deque<RoutedWork> held = new ArrayDeque<>();
   private final Long2ObjectHashMap<LinkAttachment> attachments = new Long2ObjectHashMap<>();
   private final Long2ObjectHashMap<RoutedInvocation> invocations = new Long2ObjectHashMap<>();
@@ -50,7 +51,8 @@ final class OutboundLink {
   OutboundLink(RoutingContext context, Member owner, LinkStream stream) {
     this.owner = owner;
     this.stream = stream;
-    relay = new RelayReceiver(context.memory);
+    events = new EventDecoder(context.output);
+    feeds = context.createFeedTable();
     bodies = new BodyReceiver(stream);
     monitor = new OwnerMonitor(context, owner, stream);
   }
@@ -78,7 +80,7 @@ final class OutboundLink {
 
   void sendAttachment(GatewaySession session) {
     long id = nextId++;
-    attachments.put(id, new LinkAttachment(this, id, session));
+    attachments.put(id, new LinkAttachment(stream, id, session, () -> attachments.remove(id)));
     ByteWriter writer = stream.beginMessage(GatewayMessage.ATTACH, id);
     LinkCodec.writeTarget(writer, session.objectId, session.getHints());
     LinkCodec.writeAttachment(writer, session.createAttachment());
@@ -88,10 +90,6 @@ final class OutboundLink {
     if (!attachments.isEmpty()) {
       Fields.writeObjectId(objectId, stream.beginMessage(GatewayMessage.EXPEDITE, 0));
     }
-  }
-
-  void removeAttachment(long id) {
-    attachments.remove(id);
   }
 
   void sendInvocation(RoutedInvocation routed) {
@@ -117,32 +115,15 @@ final class OutboundLink {
   }
 
   private void handleMessages(ByteReader reader) {
-    Object output = null;
+
     while (reader.hasRemaining()) {
       OwnerMessage message = reader.readEnum(MESSAGES);
       long id = reader.readVarint();
       switch (message) {
-        case FRAME -> {
-          output = LinkCodec.readFrame(reader);
-          deliverOutput(id, output);
-        }
-        case GROUP_FRAME -> relay.sendToGroup(id, reader);
-        case GROUP_JOIN ->
-            findAttachment(reader.readVarint()).ifPresent(member -> relay.addMember(id, member));
-        case GROUP_LEAVE -> relay.removeMember(id, reader.readVarint());
-        case CACHE_PUT -> relay.putFrame(id, LinkCodec.readFrame(reader));
-        case CACHED_FRAME -> deliverOutput(id, relay.readCachedFrame(reader));
-        case CACHE_REMOVE -> relay.removeFrame(id);
-        case PLAIN -> {
-          output = LinkCodec.readPlainMessage(reader);
-          deliverOutput(id, output);
-        }
-        case REPEAT -> {
-          if (output == null) {
-            throw new MalformedDataException("REPEAT follows no output: id=" + id);
-          }
-          deliverOutput(id, output);
-        }
+        case SESSION_EVENT -> handleSessionEvent(id, events.readEvent(reader));
+        case FEED_FRAME ->
+            feeds.publishFrame(id, EncodedFrame.readFrom(reader), reader.readVarint());
+        case CACHE_REMOVE -> events.removeFrame(id);
         case OUTCOME ->
             bodies.finishBody(
                 id, LinkCodec.readOutcome(reader), outcome -> handleOutcome(id, outcome));
@@ -156,47 +137,24 @@ final class OutboundLink {
           HostError error = HostError.readFrom(reader);
           removeUnstarted(id).ifPresent(work -> work.handleLookupFailure(error));
         }
-        case ATTACHED -> findAttachment(id).ifPresent(LinkAttachment::handleAttached);
-        case PLAIN_ACKNOWLEDGED ->
-            findSession(id).ifPresent(GatewaySession::acknowledgePlainMessage);
-        case SAVE_STATE -> {
-          byte[] state = reader.readBytes();
-          findSession(id).ifPresent(session -> session.saveState(state));
-        }
-        case DETACH -> removeSession(id).ifPresent(this::detachSession);
-        case FAIL -> {
-          HostError error = HostError.readFrom(reader);
-          removeSession(id).ifPresent(session -> session.fail(error));
-        }
-        case CLOSE -> {
-          int statusCode = reader.readInt();
-          String reason = reader.readString();
-          removeSession(id).ifPresent(session -> session.close(statusCode, reason));
-        }
+        case ATTACHED ->
+            Optional.ofNullable(attachments.get(id))
+                .ifPresent(attachment -> attachment.handleAttached(feeds));
       }
     }
   }
 
-  /**
-   * The session asks this owner again, which answers with its successor once it has released the
-   * object. A search would read the head, and could claim the object before that successor.
-   */
-  private void detachSession(GatewaySession session) {
-    session.handleDetached(false);
-    if (!isRevoked) {
-      session.context.owners.putOwner(session.objectId, owner);
-    }
-  }
-
-  private void deliverOutput(long id, Object output) {
-    LinkAttachment attachment = attachments.get(id);
+  private void handleSessionEvent(long id, SessionEvent event) {
+    LinkAttachment attachment =
+        event instanceof SessionEvent.End ? attachments.remove(id) : attachments.get(id);
     if (attachment == null) {
       return;
     }
-    if (output instanceof EncodedFrame frame) {
-      attachment.session.deliverFrame(frame);
-    } else {
-      attachment.session.deliverPlainMessage((PlainMessage) output);
+    attachment.handleEvent(event);
+    if (event instanceof SessionEvent.Detached && !isRevoked) {
+      // The session asks this owner again, which answers with its successor once it has released
+      // the object. A search would read the head, and could claim the object before that successor.
+      attachment.session.context.owners.putOwner(attachment.session.objectId, owner);
     }
   }
 
@@ -207,22 +165,10 @@ final class OutboundLink {
     }
   }
 
-  private Optional<LinkAttachment> findAttachment(long id) {
-    return Optional.ofNullable(attachments.get(id));
-  }
-
-  private Optional<GatewaySession> findSession(long id) {
-    return findAttachment(id).map(attachment -> attachment.session);
-  }
-
-  private Optional<GatewaySession> removeSession(long id) {
-    return Optional.ofNullable(attachments.remove(id)).map(attachment -> attachment.session);
-  }
-
   private Optional<? extends RoutedWork> removeUnstarted(long id) {
     RoutedInvocation routed = invocations.remove(id);
     if (routed == null) {
-      return removeSession(id);
+      return Optional.ofNullable(attachments.remove(id)).map(attachment -> attachment.session);
     }
     routed.markNotRun();
     return Optional.of(routed);
@@ -259,7 +205,7 @@ final class OutboundLink {
 
   void close() {
     stream.close();
-    relay.close();
+    events.close();
     bodies.close();
     returnSessions();
     interruptInvocations(_ -> true);

@@ -55,7 +55,7 @@ final class OwnerMonitor {
   }
 
   boolean isUnreachable() {
-    return silentTicks >= UNREACHABLE_TICKS && !context.isLocal(owner);
+    return silentTicks >= UNREACHABLE_TICKS;
   }
 
   /** Whether the silence has just reached 1, 2, 4 ... times the length that means unreachable. */
@@ -109,7 +109,7 @@ final class OwnerMonitor {
     tickCount++;
     silentTicks++;
     stream.handleTick(!isConnected || silentTicks >= KEEPALIVE_TICKS);
-    if (tickCount % CHECK_INTERVAL_TICKS != 0 || context.isLocal(owner)) {
+    if (tickCount % CHECK_INTERVAL_TICKS != 0) {
       return;
     }
     if (stream.getPath().relay() != null) {

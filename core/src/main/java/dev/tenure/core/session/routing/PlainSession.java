@@ -1,6 +1,7 @@
 package dev.tenure.core.session.routing;
 
 import dev.tenure.core.session.endpoint.PlainMessage;
+import dev.tenure.core.session.endpoint.SessionInput;
 import dev.tenure.wire.ClientFrame;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -40,9 +41,9 @@ final class PlainSession extends GatewaySession {
     }
     unacknowledged.addLast(message);
     addHeldBytes(InputBudget.getCost(message.payload()));
-    Upstream upstream = getUpstream();
+    SessionInput upstream = getUpstream();
     if (upstream != null) {
-      upstream.forwardPlainMessage(message);
+      upstream.handlePlainMessage(message);
     }
   }
 
@@ -60,8 +61,8 @@ final class PlainSession extends GatewaySession {
   }
 
   @Override
-  void forwardHeldInput(Upstream target) {
-    List.copyOf(unacknowledged).forEach(target::forwardPlainMessage);
+  void forwardHeldInput(SessionInput target) {
+    List.copyOf(unacknowledged).forEach(target::handlePlainMessage);
     if (hasClientClosed) {
       end();
     }

@@ -88,14 +88,7 @@ abstract sealed class RoutedWork implements EndpointDirectory.Callback
   }
 
   private void locateOnThisNode() {
-    if (context.isHomeShard(objectId)) {
-      context.directory.locate(objectId, getHints(), this);
-    } else {
-      context.cluster.getMembers().stream()
-          .filter(member -> context.isLocal(member) && !context.owners.isRevoked(member))
-          .findFirst()
-          .ifPresentOrElse(member -> context.links.submit(member, this), this::retry);
-    }
+    context.getHomeDirectory(objectId).locate(objectId, getHints(), this);
   }
 
   final Hints getHints() {

@@ -5,14 +5,13 @@ import dev.tenure.api.Principal;
 import dev.tenure.core.cluster.ClusterListener;
 import dev.tenure.core.cluster.NodeContext;
 import dev.tenure.core.cluster.ReplicatedLog;
-import dev.tenure.core.cluster.placement.SocketCensus;
 import dev.tenure.core.model.IncarnationId;
 import dev.tenure.core.object.activation.ObjectDirectory;
 import dev.tenure.core.object.activation.ResidentObject;
 import dev.tenure.core.session.endpoint.Invocation;
 import dev.tenure.core.session.endpoint.InvocationResult;
-import dev.tenure.core.session.endpoint.ObjectCaller;
 import dev.tenure.core.session.endpoint.ObjectEndpoint;
+import dev.tenure.core.session.output.OutputStage;
 import dev.tenure.wire.ClientFrame;
 import java.util.List;
 import java.util.function.Consumer;
@@ -24,7 +23,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Thread: the loop.
  */
-public final class Router implements ObjectCaller {
+public final class Router {
   /** Receives the outcome of an invocation. */
   public interface OutcomeCallback {
     /** {@code ownerName} is empty if the outcome does not come from an owner. */
@@ -72,8 +71,8 @@ public final class Router implements ObjectCaller {
 
   /** Registers with the messenger and the cluster, which must not have started yet. */
   public <R extends ResidentObject & ObjectEndpoint> Router(
-      NodeContext node, RoutingConfig config, ObjectDirectory<R> directory) {
-    context = new RoutingContext(node, config, new EndpointDirectory<>(directory));
+      NodeContext node, RoutingConfig config, ObjectDirectory<R> directory, OutputStage stage) {
+    context = new RoutingContext(node, config, new EndpointDirectory.Local<>(directory), stage);
     invocations = new InvocationTable(context);
     node.cluster()
         .addListener(
@@ -111,16 +110,16 @@ public final class Router implements ObjectCaller {
     invocations.submit(objectId, request, callback);
   }
 
-  @Override
+  /** Reports exactly one outcome within the request timeout, possibly inside this call. */
   public void callObject(
       ObjectId objectId, Invocation.Call call, Consumer<InvocationResult.Final> callback) {
-    // Deferred, because the caller is an object, and the callee may be the same one.
-    context.scheduler.defer(
-        () -> invocations.submit(objectId, call, (outcome, _) -> callback.accept(outcome)));
+    invocations.submit(objectId, call, (outcome, _) -> callback.accept(outcome));
   }
 
-  public SocketCensus getCensus() {
-    return context.census;
+  /** Lets a socket on any of a node's shards reach the objects of the others, before they start. */
+  public static void connectShards(List<Router> routers) {
+    List<RoutingContext> contexts = routers.stream().map(router -> router.context).toList();
+    contexts.forEach(shard -> shard.connectShards(contexts));
   }
 
   public Status getStatus() {

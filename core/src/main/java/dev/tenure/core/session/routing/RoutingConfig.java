@@ -9,7 +9,7 @@ import java.time.Duration;
  * @param publicUrl where clients reach this node, announced in Welcome; may be empty
  * @param requestTimeout the deadline of an HTTP request or a call, including all of its attempts
  * @param tickInterval the unit of every link timer, see {@link OwnerMonitor}
- * @param sessionWindowBytes the output to one socket that may be unwritten while it is writable
+ * @param maxBacklogBytes the output that may wait for one slow reader before it is dropped
  * @param linkWindowBytes the unacknowledged bytes in flight in one direction of a link
  * @param queueDelayTarget the standing delay above which a socket's window shrinks
  */
@@ -17,7 +17,7 @@ public record RoutingConfig(
     String publicUrl,
     Duration requestTimeout,
     Duration tickInterval,
-    int sessionWindowBytes,
+    int maxBacklogBytes,
     int linkWindowBytes,
     Duration queueDelayTarget) {
 
@@ -26,18 +26,18 @@ public record RoutingConfig(
         "",
         Duration.ofSeconds(30),
         Duration.ofMillis(100),
-        2 << 20,
+        16 << 20,
         4 << 20,
         AdmissionWindow.DEFAULT_TARGET);
   }
 
   public RoutingConfig withPublicUrl(String url) {
     return new RoutingConfig(
-        url, requestTimeout, tickInterval, sessionWindowBytes, linkWindowBytes, queueDelayTarget);
+        url, requestTimeout, tickInterval, maxBacklogBytes, linkWindowBytes, queueDelayTarget);
   }
 
   public RoutingConfig withQueueDelayTarget(Duration delayTarget) {
     return new RoutingConfig(
-        publicUrl, requestTimeout, tickInterval, sessionWindowBytes, linkWindowBytes, delayTarget);
+        publicUrl, requestTimeout, tickInterval, maxBacklogBytes, linkWindowBytes, delayTarget);
   }
 }

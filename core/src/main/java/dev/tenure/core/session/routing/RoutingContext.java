@@ -4,19 +4,22 @@ import dev.tenure.api.ObjectId;
 import dev.tenure.core.cluster.Cluster;
 import dev.tenure.core.cluster.NodeContext;
 import dev.tenure.core.cluster.ReplicatedLog;
-import dev.tenure.core.cluster.placement.SocketCensus;
 import dev.tenure.core.memory.MemoryAccount;
 import dev.tenure.core.model.Member;
 import dev.tenure.core.model.ObjectKey;
 import dev.tenure.core.port.EventRecorder;
 import dev.tenure.core.port.Scheduler;
+import dev.tenure.core.session.output.FeedTable;
+import dev.tenure.core.session.output.OutputContext;
+import dev.tenure.core.session.output.OutputStage;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Set;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
 /**
- * What the classes of this package share on one node.
+ * What the classes of this package share on one shard.
  *
  * <p>Thread: the loop.
  */
@@ -26,29 +29,38 @@ final class RoutingContext {
   final EventRecorder events;
   final Cluster cluster;
   final RoutingConfig config;
-  final EndpointDirectory<?> directory;
-  final FrameEncoder frameEncoder;
+  final EndpointDirectory directory;
+  final OutputContext output;
+
+  /** The feeds of the objects of this node, on any of its shards. */
+  final FeedTable localFeeds;
+
   final MemoryAccount memory;
   final InputBudget inputBudget;
   final OwnerCache owners = new OwnerCache();
   final LinkTable links;
-  final SocketCensus census;
+
   final Set<GatewaySession> sessions = new LinkedHashSet<>();
-  private final int shardIndex;
+
+  /** By the index of the shard. */
+  private List<EndpointDirectory> shardDirectories;
+
   private @Nullable ReplicatedLog log;
 
-  RoutingContext(NodeContext node, RoutingConfig config, EndpointDirectory<?> directory) {
+  RoutingContext(
+      NodeContext node, RoutingConfig config, EndpointDirectory directory, OutputStage stage) {
     this.scheduler = node.scheduler();
     this.random = node.random();
     this.events = node.events();
     this.cluster = node.cluster();
     this.config = config;
-    this.shardIndex = node.shardIndex();
+    shardDirectories = List.of(directory);
     this.directory = directory;
-    frameEncoder = new FrameEncoder(cluster.getLocalPeer().name(), config.publicUrl());
+
     memory = node.memory();
     inputBudget = new InputBudget(memory);
-    census = new SocketCensus(scheduler, cluster.getLocalPeer().processId());
+    output = new OutputContext(stage, memory, config.maxBacklogBytes());
+    localFeeds = createFeedTable();
     links = new LinkTable(this, node.messenger());
   }
 
@@ -61,9 +73,29 @@ final class RoutingContext {
     return log == null || log.isPaused();
   }
 
-  /** Whether this shard runs the object when this node owns it. Another shard is only a relay. */
-  boolean isHomeShard(ObjectId objectId) {
-    return ObjectKey.getShardIndex(objectId, cluster.getLocalPeer().getShardCount()) == shardIndex;
+  FeedTable createFeedTable() {
+    return new FeedTable(output, cluster.getLocalPeer().processId());
+  }
+
+  /** {@code shards} are all of this node's, in order. */
+  void connectShards(List<RoutingContext> shards) {
+    shardDirectories =
+        shards.stream()
+            .map(
+                shard ->
+                    shard.equals(this)
+                        ? directory
+                        : new ShardLink(toPeer(), shard.toPeer(), localFeeds))
+            .toList();
+  }
+
+  /** Returns the directory of the shard that runs the object when this node owns it. */
+  EndpointDirectory getHomeDirectory(ObjectId objectId) {
+    return shardDirectories.get(ObjectKey.getShardIndex(objectId, shardDirectories.size()));
+  }
+
+  private ShardPeer toPeer() {
+    return new ShardPeer(scheduler, directory, memory);
   }
 
   boolean isLocal(Member member) {

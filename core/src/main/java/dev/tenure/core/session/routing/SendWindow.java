@@ -5,11 +5,12 @@ import dev.tenure.wire.ClientFrame.Send;
 import dev.tenure.wire.ServerFrame;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.function.Consumer;
 
 /**
  * The flow control of one {@code tenure.v1} socket. It times Sends through the owner and back
- * through the socket's thread, so that every queue inside the cluster counts and the client's
- * network does not, and announces the resulting window in Window frames.
+ * through the output stage, so that every queue inside the cluster counts and the client's network
+ * does not, and announces the resulting window in Window frames.
  *
  * <p>Invariant: a Send exceeds the window only if the client had received that window when it sent
  * it. A client that obeys Window frames therefore never has to send anything twice.
@@ -25,7 +26,7 @@ final class SendWindow {
   private record TimedSend(long number, AdmissionWindow.Sample sample) {}
 
   private final RoutingContext context;
-  private final GatewaySession session;
+  private final Consumer<ServerFrame> sendFrame;
   private final AdmissionWindow window;
 
   /** A subset of the Sends that the session holds, in order. */
@@ -44,9 +45,9 @@ final class SendWindow {
 
   private int consecutiveRefusalCount;
 
-  SendWindow(RoutingContext context, GatewaySession session) {
+  SendWindow(RoutingContext context, Consumer<ServerFrame> sendFrame) {
     this.context = context;
-    this.session = session;
+    this.sendFrame = sendFrame;
     window = new AdmissionWindow(context.config.queueDelayTarget(), INCREMENT, getNowNanos());
   }
 
@@ -91,11 +92,8 @@ final class SendWindow {
     consecutiveRefusalCount = 0;
     while (!timedSends.isEmpty() && timedSends.getFirst().number() <= number) {
       AdmissionWindow.Sample sample = timedSends.removeFirst().sample();
-      session.socket.runAfterOutput(
-          () -> {
-            window.finishSample(sample, getNowNanos(), context.cluster.getMembers().size());
-            announceSize();
-          });
+      window.finishSample(sample, getNowNanos(), context.cluster.getMembers().size());
+      announceSize();
     }
   }
 
@@ -130,7 +128,7 @@ final class SendWindow {
     enforcedSize = Math.max(enforcedSize, size);
     nextEnforcedSize = Math.max(nextEnforcedSize, size);
     announcedSize = size;
-    session.sendGatewayFrame(new ServerFrame.Window(size));
+    sendFrame.accept(new ServerFrame.Window(size));
   }
 
   private long getNowNanos() {

@@ -3,9 +3,9 @@ package dev.tenure.core.session.routing;
 import dev.tenure.api.Position;
 import dev.tenure.api.Principal;
 import dev.tenure.core.session.endpoint.EncodedFrame;
-import dev.tenure.core.session.endpoint.PlainMessage;
 import dev.tenure.wire.ClientFrame;
 import dev.tenure.wire.ServerFrame;
+import dev.tenure.wire.ServerFrameCodec;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -14,11 +14,12 @@ final class FakeClient implements ClientSocket {
   final List<ServerFrame> frames = new ArrayList<>();
   final ClientSession session;
   boolean isReading = true;
+  boolean isWritable = true;
   int closeStatusCode;
-  private final FakeFleet fleet;
+  private final List<EncodedFrame> queuedFrames = new ArrayList<>();
 
   private FakeClient(FakeNode gateway, ClientFrame.Hello hello) {
-    fleet = gateway.fleet;
+
     session =
         gateway.router.openSession(
             new Router.SessionRequest(FakeFleet.OBJECT_ID, Principal.named("ada"), "", "", hello),
@@ -53,12 +54,27 @@ final class FakeClient implements ClientSocket {
   }
 
   @Override
-  public void sendFrame(EncodedFrame frame) {
-    frames.addAll(frame.decodeAll());
+  public void queueFrame(EncodedFrame frame) {
+    queuedFrames.add(frame);
   }
 
   @Override
-  public void sendPlainMessage(PlainMessage message) {}
+  public int getQueuedBytes() {
+    return queuedFrames.stream().mapToInt(EncodedFrame::getLength).sum();
+  }
+
+  @Override
+  public boolean isWritable() {
+    return isWritable;
+  }
+
+  @Override
+  public int writeChunk() {
+    int byteCount = getQueuedBytes();
+    queuedFrames.forEach(frame -> frames.addAll(ServerFrameCodec.decodeAll(frame.toByteArray())));
+    queuedFrames.clear();
+    return byteCount;
+  }
 
   @Override
   public void setReading(boolean isReading) {
@@ -66,12 +82,8 @@ final class FakeClient implements ClientSocket {
   }
 
   @Override
-  public void runAfterOutput(Runnable task) {
-    fleet.defer(task);
-  }
-
-  @Override
   public void close(int statusCode, String reason) {
+    writeChunk();
     closeStatusCode = statusCode;
   }
 }

@@ -69,6 +69,10 @@ final class FakeFleet {
     return () -> queue.remove(event);
   }
 
+  public void deferFlush(Runnable task) {
+    defer(task);
+  }
+
   public void defer(Runnable task) {
     schedule(0, task);
   }

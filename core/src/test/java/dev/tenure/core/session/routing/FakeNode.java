@@ -24,6 +24,7 @@ import dev.tenure.core.port.FrameTransport;
 import dev.tenure.core.port.PeerNetwork;
 import dev.tenure.core.port.Scheduler;
 import dev.tenure.core.session.endpoint.ObjectEndpoint;
+import dev.tenure.core.session.output.OutputStage;
 import dev.tenure.wire.ErrorCode;
 import dev.tenure.wire.HostError;
 import java.time.Duration;
@@ -76,7 +77,8 @@ final class FakeNode implements ObjectDirectory<FakeNode.Resident> {
                 null,
                 new MemoryAccount(new MemoryBudget(fleet.memoryBudgetBytes), scheduler)),
             config.withPublicUrl("http://" + name),
-            this);
+            this,
+            new OutputStage(scheduler));
     listener.handleIncarnationStarted(createFake(ReplicatedLog.class, this));
   }
 

@@ -7,7 +7,9 @@ import dev.tenure.core.session.endpoint.Invocation;
 import dev.tenure.core.session.endpoint.InvocationResult;
 import dev.tenure.core.session.endpoint.ObjectEndpoint;
 import dev.tenure.core.session.endpoint.PlainMessage;
+import dev.tenure.core.session.endpoint.Relay;
 import dev.tenure.core.session.endpoint.SessionAttachment;
+import dev.tenure.core.session.endpoint.SessionEvent;
 import dev.tenure.core.session.endpoint.SessionInput;
 import dev.tenure.core.session.endpoint.SessionOutput;
 import dev.tenure.wire.ClientFrame;
@@ -21,6 +23,8 @@ import java.util.function.Consumer;
 
 /** Records what arrives, confirms each Send once per number, and keeps its state across owners. */
 final class FakeObject implements ObjectEndpoint {
+  private static final long FEED_ID = 1;
+
   final List<SessionAttachment> attachments = new ArrayList<>();
   final List<SessionOutput> outputs = new ArrayList<>();
   final List<Long> receivedNumbers = new ArrayList<>();
@@ -28,7 +32,7 @@ final class FakeObject implements ObjectEndpoint {
   final List<Invocation> invocations = new ArrayList<>();
   boolean isAnswering = true;
   byte[] responseBody = new byte[0];
-  int writableCount;
+  long takenPieceBytes;
   int closedCount;
 
   /** The time that each Send takes in a queue that all sessions share. */
@@ -37,17 +41,28 @@ final class FakeObject implements ObjectEndpoint {
   private final FakeFleet fleet;
   private final Map<String, Long> appliedNumbers = new HashMap<>();
   private long busyUntilNanos;
+  private Relay lastRelay;
 
   FakeObject(FakeFleet fleet) {
     this.fleet = fleet;
   }
 
   @Override
-  public SessionInput attachSession(SessionAttachment attachment, SessionOutput output) {
+  public SessionInput attachSession(
+      SessionAttachment attachment, SessionOutput output, Relay relay) {
     attachments.add(attachment);
+    lastRelay = relay;
+    output.sendEvent(new SessionEvent.FeedJoined(FEED_ID));
     outputs.add(output);
     if (attachment.hello() != null) {
-      output.sendFrame(new ServerFrame.Welcome(attachment.connectionId(), Position.START, "", ""));
+      sendFrame(
+          output,
+          new ServerFrame.Welcome(
+              attachment.connectionId(),
+              Position.START,
+              "",
+              "http://" + fleet.owner.member.peer().name(),
+              ""));
     }
     return new SessionInput() {
       @Override
@@ -66,8 +81,8 @@ final class FakeObject implements ObjectEndpoint {
       public void handlePrincipalRefreshed(Principal principal) {}
 
       @Override
-      public void handleWritable() {
-        writableCount++;
+      public void handlePiecesTaken(int byteCount) {
+        takenPieceBytes += byteCount;
       }
 
       @Override
@@ -87,7 +102,7 @@ final class FakeObject implements ObjectEndpoint {
     if (isAnswering) {
       var confirm = new ServerFrame.Confirm(number, new Position(1, number), new byte[0]);
       pauseService(Duration.ofNanos(serviceNanos));
-      fleet.schedule(busyUntilNanos - fleet.getMonotonicNanos(), () -> output.sendFrame(confirm));
+      fleet.schedule(busyUntilNanos - fleet.getMonotonicNanos(), () -> sendFrame(output, confirm));
     }
   }
 
@@ -103,8 +118,18 @@ final class FakeObject implements ObjectEndpoint {
     }
   }
 
+  /** Sends one instance to each session. */
   void broadcast(ServerFrame frame) {
-    EncodedFrame encoded = EncodedFrame.encode(frame);
-    outputs.forEach(output -> output.sendEncoded(encoded));
+    var shared = new SessionEvent.Frame(EncodedFrame.encode(frame), true);
+    outputs.forEach(output -> output.sendEvent(shared));
+  }
+
+  /** Publishes to the gateway of the latest session. */
+  void publishFrame(ServerFrame frame) {
+    lastRelay.publishFrame(FEED_ID, EncodedFrame.encode(frame), 0);
+  }
+
+  static void sendFrame(SessionOutput output, ServerFrame frame) {
+    output.sendEvent(new SessionEvent.Frame(EncodedFrame.encode(frame), false));
   }
 }

@@ -3,8 +3,10 @@ package dev.tenure.core.session.routing;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tenure.api.Position;
+import dev.tenure.core.session.endpoint.EncodedFrame;
 import dev.tenure.core.session.endpoint.PlainMessage;
 import dev.tenure.core.session.endpoint.SessionAttachment;
+import dev.tenure.core.session.endpoint.SessionEvent;
 import dev.tenure.core.session.endpoint.SessionOutput;
 import dev.tenure.wire.ClientFrame;
 import dev.tenure.wire.ErrorCode;
@@ -73,7 +75,7 @@ final class SessionRoutingTest {
   void reattachesWithItsStateAndResendsOnlyUnconfirmedWrites(boolean isNoticeDelivered) {
     FakeClient client = openAttachedClient();
     client.sendWrites(1, 2);
-    object.outputs.getFirst().saveState(new byte[] {7});
+    object.outputs.getFirst().sendEvent(new SessionEvent.StateSaved(new byte[] {7}));
     object.broadcast(new ServerFrame.Synced("shape/", new Position(1, 1)));
     object.broadcast(new ServerFrame.Change(new Position(1, 2), List.of()));
     fleet.runUntil(() -> client.getConfirmedNumbers().size() == 2);
@@ -113,14 +115,15 @@ final class SessionRoutingTest {
     fleet.failOver(true);
     fleet.runUntil(() -> object.receivedNumbers.size() == 4);
     SessionOutput output = object.outputs.getLast();
-    output.sendFrame(new ServerFrame.Retry(1, 100, ErrorCode.OVERLOADED.getCode()));
+    FakeObject.sendFrame(output, new ServerFrame.Retry(1, 100, ErrorCode.OVERLOADED.getCode()));
     fleet.runUntil(() -> !client.getFrames(ServerFrame.Retry.class).isEmpty());
     object.isAnswering = true;
     int answerCount = isResent ? 2 : 1;
     client.sendWrites(1, answerCount);
     fleet.runUntil(() -> client.getConfirmedNumbers().size() == answerCount);
 
-    output.fail(HostError.of(ErrorCode.FORBIDDEN, "refused by the new owner"));
+    output.sendEvent(
+        new SessionEvent.Failed(HostError.of(ErrorCode.FORBIDDEN, "refused by the new owner")));
     fleet.runUntil(() -> client.closeStatusCode != 0);
 
     assertThat(client.getFrames(ServerFrame.Close.class).getFirst().error().outcome())
@@ -131,16 +134,19 @@ final class SessionRoutingTest {
   void holdsAnEphemeralFrameUntilOtherOutputOrItsDelay() {
     FakeClient client = openAttachedClient();
     var cursor = new ServerFrame.EphemeralFrom(7, "cursor", new byte[16]);
-    Duration delay = Duration.ofNanos(LinkStream.EPHEMERAL_DELAY_NANOS);
 
-    object.broadcast(cursor);
+    object.publishFrame(cursor);
     assertThat(fleet.runUntil(() -> client.frames.size() == 2))
-        .isBetween(delay, delay.plusMillis(1));
+        .isBetween(Duration.ofMillis(36), Duration.ofMillis(41));
 
-    object.broadcast(cursor);
-    object.broadcast(new ServerFrame.Change(new Position(1, 1), List.of()));
+    object.publishFrame(cursor);
+    object.broadcast(new ServerFrame.Confirm(1, new Position(1, 1), new byte[0]));
     assertThat(fleet.runUntil(() -> client.frames.size() == 4)).isLessThan(Duration.ofMillis(1));
-    assertThat(client.frames.getLast()).isInstanceOf(ServerFrame.Change.class);
+    assertThat(client.frames.getLast()).isInstanceOf(ServerFrame.Confirm.class);
+
+    fleet.runFor(Duration.ofMillis(50));
+    object.publishFrame(cursor);
+    assertThat(fleet.runUntil(() -> client.frames.size() == 5)).isLessThan(Duration.ofMillis(1));
   }
 
   @ParameterizedTest
@@ -252,17 +258,21 @@ final class SessionRoutingTest {
   }
 
   @Test
-  void holdsOutputBackUntilTheSocketHasWrittenIt() {
+  void reportsAPieceAsTakenOnlyWhenTheSocketIsWritable() {
     FakeClient client = openAttachedClient();
     SessionOutput output = object.outputs.getFirst();
-    output.sendFrame(new ServerFrame.Message(new byte[3 << 20]));
+    EncodedFrame piece = EncodedFrame.encode(new ServerFrame.Message(new byte[3 << 20]));
+    client.isWritable = false;
+
+    output.sendEvent(new SessionEvent.TransferStarted());
+    output.sendEvent(new SessionEvent.TransferPiece(new SessionEvent.Frame(piece, false)));
     fleet.runFor(Duration.ofSeconds(1));
-    assertThat(output.isWritable()).isFalse();
+    assertThat(object.takenPieceBytes).isZero();
 
-    client.session.handleBytesWritten(3 << 20);
-    fleet.runUntil(() -> object.writableCount == 1);
-
-    assertThat(output.isWritable()).isTrue();
+    client.isWritable = true;
+    client.session.handleWritable();
+    fleet.runUntil(() -> object.takenPieceBytes == piece.getLength());
+    assertThat(client.frames.getLast()).isInstanceOf(ServerFrame.Message.class);
   }
 
   @Test

@@ -1,0 +1,272 @@
+package dev.tenure.core.session.output;
+
+import dev.tenure.core.port.Cancellable;
+import dev.tenure.core.port.Scheduler;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+
+/**
+ * Decides when each producer of one shard's output runs. A send costs far more than the bytes in
+ * it, so a producer is asked for everything that it has, and asked again only a frame later unless
+ * a client waits for an answer. See journal/output-stage.md.
+ *
+ * <p>Invariant: an iteration of the loop does a bounded amount of output, in which objects take
+ * turns and answers go first. A producer that has to wait accumulates more, so the cost of a write
+ * falls as the load rises.
+ *
+ * <p>Thread: the shard.
+ */
+public final class OutputStage {
+  /** A send takes about as long as copying this many bytes to the socket. */
+  static final int SEND_COST_BYTES = 16 << 10;
+
+  private static final int SLICE_COST_BYTES = 8 * SEND_COST_BYTES;
+
+  /** For answers, and again for other output. Each takes about 0.3 ms. */
+  private static final int ITERATION_COST_BYTES = 32 * SEND_COST_BYTES;
+
+  /** Deadlines are in ticks of 2.1 ms, so that many share a timer. */
+  private static final int TICK_SHIFT = 21;
+
+  /** One frame of a 60 Hz display. */
+  private static final int MIN_FRAME_TICKS = 8;
+
+  private static final int MAX_FRAME_TICKS = 100;
+
+  /** Longer than a period of 30 Hz, so that cursors travel with the Changes of a stroke. */
+  private static final int EPHEMERAL_EXTRA_TICKS = 11;
+
+  private static final int DELAY_WINDOW_TICKS = 50;
+  private static final long NO_TICK = Long.MAX_VALUE;
+
+  /** How soon output has to leave, in rising order. */
+  public enum Urgency {
+    NONE,
+    /** It waits for other output to share a packet with, for at most a few frames. */
+    EPHEMERAL,
+    /** It shows other people's work, and leaves a frame after the previous output. */
+    NEXT_FRAME,
+    /** It leaves after the answers. */
+    BULK,
+    /** A client waits for it. */
+    ANSWER
+  }
+
+  /** A socket, a transfer or a link. */
+  @FunctionalInterface
+  public interface Producer {
+    /** Produces a bounded amount, and returns its cost as a number of copied bytes. */
+    int produceOutput();
+  }
+
+  /** A producer's registration. */
+  public final class Handle {
+    private final Owner owner;
+    private final Producer producer;
+    private Urgency requested = Urgency.NONE;
+    private long lastTick = getNowTick() - 2L * MAX_FRAME_TICKS;
+    private long dueTick;
+    private boolean isClosed;
+
+    private Handle(Owner owner, Producer producer) {
+      this.owner = owner;
+      this.producer = producer;
+    }
+
+    /** Makes the producer run once, and never inside this call. */
+    public void requestRun(Urgency urgency) {
+      if (isClosed || urgency.compareTo(requested) <= 0) {
+        return;
+      }
+      requested = urgency;
+      switch (urgency) {
+        case ANSWER -> answers.addHandle(owner.answers, this);
+        case BULK -> others.addHandle(owner.others, this);
+        default -> delayRun(this);
+      }
+    }
+
+    /** Notes that the producer has sent everything by itself. */
+    public void markFlushed() {
+      requested = Urgency.NONE;
+      lastTick = getNowTick();
+    }
+
+    /** Ends the registration, after which requests are ignored. It is called once. */
+    public void close() {
+      isClosed = true;
+      requested = Urgency.NONE;
+      if (--owner.handleCount == 0) {
+        owners.remove(owner.key);
+      }
+    }
+  }
+
+  /** The producers that share one turn, such as the sockets of an object. */
+  private static final class Owner {
+    final Object key;
+    final HandleQueue answers = new HandleQueue();
+    final HandleQueue others = new HandleQueue();
+    int handleCount;
+
+    Owner(Object key) {
+      this.key = key;
+    }
+  }
+
+  private static final class HandleQueue {
+    final ArrayDeque<Handle> handles = new ArrayDeque<>(1);
+    boolean isListed;
+  }
+
+  /** The queues that have handles of one urgency. A handle whose request has changed is skipped. */
+  private final class RoundRobin {
+    private final Urgency urgency;
+    private final ArrayDeque<HandleQueue> queues = new ArrayDeque<>();
+
+    RoundRobin(Urgency urgency) {
+      this.urgency = urgency;
+    }
+
+    void addHandle(HandleQueue queue, Handle handle) {
+      queue.handles.add(handle);
+      if (!queue.isListed) {
+        queue.isListed = true;
+        queues.add(queue);
+        deferIteration();
+      }
+    }
+
+    void runSlices() {
+      for (int costBytes = 0; costBytes < ITERATION_COST_BYTES && !queues.isEmpty(); ) {
+        costBytes += runSlice(queues.remove());
+      }
+    }
+
+    private int runSlice(HandleQueue queue) {
+      int costBytes = 0;
+      while (costBytes < SLICE_COST_BYTES && !queue.handles.isEmpty()) {
+        Handle handle = queue.handles.remove();
+        if (handle.requested == urgency) {
+          handle.requested = Urgency.NONE;
+          handle.lastTick = iterationTick;
+          costBytes += handle.producer.produceOutput();
+        }
+      }
+      queue.isListed = !queue.handles.isEmpty();
+      if (queue.isListed) {
+        queues.add(queue);
+      }
+      return costBytes;
+    }
+  }
+
+  private final Scheduler scheduler;
+  private final Map<Object, Owner> owners = new HashMap<>();
+  private final RoundRobin answers = new RoundRobin(Urgency.ANSWER);
+  private final RoundRobin others = new RoundRobin(Urgency.BULK);
+  private final TreeMap<Long, List<Handle>> delayedByTick = new TreeMap<>();
+  private final Runnable iterationTask = this::runIteration;
+  private boolean isIterationDeferred;
+  private long iterationTick;
+  private Cancellable timer = Cancellable.NONE;
+  private long timerTick = NO_TICK;
+  private long delayWindowEndTick;
+  private long windowMinDelayTicks;
+  private long standingDelayTicks;
+
+  public OutputStage(Scheduler scheduler) {
+    this.scheduler = scheduler;
+    delayWindowEndTick = getNowTick();
+  }
+
+  /** Producers with an equal {@code ownerKey} share one turn. */
+  public Handle addProducer(Object ownerKey, Producer producer) {
+    Owner owner = owners.computeIfAbsent(ownerKey, Owner::new);
+    owner.handleCount++;
+    return new Handle(owner, producer);
+  }
+
+  /**
+   * Reports how long a write waited for its commit. A delay that even the fastest writes have means
+   * that a CPU, a disk or the network is saturated, and frames then grow to twice its length.
+   */
+  public void recordCommitDelay(long delayNanos, long nowNanos) {
+    long nowTick = nowNanos >> TICK_SHIFT;
+    if (nowTick >= delayWindowEndTick) {
+      boolean isContinuous = nowTick < delayWindowEndTick + DELAY_WINDOW_TICKS;
+      standingDelayTicks = isContinuous ? windowMinDelayTicks : 0;
+      delayWindowEndTick = nowTick + DELAY_WINDOW_TICKS;
+      windowMinDelayTicks = Long.MAX_VALUE;
+    }
+    windowMinDelayTicks = Math.min(windowMinDelayTicks, delayNanos >> TICK_SHIFT);
+    standingDelayTicks = Math.min(standingDelayTicks, windowMinDelayTicks);
+  }
+
+  private void delayRun(Handle handle) {
+    long nowTick = getNowTick();
+    long delayTicks = nowTick < delayWindowEndTick + DELAY_WINDOW_TICKS ? standingDelayTicks : 0;
+    handle.dueTick =
+        handle.lastTick
+            + Math.clamp(2 * delayTicks, MIN_FRAME_TICKS, MAX_FRAME_TICKS)
+            + (handle.requested == Urgency.EPHEMERAL ? EPHEMERAL_EXTRA_TICKS : 0);
+    if (handle.dueTick <= nowTick) {
+      handle.requestRun(Urgency.BULK);
+    } else {
+      delayedByTick.computeIfAbsent(handle.dueTick, _ -> new ArrayList<>()).add(handle);
+      advanceTimer(handle.dueTick);
+    }
+  }
+
+  private void advanceTimer(long tick) {
+    if (tick < timerTick) {
+      timer.cancel();
+      timerTick = tick;
+      timer =
+          scheduler.schedule(
+              Math.max(0, (tick << TICK_SHIFT) - scheduler.getMonotonicNanos()),
+              this::releaseDueHandles);
+    }
+  }
+
+  private void releaseDueHandles() {
+    long nowTick = Math.max(getNowTick(), timerTick);
+    timer = Cancellable.NONE;
+    timerTick = NO_TICK;
+    while (!delayedByTick.isEmpty() && delayedByTick.firstKey() <= nowTick) {
+      for (Handle handle : delayedByTick.pollFirstEntry().getValue()) {
+        if (handle.requested != Urgency.NONE && handle.dueTick <= nowTick) {
+          handle.requestRun(Urgency.BULK);
+        }
+      }
+    }
+    if (!delayedByTick.isEmpty()) {
+      advanceTimer(delayedByTick.firstKey());
+    }
+  }
+
+  private void deferIteration() {
+    if (!isIterationDeferred) {
+      isIterationDeferred = true;
+      scheduler.deferFlush(iterationTask);
+    }
+  }
+
+  private void runIteration() {
+    iterationTick = getNowTick();
+    answers.runSlices();
+    others.runSlices();
+    isIterationDeferred = false;
+    if (!answers.queues.isEmpty() || !others.queues.isEmpty()) {
+      deferIteration();
+    }
+  }
+
+  private long getNowTick() {
+    return scheduler.getMonotonicNanos() >> TICK_SHIFT;
+  }
+}

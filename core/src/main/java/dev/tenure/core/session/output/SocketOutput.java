@@ -1,0 +1,293 @@
+package dev.tenure.core.session.output;
+
+import dev.tenure.api.ObjectId;
+import dev.tenure.api.Position;
+import dev.tenure.core.session.endpoint.EncodedFrame;
+import dev.tenure.core.session.endpoint.SessionEvent;
+import dev.tenure.core.session.output.OutputStage.Urgency;
+import dev.tenure.wire.ServerFrameCodec;
+import java.util.ArrayDeque;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What one socket has yet to send: a position in its object's feed, and the events that concern it
+ * alone. Frames are pulled a chunk at a time, when the {@link OutputStage} and the client allow.
+ *
+ * <p>Invariant: an event takes effect after the entries that the feed had when it arrived, and
+ * before the rest, so a write's Change precedes its Confirm.
+ *
+ * <p>Thread: the socket's shard.
+ */
+public final class SocketOutput implements OutputStage.Producer, Feed.Consumer {
+  /** Stands for the time that an entry or an event takes whatever its size. */
+  private static final int STEP_COST_BYTES = 16;
+
+  private static final int EVENT_WEIGHT = 64;
+
+  /** The part of the backlog's bound that an ending attachment still delivers. */
+  private static final int DRAIN_DIVISOR = 8;
+
+  /** The session of the socket. A call may end the attachment, or close this output. */
+  public interface Listener {
+    /** Queues a frame of this socket's own in the socket. */
+    void deliverFrame(EncodedFrame frame);
+
+    /** Changes through {@code position} were queued in the socket. */
+    void handleChangesDelivered(Position position);
+
+    void handlePiecesTaken(int byteCount);
+
+    /** The output before {@code closed} is queued in the socket. */
+    void handleCloseReached(SessionEvent.Closed closed);
+
+    /** The client is too far behind, and its output was discarded. */
+    void handleOverflow(long backlogBytes);
+  }
+
+  /** {@code feedOffset} is where the feed ended when {@code event} arrived. */
+  private record QueuedEvent(SessionEvent event, long feedOffset) {}
+
+  private final OutputContext context;
+  private final OutputSocket socket;
+  private final Listener listener;
+  private final OutputStage.Handle handle;
+  private final long connectionId;
+  private final boolean isPlain;
+  private final ArrayDeque<QueuedEvent> events = new ArrayDeque<>(2);
+
+  /** The pieces and ends of transfers. */
+  private final ArrayDeque<SessionEvent> transferEvents = new ArrayDeque<>(0);
+
+  private Feed.@Nullable Reader reader;
+  private List<String> prefixes = List.of();
+  private long eventBytes;
+  private int answerCount;
+  private boolean isClosed;
+
+  public SocketOutput(
+      OutputContext context,
+      OutputSocket socket,
+      Listener listener,
+      ObjectId objectId,
+      long connectionId,
+      boolean isPlain) {
+    this.context = context;
+    this.socket = socket;
+    this.listener = listener;
+    this.connectionId = connectionId;
+    this.isPlain = isPlain;
+    handle = context.stage().addProducer(objectId, this);
+  }
+
+  /** Starts to read a feed of {@code feeds}, once for each attachment. */
+  public void joinFeed(FeedTable feeds, long feedId) {
+    leaveFeed();
+    reader = feeds.addReader(feedId, this);
+  }
+
+  /** Queues an event that is ordered with the feed, or that belongs to a transfer. */
+  public void addEvent(SessionEvent event) {
+    if (context.isOverLimit(eventBytes, isBlocked())) {
+      handleOverflow(eventBytes);
+      return;
+    }
+    countEvent(event, 1);
+    if (event instanceof SessionEvent.TransferPiece
+        || event instanceof SessionEvent.TransferEnded) {
+      transferEvents.add(event);
+      requestRun(Urgency.BULK);
+    } else {
+      events.add(new QueuedEvent(event, reader == null ? 0 : reader.getEndOffset()));
+      requestRun(getUrgency(event));
+    }
+  }
+
+  /** Sends a frame that does not depend on the object's output, ahead of it. */
+  public void sendAhead(EncodedFrame frame) {
+    socket.queueFrame(frame);
+    requestRun(Urgency.ANSWER);
+  }
+
+  /** Continues after the socket has become writable. */
+  public void resume() {
+    requestRun(answerCount > 0 ? Urgency.ANSWER : Urgency.BULK);
+  }
+
+  /** Ends the attachment's output. The socket still gets a bounded part of what is ready. */
+  public void drain() {
+    pullFrames(Math.max(1, context.maxBacklogBytes() / DRAIN_DIVISOR));
+    discard();
+    resume();
+  }
+
+  /** Ends all output. The socket sends what it has queued by itself. */
+  public void close() {
+    discard();
+    isClosed = true;
+    handle.close();
+  }
+
+  @Override
+  public void requestRun(Urgency urgency) {
+    // A plain protocol may answer its sender with a broadcast.
+    handle.requestRun(isPlain && urgency == Urgency.NEXT_FRAME ? Urgency.BULK : urgency);
+  }
+
+  @Override
+  public boolean isBlocked() {
+    return !socket.isWritable() || isWaitingForPiece();
+  }
+
+  @Override
+  public void handleOverflow(long backlogBytes) {
+    discard();
+    listener.handleOverflow(backlogBytes);
+  }
+
+  @Override
+  public int produceOutput() {
+    if (!socket.isWritable()) {
+      return STEP_COST_BYTES;
+    }
+    int costBytes = (int) pullFrames(OutputSocket.CHUNK_BYTES - socket.getQueuedBytes());
+    if (isClosed) {
+      return OutputStage.SEND_COST_BYTES;
+    }
+    // The pull of a large frame costs nothing until its chunks are copied.
+    costBytes = Math.min(costBytes, OutputStage.SEND_COST_BYTES);
+    if (socket.getQueuedBytes() > 0) {
+      costBytes += OutputStage.SEND_COST_BYTES + socket.writeChunk();
+    }
+    if (socket.isWritable() && (socket.getQueuedBytes() > 0 || hasReadyOutput())) {
+      resume();
+    }
+    return STEP_COST_BYTES + costBytes;
+  }
+
+  private boolean hasReadyOutput() {
+    return events.isEmpty() ? reader != null && !reader.isAtEnd() : !isWaitingForPiece();
+  }
+
+  private boolean isWaitingForPiece() {
+    QueuedEvent first = events.peek();
+    return first != null
+        && first.event() instanceof SessionEvent.TransferStarted
+        && transferEvents.isEmpty();
+  }
+
+  /** Moves about {@code maxBytes} to the socket's queue, and returns how much it was. */
+  private long pullFrames(long maxBytes) {
+    long pulledBytes = 0;
+    while (pulledBytes < maxBytes && !isClosed) {
+      QueuedEvent next = events.peek();
+      pulledBytes +=
+          pullFeed(next == null ? Long.MAX_VALUE : next.feedOffset(), maxBytes - pulledBytes);
+      if (next == null || pulledBytes >= maxBytes || isWaitingForPiece()) {
+        break;
+      }
+      pulledBytes += STEP_COST_BYTES + applyEvent(takeEvent());
+    }
+    if (reader != null) {
+      reader.finishReading();
+    }
+    return pulledBytes;
+  }
+
+  private long pullFeed(long limitOffset, long maxBytes) {
+    long pulledBytes = 0;
+    Position lastChange = null;
+    FeedEntry entry;
+    while (reader != null
+        && pulledBytes < maxBytes
+        && (entry = reader.readEntry(limitOffset)) != null) {
+      EncodedFrame frame = isPlain ? entry.selectPlainMessage() : entry.selectFrame(prefixes);
+      pulledBytes += STEP_COST_BYTES;
+      if (frame != null && entry.excludedId != connectionId) {
+        socket.queueFrame(frame);
+        pulledBytes += frame.getLength();
+        lastChange = frame.getType() == ServerFrameCodec.CHANGE ? frame.getPosition() : lastChange;
+      }
+    }
+    if (lastChange != null) {
+      listener.handleChangesDelivered(lastChange);
+    }
+    return pulledBytes;
+  }
+
+  private SessionEvent takeEvent() {
+    SessionEvent event = events.element().event();
+    if (event instanceof SessionEvent.TransferStarted) {
+      SessionEvent part = transferEvents.remove();
+      countEvent(part, -1);
+      if (part instanceof SessionEvent.TransferPiece) {
+        return part;
+      }
+    }
+    events.remove();
+    countEvent(event, -1);
+    return event;
+  }
+
+  /** Returns the number of bytes that it has queued in the socket. */
+  private int applyEvent(SessionEvent event) {
+    switch (event) {
+      case SessionEvent.Frame(EncodedFrame frame, boolean _) -> {
+        listener.deliverFrame(frame);
+        return frame.getLength();
+      }
+      case SessionEvent.TransferPiece(SessionEvent.Frame piece) -> {
+        listener.handlePiecesTaken(piece.frame().getLength());
+        return applyEvent(piece);
+      }
+      case SessionEvent.PrefixesChanged(List<String> newPrefixes) -> prefixes = newPrefixes;
+      case SessionEvent.FeedLeft _ -> leaveFeed();
+      case SessionEvent.Closed closed -> listener.handleCloseReached(closed);
+      default -> {}
+    }
+    return 0;
+  }
+
+  private void discard() {
+    events.forEach(queued -> countEvent(queued.event(), -1));
+    events.clear();
+    transferEvents.forEach(event -> countEvent(event, -1));
+    transferEvents.clear();
+    leaveFeed();
+  }
+
+  private void leaveFeed() {
+    Feed.Reader left = reader;
+    reader = null;
+    prefixes = List.of();
+    if (left != null) {
+      left.close();
+    }
+  }
+
+  private void countEvent(SessionEvent event, int sign) {
+    eventBytes += (long) sign * EVENT_WEIGHT;
+    answerCount += getUrgency(event) == Urgency.ANSWER ? sign : 0;
+    SessionEvent content = event instanceof SessionEvent.TransferPiece(var piece) ? piece : event;
+    if (content instanceof SessionEvent.Frame(EncodedFrame frame, boolean _)) {
+      // The owner bounds the pieces, by waiting until they are taken.
+      eventBytes += event instanceof SessionEvent.Frame ? (long) sign * frame.getLength() : 0;
+      if (sign > 0) {
+        context.retainFrame(frame);
+      } else {
+        context.releaseFrame(frame);
+      }
+    }
+  }
+
+  private static Urgency getUrgency(SessionEvent event) {
+    if (!(event instanceof SessionEvent.Frame(EncodedFrame frame, boolean isShared))) {
+      return Urgency.BULK;
+    }
+    return switch (frame.getType()) {
+      case ServerFrameCodec.MESSAGE, ServerFrameCodec.PRESENCE -> Urgency.NEXT_FRAME;
+      case ServerFrameCodec.STATE, ServerFrameCodec.SYNCED -> Urgency.BULK;
+      default -> isShared ? Urgency.BULK : Urgency.ANSWER;
+    };
+  }
+}
