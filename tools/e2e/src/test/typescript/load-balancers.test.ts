@@ -1,13 +1,21 @@
 import { decodeText, TenureClient } from '@tenure/client';
-import { spawn, spawnSync } from 'node:child_process';
 import { randomUUID } from 'node:crypto';
 import { once } from 'node:events';
-import { readFileSync, writeFileSync } from 'node:fs';
-import { join } from 'node:path';
-import { afterAll, beforeAll, expect, onTestFailed, onTestFinished, test } from 'vitest';
+import {
+  afterAll,
+  assert,
+  beforeAll,
+  describe,
+  expect,
+  onTestFinished,
+  test,
+  type TestContext,
+} from 'vitest';
 import WebSocket from 'ws';
 import { encodeCommand } from '../../../../../examples/whiteboard/src/main/page/commands.js';
-import { DevCluster, findFreePortRange, ROOT_DIRECTORY } from './dev-cluster.js';
+import { DevCluster } from './dev-cluster.js';
+import { BALANCERS, startBalancer } from './load-balancer.js';
+import { StubNode } from './stub-node.js';
 import { ThrottlingProxy } from './throttling-proxy.js';
 
 const BOARD_COUNT = 40;
@@ -17,56 +25,12 @@ const cluster = new DevCluster();
 beforeAll(() => cluster.start());
 afterAll(() => cluster.stop());
 
-const BALANCERS = [
-  {
-    program: 'nginx',
-    configPath: 'deploy/nginx/tenure.conf',
-    options: ['-e', 'stderr', '-c'],
-    wrapConfig: (config: string) =>
-      `daemon off; master_process off; pid ${cluster.directory}/nginx.pid;
-       events { worker_connections 2000; }
-       http { access_log off; ${config} }`,
-  },
-  {
-    program: 'haproxy',
-    configPath: 'deploy/haproxy/tenure.cfg',
-    options: ['-db', '-n', '400', '-f'],
-    wrapConfig: (config: string) => config,
-  },
-];
-
-/** Runs the shipped configuration with loopback addresses, and returns the balancer's URL. */
-async function startBalancer(
-  { program, configPath, options, wrapConfig }: (typeof BALANCERS)[number],
-  nodeUrls: string[],
-): Promise<string> {
-  const address = `127.0.0.1:${await findFreePortRange()}`;
-  const config = readFileSync(join(ROOT_DIRECTORY, configPath), 'utf8')
-    .replace(/:?8080/, address)
-    .replace('/var/log/nginx', cluster.directory)
-    .replace(/node-(\d)\.example:7010/g, (_, number) => new URL(nodeUrls[number - 1] ?? '').host);
-  const path = join(cluster.directory, `${program}.conf`);
-  writeFileSync(path, wrapConfig(config));
-  const child = spawn(program, [...options, path]);
-  const exit = once(child, 'exit');
-  let output = '';
-  child.stderr.on('data', (chunk: Buffer) => (output += chunk.toString()));
-  onTestFailed(() => console.error(output));
-  onTestFinished(async () => {
-    child.kill();
-    await exit;
-  });
-  const url = `http://${address}`;
-  const fetchStatus = async () => (await fetch(`${url}/ready`)).status;
-  await expect.poll(() => fetchStatus().catch(() => output)).toBe(200);
-  return url;
-}
-
 test.for(BALANCERS)('$program keeps the sockets of a board together', async (balancer, context) => {
-  context.skip(spawnSync(balancer.program, ['-v']).error !== undefined, 'it is not installed');
   const proxies = await Promise.all(cluster.urls.map((url) => ThrottlingProxy.start(url, 1e9)));
-  const url = await startBalancer(
+  const { url } = await startBalancer(
+    context,
     balancer,
+    cluster.directory,
     proxies.map((proxy) => proxy.url),
   );
   const boards = Array.from({ length: BOARD_COUNT }, (_, index) => {
@@ -108,4 +72,67 @@ test.for(BALANCERS)('$program keeps the sockets of a board together', async (bal
 
   proxies.slice(1, 2).forEach((proxy) => (proxy.isStalled = true));
   await incrementBoards(['5', '6']);
+});
+
+describe.for(BALANCERS)('$program', (balancer) => {
+  async function startWithStubs(context: TestContext) {
+    const nodes = await Promise.all([0, 1, 2].map(() => StubNode.start()));
+    const urls = nodes.map((node) => node.url);
+    const running = await startBalancer(context, balancer, cluster.directory, urls);
+    const objectUrl = `${running.url}/objects/board/b/shapes/s`;
+    await fetch(objectUrl);
+    const firstNode = nodes.find((node) => node.requests.splice(0).length > 0);
+    assert(firstNode);
+    const listRequests = () => nodes.flatMap((node) => node.requests);
+    return { ...running, nodes, firstNode, objectUrl, listRequests };
+  }
+
+  test('repeats only reads after a node fails, and logs no token', async (context) => {
+    const { firstNode, objectUrl, listRequests, readLogs } = await startWithStubs(context);
+    const url = `${objectUrl}?token=secret-token`;
+
+    for (const method of ['PUT', 'DELETE', 'POST', 'PATCH']) {
+      firstNode.dropsNextRequest = true;
+      const status = await fetch(url, { method }).then(
+        (response) => response.status,
+        () => 502,
+      );
+      expect(status).toBeGreaterThanOrEqual(502);
+    }
+    firstNode.dropsNextRequest = true;
+    expect((await fetch(url)).status).toBe(200);
+
+    expect(listRequests().sort()).toEqual(['DELETE', 'GET', 'GET', 'PATCH', 'POST', 'PUT']);
+    expect(readLogs()).not.toContain('secret-token');
+  });
+
+  test("passes on an object's 503 without a retry", async (context) => {
+    const { firstNode, objectUrl, listRequests } = await startWithStubs(context);
+    firstNode.objectStatus = 503;
+
+    const response = await fetch(objectUrl, { method: 'PUT', body: 'body' });
+
+    expect([response.status, await response.text()]).toEqual([503, 'body']);
+    expect(listRequests()).toEqual(['PUT']);
+  });
+
+  test.for(['unready', 'silent'] as const)('avoids a node that is %s', async (health, context) => {
+    const { firstNode, objectUrl } = await startWithStubs(context);
+    firstNode.health = health;
+    await balancer.waitForCheck(firstNode);
+
+    const response = await fetch(objectUrl, { method: 'PUT', body: 'body' });
+
+    expect([response.status, await response.text()]).toEqual([200, 'body']);
+    expect(firstNode.requests).toEqual([]);
+  });
+
+  test('sends requests when every node fails its check', async (context) => {
+    const { nodes, objectUrl, listRequests } = await startWithStubs(context);
+    nodes.forEach((node) => (node.health = 'unready'));
+    await Promise.all(nodes.map(balancer.waitForCheck));
+
+    expect((await fetch(objectUrl, { method: 'PUT' })).status).toBe(200);
+    expect(listRequests()).toEqual(['PUT']);
+  });
 });
