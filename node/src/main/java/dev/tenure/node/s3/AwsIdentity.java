@@ -10,10 +10,8 @@ import software.amazon.awssdk.auth.credentials.AwsCredentialsProvider;
 import software.amazon.awssdk.auth.credentials.ContainerCredentialsProvider;
 import software.amazon.awssdk.auth.credentials.EnvironmentVariableCredentialsProvider;
 import software.amazon.awssdk.auth.credentials.InstanceProfileCredentialsProvider;
-import software.amazon.awssdk.auth.credentials.ProfileCredentialsProvider;
 import software.amazon.awssdk.auth.credentials.StaticCredentialsProvider;
 import software.amazon.awssdk.awscore.defaultsmode.DefaultsMode;
-import software.amazon.awssdk.core.SdkSystemSetting;
 import software.amazon.awssdk.core.exception.SdkClientException;
 import software.amazon.awssdk.http.apache5.Apache5HttpClient;
 import software.amazon.awssdk.profiles.ProfileFile;
@@ -61,7 +59,7 @@ record AwsIdentity(AwsCredentialsProvider credentials, Region region) {
           EnvironmentVariableCredentialsProvider.create().resolveCredentials());
     }
     if (getVariable("AWS_WEB_IDENTITY_TOKEN_FILE").isPresent()) {
-      return createWebIdentityCredentials(region);
+      return buildWebIdentityCredentials(region).build();
     }
     if (hasProfileCredentials()) {
       return createProfileCredentials(
@@ -74,9 +72,9 @@ record AwsIdentity(AwsCredentialsProvider credentials, Region region) {
     }
     if (getVariable("AWS_CONTAINER_CREDENTIALS_RELATIVE_URI").isPresent()
         || getVariable("AWS_CONTAINER_CREDENTIALS_FULL_URI").isPresent()) {
-      return ContainerCredentialsProvider.builder().asyncCredentialUpdateEnabled(true).build();
+      return createContainerCredentials();
     }
-    return InstanceProfileCredentialsProvider.builder().asyncCredentialUpdateEnabled(true).build();
+    return createInstanceCredentials();
   }
 
   /** Returns a service's usual URL, by which its proxy is selected. */
@@ -84,39 +82,41 @@ record AwsIdentity(AwsCredentialsProvider credentials, Region region) {
     return URI.create("https://%s.%s.amazonaws.com".formatted(service, region.id()));
   }
 
-  private static AwsCredentialsProvider createWebIdentityCredentials(Region region) {
+  static AwsCredentialsProvider createContainerCredentials() {
+    return ContainerCredentialsProvider.builder().asyncCredentialUpdateEnabled(true).build();
+  }
+
+  static AwsCredentialsProvider createInstanceCredentials() {
+    return InstanceProfileCredentialsProvider.builder().asyncCredentialUpdateEnabled(true).build();
+  }
+
+  /** The token file and the role default to the {@code AWS_*} variables. */
+  static StsWebIdentityTokenFileCredentialsProvider.Builder buildWebIdentityCredentials(
+      Region region) {
+    return StsWebIdentityTokenFileCredentialsProvider.builder()
+        .stsClient(createStsClient(region, AnonymousCredentialsProvider.create()))
+        .asyncCredentialUpdateEnabled(true);
+  }
+
+  static StsClient createStsClient(Region region, AwsCredentialsProvider credentials) {
     var proxy =
         new ProxyVariables(System.getenv())
             .createConfiguration(
                 getVariable("AWS_ENDPOINT_URL_STS")
                     .map(URI::create)
                     .orElse(getServiceUrl("sts", region)));
-    StsClient client =
-        StsClient.builder()
-            .region(region)
-            .defaultsMode(DefaultsMode.STANDARD)
-            .credentialsProvider(AnonymousCredentialsProvider.create())
-            .httpClientBuilder(Apache5HttpClient.builder().proxyConfiguration(proxy))
-            .build();
-    return StsWebIdentityTokenFileCredentialsProvider.builder()
-        .stsClient(client)
-        .asyncCredentialUpdateEnabled(true)
+    return StsClient.builder()
+        .region(region)
+        .defaultsMode(DefaultsMode.STANDARD)
+        .credentialsProvider(credentials)
+        .httpClientBuilder(Apache5HttpClient.builder().proxyConfiguration(proxy))
         .build();
   }
 
   private static AwsCredentialsProvider createProfileCredentials(
       String name, S3Config config, Region region) {
-    if (ProfileFile.defaultProfileFile()
-        .profile(name)
-        .flatMap(profile -> profile.property("role_arn"))
-        .isPresent()) {
-      // The SDK builds this role's STS client itself, which takes settings only from properties.
-      System.setProperty(SdkSystemSetting.AWS_REGION.property(), region.id());
-      if (!config.instanceCredentials()) {
-        System.setProperty(SdkSystemSetting.AWS_EC2_METADATA_DISABLED.property(), "true");
-      }
-    }
-    return ProfileCredentialsProvider.create(name);
+    return new ProfileChain(ProfileFile.defaultProfileFile(), region, config.instanceCredentials())
+        .createCredentials(name);
   }
 
   private static boolean hasProfileCredentials() {

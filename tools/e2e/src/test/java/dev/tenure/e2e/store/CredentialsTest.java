@@ -94,6 +94,24 @@ final class CredentialsTest {
   }
 
   @Test
+  void assumesTheRolesOfAChainOfProfiles() throws IOException {
+    Files.writeString(
+        directory.resolve("config"),
+        """
+        [default]
+        defaults_mode = auto
+        role_arn = arn:aws:iam::123456789012:role/tenure
+        source_profile = web
+        [profile web]
+        role_arn = arn:aws:iam::123456789012:role/web
+        web_identity_token_file = %s
+        """
+            .formatted(Files.writeString(directory.resolve("token"), "token")));
+    runDoctor();
+    assertThat(contacts).containsExactlyInAnyOrder("sts", "sts as role-key", "bucket as role-key");
+  }
+
+  @Test
   void exchangesAWebIdentityToken() throws IOException {
     Path tokenFile = Files.writeString(directory.resolve("token"), "token");
     environment.put("AWS_WEB_IDENTITY_TOKEN_FILE", tokenFile.toString());
@@ -141,14 +159,16 @@ final class CredentialsTest {
   }
 
   private void handleRequest(HttpExchange exchange) throws IOException {
-    exchange.getRequestBody().readAllBytes();
+    String body = new String(exchange.getRequestBody().readAllBytes(), UTF_8);
+    String authorization = exchange.getRequestHeaders().getFirst("Authorization");
+    String signer =
+        authorization == null ? "" : authorization.replaceAll(".*Credential=([^/]+)/.*", " as $1");
     String path = exchange.getRequestURI().getPath();
     if (exchange.getRequestURI().isAbsolute()) {
       contacts.add("proxy");
     }
     if (path.startsWith("/bucket")) {
-      String authorization = exchange.getRequestHeaders().getFirst("Authorization");
-      contacts.add("bucket as " + authorization.replaceAll(".*Credential=([^/]+)/.*", "$1"));
+      contacts.add("bucket" + signer);
       sendResponse(exchange, 403, "<Error><Code>AccessDenied</Code></Error>");
     } else if (path.startsWith("/latest")) {
       contacts.add("metadata");
@@ -160,18 +180,18 @@ final class CredentialsTest {
               .formatted(EXPIRATION);
       sendResponse(exchange, 200, path.endsWith("/role") ? credentials : "role");
     } else {
-      contacts.add("sts");
+      contacts.add("sts" + signer);
       sendResponse(
           exchange,
           200,
           """
-          <AssumeRoleWithWebIdentityResponse><AssumeRoleWithWebIdentityResult><Credentials>
+          <%2$sResponse><%2$sResult><Credentials>
           <AccessKeyId>role-key</AccessKeyId><SecretAccessKey>secret</SecretAccessKey>
-          <SessionToken>token</SessionToken><Expiration>%s</Expiration></Credentials>
+          <SessionToken>token</SessionToken><Expiration>%1$s</Expiration></Credentials>
           <AssumedRoleUser><Arn>arn:aws:sts::123456789012:assumed-role/tenure/a</Arn></AssumedRoleUser>
-          </AssumeRoleWithWebIdentityResult></AssumeRoleWithWebIdentityResponse>
+          </%2$sResult></%2$sResponse>
           """
-              .formatted(EXPIRATION));
+              .formatted(EXPIRATION, body.replaceAll(".*Action=(\\w+).*", "$1")));
     }
   }
 
