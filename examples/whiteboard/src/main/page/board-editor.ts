@@ -8,7 +8,7 @@ import {
 } from '@tenure/client';
 import { concatenateBytes, decodeCommand, encodeCommand, OPERATIONS } from './commands.js';
 import { describeError, getElement, showNotice } from './dom.js';
-import { joinBounds, type Bounds } from './hit-test.js';
+import { joinBounds, selectVisibleAreas, type Bounds, type HitArea } from './hit-test.js';
 import { ShapeLayer } from './shape-layer.js';
 import {
   createShapeId,
@@ -18,6 +18,9 @@ import {
   type Point,
   type Shape,
 } from './shapes.js';
+
+/** Sorts above the id of every shape that the page creates. */
+const PREVIEW_ID = '~preview';
 
 /** A shape as it will be when this tab's writes to it are applied. */
 interface Draft {
@@ -39,6 +42,7 @@ export class BoardEditor {
   readonly #confirmedLayer = new ShapeLayer(getElement('#confirmed-shapes', HTMLElement));
   readonly #pendingLayer = new ShapeLayer(getElement('#pending-shapes', HTMLElement));
   readonly #drafts = new Map<string, Draft>();
+  #markedIds = new Set<string>();
   #topLevel = 0;
 
   /** `onWriteEvent` runs when a write is queued or settled, with the latency of a confirmed one. */
@@ -81,9 +85,26 @@ export class BoardEditor {
     }
   }
 
-  eraseShapesAt(points: readonly Point[]): void {
-    for (const layer of [this.#confirmedLayer, this.#pendingLayer]) {
-      layer.findShapesAt(points).forEach((id) => this.eraseShape(id));
+  /** Shows `shape` in this tab without a write, in place of the previous preview. */
+  showPreview(shape: Shape | undefined): void {
+    this.#pendingLayer.setShape(PREVIEW_ID, shape && encodeShape(shape));
+  }
+
+  /** Returns the shapes that contain one of `points` where no note covers them. */
+  findVisibleShapesAt(points: readonly Point[]): [id: string, area: HitArea][] {
+    const layers = [this.#confirmedLayer, this.#pendingLayer];
+    return selectVisibleAreas(
+      layers.flatMap((layer) => layer.findShapesAt(points)),
+      points,
+    );
+  }
+
+  /** Fades the shapes `ids`, in place of those that were marked before. */
+  markShapes(ids: Iterable<string>): void {
+    const previousIds = this.#markedIds;
+    this.#markedIds = new Set(ids);
+    for (const id of [...previousIds, ...this.#markedIds]) {
+      this.#renderFading(id);
     }
   }
 
@@ -152,14 +173,20 @@ export class BoardEditor {
     this.#topLevel = Math.max(this.#topLevel, getStackingLevel(id));
     this.#pendingLayer.setShape(id, draft?.bytes);
     this.#confirmedLayer.setShape(id, this.#shapes.entries.get(this.#shapes.prefix + id));
-    const element = this.#confirmedLayer.getElement(id);
-    element?.classList.toggle('erasing', draft !== undefined && draft.bytes === undefined);
-    const voteButton = element?.querySelector('button');
+    this.#renderFading(id);
+    const voteButton = this.#confirmedLayer.getElement(id)?.querySelector('button');
     if (voteButton) {
       const voteCount = this.#counters.entries.get(this.#counters.prefix + id);
       voteButton.textContent = `▲ ${voteCount ? decodeText(voteCount) : 0}`;
     }
     this.onShapesChange?.();
+  }
+
+  #renderFading(id: string): void {
+    const isFaded = this.#markedIds.has(id) || this.#getDraft(id).bytes === undefined;
+    for (const layer of [this.#confirmedLayer, this.#pendingLayer]) {
+      layer.getElement(id)?.classList.toggle('erasing', isFaded);
+    }
   }
 }
 

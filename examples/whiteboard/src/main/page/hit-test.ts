@@ -24,6 +24,10 @@ export class HitArea {
     this.#element = element;
   }
 
+  get kind(): Shape['kind'] {
+    return this.#shape.kind;
+  }
+
   /** A note is measured on demand, because that forces a layout. */
   get bounds(): Bounds | undefined {
     const shape = this.#shape;
@@ -51,6 +55,19 @@ export class HitArea {
       )
     );
   }
+}
+
+/** Keeps those of `areas` that contain one of `points` where no note with a higher id does. */
+export function selectVisibleAreas(
+  areas: [id: string, area: HitArea][],
+  points: readonly Point[],
+): [id: string, area: HitArea][] {
+  const notes = areas.filter(([, area]) => area.kind === 'note');
+  const isCovered = (id: string, point: Point) =>
+    notes.some(([noteId, note]) => noteId > id && note.containsPoint(point));
+  return areas.filter(([id, area]) =>
+    points.some((point) => area.containsPoint(point) && !isCovered(id, point)),
+  );
 }
 
 /** Returns undefined if all of `parts` are empty. */

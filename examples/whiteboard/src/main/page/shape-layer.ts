@@ -23,11 +23,11 @@ export class ShapeLayer {
     return [...this.#hitAreas.values()].flatMap(({ bounds }) => bounds ?? []);
   }
 
-  /** Returns the ids of the shapes that contain any of `points`. */
-  findShapesAt(points: readonly Point[]): string[] {
-    return [...this.#hitAreas]
-      .filter(([, area]) => points.some((point) => area.containsPoint(point)))
-      .map(([id]) => id);
+  /** Returns the shapes that contain any of `points`. */
+  findShapesAt(points: readonly Point[]): [id: string, area: HitArea][] {
+    return [...this.#hitAreas].filter(([, area]) =>
+      points.some((point) => area.containsPoint(point)),
+    );
   }
 
   /** Adds or replaces a shape, or removes it if `bytes` is undefined. */

@@ -1,14 +1,16 @@
 import type { BoardEditor } from './board-editor.js';
 import { getElement } from './dom.js';
-import type { Point } from './shapes.js';
+import type { Point, Shape } from './shapes.js';
 import type { Viewport } from './viewport.js';
 
 /** Points are appended to a stroke about 30 times a second. */
 const APPEND_INTERVAL_MILLIS = 33;
 /** In board units, and below the width of the thinnest stroke with the eraser's radius. */
 const ERASER_STEP = 3;
-/** A second finger within this time shows that the first one started a pinch, not a stroke. */
+/** Until a finger has moved after this time, a second one may still turn its drag into a pinch. */
 const PINCH_START_MILLIS = 300;
+/** A pointer that stays within this distance of its start has not moved. */
+const TAP_RADIUS_PIXELS = 10;
 
 const board = getElement('#board', HTMLElement);
 const toolbar = getElement('#toolbar', HTMLFieldSetElement);
@@ -23,7 +25,10 @@ export function isPanGesture(event: PointerEvent): boolean {
   );
 }
 
-/** Turns pointer input into edits with the selected tool, unless the toolbar is disabled. */
+/**
+ * Turns pointer input into edits with the selected tool, unless the toolbar is disabled. A pinch
+ * begins with one finger, so no tool sends a write when a finger is pressed.
+ */
 export function installTools(editor: BoardEditor, viewport: Viewport): void {
   for (const swatch of toolbar.querySelectorAll<HTMLInputElement>('[name=color]')) {
     swatch.style.color = swatch.value;
@@ -37,64 +42,89 @@ export function installTools(editor: BoardEditor, viewport: Viewport): void {
     if (tool === 'eraser') {
       startErasing(editor, viewport, event);
     } else if (votedId) {
-      editor.voteForNote(votedId);
+      trackTap(event, () => editor.voteForNote(votedId));
     } else if (tool === 'note') {
-      openNoteEditor(editor, viewport, event);
+      // The default action would move the focus away from the input.
+      event.preventDefault();
+      trackTap(event, () => openNoteEditor(editor, viewport, event));
     } else {
       startStroke(editor, viewport, event);
     }
   });
 }
 
+/** A finger's stroke is only a preview until it cannot be the start of a pinch. */
 function startStroke(editor: BoardEditor, viewport: Viewport, start: PointerEvent): void {
-  const id = editor.addShape({
-    kind: 'stroke',
-    color: getSelectedValue('color'),
-    width: getElement('#width', HTMLInputElement).valueAsNumber,
-    points: [viewport.toBoardPoint(start)],
-  });
+  const color = getSelectedValue('color');
+  const width = getElement('#width', HTMLInputElement).valueAsNumber;
   const unsentPoints: Point[] = [];
+  const createStroke = (points: Point[]): Shape => ({ kind: 'stroke', color, width, points });
+  let id: string | undefined;
   const sendPoints = () => {
-    if (unsentPoints.length > 0) {
+    if (id === undefined) {
+      editor.showPreview(undefined);
+      id = editor.addShape(createStroke(unsentPoints.splice(0)));
+    } else if (unsentPoints.length > 0) {
       editor.extendStroke(id, unsentPoints.splice(0));
     }
   };
-  const timer = setInterval(sendPoints, APPEND_INTERVAL_MILLIS);
-  trackDrag(
-    start,
-    (event) => unsentPoints.push(viewport.toBoardPoint(event)),
-    (end) => {
-      clearInterval(timer);
-      if (end.type === 'pointerdown' && end.timeStamp - start.timeStamp < PINCH_START_MILLIS) {
-        editor.eraseShape(id);
-      }
+  const addPoint = (event: PointerEvent) => {
+    unsentPoints.push(viewport.toBoardPoint(event));
+    if (id !== undefined) {
+      return;
+    }
+    const isLate = event.timeStamp - start.timeStamp >= PINCH_START_MILLIS;
+    if (start.pointerType !== 'touch' || (isLate && hasMoved(start, event))) {
       sendPoints();
-    },
-  );
+    } else {
+      editor.showPreview(createStroke(unsentPoints));
+    }
+  };
+  const timer = setInterval(() => id === undefined || sendPoints(), APPEND_INTERVAL_MILLIS);
+  addPoint(start);
+  trackDrag(start, addPoint, (isReleased) => {
+    clearInterval(timer);
+    if (isReleased || id !== undefined) {
+      sendPoints();
+    } else {
+      editor.showPreview(undefined);
+    }
+  });
 }
 
+/**
+ * Marks shapes during the drag, and erases them at its release. A stroke on a note cannot be
+ * touched without the note, so a drag that touches a stroke erases no note.
+ */
 function startErasing(editor: BoardEditor, viewport: Viewport, start: PointerEvent): void {
+  const touchedIds = { stroke: new Set<string>(), note: new Set<string>() };
+  const selectIds = () => (touchedIds.stroke.size > 0 ? touchedIds.stroke : touchedIds.note);
   let previous = viewport.toBoardPoint(start);
   // A fast pointer jumps over thin strokes, so the segment between two events is sampled.
-  const eraseAlongSegment = (event: PointerEvent) => {
+  const markAlongSegment = (event: PointerEvent) => {
     const { x, y } = previous;
     previous = viewport.toBoardPoint(event);
     const [deltaX, deltaY] = [previous.x - x, previous.y - y];
     const stepCount = Math.ceil(Math.hypot(deltaX, deltaY) / ERASER_STEP) || 1;
-    editor.eraseShapesAt(
-      Array.from({ length: stepCount }, (_, index) => ({
-        x: x + (deltaX * (index + 1)) / stepCount,
-        y: y + (deltaY * (index + 1)) / stepCount,
-      })),
-    );
+    const points = Array.from({ length: stepCount }, (_, index) => ({
+      x: x + (deltaX * (index + 1)) / stepCount,
+      y: y + (deltaY * (index + 1)) / stepCount,
+    }));
+    for (const [id, area] of editor.findVisibleShapesAt(points)) {
+      touchedIds[area.kind].add(id);
+    }
+    editor.markShapes(selectIds());
   };
-  eraseAlongSegment(start);
-  trackDrag(start, eraseAlongSegment);
+  markAlongSegment(start);
+  trackDrag(start, markAlongSegment, (isReleased) => {
+    editor.markShapes([]);
+    if (isReleased) {
+      selectIds().forEach((id) => editor.eraseShape(id));
+    }
+  });
 }
 
 function openNoteEditor(editor: BoardEditor, viewport: Viewport, start: PointerEvent): void {
-  // The default action would move the focus away from the input.
-  start.preventDefault();
   const input = getElement('#note-editor', HTMLTextAreaElement);
   const origin = viewport.toBoardPoint(start);
   input.blur();
@@ -120,29 +150,41 @@ function openNoteEditor(editor: BoardEditor, viewport: Viewport, start: PointerE
   };
 }
 
-/** Calls `onMove` until the pointer is released or another one is pressed. */
+function hasMoved(start: PointerEvent, event: PointerEvent): boolean {
+  return Math.hypot(event.x - start.x, event.y - start.y) > TAP_RADIUS_PIXELS;
+}
+
+/** Calls `onTap` if the pointer is released where it was pressed, before another one is pressed. */
+function trackTap(start: PointerEvent, onTap: () => void): void {
+  let isTap = true;
+  trackDrag(
+    start,
+    (event) => (isTap &&= !hasMoved(start, event)),
+    (isReleased) => isReleased && isTap && onTap(),
+  );
+}
+
+/** Calls `onMove` until the pointer is released or canceled, or another one is pressed anywhere. */
 function trackDrag(
   start: PointerEvent,
   onMove: (event: PointerEvent) => void,
-  onEnd?: (event: PointerEvent) => void,
+  onEnd: (isReleased: boolean) => void,
 ): void {
   const controller = new AbortController();
-  const { signal } = controller;
-  board.addEventListener(
-    'pointermove',
-    (event) => {
-      if (event.pointerId === start.pointerId) {
-        onMove(event);
-      }
-    },
-    { signal },
-  );
-  const endDrag = (event: PointerEvent) => {
-    controller.abort();
-    onEnd?.(event);
+  const handleEvent = (event: PointerEvent) => {
+    if (event.type !== 'pointerdown' && event.pointerId !== start.pointerId) {
+      return;
+    }
+    if (event.type === 'pointermove') {
+      onMove(event);
+    } else {
+      controller.abort();
+      onEnd(event.type === 'pointerup');
+    }
   };
-  for (const type of ['pointerup', 'pointercancel', 'pointerdown'] as const) {
-    board.addEventListener(type, endDrag, { signal });
+  for (const type of ['pointermove', 'pointerup', 'pointercancel', 'pointerdown'] as const) {
+    // In the capture phase, which `start` has already left.
+    addEventListener(type, handleEvent, { capture: true, signal: controller.signal });
   }
 }
 

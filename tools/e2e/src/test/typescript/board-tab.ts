@@ -1,6 +1,6 @@
 import { existsSync } from 'node:fs';
 import { delimiter, join } from 'node:path';
-import { chromium, type Browser, type Page } from 'playwright-core';
+import { chromium, type Browser, type BrowserContextOptions, type Page } from 'playwright-core';
 import { expect } from 'vitest';
 
 export type Coordinates = readonly [x: number, y: number];
@@ -28,8 +28,12 @@ export class BoardTab {
     page.on('pageerror', (error) => this.scriptErrors.push(error));
   }
 
-  static async open(browser: Browser, url: string): Promise<BoardTab> {
-    const tab = new BoardTab(await browser.newPage({ viewport: { width: 1280, height: 760 } }));
+  static async open(
+    browser: Browser,
+    url: string,
+    options: BrowserContextOptions = { viewport: { width: 1280, height: 760 } },
+  ): Promise<BoardTab> {
+    const tab = new BoardTab(await browser.newPage(options));
     await tab.page.goto(url);
     return tab;
   }

@@ -1,0 +1,119 @@
+import type { Browser } from 'playwright-core';
+import { afterAll, beforeAll, describe, expect, test } from 'vitest';
+import { BoardTab, findChromium, launchChromium, type Coordinates } from './board-tab.js';
+import { DevCluster } from './dev-cluster.js';
+
+const NOTE_CENTER: Coordinates = [150, 340];
+
+/** Sends touch events with chosen timestamps, so that no test depends on the machine's speed. */
+type SendTouches = (
+  type: 'touchStart' | 'touchMove' | 'touchEnd' | 'touchCancel',
+  fingers: Coordinates[],
+  delayMillis?: number,
+) => Promise<void>;
+
+describe.skipIf(findChromium() === undefined)('the whiteboard page on a phone', () => {
+  const cluster = new DevCluster();
+  let browser: Browser;
+
+  beforeAll(async () => {
+    await cluster.start(['--nodes', '1']);
+    browser = await launchChromium();
+  });
+
+  afterAll(async () => {
+    await cluster.stop();
+    await browser.close();
+  });
+
+  async function openBoardWithNote(board: string) {
+    const tab = await BoardTab.open(browser, `${cluster.urls[0] ?? ''}/?board=${board}`, {
+      viewport: { width: 390, height: 844 },
+      hasTouch: true,
+      isMobile: true,
+    });
+    const { page } = tab;
+    const session = await page.context().newCDPSession(page);
+    let timestamp = Date.now() / 1000;
+    const sendTouches: SendTouches = async (type, fingers, delayMillis = 20) => {
+      timestamp += delayMillis / 1000;
+      const touchPoints = fingers.map(([x, y], id) => ({ id, x, y }));
+      await session.send('Input.dispatchTouchEvent', { type, touchPoints, timestamp });
+    };
+    const selectTool = (tool: string) => page.getByText(tool, { exact: true }).click();
+    const drag = async (tool: string, start: Coordinates, ...rest: Coordinates[]) => {
+      await selectTool(tool);
+      await sendTouches('touchStart', [start], 1000);
+      for (const finger of rest) {
+        await sendTouches('touchMove', [finger], 200);
+      }
+      await sendTouches('touchEnd', []);
+    };
+    const countShapes = (kind: string) => page.locator(`#confirmed-shapes .${kind}`).count();
+    await tab.waitUntilConfirmed();
+    await drag('Note', [80, 300]);
+    await expect.poll(() => page.locator('#note-editor:focus').count()).toBe(1);
+    await page.keyboard.insertText('note');
+    await page.keyboard.press('Enter');
+    await expect.poll(() => countShapes('note')).toBe(1);
+    return { tab, page, sendTouches, selectTool, drag, countShapes };
+  }
+
+  test('makes no write in a pinch with any tool', async () => {
+    const { tab, page, sendTouches, selectTool, drag } = await openBoardWithNote('pinch');
+    const locateCenter = async (selector: string): Promise<Coordinates> => {
+      const box = await page.locator(`#confirmed-shapes .note ${selector}`).boundingBox();
+      return box ? [box.x + box.width / 2, box.y + box.height / 2] : [NaN, NaN];
+    };
+
+    for (const tool of ['Pen', 'Eraser', 'Note']) {
+      await selectTool(tool);
+      for (const target of ['p', 'button']) {
+        // The first finger rests, or moves briefly, before the second arrives.
+        for (const [delayMillis, offset] of [
+          [1000, 2],
+          [100, 20],
+        ] as const) {
+          const [x, y] = await locateCenter(target);
+          const first: Coordinates = [x, y + offset];
+          await sendTouches('touchStart', [[x, y]], 1000);
+          await sendTouches('touchMove', [first], delayMillis);
+          await sendTouches('touchStart', [first, [x, y + 150]]);
+          await sendTouches('touchMove', [first, [x, y + 155]]);
+          await sendTouches('touchEnd', []);
+        }
+      }
+      await sendTouches('touchStart', [await locateCenter('p')], 1000);
+      await sendTouches('touchCancel', []);
+      expect(await page.isHidden('#note-editor')).toBe(true);
+    }
+    await drag('Pen', await locateCenter('button'));
+
+    // Writes are applied in order, so the vote is the second write only if no pinch made one.
+    await expect.poll(() => page.textContent('#confirmed-shapes .note button')).toBe('▲ 1');
+    await tab.waitUntilConfirmed();
+    expect(await page.textContent('#position')).toMatch(/\.2$/);
+    expect(await page.locator('.stroke, .erasing').count()).toBe(0);
+    expect(tab.scriptErrors).toEqual([]);
+  });
+
+  test('erases a stroke on a note, then the note, but not a stroke under it', async () => {
+    const { tab, drag, countShapes } = await openBoardWithNote('eraser');
+    const [x, y] = NOTE_CENTER;
+    await drag('Pen', [x - 50, y], [x - 20, y], [x + 20, y], [x + 50, y]);
+    await expect.poll(() => countShapes('stroke')).toBe(1);
+
+    await drag('Eraser', [x, y - 20], [x, y + 20]);
+    await expect.poll(() => countShapes('stroke')).toBe(0);
+    await tab.waitUntilConfirmed();
+    expect(await countShapes('note')).toBe(1);
+
+    await drag('Pen', NOTE_CENTER);
+    await tab.addNote([x - 20, y - 20], 'upper');
+    await expect.poll(() => countShapes('note')).toBe(2);
+    await drag('Eraser', NOTE_CENTER);
+    await expect.poll(() => tab.page.locator('.note p').allTextContents()).toEqual(['note']);
+    await tab.waitUntilConfirmed();
+    expect(await countShapes('stroke')).toBe(1);
+  });
+});
