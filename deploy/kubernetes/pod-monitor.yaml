@@ -11,4 +11,4 @@ spec:
     - port: admin
       interval: 15s
       authorization:
-        credentials: { name: tenure, key: TENURE_ADMIN_TOKEN }
+        credentials: { name: tenure-metrics, key: token }

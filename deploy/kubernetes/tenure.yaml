@@ -1,5 +1,6 @@
 # Set the image and the bucket. The Secret "tenure" holds TENURE_ADMIN_TOKEN, and AWS_*
-# credentials unless the service account has a web identity.
+# credentials unless the service account has a web identity. The Secret "tenure-metrics" holds
+# Prometheus's read-only token, under the key "token".
 apiVersion: apps/v1
 kind: StatefulSet
 metadata:
@@ -53,6 +54,8 @@ spec:
             # The brackets suit both IPv4 and IPv6.
             - { name: TENURE_ADVERTISE, value: '[$(POD_IP)]:7011' }
             - { name: TENURE_ADMIN_LISTEN, value: '0.0.0.0:7012' }
+            - name: TENURE_METRICS_TOKEN
+              valueFrom: { secretKeyRef: { name: tenure-metrics, key: token, optional: true } }
           ports:
             - { name: client, containerPort: 7010 }
             - { name: peer, containerPort: 7011 }

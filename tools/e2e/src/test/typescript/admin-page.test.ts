@@ -4,6 +4,7 @@ import { findChromium, launchChromium } from './board-tab.js';
 import { DevCluster } from './dev-cluster.js';
 
 const TOKEN = 'an-admin-token-for-this-test';
+const METRICS_TOKEN = 'a-metrics-token-for-this-test';
 const BOARD_NAME = '<img src=x onerror=alert(1)>';
 
 describe.skipIf(findChromium() === undefined)('the admin page in Chromium', () => {
@@ -13,7 +14,15 @@ describe.skipIf(findChromium() === undefined)('the admin page in Chromium', () =
   let page: Page;
 
   beforeAll(async () => {
-    await cluster.start(['--', '--admin-token', TOKEN, '--lease-duration', '15s']);
+    await cluster.start([
+      '--',
+      '--admin-token',
+      TOKEN,
+      '--metrics-token',
+      METRICS_TOKEN,
+      '--lease-duration',
+      '15s',
+    ]);
     browser = await launchChromium();
     page = await browser.newPage();
     page.on('pageerror', (error) => scriptErrors.push(error));
@@ -29,6 +38,18 @@ describe.skipIf(findChromium() === undefined)('the admin page in Chromium', () =
     await fetch(cluster.getNode('node-1').url + path, { method: 'POST' });
     return page.textContent(selector);
   }
+
+  test('lets the metrics token read counters and nothing else', async () => {
+    const { adminUrl } = cluster.getNode('node-1');
+    const send = (method: string, path: string, token = METRICS_TOKEN) =>
+      fetch(adminUrl + path, { method, headers: { Authorization: `Bearer ${token}` } });
+
+    expect((await send('GET', '/metrics')).status).toBe(200);
+    expect((await send('GET', '/api/fleet')).status).toBe(403);
+    expect((await send('POST', '/api/drain')).status).toBe(403);
+    expect(await (await send('GET', '/api/node', TOKEN)).text()).toContain('busiestObjects');
+    expect(await (await send('GET', '/api/node')).text()).not.toContain('busiestObjects');
+  });
 
   test('asks for the token, then shows a healthy fleet', async () => {
     await page.goto(cluster.getNode('node-1').adminUrl);

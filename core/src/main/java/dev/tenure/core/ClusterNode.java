@@ -199,6 +199,10 @@ final class ClusterNode implements ClusterServices, PeerNetwork.Listener, OwnerL
     return membership.getActiveMembers();
   }
 
+  List<Member> getLiveMembers() {
+    return getMembers().stream().filter(member -> !detector.isLost(member.peer())).toList();
+  }
+
   private boolean isIsolated() {
     return roles != null && roles.recovery().getIsolation().isIsolated();
   }

@@ -169,6 +169,14 @@ public final class CoreNode {
     return cluster.getMembers();
   }
 
+  /**
+   * Returns the members without those whose heartbeats this node has lost. While the bucket refuses
+   * writes, a dead node's lease cannot be revoked, so it stays a member.
+   */
+  public List<Member> getLiveMembers() {
+    return cluster.getLiveMembers();
+  }
+
   public ClusterStatus getClusterStatus() {
     return cluster.getStatus();
   }

@@ -11,7 +11,6 @@ import dev.tenure.core.model.Peer;
 import dev.tenure.core.object.activation.ObjectCommand;
 import dev.tenure.core.port.Ports;
 import dev.tenure.core.shard.Shard;
-import dev.tenure.node.admin.AdminAccess;
 import dev.tenure.node.admin.AdminBackend;
 import dev.tenure.node.admin.AdminServer;
 import dev.tenure.node.admin.BucketStatus;
@@ -100,10 +99,7 @@ public final class Node implements AdminBackend {
     var node = new Node(config);
     var admin =
         new AdminServer(
-            config.getAdminListen(),
-            new AdminAccess(config.getAdminToken(), config.allowsAnonymous()),
-            node,
-            node.adapters.metrics());
+            config.getAdminListen(), config.getAdminAccess(), node, node.adapters.metrics());
     admin.start();
     if (config.allowsAnonymous()) {
       LOG.info("--allow-anonymous is set: types without an access rule admit everyone");
@@ -362,7 +358,9 @@ public final class Node implements AdminBackend {
         jar.getApplication().getVersion(),
         readiness == Readiness.READY,
         readiness.getDescription(),
-        current == null ? 0 : current.registry().findDownNodes(current.core().getMembers()).size(),
+        current == null
+            ? 0
+            : current.registry().findDownNodes(current.core().getLiveMembers()).size(),
         adapters.metrics().getBucketHealth().getStatus(config.getBucket().url().toString()),
         adapters.dataDirectory().getUsableBytes(),
         adapters.dataDirectory().getTotalBytes(),

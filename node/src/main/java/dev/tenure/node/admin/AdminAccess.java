@@ -7,11 +7,12 @@ import java.security.MessageDigest;
 import java.util.Optional;
 
 /**
- * Decides who may use the admin port. With a token, whoever presents it. Without one, the port is
- * on loopback, to which a proxy can relay anyone, so {@link Level#OPERATOR} needs {@code
- * allowsAnonymous}.
+ * Decides who may use the admin port. With a token, whoever presents it; {@code metricsToken} is
+ * valid up to {@link Level#MONITORING}. Without a token, the port is on loopback, to which a proxy
+ * can relay anyone, so {@link Level#OPERATOR} needs {@code allowsAnonymous}.
  */
-public record AdminAccess(Optional<String> token, boolean allowsAnonymous) {
+public record AdminAccess(
+    Optional<String> token, Optional<String> metricsToken, boolean allowsAnonymous) {
   enum Level {
     /** Reveals nothing about the cluster. */
     PUBLIC,
@@ -23,9 +24,8 @@ public record AdminAccess(Optional<String> token, boolean allowsAnonymous) {
 
   record Refusal(int status, String reason) {}
 
-  /** Whether a client that may read at {@link Level#MONITORING} is also an operator. */
-  boolean admitsOperators() {
-    return token.isPresent() || allowsAnonymous;
+  boolean isOperator(Headers headers) {
+    return findRefusal(Level.OPERATOR, "GET", headers).isEmpty();
   }
 
   Optional<Refusal> findRefusal(Level level, String method, Headers headers) {
@@ -35,11 +35,13 @@ public record AdminAccess(Optional<String> token, boolean allowsAnonymous) {
     if (!method.equals("GET") && headers.containsKey("Origin")) {
       return Optional.of(new Refusal(403, "browsers may only read from the admin port"));
     }
+    if (isPresented(metricsToken, headers)) {
+      return level == Level.MONITORING
+          ? Optional.empty()
+          : Optional.of(new Refusal(403, "this path needs the admin token, not the metrics token"));
+    }
     if (token.isPresent()) {
-      byte[] expected = ("Bearer " + token.get()).getBytes(StandardCharsets.UTF_8);
-      byte[] presented =
-          String.valueOf(headers.getFirst("Authorization")).getBytes(StandardCharsets.UTF_8);
-      return MessageDigest.isEqual(presented, expected)
+      return isPresented(token, headers)
           ? Optional.empty()
           : Optional.of(new Refusal(401, "the admin token is missing or wrong"));
     }
@@ -51,5 +53,12 @@ public record AdminAccess(Optional<String> token, boolean allowsAnonymous) {
     return HostPort.isLoopbackAuthority(String.valueOf(headers.getFirst("Host")))
         ? Optional.empty()
         : Optional.of(new Refusal(403, "without an admin token, Host must be a loopback address"));
+  }
+
+  private static boolean isPresented(Optional<String> token, Headers headers) {
+    return token.isPresent()
+        && MessageDigest.isEqual(
+            String.valueOf(headers.getFirst("Authorization")).getBytes(StandardCharsets.UTF_8),
+            ("Bearer " + token.get()).getBytes(StandardCharsets.UTF_8));
   }
 }

@@ -57,7 +57,7 @@ public final class AdminServer implements AutoCloseable {
   private record Route(String method, Level level, Handler handler) {}
 
   private interface Handler {
-    Response handle(URI uri) throws Exception;
+    Response handle(HttpExchange exchange) throws Exception;
   }
 
   public AdminServer(
@@ -96,16 +96,22 @@ public final class AdminServer implements AutoCloseable {
         Map.entry("/ready", new Route("GET", Level.PUBLIC, _ -> checkReadiness(status))),
         Map.entry(
             "/metrics", new Route("GET", Level.MONITORING, _ -> scrapeMetrics(metrics, status))),
-        createJsonRoute(
-            "GET", "/api/node", Level.MONITORING, () -> removeObjectNames(status.call())),
+        Map.entry(
+            "/api/node",
+            new Route("GET", Level.MONITORING, exchange -> describeNode(status.call(), exchange))),
         createJsonRoute(
             "GET", "/api/fleet", Level.OPERATOR, () -> waitForAnswer(backend.fetchFleetStatus())),
         createJsonRoute("GET", "/api/latency", Level.MONITORING, metrics::getRecentLatencies),
         Map.entry(
-            ObjectView.PATH, new Route("GET", Level.OPERATOR, uri -> viewObject(backend, uri))),
+            ObjectView.PATH,
+            new Route(
+                "GET", Level.OPERATOR, exchange -> viewObject(backend, exchange.getRequestURI()))),
         Map.entry(
             ObjectCommandRequest.PATH,
-            new Route("POST", Level.OPERATOR, uri -> executeCommand(backend, uri))),
+            new Route(
+                "POST",
+                Level.OPERATOR,
+                exchange -> executeCommand(backend, exchange.getRequestURI()))),
         // The node bounds this wait with its shutdown timeout.
         createJsonRoute("POST", "/api/drain", Level.OPERATOR, () -> backend.drain().get()));
   }
@@ -126,14 +132,15 @@ public final class AdminServer implements AutoCloseable {
     return Map.entry(path, new Route("GET", Level.PUBLIC, handler));
   }
 
-  private JsonNode removeObjectNames(NodeStatus status) {
+  /** Only an operator sees the names of objects. */
+  private Response describeNode(NodeStatus status, HttpExchange exchange) {
     JsonNode json = JsonMapper.shared().valueToTree(status);
-    if (!access.admitsOperators()) {
+    if (!access.isOperator(exchange.getRequestHeaders())) {
       for (String field : List.of("busiestObjects", "slowestObjects")) {
         json.findParents(field).forEach(parent -> ((ObjectNode) parent).remove(field));
       }
     }
-    return json;
+    return Response.createJson(json);
   }
 
   private static Response checkLiveness(Callable<NodeStatus> status) throws Exception {
@@ -223,7 +230,7 @@ public final class AdminServer implements AutoCloseable {
       return Response.createText(refusal.get().status(), refusal.get().reason());
     }
     try {
-      return route.handler().handle(exchange.getRequestURI());
+      return route.handler().handle(exchange);
     } catch (TimeoutException e) {
       return Response.createText(503, "the core loop does not answer");
     } catch (Exception e) {

@@ -47,7 +47,7 @@ public final class FleetCollector {
       BucketStatusReader.readStatus(
           bucket, core.getContext().scheduler(), MemberQuery.TIMEOUT, bucketStatus::complete);
       List<CompletableFuture<Answer>> answers = query.askMembers(_ -> {});
-      List<RegisteredNode> knownDownNodes = registry.findDownNodes(core.getMembers());
+      List<RegisteredNode> knownDownNodes = registry.findDownNodes(core.getLiveMembers());
       collection =
           CompletableFuture.supplyAsync(
               () -> combineAnswers(bucketStatus.join(), answers, knownDownNodes),

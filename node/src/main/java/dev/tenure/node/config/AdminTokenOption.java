@@ -23,13 +23,18 @@ public final class AdminTokenOption {
   private @Nullable Path tokenFile;
 
   public Optional<String> readToken() {
-    if (token != null && tokenFile != null) {
-      throw new OperatorException("set only one of --admin-token and --admin-token-file");
+    return readToken("--admin-token", token, tokenFile);
+  }
+
+  /** Reads the token of the options {@code name} and {@code name-file}. */
+  static Optional<String> readToken(String name, @Nullable String token, @Nullable Path file) {
+    if (token != null && file != null) {
+      throw new OperatorException("set only one of " + name + " and " + name + "-file");
     }
-    String value = tokenFile == null ? token : SecretFiles.read("--admin-token-file", tokenFile);
+    String value = file == null ? token : SecretFiles.read(name + "-file", file);
     if (value != null && !value.matches(TOKEN_PATTERN)) {
       throw new OperatorException(
-          "--admin-token must be 16 to 512 printable ASCII characters without spaces");
+          name + " must be 16 to 512 printable ASCII characters without spaces");
     }
     return Optional.ofNullable(value);
   }

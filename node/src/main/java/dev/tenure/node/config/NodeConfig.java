@@ -8,6 +8,7 @@ import dev.tenure.core.object.activation.ActivationConfig;
 import dev.tenure.core.object.actor.ActorConfig;
 import dev.tenure.core.object.actor.HostEnvironment;
 import dev.tenure.core.session.routing.RoutingConfig;
+import dev.tenure.node.admin.AdminAccess;
 import dev.tenure.node.common.HostPort;
 import dev.tenure.node.common.OpenFileBudget;
 import dev.tenure.node.common.OperatorException;
@@ -43,17 +44,28 @@ public final class NodeConfig {
 
   private final NodeOptions options;
   private final S3Config bucket;
-  private final Optional<String> adminToken;
+  private final AdminAccess adminAccess;
   private final HostEnvironment applicationEnvironment;
 
   /** Throws {@link IllegalArgumentException} with the option and its allowed values. */
   public NodeConfig(NodeOptions options) {
     this.options = options;
     bucket = options.bucket.toConfig();
-    adminToken = options.adminToken.readToken();
-    checkAddresses(options, adminToken.isPresent());
+    adminAccess = createAdminAccess(options);
+    checkAddresses(options, adminAccess.token().isPresent());
     checkValues(options);
     applicationEnvironment = createApplicationEnvironment(options);
+  }
+
+  private static AdminAccess createAdminAccess(NodeOptions options) {
+    Optional<String> adminToken = options.adminToken.readToken();
+    Optional<String> metricsToken =
+        AdminTokenOption.readToken(
+            "--metrics-token", options.metricsToken, options.metricsTokenFile);
+    if (metricsToken.isPresent() && (adminToken.isEmpty() || adminToken.equals(metricsToken))) {
+      throw new IllegalArgumentException("--metrics-token needs an --admin-token that differs");
+    }
+    return new AdminAccess(adminToken, metricsToken, options.allowsAnonymous);
   }
 
   private static void checkAddresses(NodeOptions options, boolean hasAdminToken) {
@@ -308,8 +320,8 @@ public final class NodeConfig {
     return options.adminListen;
   }
 
-  public Optional<String> getAdminToken() {
-    return adminToken;
+  public AdminAccess getAdminAccess() {
+    return adminAccess;
   }
 
   public int getShardCount() {

@@ -106,6 +106,18 @@ public final class NodeOptions {
 
   @Mixin AdminTokenOption adminToken;
 
+  @Option(
+      names = "--metrics-token",
+      paramLabel = "TOKEN",
+      description = "A second token for the admin port, which only reads this node's counters.")
+  @Nullable String metricsToken;
+
+  @Option(
+      names = "--metrics-token-file",
+      paramLabel = "FILE",
+      description = "A file that holds the metrics token.")
+  @Nullable Path metricsTokenFile;
+
   /**
    * Saves the set-up of access rules and tokens. Off by default, because a proxy can relay anyone
    * to a loopback port; set it in development only. See journal/safe-defaults.md.

@@ -20,6 +20,8 @@ class AdminAccessTest {
     "secret, GET,  node.example,      Bearer secret, ,                    200",
     "secret, GET,  127.0.0.1:7012,    ,              ,                    401",
     "secret, POST, node.example,      Bearer secre,  ,                    401",
+    "secret, POST, node.example,      Bearer metrics,,                    403",
+    "secret, GET,  node.example,      Bearer metrics,,                    403",
   })
   void decidesOnARequest(
       String token, String method, String host, String authorization, String origin, int expected) {
@@ -29,7 +31,8 @@ class AdminAccessTest {
     Optional.ofNullable(origin).ifPresent(value -> headers.set("Origin", value));
 
     var refusal =
-        new AdminAccess(Optional.ofNullable(token), true)
+        new AdminAccess(
+                Optional.ofNullable(token), Optional.ofNullable(token).map(_ -> "metrics"), true)
             .findRefusal(AdminAccess.Level.OPERATOR, method, headers);
 
     assertThat(refusal.map(AdminAccess.Refusal::status).orElse(200)).isEqualTo(expected);

@@ -89,6 +89,9 @@ class NodeOptionsTest {
         "--name a/b                 | --name           | letters",
         "--admin-listen 0.0.0.0:1   | --admin-listen   | --admin-token",
         "--admin-token short        | --admin-token    | 16 to 512",
+        "--metrics-token short      | --metrics-token  | 16 to 512",
+        "--metrics-token 0123456789abcdef | --metrics-token | --admin-token",
+        "--metrics-token 0123456789abcdef --admin-token 0123456789abcdef | --metrics-token | differs",
         "--peer-listen 0.0.0.0:1    | --peer-listen    | --advertise",
         "--tls-key key.pem          | --tls-key        | --tls-certificate",
       })

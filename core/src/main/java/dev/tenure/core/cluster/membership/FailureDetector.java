@@ -120,6 +120,11 @@ public final class FailureDetector {
             : hasTimedOut(silenceNanos, FIRST_REPLY_TIMEOUT_FACTOR));
   }
 
+  /** Whether this process watches {@code peer}, and has lost it for one timeout. */
+  public boolean isLost(Peer peer) {
+    return watches.stream().anyMatch(watch -> watch.peer.equals(peer) && isLost(watch, 1));
+  }
+
   /**
    * Whether {@code elapsedNanos}, less any stall of this process, is over that many initial
    * timeouts.

@@ -81,7 +81,16 @@ class OperationsTest {
   @Test
   void reportsACrashedNodeUntilItIsReplacedOrForgotten() {
     LocalNode survivor = others.getFirst();
+    cluster.getEmulator().setFaults("{\"outage\": \"writes\"}");
     owner.kill();
+    Polling.waitUntil(
+        "the survivor's lease has expired",
+        Duration.ofMinutes(2),
+        () -> survivor.sumMetric("tenure_paused") == 1);
+    waitForDownNodeCount(survivor, 1);
+    cluster.getEmulator().clearFaults();
+    waitForFleet(
+        survivor, fleet -> fleet.at("/health/nodes").findValuesAsString("state").contains("down"));
     waitForDownNodeCount(survivor, 1);
     assertThat(runOnNode("status", survivor).output())
         .containsPattern(owner.getName() + " +down")
