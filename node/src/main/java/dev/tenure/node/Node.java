@@ -211,7 +211,7 @@ public final class Node implements AdminBackend {
     LOG.atInfo()
         .addKeyValue("cause", cause)
         .log("Shutting down: handing over objects and closing the log");
-    gateway.markNotReady();
+    gateway.markNotReady().join();
     boolean isClean =
         adapters
             .loops()

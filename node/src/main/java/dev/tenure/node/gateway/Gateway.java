@@ -134,9 +134,15 @@ public final class Gateway implements AutoCloseable {
     context.slowStart.start(context.loop, memberCount);
   }
 
-  /** Makes {@code /ready} answer 503 from now on, while clients are still served. */
-  public void markNotReady() {
+  /**
+   * Makes {@code /ready} answer 503 from now on, while clients are still served. The result
+   * completes after the {@link ShutdownDelay}.
+   */
+  public CompletableFuture<?> markNotReady() {
     context.setReadiness(() -> Readiness.LEAVING);
+    long delayNanos = context.shutdownDelay.computeDelay(System.nanoTime()).toNanos();
+    return new CompletableFuture<Boolean>()
+        .completeOnTimeout(true, delayNanos, TimeUnit.NANOSECONDS);
   }
 
   public int getPort() {
@@ -158,7 +164,7 @@ public final class Gateway implements AutoCloseable {
    */
   @Override
   public void close() {
-    markNotReady();
+    var _ = markNotReady();
     listener.close().awaitUninterruptibly(CLOSE_TIMEOUT_SECONDS, TimeUnit.SECONDS);
     CompletableFuture.allOf(
             Stream.concat(

@@ -35,6 +35,7 @@ final class GatewayContext {
 
   final AtomicLong unwrittenOutputBytes = new AtomicLong();
   final SlowStart slowStart = new SlowStart();
+  final ShutdownDelay shutdownDelay = new ShutdownDelay();
   final AtomicInteger connectionCount = new AtomicInteger();
   final LongAdder requestTotal = new LongAdder();
   final LongAdder errorTotal = new LongAdder();

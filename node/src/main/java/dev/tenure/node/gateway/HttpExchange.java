@@ -91,6 +91,9 @@ final class HttpExchange {
 
   /** Both checks pass through every loop, so one that is stuck fails them by timeout. */
   private void checkHealth(boolean isLivenessCheck) {
+    if (!isLivenessCheck) {
+      context.shutdownDelay.recordReadinessCheck(System.nanoTime());
+    }
     var remainingCount = new AtomicInteger(context.shards.size());
     Runnable answer =
         () -> {
