@@ -44,12 +44,14 @@ on a loaded machine.
 
 | Phase | nginx | HAProxy |
 |---|---|---|
-| 9 clean restarts | 27,520 applied, 3 `outcome_unknown` from a node | 32,280 applied, 1 `outcome_unknown` from a node |
+| 9 clean restarts | 27,520 writes, none failed | 32,280 writes, none failed |
 | 3 kills and a pause | No increment applied twice | No increment applied twice |
 | 20 new writes, 4 s into a pause | 2.0 s | 18 ms |
 
 Before the shutdown delay, HAProxy reset 1 write in 27 clean restarts: the handover was shorter than its check
 interval, and the node closed a pooled connection as a request arrived. Hence `ShutdownDelay`.
+
+Four writes that began just before the first kill ended as `outcome_unknown`, and are counted with the kills.
 
 A wrong guess: positions that advanced by 3 for each PUT, for about 10 s after a failover, looked like resends. The
 counters' values showed that they were not.
