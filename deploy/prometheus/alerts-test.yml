@@ -9,7 +9,7 @@ tests:
       - { series: 'tenure_members{instance="a"}', values: 1+0x20 }
       - { series: 'tenure_ensemble_size{instance="a"}', values: 1+0x20 }
       - { series: 'tenure_events_total{instance="a",event="loss_declared"}', values: 0+0x20 }
-      - { series: 'tenure_bucket_requests_total{instance="a",status="412"}', values: 0+60x20 }
+      - { series: 'tenure_bucket_requests_total{instance="a",status="412",result="answered"}', values: 0+60x20 }
     promql_expr_test:
       - { expr: ALERTS, eval_time: 15m, exp_samples: [] }
   - name: each fault raises its alert
@@ -36,8 +36,8 @@ tests:
   - name: failing bucket requests
     interval: 15s
     input_series:
-      - { series: 'tenure_bucket_requests_total{instance="a",status="503"}', values: 0+5x20 }
-      - { series: 'tenure_bucket_requests_total{instance="a",status="200"}', values: 0+5x20 }
+      - { series: 'tenure_bucket_requests_total{instance="a",status="503",result="failed"}', values: 0+5x20 }
+      - { series: 'tenure_bucket_requests_total{instance="a",status="200",result="answered"}', values: 0+5x20 }
     promql_expr_test:
       - expr: count(ALERTS{alertname="TenureBucketFailing",alertstate="firing"})
         eval_time: 5m
@@ -113,15 +113,37 @@ tests:
   - name: the bucket refuses or throttles writes, and answers reads
     interval: 1m
     input_series:
-      - { series: 'tenure_bucket_requests_total{instance="a",operation="put",status="400"}', values: 0+20x9 }
-      - { series: 'tenure_bucket_requests_total{instance="a",operation="get",status="200"}', values: 0+900x9 }
-      - { series: 'tenure_bucket_requests_total{instance="b",operation="put",status="429"}', values: 0+20x9 }
-      - { series: 'tenure_bucket_requests_total{instance="c",operation="put",status="412"}', values: 0+20x9 }
-      - { series: 'tenure_bucket_requests_total{instance="c",operation="get",status="404"}', values: 0+20x9 }
+      - { series: 'tenure_bucket_requests_total{instance="a",operation="put",status="400",result="failed"}', values: 0+20x9 }
+      - { series: 'tenure_bucket_requests_total{instance="a",operation="get",status="200",result="answered"}', values: 0+900x9 }
+      - { series: 'tenure_bucket_requests_total{instance="b",operation="put",status="429",result="failed"}', values: 0+20x9 }
+      - { series: 'tenure_bucket_requests_total{instance="c",operation="put",status="412",result="answered"}', values: 0+20x9 }
+      - { series: 'tenure_bucket_requests_total{instance="c",operation="get",status="404",result="answered"}', values: 0+20x9 }
     promql_expr_test:
       - expr: count(ALERTS{alertname="TenureBucketFailing",alertstate="firing"})
         eval_time: 5m
         exp_samples: [{ labels: '{}', value: 2 }]
+  - name: a missing bucket and a missing key both answer 404
+    interval: 1m
+    input_series:
+      - { series: 'tenure_bucket_requests_total{instance="a",operation="get",status="404",result="failed"}', values: 0+20x9 }
+      - { series: 'tenure_bucket_requests_total{instance="b",operation="get",status="404",result="answered"}', values: 0+20x9 }
+    promql_expr_test:
+      - expr: count by (instance) (ALERTS{alertname="TenureBucketFailing",alertstate="firing"})
+        eval_time: 5m
+        exp_samples: [{ labels: '{instance="a"}', value: 1 }]
+  - name: the bucket loses the cluster for one node, and a head for another
+    interval: 1m
+    input_series:
+      - { series: 'tenure_bucket_lost{instance="a"}', values: 0 1x9 }
+      - { series: 'tenure_bucket_lost{instance="b"}', values: 0x10 }
+      - { series: 'tenure_events_total{instance="a",event="head_recreated"}', values: 0x10 }
+      - { series: 'tenure_events_total{instance="b",event="head_recreated"}', values: 0 1x9 }
+    promql_expr_test:
+      - expr: count by (alertname, instance) (ALERTS{instance!="",alertstate="firing"})
+        eval_time: 1m
+        exp_samples:
+          - { labels: '{alertname="TenureBucketLost",instance="a"}', value: 1 }
+          - { labels: '{alertname="TenureHeadDeleted",instance="b"}', value: 1 }
   - name: slow handlers and retries persist on one node, and occur once on another
     interval: 1m
     input_series:

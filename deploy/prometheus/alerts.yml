@@ -12,6 +12,21 @@ groups:
         annotations:
           summary: Acknowledged writes may be missing.
           runbook: Declared loss
+      - alert: TenureBucketLost
+        expr: tenure_bucket_lost == 1
+        labels: { severity: page }
+        annotations:
+          summary: The bucket no longer holds the cluster, and the node is paused. Keep it running.
+          runbook: Lost bucket data
+      - alert: TenureHeadDeleted
+        expr: >
+          increase(tenure_events_total{event="head_recreated"}[1h]) > 0
+          or tenure_events_total{event="head_recreated"} > 0
+          and ignoring (event) tenure_process_uptime_seconds < 3600
+        labels: { severity: page }
+        annotations:
+          summary: Something else deletes keys in the bucket. An owner has written a head again.
+          runbook: Lost bucket data
       - alert: TenureRecoveryStuck
         expr: tenure_recovery_waiting_seconds > 30
         labels: { severity: page }
@@ -26,7 +41,7 @@ groups:
           runbook: Bucket outage
       - alert: TenureBucketFailing
         expr: >
-          sum by (instance, operation) (rate(tenure_bucket_requests_total{status!~"200|404|409|412"}[2m]))
+          sum by (instance, operation) (rate(tenure_bucket_requests_total{result="failed"}[2m]))
           / sum by (instance, operation) (rate(tenure_bucket_requests_total[2m])) > 0.2
           and sum by (instance, operation) (increase(tenure_bucket_requests_total[2m])) >= 5
         for: 1m

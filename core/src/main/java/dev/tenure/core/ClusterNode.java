@@ -146,6 +146,8 @@ final class ClusterNode implements ClusterServices, PeerNetwork.Listener, OwnerL
   Readiness getReadiness() {
     if (leaving) {
       return Readiness.LEAVING;
+    } else if (context.bucketGuard().isLost()) {
+      return Readiness.BUCKET_LOST;
     } else if (roles == null) {
       return Readiness.LOADING_JOURNAL;
     } else if (isIsolated()) {
@@ -166,6 +168,7 @@ final class ClusterNode implements ClusterServices, PeerNetwork.Listener, OwnerL
         roles == null ? List.of() : listFollowedLogs(roles.copies()),
         roles == null ? List.of() : roles.recovery().getRecoveries(),
         isIsolated(),
+        context.bucketGuard().isLost(),
         leaving,
         roles != null && roles.copies().isDiskFailing(),
         roles != null && log == null && !roles.recovery().isDiskNeeded());

@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
  * @param log null before the journal is loaded and after the node has closed its log
  * @param copyCount the copies of logs on this disk, the node's own included
  * @param followedLogs the other open logs that have a copy on this disk
+ * @param bucketLost whether the bucket no longer holds this cluster (R17)
  * @param diskDiscardable whether no log depends on this disk, which holds after a clean shutdown
  */
 public record ClusterStatus(
@@ -22,6 +23,7 @@ public record ClusterStatus(
     List<FollowedLog> followedLogs,
     List<RecoveryStatus> recoveries,
     boolean isolated,
+    boolean bucketLost,
     boolean leaving,
     boolean diskFailing,
     boolean diskDiscardable) {

@@ -6,6 +6,7 @@ import dev.tenure.core.bucket.BucketClient.Urgency;
 import dev.tenure.core.cluster.ClusterContext;
 import dev.tenure.core.cluster.ClusterIdentity;
 import dev.tenure.core.cluster.EnabledFormat;
+import dev.tenure.core.cluster.lease.BucketGuard;
 import dev.tenure.core.memory.MemoryAccount;
 import dev.tenure.core.memory.MemoryBudget;
 import dev.tenure.core.model.Member;
@@ -50,6 +51,15 @@ public final class CoreNode {
       MemoryBudget memory) {
     this.ports = ports;
     var messengers = new LocalMessengers(localPeer);
+    var guard =
+        new BucketGuard(
+            ports.leaseBucket(),
+            ports.scheduler(),
+            ports.events(),
+            identity.clusterId(),
+            config.cluster().getRenewalIntervalNanos());
+    Bucket leaseBucket = guard.guardBucket(ports.leaseBucket(), ports.scheduler());
+    Bucket logBucket = guard.guardBucket(ports.logBucket(), ports.scheduler());
     context =
         new ClusterContext(
             config.cluster(),
@@ -59,11 +69,12 @@ public final class CoreNode {
             ports.random(),
             ports.events(),
             messengers.addMessenger(ports.scheduler(), ports.transport()),
-            createClient(ports, ports.leaseBucket(), 3, Urgency.HEDGED),
-            createClient(ports, ports.leaseBucket(), 32, Urgency.HEDGED),
-            createClient(ports, ports.logBucket(), 2, Urgency.BACKGROUND),
-            createClient(ports, ports.logBucket(), 28, Urgency.HEDGED),
-            createClient(ports, ports.logBucket(), 8, Urgency.BACKGROUND),
+            createClient(ports, leaseBucket, 3, Urgency.HEDGED),
+            createClient(ports, leaseBucket, 32, Urgency.HEDGED),
+            createClient(ports, logBucket, 2, Urgency.BACKGROUND),
+            createClient(ports, logBucket, 28, Urgency.HEDGED),
+            createClient(ports, logBucket, 8, Urgency.BACKGROUND),
+            guard,
             new MemoryAccount(memory, ports.scheduler()));
     shardSet = new ShardSet(ports.scheduler());
     cluster =
@@ -84,6 +95,7 @@ public final class CoreNode {
             application,
             ports.events(),
             memory,
+            guard,
             messengers,
             new LoopBound<>(ports.scheduler(), cluster),
             cluster.getBalancer(),
@@ -110,6 +122,7 @@ public final class CoreNode {
    */
   public void start(Consumer<String> onRefused) {
     shardSet.getShards().forEach(shard -> shard.send(Shard::start));
+    context.bucketGuard().scheduleCheck();
     cluster.start(ports.journalDisk(), ports.network(), onRefused);
   }
 

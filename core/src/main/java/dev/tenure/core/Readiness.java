@@ -12,6 +12,9 @@ public enum Readiness {
   ISOLATED(
       "the node reaches no peer; check --peer-listen (loopback by default), --advertise and the"
           + " network"),
+  BUCKET_LOST(
+      "the bucket no longer holds this cluster: its prefix was deleted or replaced; keep the node"
+          + " running, and keep its disk"),
   LEAVING("the node is shutting down");
 
   private final String description;

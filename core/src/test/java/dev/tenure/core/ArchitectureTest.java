@@ -55,7 +55,7 @@ class ArchitectureTest {
   void writesToTheBucketOnlyThroughConditionalWriter() {
     noClasses()
         .that()
-        .haveNameNotMatching(".*[.]ConditionalWriter([$].*)?")
+        .haveNameNotMatching(".*[.](ConditionalWriter([$].*)?|BucketGuard[$]GuardedBucket)")
         .should()
         .accessTargetWhere(createTargetPredicate(".*[.]port[.]Bucket[.]putConditionally.*"))
         .check(CORE);

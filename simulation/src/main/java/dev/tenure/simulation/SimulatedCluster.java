@@ -123,6 +123,11 @@ public final class SimulatedCluster {
         .orElseThrow();
   }
 
+  /** Returns the epoch of the object's latest claim. */
+  public long readEpoch(ObjectId objectId) {
+    return checker.readHead(objectId).epoch();
+  }
+
   public List<SimulatedNode> getFollowers(SimulatedNode owner) {
     return fleet.getFollowers(owner);
   }

@@ -26,18 +26,20 @@ class ObjectScenarioTest {
 
   @Test
   void idleObjectIsReleasedAndContinuesInANewEpoch() {
-    cluster.writeAndWaitForAck(OBJECT_ID);
+    Position first = cluster.writeAndWaitForAck(OBJECT_ID).position();
 
     cluster.waitUntil("the object is released", () -> cluster.getEventCount("object_released") > 0);
 
-    assertThat(cluster.writeAndWaitForAck(OBJECT_ID).position()).isEqualTo(new Position(2, 2));
+    Position second = cluster.writeAndWaitForAck(OBJECT_ID).position();
+    assertThat(second.epoch()).isGreaterThan(first.epoch());
+    assertThat(second.sequence()).isEqualTo(2);
   }
 
   @Test
   void resendAfterFailoverIsAppliedOnce() {
     SimulatedNode owner = cluster.activateObject(OBJECT_ID);
     SocketClient socket = cluster.connectSocket(OBJECT_ID);
-    cluster.writeAndWaitForAck(socket);
+    long epoch = cluster.writeAndWaitForAck(socket).position().epoch();
     var writes = new ArrayList<Observation>();
     long appendedEnd = owner.getLogStatus().appendedEnd();
     socket.write(Command.Kind.WRITE, 0, 0, writes::add);
@@ -49,7 +51,7 @@ class ObjectScenarioTest {
     socket.getClient().breakSocket(0);
     cluster.waitUntil("the resend is confirmed", () -> !writes.isEmpty());
 
-    assertThat(writes.getFirst().position()).isEqualTo(new Position(1, 2));
+    assertThat(writes.getFirst().position()).isEqualTo(new Position(epoch, 2));
   }
 
   @Test
@@ -60,7 +62,7 @@ class ObjectScenarioTest {
         cluster.waitForAnswer(
             onAnswer -> client.writeIdempotently(Command.Kind.WRITE, 0, 2, onAnswer));
 
-    assertThat(third.position()).isEqualTo(new Position(1, 1));
+    assertThat(third.position()).isEqualTo(new Position(cluster.readEpoch(OBJECT_ID), 1));
   }
 
   @Test
@@ -69,7 +71,8 @@ class ObjectScenarioTest {
     client.writeTwiceUnderOneKey();
     cluster.waitUntil("both writes are answered", () -> !client.isBusy());
 
-    assertThat(cluster.waitForAnswer(client::read).position()).isEqualTo(new Position(1, 1));
+    assertThat(cluster.waitForAnswer(client::read).position())
+        .isEqualTo(new Position(cluster.readEpoch(OBJECT_ID), 1));
   }
 
   @Test

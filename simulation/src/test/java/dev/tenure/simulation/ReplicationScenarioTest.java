@@ -3,7 +3,6 @@ package dev.tenure.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tenure.api.ObjectId;
-import dev.tenure.api.Position;
 import dev.tenure.core.cluster.lease.Lease;
 import dev.tenure.simulation.check.Command;
 import dev.tenure.simulation.check.Observation;
@@ -156,9 +155,11 @@ class ReplicationScenarioTest {
     }
 
     for (int index = 0; index < 10; index++) {
-      assertThat(cluster.writeAndWaitForAck(Ledger.getObjectId(index)).position())
-          .as("position without a false conflict")
-          .isEqualTo(new Position(1, 1));
+      ObjectId objectId = Ledger.getObjectId(index);
+      assertThat(cluster.writeAndWaitForAck(objectId).position().sequence()).isEqualTo(1);
+      assertThat(cluster.getChecker().readHead(objectId).revision())
+          .as("head revision without a false conflict")
+          .isEqualTo(1);
       cluster.runFor(Duration.ofSeconds(3));
     }
 

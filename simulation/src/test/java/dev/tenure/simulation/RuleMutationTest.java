@@ -80,8 +80,8 @@ class RuleMutationTest {
                 "cluster.lease.OwnLease", "return getRemainingNanos() == 0;", "return false;"),
             new Patch(
                 "cluster.lease.OwnLease",
-                "return expiryNanos;",
-                "return expiryNanos + (1L << 60);")),
+                "writeStartNanos : expiryNanos;",
+                "writeStartNanos : expiryNanos + (1L << 60);")),
         new Mutation(
             "R4: the writer does not recognize its own body",
             suite,
@@ -278,7 +278,10 @@ class RuleMutationTest {
             suite,
             "idleObjectIsReleasedAndContinuesInANewEpoch",
             "P3:",
-            new Patch("storage.history.Claim", "epoch + 1", "Math.max(1, epoch)")),
+            new Patch(
+                "storage.history.Claim",
+                "Math.max(epoch + 1, minEpoch)",
+                "epoch > deletedEpoch ? epoch : minEpoch")),
         new Mutation(
             "R13: an image is used without the epoch table",
             LossScenarioTest.class,

@@ -16,21 +16,25 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
-/** Lists the declared losses (R10, R11), and those that clients have reported. */
+/** Lists the declared losses (R10, R11), and those that clients and nodes have reported. */
 @Command(
     name = "losses",
     description =
-        "List the logs that may have lost acknowledged writes, and the lost writes that clients have reported.")
+        "List the logs that may have lost acknowledged writes, and the lost writes that clients and nodes have reported.")
 public final class LossesCommand implements Runnable {
-  /** {@code object} is the key of the head if the object has been deleted. */
+  /**
+   * {@code object} is the key of the head if the object has been deleted. Only a client's report
+   * has a {@code position}.
+   */
   private record ReportedLoss(
       String reportedBy,
       String object,
-      String position,
+      @Nullable String position,
       String survivingPosition,
       long timeMillis) {}
 
@@ -39,7 +43,7 @@ public final class LossesCommand implements Runnable {
 
   @Option(
       names = "--clear-reported",
-      description = "Delete the clients' reports after listing them, which frees their slots.")
+      description = "Delete the reports after listing them, which frees their slots.")
   private boolean clearsReports;
 
   @Override
@@ -74,9 +78,9 @@ public final class LossesCommand implements Runnable {
               Objects.toString(session.readHead(key).head().id(), HistoryKeys.getHeadKey(key));
           losses.add(
               new ReportedLoss(
-                  "client",
+                  report.isFoundByNode() ? "node" : "client",
                   object,
-                  report.position().toString(),
+                  report.isFoundByNode() ? null : report.position().toString(),
                   report.survivingPosition().toString(),
                   report.timeMillis()));
         });
@@ -95,8 +99,12 @@ public final class LossesCommand implements Runnable {
   }
 
   private static String describeReport(ReportedLoss loss) {
-    return "%s  reported by a client: write %s is missing after %s in %s"
+    return "%s  reported by a %s: %s missing after %s in %s"
         .formatted(
-            Output.formatTime(loss.timeMillis), loss.position, loss.survivingPosition, loss.object);
+            Output.formatTime(loss.timeMillis),
+            loss.reportedBy,
+            loss.position == null ? "writes are" : "write " + loss.position + " is",
+            loss.survivingPosition,
+            loss.object);
   }
 }

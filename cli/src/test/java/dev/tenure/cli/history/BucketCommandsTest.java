@@ -56,7 +56,7 @@ class BucketCommandsTest extends EmulatedBucketTest {
         Files.writeString(
             directory.resolve("alarm.jsonl"),
             """
-            {"type": "board", "name": "a", "position": "7.90", "entries": [],
+            {"type": "board", "name": "a", "position": "7000000000000000.90", "entries": [],
              "alarms": [{"name": "expire", "time": "2999-01-01T01:00:00+01:00"}]}
             {"type": "board", "name": "b", "entries": []}
             """);
@@ -70,12 +70,12 @@ class BucketCommandsTest extends EmulatedBucketTest {
                     ObjectKey.of(new ObjectId("board", "a")),
                     Instant.parse("2999-01-01T00:00:00Z").toEpochMilli())));
     assertThat(run("export", "board/a").output())
-        .contains("\"position\":\"8.91\"", "2999-01-01T00:00:00Z");
+        .contains("\"position\":\"7000000000000001.91\"", "2999-01-01T00:00:00Z");
     assertThat(
             run("history", "board/a", "--after", "0.0", "--json")
                 .parseJson()
                 .findValuesAsString("position"))
-        .containsExactly("8.91");
+        .containsExactly("7000000000000001.91");
     assertThat(run("inspect", "board/a", "--at", "0.0").output()).contains("at 0.0: 0 keys");
     assertThat(run("export", "--at", "2020-01-01T00:00:00Z")).isEqualTo(new Result(0, "", ""));
     assertThat(run("import", file.toString()).output()).contains("2 already imported");
@@ -111,7 +111,8 @@ class BucketCommandsTest extends EmulatedBucketTest {
     assertThat(resumed.path("created").asInt()).isEqualTo(7);
     assertThat(conflicting.exitCode()).isEqualTo(1);
     assertThat(conflicting.errorOutput()).contains("board/b0: exists with other content");
-    assertThat(run("inspect", "board/b0").output()).contains("shape/a  (1.1, 2 bytes)  v0");
+    assertThat(run("inspect", "board/b0").output())
+        .containsPattern("shape/a  [(][0-9]+[.]1, 2 bytes[)]  v0");
   }
 
   @Test
@@ -157,8 +158,10 @@ class BucketCommandsTest extends EmulatedBucketTest {
   @Test
   void listsSalvagedWritesThatNoObjectHasApplied() throws IOException, InterruptedException {
     run("import", writeBoards("boards.jsonl", 1, "v").toString());
-    var lost =
-        new WriteRecord(new Position(1, 2), 0, "user", 1, List.of(new Operation.Delete("shape/a")));
+    String imported =
+        run("history", "board/b0", "--json").parseJson().findValue("position").asString();
+    var position = new Position(Position.parse(imported).epoch(), 2);
+    var lost = new WriteRecord(position, 0, "user", 1, List.of(new Operation.Delete("shape/a")));
     var batch = new ByteWriter();
     LogEntry.writeRecord(batch, ObjectKey.of(new ObjectId("board", "b0")), lost.encode());
     var entries = new EntryRun(7, List.of(new LogEntry(batch.getBuffer(), 0, batch.size())));
@@ -168,7 +171,7 @@ class BucketCommandsTest extends EmulatedBucketTest {
         new Segment(incarnation, 0, Segment.Kind.DATA, entries).encode());
 
     assertThat(run("salvage").output())
-        .startsWith("KEPT    board/b0  1.2")
+        .startsWith("KEPT    board/b0  " + position)
         .contains("delete shape/a");
     assertThat(run("salvage", "board/other", "--json").parseJson()).isEmpty();
   }

@@ -90,7 +90,7 @@ abstract class EmulatedBucketTest {
             callback ->
                 new ManifestWriter(session.getStore(), config, key, head)
                     .append(buffer.getRuns(), null, config.inlineBytes(), callback));
-    Head next = head.advance(manifest, 1).withNewEpoch(id, null);
+    Head next = head.advance(manifest, 1).withNewEpoch(id, null, 0);
     session.<HistoryStore.WriteResult>await(
         callback -> session.getStore().writeHead(key, stored, next, callback));
   }

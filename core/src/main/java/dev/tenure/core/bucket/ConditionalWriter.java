@@ -42,14 +42,29 @@ public final class ConditionalWriter {
    */
   public Cancellable write(
       String key, @Nullable String expectedEtag, byte[] body, Consumer<Outcome> callback) {
-    return client.run(
-        key,
-        body.length <= MAX_HEDGED_BYTES ? HEDGE_NANOS : BucketClient.NO_HEDGE,
-        new Write(key, expectedEtag, body),
-        callback);
+    return start(new Write(key, expectedEtag, body, null), callback);
   }
 
-  private record Write(String key, @Nullable String expectedEtag, byte[] body)
+  /**
+   * Like {@link #write}, but if the key has been deleted, it runs {@code onMissing} and creates the
+   * key. {@code body} must not depend on the deleted version.
+   */
+  public void writeOrRecreate(
+      String key,
+      @Nullable String expectedEtag,
+      byte[] body,
+      Runnable onMissing,
+      Consumer<Outcome> callback) {
+    start(new Write(key, expectedEtag, body, onMissing), callback);
+  }
+
+  private Cancellable start(Write write, Consumer<Outcome> callback) {
+    long hedgeNanos = write.body.length <= MAX_HEDGED_BYTES ? HEDGE_NANOS : BucketClient.NO_HEDGE;
+    return client.run(write.key, hedgeNanos, write, callback);
+  }
+
+  private record Write(
+      String key, @Nullable String expectedEtag, byte[] body, @Nullable Runnable onMissing)
       implements BucketClient.Attempt<Outcome> {
 
     @Override
@@ -77,6 +92,10 @@ public final class ConditionalWriter {
               case Found found when found.etag().equals(expectedEtag) -> onUnchanged.run();
               case Found found -> listener.succeed(new Superseded(found));
               case Bucket.Absent _ when expectedEtag == null -> onUnchanged.run();
+              case Bucket.Absent _ when onMissing != null -> {
+                onMissing.run();
+                new Write(key, null, body, null).start(bucket, listener);
+              }
               case Bucket.Absent _ ->
                   listener.fail(new Failure(404, "a key that Tenure never deletes is missing"));
               case Failure failure -> listener.fail(failure);

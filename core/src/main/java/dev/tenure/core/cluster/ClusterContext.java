@@ -1,6 +1,7 @@
 package dev.tenure.core.cluster;
 
 import dev.tenure.core.bucket.BucketClient;
+import dev.tenure.core.cluster.lease.BucketGuard;
 import dev.tenure.core.memory.MemoryAccount;
 import dev.tenure.core.model.Peer;
 import dev.tenure.core.peer.Messenger;
@@ -30,6 +31,7 @@ public record ClusterContext(
     BucketClient segmentBucket,
     BucketClient recoveryBucket,
     BucketClient cleanupBucket,
+    BucketGuard bucketGuard,
     MemoryAccount memory) {
 
   /** The period of the timer that drives timeouts and retransmissions. */

@@ -6,8 +6,9 @@ import java.util.UUID;
 /**
  * The content of {@code cluster.json}.
  *
- * @param firstEpoch the lowest epoch that a claim gets. In a cluster that was restored from a
- *     backup, it exceeds every epoch of the original, also of objects that the backup lacks (P3).
+ * @param firstEpoch the lowest epoch that a claim gets: the time in milliseconds at which the
+ *     cluster was created or restored, or 1 for one that an earlier release created. A position
+ *     below it that is not in a history comes from another cluster, and shows no loss of this one.
  */
 public record ClusterIdentity(UUID clusterId, long firstEpoch) {
   public static final String KEY = "cluster.json";

@@ -46,7 +46,15 @@ public interface Bucket {
 
   record Deleted() implements DeleteResult {}
 
-  /** Any other result; {@code status} is 0 without a response. A write may still be applied. */
+  /**
+   * Any other result; {@code status} is 0 without a response. {@code reason} starts with the error
+   * code of a response. A write may still be applied.
+   */
   record Failure(int status, String reason)
-      implements GetResult, PutResult, ListResult, DeleteResult {}
+      implements GetResult, PutResult, ListResult, DeleteResult {
+    /** Whether the store has answered that the bucket does not exist. */
+    public boolean isBucketMissing() {
+      return status == 404 && reason.startsWith("NoSuchBucket");
+    }
+  }
 }

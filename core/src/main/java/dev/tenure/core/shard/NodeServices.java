@@ -3,6 +3,7 @@ package dev.tenure.core.shard;
 import dev.tenure.core.cluster.ClusterIdentity;
 import dev.tenure.core.cluster.ClusterServices;
 import dev.tenure.core.cluster.EnabledFormat;
+import dev.tenure.core.cluster.lease.BucketGuard;
 import dev.tenure.core.cluster.placement.LoadBalancer;
 import dev.tenure.core.memory.MemoryBudget;
 import dev.tenure.core.model.Peer;
@@ -25,6 +26,7 @@ public record NodeServices(
     Application application,
     EventRecorder events,
     MemoryBudget memory,
+    BucketGuard bucketGuard,
     LocalMessengers messengers,
     LoopBound<ClusterServices> cluster,
     LoadBalancer balancer,

@@ -62,8 +62,8 @@ public final class Shard {
             node.events(),
             node.messengers().addMessenger(scheduler, ports.transport()),
             cluster,
-            createClient(ports, URGENT_REQUEST_COUNT, Urgency.HEDGED, shardCount),
-            createClient(ports, BACKGROUND_REQUEST_COUNT, Urgency.BACKGROUND, shardCount),
+            createClient(node, ports, URGENT_REQUEST_COUNT, Urgency.HEDGED, shardCount),
+            createClient(node, ports, BACKGROUND_REQUEST_COUNT, Urgency.BACKGROUND, shardCount),
             ports.imageDisk(),
             new MemoryAccount(node.memory(), scheduler));
     var stage = new OutputStage(scheduler);
@@ -128,9 +128,9 @@ public final class Shard {
   }
 
   private static BucketClient createClient(
-      ShardPorts ports, int maxConcurrency, Urgency urgency, int shardCount) {
+      NodeServices node, ShardPorts ports, int maxConcurrency, Urgency urgency, int shardCount) {
     return new BucketClient(
-        ports.objectBucket(),
+        node.bucketGuard().guardBucket(ports.objectBucket(), ports.scheduler()),
         ports.scheduler(),
         ports.random(),
         maxConcurrency,

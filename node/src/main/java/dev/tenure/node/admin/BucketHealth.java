@@ -1,7 +1,6 @@
 package dev.tenure.node.admin;
 
 import dev.tenure.node.s3.S3Bucket;
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -11,8 +10,6 @@ import org.jspecify.annotations.Nullable;
  * <p>Thread: any.
  */
 public final class BucketHealth {
-  /** A missing key and a lost conditional write are answers that the protocols expect. */
-  private static final Set<Integer> EXPECTED_STATUSES = Set.of(200, 404, 409, 412);
 
   private static final int MIN_CONSECUTIVE_FAILURE_COUNT = 3;
 
@@ -23,9 +20,9 @@ public final class BucketHealth {
     private long failureCount;
     private int lastStatus;
 
-    synchronized void recordStatus(int status) {
-      failureCount = EXPECTED_STATUSES.contains(status) ? 0 : failureCount + 1;
-      lastStatus = status;
+    synchronized void recordSample(S3Bucket.Sample sample) {
+      failureCount = sample.isFailure() ? failureCount + 1 : 0;
+      lastStatus = sample.status();
     }
 
     synchronized @Nullable String describeFailure() {
@@ -41,8 +38,8 @@ public final class BucketHealth {
 
   void recordSample(S3Bucket.Sample sample) {
     switch (sample.operation()) {
-      case "get", "list" -> reads.recordStatus(sample.status());
-      case "put" -> writes.recordStatus(sample.status());
+      case "get", "list" -> reads.recordSample(sample);
+      case "put" -> writes.recordSample(sample);
       default -> {}
     }
   }

@@ -44,6 +44,8 @@ public final class NodeMetrics implements EventRecorder {
           "journal_corrupt",
           "journal_write_failed",
           "lease_damaged",
+          "cluster_identity_damaged",
+          "head_recreated",
           "segment_damaged",
           "activation_damaged",
           "activation_refused",
@@ -172,6 +174,7 @@ public final class NodeMetrics implements EventRecorder {
           .description("Attempts of bucket requests; status 0 means no response")
           .tags("pool", poolName, "operation", sample.operation())
           .tag("status", String.valueOf(sample.status()))
+          .tag("result", sample.isFailure() ? "failed" : "answered")
           .register(registry)
           .increment();
       Counter.builder("bucket.bytes")

@@ -110,6 +110,8 @@ final class StatusGauges {
     cluster.addGauge("members", "Members that this node knows", ClusterStatus::memberCount);
     cluster.addGauge("log.copies", "Copies of logs on this disk", ClusterStatus::copyCount);
     cluster.addFlag("isolated", "The node reaches no peer", ClusterStatus::isolated);
+    cluster.addFlag(
+        "bucket.lost", "The bucket no longer holds this cluster", ClusterStatus::bucketLost);
     cluster.addFlag("disk.failing", "The journal cannot be written", ClusterStatus::diskFailing);
     cluster.addGauge("recoveries", "Running recoveries", state -> state.recoveries().size());
     cluster.addGauge(

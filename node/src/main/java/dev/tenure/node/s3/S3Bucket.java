@@ -29,8 +29,15 @@ import org.jspecify.annotations.Nullable;
  * <p>Thread: any thread may call. Signing, I/O and parsing run on the workers.
  */
 public final class S3Bucket implements Bucket {
-  /** One completed call. {@code status} is the HTTP status of a rejection or failure, else 200. */
-  public record Sample(String operation, int status, long durationNanos, long byteCount) {}
+  /**
+   * One completed call.
+   *
+   * @param status the HTTP status of a rejection or failure, else 200
+   * @param isFailure the status does not tell: a 404 may be a missing key or a missing bucket, and
+   *     a 200 may be unusable
+   */
+  public record Sample(
+      String operation, int status, boolean isFailure, long durationNanos, long byteCount) {}
 
   private interface Call<R> {
     R execute(S3Requests requests, Attempt attempt) throws IOException;
@@ -179,7 +186,8 @@ public final class S3Bucket implements Bucket {
           default -> 200;
         };
     long byteCount = result instanceof Found found ? found.body().length : uploadBytes;
-    return new Sample(operation, status, System.nanoTime() - startNanos, byteCount);
+    return new Sample(
+        operation, status, result instanceof Failure, System.nanoTime() - startNanos, byteCount);
   }
 
   void expireOverdueAttempts() {

@@ -2,6 +2,7 @@ package dev.tenure.simulation.check;
 
 import dev.tenure.api.ObjectId;
 import dev.tenure.api.Position;
+import dev.tenure.core.cluster.ClusterIdentity;
 import dev.tenure.core.cluster.lease.Lease;
 import dev.tenure.core.model.IncarnationId;
 import dev.tenure.core.model.ObjectKey;
@@ -19,6 +20,7 @@ public final class Checker {
   private static final String LOSS_PREFIX = "losses/";
 
   private final World world;
+  private final BucketStore bucket;
   private final LeaseTable leases = new LeaseTable();
   private final RequestedEdits edits = new RequestedEdits();
   private final ExecutionRegistry registry = new ExecutionRegistry();
@@ -33,6 +35,7 @@ public final class Checker {
   public Checker(World world, BucketStore bucket) {
     this.world = world;
     var positions = new UniquePositionInvariant();
+    this.bucket = bucket;
     inspector = new BucketInspector(bucket);
     losses = new NoSilentLossInvariant();
     restorability = new RestorableInvariant(inspector, registry, positions, edits);
@@ -147,7 +150,8 @@ public final class Checker {
 
   public void recordDivergence(String clientName, ObjectId objectId) {
     world.countEvent(clientName, "client_diverged");
-    losses.checkDivergence(clientName, readHead(objectId).claim());
+    long firstEpoch = ClusterIdentity.decode(bucket.getBody(ClusterIdentity.KEY)).firstEpoch();
+    losses.checkDivergence(clientName, readHead(objectId).claim(), firstEpoch);
   }
 
   /** Records that a client was told of a deletion, and continues without its last position. */

@@ -52,9 +52,9 @@ final class NoSilentLossInvariant implements Invariant {
     }
   }
 
-  /** {@code claim} is from the object's current head. */
-  void checkDivergence(String clientName, Claim claim) {
-    if (claim.losses().isEmpty() && claim.deletedEpoch() == 0) {
+  /** {@code claim} is from the object's current head, and {@code firstEpoch} is the cluster's. */
+  void checkDivergence(String clientName, Claim claim, long firstEpoch) {
+    if (claim.losses().isEmpty() && claim.deletedEpoch() < firstEpoch) {
       throw new Violation(
           "P4", "%s was told of a divergence without a loss entry or a deletion", clientName);
     }

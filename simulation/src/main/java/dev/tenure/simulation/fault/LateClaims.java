@@ -33,7 +33,8 @@ final class LateClaims {
       if (node.isReady() && head.id() != null && head.owner() == null) {
         Head claim =
             head.advance(head.manifest(), 0)
-                .withNewEpoch(objectId, node.getLogStatus().incarnation());
+                .withNewEpoch(
+                    objectId, node.getLogStatus().incarnation(), fleet.getWorld().getWallMillis());
         ObjectKey objectKey = ObjectKey.of(objectId);
         byte[] body = claim.encode(objectKey, RandomIds.createId(fleet.getWorld().getRandom()));
         String key = HistoryKeys.getHeadKey(objectKey);

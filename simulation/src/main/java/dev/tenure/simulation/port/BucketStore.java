@@ -4,6 +4,7 @@ import dev.tenure.core.port.Bucket;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
@@ -80,6 +81,24 @@ public final class BucketStore {
     byte[] body = getBody(key).clone();
     body[body.length / 2] ^= 1;
     objects.put(key, new StoredObject(body, computeEtag(body), world.getWallMillis()));
+  }
+
+  /** Returns the bodies of the keys with {@code prefix}. */
+  public Map<String, byte[]> copyKeys(String prefix) {
+    var bodies = new TreeMap<String, byte[]>();
+    listKeys(prefix).forEach(key -> bodies.put(key, getBody(key)));
+    return bodies;
+  }
+
+  /**
+   * Replaces all keys with {@code prefix} by {@code bodies}, as a deletion or a rollback from
+   * outside the cluster does. The observers are not told.
+   */
+  public void replaceKeys(String prefix, Map<String, byte[]> bodies) {
+    listKeys(prefix).forEach(objects::remove);
+    bodies.forEach(
+        (key, body) ->
+            objects.put(key, new StoredObject(body, computeEtag(body), world.getWallMillis())));
   }
 
   Bucket.Page list(String prefix, String startAfter, int maxPageSize) {

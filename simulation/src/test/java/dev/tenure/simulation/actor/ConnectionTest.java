@@ -91,6 +91,7 @@ class ConnectionTest {
     socket.send("get");
     SimulatedNode owner = fleet.findOwner(FIRST);
     long writeTotal = owner.getShardStatus().actors().writeTotal();
+    long epoch = fleet.readHead(FIRST).epoch();
     long number = socket.startSend("append a x;tag editor");
     fleet.waitUntil(
         "the handler has run", () -> owner.getShardStatus().actors().writeTotal() > writeTotal);
@@ -106,7 +107,7 @@ class ConnectionTest {
     fleet.fleet.getNetwork().unblockLinks();
 
     assertThat(((ServerFrame.Confirm) socket.waitForAnswer(number)).position().epoch())
-        .isEqualTo(1);
+        .isEqualTo(epoch);
     assertThat(toText(((ServerFrame.Confirm) socket.send("describe-connection")).reply()))
         .isEqualTo("[editor]");
     assertThat(fleet.get(FIRST, "get").body()).isEqualTo("a=x");

@@ -8,7 +8,6 @@ import dev.tenure.core.cluster.recovery.LossRecord;
 import dev.tenure.core.storage.history.LossReport;
 import dev.tenure.simulation.fleet.SimulatedNode;
 import dev.tenure.simulation.port.BucketFaults;
-import dev.tenure.simulation.port.BucketStore;
 import dev.tenure.simulation.port.Volume;
 import java.time.Duration;
 import java.util.List;
@@ -36,7 +35,7 @@ class LossVisibilityTest {
     assertThat(read.body()).isEqualTo("a=kept");
     assertThat(read.position().epoch()).isGreaterThan(lost.epoch());
     assertThat(presentPosition(lost)).isEqualTo(409);
-    assertThat(readReports()).isEmpty();
+    assertThat(objects.readLossReports()).isEmpty();
   }
 
   @Test
@@ -60,41 +59,38 @@ class LossVisibilityTest {
 
     assertThat(presentPosition(lost)).isEqualTo(409);
 
-    assertThat(readReports()).extracting(LossReport::position).containsExactly(lost);
-    assertThat(readReports()).extracting(LossReport::survivingPosition).containsExactly(kept);
+    assertThat(objects.readLossReports()).extracting(LossReport::position).containsExactly(lost);
+    assertThat(objects.readLossReports())
+        .extracting(LossReport::survivingPosition)
+        .containsExactly(kept);
     assertThat(objects.get(FIRST, "get").position().epoch()).isGreaterThan(lost.epoch());
     objects.restartOwner(FIRST);
     assertThat(presentPosition(lost)).isEqualTo(409);
-    assertThat(readReports()).hasSize(1);
+    assertThat(objects.readLossReports()).hasSize(1);
   }
 
   @Test
   void boundsTheReportsOfInventedPositions() {
-    objects.post(FIRST, "put a 1");
+    long firstEpoch = objects.post(FIRST, "put a 1").position().epoch();
+    long futureEpoch = 2 * firstEpoch;
     objects.waitUntil("it is released", () -> objects.findResidentOwner(FIRST).isEmpty());
-    assertThat(presentPosition(new Position(1, 1000))).isEqualTo(409);
-    assertThat(readReports()).as("reports without a takeover").isEmpty();
+    assertThat(presentPosition(new Position(firstEpoch, 1000))).isEqualTo(409);
+    assertThat(objects.readLossReports()).as("reports without a takeover").isEmpty();
 
-    for (int epoch = 1; epoch <= 2 * LossReport.MAX_SLOTS_PER_OBJECT; epoch++) {
+    for (int index = 0; index < 2 * LossReport.MAX_SLOTS_PER_OBJECT; index++) {
+      long epoch = objects.post(FIRST, "put a 1").position().epoch();
       objects.restartOwner(FIRST);
       assertThat(presentPosition(new Position(epoch, 1000))).isEqualTo(409);
-      assertThat(presentPosition(new Position(1000, 1000))).isEqualTo(409);
+      assertThat(presentPosition(new Position(futureEpoch, 1000))).isEqualTo(409);
     }
 
-    assertThat(readReports())
+    assertThat(objects.readLossReports())
         .hasSize(LossReport.MAX_SLOTS_PER_OBJECT)
-        .allMatch(report -> report.position().epoch() < 1000);
+        .allMatch(report -> report.position().epoch() < futureEpoch);
   }
 
   private int presentPosition(Position position) {
     return objects.request(FIRST, "GET", "get", null, position).status();
-  }
-
-  private List<LossReport> readReports() {
-    BucketStore bucket = objects.fleet.getBucket();
-    return bucket.listKeys(LossReport.PREFIX).stream()
-        .map(key -> LossReport.decode(key, bucket.findBody(key)))
-        .toList();
   }
 
   private void startBucketOutage() {

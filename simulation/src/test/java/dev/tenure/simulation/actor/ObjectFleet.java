@@ -17,6 +17,7 @@ import dev.tenure.core.session.endpoint.Invocation;
 import dev.tenure.core.session.endpoint.InvocationResult;
 import dev.tenure.core.storage.history.Head;
 import dev.tenure.core.storage.history.HistoryKeys;
+import dev.tenure.core.storage.history.LossReport;
 import dev.tenure.simulation.fleet.DataDirectory;
 import dev.tenure.simulation.fleet.Fleet;
 import dev.tenure.simulation.fleet.SimulatedNode;
@@ -174,6 +175,13 @@ final class ObjectFleet {
                     .execute(objectId, command, results::add));
     waitUntil("the command has ended", () -> !results.isEmpty());
     return results.getFirst();
+  }
+
+  List<LossReport> readLossReports() {
+    BucketStore bucket = fleet.getBucket();
+    return bucket.listKeys(LossReport.PREFIX).stream()
+        .map(key -> LossReport.decode(key, bucket.getBody(key)))
+        .toList();
   }
 
   Head readHead(ObjectId objectId) {

@@ -36,7 +36,8 @@ class ActivationScenarioTest {
         .isEqualTo(Map.of("GET heads", 1L, "PUT heads", 1L));
     assertThat(notes.countRequests(notes::waitUntilReleased)).isEqualTo(Map.of("PUT heads", 1L));
 
-    assertThat(notes.access.readHead(ID).head().getLastPosition()).isEqualTo(new Position(2, 2));
+    Head head = notes.access.readHead(ID).head();
+    assertThat(head.getLastPosition()).isEqualTo(new Position(head.epoch(), 2));
     assertThat(notes.access.verify(ID)).isEqualTo(Map.of("a", "1", "b", "2"));
   }
 
@@ -104,7 +105,7 @@ class ActivationScenarioTest {
   @Test
   void keepsIdleObjectsThroughALongBucketOutage() {
     var notes = new NoteFleet(3);
-    notes.put(ID, "a", "1");
+    long epoch = notes.put(ID, "a", "1").epoch();
 
     notes
         .fleet
@@ -114,7 +115,7 @@ class ActivationScenarioTest {
     notes.fleet.getNodes().forEach(node -> node.getBucketFaults().clear());
     notes.fleet.runFor(Duration.ofSeconds(5));
 
-    assertThat(notes.put(ID, "a", "2")).isEqualTo(new Position(1, 2));
+    assertThat(notes.put(ID, "a", "2")).isEqualTo(new Position(epoch, 2));
   }
 
   @Test
@@ -141,7 +142,7 @@ class ActivationScenarioTest {
 
     assertThat(((InvocationResult.Failed) outcome).error().hasCode(ErrorCode.OVERLOADED)).isTrue();
     notes.waitUntilReleased();
-    assertThat(notes.put(NoteFleet.getId(1), "a", "1")).isEqualTo(new Position(1, 1));
+    assertThat(notes.put(NoteFleet.getId(1), "a", "1").sequence()).isEqualTo(1);
   }
 
   @ParameterizedTest(name = "an idle state of {0} bytes, and an activation of {1} bytes")
@@ -182,12 +183,12 @@ class ActivationScenarioTest {
     var notes =
         new NoteFleet(1, ActivationConfig.create(Duration.ofHours(1), null, 300_000, 1 << 20));
     SimulatedClient client = notes.subscribe(ID, new SessionListener() {});
-    notes.put(ID, "large", LARGE_VALUE);
+    long epoch = notes.put(ID, "large", LARGE_VALUE).epoch();
     notes.fleet.runFor(Duration.ofSeconds(5));
     assertThat(NoteFleet.getStatus(notes.fleet.getNodes().getFirst()).memoryBytes())
         .isLessThan(50_000);
 
-    assertThat(notes.put(ID, "a", "1").epoch()).isEqualTo(1);
+    assertThat(notes.put(ID, "a", "1").epoch()).isEqualTo(epoch);
 
     notes.fleet.runFor(Duration.ofSeconds(1));
     assertThat(NoteFleet.readMirror(client)).isEqualTo(Map.of("large", LARGE_VALUE, "a", "1"));

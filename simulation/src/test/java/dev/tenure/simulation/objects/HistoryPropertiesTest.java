@@ -192,7 +192,7 @@ class HistoryPropertiesTest {
     model.upload(100);
     assertThat(model.access.listBlobs(ID)).hasSizeGreaterThan(referenced.size());
 
-    model.writeHead(head.advance(head.manifest(), 0).withNewEpoch(ID, null));
+    model.writeHead(head.advance(head.manifest(), 0).withNewEpoch(ID, null, 0));
     collectGarbage(model, model.stored.head());
 
     assertThat(model.access.listBlobs(ID)).isEqualTo(referenced);

@@ -43,7 +43,7 @@ class ObjectCommandScenarioTest {
     SimulatedClient client = notes.subscribe(ID, new SessionListener() {});
 
     assertThat(notes.execute(ID, new Restore(new HistoryPoint.AtPosition(good))))
-        .isEqualTo(new Done(new Position(1, 4)));
+        .isEqualTo(new Done(new Position(good.epoch(), 4)));
 
     notes.fleet.runFor(Duration.ofSeconds(2));
     assertThat(NoteFleet.readMirror(client)).isEqualTo(Map.of("a", "good"));
@@ -73,7 +73,7 @@ class ObjectCommandScenarioTest {
 
   @Test
   void changesNothingForAnUnknownPositionOrObject() {
-    notes.put(ID, "a", "1");
+    long epoch = notes.put(ID, "a", "1").epoch();
     var restore = new Restore(new HistoryPoint.AtPosition(new Position(7, 1)));
 
     assertThat(notes.execute(ID, restore))
@@ -81,7 +81,7 @@ class ObjectCommandScenarioTest {
         .contains("position 7.1 is not in the history");
     assertThat(notes.execute(OTHER_ID, restore)).asString().contains("does not exist");
 
-    assertThat(notes.put(ID, "a", "2")).isEqualTo(new Position(1, 2));
+    assertThat(notes.put(ID, "a", "2")).isEqualTo(new Position(epoch, 2));
     assertThat(notes.access.readHead(OTHER_ID)).isEqualTo(StoredHead.ABSENT);
   }
 
@@ -102,7 +102,9 @@ class ObjectCommandScenarioTest {
     notes.fleet.runFor(Duration.ofSeconds(1));
     assertThat(notes.fleet.getNodes())
         .allMatch(node -> NoteFleet.getStatus(node).imageBytes() == 0);
-    assertThat(notes.put(ID, "a", "1")).isEqualTo(new Position(epoch + 1, 1));
+    Position recreated = notes.put(ID, "a", "1");
+    assertThat(recreated.epoch()).isGreaterThan(epoch);
+    assertThat(recreated.sequence()).isEqualTo(1);
     assertThat(notes.get(ID, "secret")).isEmpty();
     assertThat(notes.request(ID, "GET", "a", "", old))
         .isEqualTo(new InvocationResult.Diverged(Position.START));
@@ -136,7 +138,8 @@ class ObjectCommandScenarioTest {
   private void loseWritesAndSalvageThem() {
     List<ObjectId> ids = List.of(ID, OTHER_ID);
     List<SimulatedNode> nodes = notes.fleet.getNodes();
-    ids.forEach(id -> notes.put(id, "a", "1"));
+    Position kept = notes.put(ID, "a", "1");
+    notes.put(OTHER_ID, "a", "1");
     notes.fleet.runFor(Duration.ofSeconds(3));
     nodes.forEach(node -> node.getBucketFaults().outage = BucketFaults.Outage.ERROR);
     ids.forEach(id -> notes.put(id, "lost", "salvaged"));
@@ -152,7 +155,7 @@ class ObjectCommandScenarioTest {
     ids.forEach(id -> notes.put(id, "a", "2"));
     assertThat(notes.access.readHead(ID).head().claim().losses())
         .extracting(LossEntry::survivingPosition)
-        .containsExactly(new Position(1, 1));
+        .containsExactly(kept);
 
     for (DataDirectory disk : oldDisks) {
       SimulatedNode returned = notes.fleet.addNode("zone-0");

@@ -47,13 +47,14 @@ class PlacementScenarioTest {
     openObjects(notes, 30);
     ObjectId hot = NoteFleet.getId(0);
     SimulatedNode owner = notes.findOwner(hot);
+    long epoch = notes.access.readHead(hot).head().epoch();
     notes.fleet.runFor(Duration.ofSeconds(30));
 
     sendReads(notes, hot, 15, Duration.ofSeconds(25));
 
     assertThat(notes.findOwner(hot)).isSameAs(owner);
     assertThat(NoteFleet.getStatus(owner).residentCount()).isEqualTo(1);
-    assertThat(notes.put(hot, "a", "1").epoch()).isEqualTo(1);
+    assertThat(notes.put(hot, "a", "1").epoch()).isEqualTo(epoch);
   }
 
   @Test
@@ -107,7 +108,8 @@ class PlacementScenarioTest {
     assertThat(requests).doesNotContainKey("GET history");
     assertThat(NoteFleet.getStatus(notes.findOwner(id)).memoryBytes()).isGreaterThan(6 << 20);
     assertThat(notes.get(id, "k5")).isEqualTo(value);
-    assertThat(notes.access.readHead(id).head().epoch()).isEqualTo(2);
+    assertThat(notes.getEventCount("object_claimed")).isEqualTo(2);
+    assertThat(notes.getEventCount("object_claimed_with_tail")).isZero();
   }
 
   @Test

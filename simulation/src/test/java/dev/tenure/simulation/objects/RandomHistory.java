@@ -68,7 +68,7 @@ final class RandomHistory {
     for (int count = 0; count < checkpointCount; count++) {
       Head head = stored.head();
       if (head.epoch() == 0 || random.nextBoolean()) {
-        writeHead(head.advance(head.manifest(), 0).withNewEpoch(ID, null));
+        writeHead(head.advance(head.manifest(), 0).withNewEpoch(ID, null, 0));
       }
       Manifest before = stored.head().manifest();
       writeHead(stored.head().advance(upload(random.nextInt(maxRecordCount + 1)), 1));

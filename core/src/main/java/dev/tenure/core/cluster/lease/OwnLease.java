@@ -110,13 +110,16 @@ public final class OwnLease {
     return getRemainingNanos() == 0;
   }
 
-  /** Returns the monotonic time at which the lease expires unless it is renewed. */
+  /**
+   * Returns the monotonic time at which the lease expires unless it is renewed. It is in the past
+   * while the bucket does not hold this cluster (R17).
+   */
   public long getExpiryNanos() {
-    return expiryNanos;
+    return context.bucketGuard().isLost() ? writeStartNanos : expiryNanos;
   }
 
   public long getRemainingNanos() {
-    return Math.max(0, expiryNanos - context.getNowNanos());
+    return Math.max(0, getExpiryNanos() - context.getNowNanos());
   }
 
   /** Returns for how long this node's lease writes have succeeded without an interruption. */
@@ -132,7 +135,7 @@ public final class OwnLease {
   /** True after a bucket failure, and after a stall of this process. */
   private boolean isInterrupted() {
     long leaseNanos = context.config().getLeaseNanos();
-    return context.getNowNanos() - (expiryNanos - leaseNanos) > leaseNanos / 3;
+    return context.getNowNanos() - (getExpiryNanos() - leaseNanos) > leaseNanos / 3;
   }
 
   private void completeWrite(StoredLease stored) {

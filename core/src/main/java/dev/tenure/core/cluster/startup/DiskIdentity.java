@@ -88,7 +88,8 @@ public record DiskIdentity(UUID clusterId, UUID diskId) {
     private void createCluster() {
       byte[] body =
           Json.encode(
-              new ClusterIdentity(RandomIds.createId(random), 1),
+              new ClusterIdentity(
+                  RandomIds.createId(random), Math.max(1, scheduler.getWallMillis())),
               SupportedVersions.LOCAL.maxFormat());
       new ConditionalWriter(bucket).write(ClusterIdentity.KEY, null, body, _ -> readCluster(null));
     }

@@ -295,11 +295,11 @@ final class Activation<R extends ResidentObject> {
     long firstEpoch = host.node().identity().firstEpoch();
     prepareHead.accept(
         head ->
-            store.writeHead(
-                key,
-                stored,
-                head.skipEpochsBelow(firstEpoch).withNewEpoch(id, incarnation),
-                onResult));
+            new ClaimWriter(host, key, onResult)
+                .writeClaim(
+                    stored,
+                    head.skipEpochsBelow(firstEpoch)
+                        .withNewEpoch(id, incarnation, host.scheduler().getWallMillis())));
   }
 
   /** Loads the latest state of {@code history} from the previous load, and replaces that one. */

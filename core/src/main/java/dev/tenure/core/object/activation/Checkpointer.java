@@ -257,9 +257,23 @@ final class Checkpointer {
             uploadingRuns = List.of();
             firstUploadingOffset = NO_OFFSET;
             deleteDroppedBlobs(before, head);
+          } else if (result
+              instanceof HistoryStore.Replaced(Success<StoredHead>(StoredHead current))) {
+            checkReplacement(current.head());
           }
           callback.accept(result instanceof HistoryStore.Written);
         });
+  }
+
+  /**
+   * A takeover keeps every committed write. A node that found no head and created one does not
+   * (R18).
+   */
+  private void checkReplacement(Head current) {
+    Position committed =
+        new History(objectKey, stored.head().manifest(), uploadingRuns).getLast().position();
+    new LossReporter(ownership.getHost(), objectKey)
+        .checkCommittedWrite(current, committed, "its previous owner", () -> {});
   }
 
   private void deleteDroppedBlobs(Manifest before, Head head) {

@@ -13,6 +13,7 @@ import dev.tenure.core.model.Pending;
 import dev.tenure.core.object.activation.HeadUpdates.ReleaseKind;
 import dev.tenure.core.port.Cancellable;
 import dev.tenure.core.storage.history.Claim;
+import dev.tenure.core.storage.history.Head;
 import dev.tenure.core.storage.history.History;
 import dev.tenure.core.storage.history.HistoryPoint;
 import dev.tenure.core.storage.history.HistoryResult;
@@ -54,6 +55,7 @@ final class ClaimedObject<R extends ResidentObject> implements OwnedObject {
   private final HostContext<R> host;
   private final ObjectId id;
   private final ObjectKey key;
+  private final boolean isFirstClaim;
   private final Checkpointer checkpointer;
   private final HeadUpdates updates;
   private final OwnerHistoryReader reader;
@@ -76,6 +78,7 @@ final class ClaimedObject<R extends ResidentObject> implements OwnedObject {
     this.host = ownership.getHost();
     this.id = id;
     this.key = key;
+    this.isFirstClaim = stored.head().revision() == Head.ABSENT.revision() + 1;
     this.checkpointer = new Checkpointer(ownership, id, key, stored, state.getByteSize());
     this.updates = new HeadUpdates(this, checkpointer, host);
     this.reader = new OwnerHistoryReader(ownership, checkpointer);
@@ -105,6 +108,11 @@ final class ClaimedObject<R extends ResidentObject> implements OwnedObject {
   @Override
   public long getEpoch() {
     return getClaim().epoch();
+  }
+
+  @Override
+  public boolean isFirstClaim() {
+    return isFirstClaim;
   }
 
   @Override

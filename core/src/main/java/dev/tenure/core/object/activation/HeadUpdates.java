@@ -98,8 +98,8 @@ final class HeadUpdates {
       ReleaseKind kind, @Nullable StateSnapshot last, @Nullable Iterator<WriteRecord> edits) {
     HistoryConfig config = host.config().history();
     boolean isHandover = kind == ReleaseKind.HANDOVER;
-    queue.submit(
-        _ -> {
+    submitLastWrite(
+        () -> {
           boolean storesSnapshot = !isHandover && edits == null && checkpointer.isSnapshotDue();
           var request =
               new Checkpointer.Request(
@@ -115,8 +115,8 @@ final class HeadUpdates {
 
   /** A wake-up entry precedes the tombstone, so that a crash cannot leave the history behind. */
   void writeTombstone() {
-    queue.submit(
-        _ ->
+    submitLastWrite(
+        () ->
             ObjectEraser.scheduleDeletion(
                 host,
                 object.getKey(),
@@ -138,6 +138,7 @@ final class HeadUpdates {
               result -> {
                 if (result.equals(new HistoryResult.Success<>(false))) {
                   handleFenced();
+                  onEnded.run();
                   return;
                 }
                 onEnded.run();
@@ -145,6 +146,15 @@ final class HeadUpdates {
                         callback, _ -> ObjectEraser.erasePurged(host, object, callback))
                     .accept(result);
               });
+        });
+  }
+
+  private void submitLastWrite(Runnable write) {
+    queue.submit(
+        _ -> {
+          if (!object.hasEnded()) {
+            write.run();
+          }
         });
   }
 
@@ -179,21 +189,23 @@ final class HeadUpdates {
         isWritten -> {
           if (isWritten) {
             host.recordEvent(snapshot.isPresent() ? "checkpoint_with_snapshot" : "checkpoint");
-            callback.accept(true);
           } else {
             handleFenced();
           }
+          callback.accept(isWritten);
         });
   }
 
   /**
-   * Another node has the head, so this incarnation's log is closed and the incarnation is about to
-   * end. Until then the object stays, and its records hold the floor.
+   * Another node has the head, which ends the claim. Either this incarnation's log is closed and
+   * its floor can no longer rise, or the bucket lost the head and no head will hold these records
+   * (R18).
    */
   private void handleFenced() {
     LOGGER.warn("another node has claimed object {}: epoch={}", object.getKey(), object.getEpoch());
     host.recordEvent("checkpoint_fenced");
     object.abortResident();
+    object.end(false);
   }
 
   private WakeUpPlan planWakeUp(long firedMillis) {

@@ -58,6 +58,6 @@ record HostContext<R extends ResidentObject>(
 
   private static HistoryStore createStore(NodeContext node, BucketClient bucket) {
     return new HistoryStore(
-        bucket, node.scheduler(), node.random(), node.memory(), LoadLimit.DEFAULT);
+        bucket, node.scheduler(), node.random(), node.events(), node.memory(), LoadLimit.DEFAULT);
   }
 }

@@ -1,5 +1,6 @@
 package dev.tenure.core.object.activation;
 
+import dev.tenure.api.Position;
 import dev.tenure.core.cluster.NodeContext;
 import dev.tenure.core.memory.MemoryPurpose;
 import dev.tenure.core.memory.Reservation;
@@ -160,6 +161,11 @@ final class ImageCache {
         .runInBackground(
             () -> SnapshotEncoder.createFull(state, storedSequence, partBytes),
             encoder -> writeQueue.submit(onEnded -> write.encodeNextPart(encoder, onEnded)));
+  }
+
+  @Nullable Position findImagePosition(ObjectKey objectKey) {
+    Image image = images.get(objectKey);
+    return image == null ? null : image.id.position();
   }
 
   void removeImage(ObjectKey objectKey) {

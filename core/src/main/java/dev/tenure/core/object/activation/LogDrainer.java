@@ -67,6 +67,9 @@ final class LogDrainer {
     private void handleHead(HistoryResult<StoredHead> result) {
       switch (result) {
         case Failure<StoredHead> failure -> retryLater(failure.message());
+        case Success<StoredHead>(StoredHead stored) when stored.etag() == null ->
+            new LossReporter(host, objectKey)
+                .reportLostHead("records without a head in log " + incarnation, onDone);
         case Success<StoredHead>(StoredHead stored)
             when !incarnation.equals(stored.head().owner()) ->
             onDone.run();

@@ -3,6 +3,8 @@ package dev.tenure.core.object.activation;
 import dev.tenure.api.Position;
 import dev.tenure.core.model.ObjectKey;
 import dev.tenure.core.model.Pending;
+import dev.tenure.core.storage.history.Head;
+import dev.tenure.core.storage.history.History;
 import dev.tenure.core.storage.history.LossReport;
 import java.util.HashMap;
 import java.util.Map;
@@ -11,7 +13,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Stores the {@link LossReport}s of one claim: one for each epoch, and a bounded number in all.
+ * Stores the {@link LossReport}s of one claim: those of clients once for each epoch, and a bounded
+ * number in all.
  *
  * <p>Thread: the event loop.
  */
@@ -35,19 +38,48 @@ final class LossReporter {
     if (reportsByEpoch.size() < LossReport.MAX_SLOTS_PER_OBJECT
         || reportsByEpoch.containsKey(position.epoch())) {
       reportsByEpoch
-          .computeIfAbsent(position.epoch(), _ -> storeReport(position, survivingPosition))
+          .computeIfAbsent(
+              position.epoch(),
+              _ -> storeReport(position, survivingPosition, "a client at " + position))
           .await(_ -> onDone.run());
     } else {
       onDone.run();
     }
   }
 
-  private Pending<Boolean> storeReport(Position position, Position survivingPosition) {
+  /**
+   * Reports a loss if {@code head}, which holds the tail of its previous owner, lacks the committed
+   * write at {@code position} without an explanation.
+   *
+   * @param evidence what shows that write
+   * @return whether it found a loss; {@code onDone} runs in either case
+   */
+  boolean checkCommittedWrite(Head head, Position position, String evidence, Runnable onDone) {
+    Position surviving = new History(objectKey, head.manifest()).findSurvivingPosition(position);
+    if (position.sequence() == 0
+        || surviving == null
+        || surviving.equals(position)
+        || head.claim().explainsAbsence(position)) {
+      onDone.run();
+      return false;
+    }
+    storeReport(new Position(position.epoch(), 0), surviving, evidence + " at " + position)
+        .await(_ -> onDone.run());
+    return true;
+  }
+
+  /** Reports that the object had no head, although {@code evidence} shows that it existed. */
+  void reportLostHead(String evidence, Runnable onDone) {
+    storeReport(Position.START, Position.START, evidence).await(_ -> onDone.run());
+  }
+
+  private Pending<Boolean> storeReport(
+      Position position, Position survivingPosition, String evidence) {
     LOGGER.error(
-        "a client presents a write that is lost without a loss record: objectKey={}, position={}, survivingPosition={}",
+        "confirmed writes are lost without a loss record: objectKey={}, survivingPosition={}, evidence={}",
         objectKey,
-        position,
-        survivingPosition);
+        survivingPosition,
+        evidence);
     host.recordEvent("loss_reported");
     var isStored = new Pending<Boolean>();
     host.scheduler().schedule(STORE_TIMEOUT_NANOS, () -> isStored.complete(false));

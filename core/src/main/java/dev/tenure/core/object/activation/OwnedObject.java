@@ -30,6 +30,9 @@ public interface OwnedObject {
 
   long getEpoch();
 
+  /** Whether this claim created the head, so that the object has had no other owner. */
+  boolean isFirstClaim();
+
   ReplicatedLog getLog();
 
   /** Returns the state. It is not available between a hibernation and {@link #loadState}. */

@@ -56,7 +56,7 @@ final class SalvageDelivery {
   private void handleHead(Head head) {
     ObjectId id = head.id();
     Runnable deliver = id == null ? onDone : () -> deliverBatch(id);
-    if (head.claim().deletedEpoch() == 0) {
+    if (head.claim().deletedEpoch() < host.node().identity().firstEpoch()) {
       deliver.run();
     } else {
       ObjectEraser.eraseRemains(host, objectKey, _ -> deliver.run());

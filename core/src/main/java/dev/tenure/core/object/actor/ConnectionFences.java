@@ -52,7 +52,7 @@ final class ConnectionFences {
    * {@code onResume} is exempt, because only the first socket could resume otherwise.
    */
   void recordLookup(@Nullable String tag) {
-    boolean mayMissConnections = runtime.getEpoch() > 1 || detachmentSequence != NO_DETACHMENT;
+    boolean mayMissConnections = !runtime.isFirstClaim() || detachmentSequence != NO_DETACHMENT;
     if (mayMissConnections && !runtime.getHandlerName().equals(SocketWork.RESUME_HANDLER)) {
       addFence(tag == null ? ALL_CONNECTIONS_KEY : createTagKey(tag), detachmentSequence + 1);
     }

@@ -37,6 +37,7 @@ final class ObjectRuntime {
   private final ObjectId objectId;
   private final UUID clusterId;
   private final long epoch;
+  private final boolean isFirstClaim;
   private final ObjectDefinition definition;
   private final ActorConfig config;
   private final ConnectionTable connections = new ConnectionTable();
@@ -65,6 +66,7 @@ final class ObjectRuntime {
     this.objectId = owned.getId();
     this.clusterId = host.getClusterId();
     this.epoch = owned.getEpoch();
+    this.isFirstClaim = owned.isFirstClaim();
     this.state = owned.getState();
     this.definition = definition;
     this.config = host.getConfig();
@@ -300,6 +302,10 @@ final class ObjectRuntime {
 
   UUID getClusterId() {
     return clusterId;
+  }
+
+  boolean isFirstClaim() {
+    return isFirstClaim;
   }
 
   long getEpoch() {

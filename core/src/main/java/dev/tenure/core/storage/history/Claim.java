@@ -15,7 +15,8 @@ import org.jspecify.annotations.Nullable;
  * The part of a head that says who owns the object, and how earlier owners ended.
  *
  * @param owner null once released
- * @param deletedEpoch the epoch of the last deletion; no write up to it is in the history
+ * @param deletedEpoch no write up to it is in the history: the epoch of the last deletion, or the
+ *     one before an import or before the cluster's first
  * @param indexedWakeUpMillis the time of a wake-up entry that exists, or {@link Long#MAX_VALUE}
  */
 public record Claim(
@@ -63,19 +64,26 @@ public record Claim(
   }
 
   /**
-   * Whether {@code position}, which is not in the history, can be a write that a takeover lost
-   * without declaring it. An owner that releases its object loses nothing.
+   * Whether {@code position}, which is not in the history, can be a write that was lost without a
+   * declaration: by a takeover, or with a head that the bucket lost, whose epochs this history has
+   * no write of. An owner that releases its object loses nothing.
    */
   public boolean isUndeclaredLoss(Position position, Position survivingPosition) {
-    return takeovers.count() > 0
-        && position.epoch() > deletedEpoch
+    return (takeovers.count() > 0 || position.epoch() > survivingPosition.epoch())
         && position.epoch() < epoch
         && position.sequence() > survivingPosition.sequence()
-        && losses.stream().noneMatch(loss -> loss.covers(position));
+        && !explainsAbsence(position);
   }
 
-  Claim raiseEpoch(@Nullable IncarnationId newOwner) {
-    return new Claim(newOwner, epoch + 1, deletedEpoch, losses, takeovers, indexedWakeUpMillis);
+  /** Whether a deletion or a declared loss has removed {@code position} from the history. */
+  public boolean explainsAbsence(Position position) {
+    return position.epoch() <= deletedEpoch
+        || losses.stream().anyMatch(loss -> loss.covers(position));
+  }
+
+  Claim raiseEpoch(@Nullable IncarnationId newOwner, long minEpoch) {
+    long newEpoch = Math.max(epoch + 1, minEpoch);
+    return new Claim(newOwner, newEpoch, deletedEpoch, losses, takeovers, indexedWakeUpMillis);
   }
 
   Claim skipEpochsThrough(long lastEpoch) {

@@ -13,8 +13,8 @@ import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
 /**
- * An object's claim and manifest. Every CAS raises {@code revision} by one, through {@link
- * #advance} or {@link #createTombstone}; the other methods amend that next revision.
+ * An object's claim and manifest. Every CAS raises {@code revision}, through {@link #advance},
+ * {@link #advancePast} or {@link #createTombstone}; the other methods amend that next revision.
  *
  * @param id null for a tombstone, and for {@link #ABSENT}
  * @param schemaVersion the highest schema version of any write
@@ -49,14 +49,26 @@ public record Head(
         revision + 1, id, claim, Math.max(schemaVersion, addedSchemaVersion), newManifest);
   }
 
+  /** Returns an equal head above {@code blobRevision}, for which blobs up to that are garbage. */
+  public Head advancePast(long blobRevision) {
+    return new Head(Math.max(revision, blobRevision) + 1, id, claim, schemaVersion, manifest);
+  }
+
   /** Returns the next revision, which keeps only the epoch. */
   public Head createTombstone() {
     return new Head(revision + 1, null, claim.delete(), 0, Manifest.EMPTY);
   }
 
-  /** Starts a new epoch. An import has no {@code newOwner}. */
-  public Head withNewEpoch(ObjectId objectId, @Nullable IncarnationId newOwner) {
-    return new Head(revision, objectId, claim.raiseEpoch(newOwner), schemaVersion, manifest);
+  /**
+   * Starts a higher epoch. An import has no {@code newOwner}.
+   *
+   * @param minEpoch the current time in milliseconds. An epoch that only counted claims would be
+   *     reused after the bucket has lost this head or a later revision of it (P3). See
+   *     journal/lost-bucket-data.md.
+   */
+  public Head withNewEpoch(ObjectId objectId, @Nullable IncarnationId newOwner, long minEpoch) {
+    return new Head(
+        revision, objectId, claim.raiseEpoch(newOwner, minEpoch), schemaVersion, manifest);
   }
 
   /**
@@ -105,8 +117,8 @@ public record Head(
   }
 
   /**
-   * Makes a head that a restored backup did not supply treat the epochs below {@code firstEpoch} as
-   * deleted.
+   * Makes a head without writes treat the epochs below {@code firstEpoch}, which belong to other
+   * clusters, as deleted.
    */
   public Head skipEpochsBelow(long firstEpoch) {
     return epoch() + 1 < firstEpoch && getLastPosition().sequence() == 0

@@ -11,6 +11,7 @@ import dev.tenure.core.model.InvariantViolationException;
 import dev.tenure.core.model.ObjectKey;
 import dev.tenure.core.model.RandomIds;
 import dev.tenure.core.port.Bucket.Found;
+import dev.tenure.core.port.EventRecorder;
 import dev.tenure.core.port.Scheduler;
 import dev.tenure.core.storage.history.HistoryResult.Cause;
 import dev.tenure.core.storage.history.HistoryResult.Failure;
@@ -23,6 +24,8 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Reads and writes single heads and blobs. Encoding and decoding run off the loop.
@@ -30,6 +33,8 @@ import java.util.random.RandomGenerator;
  * <p>Thread: the event loop.
  */
 public final class HistoryStore {
+  private static final Logger LOGGER = LoggerFactory.getLogger(HistoryStore.class);
+
   /** The outcome of a head CAS. */
   public sealed interface WriteResult {}
 
@@ -50,12 +55,14 @@ public final class HistoryStore {
   private final ConditionalWriter writer;
   private final Scheduler scheduler;
   private final RandomGenerator random;
+  private final EventRecorder events;
 
   public HistoryStore(BucketClient bucket, Scheduler scheduler, RandomGenerator random) {
     this(
         bucket,
         scheduler,
         random,
+        _ -> {},
         new MemoryAccount(new MemoryBudget(STANDALONE_BUDGET_BYTES), scheduler),
         LoadLimit.DEFAULT);
   }
@@ -64,6 +71,7 @@ public final class HistoryStore {
       BucketClient bucket,
       Scheduler scheduler,
       RandomGenerator random,
+      EventRecorder events,
       MemoryAccount memory,
       LoadLimit loadLimit) {
     this.memory = memory;
@@ -72,10 +80,11 @@ public final class HistoryStore {
     this.writer = new ConditionalWriter(bucket);
     this.scheduler = scheduler;
     this.random = random;
+    this.events = events;
   }
 
   public HistoryStore withLoadLimit(LoadLimit limit) {
-    return new HistoryStore(bucket, scheduler, random, memory, limit);
+    return new HistoryStore(bucket, scheduler, random, events, memory, limit);
   }
 
   /** Reads a head; a missing key gives {@link StoredHead#ABSENT}. */
@@ -91,12 +100,15 @@ public final class HistoryStore {
         });
   }
 
-  /** Replaces {@code expected} with its next revision. The caller has one CAS per key at a time. */
+  /**
+   * Replaces {@code expected} with a later revision, also if the bucket has lost it (R18). The
+   * caller has one CAS per key at a time.
+   */
   public void writeHead(
       ObjectKey objectKey, StoredHead expected, Head head, Consumer<WriteResult> callback) {
-    if (head.revision() != expected.head().revision() + 1) {
+    if (head.revision() <= expected.head().revision()) {
       throw new InvariantViolationException(
-          "head revision must rise by one: objectKey=%s, oldRevision=%d, newRevision=%d"
+          "head revision must rise: objectKey=%s, oldRevision=%d, newRevision=%d"
               .formatted(objectKey, expected.head().revision(), head.revision()));
     }
     UUID writerId = RandomIds.createId(random);
@@ -108,9 +120,28 @@ public final class HistoryStore {
                 decodeHead(objectKey, found, current -> callback.accept(new Replaced(current)));
           }
         };
+    String key = HistoryKeys.getHeadKey(objectKey);
+    Runnable onMissing =
+        () -> {
+          LOGGER.error("the bucket has lost a head, which is written again: key={}", key);
+          events.recordEvent("head_recreated");
+        };
     runOffLoop(
         () -> head.encode(objectKey, writerId),
-        body -> writer.write(HistoryKeys.getHeadKey(objectKey), expected.etag(), body, onOutcome));
+        body -> writer.writeOrRecreate(key, expected.etag(), body, onMissing, onOutcome));
+  }
+
+  /** Finds the highest head revision that the object's blobs were uploaded for; 0 if none. */
+  public void findLastBlobRevision(ObjectKey objectKey, Consumer<Long> callback) {
+    bucket.listAll(
+        HistoryKeys.getBlobPrefix(objectKey),
+        entries ->
+            callback.accept(
+                entries.stream()
+                    .flatMap(entry -> HistoryKeys.parseBlobKey(entry.key()).stream())
+                    .mapToLong(BlobId::baseRevision)
+                    .max()
+                    .orElse(Head.ABSENT.revision())));
   }
 
   /** Runs {@code work} off the loop, and reports malformed data as a failure. */

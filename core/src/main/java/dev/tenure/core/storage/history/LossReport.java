@@ -11,11 +11,13 @@ import dev.tenure.wire.MalformedDataException;
 import java.util.Locale;
 
 /**
- * States that a client presented a position which no deletion or declared loss explains (P4).
- * Nothing proves that the write existed, so the reports occupy a fixed number of create-only slots,
- * of which each object may use a few.
+ * States that a write is missing which no deletion or declared loss explains (P4, R18). Nothing
+ * proves that a client's position existed, so the reports occupy a fixed number of create-only
+ * slots, of which each object may use a few.
  *
  * @param objectKey the object's hash, so that a report reveals nothing about a deleted object
+ * @param position the position that a client presented. A loss that a node found has sequence 0,
+ *     and the epoch of the lost writes, or 0 if that is unknown.
  */
 public record LossReport(
     String objectKey, Position position, Position survivingPosition, long timeMillis) {
@@ -25,6 +27,10 @@ public record LossReport(
 
   public static LossReport decode(String key, byte[] stored) {
     return Json.decode(key, stored, LossReport.class);
+  }
+
+  public boolean isFoundByNode() {
+    return position.sequence() == 0;
   }
 
   /** Stores the report, unless its object and epoch have one or the object's slots are taken. */

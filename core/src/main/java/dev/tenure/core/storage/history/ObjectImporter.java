@@ -86,10 +86,12 @@ public final class ObjectImporter {
   private void createObject(
       Source source, ObjectKey key, StoredHead stored, Consumer<HistoryResult<Outcome>> callback) {
     Position exported = source.exportedPosition();
-    long lastEpoch = Math.max(Math.max(exported.epoch(), stored.head().epoch()), firstEpoch - 1);
+    long nowMillis = store.getScheduler().getWallMillis();
+    long lastEpoch =
+        Math.max(
+            Math.max(exported.epoch(), stored.head().epoch()), Math.max(firstEpoch, nowMillis) - 1);
     Head head = stored.head().continueAfter(new Position(lastEpoch, exported.sequence()));
     var first = new Position(lastEpoch + 1, exported.sequence() + 1);
-    long nowMillis = store.getScheduler().getWallMillis();
     Consumer<HistoryStore.WriteResult> onResult =
         result -> {
           if (result instanceof HistoryStore.Replaced(HistoryResult<StoredHead> current)) {
@@ -103,7 +105,8 @@ public final class ObjectImporter {
     Consumer<Manifest> writeHead =
         manifest -> {
           Head next =
-              head.advance(manifest, source.schemaVersion()).withNewEpoch(source.id(), null);
+              head.advance(manifest, source.schemaVersion())
+                  .withNewEpoch(source.id(), null, first.epoch());
           store.writeHead(key, stored, next, onResult);
         };
     store

@@ -159,9 +159,9 @@ class HistoryFormatTest {
     var owner = new IncarnationId(new UUID(3, 4));
     return Head.ABSENT
         .advance(manifest, 2)
-        .withNewEpoch(ID, owner)
+        .withNewEpoch(ID, owner, 0)
         .withoutClosedOwner(Verdict.POSSIBLE_LOSS, 2000, 8)
-        .withNewEpoch(ID, owner);
+        .withNewEpoch(ID, owner, 0);
   }
 
   private static RecordRun createRun() {

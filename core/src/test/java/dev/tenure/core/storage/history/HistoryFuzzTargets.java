@@ -59,13 +59,13 @@ public final class HistoryFuzzTargets {
     EpochTable epochs = EpochTable.EMPTY.add(new Position(1, 1), 8);
     var owner = new IncarnationId(WRITER_ID);
     return Head.ABSENT
-        .withNewEpoch(Samples.ID, owner)
+        .withNewEpoch(Samples.ID, owner, 0)
         .advance(
             new Manifest(
                 null, List.of(chunk), snapshot, snapshot, inline, epochs, List.of(snapshot)),
             1)
         .withoutClosedOwner(Verdict.POSSIBLE_LOSS, 1000, 8)
-        .withNewEpoch(Samples.ID, owner);
+        .withNewEpoch(Samples.ID, owner, 0);
   }
 
   private static void useHead(byte[] stored) {

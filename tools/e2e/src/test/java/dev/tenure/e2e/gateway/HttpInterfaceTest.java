@@ -3,6 +3,7 @@ package dev.tenure.e2e.gateway;
 import static dev.tenure.e2e.gateway.RawConnection.fetch;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tenure.api.Position;
 import dev.tenure.e2e.gateway.RawConnection.Reply;
 import dev.tenure.harness.cluster.ClusterOptions;
 import dev.tenure.harness.cluster.LocalCluster;
@@ -52,10 +53,10 @@ final class HttpInterfaceTest {
     assertThat(before.status()).isEqualTo(404);
     assertThat(before.headers().get("tenure-position")).endsWith(".0");
     assertThat(written.status()).isEqualTo(204);
-    assertThat(written.headers()).containsEntry("tenure-position", "1.1");
+    assertThat(written.headers().get("tenure-position")).matches("[1-9][0-9]*[.]1");
     assertThat(read.body()).isEqualTo("\0\u00ffbytes");
     assertThat(read.headers())
-        .containsEntry("tenure-position", "1.1")
+        .containsEntry("tenure-position", written.headers().get("tenure-position"))
         .containsEntry("tenure-owner", written.headers().get("tenure-owner"))
         .containsEntry("x-content-type-options", "nosniff");
   }
@@ -90,9 +91,10 @@ final class HttpInterfaceTest {
   void refusesARequestWhoseLastPositionIsNotInTheHistory() throws IOException {
     String request = "POST /objects/board/diverged/counters/c";
     String position = fetch(first, request, "").headers().get("tenure-position");
+    var unknown = new Position(Position.parse(position).epoch(), 7);
 
     for (LocalNode node : cluster.getNodes()) {
-      Reply refused = fetch(node, request, "", "Tenure-Last-Position: 1.7");
+      Reply refused = fetch(node, request, "", "Tenure-Last-Position: " + unknown);
       assertThat(refused.describeProblem()).isEqualTo("409 history_diverged refused");
       assertThat(JsonMapper.shared().readTree(refused.body()).get("survivingPosition").asString())
           .isEqualTo(position);

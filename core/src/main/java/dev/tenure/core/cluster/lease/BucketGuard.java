@@ -1,0 +1,140 @@
+package dev.tenure.core.cluster.lease;
+
+import dev.tenure.core.cluster.ClusterIdentity;
+import dev.tenure.core.port.Bucket;
+import dev.tenure.core.port.EventRecorder;
+import dev.tenure.core.port.Scheduler;
+import dev.tenure.wire.MalformedDataException;
+import java.util.UUID;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Notices that the bucket no longer holds this cluster, by reading {@code cluster.json}
+ * periodically (R17). A renewal does not show that: some stores create a missing key on If-Match.
+ *
+ * <p>Invariant: while the cluster is lost, the lease counts as expired and every other request to
+ * the bucket fails without being sent. The node thus keeps what it has, as in an outage, and
+ * changes nothing in a prefix that is being repaired or belongs to another cluster.
+ *
+ * <p>Thread: the log's loop; any loop may use {@link #guardBucket} and its result.
+ */
+public final class BucketGuard {
+  private static final Logger LOGGER = LoggerFactory.getLogger(BucketGuard.class);
+  private static final Bucket.Failure NOT_SENT =
+      new Bucket.Failure(0, "not sent: the bucket no longer holds this cluster");
+
+  private final Bucket bucket;
+  private final Scheduler scheduler;
+  private final EventRecorder events;
+  private final UUID clusterId;
+  private final long intervalNanos;
+  private volatile boolean isLost;
+
+  public BucketGuard(
+      Bucket bucket,
+      Scheduler scheduler,
+      EventRecorder events,
+      UUID clusterId,
+      long intervalNanos) {
+    this.bucket = bucket;
+    this.scheduler = scheduler;
+    this.events = events;
+    this.clusterId = clusterId;
+    this.intervalNanos = intervalNanos;
+  }
+
+  public void scheduleCheck() {
+    scheduler.schedule(intervalNanos, () -> bucket.get(ClusterIdentity.KEY, this::handleResult));
+  }
+
+  public boolean isLost() {
+    return isLost;
+  }
+
+  /** Returns a view of {@code target}, whose callbacks run on {@code loop}. */
+  public Bucket guardBucket(Bucket target, Scheduler loop) {
+    return new GuardedBucket(target, loop);
+  }
+
+  private void handleResult(Bucket.GetResult result) {
+    scheduleCheck();
+    switch (result) {
+      case Bucket.Found found -> checkIdentity(found.body());
+      case Bucket.Absent _ -> markLost(ClusterIdentity.KEY + " is missing");
+      case Bucket.Failure failure when failure.isBucketMissing() -> markLost(failure.reason());
+      case Bucket.Failure _ -> {}
+    }
+  }
+
+  /** A body that cannot be read names no other cluster, so it changes nothing. */
+  private void checkIdentity(byte[] stored) {
+    UUID storedId;
+    try {
+      storedId = ClusterIdentity.decode(stored).clusterId();
+    } catch (MalformedDataException e) {
+      LOGGER.error("no node can start on this bucket: {}", e.getMessage());
+      events.recordEvent("cluster_identity_damaged");
+      return;
+    }
+    if (!storedId.equals(clusterId)) {
+      markLost(ClusterIdentity.KEY + " names cluster " + storedId);
+    } else if (isLost) {
+      isLost = false;
+      LOGGER.warn("the bucket holds this cluster again: clusterId={}", clusterId);
+    }
+  }
+
+  private void markLost(String cause) {
+    if (!isLost) {
+      isLost = true;
+      events.recordEvent("bucket_lost");
+      LOGGER.error(
+          "the bucket no longer holds this cluster, so the node pauses; keep it and its disk:"
+              + " clusterId={}, cause={}",
+          clusterId,
+          cause);
+    }
+  }
+
+  private final class GuardedBucket implements Bucket {
+    private final Bucket target;
+    private final Scheduler loop;
+
+    GuardedBucket(Bucket target, Scheduler loop) {
+      this.target = target;
+      this.loop = loop;
+    }
+
+    @Override
+    public void get(String key, Consumer<GetResult> callback) {
+      sendUnlessLost(() -> target.get(key, callback), callback);
+    }
+
+    @Override
+    public void putConditionally(
+        String key, @Nullable String expectedEtag, byte[] body, Consumer<PutResult> callback) {
+      sendUnlessLost(() -> target.putConditionally(key, expectedEtag, body, callback), callback);
+    }
+
+    @Override
+    public void list(String prefix, String startAfter, Consumer<ListResult> callback) {
+      sendUnlessLost(() -> target.list(prefix, startAfter, callback), callback);
+    }
+
+    @Override
+    public void delete(String key, Consumer<DeleteResult> callback) {
+      sendUnlessLost(() -> target.delete(key, callback), callback);
+    }
+
+    private void sendUnlessLost(Runnable request, Consumer<? super Failure> callback) {
+      if (isLost) {
+        loop.schedule(0, () -> callback.accept(NOT_SENT));
+      } else {
+        request.run();
+      }
+    }
+  }
+}

@@ -1,0 +1,216 @@
+package dev.tenure.simulation.actor;
+
+import static dev.tenure.simulation.actor.ObjectFleet.FIRST;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tenure.api.Position;
+import dev.tenure.core.model.ObjectKey;
+import dev.tenure.core.object.activation.ObjectCommand;
+import dev.tenure.core.object.actor.ActorConfig;
+import dev.tenure.core.object.actor.ObjectDefinition;
+import dev.tenure.core.storage.history.HistoryKeys;
+import dev.tenure.core.storage.history.LossReport;
+import dev.tenure.simulation.fleet.SimulatedNode;
+import dev.tenure.simulation.port.BucketStore;
+import dev.tenure.wire.ClientFrame;
+import dev.tenure.wire.ServerFrame;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** R18: the bucket loses an object's head, or returns to an earlier revision of it. */
+class LostHeadTest {
+  private static final String HEAD_KEY = HistoryKeys.getHeadKey(ObjectKey.of(FIRST));
+  private static final String BLOB_PREFIX = HistoryKeys.getBlobPrefix(ObjectKey.of(FIRST));
+
+  /** More than a head holds inline, so a release leaves blobs and an image. */
+  private static final String LARGE_WRITE = "fill large 100000";
+
+  private ObjectFleet objects = ObjectFleet.start(ScriptedObject::new);
+
+  @Test
+  void declaresALossThatAClientShows() {
+    Position lost = objects.post(FIRST, "put a lost").position();
+    waitForRelease();
+    deleteKeys(HEAD_KEY);
+
+    assertThat(objects.post(FIRST, "put a new").position().epoch()).isGreaterThan(lost.epoch());
+    assertThat(presentPosition(lost)).isEqualTo(409);
+    assertThat(objects.readLossReports()).extracting(LossReport::position).containsExactly(lost);
+  }
+
+  @Test
+  void declaresALossThatTheHistoryShowsAndStillErasesThatHistory() {
+    for (int index = 0; index < 4; index++) {
+      objects.post(FIRST, LARGE_WRITE);
+      waitForRelease();
+    }
+    deleteKeys(HEAD_KEY);
+    objects
+        .fleet
+        .getNodes()
+        .forEach(node -> node.getDirectory().getImages().replaceFiles(Map.of()));
+    restartNodes();
+
+    objects.get(FIRST, "get");
+
+    assertThat(objects.readLossReports()).singleElement().matches(LossReport::isFoundByNode);
+    assertThat(objects.executeCommand(FIRST, new ObjectCommand.Delete()))
+        .isInstanceOf(ObjectCommand.Done.class);
+    assertThat(getBucket().listKeys(BLOB_PREFIX)).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void declaresALossThatAnImageShows(boolean isRolledBack) {
+    objects.post(FIRST, "put a kept");
+    waitForRelease();
+    Map<String, byte[]> earlierHead = getBucket().copyKeys(HEAD_KEY);
+    Position lost = objects.post(FIRST, LARGE_WRITE).position();
+    waitForRelease();
+    getBucket().replaceKeys(HEAD_KEY, isRolledBack ? earlierHead : Map.of());
+    deleteKeys(BLOB_PREFIX);
+
+    assertThat(objects.get(FIRST, "get").body()).isEqualTo(isRolledBack ? "a=kept" : "");
+
+    assertThat(objects.readLossReports())
+        .extracting(LossReport::position)
+        .containsExactly(new Position(lost.epoch(), 0));
+  }
+
+  @Test
+  void declaresALossThatAClosedLogShows() {
+    objects.post(FIRST, "put a lost");
+    objects.findOwner(FIRST).kill();
+    deleteKeys(HEAD_KEY);
+
+    objects.waitUntil("the log is drained", () -> objects.getEventCount("log_drained") == 1);
+
+    assertThat(objects.readLossReports()).singleElement().matches(LossReport::isFoundByNode);
+  }
+
+  @Test
+  void ownerWritesItsHeadAgain() {
+    objects.post(FIRST, LARGE_WRITE + ";clear;put a 1");
+    deleteKeys(HEAD_KEY);
+    Position last = objects.post(FIRST, "put b 2").position();
+
+    waitForRelease();
+
+    assertThat(objects.request(FIRST, "GET", "get", null, last).body()).isEqualTo("a=1 b=2");
+    assertThat(objects.getEventCount("head_recreated")).isPositive();
+    assertThat(objects.readLossReports()).isEmpty();
+  }
+
+  @Test
+  void ownerDeclaresTheLossAndYieldsIfAnotherNodeHasCreatedAHead() {
+    Position lost = objects.post(FIRST, "put a lost").position();
+    SimulatedNode owner = objects.findOwner(FIRST);
+    var hello = new ClientFrame.Hello("client", "", Position.START, 0, 0, List.of());
+    new TestSocket(objects, owner, FIRST, hello).send("put b lost");
+    deleteKeys(HEAD_KEY);
+    SimulatedNode other = objects.fleet.addNode("zone-0");
+    objects.waitUntilSettled();
+    new TestSocket(objects, other, FIRST, hello).send("put c new");
+    long appendedEnd = owner.getLogStatus().appendedEnd();
+
+    objects.waitUntil(
+        "the floor has passed the lost records",
+        () -> owner.getLogStatus().floorOffset() >= appendedEnd);
+
+    assertThat(objects.readLossReports())
+        .extracting(LossReport::position)
+        .containsExactly(new Position(lost.epoch(), 0));
+    var reader = new TestSocket(objects, owner, FIRST, hello);
+    reader.write(new ClientFrame.Query(1, ObjectFleet.toBytes("get")));
+    assertThat(ObjectFleet.toText(reader.waitFor(ServerFrame.Answer.class).reply()))
+        .isEqualTo("c=new");
+  }
+
+  @Test
+  void declaresNothingForADeletion() {
+    Position deleted = objects.post(FIRST, LARGE_WRITE).position();
+    waitForRelease();
+    objects.executeCommand(FIRST, new ObjectCommand.Delete());
+
+    objects.post(FIRST, "put a new");
+
+    assertThat(presentPosition(deleted)).isEqualTo(409);
+    assertThat(objects.readLossReports()).isEmpty();
+  }
+
+  /** P3 and P4 under lost heads, rollbacks, crashes and skewed clocks, in random order. */
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3, 4, 5, 6, 7, 8})
+  void acceptsExactlyThePositionsWhoseWritesItHas(long seed) {
+    objects =
+        new ObjectFleet(
+            seed, ActorConfig.createDefault(), ObjectDefinition.of("test", ScriptedObject::new));
+    var random = objects.world.getRandom();
+    var entriesByPosition = new LinkedHashMap<Position, String>();
+    var earlierHeads = new ArrayList<Map<String, byte[]>>(List.of(Map.of()));
+    for (int step = 0; step < 20; step++) {
+      Position position = objects.post(FIRST, "put key%d 1".formatted(step)).position();
+      assertThat(entriesByPosition.put(position, "key%d=1".formatted(step)))
+          .as("an earlier write at %s", position)
+          .isNull();
+      switch (random.nextInt(5)) {
+        case 0 -> objects.restartOwner(FIRST);
+        case 1 -> {
+          waitForRelease();
+          earlierHeads.add(getBucket().copyKeys(HEAD_KEY));
+        }
+        case 2 -> {
+          waitForRelease();
+          getBucket().replaceKeys(HEAD_KEY, objects.world.drawElement(earlierHeads));
+        }
+        case 3 -> deleteKeys(HEAD_KEY);
+        default ->
+            objects
+                .world
+                .drawElement(objects.fleet.getNodes())
+                .getLoop()
+                .setWallOffsetMillis(random.nextLong(-5000, 5000));
+      }
+    }
+    waitForRelease();
+
+    List<String> entries = List.of(objects.get(FIRST, "get").body().split(" "));
+    entriesByPosition.forEach(
+        (position, entry) ->
+            assertThat(presentPosition(position))
+                .as("the answer to %s of %s in %s", position, entry, entries)
+                .isEqualTo(entries.contains(entry) ? 200 : 409));
+    assertThat(objects.readLossReports().isEmpty())
+        .isEqualTo(entries.containsAll(entriesByPosition.values()));
+  }
+
+  private BucketStore getBucket() {
+    return objects.fleet.getBucket();
+  }
+
+  private void deleteKeys(String prefix) {
+    getBucket().replaceKeys(prefix, Map.of());
+  }
+
+  /** Also waits for the image. */
+  private void waitForRelease() {
+    objects.waitUntil("the object is released", () -> objects.findResidentOwner(FIRST).isEmpty());
+    objects.runFor(Duration.ofSeconds(2));
+  }
+
+  private void restartNodes() {
+    objects.fleet.getNodes().forEach(SimulatedNode::kill);
+    objects.fleet.getNodes().forEach(SimulatedNode::start);
+    objects.waitUntilSettled();
+  }
+
+  private int presentPosition(Position position) {
+    return objects.request(FIRST, "GET", "get", null, position).status();
+  }
+}
