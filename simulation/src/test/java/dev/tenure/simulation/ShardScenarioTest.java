@@ -35,6 +35,8 @@ class ShardScenarioTest {
     cluster.writeAndWaitForAck(firstId, owner);
     var _ = owner.getLoop(firstId).stall();
     SocketClient socket = cluster.connectSocket(secondId);
+    // The owner may put a socket of its own on the stalled shard.
+    socket.getClient().setNodeFilter(node -> !node.equals(owner));
     for (int count = 0; count < 10; count++) {
       cluster.waitForAnswer(onAnswer -> socket.write(Command.Kind.WRITE, 0, 20 << 10, onAnswer));
       cluster.runFor(Duration.ofSeconds(2));
