@@ -17,6 +17,7 @@ import dev.tenure.core.cluster.recovery.RecoveryContext;
 import dev.tenure.core.cluster.recovery.RecoveryCoordinator;
 import dev.tenure.core.cluster.recovery.SegmentSweeper;
 import dev.tenure.core.cluster.startup.FormatGate;
+import dev.tenure.core.log.TailPage;
 import dev.tenure.core.log.journal.CopyStore;
 import dev.tenure.core.log.journal.LogCopy;
 import dev.tenure.core.log.replication.Follower;
@@ -230,8 +231,12 @@ final class ClusterNode implements ClusterServices, PeerNetwork.Listener, OwnerL
 
   @Override
   public void fetchTail(
-      IncarnationId incarnation, ObjectKey key, Position after, Consumer<List<byte[]>> callback) {
-    getRoles().recovery().fetchTail(incarnation, key, after, callback);
+      IncarnationId incarnation,
+      ObjectKey key,
+      Position after,
+      long maxBytes,
+      Consumer<TailPage> callback) {
+    getRoles().recovery().fetchTail(incarnation, key, after, maxBytes, callback);
   }
 
   @Override

@@ -18,6 +18,8 @@ import java.util.LinkedHashMap;
 import java.util.LongSummaryStatistics;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Nodes that follow or recover logs which are larger than their memory for logs. */
 class LogMemoryScenarioTest {
@@ -57,6 +59,36 @@ class LogMemoryScenarioTest {
     assertThat(recoveryBytes.getMax()).isBetween(1L, (long) MAX_LOG_BYTES);
     assertThat(cluster.getNodes())
         .allMatch(node -> getUsedBytes(node, MemoryPurpose.RECOVERY) == 0);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void nodesThatRestartWithLessMemoryStreamATailThatExceedsIt(boolean isDrainedFirst) {
+    Position last = Position.START;
+    for (int count = 0; count < 1500; count++) {
+      last = cluster.writeAndWaitForAck(Ledger.getObjectId(0)).position();
+    }
+    cluster.runFor(Duration.ofSeconds(5));
+    cluster.getNodes().forEach(SimulatedNode::kill);
+    cluster.getFleet().setConfig(SMALL_CONFIG);
+    cluster.getFleet().setMemoryBudgetBytes(1 << 20);
+    var heldBytes = new LongSummaryStatistics();
+    for (SimulatedNode node : cluster.getNodes()) {
+      node.setEventListener(
+          _ -> heldBytes.accept(node.isReady() ? getUsedBytes(node, MemoryPurpose.RECOVERY) : 0));
+      node.start();
+    }
+    if (isDrainedFirst) {
+      cluster.waitUntil("the tail is drained", () -> cluster.getEventCount("object_drained") > 0);
+    }
+
+    assertThat(cluster.read(Ledger.getObjectId(0)).position()).isEqualTo(last);
+    cluster.checkFinalState();
+
+    assertThat(heldBytes.getMax()).isLessThanOrEqualTo(MAX_LOG_BYTES);
+    assertThat(cluster.getEventCount("tail_page_scanned")).isGreaterThan(5);
+    assertThat(cluster.getEventCount("tail_window_uploaded")).isGreaterThan(5);
+    assertThat(cluster.getEventCount("loss_declared")).isZero();
   }
 
   @Test

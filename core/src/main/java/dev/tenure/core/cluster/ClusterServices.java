@@ -1,10 +1,10 @@
 package dev.tenure.core.cluster;
 
 import dev.tenure.api.Position;
+import dev.tenure.core.log.TailPage;
 import dev.tenure.core.model.IncarnationId;
 import dev.tenure.core.model.Member;
 import dev.tenure.core.model.ObjectKey;
-import java.util.List;
 import java.util.function.Consumer;
 
 /** The operations of the cluster layer. They run on the log's loop, where shards send them. */
@@ -22,11 +22,13 @@ public interface ClusterServices {
 
   /**
    * Fetches an object's records in a closed log that have the epoch of {@code after} and a higher
-   * sequence, in order. The result is empty if the log is drained.
+   * sequence, in order and up to {@code maxBytes}. If the log is drained, the page is empty and the
+   * last.
    */
   void fetchTail(
       IncarnationId incarnation,
       ObjectKey objectKey,
       Position after,
-      Consumer<List<byte[]>> callback);
+      long maxBytes,
+      Consumer<TailPage> callback);
 }

@@ -4,20 +4,32 @@ import dev.tenure.core.model.ObjectKey;
 import dev.tenure.wire.ByteReader;
 import dev.tenure.wire.ByteWriter;
 import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Collects a log's records of the objects whose {@link ObjectKey#high} is in a range. The range
- * ends where the records would exceed a size, but includes at least one object.
+ * ends where the records would exceed a size. Of a hash that exceeds that size alone, it keeps only
+ * the keys.
  *
  * <p>Thread: one at a time.
  */
 public final class RecordPartition {
+  /** The entries of one hash, or its keys once it is oversized. */
+  private static final class Group {
+    final List<LogEntry> entries = new ArrayList<>();
+    @Nullable Set<ObjectKey> oversizedKeys;
+    long weight;
+  }
+
   private final long firstHash;
   private final long maxWeight;
-  private final TreeMap<Long, List<LogEntry>> entriesByHash = new TreeMap<>();
+  private final TreeMap<Long, Group> groupsByHash = new TreeMap<>();
   private long lastHash = Long.MAX_VALUE;
   private long weight;
 
@@ -50,14 +62,28 @@ public final class RecordPartition {
     grouped.forEach(
         (hash, entry) -> {
           if (containsHash(hash)) {
-            entriesByHash.computeIfAbsent(hash, _ -> new ArrayList<>()).add(entry);
-            weight += entry.getWeight();
+            addEntry(groupsByHash.computeIfAbsent(hash, _ -> new Group()), entry);
           }
         });
-    while (weight > maxWeight && entriesByHash.size() > 1) {
-      Map.Entry<Long, List<LogEntry>> dropped = entriesByHash.pollLastEntry();
+    while (weight > maxWeight) {
+      Map.Entry<Long, Group> dropped = groupsByHash.pollLastEntry();
       lastHash = dropped.getKey() - 1;
-      weight -= dropped.getValue().stream().mapToLong(LogEntry::getWeight).sum();
+      weight -= dropped.getValue().weight;
+    }
+  }
+
+  private void addEntry(Group group, LogEntry entry) {
+    group.entries.add(entry);
+    group.weight += entry.getWeight();
+    weight += entry.getWeight();
+    if (group.oversizedKeys == null && group.weight > maxWeight) {
+      group.oversizedKeys = new LinkedHashSet<>();
+    }
+    if (group.oversizedKeys != null) {
+      group.oversizedKeys.addAll(new RecordIndex(group.entries).getObjectKeys());
+      group.entries.clear();
+      weight -= group.weight;
+      group.weight = 0;
     }
   }
 
@@ -75,6 +101,12 @@ public final class RecordPartition {
 
   /** Returns entries that hold each object's records in log order. */
   public List<LogEntry> listEntries() {
-    return entriesByHash.values().stream().flatMap(List::stream).toList();
+    return groupsByHash.values().stream().flatMap(group -> group.entries.stream()).toList();
+  }
+
+  public List<ObjectKey> listOversizedKeys() {
+    return groupsByHash.values().stream()
+        .flatMap(group -> Stream.ofNullable(group.oversizedKeys).flatMap(Set::stream))
+        .toList();
   }
 }

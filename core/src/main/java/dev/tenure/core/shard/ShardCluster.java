@@ -4,6 +4,7 @@ import dev.tenure.api.Position;
 import dev.tenure.core.cluster.Cluster;
 import dev.tenure.core.cluster.ClusterListener;
 import dev.tenure.core.cluster.ClusterServices;
+import dev.tenure.core.log.TailPage;
 import dev.tenure.core.model.IncarnationId;
 import dev.tenure.core.model.Member;
 import dev.tenure.core.model.ObjectKey;
@@ -100,10 +101,11 @@ final class ShardCluster implements Cluster {
       IncarnationId incarnation,
       ObjectKey objectKey,
       Position after,
-      Consumer<List<byte[]>> callback) {
+      long maxBytes,
+      Consumer<TailPage> callback) {
     cluster.call(
         scheduler,
-        (target, reply) -> target.fetchTail(incarnation, objectKey, after, reply),
+        (target, reply) -> target.fetchTail(incarnation, objectKey, after, maxBytes, reply),
         callback);
   }
 }

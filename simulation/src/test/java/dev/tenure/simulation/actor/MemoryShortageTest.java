@@ -36,7 +36,7 @@ class MemoryShortageTest {
         Stream.generate(() -> fleet.submit(FIRST, "GET", "get", null, null)).limit(10).toList();
     fleet.runFor(Duration.ofSeconds(3));
     assertThat(fleet.post(FIRST, "put b 1").status()).isEqualTo(200);
-    assertThat(reads).anyMatch(List::isEmpty);
+    assertThat(reads).allMatch(List::isEmpty);
     releaseMemory();
 
     assertThat(reads).allMatch(answers -> answers.getFirst().body().length() > 1_000_000);
@@ -87,6 +87,24 @@ class MemoryShortageTest {
       assertThat(fleet.findOwner(FIRST)).isEqualTo(emptyNode);
       releaseMemory();
     }
+    assertThat(fleet.getEventCount("activation_refused")).isZero();
+  }
+
+  @Test
+  void passesOnAnObjectWhoseStateFitsButWhoseLoadDoesNot() {
+    restartWithBudget(400_000_000);
+    for (int index = 0; index < 5; index++) {
+      fleet.post(FIRST, "fill " + index + " 1000000");
+    }
+    SimulatedNode firstOwner = fleet.findOwner(FIRST);
+    fleet.runFor(Duration.ofMinutes(2));
+    MemoryBudget budget = firstOwner.getCore().getContext().memory().getBudget();
+    budget.addBytes(
+        MemoryPurpose.STATE, budget.getAttainableBytes(MemoryPurpose.STATE) - 8_000_000);
+
+    assertThat(fleet.get(FIRST, "count-connections").status()).isEqualTo(200);
+
+    assertThat(fleet.findOwner(FIRST)).isNotEqualTo(firstOwner);
     assertThat(fleet.getEventCount("activation_refused")).isZero();
   }
 

@@ -114,7 +114,7 @@ final class ClosedLog implements TailSource {
 
   private void publishIndex(LogIndex complete) {
     if (index == null) {
-      var loaded = new Loaded(complete, Long.MAX_VALUE);
+      var loaded = new Loaded(complete, Long.MAX_VALUE, List.of());
       index = loaded;
       List<Consumer<Loaded>> callbacks = List.copyOf(waiters);
       waiters.clear();

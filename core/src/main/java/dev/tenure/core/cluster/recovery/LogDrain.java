@@ -11,6 +11,7 @@ import dev.tenure.core.model.Countdown;
 import dev.tenure.core.port.Bucket;
 import dev.tenure.wire.MalformedDataException;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -60,7 +61,10 @@ final class LogDrain {
               .scheduler()
               .runInBackground(
                   () ->
-                      loaded.index().getObjectKeys().stream()
+                      Stream.concat(
+                              loaded.index().getObjectKeys().stream(),
+                              loaded.oversizedKeys().stream())
+                          .distinct()
                           .filter(key -> key.high() >= firstHash && key.high() <= lastHash)
                           .toList(),
                   keys -> {

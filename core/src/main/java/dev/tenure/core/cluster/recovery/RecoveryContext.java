@@ -35,6 +35,10 @@ public record RecoveryContext(
    * the lease reports, or the bucket is damaged.
    */
   void retryUnlessDrained(Lease closed, SegmentScan.End end, Runnable retry) {
+    retryUnlessDrained(closed, end, retry, () -> {});
+  }
+
+  void retryUnlessDrained(Lease closed, SegmentScan.End end, Runnable retry, Runnable onDrained) {
     leases.readAgain(
         closed.incarnation(),
         current -> {
@@ -42,6 +46,8 @@ public record RecoveryContext(
             LOGGER.error("cannot load closed log {}: {}", closed.incarnation(), end);
             cluster.events().recordEvent("segment_damaged");
             cluster.scheduler().schedule(cluster.config().getLeaseNanos(), retry);
+          } else {
+            onDrained.run();
           }
         });
   }

@@ -6,6 +6,7 @@ import dev.tenure.core.cluster.ClusterContext;
 import dev.tenure.core.cluster.LogConsumer;
 import dev.tenure.core.cluster.lease.Lease;
 import dev.tenure.core.cluster.lease.LeaseDirectory.Observation;
+import dev.tenure.core.log.TailPage;
 import dev.tenure.core.log.journal.LogCopy;
 import dev.tenure.core.model.IncarnationId;
 import dev.tenure.core.model.Member;
@@ -100,10 +101,14 @@ public final class RecoveryCoordinator {
   }
 
   public void fetchTail(
-      IncarnationId incarnation, ObjectKey key, Position after, Consumer<List<byte[]>> callback) {
+      IncarnationId incarnation,
+      ObjectKey key,
+      Position after,
+      long maxBytes,
+      Consumer<TailPage> callback) {
     // A log that is loaded here is freed when its lease is seen DRAINED, which tracking polls for.
     track(incarnation);
-    tails.fetchTail(incarnation, key, after, callback);
+    tails.fetchTail(incarnation, key, after, maxBytes, callback);
   }
 
   public void reportUnreachable(Member member) {

@@ -17,8 +17,8 @@ import org.jspecify.annotations.Nullable;
  * A closed log of which this node has no whole copy. A scan of its segments retains the records of
  * as many objects as fit in memory, and a request for another object causes another scan.
  *
- * <p>Invariant: an index covers the floor through the closed end for the objects of its partition.
- * Thread: the loop.
+ * <p>Invariant: an index covers the floor through the closed end for the objects of its partition,
+ * except those that exceed a partition alone, which {@link TailScanner} reads. Thread: the loop.
  */
 final class ScannedLog implements TailSource {
   private record Waiter(long hash, Consumer<Loaded> callback) {}
@@ -159,7 +159,7 @@ final class ScannedLog implements TailSource {
                     .append(localEntries.listEntries(startOffset, lease.getClosure().endOffset())),
             index -> {
               if (!isDrained) {
-                loaded = new Loaded(index, scanned.getLastHash());
+                loaded = new Loaded(index, scanned.getLastHash(), scanned.listOversizedKeys());
                 cache.addLoaded(this);
                 nextHash = scanned.getLastHash() + 1;
                 nextScanNanos = cluster.getNowNanos() + (cluster.getNowNanos() - startNanos);

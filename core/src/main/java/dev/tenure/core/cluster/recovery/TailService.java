@@ -6,7 +6,7 @@ import dev.tenure.core.cluster.lease.Lease;
 import dev.tenure.core.cluster.lease.LeaseDirectory;
 import dev.tenure.core.cluster.lease.StoredLease;
 import dev.tenure.core.log.EntryWindow;
-import dev.tenure.core.log.LogIndex;
+import dev.tenure.core.log.TailPage;
 import dev.tenure.core.model.IncarnationId;
 import dev.tenure.core.model.ObjectKey;
 import dev.tenure.core.model.Peer;
@@ -15,8 +15,6 @@ import dev.tenure.core.port.Cancellable;
 import dev.tenure.core.port.PeerNetwork.Lane;
 import dev.tenure.wire.ByteReader;
 import dev.tenure.wire.ByteWriter;
-import dev.tenure.wire.MalformedDataException;
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -39,14 +37,13 @@ final class TailService {
   private static final long LOADING_REPLY_NANOS = CALL_TIMEOUT_NANOS / 4;
 
   private enum PageKind {
-    LAST,
-    PARTIAL,
+    RECORDS,
     /** The server is still loading the log, and the client asks again. */
     LOADING,
     /** The server would have to read most of the log from segments, and was not asked to. */
     INCOMPLETE,
-    /** The log is drained, and the earlier pages are void. */
-    DRAINED
+    /** The tail exceeds the server's memory, so the client reads it from segments itself. */
+    OVERSIZED
   }
 
   private final RecoveryContext context;
@@ -54,6 +51,7 @@ final class TailService {
   private final Map<IncarnationId, TailSource> closedLogs = new HashMap<>();
   private final CopyIndexer indexer;
   private final ScanCache scanCache;
+  private final TailScanner scanner;
   private final Map<IncarnationId, Set<Peer>> failedServers = new HashMap<>();
   private final Map<IncarnationId, Set<Peer>> incompleteServers = new HashMap<>();
   private final Map<IncarnationId, Boolean> isCopyCompleteByLog = new HashMap<>();
@@ -61,6 +59,7 @@ final class TailService {
   TailService(RecoveryContext context, CopyIndexer indexer) {
     this.indexer = indexer;
     this.scanCache = new ScanCache(context.cluster());
+    this.scanner = new TailScanner(context, scanCache);
     this.context = context;
     this.cluster = context.cluster();
     cluster
@@ -69,9 +68,13 @@ final class TailService {
   }
 
   void fetchTail(
-      IncarnationId incarnation, ObjectKey key, Position after, Consumer<List<byte[]>> callback) {
+      IncarnationId incarnation,
+      ObjectKey key,
+      Position after,
+      long maxBytes,
+      Consumer<TailPage> callback) {
     getClosedLease(
-        incarnation, lease -> new TailFetch(lease, key, after, callback).requestPage(after));
+        incarnation, lease -> new PageFetch(lease, key, after, maxBytes, callback).requestPage());
   }
 
   /** Loads the log, or its part with {@code hash}, on this node. A drained log has no records. */
@@ -85,8 +88,27 @@ final class TailService {
     }
   }
 
-  private void getIndex(Lease closed, ObjectKey key, Consumer<LogIndex> callback) {
-    loadIndex(closed, key.high(), loaded -> callback.accept(loaded.index()));
+  /** Reads a page from memory. The result is empty if the tail is oversized. */
+  private void readPage(
+      TailSource.Loaded loaded,
+      ObjectKey key,
+      Position after,
+      long maxBytes,
+      long stopBytes,
+      Consumer<Optional<TailPage>> callback) {
+    if (loaded.oversizedKeys().contains(key)) {
+      callback.accept(Optional.empty());
+      return;
+    }
+    cluster
+        .scheduler()
+        .runUrgently(
+            () -> {
+              List<byte[]> records = loaded.index().getTail(key, after, stopBytes);
+              return Optional.of(
+                  TailPage.select(records, maxBytes, TailPage.sumLengths(records) < stopBytes));
+            },
+            callback);
   }
 
   private TailSource openLog(Lease closed) {
@@ -123,7 +145,7 @@ final class TailService {
   }
 
   void handleDrained(IncarnationId incarnation) {
-
+    scanner.handleDrained(incarnation);
     failedServers.remove(incarnation);
     incompleteServers.remove(incarnation);
     isCopyCompleteByLog.remove(incarnation);
@@ -171,13 +193,13 @@ final class TailService {
     var incarnation = new IncarnationId(request.readUuid());
     ObjectKey key = ObjectKey.read(request);
     Position after = request.readPosition();
+    long maxBytes = request.readVarint();
     boolean mayLoad = request.readBoolean();
     long deadlineNanos = cluster.getNowNanos() + LOADING_REPLY_NANOS;
     Cancellable loadingReply =
         cluster
             .scheduler()
-            .schedule(
-                LOADING_REPLY_NANOS, () -> reply.accept(encodePage(PageKind.LOADING, List.of())));
+            .schedule(LOADING_REPLY_NANOS, () -> reply.accept(encodeKind(PageKind.LOADING)));
     Consumer<Runnable> replyIfInTime =
         action -> {
           if (cluster.getNowNanos() - deadlineNanos < 0) {
@@ -189,63 +211,69 @@ final class TailService {
         incarnation,
         lease -> {
           if (mayLoad || canServeQuickly(lease)) {
-            getIndex(
+            loadIndex(
                 lease,
-                key,
-                index -> replyIfInTime.accept(() -> sendPage(lease, index, key, after, reply)));
+                key.high(),
+                loaded ->
+                    replyIfInTime.accept(
+                        () ->
+                            readPage(
+                                loaded,
+                                key,
+                                after,
+                                maxBytes,
+                                Math.min(maxBytes + 1, MAX_PAGE_BYTES),
+                                page -> reply.accept(encodePage(page)))));
           } else {
-            replyIfInTime.accept(() -> reply.accept(encodePage(PageKind.INCOMPLETE, List.of())));
+            replyIfInTime.accept(() -> reply.accept(encodeKind(PageKind.INCOMPLETE)));
           }
         });
   }
 
-  private void sendPage(
-      Lease lease, LogIndex index, ObjectKey key, Position after, Consumer<ByteWriter> reply) {
-    cluster
-        .scheduler()
-        .runUrgently(
-            () -> index.getTail(key, after, MAX_PAGE_BYTES),
-            page -> reply.accept(encodePage(getPageKind(lease, page), page)));
+  private static ByteWriter encodePage(Optional<TailPage> page) {
+    return page.isEmpty()
+        ? encodeKind(PageKind.OVERSIZED)
+        : page.get().write(encodeKind(PageKind.RECORDS));
   }
 
-  private PageKind getPageKind(Lease lease, List<byte[]> page) {
-    if (isDrained(lease)) {
-      return PageKind.DRAINED;
-    }
-    long byteCount = page.stream().mapToLong(record -> record.length).sum();
-    return byteCount >= MAX_PAGE_BYTES ? PageKind.PARTIAL : PageKind.LAST;
+  private static ByteWriter encodeKind(PageKind kind) {
+    return new ByteWriter().writeEnum(kind);
   }
 
-  private static ByteWriter encodePage(PageKind kind, List<byte[]> records) {
-    var writer = new ByteWriter().writeEnum(kind);
-    records.forEach(writer::writeBytes);
-    return writer;
-  }
-
-  private final class TailFetch {
+  private final class PageFetch {
     private final Lease lease;
     private final ObjectKey key;
     private final Position after;
-    private final Consumer<List<byte[]>> callback;
-    private final List<byte[]> records = new ArrayList<>();
+    private final long maxBytes;
+    private final Consumer<TailPage> callback;
 
-    TailFetch(Lease lease, ObjectKey key, Position after, Consumer<List<byte[]>> callback) {
+    PageFetch(
+        Lease lease, ObjectKey key, Position after, long maxBytes, Consumer<TailPage> callback) {
       this.lease = lease;
       this.key = key;
       this.after = after;
+      this.maxBytes = maxBytes;
       this.callback = callback;
     }
 
-    void requestPage(Position cursor) {
+    void requestPage() {
+      if (scanner.hasScanned(lease.incarnation(), key, after)) {
+        scanPage();
+        return;
+      }
       Optional<Peer> server = chooseServer();
       if (server.isEmpty()) {
-        getIndex(
+        loadIndex(
             lease,
-            key,
-            index ->
-                cluster
-                    .scheduler()
-                    .runUrgently(() -> index.getTail(key, after, Long.MAX_VALUE), callback));
+            key.high(),
+            loaded ->
+                readPage(
+                    loaded,
+                    key,
+                    after,
+                    maxBytes,
+                    maxBytes + 1,
+                    page -> page.ifPresentOrElse(callback, this::scanPage)));
         return;
       }
       var request = new ByteWriter().writeUuid(lease.incarnation().value());
@@ -256,42 +284,37 @@ final class TailService {
               server.get(),
               Lane.BULK,
               Service.READ_TAIL,
-              request.writePosition(cursor).writeBoolean(isIncomplete(server.get())),
+              request
+                  .writePosition(after)
+                  .writeVarint(maxBytes)
+                  .writeBoolean(isIncomplete(server.get())),
               CALL_TIMEOUT_NANOS,
               page -> {
                 if (page.isPresent()) {
-                  handlePage(server.get(), page.get(), cursor);
+                  handlePage(server.get(), page.get());
                 } else {
                   failedServers
                       .computeIfAbsent(lease.incarnation(), _ -> new HashSet<>())
                       .add(server.get());
-                  requestPage(cursor);
+                  requestPage();
                 }
               });
     }
 
-    private void handlePage(Peer server, ByteReader page, Position cursor) {
-      PageKind kind = page.readEnum(PageKind.values());
-      var pageRecords = new ArrayList<byte[]>();
-      while (page.hasRemaining()) {
-        pageRecords.add(page.readBytes());
-      }
-      if (kind == PageKind.PARTIAL && pageRecords.isEmpty()) {
-        throw new MalformedDataException("a partial page of a tail has no record");
-      }
-      Position nextCursor =
-          kind == PageKind.PARTIAL ? new ByteReader(pageRecords.getLast()).readPosition() : cursor;
-      records.addAll(pageRecords);
-      switch (kind) {
-        case LAST -> callback.accept(records);
-        case PARTIAL -> requestPage(nextCursor);
-        case LOADING -> requestPage(cursor);
+    private void scanPage() {
+      scanner.readPage(lease, key, after, maxBytes, callback);
+    }
+
+    private void handlePage(Peer server, ByteReader page) {
+      switch (page.readEnum(PageKind.values())) {
+        case RECORDS -> callback.accept(TailPage.read(page));
+        case LOADING -> requestPage();
         case INCOMPLETE -> {
           cluster.events().recordEvent("tail_server_incomplete");
           incompleteServers.computeIfAbsent(lease.incarnation(), _ -> new HashSet<>()).add(server);
-          requestPage(cursor);
+          requestPage();
         }
-        case DRAINED -> callback.accept(List.of());
+        case OVERSIZED -> scanPage();
       }
     }
 

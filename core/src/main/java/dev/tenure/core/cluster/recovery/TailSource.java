@@ -1,13 +1,18 @@
 package dev.tenure.core.cluster.recovery;
 
 import dev.tenure.core.log.LogIndex;
+import dev.tenure.core.model.ObjectKey;
+import java.util.List;
 import java.util.function.Consumer;
 
 /** The records of a closed log. A hash is the high half of an object key. */
 sealed interface TailSource permits ClosedLog, ScannedLog {
-  /** An index that is complete for the objects from the requested hash through {@code lastHash}. */
-  record Loaded(LogIndex index, long lastHash) {
-    static final Loaded DRAINED = new Loaded(LogIndex.createEmpty(0), Long.MAX_VALUE);
+  /**
+   * An index that is complete for the objects from the requested hash through {@code lastHash},
+   * apart from {@code oversizedKeys}, of which it has no records.
+   */
+  record Loaded(LogIndex index, long lastHash, List<ObjectKey> oversizedKeys) {
+    static final Loaded DRAINED = new Loaded(LogIndex.createEmpty(0), Long.MAX_VALUE, List.of());
   }
 
   /** Runs {@code callback} once the records for {@code hash} are loaded, which may be at once. */

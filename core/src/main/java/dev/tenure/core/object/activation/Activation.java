@@ -20,7 +20,6 @@ import dev.tenure.core.storage.history.HistoryResult.Failure;
 import dev.tenure.core.storage.history.HistoryResult.Success;
 import dev.tenure.core.storage.history.HistoryStore;
 import dev.tenure.core.storage.history.StoredHead;
-import dev.tenure.core.storage.history.Tail;
 import dev.tenure.core.storage.state.ObjectState;
 import dev.tenure.core.storage.state.StateSnapshot;
 import dev.tenure.wire.ErrorCode;
@@ -154,7 +153,11 @@ final class Activation<R extends ResidentObject> {
       }
       Head head = stored.head();
       isSearching = false;
-      claim(stored, Tail.EMPTY, onHead -> onHead.accept(head.advance(head.manifest(), 0)));
+      claim(
+          stored,
+          new History(key, head.manifest()),
+          head.schemaVersion(),
+          onHead -> onHead.accept(head.advance(head.manifest(), 0)));
       return;
     }
     boolean isMember =
@@ -222,7 +225,8 @@ final class Activation<R extends ResidentObject> {
     if (hasBaseState
         || isCancelled
         || placer
-            .selectPlacement(head.schemaVersion(), history.estimateRestoreBytes(), false)
+            .selectPlacement(
+                head.schemaVersion(), ownership.getLoader().estimateStateBytes(history), false)
             .isPresent()) {
       return;
     }
@@ -233,16 +237,18 @@ final class Activation<R extends ResidentObject> {
   private void takeOver(StoredHead stored, Verdict verdict) {
     isSearching = false;
     var takeover = new Takeover(host, store, key, stored.head());
+    memory.replaceTakeover(takeover);
     int inlineBytes = host.config().history().claimInlineBytes();
     takeover.fetchTail(
         result -> {
           switch (result) {
-            case Success<Tail>(Tail tail) ->
+            case Success<History>(History history) ->
                 claim(
                     stored,
-                    tail,
-                    onHead -> takeover.prepareHead(tail, verdict, inlineBytes, onHead));
-            case Failure<Tail> failure -> retryIfHeadChanged(stored, failure);
+                    history,
+                    takeover.getSchemaVersion(),
+                    onHead -> takeover.prepareHead(verdict, inlineBytes, onHead));
+            case Failure<History> failure -> retryIfHeadChanged(stored, failure);
           }
         });
   }
@@ -261,15 +267,16 @@ final class Activation<R extends ResidentObject> {
         });
   }
 
-  private void claim(StoredHead stored, Tail tail, Consumer<Consumer<Head>> prepareHead) {
+  private void claim(
+      StoredHead stored, History history, int schemaVersion, Consumer<Consumer<Head>> prepareHead) {
     if (ownership.isEnded()) {
       return;
     }
-    var history = new History(key, stored.head().manifest(), tail.runs());
-    int schemaVersion = Math.max(stored.head().schemaVersion(), tail.schemaVersion());
     Optional<Location<R>> elsewhere =
         placer.selectPlacement(
-            schemaVersion, hasBaseState ? 0 : history.estimateRestoreBytes(), hasBaseState);
+            schemaVersion,
+            hasBaseState ? 0 : ownership.getLoader().estimateStateBytes(history),
+            hasBaseState);
     IncarnationId incarnation = ownership.getLog().getIncarnation();
     if (elsewhere.isPresent() && !incarnation.equals(stored.head().owner())) {
       callback.accept(elsewhere.get());
@@ -282,7 +289,9 @@ final class Activation<R extends ResidentObject> {
           switch (result) {
             case HistoryStore.Written(StoredHead claimed) -> {
               host.recordEvent(
-                  tail.runs().isEmpty() ? "object_claimed" : "object_claimed_with_tail");
+                  history.getLast().position().equals(stored.head().getLastPosition())
+                      ? "object_claimed"
+                      : "object_claimed_with_tail");
               loaded.await(state -> finish(claimed, state));
             }
             case HistoryStore.Replaced(HistoryResult<StoredHead> current) -> {

@@ -13,6 +13,7 @@ import dev.tenure.core.storage.history.LoadLimit;
 import dev.tenure.core.storage.state.ObjectState;
 import java.util.function.Consumer;
 import java.util.function.LongPredicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The memory of a state that is being built. A head gives only bounds of the size, so a build that
@@ -27,6 +28,7 @@ final class LoadMemory {
   private final ObjectId objectId;
   private final MemoryPurpose purpose;
   private Reservation reservation;
+  private @Nullable Takeover takeover;
   private long exceededBytes;
   private boolean isClosed;
 
@@ -57,6 +59,23 @@ final class LoadMemory {
   void close() {
     isClosed = true;
     reservation.release();
+    replaceTakeover(null);
+  }
+
+  /** Keeps the memory of the tail that the build reads, and releases that of an earlier one. */
+  void replaceTakeover(@Nullable Takeover next) {
+    if (takeover != null) {
+      takeover.close();
+    }
+    takeover = next;
+    if (isClosed && next != null) {
+      next.close();
+    }
+  }
+
+  /** Returns what a build reserves beside a state of up to {@code maxBytes}. */
+  static long getBufferBytes(MemoryBudget budget, long maxBytes) {
+    return Math.min(2 * maxBytes, getMaxBufferBytes(budget));
   }
 
   /** Builds a state that is expected to have from {@code minBytes} to {@code maxBytes}. */
@@ -65,16 +84,9 @@ final class LoadMemory {
       long maxBytes,
       Builder builder,
       Consumer<HistoryResult<ObjectState>> callback) {
-    long bufferBytes = Math.min(2 * maxBytes, getMaxBufferBytes());
+    long bufferBytes = getBufferBytes(budget, maxBytes);
     if (reservation.getByteCount() > 0) {
-      // An earlier state is rolled forward by a tail, which a log bounds.
-      runBuilder(
-          builder,
-          heapBytes -> {
-            reservation.resizeTo(Math.max(heapBytes, reservation.getByteCount()));
-            return true;
-          },
-          callback);
+      rollForward(builder, callback);
       return;
     }
     long requestedBytes =
@@ -112,6 +124,25 @@ final class LoadMemory {
                     new HistoryResult.Failure<>(HistoryResult.Cause.NO_MEMORY, error.message())));
   }
 
+  /** It cannot wait while it holds the earlier state, so only a short tail is never refused. */
+  private void rollForward(Builder builder, Consumer<HistoryResult<ObjectState>> callback) {
+    long assuredBytes = reservation.getByteCount() + budget.getLimitBytes() / 512;
+    runBuilder(
+        builder,
+        heapBytes -> {
+          reservation.resizeTo(
+              Math.max(reservation.getByteCount(), Math.min(heapBytes, assuredBytes)));
+          return reservation.tryGrowTo(heapBytes);
+        },
+        result ->
+            callback.accept(
+                exceededBytes == 0
+                    ? result
+                    : new HistoryResult.Failure<>(
+                        HistoryResult.Cause.NO_MEMORY,
+                        budget.createRefusal(objectId, purpose, exceededBytes).message())));
+  }
+
   void buildStateAt(
       History history, HistoryPoint point, Consumer<HistoryResult<ObjectState>> callback) {
     buildState(
@@ -127,7 +158,7 @@ final class LoadMemory {
     // A window ends with an input that exceeds it, and each input is held compressed too.
     var limit =
         new LoadLimit(
-            getMaxBufferBytes() / 3,
+            getMaxBufferBytes(budget) / 3,
             heapBytes -> {
               if (!isClosed && exceededBytes == 0 && !tryReserve.test(heapBytes)) {
                 exceededBytes = heapBytes;
@@ -145,7 +176,7 @@ final class LoadMemory {
         });
   }
 
-  private long getMaxBufferBytes() {
+  private static long getMaxBufferBytes(MemoryBudget budget) {
     return Math.min(budget.getLoadBufferBytes(), 3 * LoadLimit.DEFAULT.windowBytes());
   }
 }

@@ -304,12 +304,9 @@ final class Locator<R extends ResidentObject> implements ObjectDirectory<R> {
     /** Every node on the way starts to evict, so a retry finds room wherever objects are idle. */
     private Optional<Location<R>> selectByMemory(int schemaVersion, long restoreBytes) {
       ownership.requestMemory(restoreBytes);
-      Member next =
-          host.placement().chooseSuccessor(key, id.type(), schemaVersion, this::isUnreachable);
-      // Before FINAL_HOP, a node that has room may have passed the request on.
-      int lastHop = FINAL_HOP + host.cluster().getMembers().size() - 1;
-      if (next != null && hints.hopCount() < Math.min(FINAL_MEMORY_HOP, lastHop)) {
-        return Optional.of(new Remote<>(next, false));
+      Optional<Location<R>> next = findNextNode(schemaVersion);
+      if (next.isPresent()) {
+        return next;
       } else if (ownership.canAccept(restoreBytes)) {
         return Optional.empty();
       }
@@ -326,6 +323,17 @@ final class Locator<R extends ResidentObject> implements ObjectDirectory<R> {
                               restoreBytes,
                               ownership.getMemoryBytes(),
                               host.config().memoryLimitBytes()))));
+    }
+
+    /** Returns the node that a request in search of memory visits next, unless this is the last. */
+    private Optional<Location<R>> findNextNode(int schemaVersion) {
+      Member next =
+          host.placement().chooseSuccessor(key, id.type(), schemaVersion, this::isUnreachable);
+      // Before FINAL_HOP, a node that has room may have passed the request on.
+      int lastHop = FINAL_HOP + host.cluster().getMembers().size() - 1;
+      return next != null && hints.hopCount() < Math.min(FINAL_MEMORY_HOP, lastHop)
+          ? Optional.of(new Remote<>(next, false))
+          : Optional.empty();
     }
 
     private Failed<R> explainRefusal(int localVersion, int schemaVersion) {
@@ -367,7 +375,12 @@ final class Locator<R extends ResidentObject> implements ObjectDirectory<R> {
       if (location instanceof Failed<R>(HostError error) && error.hasCode(ErrorCode.CORRUPT_DATA)) {
         recentAnswers.put(id, location);
       }
-      complete(location);
+      // A state can be larger than its head shows. This node now knows, and passes requests on.
+      boolean hasOutgrownNode =
+          memory.getExceededBytes() > 0
+              && location instanceof Failed<R>(HostError error)
+              && error.hasCode(ErrorCode.OVERLOADED);
+      complete(hasOutgrownNode ? findNextNode(0).orElse(location) : location);
     }
 
     void complete(Location<R> location) {

@@ -5,12 +5,12 @@ import dev.tenure.core.model.Countdown;
 import dev.tenure.core.model.IncarnationId;
 import dev.tenure.core.model.ObjectKey;
 import dev.tenure.core.model.Verdict;
+import dev.tenure.core.storage.history.History;
 import dev.tenure.core.storage.history.HistoryResult;
 import dev.tenure.core.storage.history.HistoryResult.Failure;
 import dev.tenure.core.storage.history.HistoryResult.Success;
 import dev.tenure.core.storage.history.HistoryStore;
 import dev.tenure.core.storage.history.StoredHead;
-import dev.tenure.core.storage.history.Tail;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;
@@ -91,14 +91,23 @@ final class LogDrainer {
       takeover.fetchTail(
           result -> {
             switch (result) {
-              case Failure<Tail> failure -> retryLater(failure.message());
-              case Success<Tail>(Tail tail) when tail.runs().isEmpty() -> onDone.run();
-              case Success<Tail>(Tail tail) ->
+              case Failure<History> failure -> {
+                takeover.close();
+                retryLater(failure.message());
+              }
+              case Success<History>(History history)
+                  when history.getLast().position().equals(stored.head().getLastPosition()) -> {
+                takeover.close();
+                onDone.run();
+              }
+              case Success<History> _ ->
                   takeover.prepareHead(
-                      tail,
                       verdict,
                       host.config().history().inlineBytes(),
-                      head -> store.writeHead(objectKey, stored, head, this::handleWrite));
+                      head -> {
+                        takeover.close();
+                        store.writeHead(objectKey, stored, head, this::handleWrite);
+                      });
             }
           });
     }

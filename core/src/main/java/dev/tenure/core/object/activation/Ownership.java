@@ -3,6 +3,7 @@ package dev.tenure.core.object.activation;
 import dev.tenure.api.ObjectId;
 import dev.tenure.core.cluster.ReplicatedLog;
 import dev.tenure.core.memory.MemoryBudget;
+import dev.tenure.core.memory.MemoryPurpose;
 import dev.tenure.core.model.InvariantViolationException;
 import dev.tenure.core.model.TaskLimiter;
 import dev.tenure.core.storage.state.WriteRecord;
@@ -162,9 +163,14 @@ final class Ownership<R extends ResidentObject> {
             || acceptsOversizedObject());
   }
 
-  /** Whether the budget has room for {@code addedBytes} of state without an eviction. */
-  boolean hasBudgetFor(long addedBytes) {
-    return budget.allowsGrowth(0, Math.min(addedBytes, budget.getMaxStateBytes()));
+  /** Whether the budget has room to load {@code stateBytes} without an eviction. */
+  boolean hasBudgetFor(long stateBytes) {
+    long loadBytes =
+        Math.min(
+            stateBytes + LoadMemory.getBufferBytes(budget, stateBytes), budget.getMaxStateBytes());
+    return budget.allowsGrowth(0, loadBytes)
+        && loadBytes
+            <= Math.max(budget.getSmallBytes(), budget.getAttainableBytes(MemoryPurpose.LOAD));
   }
 
   /** An object above the memory limit is accepted if no state is left that eviction could free. */

@@ -24,6 +24,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class StateLoader {
   private static final int MAX_CONCURRENT_LOADS = 128;
+  private static final long MAX_PLANNED_RECORD_BYTES = 32 << 20;
 
   private final ImageCache images;
   private final TaskLimiter limiter = new TaskLimiter(MAX_CONCURRENT_LOADS);
@@ -36,6 +37,21 @@ final class StateLoader {
     this.exceededSizes = new ExpiringMap<>(scheduler, Duration.ofMinutes(1));
   }
 
+  /**
+   * Returns the size to plan with. Records count only up to what usually precedes the next
+   * snapshot, because a long tail may overwrite a small state many times.
+   */
+  long estimateStateBytes(History history) {
+    SnapshotRef snapshot = history.manifest().snapshot();
+    long usualBytes = 2 * (snapshot == null ? 0 : snapshot.byteCount()) + MAX_PLANNED_RECORD_BYTES;
+    return Math.max(
+        getExceededBytes(history), Math.min(history.estimateRestoreBytes(), usualBytes));
+  }
+
+  private long getExceededBytes(History history) {
+    return Objects.requireNonNullElse(exceededSizes.get(history.objectKey()), 0L);
+  }
+
   /** Loads the state. {@code base} is used only if its position is in the history (R13). */
   void loadState(
       History history,
@@ -44,7 +60,7 @@ final class StateLoader {
       Consumer<HistoryResult<ObjectState>> callback) {
     SnapshotRef snapshot = history.manifest().snapshot();
     long maxBytes = history.estimateRestoreBytes();
-    long knownBytes = Objects.requireNonNullElse(exceededSizes.get(history.objectKey()), 0L);
+    long knownBytes = getExceededBytes(history);
     memory.buildState(
         Math.max(Math.min(knownBytes, maxBytes), snapshot == null ? 0 : snapshot.byteCount()),
         maxBytes,

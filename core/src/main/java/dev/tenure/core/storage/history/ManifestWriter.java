@@ -41,7 +41,7 @@ public final class ManifestWriter {
   }
 
   /** Continues {@code base}, which an earlier writer of the same attempt has returned. */
-  ManifestWriter(
+  public ManifestWriter(
       HistoryStore store,
       HistoryConfig config,
       ObjectKey objectKey,

@@ -1,0 +1,132 @@
+package dev.tenure.core.cluster.recovery;
+
+import dev.tenure.api.Position;
+import dev.tenure.core.cluster.ClusterContext;
+import dev.tenure.core.cluster.lease.Lease;
+import dev.tenure.core.log.LogPoint;
+import dev.tenure.core.log.RecordIndex;
+import dev.tenure.core.log.TailPage;
+import dev.tenure.core.log.segment.Segment;
+import dev.tenure.core.log.segment.SegmentScan;
+import dev.tenure.core.model.IncarnationId;
+import dev.tenure.core.model.ObjectKey;
+import dev.tenure.wire.ByteReader;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+
+/**
+ * Reads tails that exceed a {@link ScannedLog}'s partition from segments, a page at a time. Each
+ * page starts in the segment in which an earlier one ended, so a tail takes one pass.
+ *
+ * <p>Thread: the loop.
+ */
+final class TailScanner {
+  private record TailId(IncarnationId incarnation, ObjectKey key, long epoch) {}
+
+  private final RecoveryContext context;
+  private final ClusterContext cluster;
+  private final ScanCache cache;
+
+  /** For a sequence of a tail, a segment that none of the later records precedes. */
+  private final Map<TailId, TreeMap<Long, LogPoint>> startsByTail = new HashMap<>();
+
+  TailScanner(RecoveryContext context, ScanCache cache) {
+    this.context = context;
+    this.cluster = context.cluster();
+    this.cache = cache;
+  }
+
+  /** Whether an earlier page of the tail was read here. */
+  boolean hasScanned(IncarnationId incarnation, ObjectKey key, Position after) {
+    return startsByTail.containsKey(new TailId(incarnation, key, after.epoch()));
+  }
+
+  void readPage(
+      Lease closed, ObjectKey key, Position after, long maxBytes, Consumer<TailPage> callback) {
+    cluster.events().recordEvent("tail_page_scanned");
+    cache.submitScan(new PageScan(closed, key, after, maxBytes, callback)::start);
+  }
+
+  void handleDrained(IncarnationId incarnation) {
+    startsByTail.keySet().removeIf(id -> id.incarnation().equals(incarnation));
+  }
+
+  private final class PageScan {
+    private final Lease lease;
+    private final ObjectKey key;
+    private final Position after;
+    private final long maxBytes;
+    private final Consumer<TailPage> callback;
+    private final TreeMap<Long, LogPoint> starts;
+    private final List<byte[]> records = new ArrayList<>();
+    private long byteCount;
+    private LogPoint next;
+
+    PageScan(
+        Lease lease, ObjectKey key, Position after, long maxBytes, Consumer<TailPage> callback) {
+      this.lease = lease;
+      this.key = key;
+      this.after = after;
+      this.maxBytes = maxBytes;
+      this.callback = callback;
+      starts =
+          startsByTail.computeIfAbsent(
+              new TailId(lease.incarnation(), key, after.epoch()), _ -> new TreeMap<>());
+      Map.Entry<Long, LogPoint> start = starts.floorEntry(after.sequence());
+      next = start == null ? lease.floor() : start.getValue();
+    }
+
+    void start(Runnable onEnded) {
+      SegmentScan.start(
+          cluster.recoveryBucket(),
+          cluster.scheduler(),
+          lease.incarnation(),
+          next,
+          cache.getScanWindow(),
+          this::prepareSegment,
+          end -> {
+            onEnded.run();
+            finish(end);
+          });
+    }
+
+    private BooleanSupplier prepareSegment(Segment segment) {
+      List<byte[]> found =
+          new RecordIndex(segment.run().entries()).getTail(key, after, maxBytes + 1);
+      LogPoint end = segment.getEndPoint();
+      boolean isEmpty = segment.run().entries().isEmpty();
+      return () -> !isEmpty && addRecords(found, end);
+    }
+
+    /** Returns whether the scan continues. */
+    private boolean addRecords(List<byte[]> found, LogPoint end) {
+      byteCount += TailPage.sumLengths(found);
+      if (byteCount > maxBytes) {
+        Position last =
+            records.isEmpty() ? after : new ByteReader(records.getLast()).readPosition();
+        starts.put(last.sequence(), next);
+      }
+      records.addAll(found);
+      next = end;
+      return !isComplete();
+    }
+
+    private boolean isComplete() {
+      return byteCount > maxBytes || next.offset() >= lease.getClosure().endOffset();
+    }
+
+    private void finish(SegmentScan.End end) {
+      if (isComplete()) {
+        callback.accept(TailPage.select(records, maxBytes, true));
+      } else {
+        context.retryUnlessDrained(
+            lease, end, () -> cache.submitScan(this::start), () -> callback.accept(TailPage.END));
+      }
+    }
+  }
+}
