@@ -378,8 +378,11 @@ export class TenureClient extends Emitter<ClientEvents> {
         this.#updatePresence(frame, frame.joined);
         return;
       case 'retry':
-        this.#writes.current.rewind(frame.fromNumber);
-        this.#pauseRequests(frame.retryAfterMillis);
+        if (this.#writes.current.applyRetry(frame.fromNumber)) {
+          this.#pauseRequests(frame.retryAfterMillis);
+        } else {
+          this.#connector.reconnectNow('the object has forgotten the answered writes');
+        }
         return;
       case 'window':
         this.#writes.current.setWindowSize(frame.size);

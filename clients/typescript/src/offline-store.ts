@@ -273,7 +273,7 @@ export class OfflineStore extends Emitter<OfflineStoreEvents> {
     const isComplete = includesMirrors && (await this.#trySave(source, true));
     const hasSavedQueues = isComplete || (await this.#trySave(source, false));
     if (!hasSavedQueues) {
-      this.#queues.correctCopies();
+      this.#queues.correctCopies(source);
     } else if (!this.#queues.isEmpty && !this.#hasRequestedPersistence) {
       this.#hasRequestedPersistence = true;
       void requestPersistence();
@@ -310,7 +310,7 @@ export class OfflineStore extends Emitter<OfflineStoreEvents> {
     } catch (error) {
       this.#erasure ??= erasure;
       this.#queues.finishSave(false);
-      mirrors.forEach((mirror) => mirror.handleFailedSave());
+      mirrors.forEach((mirror) => mirror.requestCheck());
       this.#recordFailure(error);
       return false;
     }

@@ -31,6 +31,8 @@ export interface QueueHeader {
 /** What has happened to a queue since its header was saved. */
 export type Correction = Omit<QueueProgress, 'lastNumber' | 'decisionCount'>;
 
+type StoredCorrection = Correction & { readonly position: Position };
+
 export interface QueueRecord {
   readonly header: QueueHeader;
   /** What IndexedDB has. */
@@ -55,7 +57,7 @@ export async function readQueueRecord(
   partition: string,
   header: QueueHeader,
 ): Promise<QueueRecord> {
-  const { clientId, confirmedThrough, firstSentAtMillis, holdCause, principal, position } = header;
+  const { clientId, confirmedThrough, firstSentAtMillis, holdCause, principal } = header;
   const payloads = await readValues<Uint8Array>(tables.writes, partition, clientId);
   const lastNumber = confirmedThrough + payloads.length;
   const committed: QueueProgress = {
@@ -67,7 +69,9 @@ export async function readQueueRecord(
     holdCause,
     decisionCount: 0,
   };
-  const corrected = applyCorrection(committed, readCorrection(clientId));
+  const correction = readCorrection(clientId);
+  const corrected = applyCorrection(committed, correction);
+  const { position } = correction ?? header;
   const writes = payloads
     .slice(corrected.confirmedThrough - confirmedThrough)
     .map((payload, index) => {
@@ -95,7 +99,10 @@ export function applyCorrection(
 }
 
 /** Stores `correction`, or deletes the queue's if it is undefined. Returns false on a failure. */
-export function writeCorrection(clientId: string, correction: Correction | undefined): boolean {
+export function writeCorrection(
+  clientId: string,
+  correction: StoredCorrection | undefined,
+): boolean {
   try {
     if (correction === undefined) {
       localStorage.removeItem(CORRECTION_KEY_PREFIX + clientId);
@@ -108,10 +115,10 @@ export function writeCorrection(clientId: string, correction: Correction | undef
   }
 }
 
-function readCorrection(clientId: string): Correction | undefined {
+function readCorrection(clientId: string): StoredCorrection | undefined {
   try {
     const text = localStorage.getItem(CORRECTION_KEY_PREFIX + clientId);
-    return text === null ? undefined : (JSON.parse(text) as Correction);
+    return text === null ? undefined : (JSON.parse(text) as StoredCorrection);
   } catch {
     // A worker has no localStorage.
     return undefined;

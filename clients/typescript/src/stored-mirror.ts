@@ -73,15 +73,9 @@ export class StoredMirror {
     mirror.on('synced', handleChange);
   }
 
-  /** Makes the next save check the stored copy, which may be gone. */
+  /** Makes the next save check the stored copy, which may be gone or rolled back. */
   requestCheck(): void {
     this.#needsSave = true;
-  }
-
-  /** The last save was rolled back, and the keys that it had are no longer known. */
-  handleFailedSave(): void {
-    this.#needsSave = true;
-    this.#basePosition = undefined;
   }
 
   async save(tables: Tables): Promise<void> {

@@ -132,7 +132,7 @@ export class StoredQueues {
   }
 
   /** After a failed save, records the progress elsewhere, so that sending can continue. */
-  correctCopies(): void {
+  correctCopies(source: QueueSource): void {
     for (const [clientId, copy] of this.#copies) {
       const progress = (copy.attempted = getProgress(copy.queue));
       if (copy.corrected !== undefined && copy.committed !== undefined) {
@@ -144,7 +144,8 @@ export class StoredQueues {
             ? { ...progress, sentThrough: copy.committed.lastNumber, firstSentAtMillis: Date.now() }
             : progress,
         );
-        if (writeCorrection(clientId, corrected)) {
+        const position = copy.queue?.uncheckedPosition ?? source.getPosition();
+        if (writeCorrection(clientId, { ...corrected, position })) {
           copy.corrected = corrected;
         }
       }

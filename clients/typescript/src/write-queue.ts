@@ -98,6 +98,8 @@ export class WriteQueue {
   #windowSize: number = LIMITS.maxUnconfirmedSends;
   /** If other clients may have the same writes, the `confirmedThrough` of their copies. */
   #sharedAfter: number | undefined;
+  /** The object no longer has the outcomes up to this number, so no copy can need them. */
+  #forgottenThrough = 0;
   #holdCause: HoldCause | undefined;
   #decisionCount = 0;
 
@@ -208,10 +210,20 @@ export class WriteQueue {
         const confirmedThrough = Math.max(
           this.#sharedAfter ?? releasedThrough,
           number - this.#windowSize,
+          this.#forgottenThrough,
         );
         frames.push({ type: 'send', number, confirmedThrough, payload: write.payload });
       }
     }
+  }
+
+  /** Applies a Retry. Returns false if it asks for an answered write, which needs a new socket. */
+  applyRetry(fromNumber: number): boolean {
+    this.rewind(fromNumber);
+    if (fromNumber <= this.#confirmedThrough) {
+      this.#forgottenThrough = this.#confirmedThrough;
+    }
+    return fromNumber > this.#confirmedThrough;
   }
 
   /** Makes the unanswered writes from `fromNumber` on due again. */

@@ -320,3 +320,55 @@ test('stays at a configured URL after a move to the owner has failed', async () 
   await waitUntil(() => client.status === 'connected');
   expect(client.owner).toEqual({ name: 'owner', url: owner.url });
 });
+
+test('holds the writes of a closed client, and passes them on through suspend', async () => {
+  const { server, client } = await startClient();
+  void client.send('a').catch(() => undefined);
+  (await server.acceptConnection()).sendFrame(CLOSE, 'unauthorized', 0, 'bad token', 0);
+  await waitUntil(() => client.status === 'closed');
+  expect(() => client.resendHeldWrites(client.listHeldWrites())).toThrow('bad token');
+  expect(client.listHeldWrites()).toMatchObject([{ error: { outcome: 'refused' } }]);
+
+  const successor = await startClient({ resume: client.suspend(), maxPendingBytes: 400 });
+
+  expect(successor.client.pendingWriteCount).toBe(0);
+  await expect(successor.client.send('b')).rejects.toThrow('0 pending and 1 held writes');
+  void Promise.allSettled(successor.client.resendHeldWrites(successor.client.listHeldWrites()));
+  const connection = await welcomeClient(successor.server);
+  await waitUntil(() => connection.sends[0]?.text === 'a');
+});
+
+test.each([
+  [{}, ['ada', 'bob'], 'closed'],
+  [{}, ['anonymous', 'bob'], 'closed'],
+  [{ principal: 'ada' }, ['bob'], 'closed'],
+  [{ principal: 'ada' }, ['ada', 'anonymous'], 'closed'],
+  [{ principal: 'ada', token: () => '' }, ['anonymous'], 'closed'],
+  [{ principal: 'ada' }, ['anonymous', 'anonymous'], 'connected'],
+  [{ principal: 'ada' }, ['', 'ada'], 'connected'],
+])('with %o, Welcomes for %j leave the client %s', async (options, principals, expected) => {
+  const { server, client } = await startClient(options);
+  let ownerCount = 0;
+  client.on('owner', () => ownerCount++);
+  const connection = await server.acceptConnection();
+
+  principals.forEach((name) => connection.sendFrame(WELCOME, 7, createPosition(0), 'n', '', name));
+
+  await waitUntil(() => ownerCount === principals.length || client.status === 'closed');
+  expect(client.status).toBe(expected);
+});
+
+test("does not send another principal's resumed writes", async () => {
+  const { client } = await startClient({ principal: 'ada' });
+  void client.send('a').catch(() => undefined);
+  const successor = await startClient({ resume: client.suspend() });
+  const connection = await successor.server.acceptConnection();
+
+  connection.sendFrame(WELCOME, 7, createPosition(0), 'node-1', '', 'bob');
+
+  await expect(successor.client.resumedWrites[0]).rejects.toMatchObject({
+    code: 'principal_changed',
+  });
+  await successor.server.acceptConnection();
+  expect(connection.sends).toEqual([]);
+});

@@ -7,6 +7,7 @@ import { TenureClient, type ClientOptions } from '../src/index.js';
 import type { Position } from '../src/position.js';
 
 export const [WELCOME, CONFIRM, REJECT, RETRY, ANSWER, QUERY_ERROR] = [65, 66, 67, 68, 69, 70];
+export const CHANGE = 72;
 export const [STATE, SYNCED, PRESENCE, DIVERGED, PONG, CLOSE, WINDOW, READY] = [
   71, 73, 76, 77, 78, 79, 80, 81,
 ];
@@ -14,7 +15,7 @@ export const [STATE, SYNCED, PRESENCE, DIVERGED, PONG, CLOSE, WINDOW, READY] = [
 const WAIT_OPTIONS = { timeout: 10_000, interval: 2 };
 
 /** A number is a varint (or a boolean or tag below 128); a string has a length prefix. */
-type Field = number | string | Position;
+export type Field = number | string | Position;
 
 /** The server's end of one socket: it records the client's frames, and sends what a test says. */
 export class ScriptedConnection {
@@ -40,17 +41,7 @@ export class ScriptedConnection {
   }
 
   sendFrame(typeCode: number, ...fields: Field[]): void {
-    const body = new ByteWriter();
-    for (const field of fields) {
-      if (typeof field === 'number') {
-        body.writeVarint(field);
-      } else if (typeof field === 'string') {
-        body.writeString(field);
-      } else {
-        body.writePosition(field);
-      }
-    }
-    this.socket.send(new ByteWriter().writeByte(typeCode).writeBytes(body.getBytes()).getBytes());
+    this.socket.send(encodeFrame(typeCode, ...fields));
   }
 
   #recordFrame(typeCode: number, body: ByteReader): void {
@@ -80,7 +71,21 @@ export class ScriptedConnection {
   }
 }
 
-function readHello(body: ByteReader) {
+export function encodeFrame(typeCode: number, ...fields: Field[]): Uint8Array {
+  const body = new ByteWriter();
+  for (const field of fields) {
+    if (typeof field === 'number') {
+      body.writeVarint(field);
+    } else if (typeof field === 'string') {
+      body.writeString(field);
+    } else {
+      body.writePosition(field);
+    }
+  }
+  return new ByteWriter().writeByte(typeCode).writeBytes(body.getBytes()).getBytes();
+}
+
+export function readHello(body: ByteReader) {
   return {
     clientId: body.readString(),
     token: body.readString(),

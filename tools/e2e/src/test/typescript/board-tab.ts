@@ -1,7 +1,16 @@
 import { existsSync } from 'node:fs';
 import { delimiter, join } from 'node:path';
-import { chromium, type Browser, type BrowserContextOptions, type Page } from 'playwright-core';
+import {
+  chromium,
+  type Browser,
+  type BrowserContext,
+  type BrowserContextOptions,
+  type Page,
+} from 'playwright-core';
 import { expect } from 'vitest';
+
+/** A name of 127.0.0.1 whose pages are no secure context. */
+export const INSECURE_HOST = 'whiteboard.test';
 
 export type Coordinates = readonly [x: number, y: number];
 
@@ -16,7 +25,11 @@ export function findChromium(): string | undefined {
 export function launchChromium(): Promise<Browser> {
   return chromium.launch({
     executablePath: findChromium(),
-    args: ['--disable-quic', '--no-first-run'],
+    args: [
+      '--disable-quic',
+      '--no-first-run',
+      `--host-resolver-rules=MAP ${INSECURE_HOST} 127.0.0.1`,
+    ],
   });
 }
 
@@ -28,8 +41,9 @@ export class BoardTab {
     page.on('pageerror', (error) => this.scriptErrors.push(error));
   }
 
+  /** The tabs of one context share their storage, and take their options from it. */
   static async open(
-    browser: Browser,
+    browser: Browser | BrowserContext,
     url: string,
     options: BrowserContextOptions = { viewport: { width: 1280, height: 760 } },
   ): Promise<BoardTab> {

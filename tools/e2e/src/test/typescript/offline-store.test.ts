@@ -1,3 +1,5 @@
+import { readFileSync } from 'node:fs';
+import { join } from 'node:path';
 import type { OfflineStore, TenureClient } from '@tenure/client';
 import type { Browser, BrowserContext, Page } from 'playwright-core';
 import { afterAll, beforeAll, beforeEach, describe, expect, test } from 'vitest';
@@ -167,6 +169,59 @@ describe.skipIf(findChromium() === undefined)('the offline store in Chromium', (
 
     expect(stored).toMatchObject({ a: '6', j: '3' });
     expect(stored).toEqual(await readCounters(await openTab('online', 'other')));
+  });
+
+  test('opens the database of version 1 whole', async () => {
+    // The library of 879ae66 wrote it in Chromium, against another cluster.
+    const path = join(import.meta.dirname, '../resources/offline-store-version-1.json');
+    const loader = await openLibraryPage(context, nodeUrl);
+    await loader.evaluate(
+      async (text) => {
+        const { tables } = JSON.parse(text, (_, value: { bytes?: number[] }) =>
+          value.bytes ? Uint8Array.from(value.bytes) : value,
+        ) as { tables: Record<string, [IDBValidKey, unknown][]> };
+        const request = indexedDB.open('tenure-client', 1);
+        request.onupgradeneeded = () => {
+          for (const [tableName, rows] of Object.entries(tables)) {
+            const table = request.result.createObjectStore(tableName);
+            rows.forEach(([key, value]) => table.put(value, key));
+          }
+        };
+        await new Promise((resolve) => (request.onsuccess = resolve));
+        request.result.close();
+      },
+      readFileSync(path, 'utf8'),
+    );
+
+    name = 'unvisited';
+    expect(await readResumedReplies(await openTab('online'))).toEqual(['1']);
+    name = 'visited';
+    const offline = await openTab('offline');
+    expect(await readCounters(offline)).toEqual({ a: '2' });
+    await crashTab(offline);
+    const online = await openTab('online');
+    const heldWrites = await online.evaluate(() =>
+      client
+        .listHeldWrites()
+        .map(({ payload, error }) => `${tenure.decodeText(payload).slice(2)} ${error.outcome}`),
+    );
+    expect(heldWrites).toEqual(['b unknown', 'c refused', 'd refused']);
+  });
+
+  test('saves its writes again after the browser has cleared the site data', async () => {
+    const tab = await openTab('offline');
+    await queueIncrements(tab, 'a');
+    const session = await context.newCDPSession(tab);
+
+    await session.send('Storage.clearDataForOrigin', {
+      origin: nodeUrl,
+      storageTypes: 'indexeddb',
+    });
+
+    await expect.poll(() => tab.evaluate(() => store.flush())).toBe(true);
+    await queueIncrements(tab, 'a');
+    await crashTab(tab);
+    expect(await readResumedReplies(await openTab('online'))).toEqual(['1', '2']);
   });
 
   test('continues without the store after a failed save', async () => {

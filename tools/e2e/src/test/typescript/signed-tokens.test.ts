@@ -103,6 +103,49 @@ test.skipIf(findChromium() === undefined)(
   },
 );
 
+test('applies no pending write as the user who signs in next', async () => {
+  const [first, second] = [signToken('users', 'editor'), signToken('users', 'viewer')];
+  const original = connect('users', first);
+  await original.send(INCREMENT);
+  void original.send(INCREMENT).catch(() => undefined);
+  const options = { urls: cluster.urls, type: 'board', name: 'users', token: () => second };
+  const client = new TenureClient({
+    ...options,
+    principal: 'editor-user',
+    resume: original.suspend(),
+  });
+
+  await expect(client.resumedWrites[0]).rejects.toMatchObject({ code: 'principal_changed' });
+
+  expect([client.status, client.listHeldWrites().length]).toEqual(['closed', 1]);
+});
+
+test.skipIf(findChromium() === undefined)(
+  'the page shows the stored board offline, but not to an expired token',
+  async () => {
+    const browser = await launchChromium();
+    onTestFinished(() => browser.close());
+    const context = await browser.newContext();
+    const openTab = (lifetime: string) =>
+      BoardTab.open(
+        context,
+        `${cluster.urls[0] ?? ''}/?board=stored#token=${signToken('stored', 'editor', lifetime)}`,
+      );
+    const readStoredStrokes = async (lifetime: string) => {
+      const tab = await openTab(lifetime);
+      await tab.page.waitForSelector('#toolbar:enabled');
+      return tab.readStrokes('confirmed');
+    };
+    const author = await openTab('1h');
+    await author.drag('Pen', [300, 300], [500, 300]);
+    await author.waitUntilConfirmed();
+    await context.routeWebSocket(/objects/, (socket) => socket.close());
+
+    await expect.poll(() => readStoredStrokes('1h')).toHaveLength(1);
+    expect(await readStoredStrokes('-1s')).toEqual([]);
+  },
+);
+
 test('refreshed tokens carry pipelined writes through expiry and a crash, each once', async () => {
   const observer = connect('busy', signToken('busy', 'viewer'));
   await observer.query(encodeCommand('getCounter', 'votes'));

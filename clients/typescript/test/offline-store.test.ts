@@ -1,0 +1,295 @@
+import { beforeEach, expect, test } from 'vitest';
+import { decodeText, type TenureClient } from '../src/index.js';
+import { HOUR_MILLIS } from './simulation/model-object.js';
+import { OBJECT, SimulatedBrowser, type Tab } from './simulation/simulated-browser.js';
+
+let browser: SimulatedBrowser;
+
+beforeEach(() => {
+  browser = new SimulatedBrowser(1);
+  return () => browser.restoreGlobals();
+});
+
+/** Returns a connected tab whose one confirmed write is in the stored mirror. */
+async function openSyncedTab(): Promise<Tab> {
+  const tab = await browser.openTab();
+  await browser.waitFor(tab.client.send('a/first=1'));
+  await browser.waitFor(tab.store.flush());
+  return tab;
+}
+
+/** Returns whether the store has saved the writes. */
+function sendAndFlush({ client, store }: Tab, ...payloads: string[]): Promise<boolean> {
+  void Promise.allSettled(payloads.map((payload) => client.send(payload)));
+  return browser.waitFor(store.flush());
+}
+
+function describeHeldWrites(client: TenureClient): string[] {
+  return client
+    .listHeldWrites()
+    .map(({ payload, error }) => `${decodeText(payload)} ${error.code} ${error.outcome}`);
+}
+
+function listAppliedPayloads(): string[] {
+  return browser.object.log.map(({ payload }) => payload);
+}
+
+function listUnsentObjects(principal = 'first') {
+  return browser.waitFor(browser.openPage().library.OfflineStore.listUnsentObjects(principal));
+}
+
+async function countStoredEntries(options = {}): Promise<number> {
+  browser.network.setOnline(false);
+  return (await browser.openTab(options)).client.getMirror('a/').entries.size;
+}
+
+test('holds all writes after a long absence, through a crash, until they are decided', async () => {
+  const author = await openSyncedTab();
+  const unsent = Array.from({ length: 40 }, (_, index) => `a/${index}=unsent`);
+  browser.network.blockSockets('upload');
+  await sendAndFlush(author, 'a/sent=1');
+  browser.network.setOnline(false);
+  await sendAndFlush(author, ...unsent);
+  author.crash();
+  await browser.sleep(25 * HOUR_MILLIS);
+  browser.network.setOnline(true);
+
+  const second = await browser.openTab();
+  await browser.waitUntil(() => second.client.listHeldWrites().length > 0);
+  await browser.waitFor(second.client.send('a/later=1'));
+  await browser.waitFor(second.store.flush());
+  second.crash();
+  const { client, store } = await browser.openTab();
+
+  expect(describeHeldWrites(client)).toEqual([
+    'a/sent=1 deduplication_expired unknown',
+    ...unsent.map((payload) => `${payload} deduplication_expired refused`),
+  ]);
+  const writes = client.listHeldWrites();
+  client.discardHeldWrites(writes.slice(0, 1));
+  expect(() => client.resendHeldWrites(writes)).toThrow('writes[0] is repeated, or is not in');
+  await browser.waitFor(Promise.all(client.resendHeldWrites(writes.slice(1))));
+  await browser.waitFor(store.flush());
+  expect(listAppliedPayloads()).toEqual(['a/first=1', 'a/later=1', ...unsent]);
+  expect(await listUnsentObjects()).toEqual([]);
+});
+
+test('sends writes that were never sent after any absence', async () => {
+  const author = await openSyncedTab();
+  browser.network.setOnline(false);
+  await sendAndFlush(author, 'a/offline=1');
+  author.crash();
+  await browser.sleep(1000 * HOUR_MILLIS);
+  browser.network.setOnline(true);
+
+  await browser.waitFor(Promise.all((await browser.openTab()).client.resumedWrites));
+
+  expect(listAppliedPayloads()).toEqual(['a/first=1', 'a/offline=1']);
+});
+
+test('a running tab holds the adopted writes of a lost history, and keeps its own state', async () => {
+  const author = await openSyncedTab();
+  browser.network.setOnline(false);
+  await sendAndFlush(author, 'a/offline=1');
+  browser.object.restart(1);
+  browser.storage.fault = 'unavailable';
+  author.crash();
+  browser.network.setOnline(true);
+  const { client } = await browser.openTab();
+  await browser.waitFor(Promise.all([client.send('a/2=new'), client.send('a/3=new')]));
+
+  browser.storage.fault = 'none';
+  await browser.waitUntil(() => client.listHeldWrites().length > 0);
+
+  expect(describeHeldWrites(client)).toEqual(['a/offline=1 history_diverged refused']);
+  expect(client.getMirror('a/').entries.size).toBe(2);
+});
+
+test('a running tab adopts the writes of a tab that closes', async () => {
+  const author = await openSyncedTab();
+  browser.network.blockSockets('upload');
+  const { client } = await browser.openTab();
+  const adopted: string[] = [];
+  client.on('adopted', (writes) =>
+    adopted.push(...writes.map(({ payload }) => decodeText(payload))),
+  );
+  await sendAndFlush(author, 'a/orphan=1');
+
+  author.crash();
+  await browser.advanceTime(3000);
+
+  expect(adopted).toEqual(['a/orphan=1']);
+  expect(listAppliedPayloads()).toEqual(['a/first=1', 'a/orphan=1']);
+});
+
+test.each([true, false])(
+  'saves everything again after a deletion (eviction %s)',
+  async (isEviction) => {
+    const author = await openSyncedTab();
+    browser.network.setOnline(false);
+    await sendAndFlush(author, 'a/before=1');
+
+    browser.storage.deleteDatabase(isEviction);
+    await browser.advanceTime(1000);
+    expect(await listUnsentObjects()).toMatchObject([{ writeCount: 1 }]);
+    expect(await sendAndFlush(author, 'a/after=1')).toBe(true);
+    author.crash();
+
+    const { client } = await browser.openTab();
+    expect(client.listPendingPayloads().map(decodeText)).toEqual(['a/before=1', 'a/after=1']);
+    expect(client.getMirror('a/').entries.size).toBe(1);
+  },
+);
+
+test.each(['quota', 'unavailable'] as const)('recovers by itself from %s', async (fault) => {
+  const tab = await openSyncedTab();
+  const events: string[] = [];
+  tab.store.on('error', () => events.push('error'));
+  tab.store.on('recovered', () => events.push('recovered'));
+  browser.network.setOnline(false);
+  browser.storage.fault = fault;
+  expect(await sendAndFlush(tab, 'a/2=1')).toBe(false);
+  await browser.advanceTime(600_000);
+
+  browser.storage.fault = 'none';
+  await browser.advanceTime(11_000);
+
+  expect(events).toEqual(['error', 'recovered']);
+  expect(await listUnsentObjects()).toMatchObject([{ writeCount: 1 }]);
+  expect([...browser.storage.durabilities]).toEqual(['strict']);
+  expect(browser.storage.persistenceRequestCount).toBe(1);
+});
+
+test('saves the writes when the mirror exceeds the quota', async () => {
+  browser.storage.fault = 'mirrorQuota';
+  const tab = await openSyncedTab();
+  browser.network.setOnline(false);
+
+  expect(await sendAndFlush(tab, 'a/2=1')).toBe(false);
+
+  expect(await listUnsentObjects()).toMatchObject([{ writeCount: 1 }]);
+});
+
+test('does not repeat a write that was sent while its stored copy could not be updated', async () => {
+  const author = await openSyncedTab();
+  browser.network.setOnline(false);
+  await sendAndFlush(author, 'a/offline=1');
+  browser.storage.fault = 'unavailable';
+  browser.network.setOnline(true);
+  await browser.waitUntil(() => author.client.pendingWriteCount === 0);
+  author.crash();
+  browser.storage.fault = 'none';
+  await browser.sleep(25 * HOUR_MILLIS);
+
+  await browser.openTab();
+  await browser.advanceTime(3000);
+
+  expect(listAppliedPayloads()).toEqual(['a/first=1', 'a/offline=1']);
+  expect(await listUnsentObjects()).toEqual([]);
+});
+
+test("keeps a user's writes while another is signed in", async () => {
+  const { client } = await openSyncedTab();
+  browser.network.setOnline(false);
+  const answers = Promise.allSettled([client.send('a/offline=1')]);
+  browser.signedInUser = 'second';
+  browser.network.setOnline(true);
+
+  expect(await browser.waitFor(answers)).toMatchObject([{ reason: { code: 'principal_changed' } }]);
+  expect([client.status, client.getMirror('a/').entries.size]).toEqual(['closed', 0]);
+  expect(await listUnsentObjects('second')).toEqual([]);
+
+  browser.signedInUser = 'first';
+  await browser.waitFor(Promise.all((await browser.openTab()).client.resumedWrites));
+  expect(browser.object.log.at(-1)).toMatchObject({ payload: 'a/offline=1', principal: 'first' });
+});
+
+test.each(['unauthorized', 'forbidden'])(
+  'erases the mirror but no write after %s',
+  async (code) => {
+    const author = await openSyncedTab();
+    browser.network.setOnline(false);
+    await sendAndFlush(author, 'a/offline=1');
+    author.crash();
+    browser.object.setRefusal('first', code);
+    browser.network.setOnline(true);
+
+    const refused = await browser.openTab();
+    expect(refused.client.getMirror('a/').entries.size).toBe(1);
+    await browser.advanceTime(1000);
+
+    expect(refused.client.getMirror('a/').entries.size).toBe(0);
+    expect(await countStoredEntries()).toBe(0);
+    expect(await listUnsentObjects()).toMatchObject([{ writeCount: 1 }]);
+  },
+);
+
+test("erases a deleted object, with every user's mirror, and hands the writes back", async () => {
+  (await openSyncedTab()).crash();
+  browser.signedInUser = 'second';
+  const tab = await openSyncedTab();
+  browser.network.setOnline(false);
+  await sendAndFlush(tab, 'a/offline=1');
+
+  browser.object.setRefusal('second', 'object_deleted');
+  browser.network.setOnline(true);
+  await browser.advanceTime(3000);
+
+  expect(describeHeldWrites(tab.client)).toEqual(['a/offline=1 object_deleted refused']);
+  expect(await listUnsentObjects('second')).toEqual([]);
+  expect([await countStoredEntries(), await countStoredEntries({ principal: 'first' })]).toEqual([
+    0, 0,
+  ]);
+});
+
+test('loads no mirror if the application says so', async () => {
+  (await openSyncedTab()).crash();
+
+  expect([await countStoredEntries({ loadsMirrors: false }), await countStoredEntries()]).toEqual([
+    0, 1,
+  ]);
+});
+
+test('lists the objects with unsent writes, and discards those of ended tabs', async () => {
+  browser.network.setOnline(false);
+  const [ended, running] = [await browser.openTab(), await browser.openTab()];
+  await sendAndFlush(ended, 'a/1=1', 'a/2=1');
+  await sendAndFlush(running, 'a/3=1');
+  await sendAndFlush(await browser.openTab({ name: 'b' }), 'a/4=1');
+  ended.crash();
+  expect(await listUnsentObjects()).toMatchObject([
+    { ...OBJECT, writeCount: 3 },
+    { name: 'b', writeCount: 1 },
+  ]);
+
+  await browser.waitFor(
+    running.library.OfflineStore.discardUnsentWrites({ ...OBJECT, principal: 'first' }),
+  );
+
+  expect(await listUnsentObjects()).toMatchObject([{ writeCount: 1 }, { writeCount: 1 }]);
+});
+
+test('keeps its writes through a long deploy before its first Welcome', async () => {
+  browser.object.setRefusal('first', 'unknown_type');
+  const answer = (await browser.openTab()).client.send('a/1=1');
+  await browser.advanceTime(600_000);
+
+  browser.object.setRefusal('first', undefined);
+
+  await browser.waitFor(answer);
+  expect(listAppliedPayloads()).toEqual(['a/1=1']);
+});
+
+test('continues after the object has forgotten a client whose stored copy is stale', async () => {
+  const tab = await openSyncedTab();
+  browser.network.blockSockets('upload');
+  await sendAndFlush(tab, 'a/2=1', 'a/3=1');
+  browser.storage.fault = 'unavailable';
+  browser.storage.isLocalStorageFull = true;
+  await browser.waitUntil(() => tab.client.pendingWriteCount === 0);
+  await browser.sleep(25 * HOUR_MILLIS);
+
+  await browser.waitFor(tab.client.send('a/4=1'));
+
+  expect(listAppliedPayloads()).toEqual(['a/first=1', 'a/2=1', 'a/3=1', 'a/4=1']);
+});

@@ -1,0 +1,86 @@
+import type { AppliedWrite } from './model-object.js';
+
+interface Edit {
+  readonly index: number;
+  readonly principal: string;
+  /** The tab that made it. */
+  readonly author: object;
+  /** Whether a `flush` has promised that it is on disk. */
+  isSaved: boolean;
+  wasResent: boolean;
+  /** How often the user has resent it although it might have been applied. */
+  unknownResendCount: number;
+  /** `forfeited`: it had no saved copy when its tab ended, or when the browser deleted the store. */
+  state: 'open' | 'confirmed' | 'discarded' | 'forfeited';
+}
+
+/** The model of what the library promises about each edit. Payloads are unique. */
+export class EditLedger {
+  readonly #edits = new Map<string, Edit>();
+
+  /** Returns the new edit's payload. */
+  createEdit(key: string, principal: string, author: object): string {
+    const index = this.#edits.size;
+    const payload = `${key}=${index}`;
+    const history = { isSaved: false, wasResent: false, unknownResendCount: 0 };
+    this.#edits.set(payload, { index, principal, author, state: 'open', ...history });
+    return payload;
+  }
+
+  getEdit(payload: string): Edit {
+    const edit = this.#edits.get(payload);
+    if (edit === undefined) {
+      throw new Error(`nobody has made the edit ${payload}`);
+    }
+    return edit;
+  }
+
+  listOpenPayloads(): string[] {
+    return [...this.#edits].flatMap(([payload, { state }]) => (state === 'open' ? payload : []));
+  }
+
+  /** `payloads` have lost their copy in memory. */
+  forfeitUnsavedEdits(payloads: readonly string[]): void {
+    for (const edit of payloads.map((payload) => this.getEdit(payload))) {
+      if (edit.state === 'open' && !edit.isSaved) {
+        edit.state = 'forfeited';
+      }
+    }
+  }
+
+  checkPrincipal(payload: string, principal: string): void {
+    const expected = this.getEdit(payload).principal;
+    if (principal !== expected) {
+      throw new Error(`wrong principal: ${payload} of ${expected} has reached ${principal}`);
+    }
+  }
+
+  /** Checks an edit that the library calls never sent. */
+  checkRefusal(payload: string, log: readonly AppliedWrite[]): void {
+    const count = log.filter((write) => write.payload === payload).length;
+    if (count > this.getEdit(payload).unknownResendCount) {
+      throw new Error(`false refusal: ${payload} has been applied ${count} times`);
+    }
+  }
+
+  /** Checks that each edit is applied once, as its user, and in its tab's order. */
+  checkLog(log: readonly AppliedWrite[]): void {
+    const counts = new Map<Edit, number>();
+    const lastIndexes = new Map<object, number>();
+    for (const { payload, principal } of log) {
+      const edit = this.getEdit(payload);
+      const count = (counts.get(edit) ?? 0) + 1;
+      counts.set(edit, count);
+      this.checkPrincipal(payload, principal);
+      if (count > 1 + edit.unknownResendCount) {
+        throw new Error(`duplicate: ${payload} has been applied ${count} times`);
+      }
+      if (!edit.wasResent) {
+        if (edit.index < (lastIndexes.get(edit.author) ?? 0)) {
+          throw new Error(`wrong order: ${payload} follows a later edit of its tab`);
+        }
+        lastIndexes.set(edit.author, edit.index);
+      }
+    }
+  }
+}
