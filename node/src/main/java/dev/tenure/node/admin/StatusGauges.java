@@ -82,6 +82,10 @@ final class StatusGauges {
     gateway.addGauge("client.connections", "Client connections", Gateway.Status::connectionCount);
     gateway.addGauge(
         "client.unwritten.bytes", "Output not yet written", Gateway.Status::unwrittenOutputBytes);
+    gateway.addCounter(
+        "client.socket.writes",
+        "Writes to WebSockets, each about one packet",
+        Gateway.Status::socketWriteTotal);
     gateway.addCounter("client.requests", "HTTP requests", Gateway.Status::requestTotal);
     gateway.addCounter("client.errors", "Host errors sent to clients", Gateway.Status::errorTotal);
     gateway.addCounter(

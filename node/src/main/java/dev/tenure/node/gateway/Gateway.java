@@ -53,7 +53,8 @@ public final class Gateway implements AutoCloseable {
       long unwrittenOutputBytes,
       long requestTotal,
       long errorTotal,
-      long slowReaderTotal) {}
+      long slowReaderTotal,
+      long socketWriteTotal) {}
 
   private final GatewayContext context;
   private final @Nullable ServerCertificate certificate;
@@ -155,7 +156,8 @@ public final class Gateway implements AutoCloseable {
         context.unwrittenOutputBytes.get(),
         context.requestTotal.sum(),
         context.errorTotal.sum(),
-        context.slowReaderTotal.sum());
+        context.slowReaderTotal.sum(),
+        context.socketWriteTotal.sum());
   }
 
   /**

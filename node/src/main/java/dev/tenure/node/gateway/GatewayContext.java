@@ -40,6 +40,7 @@ final class GatewayContext {
   final LongAdder requestTotal = new LongAdder();
   final LongAdder errorTotal = new LongAdder();
   final LongAdder slowReaderTotal = new LongAdder();
+  final LongAdder socketWriteTotal = new LongAdder();
 
   private final SocketPlacement placement;
   private volatile Supplier<Readiness> readiness = () -> Readiness.WAITING_FOR_BUCKET;

@@ -158,6 +158,7 @@ final class WebSocketWriter implements OutputSocket {
     if (messages.isEmpty() || isChunkInChannel) {
       return 0;
     }
+    connection.context.socketWriteTotal.increment();
     ByteBuffer buffer = sender.beginChunk();
     int payloadBytes = messages.writeChunk(buffer);
     int chunkBytes = buffer.flip().remaining();

@@ -25,7 +25,25 @@ record ProcessSample(long pageFaultCount, long systemMillis, Map<Path, ThreadSam
   private static final int SYSTEM_TICKS_INDEX = 12;
 
   /** {@code waitNanos} is the time during which the thread was runnable and had no core. */
-  record ThreadSample(String name, long runNanos, long waitNanos) {}
+  record ThreadSample(String name, long runNanos, long waitNanos, long wakeUpCount) {
+    static final ThreadSample ZERO = new ThreadSample("", 0, 0, 0);
+
+    ThreadSample add(ThreadSample other) {
+      return new ThreadSample(
+          name,
+          runNanos + other.runNanos,
+          waitNanos + other.waitNanos,
+          wakeUpCount + other.wakeUpCount);
+    }
+
+    ThreadSample subtract(ThreadSample other) {
+      return new ThreadSample(
+          name,
+          runNanos - other.runNanos,
+          waitNanos - other.waitNanos,
+          wakeUpCount - other.wakeUpCount);
+    }
+  }
 
   static ProcessSample read(long pid) throws IOException {
     Path directory = Path.of("/proc", Long.toString(pid));
@@ -45,12 +63,8 @@ record ProcessSample(long pageFaultCount, long systemMillis, Map<Path, ThreadSam
   void addDifference(ProcessSample before, ObjectNode json) {
     var differences = new ArrayList<ThreadSample>();
     threads.forEach(
-        (task, now) -> {
-          ThreadSample start = before.threads.getOrDefault(task, new ThreadSample("", 0, 0));
-          differences.add(
-              new ThreadSample(
-                  now.name, now.runNanos - start.runNanos, now.waitNanos - start.waitNanos));
-        });
+        (task, now) ->
+            differences.add(now.subtract(before.threads.getOrDefault(task, ThreadSample.ZERO))));
     ThreadSample busiest =
         Collections.max(
             differences, Comparator.comparingLong(thread -> thread.runNanos + thread.waitNanos));
@@ -73,7 +87,8 @@ record ProcessSample(long pageFaultCount, long systemMillis, Map<Path, ThreadSam
           new ThreadSample(
               Files.readString(task.resolve("comm")).strip(),
               Long.parseLong(times[0]),
-              Long.parseLong(times[1])));
+              Long.parseLong(times[1]),
+              Long.parseLong(times[2].strip())));
     } catch (IOException e) {
       return Optional.empty();
     }

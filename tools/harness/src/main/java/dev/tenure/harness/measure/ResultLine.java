@@ -28,6 +28,7 @@ final class ResultLine {
           "generator {generatorCores:1} cores, lag p99 {sendLagMillis/p99:2} ms",
           "{putsAndListsPer1000Writes:2} PUT+LIST/1000 writes, {uploadedBytesPerPayloadByte:2} uploaded bytes/byte",
           "{peerBytesPerWrite:0} peer bytes/write",
+          "{clientPacketsPerWrite:2} packets to clients/write",
           "{socketsAtOwnerPercent:0}% of sockets at their owner",
           "{heapBytesPerBoard:0} heap bytes/board",
           "{disconnects:0} disconnects",

@@ -8,9 +8,17 @@ import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
 
 /** The resources that a benchmark's processes have used since they started. */
-record Usage(double nodeCpuSeconds, double generatorCpuSeconds, @Nullable ClusterUsage cluster) {
+record Usage(
+    double nodeCpuSeconds,
+    double generatorCpuSeconds,
+    ThreadUsage threads,
+    @Nullable ClusterUsage cluster) {
   record ClusterUsage(
-      double emulatorCpuSeconds, long putAndListCount, long uploadedBytes, long peerBytes) {
+      double emulatorCpuSeconds,
+      long putAndListCount,
+      long uploadedBytes,
+      long peerBytes,
+      double clientWriteCount) {
     static ClusterUsage measure(LocalCluster cluster) {
       JsonNode methods = cluster.getEmulator().fetchStats().required("byMethod");
       return new ClusterUsage(
@@ -21,6 +29,9 @@ record Usage(double nodeCpuSeconds, double generatorCpuSeconds, @Nullable Cluste
               .mapToLong(
                   node ->
                       node.fetchAdminJson("/api/node").requiredAt("/peers/sentByteTotal").asLong())
+              .sum(),
+          cluster.getNodes().stream()
+              .mapToDouble(node -> node.sumMetric("tenure_client_socket_writes_total"))
               .sum());
     }
   }
@@ -29,6 +40,7 @@ record Usage(double nodeCpuSeconds, double generatorCpuSeconds, @Nullable Cluste
     return new Usage(
         sumCpuSeconds(deployment.listPids()),
         sumCpuSeconds(generators.listPids()),
+        ThreadUsage.measure(deployment.listPids()),
         deployment instanceof Deployment.Cluster(LocalCluster cluster)
             ? ClusterUsage.measure(cluster)
             : null);
@@ -42,6 +54,7 @@ record Usage(double nodeCpuSeconds, double generatorCpuSeconds, @Nullable Cluste
     report.put("nodeCores", cpuSeconds / seconds);
     report.put("cpuMicrosPerWrite", 1e6 * cpuSeconds / writeCount);
     report.put("generatorCores", (generatorCpuSeconds - before.generatorCpuSeconds) / seconds);
+    threads.addRates(before.threads, seconds, report.putObject("nodeThreads"));
     ClusterUsage start = before.cluster;
     if (cluster != null && start != null) {
       report.put(
@@ -54,6 +67,9 @@ record Usage(double nodeCpuSeconds, double generatorCpuSeconds, @Nullable Cluste
           (double) (cluster.uploadedBytes - start.uploadedBytes)
               / sumWithHotBoard(report, "payloadBytes"));
       report.put("peerBytesPerWrite", (double) (cluster.peerBytes - start.peerBytes) / writeCount);
+      report.put(
+          "clientPacketsPerWrite",
+          (cluster.clientWriteCount - start.clientWriteCount) / writeCount);
     }
   }
 
