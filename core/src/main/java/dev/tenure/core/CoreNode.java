@@ -194,6 +194,11 @@ public final class CoreNode {
     return cluster.getStatus();
   }
 
+  /** Whether another node may have an object type. Any thread may call it. */
+  public boolean mayPeerHaveType(String type) {
+    return cluster.getBalancer().mayPeerHaveType(type);
+  }
+
   public ClusterContext getContext() {
     return context;
   }

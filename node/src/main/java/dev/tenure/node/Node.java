@@ -111,7 +111,8 @@ public final class Node implements AdminBackend {
     Running started = node.callOnLoop(() -> node.startCore(identity, loaded.cluster())).join();
     node.gateway.start(
         started.core().getShards().stream().map(Shard::getRouter).toList(),
-        started.core()::getReadiness);
+        started.core()::getReadiness,
+        started.core()::mayPeerHaveType);
     LOG.atInfo()
         .addKeyValue("name", config.getName())
         .addKeyValue("clientPort", node.gateway.getPort())

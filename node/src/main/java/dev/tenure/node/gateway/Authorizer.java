@@ -19,6 +19,7 @@ import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -49,6 +50,7 @@ final class Authorizer implements AutoCloseable {
   private final boolean allowsAnonymous;
   private final Map<String, ExecutorService> pools = new ConcurrentHashMap<>();
   private final AtomicLong nextLogNanos = new AtomicLong(System.nanoTime());
+  private volatile Predicate<String> mayPeerHaveType = _ -> true;
 
   Authorizer(Application application, boolean allowsAnonymous) {
     this.application = application;
@@ -58,6 +60,10 @@ final class Authorizer implements AutoCloseable {
         LOG.warn("Refusing clients: {}", describeMissingRule(definition.type()));
       }
     }
+  }
+
+  void setPeerTypes(Predicate<String> predicate) {
+    mayPeerHaveType = predicate;
   }
 
   /**
@@ -73,7 +79,7 @@ final class Authorizer implements AutoCloseable {
     ObjectDefinition definition = application.findDefinition(type).orElse(null);
     AccessRule rule = definition == null ? null : definition.accessRule();
     if (definition == null) {
-      callback.accept(reject(ErrorCode.UNKNOWN_TYPE, "the application has no object type " + type));
+      callback.accept(rejectUnknownType(type));
     } else if (rule == null) {
       callback.accept(
           allowsAnonymous ? ANONYMOUS : reject(ErrorCode.FORBIDDEN, describeMissingRule(type)));
@@ -84,6 +90,16 @@ final class Authorizer implements AutoCloseable {
     } else {
       callback.accept(runRule(rule, request, frameToken, isWebSocket));
     }
+  }
+
+  /** During a deploy, only a node that has the type also has its access rule. */
+  private Result rejectUnknownType(String type) {
+    return mayPeerHaveType.test(type)
+        ? reject(
+            ErrorCode.UNAVAILABLE,
+            "the application on this node has no object type %s, but that on another node may have it"
+                .formatted(type))
+        : reject(ErrorCode.UNKNOWN_TYPE, "the application has no object type " + type);
   }
 
   private void runOnPool(

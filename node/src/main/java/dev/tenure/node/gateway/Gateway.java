@@ -24,6 +24,7 @@ import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.IntSupplier;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -122,8 +123,11 @@ public final class Gateway implements AutoCloseable {
 
   /**
    * Starts serving objects. {@code readiness} answers {@code /ready}, and runs on the log's loop.
+   * {@code mayPeerHaveType} runs on any thread.
    */
-  public void start(List<Router> routers, Supplier<Readiness> readiness) {
+  public void start(
+      List<Router> routers, Supplier<Readiness> readiness, Predicate<String> mayPeerHaveType) {
+    context.authorizer.setPeerTypes(mayPeerHaveType);
     for (int index = 0; index < routers.size(); index++) {
       context.shards.get(index).setRouter(routers.get(index));
     }

@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * This node's view of {@code members/}: listed periodically, and when an unknown process connects.
  *
- * <p>Thread: the loop.
+ * <p>Thread: the loop, except that any thread may call {@link #getActiveMembers}.
  */
 public final class Membership {
   private static final long MIN_LIST_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
@@ -41,7 +41,7 @@ public final class Membership {
   private Map<String, Member> membersByKey = Map.of();
   private List<Member> listedOldestFirst = List.of();
   private List<Member> listedMembers = List.of();
-  private List<Member> activeMembers = List.of();
+  private volatile List<Member> activeMembers = List.of();
   private Set<Peer> listedPeers = Set.of();
   private @Nullable Member localMember;
   private List<Runnable> nextListingCallbacks = new ArrayList<>();

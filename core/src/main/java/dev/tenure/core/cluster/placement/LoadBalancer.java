@@ -14,6 +14,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
@@ -24,7 +25,7 @@ import org.jspecify.annotations.Nullable;
  * arrive for balance or locality.
  *
  * <p>A node sends its load to a bounded number of peers per interval, in rotation, and to all of
- * them when it stops or starts accepting objects.
+ * them when it joins, and when it stops or starts accepting objects.
  *
  * <p>Thread: the log's loop, except where a method says otherwise.
  */
@@ -85,6 +86,9 @@ public final class LoadBalancer {
   public void startIncarnation(IncarnationId started) {
     incarnation = started;
     localLoad = 0;
+    if (localReport == null) {
+      reportLoad(!isLeaving);
+    }
     scheduleRound(started, new Rebalancer(config, context.localPeer().zone()));
   }
 
@@ -101,6 +105,17 @@ public final class LoadBalancer {
   /** Any thread may call it. */
   @Nullable LoadReport findReport(Member member) {
     return reports.get(member.incarnation());
+  }
+
+  /**
+   * Whether another member's application has {@code type}, or is not known yet. Any thread may call
+   * it.
+   */
+  public boolean mayPeerHaveType(String type) {
+    return members.get().stream()
+        .filter(member -> !isOnLocalDisk(member))
+        .map(member -> Optional.ofNullable(findReport(member)))
+        .anyMatch(report -> report.isEmpty() || report.get().schemaVersions().containsKey(type));
   }
 
   /** Any thread may call it. */
@@ -209,7 +224,7 @@ public final class LoadBalancer {
             schemaVersions);
     localReport = report;
     storeReport(report);
-    boolean isUrgent = previous != null && previous.isAccepting() != isAccepting;
+    boolean isUrgent = previous == null || previous.isAccepting() != isAccepting;
     context
         .messenger()
         .multicast(
