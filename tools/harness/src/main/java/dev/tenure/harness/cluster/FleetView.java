@@ -51,7 +51,7 @@ record FleetView(JsonNode json) {
   List<String> listIncarnations() {
     return json.path("leases")
         .valueStream()
-        .map(lease -> lease.path("incarnation").toString())
+        .map(lease -> lease.path("incarnation").asString())
         .sorted()
         .toList();
   }

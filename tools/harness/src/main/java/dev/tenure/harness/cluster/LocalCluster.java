@@ -58,6 +58,11 @@ public final class LocalCluster implements AutoCloseable {
     }
   }
 
+  /** Selects the distribution for later starts and commands. Running processes keep theirs. */
+  public void setInstallation(Installation installation) {
+    options.setInstallation(installation);
+  }
+
   /** Adds a node with an empty disk, without starting it. */
   public LocalNode createNode() {
     var node = new LocalNode(options, portBlock, getBucketArguments(), nodes.size() + 1);

@@ -1,0 +1,131 @@
+package dev.tenure.harness.fault;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tenure.harness.cluster.ClusterOptions;
+import dev.tenure.harness.cluster.CommandResult;
+import dev.tenure.harness.cluster.Installation;
+import dev.tenure.harness.cluster.LocalCluster;
+import dev.tenure.harness.cluster.LocalNode;
+import dev.tenure.harness.cluster.LoopbackHttp;
+import dev.tenure.harness.cluster.Polling;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.json.JsonMapper;
+
+/**
+ * Upgrades real processes to {@link NextRelease} under the checked load of a fault run. It takes
+ * over a minute, so it runs only by name: {@code bin/check-upgrade}.
+ */
+@Timeout(value = 600, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+class RollingUpgradeCheck {
+  private static final Duration TIMEOUT = Duration.ofMinutes(1);
+  private static final int CALLS_PER_SECOND = 500;
+  private static final int CURRENT_FORMAT = NextRelease.FORMAT - 1;
+
+  private final Installation currentRelease = Installation.locate();
+  private Installation nextRelease;
+
+  @Test
+  void upgradesRollsBackAndEnablesTheNextFormat(@TempDir Path directory) throws IOException {
+    nextRelease = NextRelease.build(currentRelease, directory.resolve("next-release"));
+    var runner =
+        new ScenarioRunner(
+            directory, 1, CALLS_PER_SECOND, null, ClusterOptions.SMALL_JAVA_OPTIONS, true);
+
+    ScenarioRunner.Result result = runner.run(Scenario.create("upgrade", "", this::runSteps));
+
+    System.out.println(result);
+    assertThat(result.violations()).isEmpty();
+    assertThat(result.counters().confirmedWrites().sum()).isGreaterThan(CALLS_PER_SECOND);
+  }
+
+  private void runSteps(FaultContext context) {
+    LocalCluster cluster = context.cluster;
+    LocalNode first = cluster.getNode("node-1");
+    LocalNode second = cluster.getNode("node-2");
+    LocalNode third = cluster.getNode("node-3");
+
+    restartNode(context, first, nextRelease);
+    restartNode(context, second, nextRelease);
+    Polling.waitUntil(
+        "the new nodes use the next protocol version with each other",
+        TIMEOUT,
+        () -> first.sumMetric("tenure_events_total{event=\"" + NextRelease.MESSAGE_EVENT) > 0);
+    assertThat(cluster.runCommand("status", "--admin-url", third.getAdminUrl().toString()).output())
+        .containsPattern(
+            "node-1 .* %d-%d +%d \\(supports %d\\)"
+                .formatted(
+                    NextRelease.PEER_PROTOCOL - 1,
+                    NextRelease.PEER_PROTOCOL,
+                    CURRENT_FORMAT,
+                    NextRelease.FORMAT))
+        .containsPattern(
+            "node-3 .* %d +%d  ".formatted(NextRelease.PEER_PROTOCOL - 1, CURRENT_FORMAT));
+    assertThat(enableNextFormat(cluster).errorOutput()).contains("node-3 does not support it");
+
+    restartNode(context, third, nextRelease);
+    // A rollback after a crash, so that the old release opens a journal of the new one.
+    context.kill(first);
+    context.waitUntilHealthy();
+    assertThat(enableNextFormat(cluster).errorOutput()).contains("node-1 is down");
+    cluster.setInstallation(currentRelease);
+    startNode(context, first);
+    assertThat(hasOnlyLeasesOfFormat(cluster, CURRENT_FORMAT)).isTrue();
+
+    restartNode(context, first, nextRelease);
+    enableNextFormat(cluster).requireSuccess();
+    Polling.waitUntil(
+        "the running nodes write the next format",
+        TIMEOUT,
+        () -> hasOnlyLeasesOfFormat(cluster, NextRelease.FORMAT));
+
+    context.kill(second);
+    cluster.setInstallation(currentRelease);
+    context.expectStartRefused(second, "the enabled format version is " + NextRelease.FORMAT);
+    assertThat(cluster.runBucketCommand("collect").errorOutput()).contains("use a newer release");
+    cluster.setInstallation(nextRelease);
+    startNode(context, second);
+    assertThat(cluster.getNodes())
+        .allSatisfy(
+            node ->
+                assertThat(node.readLog())
+                    .doesNotContain(
+                        "malformed peer frame", "damaged lease", "peer protocol version"));
+  }
+
+  private static void restartNode(FaultContext context, LocalNode node, Installation release) {
+    context.terminate(node);
+    context.cluster.setInstallation(release);
+    startNode(context, node);
+  }
+
+  private static void startNode(FaultContext context, LocalNode node) {
+    context.start(node);
+    node.waitUntilReady();
+    context.waitUntilHealthy();
+  }
+
+  private CommandResult enableNextFormat(LocalCluster cluster) {
+    cluster.setInstallation(nextRelease);
+    return cluster.runBucketCommand("enable-format", String.valueOf(NextRelease.FORMAT));
+  }
+
+  private static boolean hasOnlyLeasesOfFormat(LocalCluster cluster, int formatVersion) {
+    assertThat(cluster.listIncarnations()).isNotEmpty();
+    return cluster.listIncarnations().stream()
+        .map(incarnation -> readDocument(cluster, "leases/" + incarnation))
+        .allMatch(lease -> lease.required("formatVersion").asInt() == formatVersion);
+  }
+
+  private static JsonNode readDocument(LocalCluster cluster, String key) {
+    var url =
+        cluster.getEmulator().getEndpoint().resolve("/tenure/" + LocalCluster.KEY_PREFIX + key);
+    return JsonMapper.shared().readTree(LoopbackHttp.send("GET", url, "").body());
+  }
+}
