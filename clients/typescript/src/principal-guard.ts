@@ -15,11 +15,6 @@ export class PrincipalGuard {
   #boundPrincipal: string | undefined;
 
   constructor({ principal, store, token }: ClientOptions) {
-    if (principal !== undefined && store !== undefined && principal !== store.principal) {
-      throw new TypeError(
-        `principal is "${principal}", but store is open for "${store.principal}"`,
-      );
-    }
     this.#configuredPrincipal = principal ?? store?.principal;
     this.#acceptsAnonymous = typeof token !== 'function';
   }

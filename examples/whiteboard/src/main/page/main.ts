@@ -22,12 +22,21 @@ const SAVED_DELAY_MILLIS = 200;
 const ADMISSION_TIMEOUT_MILLIS = 2000;
 let savedTimer: number | undefined;
 
+interface Claims {
+  readonly sub?: string;
+  readonly role?: string;
+  readonly exp?: number;
+  /** `sub` with its bytes read as Latin-1, which is how existing stores name the user. */
+  readonly storeName?: string | undefined;
+}
+
 /** The claims select the tools and the offline store. Only the board verifies them. */
-function readClaims(token: string): { sub?: string; role?: string; exp?: number } {
+function readClaims(token: string): Claims {
   try {
     const claims = atob((token.split('.')[1] ?? '').replaceAll('-', '+').replaceAll('_', '/'));
     const bytes = Uint8Array.from(claims, (symbol) => symbol.charCodeAt(0));
-    return { ...(JSON.parse(decodeText(bytes)) as object) };
+    const { sub: storeName } = JSON.parse(claims) as Claims;
+    return { ...(JSON.parse(decodeText(bytes)) as object), storeName };
   } catch {
     return {};
   }
@@ -84,7 +93,12 @@ async function startPage(): Promise<void> {
   const boardName = parameters.get('board') ?? 'demo';
   const displayName = parameters.get('name') ?? `Guest ${Math.floor(100 + Math.random() * 900)}`;
   const token = new URLSearchParams(location.hash.slice(1)).get('token') ?? '';
-  const { sub: principal = 'anonymous', role, exp = Infinity } = readClaims(token);
+  const {
+    sub: principal = 'anonymous',
+    storeName = principal,
+    role,
+    exp = Infinity,
+  } = readClaims(token);
   const isViewer = role === 'viewer';
   const toolbar = getElement('#toolbar', HTMLFieldSetElement);
   setText('#board-name', boardName);
@@ -94,7 +108,7 @@ async function startPage(): Promise<void> {
   const http = new BoardHttp(urls, boardName, token);
   const storedClient = await createStoredClient(
     { urls, type: 'board', name: boardName, token, principal, parameters: { displayName } },
-    exp * 1000 > Date.now(),
+    { principal: storeName, loadsMirrors: exp * 1000 > Date.now() },
   );
   const { client, store } = storedClient;
   const isClosed = () => client.status === 'closed';
@@ -143,9 +157,11 @@ async function startPage(): Promise<void> {
   showParticipants(client, viewport);
   showHeldEdits(client, editor);
   if (store !== undefined) {
-    showUnsentBoards(client, { principal, boardName, hasToken: token !== '' });
+    showUnsentBoards(client, { principal: store.principal, boardName, hasToken: token !== '' });
   }
   renderStatus();
 }
 
+// Opening a link that differs only in its token does not load the page again.
+addEventListener('hashchange', () => location.reload());
 startPage().catch((error: unknown) => showNotice(describeError(error), true));

@@ -1,4 +1,9 @@
-import { OfflineStore, TenureClient, type ClientOptions } from '@tenure/client';
+import {
+  OfflineStore,
+  TenureClient,
+  type ClientOptions,
+  type OfflineStoreOptions,
+} from '@tenure/client';
 
 export interface StoredClient {
   readonly client: TenureClient;
@@ -8,10 +13,10 @@ export interface StoredClient {
 
 /** Creates a client whose unconfirmed edits and board survive the end of this tab. */
 export async function createStoredClient(
-  options: ClientOptions & { principal: string },
-  loadsMirrors: boolean,
+  options: ClientOptions,
+  storeOptions: Pick<OfflineStoreOptions, 'principal' | 'loadsMirrors'>,
 ): Promise<StoredClient> {
-  const store = await OfflineStore.open({ ...options, loadsMirrors }).catch(() => undefined);
+  const store = await OfflineStore.open({ ...options, ...storeOptions }).catch(() => undefined);
   const client = store ? new TenureClient({ ...options, store }) : createReloadableClient(options);
   // Stored edits too reach the others only when this board is open here.
   addEventListener('beforeunload', (event) => {

@@ -22,7 +22,7 @@ function writeKeyFile(key: string): string {
 
 function signToken(board: string, role: string, lifetime = '1h', key = KEY): string {
   const script = join(ROOT_DIRECTORY, 'examples/whiteboard/sign-token.mjs');
-  const scriptArguments = [script, writeKeyFile(key), `${role}-user`, board, role, lifetime];
+  const scriptArguments = [script, writeKeyFile(key), `${role}-usér`, board, role, lifetime];
   return execFileSync(process.execPath, scriptArguments).toString().trim();
 }
 
@@ -111,7 +111,7 @@ test('applies no pending write as the user who signs in next', async () => {
   const options = { urls: cluster.urls, type: 'board', name: 'users', token: () => second };
   const client = new TenureClient({
     ...options,
-    principal: 'editor-user',
+    principal: 'editor-usér',
     resume: original.suspend(),
   });
 
@@ -143,6 +143,11 @@ test.skipIf(findChromium() === undefined)(
 
     await expect.poll(() => readStoredStrokes('1h')).toHaveLength(1);
     expect(await readStoredStrokes('-1s')).toEqual([]);
+    await author.page.evaluate(
+      (token) => (location.hash = `token=${token}`),
+      signToken('stored', 'viewer'),
+    );
+    await author.page.waitForSelector('#toolbar:disabled');
   },
 );
 

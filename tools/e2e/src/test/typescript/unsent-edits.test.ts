@@ -74,7 +74,7 @@ describe.skipIf(findChromium() === undefined)("the whiteboard's unsent edits in 
   });
 
   test("sends a closed tab's edits from a tab that is open", async () => {
-    const [author, other] = [await openTab('adoption'), await openTab('adoption')];
+    const [other, author] = [await openTab('adoption'), await openTab('adoption')];
     const strokes = await drawIntoDeadSocket(author);
 
     await closeWhenSaved(author);
