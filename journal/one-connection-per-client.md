@@ -33,6 +33,8 @@ A Change does not say which prefix selected it, so a mirror of `doc/` advanced o
 
 The Java client sent its backlog behind the Hello. If that socket was lost, or closed with `deduplication_expired`, edits that had never run counted as "outcome unknown", and a token of another user would have applied them. It now waits for Welcome, as the TypeScript client does. That costs one round trip for each new socket, and removed the bookkeeping that took sends back.
 
+My wrong guess was that the round trip is the only cost. A node recovers first the objects for which a Send waits, and `TakeoverOrderScenarioTest` showed that it no longer saw them. The TypeScript client had always had this gap. Both now set a flag in a Ping, which an older node ignores.
+
 ## Tests
 
 `ClientLibraryTest` passed 600 seeds. It fails if the overlap rule, the standby flag or the replacement is removed; without the overlap rule, all of 20 seeds fail. Its one false alarm was the test's link, which opened without reporting received bytes and so left a hedge alive.

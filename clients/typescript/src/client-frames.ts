@@ -24,7 +24,7 @@ export type ClientFrame =
   | { type: 'query'; id: number; payload: Uint8Array }
   | { type: 'ephemeral'; channel: string; payload: Uint8Array }
   | { type: 'refresh'; token: string }
-  | { type: 'ping'; id: number }
+  | { type: 'ping'; id: number; hasWaitingCalls: boolean }
   | { type: 'activate'; connectionId: number };
 
 export type Hello = Extract<ClientFrame, { type: 'hello' }>;
@@ -67,7 +67,7 @@ export function writeClientFrame(writer: ByteWriter, frame: ClientFrame): void {
       body.writeString(frame.token);
       break;
     case 'ping':
-      body.writeVarint(frame.id);
+      body.writeVarint(frame.id).writeByte(frame.hasWaitingCalls ? 1 : 0);
       break;
   }
   writer.writeBytes(body.getBytes());

@@ -290,6 +290,8 @@ export class TenureClient extends Emitter<ClientEvents> {
     const socket = this.#connector.socket;
     if (socket !== undefined && this.#welcome !== undefined) {
       this.#writeRequests(socket);
+    } else if (this.#writes.size + this.#queries.size > 0) {
+      socket?.announceWaitingCalls();
     }
     this.#store?.saveChangedQueues();
   }

@@ -168,6 +168,9 @@ export class Connector {
       previousClientId: hello.clientId === this.#connectedClientId ? '' : this.#connectedClientId,
       isStandby: attempt === this.#hedge,
     });
+    if (this.#listener.hasPendingRequests()) {
+      socket.announceWaitingCalls();
+    }
   }
 
   #handleFrame(attempt: Attempt, frame: ServerFrame): void {

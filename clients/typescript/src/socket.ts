@@ -41,6 +41,7 @@ export class FrameSocket {
   #batch = new ByteWriter();
   /** The id of the Ping behind the last large transfer, until its Pong; otherwise 0. */
   #transferPingId = 0;
+  #hasAnnouncedCalls = false;
 
   constructor(options: SocketOptions, listener: SocketListener) {
     const { url, attemptNumber, timeoutMillis, roundTrip } = options;
@@ -113,6 +114,14 @@ export class FrameSocket {
     }
   }
 
+  /** Tells the node that calls wait for the Welcome, so that a failover serves this object early. */
+  announceWaitingCalls(): void {
+    if (!this.#hasAnnouncedCalls) {
+      this.#hasAnnouncedCalls = true;
+      this.#sendPing(getTimestampMillis(), true);
+    }
+  }
+
   close(): void {
     this.#silenceDetector.stop();
     const socket = this.#socket;
@@ -168,9 +177,9 @@ export class FrameSocket {
     this.#sendPing(this.#transferPingId);
   }
 
-  #sendPing(id = getTimestampMillis()): void {
+  #sendPing(id = getTimestampMillis(), hasWaitingCalls = false): void {
     if (this.isOpen) {
-      this.writeFrame({ type: 'ping', id });
+      this.writeFrame({ type: 'ping', id, hasWaitingCalls });
       this.flush();
     }
   }

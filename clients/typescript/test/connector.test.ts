@@ -84,6 +84,17 @@ test('activates a hedge once, after its Ready', async () => {
   expect(hedge.activations).toEqual([0]);
 });
 
+test('announces a write that waits for the Welcome, and does not send it', async () => {
+  const { server, client } = await startClient();
+  const connection = await server.acceptConnection();
+  expect(connection.hasWaitingCalls).toBe(false);
+
+  client.send('a').catch(() => undefined);
+
+  await waitUntil(() => connection.hasWaitingCalls);
+  expect(connection.sends).toEqual([]);
+});
+
 test('names its previous client id until a Welcome for the next', async () => {
   const { server } = await startClient();
   const first = await welcomeClient(server);

@@ -26,6 +26,7 @@ export class ScriptedConnection {
   readonly refreshedTokens: string[] = [];
   readonly pingIds: number[] = [];
   readonly activations: number[] = [];
+  hasWaitingCalls = false;
   answersPings = true;
 
   constructor(
@@ -62,6 +63,7 @@ export class ScriptedConnection {
     } else if (typeCode === 6) {
       const id = body.readVarint();
       this.pingIds.push(id);
+      this.hasWaitingCalls ||= body.readBoolean();
       if (this.answersPings) {
         this.sendFrame(PONG, id);
       }

@@ -71,6 +71,15 @@ public sealed interface ClientFrame {
   /** Replaces the connection's token before it expires. */
   record Refresh(String token) implements ClientFrame {}
 
-  /** Answered by the gateway with a Pong. */
-  record Ping(long id) implements ClientFrame {}
+  /**
+   * Answered by the gateway with a Pong.
+   *
+   * @param hasWaitingCalls whether the client holds back calls until its Welcome, so that a
+   *     failover should recover this object before idle ones
+   */
+  record Ping(long id, boolean hasWaitingCalls) implements ClientFrame {
+    public Ping(long id) {
+      this(id, false);
+    }
+  }
 }

@@ -61,7 +61,7 @@ public final class ClientFrameCodec {
       case QUERY -> new Query(body.readVarint(), body.readBytes());
       case HELLO -> readHelloBody(body);
       case REFRESH -> new Refresh(body.readString());
-      case PING -> new Ping(body.readVarint());
+      case PING -> new Ping(body.readVarint(), body.hasRemaining() && body.readBoolean());
       case ACTIVATE -> new Activate(body.readVarint());
       default -> throw new MalformedDataException("unknown client frame type " + type);
     };
@@ -90,8 +90,8 @@ public final class ClientFrameCodec {
         writer.writeString(token);
         yield REFRESH;
       }
-      case Ping(long id) -> {
-        writer.writeVarint(id);
+      case Ping(long id, boolean hasWaitingCalls) -> {
+        writer.writeVarint(id).writeBoolean(hasWaitingCalls);
         yield PING;
       }
       case Activate(long connectionId) -> {

@@ -41,7 +41,7 @@ final class FrameArbitraries {
       case 3 -> new ClientFrame.Ephemeral(drawText(), drawBytes());
       case 4 -> new ClientFrame.Refresh(drawText());
       case 5 -> new ClientFrame.Activate(drawNumber());
-      default -> new ClientFrame.Ping(drawNumber());
+      default -> new ClientFrame.Ping(drawNumber(), random.nextBoolean());
     };
   }
 

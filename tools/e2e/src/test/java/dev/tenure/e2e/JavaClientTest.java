@@ -186,12 +186,32 @@ class JavaClientTest {
   }
 
   @Test
-  void stopsRetryingAnUnknownType() {
-    ObjectConnection object = client.connect(new ObjectId("absent", "a"));
-    assertThatThrownBy(object.send(INCREMENT)::join)
+  void stopsRetryingAnUnknownTypeUnlessWritesArePending() {
+    var reasons = new CopyOnWriteArrayList<String>();
+    ObjectListener listener =
+        new ObjectListener() {
+          @Override
+          public void onDisconnected(String reason) {
+            reasons.add(reason);
+          }
+        };
+    ObjectConnection writer = client.connect(new ObjectId("absent", "a"), listener);
+    CompletableFuture<Reply> write = writer.send(INCREMENT);
+    ObjectConnection reader = client.connect(new ObjectId("absent", "a"));
+
+    assertThatThrownBy(reader.readMirror("")::join)
         .hasCauseInstanceOf(TenureException.Refused.class);
-    assertThatThrownBy(object.readMirror("")::join)
-        .hasCauseInstanceOf(TenureException.Refused.class);
+    int refusalCount = reasons.size();
+    Polling.waitUntil(
+        "the writer is refused twice more",
+        Duration.ofSeconds(60),
+        () -> reasons.size() >= refusalCount + 2);
+    assertThat(reasons).anyMatch(reason -> reason.startsWith("unknown_type"));
+    assertThat(write).isNotDone();
+
+    writer.close();
+    assertThatThrownBy(write::join).hasCauseInstanceOf(TenureException.Refused.class);
+    assertThat(writer.listHeldWrites()).hasSize(1);
   }
 
   @Test

@@ -64,6 +64,7 @@ public final class ClientSession {
   private long socketGeneration;
   private boolean connected;
   private boolean welcomed;
+  private boolean hasAnnouncedWrites;
   private boolean writesPaused;
 
   /**
@@ -185,6 +186,10 @@ public final class ClientSession {
     pendingHello = null;
     if (frame == null) {
       frame = controlFrames.poll();
+    }
+    if (frame == null && !welcomed && !hasAnnouncedWrites && hasPendingWrites()) {
+      hasAnnouncedWrites = true;
+      frame = new ClientFrame.Ping(0, true);
     }
     if (frame == null && welcomed && !writesPaused) {
       frame = writes.pollSend(transport);
@@ -398,6 +403,7 @@ public final class ClientSession {
     socketGeneration++;
     connected = false;
     welcomed = false;
+    hasAnnouncedWrites = false;
     writesPaused = false;
     pendingHello = null;
     controlFrames.clear();

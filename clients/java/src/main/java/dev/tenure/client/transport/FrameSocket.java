@@ -237,7 +237,8 @@ final class FrameSocket implements Link.Handler, SilenceDetector.Handler {
     silenceDetector.setTransferring(id == 0 || uploadPingId > 0);
   }
 
-  private long getTimestampMillis() {
+  /** Returns the id for a Ping, from whose Pong the round trip is measured. */
+  long getTimestampMillis() {
     return 1
         + TimeUnit.NANOSECONDS.toMillis(options.environment().getMonotonicNanos() - startNanos);
   }

@@ -101,6 +101,9 @@ public final class SessionDriver {
         ClientFrame frame = session.pollFrame();
         if (frame == null) {
           drained = true;
+        } else if (frame instanceof ClientFrame.Ping(_, boolean hasWaitingCalls)) {
+          ClientFrameCodec.writeFrame(
+              writer, new ClientFrame.Ping(socket.getTimestampMillis(), hasWaitingCalls));
         } else {
           ClientFrameCodec.writeFrame(writer, frame);
         }

@@ -124,7 +124,7 @@ class ClientSessionTest {
     session.handleDisconnected("reset");
     send("backlog");
     openSocket();
-    pollSends();
+    assertThat(pollFrames()).containsExactly(new ClientFrame.Ping(0, true));
     session.handleDisconnected("reset before the Welcome");
     openSocket();
     assertThat(pollSends()).isEmpty();
@@ -317,6 +317,7 @@ class ClientSessionTest {
 
   private List<String> pollSends() {
     return pollFrames().stream()
+        .filter(ClientFrame.Send.class::isInstance)
         .map(ClientFrame.Send.class::cast)
         .map(send -> send.number() + ":" + new String(send.payload(), StandardCharsets.UTF_8))
         .toList();

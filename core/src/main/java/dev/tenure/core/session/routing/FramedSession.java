@@ -65,6 +65,9 @@ final class FramedSession extends GatewaySession {
 
   private boolean isWelcomed;
 
+  /** Whether the client has announced calls that it sends after its first Welcome. */
+  private boolean hasWaitingCalls;
+
   /** The Hello's optional fields, and the Activate, are repeated to each owner until a Welcome. */
   private final String previousClientId;
 
@@ -101,7 +104,7 @@ final class FramedSession extends GatewaySession {
       case Send send -> handleSend(send);
       case ClientFrame.Ephemeral _ -> forwardIfAttached(frame);
       case Query query -> handleQuery(query);
-      case ClientFrame.Ping(long id) -> sendGatewayFrame(new ServerFrame.Pong(id));
+      case ClientFrame.Ping ping -> handlePing(ping);
       case ClientFrame.Activate activate when isStandby && activation == null -> {
         activation = activate;
         forwardIfAttached(activate);
@@ -116,6 +119,15 @@ final class FramedSession extends GatewaySession {
   @Override
   public void handlePlainMessage(PlainMessage message) {
     fail(HostError.of(ErrorCode.PROTOCOL_ERROR, "tenure.v1 messages must hold binary frames"));
+  }
+
+  private void handlePing(ClientFrame.Ping ping) {
+    sendGatewayFrame(new ServerFrame.Pong(ping.id()));
+    if (ping.hasWaitingCalls() && !hasWaitingCalls && !isWelcomed) {
+      hasWaitingCalls = true;
+      expediteLookup();
+      endIdleDelay();
+    }
   }
 
   private void handleSend(Send send) {
@@ -221,6 +233,7 @@ final class FramedSession extends GatewaySession {
       case ServerFrameCodec.SYNCED -> mirrors.handleSynced(frame.getPrefix(), frame.getPosition());
       case ServerFrameCodec.WELCOME -> {
         isWelcomed = true;
+        hasWaitingCalls = false;
         resetRetryDelay();
       }
       case ServerFrameCodec.DIVERGED ->
@@ -335,13 +348,14 @@ final class FramedSession extends GatewaySession {
   private boolean isIdle() {
     return sends.isEmpty()
         && queries.isEmpty()
+        && !hasWaitingCalls
         && context.scheduler.getMonotonicNanos() - lastWriteNanos > IDLE_NANOS;
   }
 
   /** A client that resends has calls pending, even before they arrive on this socket. */
   @Override
   boolean isUrgent() {
-    return !sends.isEmpty() || !queries.isEmpty() || initialResendAgeMillis > 0;
+    return !sends.isEmpty() || !queries.isEmpty() || hasWaitingCalls || initialResendAgeMillis > 0;
   }
 
   private void expediteAttachment() {

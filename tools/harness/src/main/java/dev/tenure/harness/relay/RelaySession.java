@@ -79,7 +79,7 @@ final class RelaySession extends SimpleChannelInboundHandler<BinaryWebSocketFram
         case ClientFrame.Send send -> relayWrite(send);
         case ClientFrame.Ephemeral(String name, byte[] payload) ->
             broadcastFrame(new ServerFrame.EphemeralFrom(connectionId, name, payload), this);
-        case ClientFrame.Ping(long id) -> sendFrame(new ServerFrame.Pong(id));
+        case ClientFrame.Ping(long id, _) -> sendFrame(new ServerFrame.Pong(id));
         case ClientFrame.Hello _ -> attachSession();
         default -> {}
       }
