@@ -4,26 +4,50 @@ import dev.tenure.cli.common.BucketSession;
 import dev.tenure.core.bucket.Json;
 import dev.tenure.node.common.OperatorException;
 import dev.tenure.node.probe.BucketMarkers;
+import dev.tenure.wire.MalformedDataException;
 import java.util.List;
+import java.util.Map;
 import java.util.UUID;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.JsonNode;
 
 /**
- * The content of {@code backup.json}. One CAS of it completes a run.
+ * The content of {@code backup.json}. One CAS of it publishes a generation and expires old ones.
  *
  * @param clusterId the cluster that is backed up
- * @param generation counts the completed runs; 0 until the first has completed
- * @param timeMillis the time of the cut
- * @param catalogKeys the parts of the {@link Catalog}
- * @param warnings why writes from before {@code timeMillis} may be missing
+ * @param generations consecutive, and oldest first; empty until the first run has completed
  */
-record BackupDescriptor(
-    UUID clusterId,
-    long generation,
-    long timeMillis,
-    List<String> catalogKeys,
-    List<String> warnings) {
+record BackupDescriptor(int layoutVersion, UUID clusterId, List<Generation> generations) {
+  static final int LAYOUT_VERSION = 2;
+
+  /** Layout 1 has no {@code layoutVersion}, and one generation, which is 0 before the first run. */
+  private record FirstLayout(
+      UUID clusterId,
+      long generation,
+      long timeMillis,
+      List<String> catalogKeys,
+      List<String> warnings) {
+    BackupDescriptor convert() {
+      var only = new Generation(generation, 1, timeMillis, catalogKeys, Map.of(), warnings);
+      return new BackupDescriptor(clusterId, generation == 0 ? List.of() : List.of(only));
+    }
+  }
+
+  BackupDescriptor(UUID clusterId, List<Generation> generations) {
+    this(LAYOUT_VERSION, clusterId, generations);
+  }
+
   static BackupDescriptor decode(byte[] stored) {
-    return Json.decode(BucketMarkers.BACKUP_KEY, stored, BackupDescriptor.class);
+    String key = BucketMarkers.BACKUP_KEY;
+    int layoutVersion = Json.decode(key, stored, JsonNode.class).path("layoutVersion").asInt(1);
+    return switch (layoutVersion) {
+      case 1 -> Json.decode(key, stored, FirstLayout.class).convert();
+      case LAYOUT_VERSION -> Json.decode(key, stored, BackupDescriptor.class);
+      default ->
+          throw new MalformedDataException(
+              "cannot read %s: layoutVersion is %d, but this release reads versions up to %d"
+                  .formatted(key, layoutVersion, LAYOUT_VERSION));
+    };
   }
 
   /** Throws an {@link OperatorException} unless a run has completed. */
@@ -35,10 +59,25 @@ record BackupDescriptor(
                 () ->
                     new OperatorException(
                         backup + " holds no backup: " + BucketMarkers.BACKUP_KEY + " is missing"));
-    if (descriptor.generation == 0) {
+    if (descriptor.generations.isEmpty()) {
       throw new OperatorException(
           "the first backup to " + backup + " has not completed; run 'tenure backup' again");
     }
     return descriptor;
+  }
+
+  /** Returns the generation with {@code number}, or the latest if that is null. */
+  Generation findGeneration(@Nullable Long number) {
+    return generations.reversed().stream()
+        .filter(generation -> number == null || generation.number() == number)
+        .findFirst()
+        .orElseThrow(
+            () ->
+                new OperatorException(
+                    "the backup holds generations %d to %d, but not %d"
+                        .formatted(
+                            generations.getFirst().number(),
+                            generations.getLast().number(),
+                            number)));
   }
 }

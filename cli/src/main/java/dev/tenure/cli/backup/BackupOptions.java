@@ -3,7 +3,6 @@ package dev.tenure.cli.backup;
 import dev.tenure.node.s3.BucketUrl;
 import dev.tenure.node.s3.S3Config;
 import java.net.URI;
-import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
@@ -36,9 +35,6 @@ final class BackupOptions {
       description = "A profile with the backup's credentials. Default: those of --bucket.")
   private @Nullable String profile;
 
-  /**
-   * Throws an {@link IllegalArgumentException} if the backup would share keys with {@code cluster}.
-   */
   S3Config toConfig(S3Config cluster) {
     BucketUrl url;
     try {
@@ -46,20 +42,15 @@ final class BackupOptions {
     } catch (IllegalArgumentException e) {
       throw new IllegalArgumentException("--backup-bucket: " + e.getMessage(), e);
     }
-    var config =
-        new S3Config(
-            url,
-            endpoint == null ? cluster.endpoint() : endpoint,
-            region == null ? cluster.region() : region,
-            profile == null ? cluster.accessKeyId() : null,
-            profile == null ? cluster.secretAccessKey() : null,
-            profile == null ? cluster.profile() : profile,
-            cluster.instanceCredentials(),
-            cluster.unquotedEtags(),
-            cluster.progressTimeout());
-    if (url.equals(cluster.url()) && Objects.equals(config.endpoint(), cluster.endpoint())) {
-      throw new IllegalArgumentException("--backup-bucket and --bucket are both " + config);
-    }
-    return config;
+    return new S3Config(
+        url,
+        endpoint == null ? cluster.endpoint() : endpoint,
+        region == null ? cluster.region() : region,
+        profile == null ? cluster.accessKeyId() : null,
+        profile == null ? cluster.secretAccessKey() : null,
+        profile == null ? cluster.profile() : profile,
+        cluster.instanceCredentials(),
+        cluster.unquotedEtags(),
+        cluster.progressTimeout());
   }
 }

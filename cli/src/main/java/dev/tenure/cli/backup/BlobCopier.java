@@ -5,89 +5,86 @@ import dev.tenure.cli.scan.MemoryBudget;
 import dev.tenure.cli.scan.Workers;
 import dev.tenure.core.bucket.Envelope;
 import dev.tenure.core.cluster.recovery.LossRecord;
-import dev.tenure.core.model.ObjectKey;
-import dev.tenure.core.port.Bucket;
 import dev.tenure.core.storage.history.HistoryConfig;
-import dev.tenure.core.storage.history.HistoryKeys;
 import dev.tenure.core.storage.history.LossReport;
-import dev.tenure.core.storage.history.Manifest;
-import dev.tenure.core.storage.history.ReachableBlobs;
 import dev.tenure.wire.MalformedDataException;
-import java.util.Arrays;
-import java.util.LinkedHashSet;
-import java.util.Optional;
+import java.util.Collection;
+import java.util.HashSet;
+import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.UnaryOperator;
 
 /**
- * Copies blobs between two buckets under the same keys, and checks each one's checksum on the way.
+ * Copies keys into one bucket, and checks each one's checksum on the way.
  *
  * <p>Thread: any.
  */
 final class BlobCopier {
-  private final BucketSession source;
   private final BucketSession target;
   private final MemoryBudget memory = new MemoryBudget();
   private final AtomicLong byteCount = new AtomicLong();
 
-  BlobCopier(BucketSession source, BucketSession target) {
-    this.source = source;
+  BlobCopier(BucketSession target) {
     this.target = target;
   }
 
-  /** Copies the blobs that {@code manifest} reaches and that the target lacks. */
-  void copyHistory(ObjectKey objectKey, Manifest manifest) {
-    ReachableBlobs blobs =
-        source.read(
-            callback -> ReachableBlobs.findBlobs(source.getStore(), objectKey, manifest, callback));
-    var keys = new LinkedHashSet<>(blobs.getKeys());
-    if (!keys.isEmpty()) {
-      target.listKeys(HistoryKeys.getBlobPrefix(objectKey)).forEach(keys::remove);
-      Workers.runAll(
-          keys,
-          key ->
-              byteCount.addAndGet(
-                  memory.runWithin(
-                      HistoryConfig.createDefault().chunkBytes() / 2, () -> copyBlob(key))));
+  /**
+   * Copies the blobs that an interrupted attempt has not copied yet.
+   *
+   * @param targetPrefix starts every result of {@code getTargetKey}
+   */
+  void copyBlobs(
+      BucketSession source,
+      Collection<String> keys,
+      String targetPrefix,
+      UnaryOperator<String> getTargetKey) {
+    if (keys.isEmpty()) {
+      return;
     }
+    var existingKeys = new HashSet<>(target.listKeys(targetPrefix));
+    Workers.runAll(
+        keys.stream().filter(key -> !existingKeys.contains(getTargetKey.apply(key))).toList(),
+        key ->
+            byteCount.addAndGet(
+                memory.runWithin(
+                    HistoryConfig.createDefault().chunkBytes() / 2,
+                    () -> createKey(getTargetKey.apply(key), readChecked(source, key, key)))));
   }
 
-  /**
-   * Makes the target's loss records and salvaged writes equal to the source's, which erasure
-   * rewrites.
-   */
-  void copyLosses() {
-    for (String key : source.listKeys(LossRecord.PREFIX)) {
-      if (!key.startsWith(LossReport.PREFIX)) {
-        Optional<Bucket.Found> existing = target.readKey(key);
-        source
-            .readKey(key)
-            .map(Bucket.Found::body)
-            .filter(body -> existing.isEmpty() || !Arrays.equals(body, existing.get().body()))
-            .ifPresent(
-                body -> target.writeKey(key, existing.map(Bucket.Found::etag).orElse(null), body));
-      }
+  /** Creates {@code key}, which may exist with the same body, and returns the size. */
+  int createKey(String key, byte[] body) {
+    if (!target.writeKey(key, null, body)) {
+      throw new BucketSession.HistoryException(key + " has other content in " + target);
     }
+    return body.length;
   }
 
   long getByteCount() {
     return byteCount.get();
   }
 
-  private int copyBlob(String key) {
-    byte[] body =
-        source
-            .readKey(key)
-            .orElseThrow(
-                () -> new BucketSession.HistoryException("bucket object " + key + " is missing"))
-            .body();
-    try {
-      Envelope.checkIntegrity(body);
-    } catch (MalformedDataException e) {
-      throw new BucketSession.HistoryException("cannot read " + key + ": " + e.getMessage());
-    }
-    if (!target.writeKey(key, null, body)) {
-      throw new BucketSession.HistoryException(key + " has other content in " + target);
-    }
-    return body.length;
+  /** Reads {@code key}, which holds what a cluster's bucket has under {@code clusterKey}. */
+  static byte[] readChecked(BucketSession source, String key, String clusterKey) {
+    return source.readRequiredKey(
+        key,
+        body -> {
+          if (clusterKey.endsWith(LossRecord.KEY_SUFFIX)) {
+            LossRecord.decode(key, body);
+            return body;
+          }
+          try {
+            Envelope.checkIntegrity(body);
+            return body;
+          } catch (MalformedDataException e) {
+            throw new MalformedDataException("cannot read " + key + ": " + e.getMessage(), e);
+          }
+        });
+  }
+
+  /** Lists the loss records and salvaged writes, but not what clients have reported. */
+  static List<String> listLossKeys(BucketSession source) {
+    return source.listKeys(LossRecord.PREFIX).stream()
+        .filter(key -> !key.startsWith(LossReport.PREFIX))
+        .toList();
   }
 }

@@ -2,89 +2,90 @@ package dev.tenure.cli.backup;
 
 import dev.tenure.api.Position;
 import dev.tenure.cli.common.BucketSession;
+import dev.tenure.cli.scan.ObjectScan;
 import dev.tenure.core.bucket.Envelope;
 import dev.tenure.core.model.ObjectKey;
-import dev.tenure.core.model.Sha256;
-import dev.tenure.node.common.OperatorException;
 import dev.tenure.wire.ByteReader;
 import dev.tenure.wire.ByteWriter;
-import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
-import java.util.UUID;
-import java.util.concurrent.ConcurrentHashMap;
+import java.util.NavigableMap;
+import java.util.concurrent.ConcurrentSkipListMap;
 
 /**
- * The cut of a backup: each object, tombstones included, with its position. A head in the backup
- * may be ahead of its entry, so a later run that is interrupted leaves this cut restorable.
+ * The cut of one generation: each object, tombstones included, with its position and its {@link
+ * ObjectVersion}.
  *
  * <p>Thread: any.
  */
 final class Catalog {
-  static final String PREFIX = "catalog/";
-  static final long NO_VERSION = 0;
-
   private static final int PART_ENTRY_COUNT = 100_000;
-  private static final Envelope ENVELOPE = new Envelope("catalog part", "TNBC", 16 << 20);
+  private static final Envelope ENVELOPE = new Envelope("catalog part", "TNBG", 16 << 20);
+  private static final Envelope FIRST_LAYOUT_ENVELOPE =
+      new Envelope("catalog part", "TNBC", 16 << 20);
 
   /**
    * One object.
    *
-   * @param headVersion the {@link #computeVersion} of the cluster's head, if that has no owner and
-   *     ends at {@code position}; otherwise {@link #NO_VERSION}
+   * @param headVersion the {@link ObjectScan#computeReleasedVersion} of the cluster's head, if that
+   *     ends at {@code position}; otherwise {@link ObjectScan#NO_VERSION}
+   * @param generation the one that uploaded the version, whose key has {@code nonce}; 0 in layout 1
    */
-  record Item(Position position, long headVersion) {}
+  record Item(Position position, long headVersion, long generation, long nonce) {
+    boolean hasFirstLayout() {
+      return generation == 0;
+    }
+  }
 
-  private final Map<ObjectKey, Item> items = new ConcurrentHashMap<>();
+  private final NavigableMap<ObjectKey, Item> items =
+      new ConcurrentSkipListMap<>(
+          Comparator.comparing(ObjectKey::high, Long::compareUnsigned)
+              .thenComparing(ObjectKey::low, Long::compareUnsigned));
 
-  static Catalog read(BucketSession backup, BackupDescriptor descriptor) {
+  /** Throws a {@link BucketSession.HistoryException} if a part is missing or damaged. */
+  static Catalog read(BucketSession backup, Generation generation) {
     var catalog = new Catalog();
-    for (String key : descriptor.catalogKeys()) {
-      ByteReader reader =
-          backup
-              .readKey(key, stored -> ENVELOPE.unwrap(key, stored))
-              .orElseThrow(
-                  () ->
-                      new OperatorException(
-                          "the backup in %s is torn: %s is missing".formatted(backup, key)));
+    boolean hasFirstLayout = generation.hasFirstLayout();
+    Envelope envelope = hasFirstLayout ? FIRST_LAYOUT_ENVELOPE : ENVELOPE;
+    for (String key : generation.catalogKeys()) {
+      ByteReader reader = backup.readRequiredKey(key, stored -> envelope.unwrap(key, stored));
       while (reader.hasRemaining()) {
+        ObjectKey objectKey = ObjectKey.read(reader);
+        Position position = reader.readPosition();
+        long headVersion = reader.readLong();
         catalog.items.put(
-            ObjectKey.read(reader), new Item(reader.readPosition(), reader.readLong()));
+            objectKey,
+            hasFirstLayout
+                ? new Item(position, ObjectScan.NO_VERSION, 0, 0)
+                : new Item(position, headVersion, reader.readVarint(), reader.readLong()));
       }
     }
     return catalog;
   }
 
-  static long computeVersion(String etag) {
-    return new ByteReader(Sha256.computeDigest(etag.getBytes(StandardCharsets.UTF_8))).readLong();
-  }
-
-  /**
-   * Returns the prefix of the parts of {@code generation}. Those of earlier ones sort before it.
-   */
-  static String getPartPrefix(long generation) {
-    return String.format(Locale.ROOT, "%s%012d/", PREFIX, generation);
-  }
-
-  Map<ObjectKey, Item> getItems() {
+  /** Returns the items in the order of their head keys. */
+  NavigableMap<ObjectKey, Item> getItems() {
     return items;
   }
 
-  /** Uploads the parts under new keys, and returns those. */
+  /** Uploads at least one part under new keys, and returns those. */
   List<String> write(BucketSession backup, long generation) {
     var keys = new ArrayList<String>();
-    for (var entries = items.entrySet().iterator(); entries.hasNext(); ) {
+    var entries = items.entrySet().iterator();
+    do {
       var writer = new ByteWriter();
       for (int count = 0; count < PART_ENTRY_COUNT && entries.hasNext(); count++) {
         Map.Entry<ObjectKey, Item> entry = entries.next();
+        Item item = entry.getValue();
         entry.getKey().write(writer);
-        writer.writePosition(entry.getValue().position()).writeLong(entry.getValue().headVersion());
+        writer.writePosition(item.position()).writeLong(item.headVersion());
+        writer.writeVarint(item.generation()).writeLong(item.nonce());
       }
-      keys.add(getPartPrefix(generation) + UUID.randomUUID());
+      keys.add(BackupKeys.createCatalogKey(generation));
       backup.writeKey(keys.getLast(), null, ENVELOPE.wrap(writer));
-    }
+    } while (entries.hasNext());
     return keys;
   }
 }

@@ -1,75 +1,103 @@
 package dev.tenure.cli.backup;
 
+import dev.tenure.api.Position;
 import dev.tenure.cli.common.BucketSession;
+import dev.tenure.cli.scan.ObjectScan;
 import dev.tenure.core.model.ObjectKey;
 import dev.tenure.core.storage.history.BucketHistories.StoredObject;
-import dev.tenure.core.storage.history.Head;
-import dev.tenure.core.storage.history.History;
-import dev.tenure.core.storage.history.HistoryConfig;
-import dev.tenure.core.storage.history.HistoryKeys;
-import dev.tenure.core.storage.history.ManifestWriter;
-import dev.tenure.core.storage.history.StoredHead;
-import java.util.UUID;
+import java.security.SecureRandom;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Brings one object's copy in a backup up to date.
+ * Uploads object versions for a generation that is not published yet.
  *
- * <p>Invariants: blobs are stored before the head that reaches them. A head keeps the revision of
- * its source and never goes back, so {@link HistoryCollector} is as safe here as in the cluster,
- * also beside another run.
+ * <p>Invariants: no key is overwritten or deleted. A version refers only to blobs of the previous
+ * generation's version, and to keys of its own generation. It is stored before those blobs, so that
+ * {@link Retention} finds what an interrupted run has left by listing versions.
  *
  * <p>Thread: any.
  */
-record ObjectBackup(
-    BucketSession source, BucketSession backup, BlobCopier copier, boolean repairsBlobs) {
-  /** The next run replaces the tail with the cluster's own chunks. */
-  private static final int MAX_INLINE_TAIL_BYTES = 16 << 20;
+final class ObjectBackup {
+  private final BucketSession backup;
+  private final long generation;
+  private final BlobCopier copier;
+  private final AtomicLong copiedCount = new AtomicLong();
+  private final SecureRandom random = new SecureRandom();
 
-  /** Returns whether the backup changed. */
-  boolean copyObject(StoredObject object) {
+  ObjectBackup(BucketSession backup, long generation) {
+    this.backup = backup;
+    this.generation = generation;
+    this.copier = new BlobCopier(backup);
+  }
+
+  /**
+   * Returns the catalog's item for {@code object} at {@code position}.
+   *
+   * @param base an item of the previous generation whose version or blobs may be used again
+   */
+  Catalog.Item copyObject(
+      HistoryStaging source, StoredObject object, Position position, Catalog.@Nullable Item base) {
     ObjectKey key = object.history().objectKey();
-    StoredHead existing = backup.readHead(key);
-    boolean isChanged = isOlder(existing.head(), object);
-    if (isChanged || repairsBlobs) {
-      copier.copyHistory(key, object.head().manifest());
+    long headVersion =
+        position.equals(object.head().getLastPosition())
+            ? ObjectScan.computeReleasedVersion(object.stored())
+            : ObjectScan.NO_VERSION;
+    Map<String, Long> storedBlobs = new HashMap<>();
+    if (base != null && !base.hasFirstLayout()) {
+      ObjectVersion previous = ObjectVersion.read(backup, key, base);
+      if (base.position().equals(position)
+          && previous.head().revision() == object.head().revision()
+          && previous.head().epoch() == object.head().epoch()) {
+        return new Catalog.Item(position, headVersion, base.generation(), base.nonce());
+      }
+      storedBlobs.putAll(previous.blobGenerations());
     }
-    Head copy = isChanged ? uploadHistory(object) : existing.head();
-    if (isChanged
-        && !backup.writeKey(
-            HistoryKeys.getHeadKey(key), existing.etag(), copy.encode(key, UUID.randomUUID()))) {
-      return copyObject(object);
-    }
-    if (copy.revision() > object.head().revision()
-        && copy.revision() > source.readHead(key).head().revision()) {
-      throw new BucketSession.HistoryException(
-          "the cluster's head is missing or older than the backup's, which is kept");
-    }
-    boolean wasErased = copy.claim().deletedEpoch() > 0 || copy.manifest().cut() != null;
-    if (wasErased
-        || copy.manifest().snapshot() != null
-        || !existing.head().manifest().index().isEmpty()) {
-      backup.collectGarbage(key, copy);
-    }
-    return isChanged;
+    var item = new Catalog.Item(position, headVersion, generation, random.nextLong());
+    return source.runWithHead(
+        object,
+        position,
+        head -> {
+          var blobs = new LinkedHashMap<String, Long>();
+          for (String blobKey : source.getSession().listBlobs(key, head)) {
+            blobs.put(blobKey, storedBlobs.getOrDefault(blobKey, generation));
+          }
+          var version = new ObjectVersion(key, head, blobs);
+          version.write(backup, item);
+          copier.copyBlobs(
+              source.getSession(),
+              blobs.keySet().stream().filter(blobKey -> !storedBlobs.containsKey(blobKey)).toList(),
+              BackupKeys.getBlobPrefix(key, generation),
+              version::getStoredKey);
+          copiedCount.incrementAndGet();
+          return item;
+        });
   }
 
-  private static boolean isOlder(Head copy, StoredObject object) {
-    return copy.revision() < object.head().revision()
-        || (copy.revision() == object.head().revision()
-            && copy.getLastPosition().sequence() < object.history().getLast().sequence());
+  /** Copies the loss records and salvaged writes, and returns {@link Generation#lossKeys}. */
+  Map<String, String> copyLosses(BucketSession source, ObjectScan scan) {
+    var lossKeys = new TreeMap<String, String>();
+    for (String key : BlobCopier.listLossKeys(source)) {
+      scan.runChecked(
+          key,
+          () -> {
+            String storedKey = BackupKeys.createCatalogKey(generation);
+            copier.createKey(storedKey, BlobCopier.readChecked(source, key, key));
+            lossKeys.put(key, storedKey);
+          });
+    }
+    return lossKeys;
   }
 
-  private Head uploadHistory(StoredObject object) {
-    History history = object.history();
+  long getCopiedCount() {
+    return copiedCount.get();
+  }
 
-    var writer =
-        new ManifestWriter(
-            backup.getStore(), HistoryConfig.createDefault(), history.objectKey(), object.head());
-    return object
-        .head()
-        .createBackupCopy(
-            backup.await(
-                callback ->
-                    writer.append(history.recentRuns(), null, MAX_INLINE_TAIL_BYTES, callback)));
+  long getCopiedBlobBytes() {
+    return copier.getByteCount();
   }
 }

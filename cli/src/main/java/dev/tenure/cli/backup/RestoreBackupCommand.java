@@ -1,129 +1,159 @@
 package dev.tenure.cli.backup;
 
+import dev.tenure.api.ObjectId;
+import dev.tenure.api.Position;
 import dev.tenure.cli.common.BucketSession;
+import dev.tenure.cli.common.ObjectIdConverter;
 import dev.tenure.cli.common.Output;
 import dev.tenure.cli.scan.ObjectScan;
-import dev.tenure.core.bucket.Json;
 import dev.tenure.core.cluster.ClusterIdentity;
+import dev.tenure.core.model.ObjectKey;
 import dev.tenure.node.common.OperatorException;
-import dev.tenure.node.probe.BucketMarkers;
 import dev.tenure.node.s3.BucketOptions;
 import dev.tenure.node.s3.S3Config;
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.Callable;
-import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
 
-/**
- * Creates a new cluster's bucket from a backup, which it only reads.
- *
- * <p>Invariant: {@code cluster.json} is written last, and no node starts on the prefix before that.
- */
+/** Restores a whole cluster, or single objects, from a backup that it only reads. */
 @Command(
     name = "restore-backup",
     description =
-        "Create a separate cluster in the empty prefix --bucket from a backup. Run it again to resume.")
+        "Create a separate cluster in the empty prefix --bucket from a backup, or put the named objects, with their history, back into the cluster there. Run it again to resume.")
 public final class RestoreBackupCommand implements Callable<Integer> {
   private record Report(
       boolean ok,
       UUID clusterId,
+      long generation,
       String time,
       long restoredObjects,
       long failedObjects,
       List<ObjectScan.ObjectError> errors) {}
 
-  /** The content of {@code restore.json}. */
-  private record Marker(BackupDescriptor backup, ClusterIdentity cluster) {}
+  private record RecoveredObject(String object, long generation, String time, String position) {}
+
+  private record RecoveryReport(
+      boolean ok, List<RecoveredObject> recovered, List<ObjectScan.ObjectError> errors) {}
 
   @Mixin private BucketOptions bucket = new BucketOptions();
   @Mixin private BackupOptions backupBucket = new BackupOptions();
   @Mixin private Output output = new Output();
+
+  @Parameters(
+      paramLabel = "TYPE/NAME",
+      converter = ObjectIdConverter.class,
+      description = "Objects that the cluster has deleted or lost. Default: create a new cluster.")
+  private List<ObjectId> ids = new ArrayList<>();
+
+  @Option(
+      names = "--generation",
+      paramLabel = "N",
+      description = "Default: the latest, and for a named object the latest that has its writes.")
+  private @Nullable Long generation;
 
   @Option(
       names = "--allow-incomplete",
       description = "Create the cluster without the objects that are damaged in the backup.")
   private boolean allowsIncomplete;
 
-  private final AtomicLong objectCount = new AtomicLong();
-
   @Override
   public Integer call() {
     S3Config targetConfig = bucket.toConfig();
-    try (var source = BucketSession.openPossiblyEmpty(backupBucket.toConfig(targetConfig));
+    S3Config backupConfig = backupBucket.toConfig(targetConfig);
+    if (ids.isEmpty()) {
+      PrefixOverlap.checkOptions(targetConfig, backupConfig);
+    }
+    try (var backup = BucketSession.openPossiblyEmpty(backupConfig);
         var target = BucketSession.openPossiblyEmpty(targetConfig)) {
-      Report report = restoreCluster(source, target);
-      output.print(
-          report,
-          "%d objects restored, %d failed".formatted(report.restoredObjects, report.failedObjects),
-          report.ok
-              ? "start nodes with --bucket %s and empty data directories"
-                  .formatted(targetConfig.url())
-              : "no cluster was created; run this again with --allow-incomplete to omit those objects");
-      return report.ok ? 0 : 1;
+      var scan = new ObjectScan(backup, output.getErr());
+      boolean isRestored =
+          ids.isEmpty()
+              ? restoreCluster(backup, target, scan)
+              : recoverObjects(backup, target, scan);
+      return isRestored ? 0 : 1;
     }
   }
 
-  private Report restoreCluster(BucketSession source, BucketSession target) {
-    var backup = new StoredBackup(source);
-    backup.describeCut().forEach(output.getErr()::println);
-    ClusterIdentity cluster = startOrResume(target, backup.getDescriptor());
-    var copier = new BlobCopier(source, target);
-    var restore = new ObjectRestore(target, cluster, copier);
-    var scan = new ObjectScan(source, output.getErr());
-    backup.visitObjects(
-        scan,
-        "restore",
-        (object, position) -> {
-          restore.restoreObject(object, position);
-          objectCount.addAndGet(object.head().id() == null ? 0 : 1);
-        });
-    copier.copyLosses();
+  private boolean restoreCluster(BucketSession backup, BucketSession target, ObjectScan scan) {
+    var restore = new ClusterRestore(backup, target, generation);
+    Generation restored = restore.getGeneration();
+    output.getErr().println(restored.describe());
+    long objectCount = restore.restoreObjects(scan);
     boolean isComplete = scan.getErrorCount() == 0 || allowsIncomplete;
     if (isComplete) {
-      if (!target.writeKey(ClusterIdentity.KEY, null, Json.encode(cluster))) {
-        throw new OperatorException(
-            "another cluster was created in " + target + " during the restore");
-      }
-      target.deleteKey(BucketMarkers.RESTORE_KEY);
+      restore.createCluster();
     }
-    return new Report(
-        isComplete,
-        cluster.clusterId(),
-        Output.formatTime(backup.getDescriptor().timeMillis()),
-        objectCount.get(),
-        scan.getErrorCount(),
-        scan.getErrors());
+    output.print(
+        new Report(
+            isComplete,
+            restore.getClusterId(),
+            restored.number(),
+            Output.formatTime(restored.timeMillis()),
+            objectCount,
+            scan.getErrorCount(),
+            scan.getErrors()),
+        "%d objects restored, %d failed".formatted(objectCount, scan.getErrorCount()),
+        isComplete
+            ? "start nodes with --bucket %s and empty data directories".formatted(target)
+            : "no cluster was created; restore another --generation into a new prefix, or run this again with --allow-incomplete");
+    return isComplete;
   }
 
-  /**
-   * The first epoch is the time in milliseconds. An activation takes longer than one, so neither
-   * the original cluster nor an earlier restore of it has reached that epoch.
-   */
-  private static ClusterIdentity startOrResume(BucketSession target, BackupDescriptor backup) {
-    if (target.isEmpty()) {
-      var cluster =
-          new ClusterIdentity(
-              UUID.randomUUID(), Math.max(System.currentTimeMillis(), backup.timeMillis()));
-      target.writeKey(BucketMarkers.RESTORE_KEY, null, Json.encode(new Marker(backup, cluster)));
-    }
-    Marker marker =
+  private boolean recoverObjects(BucketSession backup, BucketSession target, ObjectScan scan) {
+    target.checkWritable();
+    ClusterIdentity cluster =
         target
-            .readKey(
-                BucketMarkers.RESTORE_KEY,
-                stored -> Json.decode(BucketMarkers.RESTORE_KEY, stored, Marker.class))
-            .filter(_ -> target.readClusterIdentity().isEmpty())
-            .orElseThrow(
-                () ->
-                    new OperatorException(
-                        "--bucket: " + target + " is not empty; restore into a new prefix"));
-    if (!marker.backup.equals(backup)) {
-      throw new OperatorException(
-          "--bucket: %s holds an unfinished restore of the backup of %s; restore into a new prefix"
-              .formatted(target, Output.formatTime(marker.backup.timeMillis())));
+            .readClusterIdentity()
+            .orElseThrow(() -> new OperatorException("--bucket: " + target + " holds no cluster"));
+    BackupDescriptor descriptor = BackupDescriptor.readCompleted(backup);
+    var pendingIds = new LinkedHashSet<>(ids);
+    var recovered = new ArrayList<RecoveredObject>();
+    Iterator<Generation> candidates =
+        (generation == null
+                ? descriptor.generations().reversed()
+                : List.of(descriptor.findGeneration(generation)))
+            .iterator();
+    while (!pendingIds.isEmpty() && candidates.hasNext()) {
+      var stored = new StoredGeneration(backup, candidates.next());
+      for (ObjectId id : List.copyOf(pendingIds)) {
+        Catalog.Item item = stored.getItems().get(ObjectKey.of(id));
+        if (item != null && item.position().sequence() > 0) {
+          pendingIds.remove(id);
+          scan.runChecked(
+              id.toString(),
+              () -> {
+                new ObjectRecovery(stored, target, cluster, ObjectKey.of(id)).recoverObject();
+                recovered.add(describeObject(id, stored.getGeneration(), item.position()));
+              });
+        }
+      }
     }
-    return marker.cluster;
+    String searched = generation == null ? "any generation" : "generation " + generation;
+    pendingIds.forEach(id -> scan.addError(id.toString(), "has no writes in " + searched));
+    output.print(
+        new RecoveryReport(scan.getErrorCount() == 0, recovered, scan.getErrors()),
+        recovered.stream()
+            .map(
+                object ->
+                    "%s recovered through %s from generation %d, as of %s"
+                        .formatted(object.object, object.position, object.generation, object.time))
+            .toArray(String[]::new));
+    return scan.getErrorCount() == 0;
+  }
+
+  private static RecoveredObject describeObject(ObjectId id, Generation source, Position position) {
+    return new RecoveredObject(
+        id.toString(),
+        source.number(),
+        Output.formatTime(source.timeMillis()),
+        position.toString());
   }
 }

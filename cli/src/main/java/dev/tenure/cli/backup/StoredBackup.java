@@ -1,93 +1,119 @@
 package dev.tenure.cli.backup;
 
-import static java.util.Objects.requireNonNull;
-
-import dev.tenure.api.Position;
 import dev.tenure.cli.common.BucketSession;
-import dev.tenure.cli.common.Output;
-import dev.tenure.cli.scan.ConsistentCut;
 import dev.tenure.cli.scan.ObjectScan;
+import dev.tenure.cli.scan.Workers;
 import dev.tenure.core.model.ObjectKey;
 import dev.tenure.core.storage.history.BucketHistories.StoredObject;
-import dev.tenure.core.storage.history.HistoryPoint;
+import dev.tenure.core.storage.history.HistoryKeys;
+import dev.tenure.node.common.OperatorException;
 import dev.tenure.node.probe.BucketMarkers;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
 
-/** The last completed run of a backup. */
+/**
+ * The published generations of a backup, for commands that read one.
+ *
+ * <p>Thread: one at a time.
+ */
 public final class StoredBackup {
-  private final BucketSession session;
-  private final BackupDescriptor descriptor;
-  private final Catalog catalog;
+  /** Checks one object, whose blobs {@code session} reads. */
+  public interface ObjectVerifier {
+    void verifyObject(BucketSession session, StoredObject object);
+  }
 
-  /**
-   * Throws an {@link OperatorException} if no run has completed, or if the catalog is not whole.
-   */
-  public StoredBackup(BucketSession session) {
-    this.session = session;
-    this.descriptor = BackupDescriptor.readCompleted(session);
-    this.catalog = Catalog.read(session, descriptor);
+  private final BucketSession backup;
+  private final BackupDescriptor descriptor;
+
+  /** Throws an {@link OperatorException} if no run has completed. */
+  public StoredBackup(BucketSession backup) {
+    this.backup = backup;
+    this.descriptor = BackupDescriptor.readCompleted(backup);
   }
 
   /** Whether the prefix holds a backup, or a torn copy of one. */
   public static boolean isBackup(BucketSession session) {
     return session.readKey(BucketMarkers.BACKUP_KEY).isPresent()
-        || !session.listKeys(Catalog.PREFIX).isEmpty();
+        || !session
+            .waitForResult(session.listPage(BackupKeys.CATALOG_PREFIX, ""))
+            .entries()
+            .isEmpty();
   }
 
-  /**
-   * Visits each object of the cut, and reports those that do not reach their position to {@code
-   * scan}.
-   */
-  public void visitObjects(ObjectScan scan, String label, ConsistentCut.Visitor visitor) {
-    Map<ObjectKey, Catalog.Item> items = catalog.getItems();
-    scan.visitKeys(
-        items.keySet(),
-        label,
-        key ->
-            session.readObjectOrTombstone(
-                key,
-                object -> {
-                  Position position =
-                      ConsistentCut.findRetainedPosition(
-                          object.head(), requireNonNull(items.get(key)).position());
-                  checkContains(object, position);
-                  visitor.visitObject(object, position);
-                  return position;
-                }));
+  public List<Generation> getGenerations() {
+    return descriptor.generations();
   }
 
-  /** Returns the time of the cut, and the reasons why it is incomplete, if any. */
-  public List<String> describeCut() {
-    var lines = new ArrayList<String>();
-    lines.add(
-        "backup %d of cluster %s, as of %s"
-            .formatted(
-                descriptor.generation(),
-                descriptor.clusterId(),
-                Output.formatTime(descriptor.timeMillis())));
-    descriptor.warnings().forEach(warning -> lines.add("warning: " + warning));
-    return lines;
+  /** Returns the generation with {@code number}, or the latest if that is null. */
+  public Generation findGeneration(@Nullable Long number) {
+    return descriptor.findGeneration(number);
   }
 
-  BackupDescriptor getDescriptor() {
-    return descriptor;
+  /** Passes each object of {@code generation} to {@code verifier}, and reads its losses. */
+  public void verifyGeneration(Generation generation, ObjectScan scan, ObjectVerifier verifier) {
+    var stored = new StoredGeneration(backup, generation);
+    stored.visitObjects(
+        stored.getItems().keySet(),
+        scan,
+        "verify",
+        (object, _) -> {
+          if (object.head().id() != null) {
+            verifier.verifyObject(stored.getSession(), object);
+          }
+        });
+    stored.visitLosses(scan, (_, _) -> {});
   }
 
-  private void checkContains(StoredObject object, Position position) {
-    if (object.stored().etag() == null) {
-      throw new BucketSession.HistoryException(
-          "is in the catalog, but missing: the backup is torn");
+  /** Checks that the generations before the latest lack no key. It reads none of their blobs. */
+  public void checkEarlierGenerations(ObjectScan scan) {
+    Map<ObjectKey, Catalog.Item> laterItems =
+        Catalog.read(backup, getGenerations().getLast()).getItems();
+    for (Generation generation : getGenerations().reversed().subList(1, getGenerations().size())) {
+      try {
+        laterItems = checkKeys(new StoredGeneration(backup, generation), laterItems, scan);
+      } catch (BucketSession.HistoryException e) {
+        scan.addError("generation " + generation.number(), String.valueOf(e.getMessage()));
+      }
     }
-    if (position.sequence() > 0
-        && !session
-            .findPrefixEnd(object.history(), new HistoryPoint.AtPosition(position))
-            .position()
-            .equals(position)) {
+  }
+
+  private Map<ObjectKey, Catalog.Item> checkKeys(
+      StoredGeneration stored, Map<ObjectKey, Catalog.Item> laterItems, ObjectScan scan) {
+    String label = "generation " + stored.getGeneration().number();
+    Map<ObjectKey, Catalog.Item> items = stored.getItems();
+    Workers.runAll(
+        items.entrySet().stream()
+            .filter(entry -> !entry.getValue().equals(laterItems.get(entry.getKey())))
+            .toList(),
+        entry ->
+            scan.runChecked(label, () -> checkObject(stored, entry.getKey(), entry.getValue())));
+    stored.visitLosses(scan, (_, _) -> {});
+    return items;
+  }
+
+  private void checkObject(StoredGeneration stored, ObjectKey key, Catalog.Item item) {
+    if (item.hasFirstLayout()) {
+      stored.visitObject(
+          key,
+          (object, _) ->
+              checkExist(HistoryKeys.getBlobPrefix(key), backup.listBlobs(key, object.head())));
+    } else {
+      checkExist(
+          BackupKeys.getBlobPrefix(key), ObjectVersion.read(backup, key, item).listStoredKeys());
+    }
+  }
+
+  private void checkExist(String prefix, Set<String> keys) {
+    var missingKeys = new TreeSet<>(keys);
+    if (!keys.isEmpty()) {
+      backup.listKeys(prefix).forEach(missingKeys::remove);
+    }
+    if (!missingKeys.isEmpty()) {
       throw new BucketSession.HistoryException(
-          "ends at %s, but the catalog has %s: the backup is torn"
-              .formatted(object.history().getLast().position(), position));
+          "bucket object " + missingKeys.getFirst() + " is missing");
     }
   }
 }

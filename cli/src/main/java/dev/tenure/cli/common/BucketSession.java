@@ -25,6 +25,7 @@ import dev.tenure.core.storage.history.HistoryResult.Failure;
 import dev.tenure.core.storage.history.HistoryResult.Success;
 import dev.tenure.core.storage.history.HistoryStore;
 import dev.tenure.core.storage.history.Mark;
+import dev.tenure.core.storage.history.ReachableBlobs;
 import dev.tenure.core.storage.history.StoredHead;
 import dev.tenure.core.storage.state.ObjectState;
 import dev.tenure.core.storage.state.WriteRecord;
@@ -34,6 +35,7 @@ import dev.tenure.node.common.OperatorException;
 import dev.tenure.node.loop.CoreLoop;
 import dev.tenure.node.probe.BucketMarkers;
 import dev.tenure.node.s3.BucketOptions;
+import dev.tenure.node.s3.LoopBucket;
 import dev.tenure.node.s3.S3Config;
 import dev.tenure.node.s3.S3Store;
 import dev.tenure.wire.ByteWriter;
@@ -50,6 +52,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -79,44 +82,41 @@ public final class BucketSession implements AutoCloseable {
   }
 
   private final S3Config config;
-  private final SegmentReader.Target target;
   private final S3Store s3Store;
   private final CoreLoop loop;
+  private final Bucket port;
   private final BucketClient bucket;
   private final HistoryStore store;
-  private final BucketHistories histories;
+  private volatile BucketHistories histories;
   private volatile @Nullable String outage;
 
-  private BucketSession(S3Config config, SegmentReader.Target target) {
+  private BucketSession(S3Config config, S3Store s3Store, CoreLoop loop, Bucket port) {
     this.config = config;
-    this.target = target;
-    loadCodecsInBackground();
-    s3Store = new S3Store(config, "cli");
-    loop = CoreLoop.start("cli");
+    this.s3Store = s3Store;
+    this.loop = loop;
+    this.port = port;
     var random = new SecureRandom();
-    Bucket port = s3Store.openBucket("cli", MAX_CONCURRENT_REQUESTS, loop);
     bucket =
         new BucketClient(
             port, loop, random, MAX_CONCURRENT_REQUESTS, BucketClient.Urgency.BACKGROUND);
     store = new HistoryStore(bucket, loop, random);
-    histories = new BucketHistories(store, target);
+    histories = new BucketHistories(store);
     loop.execute(() -> watchFailures(loop.getMonotonicNanos()));
   }
 
   public static BucketSession openPossiblyEmpty(S3Config config) {
-    return new BucketSession(config, SegmentReader.Target.NONE);
+    loadCodecsInBackground();
+    var s3Store = new S3Store(config, "cli");
+    CoreLoop loop = CoreLoop.start("cli");
+    return new BucketSession(
+        config, s3Store, loop, s3Store.openBucket("cli", MAX_CONCURRENT_REQUESTS, loop));
   }
 
   /**
    * Opens a bucket that Tenure has written to, so that a mistyped prefix does not pass as empty.
    */
   public static BucketSession open(BucketOptions options) {
-    return open(options.toConfig(), SegmentReader.Target.NONE);
-  }
-
-  /** A read of an object first waits until its owner's log has reached {@code target}. */
-  public static BucketSession open(S3Config config, SegmentReader.Target target) {
-    var session = new BucketSession(config, target);
+    var session = openPossiblyEmpty(options.toConfig());
     try {
       session.checkNotEmpty();
       return session;
@@ -124,6 +124,26 @@ public final class BucketSession implements AutoCloseable {
       session.close();
       throw e;
     }
+  }
+
+  /**
+   * Returns a session whose requests pass through {@code decorator}'s bucket, on the loop. Closing
+   * either session closes both.
+   */
+  public BucketSession createView(UnaryOperator<Bucket> decorator) {
+    return new BucketSession(config, s3Store, loop, new LoopBucket(decorator.apply(port), loop));
+  }
+
+  /**
+   * Makes later reads of objects include every write that was confirmed before this call, or tell
+   * that they may not. See {@link SegmentReader} for {@code logTimeoutMillis}.
+   */
+  public void refreshLogs(long logTimeoutMillis) {
+    histories = new BucketHistories(store, logTimeoutMillis);
+  }
+
+  public S3Config getConfig() {
+    return config;
   }
 
   /** Throws for a backup, and for a cluster whose enabled format this release does not write. */
@@ -151,10 +171,6 @@ public final class BucketSession implements AutoCloseable {
   public BucketStatus readBucketStatus() {
     Duration timeout = Duration.ofNanos(OUTAGE_TIMEOUT_NANOS);
     return await(callback -> BucketStatusReader.readStatus(bucket, loop, timeout, callback));
-  }
-
-  public long getTargetMillis() {
-    return target.timeMillis();
   }
 
   /** Returns the leases of the logs that may have entries which are not in the bucket. */
@@ -252,20 +268,25 @@ public final class BucketSession implements AutoCloseable {
         .last();
   }
 
+  /** Like {@link #findPrefixEnd}, and returns the start of the history for an earlier point. */
+  public Mark findRetainedPrefixEnd(History history, HistoryPoint point) {
+    Mark start = history.manifest().getStart();
+    return point.includes(start) ? findPrefixEnd(history, point) : start;
+  }
+
   public List<WriteRecord> readRecords(History history, long afterSequence, long maxBytes) {
     return read(callback -> getReader().readRecords(history, afterSequence, maxBytes, callback));
   }
 
   /** Returns the state at {@code point}, or the latest one if that is null. */
   public ObjectState readState(StoredObject object, @Nullable HistoryPoint point) {
-    return read(
-        callback -> {
-          if (point == null) {
-            getReader().readLatestState(object.history(), callback);
-          } else {
-            getReader().readState(object.history(), point, callback);
-          }
-        });
+    return point == null
+        ? readLatestState(object.history())
+        : read(callback -> getReader().readState(object.history(), point, callback));
+  }
+
+  public ObjectState readLatestState(History history) {
+    return read(callback -> getReader().readLatestState(history, callback));
   }
 
   public Optional<Bucket.Found> readKey(String key) {
@@ -277,6 +298,12 @@ public final class BucketSession implements AutoCloseable {
     return readKey(key).map(found -> decodeBody(found.body(), decoder));
   }
 
+  /** Like {@link #readKey(String, Function)}, and also throws if the key is missing. */
+  public <T> T readRequiredKey(String key, Function<byte[], T> decoder) {
+    return readKey(key, decoder)
+        .orElseThrow(() -> new HistoryException("bucket object " + key + " is missing"));
+  }
+
   public static <T> T decodeBody(byte[] body, Function<byte[], T> decoder) {
     try {
       return decoder.apply(body);
@@ -285,10 +312,29 @@ public final class BucketSession implements AutoCloseable {
     }
   }
 
+  public List<Bucket.Entry> listEntries(String prefix) {
+    return await(callback -> bucket.listAll(prefix, callback));
+  }
+
+  /** Visits the keys in order, and holds one page of them at a time. */
+  public void visitEntries(String prefix, Consumer<Bucket.Entry> visitor) {
+    Bucket.Page page = waitForResult(listPage(prefix, ""));
+    page.entries().forEach(visitor);
+    while (page.truncated()) {
+      page = waitForResult(listPage(prefix, page.entries().getLast().key()));
+      page.entries().forEach(visitor);
+    }
+  }
+
+  /** Returns the keys of the blobs that {@code head} reaches. */
+  public Set<String> listBlobs(ObjectKey objectKey, Head head) {
+    return this.<ReachableBlobs>read(
+            callback -> ReachableBlobs.findBlobs(store, objectKey, head.manifest(), callback))
+        .getKeys();
+  }
+
   public List<String> listKeys(String prefix) {
-    return this.<List<Bucket.Entry>>await(callback -> bucket.listAll(prefix, callback)).stream()
-        .map(Bucket.Entry::key)
-        .toList();
+    return listEntries(prefix).stream().map(Bucket.Entry::key).toList();
   }
 
   /**
@@ -348,6 +394,7 @@ public final class BucketSession implements AutoCloseable {
 
   private void checkNotEmpty() {
     if (readKey(ClusterIdentity.KEY).isEmpty()
+        && readKey(BucketMarkers.BACKUP_KEY).isEmpty()
         && waitForResult(listHeads("")).entries().isEmpty()) {
       throw new OperatorException(
           config.url() + " holds no cluster and no objects; check --bucket");

@@ -18,7 +18,6 @@ import dev.tenure.core.storage.history.HistoryStore;
 import dev.tenure.core.storage.history.Manifest;
 import dev.tenure.core.storage.history.Pins;
 import dev.tenure.core.storage.history.StoredHead;
-import dev.tenure.core.storage.state.ObjectState;
 import dev.tenure.node.s3.BucketOptions;
 import java.time.Duration;
 import java.util.Collection;
@@ -107,11 +106,7 @@ public final class CollectCommand implements Callable<Integer> {
     Manifest manifest = head.manifest();
     var history = new History(key, manifest);
     var expired = new HistoryPoint.AtTime(timeMillis - 1);
-    long sequence =
-        (expired.includes(manifest.getStart())
-                ? session.findPrefixEnd(history, expired)
-                : manifest.getStart())
-            .sequence();
+    long sequence = session.findRetainedPrefixEnd(history, expired).sequence();
     if (sequence == manifest.getStart().sequence()) {
       return head;
     }
@@ -132,13 +127,7 @@ public final class CollectCommand implements Callable<Integer> {
   private static Manifest rewriteHistory(
       BucketSession session, ObjectKey key, Head head, long sequence) {
     Collection<Position> pins =
-        Pins.loadPins(
-                session.<ObjectState>read(
-                    callback ->
-                        session
-                            .getReader()
-                            .readLatestState(new History(key, head.manifest()), callback)))
-            .values();
+        Pins.loadPins(session.readLatestState(new History(key, head.manifest()))).values();
     var rewriter =
         new HistoryRewriter(
             session.getStore(),

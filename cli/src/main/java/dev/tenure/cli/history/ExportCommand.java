@@ -2,17 +2,16 @@ package dev.tenure.cli.history;
 
 import dev.tenure.api.ObjectId;
 import dev.tenure.api.Position;
+import dev.tenure.cli.backup.SourceOptions;
 import dev.tenure.cli.common.BucketSession;
 import dev.tenure.cli.common.Output;
 import dev.tenure.cli.scan.ConsistentCut;
 import dev.tenure.cli.scan.MemoryBudget;
 import dev.tenure.cli.scan.ObjectScan;
-import dev.tenure.core.log.segment.SegmentReader;
 import dev.tenure.core.storage.history.BucketHistories.StoredObject;
 import dev.tenure.core.storage.history.HistoryPoint;
 import dev.tenure.node.common.OperatorException;
 import dev.tenure.node.disk.FileOperations;
-import dev.tenure.node.s3.BucketOptions;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.io.Writer;
@@ -20,6 +19,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -32,11 +32,16 @@ import tools.jackson.core.JacksonException;
     name = "export",
     description = "Write objects as JSON Lines, in the format that import reads.")
 public final class ExportCommand implements Callable<Integer> {
-  private static final long LOG_TIMEOUT_MILLIS = 2_000;
+  private static final long SHORT_LOG_TIMEOUT_MILLIS = 2_000;
 
-  private record Report(long exported, long failed, List<ObjectScan.ObjectError> errors) {}
+  private record Report(
+      boolean ok,
+      long exported,
+      long failed,
+      List<String> warnings,
+      List<ObjectScan.ObjectError> errors) {}
 
-  @Mixin private BucketOptions bucket = new BucketOptions();
+  @Mixin private SourceOptions bucket = new SourceOptions();
   @Mixin private Output output = new Output();
 
   @Mixin private ObjectSelection objects = new ObjectSelection();
@@ -54,6 +59,12 @@ public final class ExportCommand implements Callable<Integer> {
       description = Converters.POINT_HELP)
   private @Nullable HistoryPoint point;
 
+  @Option(
+      names = "--allow-incomplete",
+      description =
+          "Do not wait for a log whose node is dead or cannot upload, and succeed although its confirmed writes may be missing.")
+  private boolean allowsIncomplete;
+
   private final MemoryBudget memory = new MemoryBudget();
 
   @Override
@@ -67,16 +78,9 @@ public final class ExportCommand implements Callable<Integer> {
     if (file != null && !Files.isDirectory(file.toAbsolutePath().resolveSibling(""))) {
       throw new OperatorException("--output: the directory of " + file + " does not exist");
     }
-    long nowMillis = System.currentTimeMillis();
-    var target =
-        new SegmentReader.Target(
-            point instanceof HistoryPoint.AtTime(long timeMillis)
-                ? Math.min(timeMillis, nowMillis)
-                : nowMillis,
-            LOG_TIMEOUT_MILLIS);
-    try (var session = BucketSession.open(bucket.toConfig(), target)) {
+    try (var session = bucket.openSession()) {
       Report report = file == null ? exportToStandardOutput(session) : exportToFile(session, file);
-      return report.failed() == 0 ? 0 : 1;
+      return report.ok() ? 0 : 1;
     }
   }
 
@@ -104,11 +108,11 @@ public final class ExportCommand implements Callable<Integer> {
       throw new OperatorException("cannot write " + partial + ": " + e.getCause(), e);
     }
     FileOperations.syncPath(partial);
-    Path result = report.failed() == 0 ? Files.move(partial, path) : partial;
+    Path result = report.ok() ? Files.move(partial, path) : partial;
     FileOperations.syncPath(Objects.requireNonNull(result.toAbsolutePath().getParent()));
     output.print(
         report,
-        "%d objects exported to %s,  %d failed"
+        "%d objects exported to %s, %d failed"
             .formatted(report.exported(), result, report.failed()));
     return report;
   }
@@ -116,22 +120,41 @@ public final class ExportCommand implements Callable<Integer> {
   private Report export(BucketSession session, Writer target) {
     var scan = new ObjectScan(session, output.getErr());
     try (var writer = new ObjectFileWriter(target)) {
+      var cut =
+          new ConsistentCut(
+              session,
+              scan,
+              objects.getIds(),
+              allowsIncomplete ? SHORT_LOG_TIMEOUT_MILLIS : ConsistentCut.LOG_TIMEOUT_MILLIS);
+      ConsistentCut.Visitor visitor =
+          (object, position) -> exportObject(session, object, position, writer);
       if (point instanceof HistoryPoint.AtPosition(Position position)) {
+        // The position is in the history or an error, so a lagging log does not matter.
+        cut.refreshLogs();
         scan.visit(
             objects.getIds(),
             "export",
             key ->
                 session.readObject(key, object -> exportObject(session, object, position, writer)));
+      } else if (point instanceof HistoryPoint.AtTime time) {
+        cut.visitAt(time, "export", visitor);
       } else {
-        var cut = new ConsistentCut(session, scan, point);
-        cut.visitObjects(
-            objects.getIds(),
-            (_, _) -> true,
-            "export",
-            (object, position) -> exportObject(session, object, position, writer));
-        cut.describeLaggingLogs().forEach(line -> output.getErr().println("warning: " + line));
+        cut.visitCurrent((_, _) -> Optional.empty(), "export", visitor);
       }
-      return new Report(writer.getObjectCount(), scan.getErrorCount(), scan.getErrors());
+      List<String> warnings = cut.describeLaggingLogs();
+      warnings.forEach(line -> output.getErr().println("warning: " + line));
+      boolean isComplete = warnings.isEmpty() || allowsIncomplete;
+      if (!isComplete) {
+        output
+            .getErr()
+            .println("the export is incomplete; run it again, or with --allow-incomplete");
+      }
+      return new Report(
+          isComplete && scan.getErrorCount() == 0,
+          writer.getObjectCount(),
+          scan.getErrorCount(),
+          warnings,
+          scan.getErrors());
     }
   }
 

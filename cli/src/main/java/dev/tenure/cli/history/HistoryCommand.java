@@ -1,5 +1,6 @@
 package dev.tenure.cli.history;
 
+import dev.tenure.cli.backup.SourceOptions;
 import dev.tenure.cli.common.BucketSession;
 import dev.tenure.cli.common.Output;
 import dev.tenure.core.storage.history.BucketHistories.StoredObject;
@@ -7,7 +8,6 @@ import dev.tenure.core.storage.history.History;
 import dev.tenure.core.storage.history.HistoryPoint;
 import dev.tenure.core.storage.history.Mark;
 import dev.tenure.core.storage.state.WriteRecord;
-import dev.tenure.node.s3.BucketOptions;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -19,7 +19,7 @@ import picocli.CommandLine.Option;
 public final class HistoryCommand implements Runnable {
   private static final long PAGE_BYTES = 8 << 20;
 
-  @Mixin private BucketOptions bucket = new BucketOptions();
+  @Mixin private SourceOptions bucket = new SourceOptions();
   @Mixin private Output output = new Output();
 
   @Mixin private ObjectArgument argument = new ObjectArgument();
@@ -42,7 +42,7 @@ public final class HistoryCommand implements Runnable {
     if (limit < 0) {
       throw new IllegalArgumentException("--limit must be >= 0, got " + limit);
     }
-    try (var session = BucketSession.open(bucket)) {
+    try (var session = bucket.openSession()) {
       History history = session.readExisting(argument.getId(), StoredObject::history);
       long sequence = findStart(session, history);
       long remainingCount = history.getLast().sequence() - sequence;

@@ -1,6 +1,6 @@
 package dev.tenure.cli.history;
 
-import dev.tenure.cli.common.BucketSession;
+import dev.tenure.cli.backup.SourceOptions;
 import dev.tenure.cli.common.Output;
 import dev.tenure.core.model.IncarnationId;
 import dev.tenure.core.storage.history.BucketHistories.StoredObject;
@@ -12,7 +12,6 @@ import dev.tenure.core.storage.history.HistoryPoint;
 import dev.tenure.core.storage.state.Entry;
 import dev.tenure.core.storage.state.ObjectState;
 import dev.tenure.core.storage.state.StateView;
-import dev.tenure.node.s3.BucketOptions;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.HexFormat;
@@ -49,7 +48,7 @@ public final class InspectCommand implements Runnable {
       long stateBytes,
       List<Key> keys) {}
 
-  @Mixin private BucketOptions bucket = new BucketOptions();
+  @Mixin private SourceOptions bucket = new SourceOptions();
   @Mixin private Output output = new Output();
 
   @Mixin private ObjectArgument argument = new ObjectArgument();
@@ -72,7 +71,7 @@ public final class InspectCommand implements Runnable {
     if (limit < 0) {
       throw new IllegalArgumentException("--limit must be >= 0, got " + limit);
     }
-    try (var session = BucketSession.open(bucket)) {
+    try (var session = bucket.openSession()) {
       Report report =
           session.readExisting(
               argument.getId(), object -> createReport(object, session.readState(object, point)));

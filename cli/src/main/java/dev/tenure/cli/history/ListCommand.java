@@ -1,13 +1,14 @@
 package dev.tenure.cli.history;
 
 import dev.tenure.api.ObjectId;
-import dev.tenure.cli.common.BucketSession;
+import dev.tenure.cli.backup.Generation;
+import dev.tenure.cli.backup.SourceOptions;
+import dev.tenure.cli.backup.StoredBackup;
 import dev.tenure.cli.common.Output;
 import dev.tenure.cli.scan.ObjectScan;
 import dev.tenure.core.model.IncarnationId;
 import dev.tenure.core.storage.history.Head;
 import dev.tenure.core.storage.history.Mark;
-import dev.tenure.node.s3.BucketOptions;
 import java.util.List;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
@@ -26,7 +27,9 @@ public final class ListCommand implements Callable<Integer> {
       long historyBytes,
       @Nullable IncarnationId owner) {}
 
-  @Mixin private BucketOptions bucket = new BucketOptions();
+  private record GenerationItem(long generation, String time, List<String> warnings) {}
+
+  @Mixin private SourceOptions bucket = new SourceOptions();
   @Mixin private Output output = new Output();
 
   @Option(
@@ -35,13 +38,34 @@ public final class ListCommand implements Callable<Integer> {
       description = "Only objects that start with this, such as board/.")
   private String prefix = "";
 
+  @Option(names = "--generations", description = "List the generations of a backup instead.")
+  private boolean listsGenerations;
+
   @Override
   public Integer call() {
-    try (var session = BucketSession.open(bucket);
+    if (listsGenerations) {
+      listGenerations();
+      return 0;
+    }
+    try (var session = bucket.openSession();
         Output.Listing listing = output.startListing()) {
       var scan = new ObjectScan(session, output.getErr());
       scan.visit(List.of(), "list", key -> addItem(listing, session.readHead(key).head()));
       return scan.getExitCode();
+    }
+  }
+
+  private void listGenerations() {
+    try (var session = bucket.openPrefix()) {
+      List<Generation> generations = new StoredBackup(session).getGenerations();
+      output.print(
+          generations.stream()
+              .map(
+                  each ->
+                      new GenerationItem(
+                          each.number(), Output.formatTime(each.timeMillis()), each.warnings()))
+              .toList(),
+          generations.stream().map(Generation::describe).toArray(String[]::new));
     }
   }
 

@@ -5,7 +5,7 @@ import dev.tenure.cli.scan.ObjectScan;
 import dev.tenure.core.model.ObjectKey;
 import dev.tenure.core.port.Bucket;
 import dev.tenure.core.storage.history.HistoryKeys;
-import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Finds objects that have blobs and no head. Tenure never deletes a head, so something else did.
@@ -17,6 +17,7 @@ final class MissingHeadScan {
   private final ObjectScan errors;
   private Bucket.Page headPage;
   private int headIndex;
+  private @Nullable ObjectKey checkedKey;
 
   private MissingHeadScan(BucketSession session, ObjectScan errors) {
     this.session = session;
@@ -30,25 +31,17 @@ final class MissingHeadScan {
   }
 
   private void scanBlobs() {
-    ObjectKey checkedKey = null;
-    Bucket.Page page = listPage(HistoryKeys.BLOB_PREFIX, "");
-    while (true) {
-      for (Bucket.Entry entry : page.entries()) {
-        Optional<ObjectKey> objectKey = HistoryKeys.parseObjectWithHead(entry.key());
-        if (objectKey.isPresent() && !objectKey.get().equals(checkedKey)) {
-          checkedKey = objectKey.get();
-          checkHead(checkedKey);
-        }
-      }
-      if (!page.truncated()) {
-        return;
-      }
-      page = listPage(HistoryKeys.BLOB_PREFIX, page.entries().getLast().key());
-    }
+    session.visitEntries(
+        HistoryKeys.BLOB_PREFIX,
+        entry ->
+            HistoryKeys.parseObjectWithHead(entry.key())
+                .filter(objectKey -> !objectKey.equals(checkedKey))
+                .ifPresent(this::checkHead));
   }
 
   /** The head is read again, because the object may have been created since it was listed. */
   private void checkHead(ObjectKey objectKey) {
+    checkedKey = objectKey;
     String headKey = HistoryKeys.getHeadKey(objectKey);
     if (!isListed(headKey) && session.readKey(headKey).isEmpty()) {
       errors.addError(

@@ -24,11 +24,10 @@ final class PendingWakeUps {
 
   /** Notes {@code source} if it has work to do without a client. */
   void addObject(Source source) {
-    long nowMillis = System.currentTimeMillis();
     long timeMillis =
         source.batches().stream()
             .flatMap(batch -> batch.operations().stream())
-            .mapToLong(operation -> getWakeUpMillis(operation, nowMillis))
+            .mapToLong(PendingWakeUps::getWakeUpMillis)
             .min()
             .orElse(NO_WAKE_UP);
     if (timeMillis != NO_WAKE_UP) {
@@ -45,11 +44,11 @@ final class PendingWakeUps {
   }
 
   /** An outbox entry without a payload only sets the counter of ids. */
-  private static long getWakeUpMillis(Operation operation, long nowMillis) {
+  private static long getWakeUpMillis(Operation operation) {
     return switch (operation) {
-      case Operation.SetAlarm alarm -> Math.max(nowMillis, alarm.timeMillis());
-      case Operation.AddOutboxEntry entry when entry.payload().length > 0 -> nowMillis;
-      case Operation.SystemPut _ when LifecycleMarks.isDeletion(operation) -> nowMillis;
+      case Operation.SetAlarm alarm -> alarm.timeMillis();
+      case Operation.AddOutboxEntry entry when entry.payload().length > 0 -> WakeUpEntry.AT_ONCE;
+      case Operation.SystemPut _ when LifecycleMarks.isDeletion(operation) -> WakeUpEntry.AT_ONCE;
       default -> NO_WAKE_UP;
     };
   }

@@ -1,6 +1,8 @@
 package dev.tenure.cli.history;
 
 import dev.tenure.api.Position;
+import dev.tenure.cli.backup.Generation;
+import dev.tenure.cli.backup.SourceOptions;
 import dev.tenure.cli.backup.StoredBackup;
 import dev.tenure.cli.common.BucketSession;
 import dev.tenure.cli.common.Output;
@@ -12,7 +14,6 @@ import dev.tenure.core.storage.history.History;
 import dev.tenure.core.storage.history.HistoryVerifier;
 import dev.tenure.core.storage.state.ObjectState;
 import dev.tenure.node.probe.BucketOrigin;
-import dev.tenure.node.s3.BucketOptions;
 import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.atomic.AtomicLong;
@@ -32,7 +33,7 @@ public final class VerifyCommand implements Callable<Integer> {
       long failedObjects,
       List<ObjectScan.ObjectError> errors) {}
 
-  @Mixin private BucketOptions bucket = new BucketOptions();
+  @Mixin private SourceOptions bucket = new SourceOptions();
   @Mixin private Output output = new Output();
 
   @Mixin private ObjectSelection objects = new ObjectSelection();
@@ -44,22 +45,18 @@ public final class VerifyCommand implements Callable<Integer> {
 
   @Override
   public Integer call() {
-    try (var session = BucketSession.open(bucket)) {
-      var scan = new ObjectScan(session, output.getErr());
-      if (objects.getIds().isEmpty() && StoredBackup.isBackup(session)) {
-        verifyBackup(session, scan);
+    try (var prefix = bucket.openPrefix()) {
+      ObjectScan scan;
+      if (objects.getIds().isEmpty()) {
+        scan = new ObjectScan(prefix, output.getErr());
+        bucket
+            .findBackup(prefix)
+            .ifPresentOrElse(
+                backup -> verifyBackup(backup, scan), () -> verifyCluster(prefix, scan));
       } else {
-        scan.visit(
-            objects.getIds(),
-            "verify",
-            key -> session.readObject(key, object -> verify(session, object)));
-        if (objects.getIds().isEmpty()) {
-          MissingHeadScan.reportMissingHeads(session, scan);
-          session
-              .await(
-                  new BucketOrigin(session.getBucketClient(), bucket.toConfig().url())::findDefect)
-              .ifPresent(defect -> scan.addError(ClusterIdentity.KEY, defect));
-        }
+        BucketSession session = bucket.selectView(prefix);
+        scan = new ObjectScan(session, output.getErr());
+        verifyObjects(session, scan);
       }
       var report =
           new Report(
@@ -81,17 +78,28 @@ public final class VerifyCommand implements Callable<Integer> {
     }
   }
 
-  private void verifyBackup(BucketSession session, ObjectScan scan) {
-    var backup = new StoredBackup(session);
-    backup.describeCut().forEach(output.getErr()::println);
-    backup.visitObjects(
-        scan,
+  private void verifyObjects(BucketSession session, ObjectScan scan) {
+    scan.visit(
+        objects.getIds(),
         "verify",
-        (object, _) -> {
-          if (object.head().id() != null) {
-            verify(session, object);
-          }
-        });
+        key -> session.readObject(key, object -> verify(session, object)));
+  }
+
+  private void verifyCluster(BucketSession session, ObjectScan scan) {
+    verifyObjects(session, scan);
+    MissingHeadScan.reportMissingHeads(session, scan);
+    session
+        .await(new BucketOrigin(session.getBucketClient(), session.getConfig().url())::findDefect)
+        .ifPresent(defect -> scan.addError(ClusterIdentity.KEY, defect));
+  }
+
+  private void verifyBackup(StoredBackup backup, ObjectScan scan) {
+    Generation generation = backup.findGeneration(bucket.getGeneration());
+    output.getErr().println(generation.describe());
+    backup.verifyGeneration(generation, scan, this::verify);
+    if (bucket.getGeneration() == null) {
+      backup.checkEarlierGenerations(scan);
+    }
   }
 
   private Position verify(BucketSession session, StoredObject object) {

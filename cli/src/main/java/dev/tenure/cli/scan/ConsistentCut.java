@@ -5,35 +5,43 @@ import static java.util.Objects.requireNonNull;
 import dev.tenure.api.ObjectId;
 import dev.tenure.api.Position;
 import dev.tenure.cli.common.BucketSession;
-import dev.tenure.cli.common.Output;
 import dev.tenure.core.cluster.lease.Lease;
+import dev.tenure.core.log.segment.SegmentReader;
 import dev.tenure.core.model.IncarnationId;
 import dev.tenure.core.model.ObjectKey;
 import dev.tenure.core.storage.history.BucketHistories.StoredObject;
 import dev.tenure.core.storage.history.Head;
-import dev.tenure.core.storage.history.History;
 import dev.tenure.core.storage.history.HistoryPoint;
 import dev.tenure.core.storage.history.Mark;
 import java.util.List;
-import java.util.LongSummaryStatistics;
 import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BiPredicate;
-import org.jspecify.annotations.Nullable;
+import java.util.function.Function;
 
 /**
  * Selects one position in each object's history, such that no selected write follows from one that
  * is not selected.
  *
- * <p>It starts from one time, which is right for every kind of causality while the clocks agree and
- * all logs have reached the bucket. It then moves objects back until each message is in its
- * sender's outbox or applied, and none is applied without having been sent. That step compares no
- * clocks. Only objects with recent messages wait for it, and all others are visited as they are
- * read.
+ * <p>It starts from one time, which is right for every kind of causality while the clocks agree.
+ * Whatever the clocks say, it adds the writes that {@link CutBounds} requires, and then moves
+ * objects back until each message is in its sender's outbox or applied, and none is applied without
+ * having been sent. Only objects with recent messages wait for that step, and all others are
+ * visited as they are read.
+ *
+ * <p>Thread: one thread makes one visit.
  */
 public final class ConsistentCut {
-  /** How far back, from the log that is furthest behind, messages are checked. */
-  private static final long MAX_CLOCK_SKEW_MILLIS = 10_000;
+  /** Long enough for the recovery of a node that has just failed. */
+  public static final long LOG_TIMEOUT_MILLIS = 30_000;
+
+  /** How long before a requested time messages are checked. */
+  private static final long MESSAGE_WINDOW_MILLIS = 10_000;
+
+  private static final HistoryPoint NO_RECORDS = new HistoryPoint.AtSequence(0);
+  private static final HistoryPoint ALL_RECORDS = new HistoryPoint.AtSequence(Long.MAX_VALUE);
 
   /** Gets each object, or its tombstone, on any thread. */
   public interface Visitor {
@@ -41,87 +49,112 @@ public final class ConsistentCut {
     void visitObject(StoredObject object, Position position);
   }
 
+  /** Lets a caller skip the objects that an earlier cut holds in full. */
+  public interface UnchangedObjects {
+    /** Returns the last position of the object if its head with {@code etag} needs no visit. */
+    Optional<Position> findPosition(ObjectKey key, String etag);
+  }
+
   private final BucketSession session;
   private final ObjectScan scan;
-  private final List<Lease> openLeases;
-  private final HistoryPoint point;
-  private final boolean isPointRequested;
+  private final List<ObjectId> objects;
+  private final long logTimeoutMillis;
   private final MessageCheck messages;
-  private final Map<IncarnationId, Long> laggingLogs = new ConcurrentHashMap<>();
+  private final Set<IncarnationId> laggingLogs = ConcurrentHashMap.newKeySet();
 
-  /** A null {@code requestedPoint} selects what was confirmed when {@code session} was opened. */
+  /** An empty list of {@code objects} selects all. */
   public ConsistentCut(
-      BucketSession session, ObjectScan scan, @Nullable HistoryPoint requestedPoint) {
+      BucketSession session, ObjectScan scan, List<ObjectId> objects, long logTimeoutMillis) {
     this.session = session;
     this.scan = scan;
-    this.openLeases = session.readOpenLeases();
-    LongSummaryStatistics uploadedMillis =
-        openLeases.stream().mapToLong(Lease::uploadedThroughMillis).summaryStatistics();
-    this.point = requestedPoint == null ? selectPoint(uploadedMillis) : requestedPoint;
-    this.isPointRequested = requestedPoint != null;
-    long earliestMillis = Math.min(session.getTargetMillis(), uploadedMillis.getMin());
-    this.messages = new MessageCheck(session, earliestMillis - MAX_CLOCK_SKEW_MILLIS);
+    this.objects = objects;
+    this.logTimeoutMillis = logTimeoutMillis;
+    this.messages = new MessageCheck(session, objects.isEmpty());
   }
 
   /**
-   * Visits {@code objects}, or, if that list is empty, all objects whose key and head ETag pass
-   * {@code headFilter}.
+   * Visits a cut with every write that was confirmed before this call, unless {@link
+   * #describeLaggingLogs} then says otherwise.
    *
    * @param label names the work in the progress report
    */
-  public void visitObjects(
-      List<ObjectId> objects,
-      BiPredicate<ObjectKey, String> headFilter,
-      String label,
-      Visitor visitor) {
+  public void visitCurrent(UnchangedObjects unchanged, String label, Visitor visitor) {
+    if (objects.size() == 1) {
+      refreshLogs();
+      visitObjects(
+          unchanged,
+          label,
+          visitor,
+          object -> {
+            noteLag(object);
+            return selectPosition(object, ALL_RECORDS, NO_RECORDS);
+          },
+          (_, _) -> false);
+      return;
+    }
+    var bounds = new CutBounds(session, scan, objects, unchanged);
+    bounds.readEarlierPositions();
+    refreshLogs();
+    bounds.readRequiredPositions(this::noteLag);
+    var point = new HistoryPoint.AtTime(System.currentTimeMillis());
+    boolean isComplete = laggingLogs.isEmpty();
+    if (isComplete) {
+      refreshLogs();
+    } else {
+      session.refreshLogs(SegmentReader.NO_WAIT);
+    }
+    visitObjects(
+        unchanged,
+        label,
+        visitor,
+        object -> {
+          if (isComplete) {
+            noteLag(object);
+          }
+          return selectPosition(object, point, bounds.getRequired(object));
+        },
+        (object, position) ->
+            messages.addObject(
+                object, position, bounds.getEarlier(object), bounds.getRequired(object)));
+  }
+
+  /** Visits the cut of the writes that their owners stamped up to {@code point}. */
+  public void visitAt(HistoryPoint.AtTime point, String label, Visitor visitor) {
+    long earliestMillis =
+        refreshLogs().stream()
+            .mapToLong(Lease::uploadedThroughMillis)
+            .reduce(point.timeMillis(), Math::min);
+    var checkedAfter = new HistoryPoint.AtTime(earliestMillis - MESSAGE_WINDOW_MILLIS);
+    visitObjects(
+        (_, _) -> Optional.empty(),
+        label,
+        visitor,
+        object -> {
+          noteLag(object);
+          Mark selected = session.findPrefixEnd(object.history(), point);
+          return findRetainedPosition(object.head(), selected.position());
+        },
+        (object, position) -> messages.addObject(object, position, checkedAfter, NO_RECORDS));
+  }
+
+  /** Makes later reads wait for the writes confirmed so far, and returns the open leases. */
+  public List<Lease> refreshLogs() {
+    session.refreshLogs(logTimeoutMillis);
+    List<Lease> openLeases = session.readOpenLeases();
     if (objects.isEmpty()) {
       openLeases.forEach(lease -> session.prefetchLog(lease.incarnation()));
     }
-    scan.visit(objects, headFilter, label, key -> addObject(key, visitor));
-    visitDeferredObjects(label, visitor);
-  }
-
-  /** Visits the object now, unless it depends on others. */
-  private void addObject(ObjectKey key, Visitor visitor) {
-    session.readObjectOrTombstone(
-        key,
-        object -> {
-          Position position = selectPosition(object);
-          if (object.completeThroughMillis() < session.getTargetMillis()) {
-            laggingLogs.put(requireNonNull(object.head().owner()), object.completeThroughMillis());
-          }
-          if (!messages.addObject(object, position)) {
-            visitor.visitObject(object, position);
-          }
-          return position;
-        });
-  }
-
-  private void visitDeferredObjects(String label, Visitor visitor) {
-    Map<ObjectKey, Position> positions = messages.resolvePositions();
-    scan.visitKeys(
-        positions.keySet(),
-        label,
-        key ->
-            session.readObjectOrTombstone(
-                key,
-                object -> {
-                  Position position =
-                      findRetainedPosition(object.head(), requireNonNull(positions.get(key)));
-                  visitor.visitObject(object, position);
-                  return position;
-                }));
+    return openLeases;
   }
 
   /**
    * Describes each log that may lack confirmed writes, because its owner is dead or cannot upload.
    */
   public List<String> describeLaggingLogs() {
-    return laggingLogs.entrySet().stream()
+    return laggingLogs.stream()
         .map(
-            log ->
-                "log %s is in the bucket only through %s; later writes of its objects may be missing"
-                    .formatted(log.getKey(), Output.formatTime(log.getValue())))
+            "log %s has not reached the bucket, because its node is dead or cannot upload; confirmed writes of its objects may be missing"
+                ::formatted)
         .toList();
   }
 
@@ -138,27 +171,57 @@ public final class ConsistentCut {
     return position.sequence() < start.sequence() ? start : position;
   }
 
-  /** A stopped cluster needs no time limit, and a node's clock may be ahead of this process's. */
-  private HistoryPoint selectPoint(LongSummaryStatistics uploadedMillis) {
-    if (uploadedMillis.getCount() == 0) {
-      return new HistoryPoint.AtTime(Long.MAX_VALUE);
-    }
-    boolean isClockBehind = uploadedMillis.getMax() > System.currentTimeMillis();
-    return new HistoryPoint.AtTime(
-        isClockBehind ? uploadedMillis.getMax() : session.getTargetMillis());
+  /** Visits each object at once, unless it {@code dependsOnOthers}. */
+  private void visitObjects(
+      UnchangedObjects unchanged,
+      String label,
+      Visitor visitor,
+      Function<StoredObject, Position> selector,
+      BiPredicate<StoredObject, Position> dependsOnOthers) {
+    scan.visit(
+        objects,
+        (key, etag) -> {
+          Optional<Position> known = unchanged.findPosition(key, etag);
+          known.ifPresent(position -> messages.addUnchangedObject(key, position));
+          return known.isEmpty();
+        },
+        label,
+        key ->
+            session.readObjectOrTombstone(
+                key,
+                object -> {
+                  Position position = selector.apply(object);
+                  if (!dependsOnOthers.test(object, position)) {
+                    visitor.visitObject(object, position);
+                  }
+                  return position;
+                }));
+    Map<ObjectKey, Position> positions = messages.resolvePositions();
+    scan.visitKeys(
+        positions.keySet(),
+        label,
+        key ->
+            session.readObjectOrTombstone(
+                key,
+                object -> {
+                  Position position =
+                      findRetainedPosition(object.head(), requireNonNull(positions.get(key)));
+                  visitor.visitObject(object, position);
+                  return position;
+                }));
   }
 
-  /** A time cannot select within a history that a clock has once stamped in the future. */
-  private Position selectPosition(StoredObject object) {
-    History history = object.history();
-    Mark selected;
-    if (!isPointRequested
-        && history.getLast().timeMillis() > System.currentTimeMillis() + MAX_CLOCK_SKEW_MILLIS) {
-      selected = history.getLast();
-    } else if (!isPointRequested && !point.includes(history.manifest().getStart())) {
-      selected = history.manifest().getStart();
-    } else {
-      selected = session.findPrefixEnd(history, point);
+  private void noteLag(StoredObject object) {
+    if (!object.isComplete()) {
+      laggingLogs.add(requireNonNull(object.head().owner()));
+    }
+  }
+
+  private Position selectPosition(StoredObject object, HistoryPoint point, HistoryPoint required) {
+    Mark selected = session.findRetainedPrefixEnd(object.history(), point);
+    if (!selected.equals(object.history().getLast())) {
+      Mark minimum = session.findRetainedPrefixEnd(object.history(), required);
+      selected = minimum.sequence() > selected.sequence() ? minimum : selected;
     }
     return findRetainedPosition(object.head(), selected.position());
   }

@@ -17,6 +17,7 @@ import dev.tenure.core.storage.state.ObjectState;
 import dev.tenure.core.storage.state.Operation;
 import dev.tenure.core.storage.state.StateView;
 import dev.tenure.core.storage.state.WriteRecord;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -42,12 +43,18 @@ final class MessageCheck {
   private static final long PAGE_BYTES = 1 << 20;
   private static final long NOT_SELECTED = -1;
 
-  /** The record of {@code dependent} that follows {@code previous} needs {@code condition}. */
+  /**
+   * The record of {@code dependent} that follows {@code previous} needs {@code condition}.
+   *
+   * @param precedesLogRead whether the record existed before the logs were read
+   */
   private record Requirement(
-      ObjectKey dependent, Position previous, Predicate<StateView> condition) {}
+      ObjectKey dependent,
+      Position previous,
+      boolean precedesLogRead,
+      Predicate<StateView> condition) {}
 
   private final BucketSession session;
-  private final HistoryPoint checkedAfter;
   private final MemoryBudget memory = new MemoryBudget();
 
   /** By the high half of the key, which keeps millions of objects small. */
@@ -57,18 +64,36 @@ final class MessageCheck {
   private final Map<ObjectKey, Queue<Requirement>> requirementsByCounterpart =
       new ConcurrentHashMap<>();
 
-  /** The causes of the records up to {@code checkedAfterMillis} are known to be selected. */
-  MessageCheck(BucketSession session, long checkedAfterMillis) {
+  /** The selected sequence of an object that was never added. */
+  private final long defaultSequence;
+
+  /** If the cut {@code coversAllObjects}, one that it lacks has no selected write. */
+  MessageCheck(BucketSession session, boolean coversAllObjects) {
     this.session = session;
-    this.checkedAfter = new HistoryPoint.AtTime(checkedAfterMillis);
+    this.defaultSequence = coversAllObjects ? 0 : NOT_SELECTED;
   }
 
-  /** Returns whether {@code position} may have to be lowered. */
-  boolean addObject(StoredObject object, Position position) {
+  /** Adds an object whose records up to {@code position} need no check. */
+  synchronized void addUnchangedObject(ObjectKey key, Position position) {
+    sequences.put(key.high(), position.sequence());
+  }
+
+  /**
+   * Returns whether {@code position} may have to be lowered.
+   *
+   * @param checkedAfter the causes of the records up to it are known to be selected
+   * @param earlierRecords those that existed before the logs were read
+   */
+  boolean addObject(
+      StoredObject object,
+      Position position,
+      HistoryPoint checkedAfter,
+      HistoryPoint earlierRecords) {
     History history = object.history();
     boolean isDependent =
         !checkedAfter.includes(history.getLast())
-            && new RecordScan(object).addRequirements(position.sequence());
+            && new RecordScan(object, checkedAfter, earlierRecords)
+                .addRequirements(position.sequence());
     synchronized (this) {
       sequences.put(history.objectKey().high(), position.sequence());
       if (isDependent) {
@@ -100,14 +125,15 @@ final class MessageCheck {
     return dependentPositions;
   }
 
-  /** What a whole history lacks was deleted or declared lost, and is no fault of the cut. */
+  /**
+   * A cause that a complete history lacks was deleted or declared lost, and is no fault of the cut.
+   * Removing its effect would omit a confirmed write.
+   */
   private List<Requirement> findViolations(StoredObject counterpart) {
     History history = counterpart.history();
-    long sequence = sequences.get(history.objectKey().high());
-    boolean isWhole =
-        sequence == history.getLast().sequence()
-            && counterpart.completeThroughMillis() == Long.MAX_VALUE;
-    if (sequence == NOT_SELECTED || isWhole) {
+    long sequence = sequences.getOrDefault(history.objectKey().high(), defaultSequence);
+    boolean isLatest = sequence == history.getLast().sequence();
+    if (sequence == NOT_SELECTED || (isLatest && counterpart.head().owner() == null)) {
       return List.of();
     }
     var point =
@@ -117,11 +143,19 @@ final class MessageCheck {
         () -> {
           ObjectState state = session.readState(counterpart, point);
           // Messages to an object that has deleted itself may be dropped.
-          return state.getSystemValue(LifecycleMarks.DELETED) != null
-              ? List.of()
-              : requireNonNull(requirementsByCounterpart.get(history.objectKey())).stream()
-                  .filter(requirement -> !requirement.condition().test(state))
-                  .toList();
+          if (state.getSystemValue(LifecycleMarks.DELETED) != null) {
+            return List.of();
+          }
+          var violations =
+              new ArrayList<>(requireNonNull(requirementsByCounterpart.get(history.objectKey())));
+          violations.removeIf(requirement -> requirement.condition().test(state));
+          if (counterpart.isComplete()
+              && violations.stream().anyMatch(Requirement::precedesLogRead)) {
+            ObjectState latest = isLatest ? state : session.readState(counterpart, null);
+            violations.removeIf(
+                violation -> violation.precedesLogRead() && !violation.condition().test(latest));
+          }
+          return violations;
         });
   }
 
@@ -129,18 +163,15 @@ final class MessageCheck {
     private final StoredObject object;
     private final Map<Long, Operation.AddOutboxEntry> outbox = new HashMap<>();
     private final Position start;
+    private final HistoryPoint earlierRecords;
     private boolean hasEarlierEntries;
     private Position previous;
     private boolean isDependent;
 
-    RecordScan(StoredObject object) {
-      Mark retained = object.head().manifest().getStart();
+    RecordScan(StoredObject object, HistoryPoint checkedAfter, HistoryPoint earlierRecords) {
       this.object = object;
-      this.start =
-          (checkedAfter.includes(retained)
-                  ? session.findPrefixEnd(object.history(), checkedAfter)
-                  : retained)
-              .position();
+      this.earlierRecords = earlierRecords;
+      this.start = session.findRetainedPrefixEnd(object.history(), checkedAfter).position();
       this.previous = start;
     }
 
@@ -160,7 +191,7 @@ final class MessageCheck {
         if (operation instanceof Operation.AddOutboxEntry entry) {
           outbox.put(entry.id(), entry);
         } else if (!isImported) {
-          findDependency(operation).ifPresent(this::addRequirement);
+          findDependency(operation).ifPresent(dependency -> addRequirement(record, dependency));
         }
       }
       previous = record.position();
@@ -186,12 +217,15 @@ final class MessageCheck {
           : Optional.empty();
     }
 
-    private void addRequirement(MessageDependency dependency) {
+    private void addRequirement(WriteRecord record, MessageDependency dependency) {
+      boolean isEarlier = earlierRecords.includes(new Mark(record.position(), record.timeMillis()));
       isDependent = true;
       requirementsByCounterpart
           .computeIfAbsent(
               ObjectKey.of(dependency.counterpart()), _ -> new ConcurrentLinkedQueue<>())
-          .add(new Requirement(object.history().objectKey(), previous, dependency.condition()));
+          .add(
+              new Requirement(
+                  object.history().objectKey(), previous, isEarlier, dependency.condition()));
     }
   }
 }

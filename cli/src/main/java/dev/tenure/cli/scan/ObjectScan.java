@@ -4,10 +4,14 @@ import dev.tenure.api.ObjectId;
 import dev.tenure.cli.common.BucketSession;
 import dev.tenure.cli.common.Output;
 import dev.tenure.core.model.ObjectKey;
+import dev.tenure.core.model.Sha256;
 import dev.tenure.core.port.Bucket;
 import dev.tenure.core.storage.history.Head;
 import dev.tenure.core.storage.history.HistoryKeys;
+import dev.tenure.core.storage.history.StoredHead;
+import dev.tenure.wire.ByteReader;
 import java.io.PrintWriter;
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.LinkedHashSet;
@@ -20,6 +24,8 @@ import java.util.function.Consumer;
 
 /** Visits objects concurrently, and collects the errors of those that cannot be read. */
 public final class ObjectScan {
+  public static final long NO_VERSION = 0;
+
   private static final int MAX_REPORTED_ERRORS = 1000;
 
   /** An object that could not be processed. {@code object} is its name, or its head's key. */
@@ -33,6 +39,17 @@ public final class ObjectScan {
   public ObjectScan(BucketSession session, PrintWriter errorOutput) {
     this.session = session;
     this.errorOutput = errorOutput;
+  }
+
+  /** Returns a hash of a head's ETag, by which a listing shows that the head is unchanged. */
+  public static long computeVersion(String etag) {
+    return new ByteReader(Sha256.computeDigest(etag.getBytes(StandardCharsets.UTF_8))).readLong();
+  }
+
+  /** Returns {@link #NO_VERSION} for a head with an owner, whose log may hold later writes. */
+  public static long computeReleasedVersion(StoredHead stored) {
+    String etag = stored.etag();
+    return etag == null || stored.head().owner() != null ? NO_VERSION : computeVersion(etag);
   }
 
   /** Visits {@code objects}, each of which must exist, or every head if the list is empty. */
@@ -130,7 +147,8 @@ public final class ObjectScan {
     }
   }
 
-  private void runChecked(String object, Runnable task) {
+  /** Runs {@code task}, and reports damaged data as an error of {@code object}. */
+  public void runChecked(String object, Runnable task) {
     try {
       task.run();
     } catch (BucketSession.HistoryException e) {

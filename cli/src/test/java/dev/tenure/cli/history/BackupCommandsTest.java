@@ -3,20 +3,18 @@ package dev.tenure.cli.history;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tenure.api.ObjectId;
-import dev.tenure.api.Position;
 import dev.tenure.cli.common.BucketSession;
 import dev.tenure.core.bucket.Json;
 import dev.tenure.core.cluster.ClusterIdentity;
+import dev.tenure.core.cluster.recovery.LossRecord;
+import dev.tenure.core.model.IncarnationId;
 import dev.tenure.core.model.ObjectKey;
+import dev.tenure.core.model.Verdict;
 import dev.tenure.core.port.Bucket;
-import dev.tenure.core.storage.history.Head;
 import dev.tenure.core.storage.history.HistoryKeys;
-import dev.tenure.core.storage.history.StoredHead;
-import dev.tenure.core.storage.state.Operation;
-import dev.tenure.core.storage.state.WriteRecord;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
-import java.util.Random;
 import java.util.UUID;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
@@ -25,24 +23,20 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import tools.jackson.databind.JsonNode;
 
-/** Backs up and restores the prefix {@code test}, which no node runs on. */
-class BackupCommandsTest extends EmulatedBucketTest {
-  private static final ObjectId LARGE = new ObjectId("board", "large");
-  private static final ObjectKey LARGE_KEY = ObjectKey.of(LARGE);
-
+class BackupCommandsTest extends BackupFixtureTest {
   @BeforeEach
-  void createCluster() throws IOException {
-    run("import", writeBoards("boards.jsonl", 20, "v").toString());
-    appendValue("first");
-    createClusterIdentity("test");
+  void createObjects() throws IOException {
+    createCluster();
   }
 
   @Test
   void copiesOnlyWhatChangedAndRestoresTheHistoryDespiteBucketFaults() {
     emulator.setFaults(
         "{\"spurious412Rate\": 0.2, \"spurious409Rate\": 0.2, \"maxListKeys\": 7, \"seed\": 1}");
+
     JsonNode first = runBackup().parseJson();
     JsonNode unchanged = runBackup().parseJson();
+    String firstHistory = readHistory("test", "board/large");
     appendValue("second");
     JsonNode changed = runBackup().parseJson();
 
@@ -51,128 +45,168 @@ class BackupCommandsTest extends EmulatedBucketTest {
                 .map(report -> report.path("copiedObjects").asInt()))
         .containsExactly(21, 0, 1);
     assertThat(changed.path("copiedBlobBytes").asLong()).isBetween(100_000L, 101_000L);
-    assertThat(listKeys("backup", "catalog/")).hasSize(1);
     assertThat(runOnPrefix("backup", "verify").output()).startsWith("21 objects verified");
-    assertThat(runRestore("restored").exitCode()).isZero();
-    assertThat(runOnPrefix("restored", "verify").exitCode()).isZero();
-    assertThat(runOnPrefix("restored", "history", "board/large", "--json"))
-        .isEqualTo(run("history", "board/large", "--json"));
+    assertThat(runOnPrefix("backup", "list").output()).hasLineCount(21);
+    checkSuccess(runRestore("restored"));
+    checkSuccess(runOnPrefix("restored", "verify"));
+    assertThat(readHistory("restored", "board/large"))
+        .isEqualTo(readHistory("test", "board/large"));
+    checkSuccess(runRestore("older", "--generation", "2"));
+    assertThat(readHistory("older", "board/large")).isEqualTo(firstHistory);
   }
 
   @Test
-  void restoresTheLastCompletedRunAfterOneThatFailed() throws IOException, InterruptedException {
+  void failedRunChangesNoKeyOfAPublishedGeneration() throws IOException, InterruptedException {
     runBackup();
+    String expected = readHistory("test", "board/large");
+    List<Bucket.Entry> published = listEntries();
     appendValue("second");
+    run("collect", "--retention", "1d", "board/large");
+    deleteObject(ObjectKey.of(new ObjectId("board", "b2")));
     putObject(HistoryKeys.getHeadKey(ObjectKey.of(new ObjectId("board", "b1"))), new byte[9]);
 
-    Result failed = runBackup();
+    checkFailure(runBackup(KEEP_ONLY_LATEST), "1 objects could not be copied");
 
-    assertThat(failed.exitCode()).isEqualTo(1);
-    assertThat(runOnPrefix("backup", "inspect", "board/large").output()).contains("second");
-    assertThat(runRestore("restored").output()).startsWith("21 objects restored");
-    assertThat(runOnPrefix("restored", "inspect", "board/large").output())
-        .contains("first")
-        .doesNotContain("second");
+    assertThat(listEntries()).containsAll(published);
+    assertThat(countRestored(runRestore("restored"))).isEqualTo(21);
+    assertThat(readHistory("restored", "board/large")).isEqualTo(expected);
     assertThat(listKeys("restored", HistoryKeys.BLOB_PREFIX)).hasSize(1);
-    assertThat(runBackup("--allow-incomplete").exitCode()).isZero();
+    checkSuccess(runBackup("--allow-incomplete"));
     assertThat(runOnPrefix("backup", "verify").errorOutput())
         .contains("1 objects could not be copied");
+    assertThat(runOnPrefix("backup", "inspect", "board/b1").output()).contains("v1");
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"backup.json", "catalog/", "heads/", "history/"})
+  @ValueSource(strings = {"backup.json", "catalog/", "versions/", "blobs/"})
   void refusesABackupThatLacksAKey(String prefix) {
     runBackup();
-    try (BucketSession backup = openSession("backup")) {
-      backup.deleteKey(backup.listKeys(prefix).getFirst());
-    }
 
-    assertThat(runOnPrefix("backup", "verify").exitCode()).isEqualTo(1);
+    deleteKey("backup", listKeys("backup", prefix).getFirst());
+
+    checkFailure(runOnPrefix("backup", "verify"), "is missing");
+    assertThat(runOnPrefix("backup", "export").exitCode()).isEqualTo(1);
     assertThat(runRestore("restored").exitCode()).isEqualTo(1);
     assertThat(listKeys("restored", ClusterIdentity.KEY)).isEmpty();
   }
 
   @Test
-  void refusesAHeadThatIsOlderThanTheCatalogUntilItIsRepaired() {
-    String headKey = HistoryKeys.getHeadKey(LARGE_KEY);
+  void verifyFailsWithoutAnyOneKeyOfAnyGeneration() {
+    try (BucketSession session = openSession("test")) {
+      var incarnation = new IncarnationId(UUID.randomUUID());
+      var loss =
+          new LossRecord(incarnation, "n", 1, Verdict.POSSIBLE_LOSS, 1, List.of(), List.of());
+      session.writeKey(
+          LossRecord.PREFIX + incarnation + LossRecord.KEY_SUFFIX, null, Json.encode(loss));
+    }
+    runBackup();
+    deleteObject(LARGE_KEY);
+    runBackup();
+    checkSuccess(runRestore("restored"));
+    assertThat(listKeys("restored", LossRecord.PREFIX)).hasSize(1);
+
+    try (BucketSession backup = openSession("backup")) {
+      var keys = new ArrayList<>(backup.listKeys("catalog/"));
+      keys.addAll(backup.listKeys("versions/" + LARGE_KEY));
+      keys.addAll(backup.listKeys("blobs/"));
+      assertThat(keys).hasSize(7);
+      for (String key : keys) {
+        byte[] body = backup.readKey(key).orElseThrow().body();
+        backup.deleteKey(key);
+        checkFailure(runOnPrefix("backup", "verify"), "is missing");
+        backup.writeKey(key, null, body);
+      }
+    }
+    checkSuccess(runOnPrefix("backup", "verify"));
+  }
+
+  @Test
+  void refusesAVersionThatHoldsAnOlderOne() {
+    runBackup();
+    appendValue("second");
     runBackup();
     try (BucketSession backup = openSession("backup")) {
-      byte[] olderHead = backup.readKey(headKey).orElseThrow().body();
-      appendValue("second");
-      runBackup();
-      backup.writeKey(headKey, backup.readKey(headKey).orElseThrow().etag(), olderHead);
+      List<String> keys = backup.listKeys("versions/" + LARGE_KEY);
+      backup.deleteKey(keys.getLast());
+      backup.writeKey(keys.getLast(), null, backup.readKey(keys.getFirst()).orElseThrow().body());
     }
 
-    assertThat(runOnPrefix("backup", "verify").errorOutput())
-        .contains("ends at 1.1, but the catalog has 2.2");
+    checkFailure(runOnPrefix("backup", "verify"), "holds the content of another key");
     assertThat(runRestore("restored").exitCode()).isEqualTo(1);
-    assertThat(runBackup("--repair").parseJson().path("copiedObjects").asInt()).isEqualTo(1);
-    assertThat(runRestore("restored").errorOutput()).contains("holds an unfinished restore");
-    assertThat(runRestore("new").exitCode()).isZero();
+    checkSuccess(runBackup("--repair"));
+    checkFailure(runRestore("restored", "--generation", "3"), "holds an unfinished restore");
+    checkSuccess(runRestore("new"));
     assertThat(runOnPrefix("new", "inspect", "board/large").output()).contains("second");
   }
 
   @Test
-  void resumesARestore() {
+  void resumesARestoreAfterALaterBackup() {
     runBackup();
     try (BucketSession backup = openSession("backup")) {
-      String key = backup.listKeys(HistoryKeys.BLOB_PREFIX).getFirst();
+      String key = backup.listKeys("blobs/").getFirst();
       Bucket.Found blob = backup.readKey(key).orElseThrow();
       backup.writeKey(key, blob.etag(), new byte[9]);
-      assertThat(runRestore("restored").output()).startsWith("20 objects restored, 1 failed");
+      assertThat(countRestored(runRestore("restored"))).isEqualTo(20);
+
       backup.deleteKey(key);
       backup.writeKey(key, null, blob.body());
     }
+    appendValue("second");
+    runBackup();
 
-    assertThat(runRestore("restored").output()).startsWith("21 objects restored, 0 failed");
+    assertThat(countRestored(runRestore("restored"))).isEqualTo(21);
     assertThat(runOnPrefix("restored", "verify").output()).startsWith("21 objects verified");
+    assertThat(runOnPrefix("restored", "inspect", "board/large").output()).doesNotContain("second");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"catalog/", "versions/", "blobs/"})
+  void repairsAMissingKey(String prefix) {
+    runBackup();
+    deleteKey("backup", listKeys("backup", prefix).getFirst());
+
+    checkSuccess(runBackup("--repair", "--keep-generations", "1", "--grace-period", "0s"));
+
+    checkSuccess(runOnPrefix("backup", "verify"));
   }
 
   @Test
-  void repairsAMissingBlob() {
+  void erasesWhatRetentionAndDeletionRemovedOnlyAfterTheGracePeriod() {
     runBackup();
-    try (BucketSession backup = openSession("backup")) {
-      backup.deleteKey(backup.listKeys(HistoryKeys.BLOB_PREFIX).getFirst());
-    }
-
-    runBackup("--repair");
-
-    assertThat(runOnPrefix("backup", "verify").exitCode()).isZero();
-  }
-
-  @Test
-  void removesWhatRetentionAndDeletionRemoved() {
-    runBackup();
-    List<String> originalBlobs = listKeys("backup", HistoryKeys.BLOB_PREFIX);
+    List<String> originalBlobs = listKeys("backup", "blobs/");
     run("collect", "--retention", "1d", "board/large");
-    runBackup();
-    assertThat(listKeys("backup", HistoryKeys.BLOB_PREFIX))
-        .hasSize(1)
-        .doesNotContainAnyElementsOf(originalBlobs);
 
-    try (BucketSession session = openSession("test")) {
-      StoredHead stored = session.readHead(LARGE_KEY);
-      session.writeKey(
-          HistoryKeys.getHeadKey(LARGE_KEY),
-          stored.etag(),
-          stored.head().createTombstone().encode(LARGE_KEY, UUID.randomUUID()));
-    }
-    runBackup();
+    runBackup("--keep-generations", "1");
+    assertThat(listKeys("backup", "blobs/")).containsAll(originalBlobs);
+    runBackup("--grace-period", "0s");
+    assertThat(listKeys("backup", "blobs/")).containsAll(originalBlobs);
+    runBackup("--grace-period", "0s");
+    assertThat(listKeys("backup", "blobs/")).hasSize(1).doesNotContainAnyElementsOf(originalBlobs);
+    assertThat(runOnPrefix("backup", "list", "--generations").output()).hasLineCount(3);
+    checkFailure(runRestore("expired", "--generation", "1"), "holds generations 2 to 4, but not 1");
+    checkSuccess(runOnPrefix("backup", "verify"));
 
-    assertThat(listKeys("backup", HistoryKeys.BLOB_PREFIX)).isEmpty();
-    assertThat(runRestore("restored").output()).startsWith("20 objects restored");
+    deleteObject(LARGE_KEY);
+    checkSuccess(runBackup(KEEP_ONLY_LATEST));
+
+    assertThat(listKeys("backup", "blobs/")).isEmpty();
+    assertThat(listKeys("backup", "versions/")).hasSize(21);
+    assertThat(listKeys("backup", "catalog/")).hasSize(1);
+    assertThat(countRestored(runRestore("restored"))).isEqualTo(20);
   }
 
   @Test
-  void keepsAnObjectWhoseHeadTheClustersBucketHasLost() {
-    runBackup();
-    try (BucketSession session = openSession("test")) {
-      session.deleteKey(HistoryKeys.getHeadKey(LARGE_KEY));
-    }
+  void erasesWhatOnlyAFailedRunUploaded() {
+    emulator.setFaults("{\"keyPrefix\": \"backup/catalog/\", \"accessDenied\": true}");
+    checkFailure(runBackup(), "keep failing");
+    emulator.setFaults("{}");
+    assertThat(listKeys("backup", "blobs/")).hasSize(1);
+    deleteObject(LARGE_KEY);
 
-    assertThat(runBackup("--allow-incomplete").errorOutput())
-        .contains("is missing from the cluster's bucket");
-    assertThat(runRestore("restored").output()).startsWith("21 objects restored");
+    checkSuccess(runBackup());
+
+    assertThat(listKeys("backup", "blobs/")).isEmpty();
+    assertThat(listKeys("backup", "versions/")).hasSize(21);
   }
 
   @Test
@@ -180,49 +214,41 @@ class BackupCommandsTest extends EmulatedBucketTest {
     runBackup();
     createClusterIdentity("other");
 
-    assertThat(run("backup", "--backup-bucket", "s3://tenure/other").errorOutput())
-        .contains("neither empty nor a backup");
-    assertThat(run("backup", "--backup-bucket", "s3://tenure/test").errorOutput())
-        .contains("are both");
-    assertThat(
-            runOnPrefix("other", "backup", "--backup-bucket", "s3://tenure/backup").errorOutput())
-        .contains("holds a backup of cluster");
-    assertThat(runRestore("test").errorOutput()).contains("is not empty");
-    assertThat(runOnPrefix("backup", "collect", "--retention", "1s").errorOutput())
-        .contains("holds a backup");
+    checkFailure(
+        run("backup", "--backup-bucket", "s3://tenure/other"), "neither empty nor a backup");
+    checkFailure(
+        runOnPrefix("other", "backup", "--backup-bucket", "s3://tenure/backup"),
+        "holds a backup of cluster");
+    checkFailure(runRestore("test"), "is not empty");
+    checkFailure(runOnPrefix("backup", "collect", "--retention", "1s"), "holds a backup");
     assertThat(listKeys("other", "")).hasSize(1);
   }
 
-  private Result runBackup(String... options) {
-    return run(
-        Stream.concat(
-                Stream.of("backup", "--json", "--backup-bucket", "s3://tenure/backup"),
-                Stream.of(options))
-            .toArray(String[]::new));
+  @Test
+  void refusesPrefixesThatOverlap() {
+    runBackup();
+    List<String> clusterKeys = listKeys("test", "");
+    String alias = "http://localhost:" + emulator.getEndpoint().getPort();
+
+    for (String url : List.of("s3://tenure/test", "s3://tenure/test/inner", "s3://tenure")) {
+      checkFailure(run("backup", "--backup-bucket", url), "overlap");
+      checkFailure(run("backup", "--backup-bucket", url, "--backup-endpoint", alias), "overlap");
+    }
+    checkFailure(runRestore("backup/inner"), "overlap");
+    checkFailure(runRestore("backup/inner", "--backup-endpoint", alias), "overlap");
+
+    assertThat(listKeys("test", "")).isEqualTo(clusterKeys);
+    assertThat(listKeys("backup/inner", "")).isEmpty();
+    checkSuccess(run("backup", "--backup-bucket", "s3://tenure/test-backup"));
   }
 
-  private Result runRestore(String bucketPrefix) {
-    return runOnPrefix(bucketPrefix, "restore-backup", "--backup-bucket", "s3://tenure/backup");
-  }
-
-  private void createClusterIdentity(String bucketPrefix) {
-    try (BucketSession session = openSession(bucketPrefix)) {
-      session.writeKey(
-          ClusterIdentity.KEY, null, Json.encode(new ClusterIdentity(UUID.randomUUID(), 1)));
+  private List<Bucket.Entry> listEntries() {
+    try (BucketSession backup = openSession("backup")) {
+      return backup.listEntries("");
     }
   }
 
-  /** Adds a chunk of about 100,000 bytes, stamped in 1970. */
-  private void appendValue(String key) {
-    try (BucketSession session = openSession("test")) {
-      Head head = session.readHead(LARGE_KEY).head();
-      var value = new byte[100_000];
-      new Random(head.epoch()).nextBytes(value);
-      var position = new Position(head.epoch() + 1, head.getLastPosition().sequence() + 1);
-      appendRecords(
-          session,
-          LARGE,
-          List.of(new WriteRecord(position, 1, "user", 1, List.of(new Operation.Put(key, value)))));
-    }
+  private static int countRestored(Result result) {
+    return result.parseJson().required("restoredObjects").asInt();
   }
 }

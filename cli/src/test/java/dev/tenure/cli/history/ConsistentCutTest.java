@@ -64,8 +64,7 @@ class ConsistentCutTest extends EmulatedBucketTest {
   @ValueSource(longs = {1, 2, 3})
   void neitherLosesNorCreatesACoinAndGoesBackNoFurtherThanTheSkew(long seed) {
     var random = new Random(seed);
-    // Future times are always among the recent ones, whose messages are checked.
-    long startMillis = System.currentTimeMillis() + Duration.ofHours(1).toMillis();
+    long startMillis = System.currentTimeMillis() - Duration.ofHours(1).toMillis();
     for (int index = 0; index < ACCOUNT_COUNT; index++) {
       accounts.add(new Account(index, random.nextInt(MAX_SKEW_MILLIS)));
     }

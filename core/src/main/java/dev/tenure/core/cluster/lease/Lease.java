@@ -85,6 +85,14 @@ public record Lease(
     return closure != null;
   }
 
+  /**
+   * Returns an offset that no entry had reached which was committed when the owner created this
+   * version. Such an entry is in a segment, or synced by members of the ensemble (R1).
+   */
+  public long getCommittedEndBound() {
+    return ensemble.stream().mapToLong(Copy::syncedEnd).reduce(uploaded.offset(), Math::max);
+  }
+
   /** Whether the copy with {@code copyId} is in the ensemble, or may still join it. */
   public boolean dependsOn(long copyId) {
     return (state == State.ACTIVE && (copyId > settledCopyId || copyId == OWNER_COPY_ID))

@@ -6,22 +6,28 @@ import dev.tenure.core.log.LogEntry;
 import dev.tenure.core.log.LogPoint;
 import dev.tenure.core.log.RecordIndex;
 import dev.tenure.core.model.IncarnationId;
-import dev.tenure.core.model.ObjectKey;
 import dev.tenure.core.port.Scheduler;
-import dev.tenure.core.storage.state.WriteRecord;
-import dev.tenure.wire.ByteReader;
 import dev.tenure.wire.MalformedDataException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 
-/** Reads the part of a log that is above its floor from the bucket alone, in any lease state. */
+/**
+ * Reads the part of a log that is above its floor from the bucket alone, in any lease state.
+ *
+ * <p>It can wait for every entry that was committed before the read began, and compares no clocks
+ * for that. An owner has one lease write in flight, so the second version after one that the reader
+ * saw was created after the read began, and its {@link Lease#getCommittedEndBound} covers them.
+ *
+ * <p>Thread: the event loop.
+ */
 public final class SegmentReader {
-  private static final long POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+  /** The timeout that takes what the bucket holds. */
+  public static final long NO_WAIT = -1;
 
-  /** A poll reads the lease, and a scan probes many slots. */
-  private static final int POLLS_PER_SCAN = 3;
+  private static final long POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(150);
+  private static final long UNKNOWN_OFFSET = Long.MAX_VALUE;
 
   public sealed interface Result {}
 
@@ -29,54 +35,72 @@ public final class SegmentReader {
    * The records above {@code lease.floor()}. Those below it are in heads, so a head that was read
    * before this call may have to be read again.
    *
-   * @param completeThroughMillis no record that was appended before this time is missing
+   * @param isComplete whether no record is missing that was committed before the read began
    */
-  public record Records(Lease lease, RecordIndex index, long completeThroughMillis)
-      implements Result {}
+  public record Records(Lease lease, RecordIndex index, boolean isComplete) implements Result {}
 
   public record Damaged(String reason) implements Result {}
 
-  /**
-   * Asks for every record that was appended before {@code timeMillis}.
-   *
-   * @param timeoutMillis how long a log may be behind beyond the two lease renewals that a working
-   *     owner needs
-   */
-  public record Target(long timeMillis, long timeoutMillis) {
-    /** Takes what the bucket holds. */
-    public static final Target NONE = new Target(0, 0);
-  }
-
   private final BucketClient bucket;
   private final Scheduler scheduler;
-  private final Target target;
+  private final long timeoutMillis;
 
-  public SegmentReader(BucketClient bucket, Scheduler scheduler, Target target) {
+  /**
+   * {@code timeoutMillis} is how long a read waits beyond the two lease renewals that a working
+   * owner needs, or {@link #NO_WAIT}.
+   */
+  public SegmentReader(BucketClient bucket, Scheduler scheduler, long timeoutMillis) {
     this.bucket = bucket;
     this.scheduler = scheduler;
-    this.target = target;
+    this.timeoutMillis = timeoutMillis;
   }
 
   public void readLog(IncarnationId incarnation, Consumer<Result> callback) {
-    readLease(incarnation, callback, lease -> new LogRead(lease, callback).start());
+    readLease(
+        incarnation,
+        callback,
+        lease -> {
+          long waitMillis =
+              timeoutMillis == NO_WAIT ? 0 : lease.durationMillis() / 5 + timeoutMillis;
+          long deadlineNanos =
+              scheduler.getMonotonicNanos() + TimeUnit.MILLISECONDS.toNanos(waitMillis);
+          waitForRenewal(lease, lease.counter() + 2, deadlineNanos, callback);
+        });
+  }
+
+  private void waitForRenewal(
+      Lease lease, long minCounter, long deadlineNanos, Consumer<Result> callback) {
+    // A revocation raises the counter too, but keeps the owner's last content.
+    if (lease.state() == Lease.State.ACTIVE && lease.counter() >= minCounter) {
+      new LogRead(lease, lease.getCommittedEndBound(), deadlineNanos, callback).start();
+    } else if (lease.isClosed() || hasPassed(deadlineNanos)) {
+      new LogRead(lease, UNKNOWN_OFFSET, deadlineNanos, callback).start();
+    } else {
+      pollLease(
+          lease, callback, current -> waitForRenewal(current, minCounter, deadlineNanos, callback));
+    }
   }
 
   /** One attempt, from the floor of {@code firstLease}. */
   private final class LogRead {
     private final Lease firstLease;
+    private final long targetOffset;
+    private final long deadlineNanos;
     private final Consumer<Result> callback;
     private final List<LogEntry> entries = new ArrayList<>();
     private LogPoint next;
 
-    LogRead(Lease firstLease, Consumer<Result> callback) {
+    LogRead(Lease firstLease, long targetOffset, long deadlineNanos, Consumer<Result> callback) {
       this.firstLease = firstLease;
+      this.targetOffset = targetOffset;
+      this.deadlineNanos = deadlineNanos;
       this.callback = callback;
       this.next = firstLease.floor();
     }
 
     void start() {
       if (firstLease.state() == Lease.State.DRAINED) {
-        finish(Long.MAX_VALUE);
+        finish(true);
       } else {
         scanSegments(firstLease);
       }
@@ -101,7 +125,7 @@ public final class SegmentReader {
                     // Segments below a new floor, or of a drained log, may have been deleted.
                     if (current.state() == Lease.State.DRAINED
                         || current.floor().offset() > getEndOffset()) {
-                      new LogRead(current, callback).start();
+                      new LogRead(current, targetOffset, deadlineNanos, callback).start();
                     } else {
                       completeScan(lease, end);
                     }
@@ -120,58 +144,31 @@ public final class SegmentReader {
                 "the segments under %s end at offset %d, but the lease expects %d"
                     .formatted(
                         Segment.getPrefix(lease.incarnation()), getEndOffset(), expectedEnd)));
+      } else if (lease.isClosed() || getEndOffset() >= targetOffset) {
+        finish(true);
+      } else if (hasPassed(deadlineNanos)) {
+        finish(false);
       } else {
-        waitForTarget(lease, POLLS_PER_SCAN);
+        pollLease(lease, callback, this::scanSegments);
       }
-    }
-
-    /** Every segment that {@code lease} names has been read. */
-    private void waitForTarget(Lease lease, int pollsBeforeScan) {
-      long completeMillis =
-          lease.isClosed()
-              ? Long.MAX_VALUE
-              : Math.max(lease.uploadedThroughMillis(), getLastRecordMillis());
-      long maxLagMillis = lease.durationMillis() / 5 + target.timeoutMillis();
-      if (completeMillis >= target.timeMillis()
-          || scheduler.getWallMillis() - completeMillis > maxLagMillis) {
-        finish(completeMillis);
-        return;
-      }
-      Consumer<Lease> onLease =
-          current -> {
-            if (pollsBeforeScan == 0
-                || current.isClosed()
-                || current.uploaded().offset() > getEndOffset()) {
-              scanSegments(current);
-            } else {
-              waitForTarget(current, pollsBeforeScan - 1);
-            }
-          };
-      scheduler.schedule(POLL_NANOS, () -> readLease(lease.incarnation(), callback, onLease));
-    }
-
-    /**
-     * A record is stamped before it is appended, so all that were appended before its time precede
-     * it.
-     */
-    private long getLastRecordMillis() {
-      if (entries.isEmpty() || entries.getLast().length() == 0) {
-        return 0;
-      }
-      ByteReader reader = entries.getLast().createReader();
-      ObjectKey.read(reader);
-      return WriteRecord.decode(reader.readBytes()).timeMillis();
     }
 
     private long getEndOffset() {
       return firstLease.floor().offset() + entries.size();
     }
 
-    private void finish(long completeThroughMillis) {
+    private void finish(boolean isComplete) {
       scheduler.runInBackground(
-          () -> new Records(firstLease, new RecordIndex(entries), completeThroughMillis),
-          callback::accept);
+          () -> new Records(firstLease, new RecordIndex(entries), isComplete), callback::accept);
     }
+  }
+
+  private boolean hasPassed(long deadlineNanos) {
+    return scheduler.getMonotonicNanos() - deadlineNanos >= 0;
+  }
+
+  private void pollLease(Lease previous, Consumer<Result> onDamaged, Consumer<Lease> onLease) {
+    scheduler.schedule(POLL_NANOS, () -> readLease(previous.incarnation(), onDamaged, onLease));
   }
 
   private void readLease(

@@ -27,9 +27,10 @@ public final class BucketHistories {
   /**
    * A head, and the history that it and its owner's segments hold.
    *
-   * @param completeThroughMillis the history has every write that was confirmed before this time
+   * @param isComplete whether the history is known to have every write that was confirmed before
+   *     this instance was created
    */
-  public record StoredObject(StoredHead stored, History history, long completeThroughMillis) {
+  public record StoredObject(StoredHead stored, History history, boolean isComplete) {
     public Head head() {
       return stored.head();
     }
@@ -41,13 +42,13 @@ public final class BucketHistories {
   private final Map<IncarnationId, Long> completionOrder = new HashMap<>();
 
   public BucketHistories(HistoryStore store) {
-    this(store, SegmentReader.Target.NONE);
+    this(store, SegmentReader.NO_WAIT);
   }
 
-  /** Waits for each log to reach {@code target}, or for its timeout. */
-  public BucketHistories(HistoryStore store, SegmentReader.Target target) {
+  /** Waits for each log's committed entries; see {@link SegmentReader} for the timeout. */
+  public BucketHistories(HistoryStore store, long logTimeoutMillis) {
     this.store = store;
-    this.segments = new SegmentReader(store.getBucket(), store.getScheduler(), target);
+    this.segments = new SegmentReader(store.getBucket(), store.getScheduler(), logTimeoutMillis);
   }
 
   /** Reads an object. One that does not exist has a head without an id. */
@@ -60,8 +61,7 @@ public final class BucketHistories {
             stored -> {
               IncarnationId owner = stored.head().owner();
               if (owner == null) {
-                callback.accept(
-                    new Success<>(createObject(objectKey, stored, Tail.EMPTY, Long.MAX_VALUE)));
+                callback.accept(new Success<>(createObject(objectKey, stored, Tail.EMPTY, true)));
               } else if (completionOrder.getOrDefault(owner, Long.MAX_VALUE) < completedLogCount) {
                 readLog(owner).await(log -> addTail(objectKey, stored, log, callback));
               } else {
@@ -106,20 +106,15 @@ public final class BucketHistories {
                 List<byte[]> tail =
                     records.index().getTail(objectKey, head.getTailStart(), Long.MAX_VALUE);
                 return createObject(
-                    objectKey,
-                    stored,
-                    Tail.decode(head, tail, chunkBytes),
-                    records.completeThroughMillis());
+                    objectKey, stored, Tail.decode(head, tail, chunkBytes), records.isComplete());
               },
               callback);
     }
   }
 
   private static StoredObject createObject(
-      ObjectKey objectKey, StoredHead stored, Tail tail, long completeThroughMillis) {
+      ObjectKey objectKey, StoredHead stored, Tail tail, boolean isComplete) {
     return new StoredObject(
-        stored,
-        new History(objectKey, stored.head().manifest(), tail.runs()),
-        completeThroughMillis);
+        stored, new History(objectKey, stored.head().manifest(), tail.runs()), isComplete);
   }
 }

@@ -52,6 +52,12 @@ public final class HistoryKeys {
         : Optional.empty();
   }
 
+  /** Returns the object of a blob's key; empty for a key that Tenure did not write. */
+  public static Optional<ObjectKey> parseObjectOfBlob(String key) {
+    Matcher matcher = BLOB_PATTERN.matcher(key);
+    return matcher.matches() ? Optional.of(ObjectKey.parse(matcher.group(1))) : Optional.empty();
+  }
+
   static Optional<BlobId> parseBlobKey(String key) {
     Matcher matcher = BLOB_PATTERN.matcher(key);
     if (!matcher.matches()) {

@@ -170,7 +170,7 @@ public final class HistoryReader {
    * Reads the adjacent runs that overlap the range. The first one is always read, and further ones
    * while those after the first add up to less than {@code maxBytes}.
    */
-  void readRuns(
+  public void readRuns(
       History history,
       long afterSequence,
       long lastSequence,

@@ -169,7 +169,7 @@ public final class HistoryRewriter {
         next -> stateReader.accept(point, next),
         callback,
         (prefix, state) ->
-            createWriter(createFragment(RecordRun.createEmpty(prefix.last())))
+            createWriter(Manifest.createFragment(RecordRun.createEmpty(prefix.last())))
                 .append(
                     List.of(),
                     state.snapshot(),
@@ -180,7 +180,7 @@ public final class HistoryRewriter {
   private void continueFrom(SnapshotRef cut, Split split, Consumer<Manifest> callback) {
     boolean splitsInlineRun = cut.mark().sequence() >= manifest.inline().previous().sequence();
     storeLayout(
-        createFragment(split.laterRun()),
+        Manifest.createFragment(split.laterRun()),
         splitsInlineRun ? Integer.MAX_VALUE : 0,
         fragment -> {
           List<IndexEntry> index =
@@ -253,9 +253,5 @@ public final class HistoryRewriter {
 
   private ManifestWriter createWriter(Manifest base) {
     return new ManifestWriter(store, config, history.objectKey(), baseRevision, base);
-  }
-
-  private static Manifest createFragment(RecordRun run) {
-    return new Manifest(null, List.of(), null, null, run, EpochTable.EMPTY, List.of());
   }
 }

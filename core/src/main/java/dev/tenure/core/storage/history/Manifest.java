@@ -30,7 +30,7 @@ public record Manifest(
   public static final Manifest EMPTY = createStartingAt(null);
 
   /** Returns a manifest without records; a null {@code start} stands for the empty state. */
-  static Manifest createStartingAt(@Nullable SnapshotRef start) {
+  public static Manifest createStartingAt(@Nullable SnapshotRef start) {
     return new Manifest(
         start,
         List.of(),
@@ -39,6 +39,11 @@ public record Manifest(
         RecordRun.createEmpty(SnapshotRef.getMark(start)),
         EpochTable.EMPTY,
         List.of());
+  }
+
+  /** Returns a manifest with only {@code run}, from which a writer stores a part of a history. */
+  public static Manifest createFragment(RecordRun run) {
+    return new Manifest(null, List.of(), null, null, run, EpochTable.EMPTY, List.of());
   }
 
   public Mark getLast() {

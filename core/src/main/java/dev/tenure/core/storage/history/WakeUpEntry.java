@@ -21,6 +21,9 @@ import java.util.regex.Pattern;
 public record WakeUpEntry(ObjectKey objectKey, long timeMillis) {
   public static final String PREFIX = "wakeups/";
 
+  /** The time of work that is due by every node's clock, whatever the clock of its writer says. */
+  public static final long AT_ONCE = 0;
+
   /** The largest time that the 15 digits of a key hold. */
   public static final long MAX_TIME_MILLIS = 999_999_999_999_999L;
 

@@ -1,0 +1,122 @@
+package dev.tenure.cli.backup;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.tenure.api.Position;
+import dev.tenure.cli.common.BucketSession;
+import dev.tenure.cli.scan.ConsistentCut;
+import dev.tenure.cli.scan.ObjectScan;
+import dev.tenure.core.model.ObjectKey;
+import dev.tenure.core.storage.history.BucketHistories.StoredObject;
+import dev.tenure.core.storage.history.History;
+import dev.tenure.core.storage.history.HistoryPoint;
+import dev.tenure.core.storage.history.StoredHead;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.Map;
+import java.util.function.BiConsumer;
+import java.util.stream.Collectors;
+
+/**
+ * Reads one generation of a backup.
+ *
+ * <p>Thread: any.
+ */
+final class StoredGeneration {
+  private final BucketSession backup;
+  private final Generation generation;
+  private final Catalog catalog;
+  private final BucketSession session;
+
+  /** Throws a {@link BucketSession.HistoryException} if the catalog is not whole. */
+  StoredGeneration(BucketSession backup, Generation generation) {
+    this.backup = backup;
+    this.generation = generation;
+    this.catalog = Catalog.read(backup, generation);
+    this.session =
+        generation.hasFirstLayout()
+            ? backup
+            : backup.createView(bucket -> new GenerationBucket(bucket, catalog));
+  }
+
+  Generation getGeneration() {
+    return generation;
+  }
+
+  Map<ObjectKey, Catalog.Item> getItems() {
+    return Collections.unmodifiableMap(catalog.getItems());
+  }
+
+  /** Returns a session on which the generation has the layout of a cluster's bucket. */
+  BucketSession getSession() {
+    return session;
+  }
+
+  /**
+   * Returns the epoch for a restore. Claims take theirs from the time in milliseconds too, so it is
+   * above those of the original cluster, and above those of the catalog whatever the clock says.
+   */
+  long computeUnusedEpoch() {
+    return catalog.getItems().values().stream()
+        .mapToLong(item -> item.position().epoch() + 1)
+        .reduce(Math.max(System.currentTimeMillis(), generation.timeMillis()), Math::max);
+  }
+
+  /** Visits {@code keys} of the catalog, and reports those that are not whole to {@code scan}. */
+  void visitObjects(
+      Collection<ObjectKey> keys, ObjectScan scan, String label, ConsistentCut.Visitor visitor) {
+    scan.visitKeys(keys, label, key -> visitObject(key, visitor));
+  }
+
+  /**
+   * Visits an object of the catalog. In layout 1, a run that failed may have replaced its head with
+   * a purged or deleted one. The visitor then gets what is left, before the exception.
+   */
+  void visitObject(ObjectKey key, ConsistentCut.Visitor visitor) {
+    StoredObject object = readObject(key);
+    Position expected = requireNonNull(catalog.getItems().get(key)).position();
+    Position position = ConsistentCut.findRetainedPosition(object.head(), expected);
+    if (position.sequence() > 0
+        && !session
+            .findPrefixEnd(object.history(), new HistoryPoint.AtPosition(position))
+            .position()
+            .equals(position)) {
+      throw new BucketSession.HistoryException(
+          "ends at %s, but the catalog has %s: the backup is torn"
+              .formatted(object.history().getLast().position(), position));
+    }
+    visitor.visitObject(object, position);
+    if (position.sequence() != expected.sequence()) {
+      throw new BucketSession.HistoryException(
+          "a run that did not complete has erased position %s of the catalog: the backup is torn"
+              .formatted(expected));
+    }
+  }
+
+  /** Reads an object of the catalog. In layout 1, its history may be longer than the cut. */
+  StoredObject readObject(ObjectKey key) {
+    Catalog.Item item = requireNonNull(catalog.getItems().get(key));
+    StoredHead stored =
+        item.hasFirstLayout()
+            ? backup.readHead(key)
+            : new StoredHead(ObjectVersion.read(backup, key, item).head(), "");
+    if (stored.etag() == null) {
+      throw new BucketSession.HistoryException(
+          "is in the catalog, but missing: the backup is torn");
+    }
+    return new StoredObject(stored, new History(key, stored.head().manifest()), true);
+  }
+
+  /** Passes {@code visitor} the cluster's key and the body of each loss record and salvage. */
+  void visitLosses(ObjectScan scan, BiConsumer<String, byte[]> visitor) {
+    Map<String, String> storedKeys =
+        generation.hasFirstLayout()
+            ? BlobCopier.listLossKeys(backup).stream()
+                .collect(Collectors.toMap(key -> key, key -> key))
+            : generation.lossKeys();
+    storedKeys.forEach(
+        (key, storedKey) ->
+            scan.runChecked(
+                key, () -> visitor.accept(key, BlobCopier.readChecked(backup, storedKey, key))));
+  }
+}

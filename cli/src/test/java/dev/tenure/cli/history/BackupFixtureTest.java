@@ -1,0 +1,113 @@
+package dev.tenure.cli.history;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tenure.api.ObjectId;
+import dev.tenure.api.Position;
+import dev.tenure.cli.common.BucketSession;
+import dev.tenure.core.bucket.Json;
+import dev.tenure.core.cluster.ClusterIdentity;
+import dev.tenure.core.model.ObjectKey;
+import dev.tenure.core.storage.history.Head;
+import dev.tenure.core.storage.history.HistoryKeys;
+import dev.tenure.core.storage.history.StoredHead;
+import dev.tenure.core.storage.state.Operation;
+import dev.tenure.core.storage.state.WriteRecord;
+import java.io.IOException;
+import java.util.List;
+import java.util.Random;
+import java.util.UUID;
+import java.util.stream.Stream;
+
+/** Backs up the prefix {@code test}, which no node runs on, to {@code backup}. */
+abstract class BackupFixtureTest extends EmulatedBucketTest {
+  static final ObjectId LARGE = new ObjectId("board", "large");
+  static final ObjectKey LARGE_KEY = ObjectKey.of(LARGE);
+  static final String[] KEEP_ONLY_LATEST = {"--keep-generations", "1", "--grace-period", "0s"};
+
+  Result runBackup(String... options) {
+    return runWithBackup("test", "backup", options);
+  }
+
+  Result runRestore(String bucketPrefix, String... arguments) {
+    return runWithBackup(bucketPrefix, "restore-backup", arguments);
+  }
+
+  void createCluster() throws IOException {
+    createClusterIdentity("test");
+    run("import", writeBoards("boards.jsonl", 20, "v").toString());
+    appendValue("first");
+  }
+
+  void createClusterIdentity(String bucketPrefix) {
+    try (BucketSession session = openSession(bucketPrefix)) {
+      session.writeKey(
+          ClusterIdentity.KEY, null, Json.encode(new ClusterIdentity(UUID.randomUUID(), 1)));
+    }
+  }
+
+  /** Adds a chunk of about 100,000 bytes, stamped in 1970. */
+  void appendValue(String key) {
+    try (BucketSession session = openSession("test")) {
+      Head head = session.readHead(LARGE_KEY).head();
+      var value = new byte[100_000];
+      new Random(head.epoch()).nextBytes(value);
+      var position = new Position(head.epoch() + 1, head.getLastPosition().sequence() + 1);
+      appendRecords(
+          session,
+          LARGE,
+          List.of(new WriteRecord(position, 1, "user", 1, List.of(new Operation.Put(key, value)))));
+    }
+  }
+
+  /** Leaves what {@code tenure delete} does. */
+  void deleteObject(ObjectKey key) {
+    try (BucketSession session = openSession("test")) {
+      StoredHead stored = session.readHead(key);
+      Head tombstone =
+          stored
+              .head()
+              .withNewEpoch(LARGE, null, session.readClusterIdentity().orElseThrow().firstEpoch())
+              .createTombstone();
+      session.writeKey(
+          HistoryKeys.getHeadKey(key), stored.etag(), tombstone.encode(key, UUID.randomUUID()));
+      session.collectGarbage(key, tombstone);
+    }
+  }
+
+  void deleteKey(String bucketPrefix, String key) {
+    try (BucketSession session = openSession(bucketPrefix)) {
+      session.deleteKey(key);
+    }
+  }
+
+  /** Returns all that {@code history} prints about an object, which must succeed. */
+  String readHistory(String bucketPrefix, String object, String... options) {
+    Result result =
+        runOnPrefix(
+            bucketPrefix,
+            Stream.concat(
+                    Stream.of("history", object, "--json", "--limit", "0"), Stream.of(options))
+                .toArray(String[]::new));
+    checkSuccess(result);
+    return result.output();
+  }
+
+  static void checkSuccess(Result result) {
+    assertThat(result.exitCode()).as(result.errorOutput()).isZero();
+  }
+
+  static void checkFailure(Result result, String expectedMessage) {
+    assertThat(result.errorOutput()).contains(expectedMessage);
+    assertThat(result.exitCode()).isEqualTo(1);
+  }
+
+  private Result runWithBackup(String bucketPrefix, String command, String... arguments) {
+    return runOnPrefix(
+        bucketPrefix,
+        Stream.concat(
+                Stream.of(command, "--json", "--backup-bucket", "s3://tenure/backup"),
+                Stream.of(arguments))
+            .toArray(String[]::new));
+  }
+}

@@ -1,0 +1,87 @@
+package dev.tenure.cli.history;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tenure.cli.common.BucketSession;
+import dev.tenure.core.storage.history.HistoryKeys;
+import java.io.IOException;
+import java.util.List;
+import java.util.zip.ZipEntry;
+import java.util.zip.ZipInputStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/**
+ * Reads what commit 879ae66 wrote. {@code backup} is a backup of a running node with the boards
+ * small, large (chunks, snapshots and a tail), purged and deleted. {@code torn} is that backup
+ * after a run that failed, and that followed a write to small and its purge. {@code test} is the
+ * cluster's bucket after that, and after a drain.
+ */
+class FirstBackupLayoutTest extends BackupFixtureTest {
+  @BeforeEach
+  void uploadFixture() throws IOException {
+    try (var zip = new ZipInputStream(getClass().getResourceAsStream("backup-layout-1.zip"))) {
+      for (ZipEntry entry = zip.getNextEntry(); entry != null; entry = zip.getNextEntry()) {
+        String[] parts = entry.getName().split("/", 2);
+        try (BucketSession session = openSession(parts[0])) {
+          session.writeKey(parts[1], null, zip.readAllBytes());
+        }
+      }
+    }
+  }
+
+  @Test
+  void verifiesAndRestoresTheBackup() {
+    assertThat(runOnPrefix("backup", "verify").output()).startsWith("3 objects verified");
+    assertThat(runOnPrefix("backup", "export").output()).hasLineCount(3);
+
+    checkSuccess(runRestore("restored"));
+
+    checkSuccess(runOnPrefix("restored", "verify"));
+    for (String object : List.of("board/large", "board/purged")) {
+      assertThat(readHistory("restored", object)).isEqualTo(readHistory("test", object));
+    }
+    assertThat(runOnPrefix("restored", "inspect", "board/small").output())
+        .contains("at 1.3: 3 keys");
+  }
+
+  @Test
+  void addsGenerationsAndKeepsTheFirstUntilItExpires() {
+    String firstHistory = readHistory("backup", "board/small");
+
+    checkSuccess(runBackup());
+
+    checkSuccess(runOnPrefix("backup", "verify"));
+    assertThat(readHistory("backup", "board/small", "--generation", "1")).isEqualTo(firstHistory);
+    assertThat(runOnPrefix("backup", "inspect", "board/small").output()).contains("later");
+    checkSuccess(runBackup(KEEP_ONLY_LATEST));
+    assertThat(listKeys("backup", "h")).isEmpty();
+    assertThat(runOnPrefix("backup", "verify").output()).startsWith("3 objects verified");
+  }
+
+  @Test
+  void keepsAndRecoversAnObjectThatOnlyTheFirstGenerationHolds() {
+    String expected = readHistory("test", "board/large");
+    deleteKey("test", HistoryKeys.getHeadKey(LARGE_KEY));
+
+    checkFailure(runBackup(), "board/large is missing");
+    checkSuccess(
+        runBackup("--allow-incomplete", "--keep-generations", "1", "--grace-period", "0s"));
+    checkSuccess(runRestore("test", "board/large"));
+
+    assertThat(readHistory("test", "board/large")).isEqualTo(expected);
+    checkSuccess(run("verify", "board/large"));
+  }
+
+  @Test
+  void refusesACutThatAFailedRunHasChanged() {
+    String[] restore = {"restore-backup", "--backup-bucket", "s3://tenure/torn"};
+
+    checkFailure(runOnPrefix("torn", "verify"), "has erased position 1.3");
+    checkFailure(runOnPrefix("restored", restore), "has erased position 1.3");
+
+    checkSuccess(runOnPrefix("restored", restore[0], restore[1], restore[2], "--allow-incomplete"));
+    assertThat(runOnPrefix("restored", "verify").output()).startsWith("3 objects verified");
+    checkSuccess(run("backup", "--backup-bucket", "s3://tenure/torn"));
+  }
+}
