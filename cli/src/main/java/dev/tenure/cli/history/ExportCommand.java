@@ -8,6 +8,8 @@ import dev.tenure.cli.common.Output;
 import dev.tenure.cli.scan.ConsistentCut;
 import dev.tenure.cli.scan.MemoryBudget;
 import dev.tenure.cli.scan.ObjectScan;
+import dev.tenure.core.cluster.lease.Lease;
+import dev.tenure.core.model.IncarnationId;
 import dev.tenure.core.storage.history.BucketHistories.StoredObject;
 import dev.tenure.core.storage.history.HistoryPoint;
 import dev.tenure.node.common.OperatorException;
@@ -21,6 +23,8 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.Callable;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -32,10 +36,12 @@ import tools.jackson.core.JacksonException;
     name = "export",
     description = "Write objects as JSON Lines, in the format that import reads.")
 public final class ExportCommand implements Callable<Integer> {
-  private static final long SHORT_LOG_TIMEOUT_MILLIS = 2_000;
+  private static final long LOG_TIMEOUT_MILLIS = 10_000;
+  private static final long POLL_MILLIS = 150;
 
   private record Report(
       boolean ok,
+      boolean complete,
       long exported,
       long failed,
       List<String> warnings,
@@ -62,7 +68,7 @@ public final class ExportCommand implements Callable<Integer> {
   @Option(
       names = "--allow-incomplete",
       description =
-          "Do not wait for a log whose node is dead or cannot upload, and succeed although its confirmed writes may be missing.")
+          "Succeed although a node is dead or cannot write to the bucket, so that confirmed writes may be missing.")
   private boolean allowsIncomplete;
 
   private final MemoryBudget memory = new MemoryBudget();
@@ -120,12 +126,7 @@ public final class ExportCommand implements Callable<Integer> {
   private Report export(BucketSession session, Writer target) {
     var scan = new ObjectScan(session, output.getErr());
     try (var writer = new ObjectFileWriter(target)) {
-      var cut =
-          new ConsistentCut(
-              session,
-              scan,
-              objects.getIds(),
-              allowsIncomplete ? SHORT_LOG_TIMEOUT_MILLIS : ConsistentCut.LOG_TIMEOUT_MILLIS);
+      var cut = new ConsistentCut(session, scan, objects.getIds(), LOG_TIMEOUT_MILLIS);
       ConsistentCut.Visitor visitor =
           (object, position) -> exportObject(session, object, position, writer);
       if (point instanceof HistoryPoint.AtPosition(Position position)) {
@@ -143,19 +144,46 @@ public final class ExportCommand implements Callable<Integer> {
       }
       List<String> warnings = cut.describeLaggingLogs();
       warnings.forEach(line -> output.getErr().println("warning: " + line));
-      boolean isComplete = warnings.isEmpty() || allowsIncomplete;
-      if (!isComplete) {
+      boolean isAccepted =
+          allowsIncomplete
+              || cut.getLaggingLogs().stream().allMatch(log -> isRenewing(session, log));
+      if (!isAccepted) {
         output
             .getErr()
             .println("the export is incomplete; run it again, or with --allow-incomplete");
       }
       return new Report(
-          isComplete && scan.getErrorCount() == 0,
+          isAccepted && scan.getErrorCount() == 0,
+          warnings.isEmpty(),
           writer.getObjectCount(),
           scan.getErrorCount(),
           warnings,
           scan.getErrors());
     }
+  }
+
+  /**
+   * Whether the owner of a lagging log still renews its lease. It may then lag without limit, while
+   * the cluster works and no recovery starts, so the export only warns. See journal/backup.md.
+   */
+  private static boolean isRenewing(BucketSession session, IncarnationId log) {
+    Lease first = session.readLease(log);
+    // The content of the first renewal may be older than the end of an outage.
+    return waitForRenewal(session, first)
+        .flatMap(second -> waitForRenewal(session, second))
+        .filter(third -> third.uploaded().equals(first.uploaded()))
+        .isPresent();
+  }
+
+  private static Optional<Lease> waitForRenewal(BucketSession session, Lease previous) {
+    for (long millis = 0; millis < previous.durationMillis() / 5; millis += POLL_MILLIS) {
+      LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(POLL_MILLIS));
+      Lease current = session.readLease(previous.incarnation());
+      if (current.counter() > previous.counter()) {
+        return Optional.of(current).filter(lease -> lease.state() == Lease.State.ACTIVE);
+      }
+    }
+    return Optional.empty();
   }
 
   /** Returns false for an object that is deleted, or that was not named and has no writes. */

@@ -34,9 +34,6 @@ import java.util.function.Function;
  * <p>Thread: one thread makes one visit.
  */
 public final class ConsistentCut {
-  /** Long enough for the recovery of a node that has just failed. */
-  public static final long LOG_TIMEOUT_MILLIS = 30_000;
-
   /** How long before a requested time messages are checked. */
   private static final long MESSAGE_WINDOW_MILLIS = 10_000;
 
@@ -145,6 +142,10 @@ public final class ConsistentCut {
       openLeases.forEach(lease -> session.prefetchLog(lease.incarnation()));
     }
     return openLeases;
+  }
+
+  public Set<IncarnationId> getLaggingLogs() {
+    return Set.copyOf(laggingLogs);
   }
 
   /**

@@ -84,7 +84,7 @@ class BackupCommandsTest extends BackupFixtureTest {
 
     deleteKey("backup", listKeys("backup", prefix).getFirst());
 
-    checkFailure(runOnPrefix("backup", "verify"), "is missing");
+    assertThat(runOnPrefix("backup", "verify").exitCode()).isEqualTo(1);
     assertThat(runOnPrefix("backup", "export").exitCode()).isEqualTo(1);
     assertThat(runRestore("restored").exitCode()).isEqualTo(1);
     assertThat(listKeys("restored", ClusterIdentity.KEY)).isEmpty();

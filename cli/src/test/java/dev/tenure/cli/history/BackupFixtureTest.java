@@ -8,9 +8,12 @@ import dev.tenure.cli.common.BucketSession;
 import dev.tenure.core.bucket.Json;
 import dev.tenure.core.cluster.ClusterIdentity;
 import dev.tenure.core.model.ObjectKey;
+import dev.tenure.core.storage.history.Claim;
 import dev.tenure.core.storage.history.Head;
 import dev.tenure.core.storage.history.HistoryKeys;
+import dev.tenure.core.storage.history.Manifest;
 import dev.tenure.core.storage.history.StoredHead;
+import dev.tenure.core.storage.history.Takeovers;
 import dev.tenure.core.storage.state.Operation;
 import dev.tenure.core.storage.state.WriteRecord;
 import java.io.IOException;
@@ -64,11 +67,10 @@ abstract class BackupFixtureTest extends EmulatedBucketTest {
   void deleteObject(ObjectKey key) {
     try (BucketSession session = openSession("test")) {
       StoredHead stored = session.readHead(key);
-      Head tombstone =
-          stored
-              .head()
-              .withNewEpoch(LARGE, null, session.readClusterIdentity().orElseThrow().firstEpoch())
-              .createTombstone();
+      Head head = stored.head();
+      long epoch = Math.max(head.epoch(), session.readClusterIdentity().orElseThrow().firstEpoch());
+      var claim = new Claim(null, epoch + 1, 0, List.of(), new Takeovers(0, 0), Long.MAX_VALUE);
+      Head tombstone = new Head(head.revision(), null, claim, 0, Manifest.EMPTY).createTombstone();
       session.writeKey(
           HistoryKeys.getHeadKey(key), stored.etag(), tombstone.encode(key, UUID.randomUUID()));
       session.collectGarbage(key, tombstone);

@@ -24,23 +24,26 @@ public final class Account implements DurableObject {
   @Override
   public Response onRequest(Request request) {
     if (request.method().equals("POST")) {
-      addToBalance(-1);
+      String receiver = Codec.STRING.decode(request.body());
+      addToCounter("balance", -1);
+      addToCounter("sent/" + receiver, 1);
       context.getStorage().put("padding", new byte[20_000]);
-      context.send(new ObjectId("account", Codec.STRING.decode(request.body())), new byte[0]);
+      context.send(new ObjectId("account", receiver), new byte[0]);
     }
-    return Response.text(200, String.valueOf(readBalance()));
+    return Response.text(200, String.valueOf(readCounter("balance")));
   }
 
   @Override
   public void onDelivery(ObjectId sender, byte[] payload) {
-    addToBalance(1);
+    addToCounter("balance", 1);
+    addToCounter("received/" + sender.name(), 1);
   }
 
-  private void addToBalance(long difference) {
-    context.getStorage().put("balance", String.valueOf(readBalance() + difference), Codec.STRING);
+  private void addToCounter(String key, long difference) {
+    context.getStorage().put(key, String.valueOf(readCounter(key) + difference), Codec.STRING);
   }
 
-  private long readBalance() {
-    return Long.parseLong(context.getStorage().get("balance", Codec.STRING).orElse("0"));
+  private long readCounter(String key) {
+    return Long.parseLong(context.getStorage().get(key, Codec.STRING).orElse("0"));
   }
 }

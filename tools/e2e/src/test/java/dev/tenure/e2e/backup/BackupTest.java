@@ -1,13 +1,15 @@
 package dev.tenure.e2e.backup;
 
+import static dev.tenure.e2e.backup.AccountLoad.ACCOUNT_COUNT;
+import static dev.tenure.e2e.backup.AccountLoad.TIMEOUT;
+import static dev.tenure.e2e.backup.AccountLoad.getAccountUri;
+import static dev.tenure.e2e.backup.AccountLoad.getPosition;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tenure.api.Position;
 import dev.tenure.cli.common.BucketSession;
 import dev.tenure.core.cluster.lease.Lease;
 import dev.tenure.core.storage.history.HistoryKeys;
-import dev.tenure.harness.cluster.ApplicationJars;
-import dev.tenure.harness.cluster.ClusterOptions;
 import dev.tenure.harness.cluster.CommandResult;
 import dev.tenure.harness.cluster.LocalCluster;
 import dev.tenure.harness.cluster.LocalNode;
@@ -15,23 +17,10 @@ import dev.tenure.harness.cluster.LoopbackHttp;
 import dev.tenure.harness.cluster.Polling;
 import dev.tenure.node.s3.S3Config;
 import java.io.IOException;
-import java.net.URI;
 import java.net.http.HttpResponse;
 import java.nio.file.Path;
-import java.time.Duration;
-import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
-import java.util.Random;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.ExecutionException;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
-import java.util.concurrent.Future;
-import java.util.concurrent.atomic.AtomicLong;
-import java.util.concurrent.locks.LockSupport;
-import java.util.function.BinaryOperator;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
@@ -49,55 +38,37 @@ import org.junit.jupiter.api.io.TempDir;
 class BackupTest {
   private static final String BACKUP_URL = "s3://tenure/backup";
   private static final String RESTORED_URL = "s3://tenure/restored";
-  private static final int ACCOUNT_COUNT = 60;
-  private static final int WRITER_COUNT = 4;
-  private static final Duration TIMEOUT = Duration.ofMinutes(2);
 
   @TempDir private Path directory;
-  private final Map<Integer, Position> confirmedPositions = new ConcurrentHashMap<>();
-  private final AtomicLong confirmedCount = new AtomicLong();
-  private final ExecutorService background = Executors.newVirtualThreadPerTaskExecutor();
-  private final List<Future<?>> loops = new ArrayList<>();
-  private volatile boolean isRunning = true;
   private LocalCluster cluster;
+  private AccountLoad load;
 
   @BeforeEach
   void startClusterAndLoad() throws IOException {
-    Path jar = directory.resolve("account.jar");
-    ApplicationJars.writeJar(jar, List.of(Account.class));
-    cluster =
-        LocalCluster.start(
-            new ClusterOptions(directory)
-                .setApplicationJar(jar)
-                .addNodeArguments("--idle-timeout", "1s"));
-    LocalNode gateway = cluster.getNodes().getFirst();
-    for (int index = 0; index < WRITER_COUNT; index++) {
-      var random = new Random(index);
-      repeatInBackground(() -> transferCoin(gateway, random));
-    }
-    waitForWrites(300);
+    cluster = LocalCluster.start(AccountLoad.createClusterOptions(directory));
+    load = new AccountLoad(cluster.getNodes().getFirst(), 0);
+    load.waitForWrites(300);
   }
 
   @AfterEach
-  void stopLoadAndCluster() throws ExecutionException, InterruptedException {
-    isRunning = false;
-    background.close();
-    cluster.close();
-    for (Future<?> loop : loops) {
-      loop.get();
+  void stopLoadAndCluster() {
+    try {
+      load.stop();
+    } finally {
+      cluster.close();
     }
   }
 
   @Test
   void restoredClusterHasEveryEarlierWriteAndReusesNoPosition() {
-    repeatInBackground(() -> cluster.runBucketCommand("collect").requireSuccess());
+    load.repeatInBackground(() -> cluster.runBucketCommand("collect").requireSuccess());
     cluster
         .getEmulator()
         .setFaults(
             "{\"spurious412Rate\": 0.05, \"appliedThenFailedRate\": 0.02, \"latencyProfile\": \"s3\"}");
     runBackup();
-    waitForWrites(300);
-    Map<Integer, Position> before = Map.copyOf(confirmedPositions);
+    load.waitForWrites(300);
+    Map<Integer, Position> before = load.getConfirmedPositions();
     cluster.getNodes().getLast().kill();
     runBackup();
     cluster.getEmulator().clearFaults();
@@ -136,6 +107,7 @@ class BackupTest {
     runOnBucket(RESTORED_URL, "verify").requireSuccess();
     assertThat(restored.readLog()).doesNotContain(original.getName());
     checkNodeRefuses(BACKUP_URL, "holds a backup");
+    checkRecoversDeletedAccount(restored, before.get(0));
   }
 
   @Test
@@ -152,8 +124,7 @@ class BackupTest {
         () -> readLastLeaseMillis() > thresholdMillis);
     copyKeys("s3://tenure/ascending", precedesBlobs.negate());
     copyKeys("s3://tenure/leases-first", precedesBlobs);
-    isRunning = false;
-    background.close();
+    load.stop();
     cluster.getNodes().forEach(LocalNode::terminate);
     copyKeys("s3://tenure/heads-first", isHead.negate());
     copyKeys("s3://tenure/whole", _ -> true);
@@ -167,8 +138,26 @@ class BackupTest {
     }
     LocalNode moved = startNodeOn("s3://tenure/whole");
     moved.waitUntilReady();
-    assertThat(presentPosition(moved, 0, confirmedPositions.get(0)).statusCode()).isEqualTo(200);
+    assertThat(presentPosition(moved, 0, load.getConfirmedPositions().get(0)).statusCode())
+        .isEqualTo(200);
     runOnBucket("s3://tenure/whole", "verify").requireSuccess();
+  }
+
+  private void checkRecoversDeletedAccount(LocalNode node, Position backedUp) {
+    String backupUrl = "s3://tenure/second-backup";
+    runOnBucket(RESTORED_URL, "backup", "--backup-bucket", backupUrl).requireSuccess();
+    String balance = presentPosition(node, 0, backedUp).body();
+    cluster
+        .runCommand("delete", "account/0", "--admin-url", node.getAdminUrl().toString())
+        .requireSuccess();
+
+    runOnBucket(RESTORED_URL, "restore-backup", "account/0", "--backup-bucket", backupUrl)
+        .requireSuccess();
+
+    assertThat(presentPosition(node, 0, backedUp).body()).isEqualTo(balance);
+    writeToAccount(node, 0);
+    runOnBucket(RESTORED_URL, "backup", "--backup-bucket", backupUrl).requireSuccess();
+    runOnBucket(RESTORED_URL, "verify").requireSuccess();
   }
 
   private void copyKeys(String targetUrl, Predicate<String> keyFilter) {
@@ -220,38 +209,6 @@ class BackupTest {
             .toArray(String[]::new));
   }
 
-  private void repeatInBackground(Runnable task) {
-    loops.add(
-        background.submit(
-            () -> {
-              while (isRunning) {
-                task.run();
-              }
-            }));
-  }
-
-  private void waitForWrites(int count) {
-    long expectedCount = confirmedCount.get() + count;
-    Polling.waitUntil(
-        count + " more writes are confirmed", TIMEOUT, () -> confirmedCount.get() >= expectedCount);
-  }
-
-  /** A few accounts stay resident, and the others are released and claimed again. */
-  private void transferCoin(LocalNode gateway, Random random) {
-    int sender = (int) (Math.pow(random.nextDouble(), 4) * ACCOUNT_COUNT);
-    int receiver = (int) (Math.pow(random.nextDouble(), 4) * ACCOUNT_COUNT);
-    HttpResponse<String> response =
-        LoopbackHttp.send("POST", getAccountUri(gateway, sender), String.valueOf(receiver));
-    if (response.statusCode() == 200) {
-      confirmedPositions.merge(
-          sender,
-          getPosition(response),
-          BinaryOperator.maxBy(Comparator.comparingLong(Position::sequence)));
-      confirmedCount.incrementAndGet();
-    }
-    LockSupport.parkNanos(Duration.ofMillis(10).toNanos());
-  }
-
   private static Position writeToAccount(LocalNode node, int index) {
     return getPosition(LoopbackHttp.send("POST", getAccountUri(node, index), "0"));
   }
@@ -260,13 +217,5 @@ class BackupTest {
       LocalNode node, int index, Position position) {
     return LoopbackHttp.send(
         "GET", getAccountUri(node, index), "", "Tenure-Last-Position", position.toString());
-  }
-
-  private static URI getAccountUri(LocalNode node, int index) {
-    return node.getUrl().resolve("/objects/account/" + index);
-  }
-
-  private static Position getPosition(HttpResponse<String> response) {
-    return Position.parse(response.headers().firstValue("Tenure-Position").orElseThrow());
   }
 }

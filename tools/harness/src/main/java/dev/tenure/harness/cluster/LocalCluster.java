@@ -175,9 +175,14 @@ public final class LocalCluster implements AutoCloseable {
 
   /** Runs {@code tenure ARGUMENTS --bucket URL --endpoint URL}. */
   public CommandResult runBucketCommand(String... arguments) {
-    var command = new ArrayList<>(List.of(arguments));
+    return CommandResult.run(prepareBucketCommand(List.of(arguments)));
+  }
+
+  /** Prepares the process of {@link #runBucketCommand}, for a caller that starts or kills it. */
+  public ProcessBuilder prepareBucketCommand(List<String> arguments) {
+    var command = new ArrayList<>(arguments);
     command.addAll(getBucketArguments());
-    return CommandResult.run(options.createProcessBuilder(command));
+    return options.createProcessBuilder(command);
   }
 
   public List<String> getBucketArguments() {
