@@ -26,9 +26,6 @@ import org.jspecify.annotations.Nullable;
  * <p>Thread: one thread makes one call of {@link #copyObjects}.
  */
 final class CatalogBuilder {
-  /** Long enough for the recovery of a node that has just failed. */
-  private static final long LOG_TIMEOUT_MILLIS = 30_000;
-
   /**
    * What the operator has asked for.
    *
@@ -68,7 +65,7 @@ final class CatalogBuilder {
   /** Returns why the logs may lack confirmed writes. Other errors go to {@code scan}. */
   List<String> copyObjects(ObjectScan scan) {
     var listedHashes = new LongHashSet();
-    var cut = new ConsistentCut(source, scan, List.of(), LOG_TIMEOUT_MILLIS);
+    var cut = new ConsistentCut(source, scan, List.of(), ConsistentCut.LOG_TIMEOUT_MILLIS);
     cut.visitCurrent(
         (key, etag) -> {
           listedHashes.add(key.high());

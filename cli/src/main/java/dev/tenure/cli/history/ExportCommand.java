@@ -9,6 +9,7 @@ import dev.tenure.cli.scan.ConsistentCut;
 import dev.tenure.cli.scan.MemoryBudget;
 import dev.tenure.cli.scan.ObjectScan;
 import dev.tenure.core.cluster.lease.Lease;
+import dev.tenure.core.log.segment.SegmentReader;
 import dev.tenure.core.model.IncarnationId;
 import dev.tenure.core.storage.history.BucketHistories.StoredObject;
 import dev.tenure.core.storage.history.HistoryPoint;
@@ -36,7 +37,6 @@ import tools.jackson.core.JacksonException;
     name = "export",
     description = "Write objects as JSON Lines, in the format that import reads.")
 public final class ExportCommand implements Callable<Integer> {
-  private static final long LOG_TIMEOUT_MILLIS = 10_000;
   private static final long POLL_MILLIS = 150;
 
   private record Report(
@@ -68,7 +68,7 @@ public final class ExportCommand implements Callable<Integer> {
   @Option(
       names = "--allow-incomplete",
       description =
-          "Succeed although a node is dead or cannot write to the bucket, so that confirmed writes may be missing.")
+          "Export what the bucket holds, without waiting for the nodes' logs. Confirmed writes may be missing.")
   private boolean allowsIncomplete;
 
   private final MemoryBudget memory = new MemoryBudget();
@@ -126,7 +126,12 @@ public final class ExportCommand implements Callable<Integer> {
   private Report export(BucketSession session, Writer target) {
     var scan = new ObjectScan(session, output.getErr());
     try (var writer = new ObjectFileWriter(target)) {
-      var cut = new ConsistentCut(session, scan, objects.getIds(), LOG_TIMEOUT_MILLIS);
+      var cut =
+          new ConsistentCut(
+              session,
+              scan,
+              objects.getIds(),
+              allowsIncomplete ? SegmentReader.NO_WAIT : ConsistentCut.LOG_TIMEOUT_MILLIS);
       ConsistentCut.Visitor visitor =
           (object, position) -> exportObject(session, object, position, writer);
       if (point instanceof HistoryPoint.AtPosition(Position position)) {

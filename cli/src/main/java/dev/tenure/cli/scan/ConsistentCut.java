@@ -34,6 +34,9 @@ import java.util.function.Function;
  * <p>Thread: one thread makes one visit.
  */
 public final class ConsistentCut {
+  /** Long enough for the recovery of a node that has just failed. */
+  public static final long LOG_TIMEOUT_MILLIS = 10_000;
+
   /** How long before a requested time messages are checked. */
   private static final long MESSAGE_WINDOW_MILLIS = 10_000;
 
@@ -154,7 +157,7 @@ public final class ConsistentCut {
   public List<String> describeLaggingLogs() {
     return laggingLogs.stream()
         .map(
-            "log %s has not reached the bucket, because its node is dead or cannot upload; confirmed writes of its objects may be missing"
+            "log %s is not known to be in the bucket, as when its node is dead or cannot upload; later writes of its objects may be missing"
                 ::formatted)
         .toList();
   }

@@ -46,8 +46,8 @@ public final class SegmentReader {
   private final long timeoutMillis;
 
   /**
-   * {@code timeoutMillis} is how long a read waits beyond the two lease renewals that a working
-   * owner needs, or {@link #NO_WAIT}.
+   * {@code timeoutMillis} is {@link #NO_WAIT}, or how long a read waits beyond two renewal
+   * intervals: first for the lease, and then for the segments.
    */
   public SegmentReader(BucketClient bucket, Scheduler scheduler, long timeoutMillis) {
     this.bucket = bucket;
@@ -59,20 +59,15 @@ public final class SegmentReader {
     readLease(
         incarnation,
         callback,
-        lease -> {
-          long waitMillis =
-              timeoutMillis == NO_WAIT ? 0 : lease.durationMillis() / 5 + timeoutMillis;
-          long deadlineNanos =
-              scheduler.getMonotonicNanos() + TimeUnit.MILLISECONDS.toNanos(waitMillis);
-          waitForRenewal(lease, lease.counter() + 2, deadlineNanos, callback);
-        });
+        lease -> waitForRenewal(lease, lease.counter() + 2, computeDeadlineNanos(lease), callback));
   }
 
   private void waitForRenewal(
       Lease lease, long minCounter, long deadlineNanos, Consumer<Result> callback) {
     // A revocation raises the counter too, but keeps the owner's last content.
     if (lease.state() == Lease.State.ACTIVE && lease.counter() >= minCounter) {
-      new LogRead(lease, lease.getCommittedEndBound(), deadlineNanos, callback).start();
+      new LogRead(lease, lease.getCommittedEndBound(), computeDeadlineNanos(lease), callback)
+          .start();
     } else if (lease.isClosed() || hasPassed(deadlineNanos)) {
       new LogRead(lease, UNKNOWN_OFFSET, deadlineNanos, callback).start();
     } else {
@@ -161,6 +156,11 @@ public final class SegmentReader {
       scheduler.runInBackground(
           () -> new Records(firstLease, new RecordIndex(entries), isComplete), callback::accept);
     }
+  }
+
+  private long computeDeadlineNanos(Lease lease) {
+    long waitMillis = timeoutMillis == NO_WAIT ? 0 : lease.durationMillis() / 5 + timeoutMillis;
+    return scheduler.getMonotonicNanos() + TimeUnit.MILLISECONDS.toNanos(waitMillis);
   }
 
   private boolean hasPassed(long deadlineNanos) {

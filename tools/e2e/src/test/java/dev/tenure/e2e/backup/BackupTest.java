@@ -111,6 +111,19 @@ class BackupTest {
   }
 
   @Test
+  void exportFailsWhileConfirmedWritesCannotReachTheBucket() {
+    Path file = directory.resolve("export.jsonl");
+    cluster.getEmulator().setFaults("{\"outage\": \"writes\"}");
+
+    CommandResult result = cluster.runBucketCommand("export", "--output", file.toString());
+    cluster.getEmulator().clearFaults();
+
+    assertThat(result.exitCode()).isEqualTo(1);
+    assertThat(result.errorOutput()).contains("the export is incomplete");
+    assertThat(file).doesNotExist();
+  }
+
+  @Test
   void refusesAMirrorOfARunningClusterAndAcceptsOneOfAStoppedCluster() {
     Predicate<String> isHead = key -> key.startsWith("heads/");
     Predicate<String> precedesBlobs = key -> key.compareTo(HistoryKeys.BLOB_PREFIX) < 0;

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tenure.api.ObjectId;
 import dev.tenure.harness.cluster.ClusterOptions;
+import dev.tenure.harness.cluster.CommandResult;
 import dev.tenure.harness.cluster.LocalCluster;
 import dev.tenure.harness.cluster.LocalNode;
 import java.io.IOException;
@@ -13,6 +14,7 @@ import java.net.http.HttpResponse;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.concurrent.CompletableFuture;
 import java.util.zip.ZipEntry;
 import java.util.zip.ZipInputStream;
 import org.junit.jupiter.api.AfterEach;
@@ -59,7 +61,7 @@ class StoredFormatTest {
   @Test
   void recoversEveryWrite() {
     cluster.runBucketCommand("verify").requireSuccess();
-    assertThat(cluster.runBucketCommand("export").requireSuccess().output())
+    assertThat(cluster.runBucketCommand("export", "--allow-incomplete").requireSuccess().output())
         .contains("shape/segment")
         .doesNotContain("shape/journal");
     cluster.createNode();
@@ -79,12 +81,15 @@ class StoredFormatTest {
   void backsUpRestoresAndPurgesWhatTheBucketHolds() {
     String backupUrl = "s3://tenure/backup";
     String restoredUrl = "s3://tenure/restored";
-    assertThat(cluster.runBucketCommand("backup", "--backup-bucket", backupUrl).exitCode())
-        .as("exit code with logs that are not recovered")
-        .isEqualTo(1);
+    CompletableFuture<CommandResult> refused =
+        CompletableFuture.supplyAsync(
+            () -> cluster.runBucketCommand("backup", "--backup-bucket", backupUrl + "-refused"));
     cluster
         .runBucketCommand("backup", "--backup-bucket", backupUrl, "--allow-incomplete")
         .requireSuccess();
+    assertThat(refused.join().exitCode())
+        .as("exit code with logs that are not recovered")
+        .isEqualTo(1);
     String endpoint = cluster.getEmulator().getEndpoint().toString();
     cluster
         .runCommand(

@@ -103,7 +103,7 @@ final class PromiseChecks {
   }
 
   private Map<String, Map<String, String>> exportCheckedBoards() {
-    var arguments = new ArrayList<>(List.of("export"));
+    var arguments = new ArrayList<>(List.of("export", "--allow-incomplete"));
     finalStates.keySet().forEach(name -> arguments.add(BoardMessages.TYPE + "/" + name));
     CommandResult export = cluster.runBucketCommand(arguments.toArray(String[]::new));
     if (export.exitCode() != 0) {

@@ -81,7 +81,7 @@ public final class RecordClassesCommand implements Callable<Integer> {
             startCommand(
                 () -> cluster.runCommand("status", "--admin-url=" + successor.getAdminUrl())),
             startCommand(() -> cluster.runBucketCommand("verify")),
-            startCommand(() -> cluster.runBucketCommand("export")));
+            startCommand(() -> cluster.runBucketCommand("export", "--allow-incomplete")));
     cluster.startStoppedNodes();
     commands.get(1).join();
     successor.terminate();
