@@ -7,25 +7,60 @@ and `verify` passed it. Its nodes also dialled the production addresses in the c
 
 ## Layout
 
-The options were compared by reasoning; only the last was built.
+The first two were compared by reasoning only.
 
 | Option | What goes wrong |
 |---|---|
 | Mirror the bucket in a safe order, logs before heads | A restore needs a recovery without the disks, which declares a loss. No order gives a cut. |
 | Ship every segment continuously | The best recovery point, but a segment may be deleted seconds after its upload, so an owner would have to wait for the backup. That is a cost on the write path. |
-| Immutable generations, each with a copy of every changed head | Erasure has to rewrite every generation, and blobs need reference counts across them. |
-| Heads in place, cut back to the selected position | An interrupted run leaves a mixture of two cuts, and no restorable one. |
-| Heads in place with all that was read, and a catalog of positions | Chosen. |
+| Heads in place, and a catalog of positions (879ae66) | It assumed that a history only grows. A purge shortens it: a run that failed had replaced a head, and the restored cut lost a message. A head that the cluster lost starts its revisions again: a board of 41 shapes was overwritten with 2. |
+| Immutable generations that share blobs under the cluster's keys | Not built. A paused erasure can delete a blob that the next run has just found and skipped, and a rule by revisions fails once revisions restart. |
+| Immutable generations; every key names the generation that uploaded it | Chosen. |
 
-A history only grows, so a head that is ahead of the catalog still holds the cut, and the restore truncates it. The
-backup has a cluster's layout, so `verify`, `inspect` and `export` needed no second reader.
+Generations had been rejected because erasure would have to rewrite each one and count references. That guess was wrong
+twice. Erasure can wait for expiry, which is the grace period that a mistaken deletion needs anyway. And a generation refers only to its
+predecessor's keys and its own, so the oldest kept catalog alone says what is garbage, with no lock against another run.
 
-A first plan had a lock against concurrent runs. It is unnecessary: a copied head keeps its source's revision, so the
-rule that makes `collect` safe, that a blob is adopted by one revision or never, holds in the backup too. The tail stays
-inline for the same reason.
+A port that presents a generation as `heads/` and `history/` keeps one reader for `verify`, `inspect` and `export`.
 
-The catalog stores a hash of each released head's ETag, so an unchanged object costs a thousandth of a LIST. The
+The catalog stores a hash of each released head's ETag, so an unchanged object costs three thousandths of a LIST. The
 modification time and size were rejected: S3 reports whole seconds, in which a head can change twice.
+
+Ancestry compares the last backed-up record byte for byte. A position is not enough: a rewritten board passes 1.41 too.
+
+One object is recovered by appending its records under new blob ids. Copying the blobs would be cheaper, but a deletion
+collects its object's blobs again 10 s later, and would remove them before the new head is written.
+
+## Completeness
+
+With an owner's clock 1 s ahead, a backup had 25 of 51 confirmed writes: both the wait and the cut compared the command's
+clock with the owner's stamps. The lease already has what is needed. Its `syncedEnd` values bound the committed offset, and the second
+version after one that was read is created after that read.
+
+| Cut | Result |
+|---|---|
+| Everything that is read | Complete, but a long scan has objects of different minutes, so a client's second write can be there without its first. |
+| Up to the highest stamp in the logs | A head can have later stamps, from a clock that has since gone back. |
+| Up to one time, and at least what a pass after the first wait has read | Chosen. The time keeps causality while the clocks agree, and the positions keep completeness when they do not. |
+
+A pass before the first wait gives the positions after which messages are checked, in place of a window of 10 s. The price is
+a second wait and a second GET of each changed head: a backup of two objects takes 11 s with the default lease.
+
+`export` still succeeds, with a warning, if a node renews its lease and only its segments fail. Two ways to make that export
+complete were dropped. If the owner gave up its log, a failure of `logs/` for all nodes would stop a cluster that now keeps
+serving. And the command cannot ask the owner, because the bucket has no admin address.
+
+## Other comparisons of two clocks
+
+| Where | Effect of a wrong clock | Change |
+|---|---|---|
+| Wake-up entries of `import` and `restore-backup` | The outbox waited as long as the command's clock was ahead | Due work has time 0 |
+| First epoch of a restore | Could be below an epoch of the backup | Also above every epoch of the catalog |
+| Expiry of generations | | Only the store's modification times |
+| Age of deduplication entries | Each move to an owner whose clock is ahead added the difference again, up to an hour, so 25 moves could expire an entry at once | A record's stamp does not go back, unless by more than a day |
+| Retention, alarms, `--at`, token expiry | They are defined by the time of day, and are wrong by the clock's error | None |
+| Quarantine, the count of recent takeovers, the delay of a deletion | An object is refused or watched for longer or shorter | None: no stored data depends on them |
+| A lease's time against a copy's oldest key | A torn mirror can pass, or a whole one be refused | `verify` also compares the copy with its original |
 
 ## Positions
 
@@ -46,9 +81,12 @@ The first version took the time of `cluster.anchor` as the start of the copying,
 enough either: leases that are copied first are no younger than it. Refusing open leases closes that gap, and also
 refuses a whole copy of a crashed cluster, whose leases look the same.
 
+No content of a staged copy shows that its heads are old. A digest of all heads at shutdown would, but costs every drain a full listing.
+`verify` therefore compares with the original, when that is reachable and has not run since.
+
 ## Trials
 
-Both used the emulator on an overloaded machine, so the times are upper bounds.
+These are of the layout of 879ae66. They used the emulator on an overloaded machine, so the times are upper bounds.
 
 - Beside 2,500 writes/s, three runs were killed, and two ran at once, of which one published. The backup and the cluster
   that was restored from it both passed `verify` with all 3,149 boards.
