@@ -46,9 +46,9 @@ version after one that was read is created after that read.
 A pass before the first wait gives the positions after which messages are checked, in place of a window of 10 s. The price is
 a second wait and a second GET of each changed head: a backup of two objects takes 11 s with the default lease.
 
-`export` still succeeds, with a warning, if a node renews its lease and only its segments fail. Two ways to make that export
-complete were dropped. If the owner gave up its log, a failure of `logs/` for all nodes would stop a cluster that now keeps
-serving. And the command cannot ask the owner, because the bucket has no admin address.
+A node can renew its lease while only its segments fail, and then lags without limit. If it gave up its log, a failure of `logs/` for
+all nodes would stop a cluster that now keeps serving. The command cannot ask it, because the bucket has no admin address. So an
+owner whose lease write overtakes an upload that has been stalled for two renewal intervals checkpoints its objects, and states the offset in its lease.
 
 ## Other comparisons of two clocks
 

@@ -182,11 +182,6 @@ public final class BucketSession implements AutoCloseable {
     return status.leases().stream().filter(lease -> !lease.isClosed()).toList();
   }
 
-  public Lease readLease(IncarnationId incarnation) {
-    String key = Lease.getKey(incarnation);
-    return readRequiredKey(key, stored -> Lease.decode(key, stored));
-  }
-
   public void prefetchLog(IncarnationId incarnation) {
     loop.execute(() -> histories.prefetchLog(incarnation));
   }

@@ -8,9 +8,7 @@ import dev.tenure.cli.common.Output;
 import dev.tenure.cli.scan.ConsistentCut;
 import dev.tenure.cli.scan.MemoryBudget;
 import dev.tenure.cli.scan.ObjectScan;
-import dev.tenure.core.cluster.lease.Lease;
 import dev.tenure.core.log.segment.SegmentReader;
-import dev.tenure.core.model.IncarnationId;
 import dev.tenure.core.storage.history.BucketHistories.StoredObject;
 import dev.tenure.core.storage.history.HistoryPoint;
 import dev.tenure.node.common.OperatorException;
@@ -24,8 +22,6 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.Callable;
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -37,11 +33,9 @@ import tools.jackson.core.JacksonException;
     name = "export",
     description = "Write objects as JSON Lines, in the format that import reads.")
 public final class ExportCommand implements Callable<Integer> {
-  private static final long POLL_MILLIS = 150;
 
   private record Report(
       boolean ok,
-      boolean complete,
       long exported,
       long failed,
       List<String> warnings,
@@ -149,9 +143,7 @@ public final class ExportCommand implements Callable<Integer> {
       }
       List<String> warnings = cut.describeLaggingLogs();
       warnings.forEach(line -> output.getErr().println("warning: " + line));
-      boolean isAccepted =
-          allowsIncomplete
-              || cut.getLaggingLogs().stream().allMatch(log -> isRenewing(session, log));
+      boolean isAccepted = warnings.isEmpty() || allowsIncomplete;
       if (!isAccepted) {
         output
             .getErr()
@@ -159,36 +151,11 @@ public final class ExportCommand implements Callable<Integer> {
       }
       return new Report(
           isAccepted && scan.getErrorCount() == 0,
-          warnings.isEmpty(),
           writer.getObjectCount(),
           scan.getErrorCount(),
           warnings,
           scan.getErrors());
     }
-  }
-
-  /**
-   * Whether the owner of a lagging log still renews its lease. It may then lag without limit, while
-   * the cluster works and no recovery starts, so the export only warns. See journal/backup.md.
-   */
-  private static boolean isRenewing(BucketSession session, IncarnationId log) {
-    Lease first = session.readLease(log);
-    // The content of the first renewal may be older than the end of an outage.
-    return waitForRenewal(session, first)
-        .flatMap(second -> waitForRenewal(session, second))
-        .filter(third -> third.uploaded().equals(first.uploaded()))
-        .isPresent();
-  }
-
-  private static Optional<Lease> waitForRenewal(BucketSession session, Lease previous) {
-    for (long millis = 0; millis < previous.durationMillis() / 5; millis += POLL_MILLIS) {
-      LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(POLL_MILLIS));
-      Lease current = session.readLease(previous.incarnation());
-      if (current.counter() > previous.counter()) {
-        return Optional.of(current).filter(lease -> lease.state() == Lease.State.ACTIVE);
-      }
-    }
-    return Optional.empty();
   }
 
   /** Returns false for an object that is deleted, or that was not named and has no writes. */

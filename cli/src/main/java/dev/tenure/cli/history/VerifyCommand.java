@@ -91,6 +91,8 @@ public final class VerifyCommand implements Callable<Integer> {
     session
         .await(new BucketOrigin(session.getBucketClient(), session.getConfig().url())::findDefect)
         .ifPresent(defect -> scan.addError(ClusterIdentity.KEY, defect));
+    CopyComparison.compareWithOriginal(session, scan)
+        .ifPresent(warning -> output.getErr().println("warning: " + warning));
   }
 
   private void verifyBackup(StoredBackup backup, ObjectScan scan) {

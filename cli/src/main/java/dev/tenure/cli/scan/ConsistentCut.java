@@ -147,10 +147,6 @@ public final class ConsistentCut {
     return openLeases;
   }
 
-  public Set<IncarnationId> getLaggingLogs() {
-    return Set.copyOf(laggingLogs);
-  }
-
   /**
    * Describes each log that may lack confirmed writes, because its owner is dead or cannot upload.
    */

@@ -2,10 +2,16 @@ package dev.tenure.cli.history;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tenure.api.ObjectId;
 import dev.tenure.cli.common.BucketSession;
+import dev.tenure.core.cluster.ClusterIdentity;
+import dev.tenure.core.model.ObjectKey;
 import dev.tenure.core.storage.history.HistoryKeys;
+import dev.tenure.node.probe.BucketOrigin;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.util.List;
+import java.util.function.Predicate;
 import java.util.zip.ZipEntry;
 import java.util.zip.ZipInputStream;
 import org.junit.jupiter.api.BeforeEach;
@@ -26,6 +32,48 @@ class FirstBackupLayoutTest extends BackupFixtureTest {
         try (BucketSession session = openSession(parts[0])) {
           session.writeKey(parts[1], null, zip.readAllBytes());
         }
+      }
+    }
+  }
+
+  /**
+   * The drained cluster of the fixture is the original, and the copies are stored long after it.
+   */
+  @Test
+  void verifyRefusesATornCopyOfAStoppedCluster() {
+    String smallKey = HistoryKeys.getHeadKey(ObjectKey.of(new ObjectId("board", "small")));
+    copyCluster("whole", _ -> true);
+    copyCluster("interrupted", key -> key.compareTo("leases/") < 0);
+    copyCluster(
+        "without-head", key -> !key.equals(smallKey) && !key.contains(smallKey.substring(6)));
+    copyCluster("without-identity", key -> !key.equals(ClusterIdentity.KEY));
+    copyCluster("stale", key -> !key.equals(smallKey) && !key.equals("cluster.anchor"));
+    try (BucketSession backup = openSession("backup");
+        BucketSession stale = openSession("stale")) {
+      stale.writeKey(smallKey, null, backup.readKey(smallKey).orElseThrow().body());
+    }
+
+    assertThat(runOnPrefix("whole", "verify"))
+        .extracting(Result::exitCode, Result::errorOutput)
+        .containsExactly(0, "");
+    checkFailure(runOnPrefix("interrupted", "verify"), "may lack confirmed writes of any age");
+    checkFailure(runOnPrefix("without-head", "verify"), "the copy is torn");
+    checkFailure(runOnPrefix("without-identity", "verify"), "is missing from this copy");
+    checkFailure(runOnPrefix("stale", "verify"), "the copy is torn");
+    deleteKey("test", ClusterIdentity.KEY);
+    assertThat(runOnPrefix("whole", "verify").errorOutput()).contains("cannot be compared");
+  }
+
+  private void copyCluster(String bucketPrefix, Predicate<String> keyFilter) {
+    try (BucketSession source = openSession("test");
+        BucketSession target = openSession(bucketPrefix)) {
+      for (String key : source.listKeys("").stream().filter(keyFilter).toList()) {
+        // The fixture was written under another prefix.
+        byte[] body =
+            key.equals(BucketOrigin.ORIGIN_KEY)
+                ? "s3://tenure/test 2020-01-01T00:00:00Z".getBytes(StandardCharsets.UTF_8)
+                : source.readKey(key).orElseThrow().body();
+        target.writeKey(key, null, body);
       }
     }
   }

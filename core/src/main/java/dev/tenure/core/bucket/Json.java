@@ -4,9 +4,9 @@ import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.Nulls;
 import dev.tenure.wire.FormatVersion;
 import dev.tenure.wire.MalformedDataException;
+import java.util.Map;
 import java.util.OptionalInt;
 import java.util.UUID;
-import java.util.function.Consumer;
 import tools.jackson.core.JacksonException;
 import tools.jackson.databind.DeserializationFeature;
 import tools.jackson.databind.JsonNode;
@@ -14,6 +14,7 @@ import tools.jackson.databind.MapperFeature;
 import tools.jackson.databind.cfg.CoercionAction;
 import tools.jackson.databind.cfg.CoercionInputShape;
 import tools.jackson.databind.json.JsonMapper;
+import tools.jackson.databind.node.LongNode;
 import tools.jackson.databind.node.ObjectNode;
 
 /**
@@ -52,24 +53,23 @@ public final class Json {
 
   /** Returns the value, or throws a {@link MalformedDataException} that names {@code key}. */
   public static <T> T decode(String key, byte[] stored, Class<T> type) {
-    return decode(key, stored, type, _ -> {});
+    return decode(key, stored, type, Map.of());
   }
 
-  /** Decodes a value; {@code upgradeVersion1} first adds the fields that format version 1 lacks. */
-  public static <T> T decode(
-      String key, byte[] stored, Class<T> type, Consumer<ObjectNode> upgradeVersion1) {
+  /**
+   * Decodes a value whose fields in {@code defaults} are optional, or absent in earlier versions.
+   */
+  public static <T> T decode(String key, byte[] stored, Class<T> type, Map<String, Long> defaults) {
     try {
       JsonNode document = MAPPER.readTree(stored);
-      int formatVersion =
-          FormatVersion.requireReadable(document.required("formatVersion").asLong());
+      FormatVersion.requireReadable(document.required("formatVersion").asLong());
       JsonNode valueNode = document.required("value");
       if (!valueNode.isObject()
           || document.required("checksum").asLong() != computeChecksum(valueNode)) {
         throw new MalformedDataException("checksum mismatch");
       }
-      if (formatVersion == 1) {
-        upgradeVersion1.accept((ObjectNode) valueNode);
-      }
+      defaults.forEach(
+          (name, value) -> ((ObjectNode) valueNode).putIfAbsent(name, LongNode.valueOf(value)));
       return STRICT_MAPPER.treeToValue(valueNode, type);
     } catch (JacksonException | MalformedDataException e) {
       throw new MalformedDataException("cannot read %s: %s".formatted(key, e.getMessage()), e);

@@ -1,6 +1,7 @@
 package dev.tenure.core.cluster;
 
 import dev.tenure.core.bucket.Json;
+import java.util.Map;
 import java.util.UUID;
 
 /**
@@ -15,6 +16,6 @@ public record ClusterIdentity(UUID clusterId, long firstEpoch) {
 
   public static ClusterIdentity decode(byte[] stored) {
     return Json.decode(
-        ClusterIdentity.KEY, stored, ClusterIdentity.class, node -> node.put("firstEpoch", 1));
+        ClusterIdentity.KEY, stored, ClusterIdentity.class, Map.of("firstEpoch", 1L));
   }
 }

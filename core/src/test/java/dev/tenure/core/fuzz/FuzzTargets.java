@@ -207,6 +207,7 @@ final class FuzzTargets {
             point,
             point,
             6,
+            7,
             new Lease.Closure(2, 2, 5, Verdict.COMPLETE)),
         stored -> {
           Lease lease = Lease.decode(INCARNATION, Optional.of(new Found(stored, "")));

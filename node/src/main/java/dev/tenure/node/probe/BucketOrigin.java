@@ -25,15 +25,15 @@ import java.util.function.LongConsumer;
  * late.
  *
  * <p>The store stamps {@link #ANCHOR_KEY} with a time, and {@link #ORIGIN_KEY} holds that time and
- * the URL. A copy changes one of the two. It is torn if one of its leases is open, or was written
- * after the oldest key of the copy. The first condition detects leases that were copied early, and
- * the second those that were copied after a shutdown.
+ * the URL. A copy changes one of the two. It is torn if it has no lease, or if one of its leases is
+ * open, or was written after the oldest key of the copy. The first condition detects leases that
+ * were copied early, and the second those that were copied after a shutdown.
  *
  * <p>Thread: the loop.
  */
 public final class BucketOrigin {
   private static final String ANCHOR_KEY = "cluster.anchor";
-  private static final String ORIGIN_KEY = "cluster.origin";
+  public static final String ORIGIN_KEY = "cluster.origin";
   private static final int MAX_CONCURRENT_READS = 16;
 
   /** S3 rounds a modification time down to a second, and its clock is not the nodes'. */
@@ -45,6 +45,16 @@ public final class BucketOrigin {
   public BucketOrigin(BucketClient bucket, BucketUrl url) {
     this.bucket = bucket;
     this.url = url;
+  }
+
+  /** Returns the URL in the body of {@link #ORIGIN_KEY}, or empty if that is damaged. */
+  public static Optional<BucketUrl> parseOriginalUrl(byte[] stored) {
+    try {
+      return Optional.of(
+          BucketUrl.parse(new String(stored, StandardCharsets.UTF_8).split(" ", -1)[0]));
+    } catch (IllegalArgumentException e) {
+      return Optional.empty();
+    }
   }
 
   /** Reports why the prefix is a torn copy, if it is one. */
@@ -103,9 +113,7 @@ public final class BucketOrigin {
             origin.await(
                 stored -> {
                   Optional<byte[]> actual = anchors.stream().findFirst().map(this::encodeOrigin);
-                  if (stored.isEmpty()
-                      || actual.isEmpty()
-                      || Arrays.equals(actual.get(), stored.get().body())) {
+                  if (stored.isEmpty() || isOriginal(actual, stored.get())) {
                     onWhole.accept(actual, stored);
                     return;
                   }
@@ -132,6 +140,13 @@ public final class BucketOrigin {
                                 }
                               }));
                 }));
+  }
+
+  /** Without an anchor, which a first start may still be writing, only the URL can be compared. */
+  private boolean isOriginal(Optional<byte[]> actual, Bucket.Found stored) {
+    return actual
+        .map(body -> Arrays.equals(body, stored.body()))
+        .orElseGet(() -> parseOriginalUrl(stored.body()).equals(Optional.of(url)));
   }
 
   /** The text is only compared, and so has no format version that a release could change. */
@@ -178,7 +193,7 @@ public final class BucketOrigin {
                               lease -> times.accept(decodeLeaseMillis(entry.key(), lease.body())));
                           onRead.run();
                         }),
-                () -> callback.accept(times.getMax())));
+                () -> callback.accept(entries.isEmpty() ? Long.MAX_VALUE : times.getMax())));
   }
 
   /**

@@ -56,6 +56,19 @@ public record S3Config(
         DEFAULT_PROGRESS_TIMEOUT);
   }
 
+  public S3Config withUrl(BucketUrl otherUrl) {
+    return new S3Config(
+        otherUrl,
+        endpoint,
+        region,
+        accessKeyId,
+        secretAccessKey,
+        profile,
+        instanceCredentials,
+        unquotedEtags,
+        progressTimeout);
+  }
+
   public S3Config withProgressTimeout(Duration timeout) {
     return new S3Config(
         url,

@@ -101,6 +101,18 @@ class TransactionTest {
   }
 
   @Test
+  void keepsAnIdempotencyKeyWhileOwnersWithDifferentClocksAlternate() {
+    Answer applied = fleet.request(FIRST, "POST", "append a x", "one", null);
+    for (int index = 0; index < 60; index++) {
+      long offsetMillis = Duration.ofHours(index % 2).toMillis();
+      fleet.fleet.getNodes().forEach(node -> node.getLoop().setWallOffsetMillis(offsetMillis));
+      fleet.post(FIRST, "put b " + index);
+    }
+
+    assertThat(fleet.request(FIRST, "POST", "append a x", "one", null)).isEqualTo(applied);
+  }
+
+  @Test
   void repeatsTheOutcomesOfResentMessagesAfterFailover() {
     TestSocket first = fleet.connect(FIRST, "client");
     var confirm = (ServerFrame.Confirm) first.send("append a x;get");

@@ -64,7 +64,8 @@ class HistoryCommandsTest {
               new Position(restoreEpoch, 2),
               new Position(restoreEpoch, 3),
               new Position(last.epoch(), 4));
-      String exported = cluster.runBucketCommand("export", "--allow-incomplete").requireSuccess().output();
+      String exported =
+          cluster.runBucketCommand("export", "--allow-incomplete").requireSuccess().output();
       assertThat(exported.lines())
           .singleElement()
           .asString()

@@ -1,5 +1,6 @@
 package dev.tenure.core.cluster.lease;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.Nulls;
 import dev.tenure.core.bucket.Json;
@@ -11,6 +12,7 @@ import dev.tenure.core.model.Verdict;
 import dev.tenure.core.port.Bucket.Found;
 import dev.tenure.wire.MalformedDataException;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
@@ -27,6 +29,8 @@ import org.jspecify.annotations.Nullable;
  * @param uploaded every slot from the floor up to it holds a segment of the owner
  * @param uploadedThroughMillis every entry that was appended before this time, by the owner's
  *     clock, is in a segment
+ * @param checkpointedEnd every record below it is in a head. It is stated only while that is beyond
+ *     {@code uploaded}, and is otherwise 0.
  * @param closure present from CLOSED on
  */
 public record Lease(
@@ -42,6 +46,7 @@ public record Lease(
     LogPoint floor,
     LogPoint uploaded,
     long uploadedThroughMillis,
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT) long checkpointedEnd,
     @JsonSetter(nulls = Nulls.SET) @Nullable Closure closure) {
 
   public static final String PREFIX = "leases/";
@@ -114,6 +119,7 @@ public record Lease(
         floor,
         uploaded,
         uploadedThroughMillis,
+        checkpointedEnd,
         nextClosure);
   }
 
@@ -123,7 +129,8 @@ public record Lease(
 
   public static Lease decode(String key, byte[] stored) {
     Lease lease =
-        Json.decode(key, stored, Lease.class, node -> node.put("uploadedThroughMillis", 0));
+        Json.decode(
+            key, stored, Lease.class, Map.of("uploadedThroughMillis", 0L, "checkpointedEnd", 0L));
     if (lease.isClosed() != lease.state.hasClosure()) {
       throw new MalformedDataException(
           "cannot read %s: state=%s, closure=%s".formatted(key, lease.state, lease.closure));

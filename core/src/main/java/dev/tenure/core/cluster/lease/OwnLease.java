@@ -21,7 +21,8 @@ public final class OwnLease {
       long settledCopyId,
       LogPoint floor,
       LogPoint uploaded,
-      long uploadedThroughMillis) {}
+      long uploadedThroughMillis,
+      long checkpointedEnd) {}
 
   public interface Holder {
     /** Returns the content of the next write, which may be applied from this call on. */
@@ -75,6 +76,7 @@ public final class OwnLease {
             content.floor(),
             content.uploaded(),
             content.uploadedThroughMillis(),
+            content.checkpointedEnd(),
             null);
     pending =
         new ConditionalWriter(context.ownLeaseBucket())

@@ -25,7 +25,7 @@ public record StoredLease(Lease lease, String etag) {
     }
     lease.floor().write(writer.writeLong(lease.settledCopyId()));
     lease.uploaded().write(writer);
-    writer.writeLong(lease.uploadedThroughMillis());
+    writer.writeLong(lease.uploadedThroughMillis()).writeLong(lease.checkpointedEnd());
     if (lease.isClosed()) {
       Lease.Closure closure = lease.getClosure();
       writer.writeLong(closure.fenceSlot()).writeLong(closure.finalSlot());
@@ -53,6 +53,7 @@ public record StoredLease(Lease lease, String etag) {
             reader.readLong(),
             LogPoint.read(reader),
             LogPoint.read(reader),
+            reader.readLong(),
             reader.readLong(),
             state.hasClosure() ? readClosure(reader) : null);
     return new StoredLease(lease, reader.readString());

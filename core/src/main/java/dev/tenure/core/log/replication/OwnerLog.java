@@ -74,6 +74,7 @@ public final class OwnerLog implements OwnLease.Holder, SegmentUploader.Listener
   private long completedBarrier;
   private long previousTickEnd;
   private long previousTickBarrier;
+  private boolean wasUploadStalled;
   private boolean quorumStalled;
   private boolean barrierStalled;
   private boolean readingLease;
@@ -247,12 +248,14 @@ public final class OwnerLog implements OwnLease.Holder, SegmentUploader.Listener
   @Override
   public OwnLease.Content createContent() {
     publishingUploadedBytes = uploader.getUploadedBytes();
+    wasUploadStalled = uploader.isUploadSlowerThan(2 * context.config().getRenewalIntervalNanos());
     return new OwnLease.Content(
         ensemble.createLeaseEnsemble(),
         planner.getSettledCopyId(),
         uploader.updateFloor(checkpointedEnd),
         uploader.getUploaded(),
-        uploader.getUploadedThroughMillis());
+        uploader.getUploadedThroughMillis(),
+        checkpointedEnd > uploader.getUploaded().offset() ? checkpointedEnd : 0);
   }
 
   @Override
@@ -268,6 +271,10 @@ public final class OwnerLog implements OwnLease.Holder, SegmentUploader.Listener
           "ensemble changed: incarnation={}, members={}", incarnation, getStatus().ensemble());
     }
     publishedUploadedBytes = publishingUploadedBytes;
+    // The bucket has taken a later write than the segment, so heads may bring the records there.
+    if (wasUploadStalled && stored.lease().uploaded().equals(uploader.getUploaded())) {
+      checkpointTarget = Math.max(checkpointTarget, committedEnd);
+    }
     entries.trimBelow(stored.lease().floor().offset());
     uploader.deleteSegmentsBelow(stored.lease().floor());
     if (stored.lease().counter() == 1) {

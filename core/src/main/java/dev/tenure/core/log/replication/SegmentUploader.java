@@ -88,6 +88,10 @@ final class SegmentUploader {
     return appendedWeight - uploadedWeight;
   }
 
+  boolean isUploadSlowerThan(long nanos) {
+    return uploading && context.getNowNanos() - lastUploadStartNanos > nanos;
+  }
+
   void recordAppend(int weight) {
     appendedWeight += weight;
   }

@@ -139,7 +139,8 @@ public final class SegmentReader {
                 "the segments under %s end at offset %d, but the lease expects %d"
                     .formatted(
                         Segment.getPrefix(lease.incarnation()), getEndOffset(), expectedEnd)));
-      } else if (lease.isClosed() || getEndOffset() >= targetOffset) {
+      } else if (lease.isClosed()
+          || Math.max(getEndOffset(), lease.checkpointedEnd()) >= targetOffset) {
         finish(true);
       } else if (hasPassed(deadlineNanos)) {
         finish(false);

@@ -4,6 +4,7 @@ import dev.tenure.api.Position;
 import dev.tenure.api.Principal;
 import dev.tenure.api.RefusedException;
 import dev.tenure.core.storage.history.LifecycleMarks;
+import dev.tenure.core.storage.state.Deduplication;
 import dev.tenure.core.storage.state.ObjectState;
 import dev.tenure.core.storage.state.Operation;
 import dev.tenure.core.storage.state.Transaction;
@@ -253,7 +254,9 @@ final class HandlerTransaction {
             ? runtime.getDefinition().schemaVersion()
             : state.getSchemaVersion();
     var position = new Position(runtime.getEpoch(), state.getPosition().sequence() + 1);
-    return state.beginTransaction(
-        position, runtime.getOutput().getTimeMillis(), principal.name(), schemaVersion);
+    long timeMillis =
+        Deduplication.selectRecordMillis(
+            state.getTimeMillis(), runtime.getOutput().getTimeMillis());
+    return state.beginTransaction(position, timeMillis, principal.name(), schemaVersion);
   }
 }

@@ -40,6 +40,17 @@ public final class Deduplication {
     this.lineage = lineage;
   }
 
+  /**
+   * Returns the time of the record after one with {@code previousTimeMillis}. If it went back with
+   * an owner's clock, each return to an owner that is ahead would age the entries again. It does go
+   * back by more than a lifetime, so that one wrong time cannot stop expiry for years.
+   */
+  public static long selectRecordMillis(long previousTimeMillis, long nowMillis) {
+    return previousTimeMillis - nowMillis > LIFETIME_MILLIS
+        ? nowMillis
+        : Math.max(previousTimeMillis, nowMillis);
+  }
+
   static long advanceClock(long clockMillis, long previousTimeMillis, long timeMillis) {
     return clockMillis + Math.clamp(timeMillis - previousTimeMillis, 0, PERIOD_MILLIS);
   }

@@ -31,6 +31,7 @@ final class StoredLeaseTest {
             new LogPoint(15, 16),
             new LogPoint(17, 18),
             22,
+            23,
             state.hasClosure() ? new Lease.Closure(19, 20, 21, Verdict.POSSIBLE_LOSS) : null);
     var stored = new StoredLease(lease, "etag");
 

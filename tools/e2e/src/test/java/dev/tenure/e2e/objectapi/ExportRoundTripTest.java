@@ -6,6 +6,7 @@ import dev.tenure.api.Position;
 import dev.tenure.e2e.objectapi.application.ProbeVersion1;
 import dev.tenure.harness.cluster.CommandResult;
 import dev.tenure.harness.cluster.LocalNode;
+import dev.tenure.harness.cluster.Polling;
 import java.io.IOException;
 import java.net.http.HttpResponse;
 import java.nio.file.Files;
@@ -77,18 +78,31 @@ class ExportRoundTripTest {
               .findFirst()
               .orElseThrow();
       String receiverNode = cluster.nodes.findOwner(ProbeCluster.toProbeId(receiver)).getName();
+      String rule =
+          "{\"nodes\": [\""
+              + receiverNode
+              + "\"], \"keyPrefix\": \"test/%s\", \"outage\": \"writes\"}";
       cluster
           .nodes
           .getEmulator()
           .setFaults(
-              "{\"nodes\": [\"%s\"], \"keyPrefix\": \"test/logs/\", \"outage\": \"error\"}"
-                  .formatted(receiverNode));
+              "{\"rules\": [%s, %s]}".formatted(rule.formatted("logs/"), rule.formatted("heads/")));
       cluster.runCommand("sender", "send " + receiver + " hello");
       cluster.waitUntilKeyEquals(receiver, "inbox", "hello;");
 
-      CommandResult stalled = cluster.nodes.runBucketCommand("export").requireSuccess();
-      cluster.nodes.getEmulator().clearFaults();
-      cluster.nodes.waitUntilUploaded();
+      Polling.waitUntil(
+          "the sender's write is in the bucket",
+          ProbeCluster.TIMEOUT,
+          () ->
+              cluster
+                  .nodes
+                  .runBucketCommand("history", "probe/sender")
+                  .output()
+                  .contains("outbox"));
+      CommandResult stalled =
+          cluster.nodes.runBucketCommand("export", "--allow-incomplete").requireSuccess();
+      // The owner's checkpoints now get through, although its segments still do not.
+      cluster.nodes.getEmulator().setFaults(rule.formatted("logs/"));
       String complete = cluster.nodes.runBucketCommand("export").requireSuccess().output();
 
       assertThat(stalled.output())
