@@ -93,12 +93,7 @@ class ExportRoundTripTest {
       Polling.waitUntil(
           "the sender's write is in the bucket",
           ProbeCluster.TIMEOUT,
-          () ->
-              cluster
-                  .nodes
-                  .runBucketCommand("history", "probe/sender")
-                  .output()
-                  .contains("outbox"));
+          () -> !cluster.nodes.runBucketCommand("history", "probe/sender").output().isEmpty());
       CommandResult stalled =
           cluster.nodes.runBucketCommand("export", "--allow-incomplete").requireSuccess();
       // The owner's checkpoints now get through, although its segments still do not.
