@@ -69,3 +69,5 @@ sign-out must not be undone by a tab that has not yet closed.
   reports its stale copy's `confirmedThrough` to an object that has forgotten it gets Retry for an answered number, forever.
 - Breaking the reset of a mirror's base position after a failed save changed nothing in 200 seeds. A stored position
   below the base already forces a whole rewrite, so the reset was removed.
+- Seed 681 applied a tab's edits out of order. They were held while both storages failed, later writes went ahead, and after
+  a crash the next tab found them pending. Later writes now wait until the hold is recorded.

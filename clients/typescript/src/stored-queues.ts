@@ -75,7 +75,7 @@ export class StoredQueues {
         sendableThrough = Math.min(sendableThrough, progress.sentThrough);
       }
     }
-    if ([...this.#copies.values()].some(hasUnsavedDecision)) {
+    if ([...this.#copies.values()].some(hasUnsavedHoldChange)) {
       sendableThrough = 0;
     }
     const releasedThrough = (corrected ?? saving ?? queue.getProgress()).confirmedThrough;
@@ -186,8 +186,13 @@ function isSameProgress(progress: QueueProgress, other: QueueProgress | undefine
   );
 }
 
-/** Whether a write that may have been resent is still in a copy, as pending or as unsent. */
-function hasUnsavedDecision({ queue, corrected, saving }: Copy): boolean {
-  const { decisionCount } = getProgress(queue);
-  return [corrected, saving].some((copy) => copy && copy.decisionCount !== decisionCount);
+/**
+ * Whether a copy has writes that may have been resent, or has held ones as pending. A successor
+ * would repeat the former, and send the latter after writes that were made later.
+ */
+function hasUnsavedHoldChange({ queue, corrected, saving }: Copy): boolean {
+  const { decisionCount, holdCause } = getProgress(queue);
+  return [corrected, saving].some(
+    (copy) => copy && (copy.decisionCount !== decisionCount || (holdCause && !copy.holdCause)),
+  );
 }

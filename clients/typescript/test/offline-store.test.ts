@@ -293,3 +293,21 @@ test('continues after the object has forgotten a client whose stored copy is sta
 
   expect(listAppliedPayloads()).toEqual(['a/first=1', 'a/2=1', 'a/3=1', 'a/4=1']);
 });
+
+test('sends no later write while the store has held writes as pending', async () => {
+  const author = await openSyncedTab();
+  browser.network.setOnline(false);
+  await sendAndFlush(author, 'a/earlier=1');
+  browser.storage.fault = 'unavailable';
+  browser.storage.isLocalStorageFull = true;
+  browser.object.restart(1);
+  browser.network.setOnline(true);
+  await browser.waitUntil(() => author.client.listHeldWrites().length === 1);
+
+  const answer = author.client.send('a/later=1');
+  await browser.advanceTime(5000);
+  expect(listAppliedPayloads()).toEqual([]);
+
+  browser.storage.fault = 'none';
+  await browser.waitFor(answer);
+});
