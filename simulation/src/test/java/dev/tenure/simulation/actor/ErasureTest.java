@@ -1,5 +1,7 @@
 package dev.tenure.simulation.actor;
 
+import dev.tenure.simulation.actor.ObjectFleet.Answer;
+import dev.tenure.wire.ServerFrame;
 import static dev.tenure.simulation.actor.ObjectFleet.FIRST;
 import static dev.tenure.simulation.actor.ObjectFleet.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -59,6 +61,10 @@ class ErasureTest {
           storage.delete("comment");
           history.purge();
         }
+        case "vote" -> {
+          storage.append("votes", ObjectFleet.toBytes("x"));
+          return Response.noContent();
+        }
         case "erase-and-throw" -> {
           history.purge();
           throw new IllegalStateException("thrown on purpose");
@@ -103,6 +109,56 @@ class ErasureTest {
     objects.runFor(Duration.ofMinutes(45));
     assertThat(findCopies()).isEmpty();
     assertThat(objects.get(FIRST, "get").body()).contains("title=kept");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void purgeErasesStoredRepliesAndStillAppliesNoRepeat(boolean keepsLaterHistory) {
+    String script = "append count x;" + PUT_SECRET + ";get";
+    assertThat(objects.request(FIRST, "POST", script, "key", null).body()).contains(SECRET);
+    objects.connect(FIRST, "client").send(script);
+    Position cleared = objects.post(FIRST, "put comment none").position();
+    if (keepsLaterHistory) {
+      for (int count = 0; count < 3; count++) {
+        objects.post(FIRST, "fill large 2000000");
+        objects.runFor(Duration.ofSeconds(15));
+      }
+    }
+
+    objects.post(FIRST, keepsLaterHistory ? "purge-before " + cleared : "erase");
+    objects.runFor(Duration.ofSeconds(5));
+
+    assertThat(findCopies()).doesNotContain("heads", "history", "image");
+    for (int restartCount = 0; restartCount < 2; restartCount++) {
+      assertThat(objects.request(FIRST, "POST", script, "key", null).body())
+          .startsWith("deduplication_expired")
+          .contains("purge");
+      TestSocket resending = objects.connect(FIRST, "client");
+      resending.startSend(script);
+      assertThat(resending.waitFor(ServerFrame.Close.class).error().message()).contains("purge");
+      objects.restartOwner(FIRST);
+    }
+    assertThat(objects.post(FIRST, "put large 0;get").body()).contains("count=xx ");
+    objects.runFor(Duration.ofMinutes(45));
+    assertThat(findCopies()).isEmpty();
+  }
+
+  @Test
+  void purgeKeepsAnswersWithoutContentAndLaterOnes() {
+    Answer voted = objects.request(FIRST, "POST", "vote", "vote", null);
+    ServerFrame confirmed = objects.connect(FIRST, "client").send("put title one");
+    Position cut = objects.post(FIRST, "get").position();
+    Answer later = objects.request(FIRST, "POST", "get", "later", null);
+
+    objects.post(FIRST, "purge-before " + cut);
+    objects.runFor(Duration.ofSeconds(5));
+    objects.restartOwner(FIRST);
+
+    assertThat(objects.request(FIRST, "POST", "vote", "vote", null)).isEqualTo(voted);
+    assertThat(objects.request(FIRST, "POST", "get", "later", null)).isEqualTo(later);
+    assertThat(objects.connect(FIRST, "client").send("put title one"))
+        .usingRecursiveComparison()
+        .isEqualTo(confirmed);
   }
 
   @Test

@@ -1,5 +1,7 @@
 package dev.tenure.simulation.objects;
 
+import dev.tenure.core.storage.state.Operation;
+import dev.tenure.core.storage.state.StoredReplies;
 import static dev.tenure.simulation.objects.RandomHistory.ID;
 import static dev.tenure.simulation.objects.RandomHistory.KEY;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -36,6 +38,29 @@ class HistoryRewriterTest {
       assertThat(model.access.listBlobs(ID)).doesNotContainAnyElementsOf(earlierBlobs);
       assertThat(model.stored.head().manifest().getStart().sequence()).isEqualTo(sequence);
       checkStates(model, sequence, model.records.size());
+    }
+  }
+
+  /** A purge may also end before the start of the history, which a retention has moved. */
+  @Property(tries = 100, seed = "1")
+  void purgeLeavesNoEarlierReplyInAnyState(@ForAll long seed) {
+    RandomHistory model = RandomHistory.createSmall(seed);
+    model.storesReplies = true;
+    for (int round = 0; round < 3; round++) {
+      model.addCheckpoints(5 + model.random.nextInt(30), 12);
+      int sequence = model.random.nextInt(model.records.size() + 1);
+      model.nextOperations.add(new Operation.EraseReplies(sequence));
+      model.writeHead(model.stored.head().advance(model.upload(1), 1));
+      model.addCheckpoints(model.random.nextInt(3), 12);
+
+      replaceManifest(model, purgeThrough(model, sequence));
+      model.addCheckpoints(model.random.nextInt(5), 12);
+
+      int start = (int) model.stored.head().manifest().getStart().sequence();
+      checkStates(model, start, model.records.size());
+      for (int later = start; later <= model.records.size(); later += 7) {
+        assertThat(StoredReplies.hasContent(readState(model, later), sequence)).isFalse();
+      }
     }
   }
 
@@ -84,11 +109,14 @@ class HistoryRewriterTest {
   }
 
   private static Map<String, String> readKeys(RandomHistory model, long sequence) {
-    return BucketAccess.toMap(
-        model.access.<ObjectState>read(
+    return BucketAccess.toMap(readState(model, sequence));
+  }
+
+  private static ObjectState readState(RandomHistory model, long sequence) {
+    return model.access.read(
             callback ->
                 model.access.reader.readState(
-                    model.getHistory(), new HistoryPoint.AtSequence(sequence), callback)));
+                    model.getHistory(), new HistoryPoint.AtSequence(sequence), callback));
   }
 
   private static void retainAfter(RandomHistory model, long sequence, List<Position> pins) {

@@ -1,5 +1,6 @@
 package dev.tenure.simulation.objects;
 
+import java.time.Duration;
 import dev.tenure.api.ObjectId;
 import dev.tenure.api.Position;
 import dev.tenure.core.model.ObjectKey;
@@ -37,6 +38,10 @@ final class RandomHistory {
   private long timeMillis = 1_000_000;
   StoredHead stored = StoredHead.ABSENT;
   int keyCount = 30;
+  boolean storesReplies;
+
+  /** Operations that the next record holds in place of random ones. */
+  final List<Operation> nextOperations = new ArrayList<>();
 
   RandomHistory(long seed, HistoryConfig config) {
     this.random = new Random(seed);
@@ -118,7 +123,20 @@ final class RandomHistory {
           case 1 -> new Operation.Append(key, value);
           default -> new Operation.Put(key, value);
         };
-    return new WriteRecord(
-        new Position(epoch, records.size() + 1L), timeMillis, "user", 1, List.of(operation));
+    long sequence = records.size() + 1L;
+    if (nextOperations.isEmpty()) {
+      nextOperations.add(operation);
+      if (storesReplies) {
+        // Replies expire after 25 hours, or about 100 records.
+        timeMillis += Duration.ofMinutes(15).toMillis();
+        nextOperations.add(
+            random.nextBoolean()
+                ? new Operation.IdempotentRequest("request-" + sequence, value)
+                : new Operation.ClientMessage(key, sequence, 0, value));
+      }
+    }
+    List<Operation> operations = List.copyOf(nextOperations);
+    nextOperations.clear();
+    return new WriteRecord(new Position(epoch, sequence), timeMillis, "user", 1, operations);
   }
 }

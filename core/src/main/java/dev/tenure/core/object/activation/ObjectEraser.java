@@ -1,5 +1,6 @@
 package dev.tenure.core.object.activation;
 
+import dev.tenure.core.storage.history.History;
 import static dev.tenure.core.storage.history.HistoryResult.chain;
 
 import dev.tenure.core.model.Address;
@@ -108,7 +109,9 @@ final class ObjectEraser {
       SalvageStore salvage,
       ClaimedObject<?> object,
       Consumer<HistoryResult<List<Boolean>>> callback) {
-    var start = new HistoryPoint.AtSequence(object.getHistory().manifest().getStart().sequence());
+    History history = object.getHistory();
+    long startSequence = history.manifest().getStart().sequence();
+    var start = new HistoryPoint.AtSequence(startSequence);
     object.readState(
         start,
         chain(
@@ -117,7 +120,10 @@ final class ObjectEraser {
               StateSnapshot state = restored.state().snapshot();
               salvage.eraseWrites(
                   object.getKey(),
-                  position -> SalvageMarks.isApplied(state, position),
+                  position ->
+                      SalvageMarks.isApplied(state, position)
+                          || (position.sequence() <= startSequence
+                              && history.isKnownToContain(position)),
                   result -> {
                     restored.reservation().release();
                     callback.accept(result);

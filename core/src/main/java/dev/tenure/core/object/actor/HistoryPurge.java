@@ -1,5 +1,6 @@
 package dev.tenure.core.object.actor;
 
+import dev.tenure.core.storage.state.StoredReplies;
 import dev.tenure.core.storage.history.LifecycleMarks;
 import dev.tenure.core.storage.history.Pins;
 import dev.tenure.core.storage.state.Operation;
@@ -78,16 +79,19 @@ final class HistoryPurge {
     return isRunning && failureCount == 0;
   }
 
-  /** The turn's records are appended only after this call. */
   private void startIfRequested() {
     if (isRequested() && !isRunning) {
       isRunning = true;
-      actor.getHost().getScheduler().defer(this::runPurge);
+      runPurge();
     }
   }
 
   private void runPurge() {
     long sequence = requestedSequence;
+    actor.enqueue(new ReplyErasure(sequence, _ -> purgeHistory(sequence)));
+  }
+
+  private void purgeHistory(long sequence) {
     if (actor.isStopping()) {
       return;
     }
@@ -137,6 +141,22 @@ final class HistoryPurge {
     public void run(ObjectRuntime runtime) {
       runtime.commitOperations(
           createRequest(runtime.getState(), sequence).toArray(Operation[]::new));
+    }
+
+    @Override
+    public boolean runsHandler() {
+      return false;
+    }
+  }
+
+  /** Precedes the purge of the history, so that no later snapshot holds the replies. */
+  private record ReplyErasure(long sequence, Effect effect) implements Work {
+    @Override
+    public void run(ObjectRuntime runtime) {
+      if (StoredReplies.hasContent(runtime.getState(), sequence)) {
+        runtime.commitOperations(new Operation.EraseReplies(sequence));
+      }
+      runtime.emit(effect);
     }
 
     @Override

@@ -1,5 +1,6 @@
 package dev.tenure.core.object.actor;
 
+import dev.tenure.core.storage.state.StoredReplies;
 import dev.tenure.api.Position;
 import dev.tenure.api.Response;
 import dev.tenure.core.bucket.Json;
@@ -38,6 +39,12 @@ sealed interface HttpAnswer {
 
   /** Decodes the stored answer, or refuses a request that is no repeat of the answered one. */
   static HttpAnswer decode(byte[] encoded, Invocation.Http request) {
+    if (StoredReplies.isErasedResponse(encoded)) {
+      return new Refused(
+          Refusal.of(
+              ErrorCode.DEDUPLICATION_EXPIRED,
+              "this Idempotency-Key was used before, and a purge has erased its answer"));
+    }
     var reader = new ByteReader(encoded);
     if (!RequestFingerprint.readAndCompare(request, reader)) {
       return new Refused(

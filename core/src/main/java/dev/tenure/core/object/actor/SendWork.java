@@ -1,5 +1,6 @@
 package dev.tenure.core.object.actor;
 
+import dev.tenure.core.storage.state.StoredReplies;
 import dev.tenure.api.Message;
 import dev.tenure.api.Position;
 import dev.tenure.api.Principal;
@@ -130,6 +131,10 @@ record SendWork(Session session, ClientFrame.Send send) implements Work {
     if (outcome == null) {
       failUnverifiedResend(
           connection, "was confirmed earlier, and its outcome is no longer stored");
+      return;
+    }
+    if (StoredReplies.isErasedOutcome(outcome.bytes())) {
+      failUnverifiedResend(connection, "was answered earlier, and a purge has erased its answer");
       return;
     }
     var reader = new ByteReader(outcome.bytes());

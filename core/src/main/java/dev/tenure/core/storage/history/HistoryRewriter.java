@@ -1,5 +1,9 @@
 package dev.tenure.core.storage.history;
 
+import dev.tenure.core.storage.state.StateSnapshot;
+import dev.tenure.core.storage.state.StoredReplies;
+import java.util.Objects;
+import java.util.Iterator;
 import static dev.tenure.core.storage.history.HistoryResult.chain;
 import static java.util.Objects.requireNonNull;
 
@@ -98,24 +102,93 @@ public final class HistoryRewriter {
 
   /**
    * Replaces the records through {@code sequence} with a snapshot. The result reaches no blob that
-   * holds an earlier record or state, so it also lacks the earlier pinned snapshots.
+   * holds an earlier record, state or stored reply, so it also lacks the earlier pinned snapshots.
    */
   public void purgeThrough(long sequence, Consumer<HistoryResult<Manifest>> callback) {
-    if (sequence <= manifest.getStart().sequence()) {
-      callback.accept(
-          new Success<>(
-              manifest.withPinned(
-                  manifest.pinned().stream()
-                      .filter(pinned -> pinned.mark().sequence() >= sequence)
-                      .toList())));
+    List<SnapshotRef> pinned =
+        manifest.pinned().stream().filter(each -> each.mark().sequence() >= sequence).toList();
+    Consumer<Manifest> finish = purged -> callback.accept(new Success<>(purged.withPinned(pinned)));
+    long startSequence = manifest.getStart().sequence();
+    if (sequence > startSequence) {
+      cutAfter(sequence, sequence, chain(callback, finish));
+    } else if (manifest.cut() == null || manifest.startsAtImport()) {
+      finish.accept(manifest);
+    } else {
+      checkForReplies(
+          startSequence,
+          sequence,
+          chain(
+              callback,
+              hasReplies -> {
+                if (hasReplies) {
+                  cutAfter(startSequence, sequence, chain(callback, finish));
+                } else {
+                  finish.accept(manifest);
+                }
+              }));
+    }
+  }
+
+  private void cutAfter(
+      long cutSequence, long purgedSequence, Consumer<HistoryResult<Manifest>> callback) {
+    Parallel.<SnapshotRef, Split, Manifest>join(
+        next -> storeSnapshot(new HistoryPoint.AtSequence(cutSequence), purgedSequence, next),
+        next -> splitAfter(cutSequence, next),
+        callback,
+        (cut, split) ->
+            findFirstWithoutReplies(
+                Stream.concat(
+                        split.laterChunks().stream().map(IndexEntry::base),
+                        Stream.of(manifest.permanentSnapshot(), manifest.snapshot()))
+                    .filter(Objects::nonNull)
+                    .map(HistoryRewriter::getFirstLayerSequence)
+                    .filter(sequence -> sequence > cutSequence)
+                    .distinct()
+                    .sorted()
+                    .iterator(),
+                purgedSequence,
+                chain(
+                    callback,
+                    minSequence ->
+                        continueFrom(
+                            cut,
+                            split,
+                            minSequence,
+                            stored -> callback.accept(new Success<>(stored))))));
+  }
+
+  /**
+   * Finds the first of the ascending {@code sequences} whose state, like all later ones, holds no
+   * reply up to {@code purgedSequence}. Without one, the result is the largest long.
+   */
+  private void findFirstWithoutReplies(
+      Iterator<Long> sequences, long purgedSequence, Consumer<HistoryResult<Long>> callback) {
+    if (!sequences.hasNext()) {
+      callback.accept(new Success<>(Long.MAX_VALUE));
       return;
     }
-    var point = new HistoryPoint.AtSequence(sequence);
-    Parallel.<SnapshotRef, Split, Manifest>join(
-        next -> storeSnapshot(point, next),
-        next -> splitAfter(sequence, next),
-        callback,
-        (cut, split) -> continueFrom(cut, split, stored -> callback.accept(new Success<>(stored))));
+    long sequence = sequences.next();
+    checkForReplies(
+        sequence,
+        purgedSequence,
+        chain(
+            callback,
+            hasReplies -> {
+              if (hasReplies) {
+                findFirstWithoutReplies(sequences, purgedSequence, callback);
+              } else {
+                callback.accept(new Success<>(sequence));
+              }
+            }));
+  }
+
+  private void checkForReplies(
+      long sequence, long purgedSequence, Consumer<HistoryResult<Boolean>> callback) {
+    stateReader.accept(
+        new HistoryPoint.AtSequence(sequence),
+        chain(
+            callback,
+            state -> store.compute(() -> StoredReplies.hasContent(state, purgedSequence), callback)));
   }
 
   /**
@@ -151,6 +224,7 @@ public final class HistoryRewriter {
       Position pin, Consumer<HistoryResult<Optional<SnapshotRef>>> callback) {
     storeSnapshot(
         new HistoryPoint.AtPosition(pin),
+        pin.sequence(),
         result ->
             callback.accept(
                 switch (result) {
@@ -162,22 +236,26 @@ public final class HistoryRewriter {
                 }));
   }
 
-  /** A manifest without a snapshot gets a full one, which shares no part with an earlier state. */
-  private void storeSnapshot(HistoryPoint point, Consumer<HistoryResult<SnapshotRef>> callback) {
-    Parallel.<HistoryReader.Prefix, ObjectState, SnapshotRef>join(
+  /**
+   * Stores a state without the replies up to {@code purgedSequence}. A manifest without a snapshot
+   * gets a full one, which shares no part with an earlier state.
+   */
+  private void storeSnapshot(HistoryPoint point, long purgedSequence, Consumer<HistoryResult<SnapshotRef>> callback) {
+    Parallel.<HistoryReader.Prefix, StateSnapshot, SnapshotRef>join(
         next -> reader.findPrefix(history, point, next),
-        next -> stateReader.accept(point, next),
+        next -> stateReader.accept(point, chain(next, state -> store.compute(() -> StoredReplies.copyWithoutContent(state.snapshot(), purgedSequence), next))),
         callback,
         (prefix, state) ->
             createWriter(Manifest.createFragment(RecordRun.createEmpty(prefix.last())))
                 .append(
                     List.of(),
-                    state.snapshot(),
+                    state,
                     0,
                     stored -> callback.accept(new Success<>(requireNonNull(stored.snapshot())))));
   }
 
-  private void continueFrom(SnapshotRef cut, Split split, Consumer<Manifest> callback) {
+  /** Keeps the snapshots whose layers are all at or after {@code minSequence}. */
+  private void continueFrom(SnapshotRef cut, Split split, long minSequence, Consumer<Manifest> callback) {
     boolean splitsInlineRun = cut.mark().sequence() >= manifest.inline().previous().sequence();
     storeLayout(
         Manifest.createFragment(split.laterRun()),
@@ -185,15 +263,15 @@ public final class HistoryRewriter {
         fragment -> {
           List<IndexEntry> index =
               Stream.concat(fragment.index().stream(), split.laterChunks().stream())
-                  .map(chunk -> chunk.withBase(selectIfLater(chunk.base(), cut)))
+                  .map(chunk -> chunk.withBase(selectIfLater(chunk.base(), minSequence, cut)))
                   .toList();
-          SnapshotRef permanent = selectIfLater(manifest.permanentSnapshot(), cut);
+          SnapshotRef permanent = selectIfLater(manifest.permanentSnapshot(), minSequence, cut);
           RecordRun inline = splitsInlineRun ? fragment.inline() : manifest.inline();
           storeLayout(
               new Manifest(
                   cut,
                   index,
-                  selectIfLater(manifest.snapshot(), permanent),
+                  selectIfLater(manifest.snapshot(), minSequence, permanent),
                   permanent,
                   inline,
                   manifest.epochs(),
@@ -203,12 +281,16 @@ public final class HistoryRewriter {
         });
   }
 
-  /** Returns {@code snapshot} if all of its layers are later than {@code fallback}. */
-  private static SnapshotRef selectIfLater(@Nullable SnapshotRef snapshot, SnapshotRef fallback) {
+  /** Returns {@code snapshot} if all of its layers are later than {@code fallback}, and none precedes {@code minSequence}. */
+  private static SnapshotRef selectIfLater(@Nullable SnapshotRef snapshot, long minSequence, SnapshotRef fallback) {
     return snapshot != null
-            && snapshot.listLayers().getFirst().mark().sequence() > fallback.mark().sequence()
+            && getFirstLayerSequence(snapshot) >= Math.max(minSequence, fallback.mark().sequence() + 1)
         ? snapshot
         : fallback;
+  }
+
+  private static long getFirstLayerSequence(SnapshotRef snapshot) {
+    return snapshot.listLayers().getFirst().mark().sequence();
   }
 
   private void splitAfter(long sequence, Consumer<HistoryResult<Split>> callback) {

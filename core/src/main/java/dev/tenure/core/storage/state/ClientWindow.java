@@ -1,5 +1,8 @@
 package dev.tenure.core.storage.state;
 
+import java.util.stream.Stream;
+import java.util.function.UnaryOperator;
+import java.util.Arrays;
 import dev.tenure.wire.ByteReader;
 import dev.tenure.wire.ByteWriter;
 import dev.tenure.wire.MalformedDataException;
@@ -144,12 +147,23 @@ public final class ClientWindow extends StoredValue {
     long lastNumber = reader.readVarint();
     long period = reader.readVarint();
     var outcomes = new StoredOutcome[reader.readLength()];
-    long length = 0;
     for (int index = 0; index < outcomes.length; index++) {
       outcomes[index] = new StoredOutcome(reader.readPosition(), reader.readBytes());
-      length += getOutcomeLength(outcomes[index]);
     }
     reader.expectEnd();
+    return create(lastNumber, period, outcomes);
+  }
+
+  Stream<StoredOutcome> streamOutcomes() {
+    return Arrays.stream(outcomes, start, end);
+  }
+
+  ClientWindow replaceOutcomes(UnaryOperator<StoredOutcome> replacer) {
+    return create(lastNumber, period, streamOutcomes().map(replacer).toArray(StoredOutcome[]::new));
+  }
+
+  private static ClientWindow create(long lastNumber, long period, StoredOutcome[] outcomes) {
+    long length = Arrays.stream(outcomes).mapToLong(ClientWindow::getOutcomeLength).sum();
     if (length > Integer.MAX_VALUE) {
       throw new MalformedDataException("client window of " + length + " bytes is too large");
     }

@@ -102,6 +102,8 @@ public final class ObjectState extends StateView {
           values.removeRange(Keys.encode(startKey), endKey == null ? null : Keys.encode(endKey));
       case IdempotentRequest request ->
           deduplication.addRequest(principal, request, position, next.clockMillis());
+      case Operation.EraseReplies(long throughSequence) ->
+          StoredReplies.eraseContent(hostTables, throughSequence, position);
       case SetAlarm alarm -> setAlarm(alarm, position);
       case DeleteAlarm(String name) -> deleteAlarm(name);
       case AddOutboxEntry entry -> addOutboxEntry(entry, position);

@@ -46,6 +46,9 @@ public sealed interface Operation {
   /** Stores the response to an idempotency key under the record's principal (R16). */
   record IdempotentRequest(String key, byte[] response) implements Operation {}
 
+  /** Erases the content of the {@link StoredReplies} up to {@code throughSequence}. */
+  record EraseReplies(long throughSequence) implements Operation {}
+
   /** Replaces one partition of {@link ExpiredRequests}. Only an import writes it. */
   record ExpiredRequestPartition(byte partition, byte[] fingerprints) implements Operation {}
 

@@ -1,0 +1,106 @@
+package dev.tenure.core.storage.state;
+
+import dev.tenure.api.Position;
+import java.util.Arrays;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Erases the content of the answers in the deduplication tables, for a purge. An entry stays, so
+ * that a repeat is still not applied, and an answer without content stays as it is. See
+ * docs/formats.md for the layouts.
+ *
+ * <p>Invariant: erasing also rewrites the entries that are erased already. A replay therefore gives
+ * the same state whether or not it starts from a snapshot whose answers were erased earlier.
+ */
+public final class StoredReplies {
+  /** A request's hash without an answer. */
+  private static final byte[] ERASED_RESPONSE = new byte[Integer.BYTES];
+
+  /** A checksum of all ones without an answer. */
+  private static final byte[] ERASED_OUTCOME = {3, -1, -1, -1, -1, -1, -1, -1, -1};
+
+  /** A request's hash and digest, a tag, a status, and two lengths of 0. */
+  private static final int EMPTY_RESPONSE_BYTES = 26;
+
+  private static final int DIGEST_TAG = 2;
+
+  private StoredReplies() {}
+
+  /** Whether a purge has erased {@code response}, the stored answer to an idempotency key. */
+  public static boolean isErasedResponse(byte[] response) {
+    return Arrays.equals(response, ERASED_RESPONSE);
+  }
+
+  /** Whether a purge has erased {@code outcome}, the stored answer to a client's message. */
+  public static boolean isErasedOutcome(byte[] outcome) {
+    return Arrays.equals(outcome, ERASED_OUTCOME);
+  }
+
+  /** Whether {@code state} holds the content of an answer up to {@code throughSequence}. */
+  public static boolean hasContent(StateView state, long throughSequence) {
+    for (var cursor = HostTable.REQUESTS.openCursor(state.hostTables); cursor.advance(); ) {
+      if (isErasable(cursor, throughSequence) && !isErasedResponse(cursor.getBytes())) {
+        return true;
+      }
+    }
+    Predicate<StoredOutcome> hasContent =
+        outcome -> isErasable(outcome, throughSequence) && !isErasedOutcome(outcome.bytes());
+    for (var cursor = HostTable.CLIENTS.openCursor(state.hostTables); cursor.advance(); ) {
+      if (((ClientWindow) cursor.getValue()).streamOutcomes().anyMatch(hasContent)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** Returns {@code state} without that content, for a snapshot that has no parent. */
+  public static StateSnapshot copyWithoutContent(StateSnapshot state, long throughSequence) {
+    Tree hostTables = state.hostTables.fork();
+    eraseContent(hostTables, throughSequence, null);
+    return new StateSnapshot(state.values, hostTables, state.getHeader());
+  }
+
+  /** The entries get {@code position}, or with null keep theirs. */
+  static void eraseContent(Tree hostTables, long throughSequence, @Nullable Position position) {
+    for (var cursor = HostTable.REQUESTS.openCursor(hostTables); cursor.advance(); ) {
+      if (isErasable(cursor, throughSequence)) {
+        hostTables.put(
+            cursor.getKey(), ERASED_RESPONSE, position == null ? cursor.getPosition() : position);
+      }
+    }
+    for (var cursor = HostTable.CLIENTS.openCursor(hostTables); cursor.advance(); ) {
+      var window = (ClientWindow) cursor.getValue();
+      if (window.streamOutcomes().anyMatch(outcome -> isErasable(outcome, throughSequence))) {
+        hostTables.put(
+            cursor.getKey(),
+            window.replaceOutcomes(
+                outcome ->
+                    isErasable(outcome, throughSequence)
+                        ? new StoredOutcome(outcome.position(), ERASED_OUTCOME)
+                        : outcome),
+            position == null ? cursor.getPosition() : position);
+      }
+    }
+  }
+
+  /** An empty value marks a request whose answer is under a second key. */
+  private static boolean isErasable(TreeCursor request, long throughSequence) {
+    if (request.getPosition().sequence() > throughSequence) {
+      return false;
+    }
+    byte[] response = request.getBytes();
+    boolean isEmptyResponse =
+        response.length == EMPTY_RESPONSE_BYTES && response[Integer.BYTES] == DIGEST_TAG;
+    return response.length > 0 && !isEmptyResponse;
+  }
+
+  /** A success without a reply is a flag and a checksum, or in format version 1 nothing. */
+  private static boolean isErasable(StoredOutcome outcome, long throughSequence) {
+    byte[] bytes = outcome.bytes();
+    boolean isChecksumOnly = bytes.length == ERASED_OUTCOME.length && bytes[0] == ERASED_OUTCOME[0];
+    return outcome.position().sequence() <= throughSequence
+        && bytes.length > 0
+        && (!isChecksumOnly || isErasedOutcome(bytes));
+  }
+}
