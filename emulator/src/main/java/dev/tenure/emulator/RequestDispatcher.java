@@ -34,8 +34,8 @@ final class RequestDispatcher {
     var parsed = new FaultSet(json);
     if (parsed.hasDeviations() && !backend.supportsDeviations()) {
       throw new IllegalArgumentException(
-          "preconditions, missingKeyStatus, maxListKeys, emptyListPageRate and ignoreRange need"
-              + " --data-dir: the upstream would reject an altered request's signature");
+          "preconditions, missingKeyStatus, maxListKeys, emptyListPageRate, ignoreRange and"
+              + " deleteMarkers need --data-dir: the upstream would reject an altered request's signature");
     }
     faults = parsed;
     LOGGER.info("faults: {}", json.replaceAll("\\s+", " "));

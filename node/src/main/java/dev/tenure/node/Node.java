@@ -312,7 +312,7 @@ public final class Node implements AdminBackend {
                 shard
                     .getObjectHost()
                     .execute(request.objectId(), request.command(), result::complete));
-    return result;
+    return result.thenCompose(outcome -> request.confirmErasure(outcome, adapters.probe()));
   }
 
   private <T> CompletableFuture<T> callOnLoop(Supplier<T> task) {

@@ -44,7 +44,12 @@ public interface Bucket {
   /** If {@code truncated}, {@code entries} is not empty and further keys follow its last one. */
   record Page(List<Entry> entries, boolean truncated) implements ListResult {}
 
-  record Deleted() implements DeleteResult {}
+  /** With {@code keepsVersions}, a versioned bucket has only hidden the key's data. */
+  record Deleted(boolean keepsVersions) implements DeleteResult {
+    public Deleted() {
+      this(false);
+    }
+  }
 
   /**
    * Any other result; {@code status} is 0 without a response. {@code reason} starts with the error

@@ -85,7 +85,8 @@ final class FaultRule {
             fields.readEnum("preconditions", Preconditions.values()),
             fields.readIntOf("missingKeyStatus", 404, List.of(404, 412, 200)),
             fields.readInt("maxListKeys", Deviations.NONE.maxListKeys(), 1),
-            fields.readBoolean("ignoreRange"));
+            fields.readBoolean("ignoreRange"),
+            fields.readBoolean("deleteMarkers"));
     fields.rejectUnknownFields();
   }
 
@@ -114,7 +115,7 @@ final class FaultRule {
 
   Deviations drawDeviations(S3Request request) {
     return request.isListing() && draw(emptyListPageRate)
-        ? deviations.combine(new Deviations(Preconditions.ENFORCED, 404, 0, false))
+        ? deviations.combine(new Deviations(Preconditions.ENFORCED, 404, 0, false, false))
         : deviations;
   }
 

@@ -5,10 +5,16 @@ package dev.tenure.emulator.s3;
  *
  * @param missingKeyStatus the answer to If-Match on an absent key: 404, 412, or 200 to create it
  * @param maxListKeys the most keys in a page; 0 gives a truncated page without any
+ * @param deleteMarkers whether a DELETE is answered as by a versioned bucket
  */
 public record Deviations(
-    Preconditions preconditions, int missingKeyStatus, int maxListKeys, boolean ignoreRange) {
-  public static final Deviations NONE = new Deviations(Preconditions.ENFORCED, 404, 1000, false);
+    Preconditions preconditions,
+    int missingKeyStatus,
+    int maxListKeys,
+    boolean ignoreRange,
+    boolean deleteMarkers) {
+  public static final Deviations NONE =
+      new Deviations(Preconditions.ENFORCED, 404, 1000, false, false);
 
   public enum Preconditions {
     ENFORCED,
@@ -23,6 +29,7 @@ public record Deviations(
         preconditions.compareTo(other.preconditions) > 0 ? preconditions : other.preconditions,
         other.missingKeyStatus == NONE.missingKeyStatus ? missingKeyStatus : other.missingKeyStatus,
         Math.min(maxListKeys, other.maxListKeys),
-        ignoreRange || other.ignoreRange);
+        ignoreRange || other.ignoreRange,
+        deleteMarkers || other.deleteMarkers);
   }
 }

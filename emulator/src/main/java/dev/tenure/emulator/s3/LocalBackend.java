@@ -106,7 +106,10 @@ public final class LocalBackend implements Backend {
       case "PUT" -> putObject(storeKey, request, deviations);
       case "DELETE" -> {
         store.delete(storeKey);
-        yield S3Response.createEmpty(204);
+        S3Response response = S3Response.createEmpty(204);
+        yield deviations.deleteMarkers()
+            ? response.setHeader("x-amz-delete-marker", true)
+            : response;
       }
       default -> refuseUnsupported(request);
     };

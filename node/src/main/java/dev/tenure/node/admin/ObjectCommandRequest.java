@@ -3,10 +3,16 @@ package dev.tenure.node.admin;
 import dev.tenure.api.ObjectId;
 import dev.tenure.core.object.activation.ObjectCommand;
 import dev.tenure.core.storage.history.HistoryPoint;
+import dev.tenure.node.probe.CheckResult;
+import dev.tenure.node.probe.StartupProbe;
+import dev.tenure.wire.ErrorCode;
+import dev.tenure.wire.HostError;
+import dev.tenure.wire.Outcome;
 import io.netty.handler.codec.http.QueryStringDecoder;
 import java.net.URI;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 
 /** An operator's command on one object, as the admin port takes it in a URL. */
 public record ObjectCommandRequest(ObjectId objectId, ObjectCommand command) {
@@ -35,6 +41,32 @@ public record ObjectCommandRequest(ObjectId objectId, ObjectCommand command) {
                   "command must be restore, purge, delete, force-delete or salvage");
         };
     return new ObjectCommandRequest(ObjectId.parse(getParameter(parameters, "object")), command);
+  }
+
+  /** Lets a deletion or a purge succeed only if the store keeps no version of the data. */
+  public CompletableFuture<ObjectCommand.Result> confirmErasure(
+      ObjectCommand.Result result, StartupProbe probe) {
+    boolean erases =
+        command instanceof ObjectCommand.Purge
+            || command instanceof ObjectCommand.Delete
+            || command instanceof ObjectCommand.RequestDeletion;
+    if (!erases || !(result instanceof ObjectCommand.Done)) {
+      return CompletableFuture.completedFuture(result);
+    }
+    return probe
+        .checkErasure()
+        .thenApply(
+            check -> check.status() == CheckResult.Status.PASS ? result : createFailure(check));
+  }
+
+  private ObjectCommand.Result createFailure(CheckResult check) {
+    String prefix = "the command has taken effect on " + objectId;
+    return new ObjectCommand.Failed(
+        check.status() == CheckResult.Status.WARN
+            ? new HostError("versions_kept", Outcome.UNKNOWN, prefix + ", but " + check.detail(), 0)
+            : HostError.of(
+                ErrorCode.OUTCOME_UNKNOWN,
+                prefix + ", but the bucket may keep versions of its data: " + check.detail()));
   }
 
   static String getParameter(Map<String, List<String>> parameters, String name) {

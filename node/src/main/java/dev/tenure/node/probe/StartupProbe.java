@@ -24,15 +24,18 @@ public final class StartupProbe implements AutoCloseable {
   private static final Duration REPORT_INTERVAL = Duration.ofSeconds(15);
 
   private final CompletableFuture<Optional<CheckResult>> failure = new CompletableFuture<>();
+  private final BlockingBucket bucket;
   private volatile boolean closed;
 
-  private StartupProbe() {}
+  private StartupProbe(BlockingBucket bucket) {
+    this.bucket = bucket;
+  }
 
   /** Starts the checks and returns at once. {@code dataDirectory} must exist. */
   public static StartupProbe start(S3Store store, Path dataDirectory, boolean allowsTmpfs) {
     var bucket = new BlockingBucket(store, "probe", StoreProbe.getConnectionCount(WRITER_COUNT));
     var storeProbe = new StoreProbe(bucket, WRITER_COUNT, 1, REPORT_INTERVAL);
-    var probe = new StartupProbe();
+    var probe = new StartupProbe(bucket);
     Thread.ofPlatform()
         .name("startup-probe")
         .daemon()
@@ -83,6 +86,11 @@ public final class StartupProbe implements AutoCloseable {
       throw new OperatorException(
           "start-up check '%s' failed: %s".formatted(result.get().check(), result.get().detail()));
     }
+  }
+
+  /** Checks again whether the store erases what is deleted, which its owner can change any time. */
+  public CompletableFuture<CheckResult> checkErasure() {
+    return new StoreProbe(bucket, 1, 1, REPORT_INTERVAL).startErasureCheck();
   }
 
   @Override

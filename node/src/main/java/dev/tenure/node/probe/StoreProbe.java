@@ -1,6 +1,7 @@
 package dev.tenure.node.probe;
 
 import dev.tenure.core.port.Bucket.Absent;
+import dev.tenure.core.port.Bucket.Deleted;
 import dev.tenure.core.port.Bucket.Failure;
 import dev.tenure.core.port.Bucket.Found;
 import dev.tenure.core.port.Bucket.Page;
@@ -83,6 +84,16 @@ public final class StoreProbe {
   /** Deletes the keys of the checks so far, which is the check of that permission. */
   public CheckResult deleteKeys() {
     return startCheck("delete", this::checkDelete).join();
+  }
+
+  /** Writes and deletes a key. It passes only if the store then keeps no version of it. */
+  CompletableFuture<CheckResult> startErasureCheck() {
+    return startCheck(
+        "erasure",
+        retries -> {
+          writeOnce(createKey(), null, 1, retries);
+          return checkDelete(retries);
+        });
   }
 
   private CompletableFuture<CheckResult> startCheck(String name, Check check) {
@@ -225,8 +236,11 @@ public final class StoreProbe {
   }
 
   private String checkDelete(ProbeRetries retries) throws CheckException {
+    boolean keepsVersions = false;
     for (String key : List.copyOf(usedKeys)) {
-      waitForAnswer("DELETE", () -> bucket.delete(key), retries);
+      keepsVersions |=
+          waitForAnswer("DELETE", () -> bucket.delete(key), retries) instanceof Deleted deleted
+              && deleted.keepsVersions();
       usedKeys.remove(key);
     }
     // Without the permission to list, S3 answers 403 instead of 404 for a missing key.
@@ -234,6 +248,11 @@ public final class StoreProbe {
     if (!(waitForAnswer("GET of a missing key", () -> bucket.get(unusedKey), retries)
         instanceof Absent)) {
       throw new CheckException(Status.FAIL, "GET returned a key that was never written");
+    }
+    if (keepsVersions) {
+      throw new CheckException(
+          Status.WARN,
+          "the bucket is versioned, and keeps deleted and purged data until its noncurrent versions expire or are removed");
     }
     return "permitted; a missing key reads as absent";
   }

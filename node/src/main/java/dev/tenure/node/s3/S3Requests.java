@@ -23,6 +23,7 @@ import software.amazon.awssdk.awscore.exception.AwsServiceException;
 import software.amazon.awssdk.core.ResponseInputStream;
 import software.amazon.awssdk.core.sync.RequestBody;
 import software.amazon.awssdk.services.s3.S3Client;
+import software.amazon.awssdk.services.s3.model.DeleteObjectResponse;
 import software.amazon.awssdk.services.s3.model.GetObjectRequest;
 import software.amazon.awssdk.services.s3.model.GetObjectResponse;
 import software.amazon.awssdk.services.s3.model.ListObjectsV2Request;
@@ -154,7 +155,10 @@ record S3Requests(S3Client client, BucketUrl url) {
 
   DeleteResult delete(String key) {
     try {
-      client.deleteObject(request -> request.bucket(url.bucketName()).key(url.keyPrefix() + key));
+      DeleteObjectResponse response =
+          client.deleteObject(
+              request -> request.bucket(url.bucketName()).key(url.keyPrefix() + key));
+      return new Deleted(Boolean.TRUE.equals(response.deleteMarker()));
     } catch (AwsServiceException e) {
       if (!isNoSuchKey(e)) {
         throw e;

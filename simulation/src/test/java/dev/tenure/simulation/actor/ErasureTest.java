@@ -1,7 +1,5 @@
 package dev.tenure.simulation.actor;
 
-import dev.tenure.simulation.actor.ObjectFleet.Answer;
-import dev.tenure.wire.ServerFrame;
 import static dev.tenure.simulation.actor.ObjectFleet.FIRST;
 import static dev.tenure.simulation.actor.ObjectFleet.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -22,9 +20,11 @@ import dev.tenure.core.object.actor.ActorConfig;
 import dev.tenure.core.object.actor.HostEnvironment;
 import dev.tenure.core.object.actor.ObjectDefinition;
 import dev.tenure.core.storage.history.HistoryPoint;
+import dev.tenure.simulation.actor.ObjectFleet.Answer;
 import dev.tenure.simulation.fleet.SimulatedNode;
 import dev.tenure.simulation.port.BucketStore;
 import dev.tenure.wire.ByteReader;
+import dev.tenure.wire.ServerFrame;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.ArrayList;

@@ -1,7 +1,5 @@
 package dev.tenure.simulation.objects;
 
-import dev.tenure.core.storage.state.Operation;
-import dev.tenure.core.storage.state.StoredReplies;
 import static dev.tenure.simulation.objects.RandomHistory.ID;
 import static dev.tenure.simulation.objects.RandomHistory.KEY;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -13,6 +11,8 @@ import dev.tenure.core.storage.history.HistoryPoint;
 import dev.tenure.core.storage.history.HistoryRewriter;
 import dev.tenure.core.storage.history.Manifest;
 import dev.tenure.core.storage.state.ObjectState;
+import dev.tenure.core.storage.state.Operation;
+import dev.tenure.core.storage.state.StoredReplies;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -114,9 +114,9 @@ class HistoryRewriterTest {
 
   private static ObjectState readState(RandomHistory model, long sequence) {
     return model.access.read(
-            callback ->
-                model.access.reader.readState(
-                    model.getHistory(), new HistoryPoint.AtSequence(sequence), callback));
+        callback ->
+            model.access.reader.readState(
+                model.getHistory(), new HistoryPoint.AtSequence(sequence), callback));
   }
 
   private static void retainAfter(RandomHistory model, long sequence, List<Position> pins) {

@@ -1,6 +1,5 @@
 package dev.tenure.simulation.objects;
 
-import java.time.Duration;
 import dev.tenure.api.ObjectId;
 import dev.tenure.api.Position;
 import dev.tenure.core.model.ObjectKey;
@@ -20,6 +19,7 @@ import dev.tenure.core.storage.state.WriteRecord;
 import dev.tenure.simulation.port.BucketStore;
 import dev.tenure.simulation.port.World;
 import java.nio.charset.StandardCharsets;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;

@@ -1,6 +1,5 @@
 package dev.tenure.core.object.activation;
 
-import dev.tenure.core.storage.history.History;
 import static dev.tenure.core.storage.history.HistoryResult.chain;
 
 import dev.tenure.core.model.Address;
@@ -9,6 +8,7 @@ import dev.tenure.core.model.ObjectKey;
 import dev.tenure.core.peer.Service;
 import dev.tenure.core.port.PeerNetwork;
 import dev.tenure.core.storage.history.Head;
+import dev.tenure.core.storage.history.History;
 import dev.tenure.core.storage.history.HistoryCollector;
 import dev.tenure.core.storage.history.HistoryPoint;
 import dev.tenure.core.storage.history.HistoryResult;

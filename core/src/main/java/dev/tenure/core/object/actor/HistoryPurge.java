@@ -1,10 +1,10 @@
 package dev.tenure.core.object.actor;
 
-import dev.tenure.core.storage.state.StoredReplies;
 import dev.tenure.core.storage.history.LifecycleMarks;
 import dev.tenure.core.storage.history.Pins;
 import dev.tenure.core.storage.state.Operation;
 import dev.tenure.core.storage.state.StateView;
+import dev.tenure.core.storage.state.StoredReplies;
 import dev.tenure.wire.HostError;
 import dev.tenure.wire.Outcome;
 import java.util.ArrayList;

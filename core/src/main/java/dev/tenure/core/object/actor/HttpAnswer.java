@@ -1,11 +1,11 @@
 package dev.tenure.core.object.actor;
 
-import dev.tenure.core.storage.state.StoredReplies;
 import dev.tenure.api.Position;
 import dev.tenure.api.Response;
 import dev.tenure.core.bucket.Json;
 import dev.tenure.core.session.endpoint.Invocation;
 import dev.tenure.core.session.endpoint.InvocationResult;
+import dev.tenure.core.storage.state.StoredReplies;
 import dev.tenure.wire.ByteReader;
 import dev.tenure.wire.ByteWriter;
 import dev.tenure.wire.ErrorCode;

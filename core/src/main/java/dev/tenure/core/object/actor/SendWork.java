@@ -1,6 +1,5 @@
 package dev.tenure.core.object.actor;
 
-import dev.tenure.core.storage.state.StoredReplies;
 import dev.tenure.api.Message;
 import dev.tenure.api.Position;
 import dev.tenure.api.Principal;
@@ -9,6 +8,7 @@ import dev.tenure.core.session.Session;
 import dev.tenure.core.storage.state.ClientWindow;
 import dev.tenure.core.storage.state.Operation;
 import dev.tenure.core.storage.state.StoredOutcome;
+import dev.tenure.core.storage.state.StoredReplies;
 import dev.tenure.wire.ByteReader;
 import dev.tenure.wire.ByteWriter;
 import dev.tenure.wire.ClientFrame;

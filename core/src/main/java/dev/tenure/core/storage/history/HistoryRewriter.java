@@ -1,9 +1,5 @@
 package dev.tenure.core.storage.history;
 
-import dev.tenure.core.storage.state.StateSnapshot;
-import dev.tenure.core.storage.state.StoredReplies;
-import java.util.Objects;
-import java.util.Iterator;
 import static dev.tenure.core.storage.history.HistoryResult.chain;
 import static java.util.Objects.requireNonNull;
 
@@ -13,9 +9,13 @@ import dev.tenure.core.storage.history.HistoryResult.Cause;
 import dev.tenure.core.storage.history.HistoryResult.Failure;
 import dev.tenure.core.storage.history.HistoryResult.Success;
 import dev.tenure.core.storage.state.ObjectState;
+import dev.tenure.core.storage.state.StateSnapshot;
+import dev.tenure.core.storage.state.StoredReplies;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Iterator;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
@@ -188,7 +188,8 @@ public final class HistoryRewriter {
         new HistoryPoint.AtSequence(sequence),
         chain(
             callback,
-            state -> store.compute(() -> StoredReplies.hasContent(state, purgedSequence), callback)));
+            state ->
+                store.compute(() -> StoredReplies.hasContent(state, purgedSequence), callback)));
   }
 
   /**
@@ -240,10 +241,20 @@ public final class HistoryRewriter {
    * Stores a state without the replies up to {@code purgedSequence}. A manifest without a snapshot
    * gets a full one, which shares no part with an earlier state.
    */
-  private void storeSnapshot(HistoryPoint point, long purgedSequence, Consumer<HistoryResult<SnapshotRef>> callback) {
+  private void storeSnapshot(
+      HistoryPoint point, long purgedSequence, Consumer<HistoryResult<SnapshotRef>> callback) {
     Parallel.<HistoryReader.Prefix, StateSnapshot, SnapshotRef>join(
         next -> reader.findPrefix(history, point, next),
-        next -> stateReader.accept(point, chain(next, state -> store.compute(() -> StoredReplies.copyWithoutContent(state.snapshot(), purgedSequence), next))),
+        next ->
+            stateReader.accept(
+                point,
+                chain(
+                    next,
+                    state ->
+                        store.compute(
+                            () ->
+                                StoredReplies.copyWithoutContent(state.snapshot(), purgedSequence),
+                            next))),
         callback,
         (prefix, state) ->
             createWriter(Manifest.createFragment(RecordRun.createEmpty(prefix.last())))
@@ -255,7 +266,8 @@ public final class HistoryRewriter {
   }
 
   /** Keeps the snapshots whose layers are all at or after {@code minSequence}. */
-  private void continueFrom(SnapshotRef cut, Split split, long minSequence, Consumer<Manifest> callback) {
+  private void continueFrom(
+      SnapshotRef cut, Split split, long minSequence, Consumer<Manifest> callback) {
     boolean splitsInlineRun = cut.mark().sequence() >= manifest.inline().previous().sequence();
     storeLayout(
         Manifest.createFragment(split.laterRun()),
@@ -281,10 +293,15 @@ public final class HistoryRewriter {
         });
   }
 
-  /** Returns {@code snapshot} if all of its layers are later than {@code fallback}, and none precedes {@code minSequence}. */
-  private static SnapshotRef selectIfLater(@Nullable SnapshotRef snapshot, long minSequence, SnapshotRef fallback) {
+  /**
+   * Returns {@code snapshot} if all of its layers are later than {@code fallback}, and none
+   * precedes {@code minSequence}.
+   */
+  private static SnapshotRef selectIfLater(
+      @Nullable SnapshotRef snapshot, long minSequence, SnapshotRef fallback) {
     return snapshot != null
-            && getFirstLayerSequence(snapshot) >= Math.max(minSequence, fallback.mark().sequence() + 1)
+            && getFirstLayerSequence(snapshot)
+                >= Math.max(minSequence, fallback.mark().sequence() + 1)
         ? snapshot
         : fallback;
   }

@@ -1,11 +1,11 @@
 package dev.tenure.core.storage.state;
 
-import java.util.stream.Stream;
-import java.util.function.UnaryOperator;
-import java.util.Arrays;
 import dev.tenure.wire.ByteReader;
 import dev.tenure.wire.ByteWriter;
 import dev.tenure.wire.MalformedDataException;
+import java.util.Arrays;
+import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -3,9 +3,11 @@ package dev.tenure.e2e.objectapi;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tenure.e2e.objectapi.application.ProbeVersion1;
+import dev.tenure.harness.cluster.CommandResult;
 import dev.tenure.harness.cluster.Polling;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -48,6 +50,15 @@ class ErasureCommandsTest {
 
     runOnOwner("delete", "probe/board");
     assertThat(cluster.readKey("deletions", "inbox")).isEqualTo("board;");
+
+    cluster.runCommand("versioned", "put title secret");
+    cluster.nodes.getEmulator().setFaults("{\"deleteMarkers\": true}");
+    for (String command : List.of("purge --before now", "delete")) {
+      var result = tryOnOwner((command + " probe/versioned").split(" ", -1));
+      assertThat(result.exitCode()).isEqualTo(1);
+      assertThat(result.errorOutput()).contains("versions_kept", "has taken effect");
+    }
+    assertThat(cluster.readKey("deletions", "inbox")).isEqualTo("board;versioned;");
   }
 
   @Test
@@ -89,13 +100,14 @@ class ErasureCommandsTest {
   }
 
   private void runOnOwner(String... arguments) {
+    tryOnOwner(arguments).requireSuccess();
+  }
+
+  private CommandResult tryOnOwner(String... arguments) {
     String adminUrl = cluster.nodes.getNodes().getFirst().getAdminUrl().toString();
-    cluster
-        .nodes
-        .runCommand(
-            Stream.concat(Stream.of(arguments), Stream.of("--admin-url", adminUrl))
-                .toArray(String[]::new))
-        .requireSuccess();
+    return cluster.nodes.runCommand(
+        Stream.concat(Stream.of(arguments), Stream.of("--admin-url", adminUrl))
+            .toArray(String[]::new));
   }
 
   private String backUpAndListWrites() {
