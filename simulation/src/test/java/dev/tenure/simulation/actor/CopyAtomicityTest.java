@@ -1,5 +1,10 @@
 package dev.tenure.simulation.actor;
 
+import static java.util.stream.Collectors.joining;
+import java.util.stream.IntStream;
+import dev.tenure.wire.ClientFrame;
+import dev.tenure.api.Connection;
+import org.junit.jupiter.params.provider.ValueSource;
 import static dev.tenure.simulation.actor.ObjectFleet.FIRST;
 import static dev.tenure.simulation.actor.ObjectFleet.SECOND;
 import static dev.tenure.simulation.actor.ObjectFleet.toText;
@@ -56,6 +61,11 @@ class CopyAtomicityTest {
       };
     }
 
+    @Override
+    public void onOpen(Connection connection) {
+      connection.subscribe("a");
+    }
+
     private Response continueCopy(String script) {
       if (crashesInContinuation) {
         crashesInContinuation = false;
@@ -79,16 +89,58 @@ class CopyAtomicityTest {
     assertThat(countKeys()).isEqualTo(largeKeyCount + 2);
   }
 
-  @Test
-  void showsSubscribersNothingOfASmallCopyThatFails() {
-    fillSource(0);
+  @ParameterizedTest
+  @ValueSource(ints = {0, 3})
+  void showsSubscribersNothingOfACopyThatFails(int largeKeyCount) {
+    fillSource(largeKeyCount);
     TestSocket observer = fleet.connect(SECOND, "observer");
-    observer.send("subscribe a");
+    observer.waitFor(ServerFrame.Synced.class);
 
     fleet.post(SECOND, "copy-then throw");
     Position position = fleet.post(SECOND, "put a 2").position();
 
     assertThat(observer.waitFor(ServerFrame.Change.class).position()).isEqualTo(position);
+    assertThat(observer.getFrames(ServerFrame.State.class)).hasSize(1);
+  }
+
+  @Test
+  void showsASubscriberThatResumesNothingOfACopyThatFailed() {
+    fillSource(1);
+    Position before = fleet.post(SECOND, "clear").position();
+    fleet.post(SECOND, "copy-then throw");
+    // Many small keys make the state longer than the missed changes.
+    fleet.post(
+        SECOND,
+        IntStream.range(0, 60_000).mapToObj(index -> "put " + index + " 1").collect(joining(";")));
+
+    var mirrors = List.of(new ClientFrame.Mirror("a", before));
+    TestSocket socket =
+        fleet.connect(SECOND, new ClientFrame.Hello("resuming", "", before, 0, 0, mirrors));
+    socket.waitFor(ServerFrame.Synced.class);
+
+    assertThat(fleet.getEventCount("subscription_read_changes")).isEqualTo(1);
+    assertThat(socket.getFrames(ServerFrame.Change.class)).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"put z 1", "get"})
+  void sendsSubscribersALargeCopyAsOneState(String continuation) {
+    fillSource(3);
+    TestSocket observer = fleet.connect(SECOND, "observer");
+    observer.send("subscribe large");
+    observer.frames.clear();
+
+    Position position = fleet.post(SECOND, "copy-then " + continuation).position();
+
+    ServerFrame.Synced synced =
+        observer.waitFor(ServerFrame.Synced.class, each -> each.prefix().equals("large"));
+    assertThat(synced.position()).isEqualTo(position);
+    assertThat(observer.getFrames(ServerFrame.Change.class)).isEmpty();
+    assertThat(observer.getFrames(ServerFrame.State.class))
+        .flatExtracting(ServerFrame.State::entries)
+        .hasSize(4);
+    Position later = fleet.post(SECOND, "put large-0 1").position();
+    assertThat(observer.waitFor(ServerFrame.Change.class).position()).isEqualTo(later);
   }
 
   @Test

@@ -60,13 +60,7 @@ final class SalvagedCopies {
         case FIRST_PIECE, LATER_PIECE -> lastPiecePosition = record.position();
         case ROLLBACK -> {}
       }
-      mergedRecords.add(
-          new WriteRecord(
-              record.position(),
-              record.timeMillis(),
-              record.principal(),
-              record.schemaVersion(),
-              operations));
+      mergedRecords.add(record.withOperations(operations));
     }
     callback.accept(new HistoryResult.Success<>(mergedRecords));
   }

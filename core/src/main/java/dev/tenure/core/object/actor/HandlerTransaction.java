@@ -1,5 +1,7 @@
 package dev.tenure.core.object.actor;
 
+import dev.tenure.core.storage.state.WriteRecord;
+import dev.tenure.core.storage.history.CopyMarks;
 import dev.tenure.api.Position;
 import dev.tenure.api.Principal;
 import dev.tenure.api.RefusedException;
@@ -41,6 +43,7 @@ final class HandlerTransaction {
   private boolean isMutating;
   private boolean hasKeyWrite;
   private boolean hasOutboxEntries;
+  private boolean changesCopyMarker;
   private boolean hasCalls;
   private boolean isMigration;
   private boolean continuesMigration;
@@ -85,6 +88,7 @@ final class HandlerTransaction {
       restrictionsBeforeWrite = restrictions == null ? 0 : restrictions.size();
     } else if (!(operation instanceof Operation.ClientMessage)) {
       hasOutboxEntries |= operation instanceof Operation.AddOutboxEntry;
+      changesCopyMarker |= CopyMarks.changesMarker(operation);
       runtime.getOutput().markScheduleChanged();
     }
   }
@@ -134,7 +138,11 @@ final class HandlerTransaction {
       restrictions.subList(0, restrictionsBeforeWrite).forEach(output::add);
     }
     if (writes != null) {
-      output.add(new Effect.Written(writes.commit(), hasOutboxEntries));
+      WriteRecord record = writes.commit();
+      if (changesCopyMarker && CopyMarks.getRole(record) == CopyMarks.Role.COMMIT) {
+        runtime.getConnections().stream().forEach(each -> each.restartSubscriptions(this));
+      }
+      output.add(new Effect.Written(record, hasOutboxEntries, changesCopyMarker));
       if (hasKeyWrite) {
         runtime.recordKeyWrite();
       }
@@ -169,6 +177,7 @@ final class HandlerTransaction {
     outputBytes = 0;
     hasKeyWrite = false;
     hasOutboxEntries = false;
+    changesCopyMarker = false;
     hasCalls = false;
     isMigration = false;
     deletesObject = false;

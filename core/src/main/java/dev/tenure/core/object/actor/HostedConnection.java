@@ -199,6 +199,20 @@ final class HostedConnection implements Connection {
     joinTransaction(transaction);
   }
 
+  /** Ends the subscriptions, which start again with the state that {@code transaction} commits. */
+  void restartSubscriptions(HandlerTransaction transaction) {
+    if (isCloseCommitted || committedState.prefixes().isEmpty()) {
+      return;
+    }
+    Position position = runtime.getPosition();
+    Session target = session;
+    for (String prefix : committedState.prefixes()) {
+      runtime.emit(_ -> target.unsubscribe(prefix, position));
+    }
+    needsSnapshot = true;
+    joinTransaction(transaction);
+  }
+
   Session getSession() {
     return session;
   }

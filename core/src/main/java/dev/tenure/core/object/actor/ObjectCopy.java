@@ -21,6 +21,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Invariant: a copy commits in the transaction of its continuation, and no handler sees a part
  * of it. The pieces before that transaction run back to back under a {@link CopyMarks} marker.
+ * Subscribers get none of those records, but the new state once the copy commits.
  *
  * <p>Thread: the loop fetches; turns write.
  */

@@ -1,5 +1,6 @@
 package dev.tenure.core.object.actor;
 
+import dev.tenure.core.storage.history.CopyMarks;
 import dev.tenure.core.session.ChangeHistory;
 import dev.tenure.core.session.Session;
 import dev.tenure.core.session.SessionEnd;
@@ -74,7 +75,13 @@ record SocketDispatcher(Actor actor) implements SessionHandler, ChangeHistory {
                     result
                             instanceof
                             HistoryResult.Success<List<WriteRecord>>(List<WriteRecord> records)
+                        && records.stream().noneMatch(SocketDispatcher::isPartOfCopy)
                         ? records
                         : List.of()));
+  }
+
+  /** A subscriber that has missed such a record gets the state instead. */
+  private static boolean isPartOfCopy(WriteRecord record) {
+    return CopyMarks.getRole(record) != CopyMarks.Role.NONE;
   }
 }

@@ -21,6 +21,10 @@ public record WriteRecord(
     int schemaVersion,
     List<Operation> operations) {
 
+  public WriteRecord withOperations(List<Operation> newOperations) {
+    return new WriteRecord(position, timeMillis, principal, schemaVersion, newOperations);
+  }
+
   /** Encodes into a new array. A caller on the write path reuses a writer with {@link #write}. */
   public byte[] encode() {
     var writer = new ByteWriter(384);
