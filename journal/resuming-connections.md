@@ -20,4 +20,4 @@ None but the last was built.
 
 A saved state carries the position at which it was saved. A handler that lists connections while some may be detached, or that closes or changes one, writes a fence in its own record. A state from before a fence does not resume, and its client connects anew, which every application already has to handle.
 
-The host cannot know what a handler would have done with a connection that it did not see, so a list that was only counted also causes a reconnect. Lists in read-only handlers and in `onResume` are exempt, since status pages and participant counts would otherwise end most resumptions. An application that never lists or changes connections after `onOpen`, such as the whiteboard, writes no fence. One that does writes a record per activation and tag.
+The host cannot know what a handler would have done with a connection that it did not see, so a list that was only counted also causes a reconnect. Lists in read-only handlers and in `onResume` were exempt at first, since status pages and participant counts would otherwise end most resumptions. That was wrong: both can close sockets, and a moderator's query then missed a detached viewer, who resumed. Every list now fences, and `getConnectionCount` serves the counts. An application that never lists or changes connections after `onOpen`, such as the whiteboard, writes no fence. One that does writes a record per activation and tag.

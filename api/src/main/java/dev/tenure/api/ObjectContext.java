@@ -31,6 +31,12 @@ public interface ObjectContext {
   /** Returns the open connections that have {@code tag}, oldest first. */
   List<Connection> getConnections(String tag);
 
+  /**
+   * Returns the number of open connections. Unlike a list, it makes no socket that has yet to
+   * resume connect again.
+   */
+  int getConnectionCount();
+
   /** Sends a binary message to every connection. */
   void broadcast(byte[] payload);
 

@@ -1,15 +1,12 @@
 package dev.tenure.simulation.actor;
 
-import static java.util.stream.Collectors.joining;
-import java.util.stream.IntStream;
-import dev.tenure.wire.ClientFrame;
-import dev.tenure.api.Connection;
-import org.junit.jupiter.params.provider.ValueSource;
 import static dev.tenure.simulation.actor.ObjectFleet.FIRST;
 import static dev.tenure.simulation.actor.ObjectFleet.SECOND;
 import static dev.tenure.simulation.actor.ObjectFleet.toText;
+import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tenure.api.Connection;
 import dev.tenure.api.ObjectContext;
 import dev.tenure.api.Position;
 import dev.tenure.api.Principal;
@@ -21,14 +18,17 @@ import dev.tenure.core.session.endpoint.InvocationResult;
 import dev.tenure.core.storage.history.HistoryPoint;
 import dev.tenure.simulation.fleet.DataDirectory;
 import dev.tenure.simulation.fleet.SimulatedNode;
+import dev.tenure.wire.ClientFrame;
 import dev.tenure.wire.Outcome;
 import dev.tenure.wire.ServerFrame;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A copy applies with its continuation or not at all, and nothing treats a part of one as data. */
 class CopyAtomicityTest {

@@ -117,10 +117,14 @@ class DeferredResponseTest {
     TestSocket observer = fleet.connect(SECOND, "observer");
     observer.send("subscribe 1");
     fleet.submit(SECOND, "POST", "copy", null, null);
-    observer.waitFor(ServerFrame.Change.class);
+    var copying = owner.getCore().getShard(SECOND).getObjectHost().findResident(SECOND);
+    fleet.waitUntil(
+        "some pieces are written",
+        () -> Position.parse(copying.getStatus().position()).sequence() >= 6);
     owner.kill();
 
-    assertThat(fleet.get(SECOND, "count-keys").body()).isIn("0", "16");
+    assertThat(fleet.get(SECOND, "count-keys").body()).isEqualTo("0");
+    assertThat(observer.getFrames(ServerFrame.Change.class)).isEmpty();
   }
 
   private Position fillSource() {

@@ -24,7 +24,6 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.provider.ValueSource;
 
 /** A viewer whose permission is removed reads nothing later, wherever its socket was attached. */
 class RevocationTest {
@@ -53,6 +52,13 @@ class RevocationTest {
     }
 
     @Override
+    public void onResume(Connection connection) {
+      if (connection.getTags().contains("moderator")) {
+        context.getConnections("viewer").forEach(each -> each.close(4003, ""));
+      }
+    }
+
+    @Override
     public Response onRequest(Request request) {
       switch (toText(request.body())) {
         case "close-tagged" ->
@@ -66,7 +72,9 @@ class RevocationTest {
           return super.onRequest(request);
         }
       }
-      storage.put("revoked", new byte[0]);
+      if (request.method().equals("POST")) {
+        storage.put("revoked", new byte[0]);
+      }
       return Response.noContent();
     }
   }
@@ -78,25 +86,40 @@ class RevocationTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"close-tagged", "close-all", "unsubscribe"})
-  void doesNotResumeAViewerThatWasRevokedDuringFailover(String command) {
+  @CsvSource({"POST, close-tagged", "POST, close-all", "POST, unsubscribe", "GET, close-tagged"})
+  void doesNotResumeAViewerThatWasRevokedDuringFailover(String method, String command) {
     owner.kill();
-    fleet.post(FIRST, command);
+    fleet.request(FIRST, method, command, null, null);
+    assertThat(viewer.getFrames(ServerFrame.Welcome.class)).hasSize(1);
+
+    checkViewerIsExcluded();
+  }
+
+  @Test
+  void doesNotResumeAViewerThatOnResumeWouldHaveClosed() {
+    TestSocket moderator = fleet.connect(FIRST, "moderator");
+    moderator.send("tag moderator");
+    fleet.runFor(Duration.ofSeconds(4));
+    owner.kill();
+    moderator.startSend("get");
+    fleet.waitUntil(
+        "the moderator is resumed",
+        () -> moderator.getFrames(ServerFrame.Welcome.class).size() == 2);
     assertThat(viewer.getFrames(ServerFrame.Welcome.class)).hasSize(1);
 
     checkViewerIsExcluded();
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"close-tagged", "unsubscribe"})
-  void doesNotResumeAViewerWhoseRevocationWasLostWithTheOwner(String command) {
+  @CsvSource({"POST, close-tagged", "POST, unsubscribe", "GET, close-tagged", "GET, unsubscribe"})
+  void doesNotResumeAViewerWhoseRevocationWasLostWithTheOwner(String method, String command) {
     fleet.fleet.getNetwork().blockLinks(List.of(owner.getIndex()), List.of(gateway.getIndex()));
     var outcomes = new ArrayList<InvocationResult.Final>();
     owner.submitRequest(
         FIRST,
         new Invocation.Http(
             Principal.ANONYMOUS,
-            "POST",
+            method,
             "/",
             "",
             List.of(),
@@ -144,12 +167,13 @@ class RevocationTest {
   void resumesAViewerThatNoRevocationConcerns() {
     owner.kill();
     fleet.post(FIRST, "close-others");
-    fleet.get(FIRST, "count-connections");
+    assertThat(fleet.get(FIRST, "get-connection-count").body()).isEqualTo("0");
     fleet.waitUntil(
         "the viewer is resumed", () -> viewer.getFrames(ServerFrame.Synced.class).size() == 2);
     fleet.post(FIRST, "put secret 1");
 
     assertThat(viewer.waitFor(ServerFrame.Change.class).operations()).hasSize(1);
+    assertThat(fleet.get(FIRST, "get-connection-count").body()).isEqualTo("1");
   }
 
   @Test
@@ -165,7 +189,7 @@ class RevocationTest {
 
   private void checkViewerIsExcluded() {
     fleet.runFor(Duration.ofSeconds(5));
-    fleet.post(FIRST, "put secret 1");
+    fleet.post(FIRST, "put secret 1;put revoked 1");
     fleet.runFor(Duration.ofSeconds(5));
 
     assertThat(viewer.getFrames(ServerFrame.Change.class)).isEmpty();

@@ -83,6 +83,9 @@ class ScriptedObject implements DurableObject {
       case "count-connections" -> {
         return String.valueOf(context.getConnections().size());
       }
+      case "get-connection-count" -> {
+        return String.valueOf(context.getConnectionCount());
+      }
       case "put" -> storage.put(words[1], toBytes(words[2]));
       case "fill" -> storage.put(words[1], new byte[Integer.parseInt(words[2])]);
       case "append" -> storage.append(words[1], toBytes(words[2]));

@@ -47,13 +47,10 @@ final class ConnectionFences {
     return detachmentSequence;
   }
 
-  /**
-   * Notes that the handler has listed the connections with {@code tag}, or with null all. A list in
-   * {@code onResume} is exempt, because only the first socket could resume otherwise.
-   */
+  /** Notes that the handler has listed the connections with {@code tag}, or with null all. */
   void recordLookup(@Nullable String tag) {
     boolean mayMissConnections = !runtime.isFirstClaim() || detachmentSequence != NO_DETACHMENT;
-    if (mayMissConnections && !runtime.getHandlerName().equals(SocketWork.RESUME_HANDLER)) {
+    if (mayMissConnections) {
       addFence(tag == null ? ALL_CONNECTIONS_KEY : createTagKey(tag), detachmentSequence + 1);
     }
   }
@@ -63,11 +60,14 @@ final class ConnectionFences {
     addFence(createConnectionKey(connectionId), runtime.getState().getPosition().sequence() + 1);
   }
 
-  /** Ends a handler call, and adds its fences to {@code transaction} if it has succeeded. */
+  /**
+   * Ends a handler call, and adds its fences to {@code transaction} if it has succeeded. A
+   * read-only handler can close sockets too, and then gets a record for them.
+   */
   void finishHandler(HandlerTransaction transaction, boolean hasSucceeded) {
     Map<String, Position> fences = pendingFences;
     pendingFences = null;
-    if (fences != null && hasSucceeded && !transaction.isReadOnly()) {
+    if (fences != null && hasSucceeded) {
       fences.forEach(
           (key, fence) ->
               transaction.applyUnchecked(

@@ -1,9 +1,9 @@
 package dev.tenure.core.object.actor;
 
-import java.util.List;
 import dev.tenure.core.session.Session;
 import dev.tenure.core.storage.state.WriteRecord;
 import dev.tenure.wire.ServerFrame;
+import java.util.List;
 
 /**
  * What a turn leaves for the loop to do. The effects of an object run in the order of emission.
@@ -18,10 +18,12 @@ interface Effect {
   /** Runs when the output gate opens (R2). */
   void release(Actor actor);
 
-  /** Logs a record, and shows it to subscribers and to the outbox once it is committed.
-   * Subscribers see no operation of a record that {@code isPartOfCopy}.
+  /**
+   * Logs a record, and shows it to subscribers and to the outbox once it is committed. Subscribers
+   * see no operation of a record that {@code isPartOfCopy}.
    */
-  record Written(WriteRecord record, boolean hasOutboxEntries, boolean isPartOfCopy) implements Effect {
+  record Written(WriteRecord record, boolean hasOutboxEntries, boolean isPartOfCopy)
+      implements Effect {
     @Override
     public void prepare(Actor actor) {
       actor.getGate().requireCommit(actor.getOwned().append(record));
@@ -29,7 +31,10 @@ interface Effect {
 
     @Override
     public void release(Actor actor) {
-      actor.getSessions().getSubscriptions().publishChange(isPartOfCopy ? record.withOperations(List.of()) : record);
+      actor
+          .getSessions()
+          .getSubscriptions()
+          .publishChange(isPartOfCopy ? record.withOperations(List.of()) : record);
       if (hasOutboxEntries) {
         actor.getOutbox().handleCommitted(record);
       }

@@ -81,6 +81,12 @@ final class HandlerContext implements ObjectContext {
   }
 
   @Override
+  public int getConnectionCount() {
+    runtime.getTransaction().checkStateIntact();
+    return (int) runtime.getConnections().stream().filter(each -> !each.isClosed()).count();
+  }
+
+  @Override
   public void broadcast(byte[] payload) {
     broadcast(payload, (sessions, copy) -> sessions.broadcast(copy, SessionTable.NO_CONNECTION));
   }

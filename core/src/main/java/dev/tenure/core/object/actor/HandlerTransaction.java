@@ -1,15 +1,15 @@
 package dev.tenure.core.object.actor;
 
-import dev.tenure.core.storage.state.WriteRecord;
-import dev.tenure.core.storage.history.CopyMarks;
 import dev.tenure.api.Position;
 import dev.tenure.api.Principal;
 import dev.tenure.api.RefusedException;
+import dev.tenure.core.storage.history.CopyMarks;
 import dev.tenure.core.storage.history.LifecycleMarks;
 import dev.tenure.core.storage.state.Deduplication;
 import dev.tenure.core.storage.state.ObjectState;
 import dev.tenure.core.storage.state.Operation;
 import dev.tenure.core.storage.state.Transaction;
+import dev.tenure.core.storage.state.WriteRecord;
 import dev.tenure.wire.Limits;
 import java.util.ArrayList;
 import java.util.List;
@@ -204,8 +204,7 @@ final class HandlerTransaction {
    * continuation answers the request does not count, because it commits with that answer.
    */
   boolean hasSideEffects() {
-    return writes != null
-        || (hasCalls && !isReadOnly)
+    return ((writes != null || hasCalls) && !isReadOnly)
         || (startedCopy != null && !startedCopy.equals(deferredResult));
   }
 

@@ -114,7 +114,7 @@ record OpenWork(
     Refusal refusal =
         savedState == null
             ? runtime.invoke("onOpen", object -> object.onOpen(connection))
-            : runtime.invoke(SocketWork.RESUME_HANDLER, object -> object.onResume(connection));
+            : runtime.invoke("onResume", object -> object.onResume(connection));
     if (refusal != null) {
       runtime.getConnections().remove(session);
       connection.markRemoved();

@@ -1,12 +1,12 @@
 package dev.tenure.core.object.actor;
 
-import dev.tenure.core.storage.history.CopyMarks;
 import dev.tenure.core.session.ChangeHistory;
 import dev.tenure.core.session.Session;
 import dev.tenure.core.session.SessionEnd;
 import dev.tenure.core.session.SessionHandler;
 import dev.tenure.core.session.endpoint.PlainMessage;
 import dev.tenure.core.session.endpoint.SessionAttachment;
+import dev.tenure.core.storage.history.CopyMarks;
 import dev.tenure.core.storage.history.HistoryResult;
 import dev.tenure.core.storage.state.WriteRecord;
 import dev.tenure.wire.ClientFrame;
@@ -73,9 +73,9 @@ record SocketDispatcher(Actor actor) implements SessionHandler, ChangeHistory {
             result ->
                 callback.accept(
                     result
-                            instanceof
-                            HistoryResult.Success<List<WriteRecord>>(List<WriteRecord> records)
-                        && records.stream().noneMatch(SocketDispatcher::isPartOfCopy)
+                                instanceof
+                                HistoryResult.Success<List<WriteRecord>>(List<WriteRecord> records)
+                            && records.stream().noneMatch(SocketDispatcher::isPartOfCopy)
                         ? records
                         : List.of()));
   }

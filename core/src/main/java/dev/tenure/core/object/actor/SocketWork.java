@@ -11,7 +11,6 @@ import org.jspecify.annotations.Nullable;
 
 /** The events of a socket that are not logged for deduplication. */
 final class SocketWork {
-  static final String RESUME_HANDLER = "onResume";
 
   private SocketWork() {}
 
