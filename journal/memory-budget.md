@@ -68,4 +68,8 @@ None has lasted an hour yet. On 8 cores:
 - The short form passed 14 of 14 times on 65c2226.
 
 Seed 4025 of the simulation fails on that commit: a request is refused with `limit_exceeded` under memory pressure, which
-the progress check does not allow. It was the only failure in 20,000 seeds, and is not traced.
+the progress check does not allow. It was the only failure in 20,000 seeds, and was traced later. Growth was refused from
+1.35 to 1.64 s and again at 24.3 s, with successful writes in between. Refusals within 45 s of each other counted as one
+shortage, so the second was final at once: the product was wrong. A shortage now ends when the refused size fits, and at most
+5 s of the time between two refusals count. Resetting on any successful write was the first idea, but a small write between
+the retries of a large one would then keep that one retryable for good. With the change, the seed passes on that commit.

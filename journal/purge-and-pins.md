@@ -28,3 +28,36 @@ purge writes the same key. The key is read only after a turn that changed the ho
 Holding the cut at the oldest pin needs no format change, but one pin from last year would then keep every write since.
 A pin that the cut passes gets a snapshot instead. A purge removes earlier pins, because a pinned state would still hold
 the deleted value.
+
+## Stored replies
+
+A purge left the answers that deduplication stores, in the state and in the snapshot at the cut, and a repeated request
+returned the deleted text. The first erasure tests missed it because their replies were empty.
+
+| Option | What goes wrong |
+|---|---|
+| Remove the entries | A repeat is applied again. The table of expired keys holds only about 65,000. |
+| Leave them out of the cut's snapshot only | The resident state, its images and its next snapshot still have them, and `verify` finds that snapshots differ from the replay. |
+| One operation for each entry | No operation replaces a stored answer, and the record grows with the table. |
+| One record that erases all answers up to a sequence, and a cut without them | Chosen. |
+
+The record is stored as the deletion of a system key, and the markers are values that format 2 already refuses, so no format
+changes. Answers without content stay: otherwise the retry of the request that purges would always fail. After
+`purgeBefore`, snapshots between the cut and that record still hold the answers, so the rewrite reads them in order and drops
+them up to the first clean one. The replay from the cut has the markers earlier than the owner had. The record therefore
+rewrites markers too, which makes both states equal from there on; a property test verifies that over repeated purges.
+
+The search for other copies found one: a salvaged record that was also in the history stayed under `losses/` after its purge.
+It found none in the deletion log of images and snapshots, which starts at the cut, or in wake-up entries, which hold no name.
+
+## Versioned buckets
+
+| Option | What goes wrong |
+|---|---|
+| Delete the versions | It needs two more permissions and every delete and overwrite of shared segments to list versions, and it removes the protection for which the operator enabled versioning. |
+| Ask GetBucketVersioning | The documented policy does not allow it. |
+| Look for `x-amz-version-id` | It shows that a store numbers its objects, not that a delete keeps them. |
+| Write a key, delete it, and look for a delete marker | Chosen. |
+
+On MinIO this tells an unversioned bucket from a versioned one. With versioning suspended, MinIO reports no marker, so the
+older versions go unnoticed.
