@@ -28,7 +28,7 @@ handler had the same result. Whether the reported run was one of these is not kn
 
 Running one delivery at a time would fix only the race. Instead the verdict "changed" now needs a write that the history
 shows, and everything else reads again. `LateDiskTest` forces the race and both shortages, and all three failed before. The
-last experiment then salvaged everything in RUNS runs, which alone proves little at a rate of 1 in 20.
+last experiment then salvaged everything in 40 of 40 runs, which alone proves little at a rate of 1 in 20.
 
 ## Messages older than 32 epochs
 

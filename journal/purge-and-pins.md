@@ -47,6 +47,10 @@ changes. Answers without content stay: otherwise the retry of the request that p
 them up to the first clean one. The replay from the cut has the markers earlier than the owner had. The record therefore
 rewrites markers too, which makes both states equal from there on; a property test verifies that over repeated purges.
 
+The random simulation showed the price in 4 of 200 seeds: a resend that meets a marker ends with `deduplication_expired`, which
+also fails the writes behind it. A confirmation with an empty reply would avoid that, but it is a wrong answer, and the erased
+outcome may have held a change of the connection. The progress check now accepts that error on an object that was purged.
+
 The search for other copies found one: a salvaged record that was also in the history stayed under `losses/` after its purge.
 It found none in the deletion log of images and snapshots, which starts at the cut, or in wake-up entries, which hold no name.
 

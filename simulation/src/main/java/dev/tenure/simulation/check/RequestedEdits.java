@@ -13,6 +13,7 @@ public final class RequestedEdits {
   private final List<Execution> restoreSources = new ArrayList<>();
   private final List<ObjectId> deletions = new ArrayList<>();
   private final Set<ObjectId> everDeletedIds = new HashSet<>();
+  private final Set<ObjectId> everPurgedIds = new HashSet<>();
 
   RequestedEdits() {}
 
@@ -29,6 +30,17 @@ public final class RequestedEdits {
   /** Whether {@code error} reports a deletion, and one of {@code objectId} was requested. */
   public boolean explainsError(ObjectId objectId, HostError error) {
     return error.hasCode(ErrorCode.OBJECT_DELETED) && everDeletedIds.contains(objectId);
+  }
+
+  public void addPurge(ObjectId objectId) {
+    everPurgedIds.add(objectId);
+  }
+
+  /** Whether {@code error} reports an answer that a requested purge of {@code objectId} erased. */
+  public boolean explainsErasedAnswer(ObjectId objectId, HostError error) {
+    return error.hasCode(ErrorCode.DEDUPLICATION_EXPIRED)
+        && error.message().contains("a purge has erased")
+        && everPurgedIds.contains(objectId);
   }
 
   void consumeRestore(Execution source) {

@@ -153,6 +153,8 @@ public final class HttpClient {
             when error.hasCode(ErrorCode.IDEMPOTENCY_KEY_REUSED)
                 && command != null
                 && !command.origin().equals(idempotencyKey) -> {}
+        case InvocationResult.Failed(HostError error, _)
+            when checker.getRequestedEdits().explainsErasedAnswer(objectId, error) -> {}
         case InvocationResult.Failed failed ->
             throw new Violation("progress", "a request of %s failed: %s", name, failed);
       }

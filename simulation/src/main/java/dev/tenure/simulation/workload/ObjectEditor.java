@@ -45,6 +45,7 @@ public final class ObjectEditor {
 
   /** Requests a purge of the history that is older than a few seconds. It is sent once. */
   public void purge(SimulatedNode node, ObjectId objectId) {
+    checker.getRequestedEdits().addPurge(objectId);
     long ageMillis = fleet.getWorld().getRandom().nextLong(3000);
     var command =
         new ObjectCommand.Purge(

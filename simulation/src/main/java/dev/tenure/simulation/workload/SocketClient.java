@@ -163,7 +163,9 @@ public final class SocketClient implements SessionListener {
       case CallResult.Rejected(_, HostError error) when isDeletion(error) ->
           checker.recordRefusal(command);
       case CallResult.Failed(HostError error)
-          when error.hasCode(ErrorCode.HISTORY_DIVERGED) || isDeletion(error) -> {
+          when error.hasCode(ErrorCode.HISTORY_DIVERGED)
+              || isDeletion(error)
+              || checker.getRequestedEdits().explainsErasedAnswer(objectId, error) -> {
         if (error.outcome() == Outcome.REFUSED) {
           checker.recordRefusal(command);
         }
