@@ -13,7 +13,7 @@ public enum Readiness {
       "the node reaches no peer; check --peer-listen (loopback by default), --advertise and the"
           + " network"),
   BUCKET_LOST(
-      "the bucket no longer holds this cluster: its prefix was deleted or replaced; keep the node"
+      "the bucket no longer holds this cluster: its prefix was deleted, replaced or rolled back; keep the node"
           + " running, and keep its disk"),
   LEAVING("the node is shutting down");
 

@@ -33,6 +33,9 @@ public final class BucketFaults {
   /** Every request for a key with this prefix gets a 503. */
   public @Nullable String unavailablePrefix;
 
+  /** Whether every request gets the 404 of a deleted bucket. */
+  public boolean isBucketMissing;
+
   public int maxPageSize = 1000;
 
   /** Ends every fault. Latency and page size are properties of the store, and stay. */
@@ -45,5 +48,6 @@ public final class BucketFaults {
     slowDownRate = 0;
     conflictingPrefix = null;
     unavailablePrefix = null;
+    isBucketMissing = false;
   }
 }

@@ -109,6 +109,8 @@ public final class SimulatedBucket implements Bucket {
           () -> {
             if (faults.outage == Outage.HANG) {
               fail(TIMEOUT);
+            } else if (faults.isBucketMissing) {
+              fail(new Failure(404, "NoSuchBucket: the bucket does not exist"));
             } else if (faults.outage == Outage.RESET) {
               fail(new Failure(0, "connection reset"));
             } else if (faults.outage == Outage.ERROR

@@ -25,7 +25,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** R17: the cluster's prefix is deleted, or holds another cluster. */
+/** R17: the cluster's prefix is deleted, is rolled back, or holds another cluster. */
 class LostBucketTest {
   /** One renewal interval, and time for the read. */
   private static final Duration DETECTION_TIME = Duration.ofMillis(3500);
@@ -66,11 +66,7 @@ class LostBucketTest {
     assertThat(writer.getFrames(ServerFrame.Confirm.class)).isEmpty();
     assertThat(creator.getFrames(ServerFrame.Welcome.class)).isEmpty();
     assertThat(changedKeys).isEmpty();
-    assertThat(objects.getEventCount("bucket_lost")).isEqualTo(nodes.size());
-    for (SimulatedNode node : nodes) {
-      assertThat(node.getCore().getReadiness()).isEqualTo(Readiness.BUCKET_LOST);
-      assertThat(node.getLogStatus().paused()).isTrue();
-    }
+    assertAllNodesPaused();
 
     bucket.replaceKeys("", keys);
 
@@ -79,6 +75,34 @@ class LostBucketTest {
             ServerFrame.Confirm.class,
             confirm -> assertThat(confirm.position().epoch()).isEqualTo(before.epoch()));
     assertThat(objects.get(FIRST, "get").body()).isEqualTo("a=1 b=2");
+  }
+
+  @Test
+  void pausesIfTheBucketIsDeleted() {
+    nodes.forEach(node -> node.getBucketFaults().isBucketMissing = true);
+
+    objects.runFor(DETECTION_TIME);
+
+    assertAllNodesPaused();
+  }
+
+  @Test
+  void pausesAfterARollbackAndLosesNothingOnceThatIsUndone() {
+    Map<String, byte[]> earlierKeys = bucket.copyKeys("");
+    objects.post(FIRST, "put a 1");
+    objects.runFor(Duration.ofSeconds(10));
+    Map<String, byte[]> laterKeys = bucket.copyKeys("");
+
+    bucket.replaceKeys("", earlierKeys);
+    objects.runFor(DETECTION_TIME);
+    assertAllNodesPaused();
+    objects.runFor(Duration.ofMinutes(12));
+    assertAllNodesPaused();
+
+    nodes.forEach(SimulatedNode::kill);
+    bucket.replaceKeys("", laterKeys);
+    nodes.forEach(SimulatedNode::start);
+    assertThat(objects.get(FIRST, "get").body()).isEqualTo("a=1");
   }
 
   @Test
@@ -113,6 +137,14 @@ class LostBucketTest {
     assertThat(bucket.listKeys(LossReport.PREFIX))
         .as("reports of writes that this cluster confirmed")
         .hasSize(startsFromEarlierCopy ? 1 : 0);
+  }
+
+  private void assertAllNodesPaused() {
+    assertThat(objects.getEventCount("bucket_lost")).isEqualTo(nodes.size());
+    for (SimulatedNode node : nodes) {
+      assertThat(node.getCore().getReadiness()).isEqualTo(Readiness.BUCKET_LOST);
+      assertThat(node.getLogStatus().paused()).isTrue();
+    }
   }
 
   private static ClientFrame.Hello createHello(Position lastPosition, Position... mirrors) {

@@ -32,6 +32,7 @@ public final class BucketGuard {
   private final UUID clusterId;
   private final long intervalNanos;
   private volatile boolean isLost;
+  private boolean isRolledBack;
 
   public BucketGuard(
       Bucket bucket,
@@ -52,6 +53,12 @@ public final class BucketGuard {
 
   public boolean isLost() {
     return isLost;
+  }
+
+  /** Treats the cluster as lost until the process ends, since {@code cluster.json} is unchanged. */
+  void markRolledBack(String key) {
+    isRolledBack = true;
+    markLost(key + " has returned to an earlier version");
   }
 
   /** Returns a view of {@code target}, whose callbacks run on {@code loop}. */
@@ -81,7 +88,7 @@ public final class BucketGuard {
     }
     if (!storedId.equals(clusterId)) {
       markLost(ClusterIdentity.KEY + " names cluster " + storedId);
-    } else if (isLost) {
+    } else if (isLost && !isRolledBack) {
       isLost = false;
       LOGGER.warn("the bucket holds this cluster again: clusterId={}", clusterId);
     }

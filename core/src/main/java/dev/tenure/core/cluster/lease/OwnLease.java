@@ -4,8 +4,11 @@ import dev.tenure.core.bucket.ConditionalWriter;
 import dev.tenure.core.cluster.ClusterContext;
 import dev.tenure.core.log.LogPoint;
 import dev.tenure.core.model.IncarnationId;
+import dev.tenure.core.port.Bucket.Found;
 import dev.tenure.core.port.Cancellable;
+import dev.tenure.wire.MalformedDataException;
 import java.util.List;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -88,7 +91,7 @@ public final class OwnLease {
                   switch (outcome) {
                     case ConditionalWriter.Applied(String etag) ->
                         completeWrite(new StoredLease(lease, etag));
-                    case ConditionalWriter.Superseded _ -> holder.handleSuperseded();
+                    case ConditionalWriter.Superseded(Found found) -> handleOtherVersion(found);
                   }
                 });
   }
@@ -138,6 +141,26 @@ public final class OwnLease {
   private boolean isInterrupted() {
     long leaseNanos = context.config().getLeaseNanos();
     return context.getNowNanos() - (getExpiryNanos() - leaseNanos) > leaseNanos / 3;
+  }
+
+  /**
+   * After a rollback the write stays unresolved: a new incarnation would serve the earlier heads.
+   */
+  private void handleOtherVersion(Found found) {
+    if (isEarlierVersion(found)) {
+      context.bucketGuard().markRolledBack(Lease.getKey(incarnation));
+    } else {
+      holder.handleSuperseded();
+    }
+  }
+
+  private boolean isEarlierVersion(Found found) {
+    try {
+      return published != null
+          && Lease.decode(incarnation, Optional.of(found)).counter() < published.lease().counter();
+    } catch (MalformedDataException e) {
+      return false;
+    }
   }
 
   private void completeWrite(StoredLease stored) {
