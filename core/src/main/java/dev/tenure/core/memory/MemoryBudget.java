@@ -29,7 +29,8 @@ public final class MemoryBudget {
   /** A write is copied into its operation and into its record. */
   public static final int WRITE_COPY_COUNT = 2;
 
-  private static final int MAX_SMALL_BYTES = 64 << 10;
+  /** No budget counts a larger reservation as small. */
+  public static final int MAX_SMALL_BYTES = 64 << 10;
 
   private static final long LARGE_ARRAY_ALIGNMENT = 2 << 20;
 

@@ -1,13 +1,11 @@
 package dev.tenure.core.memory;
 
-import java.util.EnumMap;
+import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
-import java.util.Objects;
-import java.util.Queue;
-import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicReferenceArray;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -20,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Thread: any, without a lock.
  */
+@SuppressWarnings("EnumOrdinal")
 final class WaiterQueues {
   static final List<MemoryPurpose> PURPOSES = List.of(MemoryPurpose.values());
 
@@ -31,24 +30,27 @@ final class WaiterQueues {
     }
   }
 
-  private final Map<MemoryPurpose, Queue<Waiter>> queues = new EnumMap<>(MemoryPurpose.class);
+  /** An immutable list for each purpose. */
+  private final AtomicReferenceArray<List<Waiter>> queues =
+      new AtomicReferenceArray<>(PURPOSES.size());
+
   private final AtomicInteger waiterCount = new AtomicInteger();
   private final AtomicLong waitTotal = new AtomicLong();
 
   WaiterQueues() {
-    PURPOSES.forEach(purpose -> queues.put(purpose, new ConcurrentLinkedQueue<>()));
+    PURPOSES.forEach(purpose -> queues.set(purpose.ordinal(), List.of()));
   }
 
   Waiter addWaiter(MemoryPurpose purpose, long byteCount, Runnable onGranted) {
     var waiter = new Waiter(purpose, byteCount, waitTotal.getAndIncrement(), onGranted);
-    getQueue(purpose).add(waiter);
+    updateQueue(purpose, queue -> queue.add(waiter));
     waiterCount.incrementAndGet();
     return waiter;
   }
 
   /** Returns true to exactly one caller, which decides between a grant and a timeout. */
   boolean removeWaiter(Waiter waiter) {
-    boolean wasWaiting = getQueue(waiter.purpose()).remove(waiter);
+    boolean wasWaiting = updateQueue(waiter.purpose(), queue -> queue.remove(waiter));
     if (wasWaiting) {
       waiterCount.decrementAndGet();
     }
@@ -68,7 +70,7 @@ final class WaiterQueues {
   }
 
   Stream<Waiter> streamWaiters() {
-    return queues.values().stream().flatMap(Queue::stream);
+    return PURPOSES.stream().flatMap(purpose -> getQueue(purpose).stream());
   }
 
   /** Finds the first waiter of {@code purpose} that needs no eviction. */
@@ -103,15 +105,28 @@ final class WaiterQueues {
   /** Whether work waits for memory that other purposes hold, and not for its own ceiling. */
   boolean hasWaiterBelowCeiling(MemoryLedger ledger) {
     for (MemoryPurpose purpose : PURPOSES) {
-      Waiter first = getQueue(purpose).peek();
-      if (first != null && !ledger.exceedsCeiling(purpose, first.byteCount())) {
+      List<Waiter> queue = getQueue(purpose);
+      if (!queue.isEmpty() && !ledger.exceedsCeiling(purpose, queue.getFirst().byteCount())) {
         return true;
       }
     }
     return false;
   }
 
-  private Queue<Waiter> getQueue(MemoryPurpose purpose) {
-    return Objects.requireNonNull(queues.get(purpose));
+  private List<Waiter> getQueue(MemoryPurpose purpose) {
+    return queues.get(purpose.ordinal());
+  }
+
+  /** Replaces a queue by a copy if {@code change} modifies that, and returns whether it did. */
+  private boolean updateQueue(MemoryPurpose purpose, Predicate<List<Waiter>> change) {
+    while (true) {
+      List<Waiter> current = getQueue(purpose);
+      var changed = new ArrayList<>(current);
+      if (!change.test(changed)) {
+        return false;
+      } else if (queues.compareAndSet(purpose.ordinal(), current, changed)) {
+        return true;
+      }
+    }
   }
 }

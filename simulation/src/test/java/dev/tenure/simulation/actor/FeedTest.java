@@ -85,11 +85,14 @@ class FeedTest {
     fleet.restartOwner(FIRST);
     writeMegabyte();
     fleet.restartOwner(FIRST);
+    // How many crash markers fall between the joins depends on the seed, so the probation ends
+    // first.
+    fleet.findOwner(FIRST);
+    fleet.runFor(Duration.ofSeconds(5));
 
     checkResumedByChanges(mirrored);
-    // The second read is for the crash markers that the new owner writes between the first joins.
     assertThat(fleet.getEventCount("probation_started")).isPositive();
-    assertThat(fleet.getEventCount("subscription_read_changes")).isEqualTo(2);
+    assertThat(fleet.getEventCount("subscription_read_changes")).isOne();
   }
 
   @Test

@@ -4,26 +4,34 @@ import static dev.tenure.simulation.actor.ObjectFleet.FIRST;
 import static dev.tenure.simulation.actor.ObjectFleet.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tenure.api.TaskResult;
 import dev.tenure.core.memory.MemoryBudget;
 import dev.tenure.core.memory.MemoryPurpose;
 import dev.tenure.core.memory.Reservation;
+import dev.tenure.core.object.actor.ActorConfig;
+import dev.tenure.core.object.actor.ObjectDefinition;
 import dev.tenure.simulation.actor.ObjectFleet.Answer;
 import dev.tenure.simulation.fleet.SimulatedNode;
 import dev.tenure.wire.ClientFrame;
 import dev.tenure.wire.ServerFrame;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.UUID;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** What clients see while a node's memory budget is used up. */
 class MemoryShortageTest {
-  private final ObjectFleet fleet = ObjectFleet.start(ScriptedObject::new);
+  private ObjectFleet fleet = ObjectFleet.start(ScriptedObject::new);
   private final List<Reservation> reservations = new ArrayList<>();
 
   @ParameterizedTest
@@ -106,6 +114,58 @@ class MemoryShortageTest {
 
     assertThat(fleet.findOwner(FIRST)).isNotEqualTo(firstOwner);
     assertThat(fleet.getEventCount("activation_refused")).isZero();
+  }
+
+  @Test
+  void refusesAForwardedRequestThatItsOwnerHasNoMemoryFor() {
+    SimulatedNode owner = fleet.findOwner(FIRST);
+    fillMemory(List.of(owner), MemoryPurpose.REQUEST);
+
+    List<List<Answer>> writes =
+        Stream.generate(
+                () -> fleet.submit(FIRST, "POST", "put a " + "x".repeat(200_000), null, null))
+            .limit(10)
+            .toList();
+    fleet.runFor(Duration.ofSeconds(3));
+
+    assertThat(writes).allMatch(answers -> answers.getFirst().body().startsWith("overloaded"));
+    assertThat(fleet.post(FIRST, "put b 1;get").body()).isEqualTo("b=1");
+  }
+
+  /** The first 16 tasks start together, and the larger results exceed what they have reserved. */
+  @ParameterizedTest
+  @CsvSource({"1000000, false", "4000000, true"})
+  void holdsNoMoreTaskResultsThanFitWhileTheirHandlerFails(int resultBytes, boolean dropsResults) {
+    var isFailing = new AtomicBoolean();
+    var pendingIds = new HashSet<UUID>();
+    var appliedCount = new AtomicInteger();
+    var definition =
+        new ObjectDefinition(
+            "test",
+            1,
+            context ->
+                new ScriptedObject(context) {
+                  @Override
+                  public void onTaskResult(TaskResult result) {
+                    if (isFailing.get()) {
+                      pendingIds.add(result.task().id());
+                      throw new IllegalStateException();
+                    }
+                    appliedCount.incrementAndGet();
+                  }
+                },
+            null,
+            task -> new byte[Integer.parseInt(task.name())]);
+    fleet = new ObjectFleet(1, ActorConfig.createDefault(), definition);
+    restartWithBudget(80_000_000);
+    isFailing.set(true);
+    fleet.post(FIRST, "task %d;".formatted(resultBytes).repeat(100) + "get");
+    fleet.runFor(Duration.ofSeconds(30));
+    assertThat(pendingIds).hasSizeBetween(1, 56_000_000 / resultBytes);
+    assertThat(fleet.getEventCount("task_result_dropped") > 0).isEqualTo(dropsResults);
+    isFailing.set(false);
+
+    fleet.waitUntil("all results are applied", () -> appliedCount.get() == 100);
   }
 
   @Test

@@ -47,6 +47,7 @@ public final class ActorHost implements ResidentFactory<Actor>, ClusterListener 
   private final @Nullable TurnSampler sampler;
   private final SessionContext sessionContext;
   private final TaskLimiter taskLimiter = new TaskLimiter(MAX_RUNNING_TASK_COUNT);
+  private final TaskMemory taskMemory;
   private final ActorCounters counters = new ActorCounters();
   private final ArrayDeque<TurnSequencer> readyRunners = new ArrayDeque<>();
   private final ArrayDeque<OutputGate.Batch> commitQueue = new ArrayDeque<>();
@@ -95,6 +96,7 @@ public final class ActorHost implements ResidentFactory<Actor>, ClusterListener 
     this.context = context;
     this.config = config;
     this.application = application;
+    this.taskMemory = new TaskMemory(context.memory());
     this.sessionContext = sessionContext;
     this.monitor = new ActorMonitor(context, application.getSchemaVersions().keySet());
     TurnTracer tracer = context.events().getTracer();
@@ -281,6 +283,10 @@ public final class ActorHost implements ResidentFactory<Actor>, ClusterListener 
 
   ActorCounters getCounters() {
     return counters;
+  }
+
+  TaskMemory getTaskMemory() {
+    return taskMemory;
   }
 
   TaskLimiter getTaskLimiter() {

@@ -37,6 +37,7 @@ final class HandlerTransaction {
   private List<HostedConnection> changedConnections = List.of();
   private @Nullable PendingResult<?> deferredResult;
   private @Nullable PendingResult<?> startedCopy;
+  private @Nullable Object token;
   private long writtenBytes;
   private long outputBytes;
   private boolean isInHandler;
@@ -91,6 +92,14 @@ final class HandlerTransaction {
       changesCopyMarker |= CopyMarks.changesMarker(operation);
       runtime.getOutput().markScheduleChanged();
     }
+  }
+
+  /** Returns an object that is equal only for this transaction, and refers to nothing. */
+  Object getToken() {
+    if (token == null) {
+      token = new Object();
+    }
+    return token;
   }
 
   void checkWritable() {

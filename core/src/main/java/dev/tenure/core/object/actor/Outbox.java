@@ -3,6 +3,7 @@ package dev.tenure.core.object.actor;
 import dev.tenure.api.ObjectId;
 import dev.tenure.api.Task;
 import dev.tenure.core.memory.MemoryPurpose;
+import dev.tenure.core.memory.Reservation;
 import dev.tenure.core.model.TaskLimiter;
 import dev.tenure.core.port.Scheduler;
 import dev.tenure.core.storage.state.Operation;
@@ -12,9 +13,11 @@ import dev.tenure.wire.ErrorCode;
 import dev.tenure.wire.HostError;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.UUID;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -40,6 +43,10 @@ final class Outbox {
   private final Map<ObjectId, ArrayDeque<OutboxEntry.Delivery>> queues = new LinkedHashMap<>(2);
   private final TaskLimiter callLimiter = new TaskLimiter(MAX_CALL_COUNT);
   private final TaskLimiter taskLimiter = new TaskLimiter(MAX_RUNNING_TASK_COUNT);
+
+  /** The results that wait for their transaction, by task id. */
+  private final Map<UUID, Reservation> resultReservations = new HashMap<>();
+
   private int callCount;
   private int taskCount;
   private int messageCount;
@@ -71,6 +78,8 @@ final class Outbox {
     isStopped = true;
     callLimiter.clear();
     taskLimiter.clear();
+    resultReservations.values().forEach(Reservation::release);
+    resultReservations.clear();
   }
 
   /**
@@ -103,7 +112,22 @@ final class Outbox {
     return taskLimiter;
   }
 
+  /** Holds {@code reservation} until the task is removed, or this object stops. */
+  void retainResult(Task task, Reservation reservation) {
+    if (isStopped || resultReservations.putIfAbsent(task.id(), reservation) != null) {
+      reservation.release();
+    }
+  }
+
+  void releaseResult(Task task) {
+    Reservation reservation = resultReservations.remove(task.id());
+    if (reservation != null) {
+      reservation.release();
+    }
+  }
+
   void handleTaskRemoved(Task task) {
+    releaseResult(task);
     byteCount -= task.payload().length + ENTRY_OVERHEAD_BYTES;
     addBacklog(0, -1);
   }

@@ -2,6 +2,7 @@ package dev.tenure.core.object.actor;
 
 import dev.tenure.api.DurableObject;
 import dev.tenure.api.Pending;
+import dev.tenure.api.Principal;
 import dev.tenure.api.Response;
 import dev.tenure.core.memory.Reservation;
 import dev.tenure.core.storage.state.Operation;
@@ -26,7 +27,14 @@ final class PendingResult<T> implements Pending<T> {
       Refusal.of(ErrorCode.OUTCOME_UNKNOWN, "the instance was discarded while the request waited");
 
   private final ObjectRuntime runtime;
-  private final HandlerTransaction origin;
+
+  /**
+   * Identifies the transaction without retaining it, since it holds the payloads of all its calls.
+   */
+  private final Object originToken;
+
+  private final Principal principal;
+  private final boolean isReadOnly;
   private final InstanceHolder.Generation generation;
   private @Nullable Function<T, Response> onSuccess;
   private @Nullable Function<Failure, Response> onFailure;
@@ -34,7 +42,10 @@ final class PendingResult<T> implements Pending<T> {
 
   private PendingResult(ObjectRuntime runtime) {
     this.runtime = runtime;
-    this.origin = runtime.getTransaction();
+    HandlerTransaction origin = runtime.getTransaction();
+    this.originToken = origin.getToken();
+    this.principal = origin.getPrincipal();
+    this.isReadOnly = origin.isReadOnly();
     this.generation = runtime.getInstanceHolder().getGeneration();
   }
 
@@ -42,16 +53,18 @@ final class PendingResult<T> implements Pending<T> {
   static <T> PendingResult<T> start(
       ObjectRuntime runtime, int byteCount, BiConsumer<Actor, PendingResult<T>> operation) {
     var result = new PendingResult<T>(runtime);
-    result.origin.addOutput(
-        actor -> {
-          if (actor.startOperation()) {
-            operation.accept(actor, result);
-          } else {
-            String message = actor.getOwned().getId() + " has too many operations in progress";
-            result.fail(actor, HostError.of(ErrorCode.OVERLOADED, message));
-          }
-        },
-        byteCount);
+    runtime
+        .getTransaction()
+        .addOutput(
+            actor -> {
+              if (actor.startOperation()) {
+                operation.accept(actor, result);
+              } else {
+                String message = actor.getOwned().getId() + " has too many operations in progress";
+                result.fail(actor, HostError.of(ErrorCode.OVERLOADED, message));
+              }
+            },
+            byteCount);
     return result;
   }
 
@@ -63,7 +76,7 @@ final class PendingResult<T> implements Pending<T> {
   @Override
   public Response respondWith(Function<T, Response> responder) {
     attach(responder, null);
-    origin.deferResponse(this);
+    runtime.getTransaction().deferResponse(this);
     return HttpWork.DEFERRED;
   }
 
@@ -100,7 +113,7 @@ final class PendingResult<T> implements Pending<T> {
   void resumeWithOperations(ObjectRuntime current, T value, List<Operation> operations) {
     Function<T, Response> successHandler = onSuccess;
     if (successHandler == null) {
-      HandlerTransaction transaction = current.begin(origin.getPrincipal(), false);
+      HandlerTransaction transaction = current.begin(principal, false);
       operations.forEach(transaction::applyUnchecked);
       transaction.commit();
       return;
@@ -119,7 +132,7 @@ final class PendingResult<T> implements Pending<T> {
 
   private void attach(
       Function<T, Response> successHandler, @Nullable Function<Failure, Response> failureHandler) {
-    if (runtime.getTransaction() != origin || onSuccess != null) {
+    if (!runtime.getTransaction().getToken().equals(originToken) || onSuccess != null) {
       throw new IllegalStateException(
           "a pending result takes one continuation, in the handler that obtained it");
     }
@@ -136,8 +149,8 @@ final class PendingResult<T> implements Pending<T> {
       if (isLive && handler != null) {
         current.invokeAndCommit(
             HANDLER_NAME,
-            origin.getPrincipal(),
-            origin.isReadOnly(),
+            principal,
+            isReadOnly,
             object -> {
               var _ = handler.apply(object);
             });

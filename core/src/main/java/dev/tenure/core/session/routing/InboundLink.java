@@ -2,6 +2,8 @@ package dev.tenure.core.session.routing;
 
 import dev.tenure.api.ObjectId;
 import dev.tenure.api.Principal;
+import dev.tenure.core.memory.MemoryBudget;
+import dev.tenure.core.memory.MemoryPurpose;
 import dev.tenure.core.model.Member;
 import dev.tenure.core.object.activation.ObjectDirectory.Hints;
 import dev.tenure.core.session.endpoint.EncodedFrame;
@@ -33,10 +35,17 @@ import org.agrona.collections.LongHashSet;
 final class InboundLink implements Relay {
   private static final GatewayMessage[] MESSAGES = GatewayMessage.values();
 
+  /** The heap of an idle session at its owner, and of the objects around one header. */
+  private static final int SESSION_BYTES = 2 << 10;
+
+  private static final int HEADER_OVERHEAD_BYTES = 128;
+
   private final RoutingContext context;
   private final LinkStream stream;
   private final OutcomeSender outcomes;
   private final EventEncoder events;
+  private final ForwardedMemory sessionMemory;
+  private final ForwardedMemory invocationMemory;
   private final Long2ObjectHashMap<SessionInput> sessions = new Long2ObjectHashMap<>();
 
   /** The sessions that are being attached, and that neither end has ended. */
@@ -50,6 +59,8 @@ final class InboundLink implements Relay {
     this.stream = stream;
     events = new EventEncoder(stream, context.memory);
     outcomes = new OutcomeSender(stream, context.memory);
+    sessionMemory = new ForwardedMemory(context.memory, MemoryPurpose.CONNECTION);
+    invocationMemory = new ForwardedMemory(context.memory, MemoryPurpose.REQUEST);
   }
 
   LinkStream getStream() {
@@ -108,7 +119,11 @@ final class InboundLink implements Relay {
   private void handleAttach(long id, ByteReader reader) {
     ObjectId objectId = LinkCodec.readObjectId(reader);
     Hints hints = LinkCodec.readHints(reader);
+    int startIndex = reader.getIndex();
     SessionAttachment attachment = LinkCodec.readAttachment(reader);
+    if (!tryAdmit(sessionMemory, id, objectId, SESSION_BYTES + reader.getIndex() - startIndex)) {
+      return;
+    }
     attachingIds.add(id);
     locate(
         id,
@@ -154,12 +169,34 @@ final class InboundLink implements Relay {
   private void handleInvoke(long id, ByteReader reader) {
     ObjectId objectId = LinkCodec.readObjectId(reader);
     Hints hints = LinkCodec.readHints(reader);
+    int startIndex = reader.getIndex();
     Invocation invocation = LinkCodec.readInvocation(reader);
-    locate(
-        id,
-        objectId,
-        hints,
-        endpoint -> endpoint.invoke(invocation, outcome -> outcomes.send(id, outcome)));
+    long headerCount = invocation instanceof Invocation.Http http ? http.headers().size() : 0;
+    long byteCount =
+        MemoryBudget.getArrayBytes(reader.getIndex() - startIndex)
+            + (1 + headerCount) * HEADER_OVERHEAD_BYTES;
+    if (tryAdmit(invocationMemory, id, objectId, byteCount)) {
+      locate(
+          id,
+          objectId,
+          hints,
+          endpoint ->
+              endpoint.invoke(
+                  invocation,
+                  outcome -> {
+                    invocationMemory.release(id);
+                    outcomes.send(id, outcome);
+                  }));
+    }
+  }
+
+  private boolean tryAdmit(ForwardedMemory memory, long id, ObjectId objectId, long byteCount) {
+    HostError refusal = memory.tryReserve(id, objectId, byteCount);
+    if (refusal != null) {
+      context.events.recordEvent("forwarded_work_refused");
+      refusal.writeTo(stream.beginMessage(OwnerMessage.LOOKUP_FAILED, id));
+    }
+    return refusal == null;
   }
 
   private void locate(long id, ObjectId objectId, Hints hints, Consumer<ObjectEndpoint> action) {
@@ -177,12 +214,14 @@ final class InboundLink implements Relay {
           @Override
           public void handleRedirect(Member member) {
             removeSession(id);
+            invocationMemory.release(id);
             member.write(stream.beginMessage(OwnerMessage.REDIRECT, id));
           }
 
           @Override
           public void handleLookupFailure(HostError error) {
             removeSession(id);
+            invocationMemory.release(id);
             error.writeTo(stream.beginMessage(OwnerMessage.LOOKUP_FAILED, id));
           }
         });
@@ -191,6 +230,7 @@ final class InboundLink implements Relay {
   private void removeSession(long id) {
     attachingIds.remove(id);
     sessions.remove(id);
+    sessionMemory.release(id);
   }
 
   /** Advances the timers, and returns whether the link should be closed. */
@@ -206,5 +246,7 @@ final class InboundLink implements Relay {
     outcomes.close();
     List.copyOf(sessions.values()).forEach(session -> session.handleClosed(true));
     events.close();
+    sessionMemory.releaseAll();
+    invocationMemory.releaseAll();
   }
 }

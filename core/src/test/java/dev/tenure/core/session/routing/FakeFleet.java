@@ -20,6 +20,8 @@ import java.util.function.UnaryOperator;
 
 /** Routers on one manual clock and a lossy network, with one object whose owner the test sets. */
 final class FakeFleet {
+  private static final long AMPLE_BUDGET_BYTES = 4L << 30;
+
   static final ObjectId OBJECT_ID = new ObjectId("board", "a");
   private static final long NETWORK_DELAY_NANOS = 200_000;
   private static final Duration WAIT_TIMEOUT = Duration.ofMinutes(5);
@@ -44,17 +46,17 @@ final class FakeFleet {
   private long nowNanos;
   private long nextOrder;
 
-  final long memoryBudgetBytes;
-
   FakeFleet(long seed, RoutingConfig config) {
-    this(seed, config, 4L << 30);
+    this(seed, config, AMPLE_BUDGET_BYTES);
   }
 
-  FakeFleet(long seed, RoutingConfig config, long memoryBudgetBytes) {
-    this.memoryBudgetBytes = memoryBudgetBytes;
+  /** The first node, which is a gateway, has {@code gatewayBudgetBytes}. */
+  FakeFleet(long seed, RoutingConfig config, long gatewayBudgetBytes) {
     random = new SplittableRandom(seed);
     for (int index = 0; index < 3; index++) {
-      nodes.add(new FakeNode(this, "node-" + index, config));
+      nodes.add(
+          new FakeNode(
+              this, "node-" + index, config, index == 0 ? gatewayBudgetBytes : AMPLE_BUDGET_BYTES));
     }
     owner = nodes.get(1);
   }

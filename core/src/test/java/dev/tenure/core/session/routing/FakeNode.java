@@ -52,7 +52,7 @@ final class FakeNode implements ObjectDirectory<FakeNode.Resident> {
 
   final FakeFleet fleet;
 
-  FakeNode(FakeFleet fleet, String name, RoutingConfig config) {
+  FakeNode(FakeFleet fleet, String name, RoutingConfig config, long budgetBytes) {
     this.fleet = fleet;
     UUID id = Peer.createProcessId(fleet.random, 1);
     member = new Member(new IncarnationId(id), new Peer(id, id, name, "zone", name + ":1", ""));
@@ -75,7 +75,7 @@ final class FakeNode implements ObjectDirectory<FakeNode.Resident> {
                 null,
                 null,
                 null,
-                new MemoryAccount(new MemoryBudget(fleet.memoryBudgetBytes), scheduler)),
+                new MemoryAccount(new MemoryBudget(budgetBytes), scheduler)),
             config.withPublicUrl("http://" + name),
             this,
             new OutputStage(scheduler));
