@@ -1,7 +1,6 @@
 package dev.tenure.core.cluster;
 
 import dev.tenure.core.bucket.BucketClient;
-import dev.tenure.core.cluster.lease.BucketGuard;
 import dev.tenure.core.memory.MemoryAccount;
 import dev.tenure.core.model.Peer;
 import dev.tenure.core.peer.Messenger;

@@ -1,9 +1,9 @@
 package dev.tenure.core.shard;
 
+import dev.tenure.core.cluster.BucketGuard;
 import dev.tenure.core.cluster.ClusterIdentity;
 import dev.tenure.core.cluster.ClusterServices;
 import dev.tenure.core.cluster.EnabledFormat;
-import dev.tenure.core.cluster.lease.BucketGuard;
 import dev.tenure.core.cluster.placement.LoadBalancer;
 import dev.tenure.core.memory.MemoryBudget;
 import dev.tenure.core.model.Peer;

@@ -32,6 +32,8 @@ final class PausedFleetTest {
       plain.writeMessage(BINARY, new byte[1]);
       plain.readMessage();
       framed.readFrame(ServerFrame.Welcome.class);
+      framed.writeFrames(new ClientFrame.Send(1, 0, new byte[1]));
+      long epoch = framed.readFrame(ServerFrame.Confirm.class).position().epoch();
 
       cluster.getEmulator().setFaults("{\"outage\": \"error\"}");
       Polling.waitUntil(
@@ -39,7 +41,7 @@ final class PausedFleetTest {
           Duration.ofSeconds(60),
           () -> cluster.getNodes().stream().allMatch(node -> node.sumMetric("tenure_paused") == 1));
       plain.writeMessage(BINARY, new byte[2]);
-      for (long number = 1; number <= 3; number++) {
+      for (long number = 2; number <= 4; number++) {
         framed.writeFrames(new ClientFrame.Send(number, 0, new byte[3 << 20]));
       }
       // The node has stopped reading from this socket, and shows that it is alive.
@@ -47,8 +49,8 @@ final class PausedFleetTest {
       cluster.getEmulator().clearFaults();
 
       assertThat(plain.readMessage().payload()).hasSize(2);
-      for (long number = 1; number <= 3; number++) {
-        assertThat(framed.readFrame(ServerFrame.Confirm.class).position().epoch()).isOne();
+      for (long number = 2; number <= 4; number++) {
+        assertThat(framed.readFrame(ServerFrame.Confirm.class).position().epoch()).isEqualTo(epoch);
       }
     }
   }

@@ -31,6 +31,14 @@ class ExportRoundTripTest {
     ObjectNode receiver;
     String firstAnswer;
     try (var source = startCluster("source")) {
+      // This epoch is above any that the object gets in the target cluster.
+      Path unexported =
+          Files.writeString(
+              directory.resolve("unexported"),
+              """
+              {"type": "probe", "name": "unexported", "position": "7000000000000000.0", "entries": []}
+              """);
+      source.nodes.runBucketCommand("import", unexported.toString()).requireSuccess();
       source.runCommand("sender", "send receiver applied");
       source.waitUntilKeyEquals("receiver", "inbox", "applied;");
       source.runCommand("unexported", "send receiver old");
@@ -56,9 +64,11 @@ class ExportRoundTripTest {
       target.waitUntilKeyEquals("sender", "tasks", "done;");
       assertThat(putOnce(target).body()).isEqualTo(firstAnswer);
       Position exported = Position.parse(receiver.path("position").asString());
-      assertThat(target.runCommand("receiver", "list-writes"))
-          .startsWith(new Position(exported.epoch() + 1, exported.sequence() + 1) + " ");
-      // This message has the same order as the one that the receiver applied before the export.
+      Position imported =
+          Position.parse(target.runCommand("receiver", "list-writes").split(" ", -1)[0]);
+      assertThat(imported.epoch()).isGreaterThan(exported.epoch());
+      assertThat(imported.sequence()).isEqualTo(exported.sequence() + 1);
+      // This message has a lower order than the one that the receiver applied before the export.
       target.runCommand("unexported", "send receiver new");
       target.waitUntilKeyEquals("receiver", "inbox", "applied;old;pending;new;");
     }
@@ -110,10 +120,11 @@ class ExportRoundTripTest {
 
   /** Gives the sender one message that the receiver has applied, and one that it has not. */
   private static void replaceMessages(ObjectNode sender, String clusterId) {
+    long epoch = Position.parse(sender.path("position").asString()).epoch();
     var outbox = sender.withArrayProperty("outbox").removeIf(entry -> entry.has("target"));
     for (long id : List.of(1L, 3L)) {
       ObjectNode message = outbox.addObject().put("id", id).put("target", "probe/receiver");
-      message.put("cluster", clusterId).put("order", "1." + id);
+      message.put("cluster", clusterId).put("order", epoch + "." + id);
       message.put("text", id == 1 ? "applied" : "pending");
     }
   }

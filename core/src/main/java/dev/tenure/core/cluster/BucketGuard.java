@@ -1,6 +1,5 @@
-package dev.tenure.core.cluster.lease;
+package dev.tenure.core.cluster;
 
-import dev.tenure.core.cluster.ClusterIdentity;
 import dev.tenure.core.port.Bucket;
 import dev.tenure.core.port.EventRecorder;
 import dev.tenure.core.port.Scheduler;
@@ -56,7 +55,7 @@ public final class BucketGuard {
   }
 
   /** Treats the cluster as lost until the process ends, since {@code cluster.json} is unchanged. */
-  void markRolledBack(String key) {
+  public void markRolledBack(String key) {
     isRolledBack = true;
     markLost(key + " has returned to an earlier version");
   }
