@@ -35,6 +35,7 @@ public final class EncodedFrame {
 
   private static final int HEADER_BYTES = 24;
   private static final int OVERHEAD_BYTES = 160;
+  private static final int SPAN_BYTES = 32;
 
   private final byte[] buffer;
   private final int length;
@@ -179,7 +180,9 @@ public final class EncodedFrame {
 
   /** Returns the heap that {@link #retain} does not charge, with that of an entry in a queue. */
   public int getUnsharedBytes() {
-    return OVERHEAD_BYTES + (holderCount == null ? buffer.length : 0);
+    return OVERHEAD_BYTES
+        + (holderCount == null ? buffer.length : 0)
+        + (spans == null ? 0 : SPAN_BYTES * spans.size());
   }
 
   /** Returns the array that holds the content from index 0, or that an excerpt refers to. */

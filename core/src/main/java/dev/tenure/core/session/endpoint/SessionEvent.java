@@ -51,7 +51,10 @@ public sealed interface SessionEvent {
    */
   record Detached() implements End {}
 
-  /** The socket closes at once, with a Close frame for {@code tenure.v1}. */
+  /**
+   * The socket closes, with a Close frame for {@code tenure.v1}: after its output if another socket
+   * has replaced it, and otherwise at once.
+   */
   record Failed(HostError error) implements End {}
 
   /** The socket closes after its output, at the application's request. */

@@ -14,16 +14,19 @@ import org.jspecify.annotations.Nullable;
 
 /** Restricts an encoded Change to the prefixes of a subscription, without copying its values. */
 public final class ChangeFilter {
+  /** Comparing one key with one prefix takes about as long as copying this many bytes. */
+  private static final int COMPARISON_COST_BYTES = 64;
+
   private ChangeFilter() {}
+
+  /** Returns the work of {@link #restrictChange}, as a number of copied bytes. */
+  static long estimateCost(EncodedFrame change, List<String> prefixes) {
+    return (long) COMPARISON_COST_BYTES * prefixes.size() * skipHeader(change).readLength();
+  }
 
   /** Returns the operations of {@code change} under {@code prefixes}, or null if it has none. */
   public static @Nullable EncodedFrame restrictChange(EncodedFrame change, List<String> prefixes) {
-    if (prefixes.isEmpty()) {
-      return null;
-    }
-    var reader = new ByteReader(change.getBuffer(), 1, change.getLength() - 1);
-    reader.readLength();
-    reader.readPosition();
+    ByteReader reader = skipHeader(change);
     int totalCount = reader.readLength();
     var spans = new ArrayList<Span>(2);
     int keptCount = 0;
@@ -48,6 +51,14 @@ public final class ChangeFilter {
       }
     }
     return keptCount == 0 ? null : isWhole ? change : assembleChange(change, keptCount, spans);
+  }
+
+  /** Returns a reader at the count of the operations. */
+  private static ByteReader skipHeader(EncodedFrame change) {
+    var reader = new ByteReader(change.getBuffer(), 1, change.getLength() - 1);
+    reader.readLength();
+    reader.readPosition();
+    return reader;
   }
 
   private static boolean hasPrefix(String key, List<String> prefixes) {

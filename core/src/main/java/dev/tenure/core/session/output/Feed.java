@@ -60,8 +60,8 @@ final class Feed {
       if (entry == null || entry.endOffset > limitOffset) {
         return null;
       }
-      position.readerCount--;
       entry.readerCount++;
+      leavePosition();
       position = entry;
       return entry;
     }
@@ -85,7 +85,7 @@ final class Feed {
 
     void close() {
       isClosed = true;
-      position.readerCount--;
+      leavePosition();
       readers.remove(this);
       if (awaitsEphemeral) {
         awaitingEphemeral.remove(this);
@@ -97,6 +97,11 @@ final class Feed {
       if (readers.isEmpty()) {
         onUnused.run();
       }
+    }
+
+    private void leavePosition() {
+      position.readerCount--;
+      unlinkIfUnused(position);
     }
   }
 
@@ -182,10 +187,14 @@ final class Feed {
       return;
     }
     clearEntry(replaced);
-    // An entry that is a reader's position stays in the list, empty.
-    if (replaced.readerCount == 0) {
-      Objects.requireNonNull(replaced.previous).next = replaced.next;
-      Objects.requireNonNull(replaced.next).previous = replaced.previous;
+    unlinkIfUnused(replaced);
+  }
+
+  /** A replaced entry stays in the list, empty, only while it is a reader's position. */
+  private static void unlinkIfUnused(FeedEntry entry) {
+    if (entry.frame == null && entry.readerCount == 0 && entry.previous != null) {
+      entry.previous.next = entry.next;
+      Objects.requireNonNull(entry.next).previous = entry.previous;
     }
   }
 

@@ -36,10 +36,22 @@ final class FeedEntry {
     this.excludedId = excludedId;
   }
 
+  /** Returns the work of the next {@link #selectFrame}, as a number of copied bytes. */
+  long estimateFilterCost(List<String> prefixes) {
+    return frame == null
+            || frame.getType() != ServerFrameCodec.CHANGE
+            || prefixes.equals(filteredPrefixes)
+        ? 0
+        : ChangeFilter.estimateCost(frame, prefixes);
+  }
+
   /** Returns what a {@code tenure.v1} socket with {@code prefixes} gets of this entry. */
   @Nullable EncodedFrame selectFrame(List<String> prefixes) {
     if (frame == null || frame.getType() != ServerFrameCodec.CHANGE) {
       return frame;
+    }
+    if (prefixes.isEmpty()) {
+      return null;
     }
     if (!prefixes.equals(filteredPrefixes)) {
       filteredPrefixes = prefixes;

@@ -18,7 +18,7 @@ public record OutputContext(OutputStage stage, MemoryAccount memory, long maxBac
   private static final long MAX_BURST_BYTES = 32 << 20;
 
   /** Whether a socket that is {@code backlogBytes} behind has to be closed. */
-  boolean isOverLimit(long backlogBytes, boolean isBlocked) {
+  public boolean isOverLimit(long backlogBytes, boolean isBlocked) {
     if (!isBlocked) {
       return backlogBytes > maxBacklogBytes + MAX_BURST_BYTES;
     }

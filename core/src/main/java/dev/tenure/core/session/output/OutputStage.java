@@ -27,7 +27,7 @@ public final class OutputStage {
   private static final int SLICE_COST_BYTES = 8 * SEND_COST_BYTES;
 
   /** For answers, and again for other output. Each takes about 0.3 ms. */
-  private static final int ITERATION_COST_BYTES = 32 * SEND_COST_BYTES;
+  static final int ITERATION_COST_BYTES = 32 * SEND_COST_BYTES;
 
   /** Deadlines are in ticks of 2.1 ms, so that many share a timer. */
   private static final int TICK_SHIFT = 21;

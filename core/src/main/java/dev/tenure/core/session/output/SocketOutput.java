@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class SocketOutput implements OutputStage.Producer, Feed.Consumer {
   /** Stands for the time that an entry or an event takes whatever its size. */
-  private static final int STEP_COST_BYTES = 16;
+  private static final int STEP_COST_BYTES = 64;
 
   private static final int EVENT_WEIGHT = 64;
 
@@ -38,8 +38,8 @@ public final class SocketOutput implements OutputStage.Producer, Feed.Consumer {
 
     void handlePiecesTaken(int byteCount);
 
-    /** The output before {@code closed} is queued in the socket. */
-    void handleCloseReached(SessionEvent.Closed closed);
+    /** The output before {@code end} is queued in the socket. */
+    void handleEndReached(SessionEvent.End end);
 
     /** The client is too far behind, and its output was discarded. */
     void handleOverflow(long backlogBytes);
@@ -150,12 +150,17 @@ public final class SocketOutput implements OutputStage.Producer, Feed.Consumer {
     if (!socket.isWritable()) {
       return STEP_COST_BYTES;
     }
-    int costBytes = (int) pullFrames(OutputSocket.CHUNK_BYTES - socket.getQueuedBytes());
+    int queuedBytes = socket.getQueuedBytes();
+    long pulledBytes = pullFrames(OutputSocket.CHUNK_BYTES - queuedBytes);
     if (isClosed) {
       return OutputStage.SEND_COST_BYTES;
     }
-    // The pull of a large frame costs nothing until its chunks are copied.
-    costBytes = Math.min(costBytes, OutputStage.SEND_COST_BYTES);
+    // The content of a frame costs nothing until its chunks are copied.
+    int costBytes =
+        Math.clamp(
+            pulledBytes - (socket.getQueuedBytes() - queuedBytes),
+            0,
+            OutputStage.ITERATION_COST_BYTES);
     if (socket.getQueuedBytes() > 0) {
       costBytes += OutputStage.SEND_COST_BYTES + socket.writeChunk();
     }
@@ -176,7 +181,7 @@ public final class SocketOutput implements OutputStage.Producer, Feed.Consumer {
         && transferEvents.isEmpty();
   }
 
-  /** Moves about {@code maxBytes} to the socket's queue, and returns how much it was. */
+  /** Queues frames until their length and the cost of selecting them reach {@code maxBytes}. */
   private long pullFrames(long maxBytes) {
     long pulledBytes = 0;
     while (pulledBytes < maxBytes && !isClosed) {
@@ -201,8 +206,8 @@ public final class SocketOutput implements OutputStage.Producer, Feed.Consumer {
     while (reader != null
         && pulledBytes < maxBytes
         && (entry = reader.readEntry(limitOffset)) != null) {
+      pulledBytes += STEP_COST_BYTES + entry.estimateFilterCost(prefixes);
       EncodedFrame frame = isPlain ? entry.selectPlainMessage() : entry.selectFrame(prefixes);
-      pulledBytes += STEP_COST_BYTES;
       if (frame != null && entry.excludedId != connectionId) {
         socket.queueFrame(frame);
         pulledBytes += frame.getLength();
@@ -242,7 +247,7 @@ public final class SocketOutput implements OutputStage.Producer, Feed.Consumer {
       }
       case SessionEvent.PrefixesChanged(List<String> newPrefixes) -> prefixes = newPrefixes;
       case SessionEvent.FeedLeft _ -> leaveFeed();
-      case SessionEvent.Closed closed -> listener.handleCloseReached(closed);
+      case SessionEvent.End end -> listener.handleEndReached(end);
       default -> {}
     }
     return 0;

@@ -319,7 +319,7 @@ final class FramedSession extends GatewaySession {
     if (activation != null && !isWelcomed) {
       target.handleFrame(activation);
     }
-    // A local object can answer with Retry inside the call, which removes the later Sends.
+    // A local object can end the attachment inside the call, which delivers its queued answers.
     for (Send send : List.copyOf(sends)) {
       if (send.number() < retryFromNumber) {
         target.handleFrame(send);

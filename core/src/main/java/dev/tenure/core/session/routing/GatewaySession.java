@@ -69,7 +69,9 @@ abstract sealed class GatewaySession extends RoutedWork
         case SessionEvent.PlainAcknowledged _ -> acknowledgePlainMessage();
         case SessionEvent.StateSaved(byte[] state) -> saveState(state);
         case SessionEvent.Detached _ -> handleDetached(false);
-        case SessionEvent.Failed(HostError error) -> fail(error);
+        case SessionEvent.Failed(HostError error)
+            when !error.hasCode(ErrorCode.CONNECTION_REPLACED) ->
+            fail(error);
         default -> output.addEvent(event);
       }
     }
@@ -178,16 +180,23 @@ abstract sealed class GatewaySession extends RoutedWork
   }
 
   @Override
-  public final void handleCloseReached(SessionEvent.Closed closed) {
-    close(closed.statusCode(), closed.reason());
+  public final void handleEndReached(SessionEvent.End end) {
+    switch (end) {
+      case SessionEvent.Closed(int statusCode, String reason) -> close(statusCode, reason);
+      case SessionEvent.Failed(HostError error) -> fail(error);
+      case SessionEvent.Detached _ -> throw new IllegalStateException("Detached is never queued");
+    }
   }
 
   @Override
   public final void handleOverflow(long backlogBytes) {
     context.events.recordEvent("slow_reader_dropped");
-    fail(
-        HostError.of(
-            ErrorCode.SLOW_READER, "the client is %d bytes behind".formatted(backlogBytes)));
+    fail(createSlowReaderError(backlogBytes));
+  }
+
+  static HostError createSlowReaderError(long backlogBytes) {
+    return HostError.of(
+        ErrorCode.SLOW_READER, "the client is %d bytes behind".formatted(backlogBytes));
   }
 
   @Override

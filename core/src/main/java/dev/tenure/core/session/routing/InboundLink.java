@@ -14,6 +14,7 @@ import dev.tenure.core.session.endpoint.Relay;
 import dev.tenure.core.session.endpoint.SessionAttachment;
 import dev.tenure.core.session.endpoint.SessionEvent;
 import dev.tenure.core.session.endpoint.SessionInput;
+import dev.tenure.core.session.endpoint.SessionOutput;
 import dev.tenure.wire.ByteReader;
 import dev.tenure.wire.ByteWriter;
 import dev.tenure.wire.ClientFrame;
@@ -132,8 +133,7 @@ final class InboundLink implements Relay {
         endpoint -> {
           if (attachingIds.contains(id)) {
             stream.beginMessage(OwnerMessage.ATTACHED, id);
-            SessionInput input =
-                endpoint.attachSession(attachment, event -> sendEvent(id, event), this);
+            SessionInput input = endpoint.attachSession(attachment, new LinkOutput(id), this);
             if (attachingIds.remove(id)) {
               sessions.put(id, input);
             }
@@ -141,11 +141,43 @@ final class InboundLink implements Relay {
         });
   }
 
-  private void sendEvent(long id, SessionEvent event) {
-    if (event instanceof SessionEvent.End) {
-      removeSession(id);
+  /** Ends a session whose own output fills the link, so that the others keep their link. */
+  private final class LinkOutput implements SessionOutput {
+    private final long id;
+
+    /** An upper bound of this session's frames in the link's backlog. */
+    private long backlogBytes;
+
+    private boolean isEnded;
+
+    LinkOutput(long id) {
+      this.id = id;
     }
-    events.sendEvent(id, event);
+
+    @Override
+    public void sendEvent(SessionEvent event) {
+      if (isEnded) {
+        return;
+      }
+      if (event instanceof SessionEvent.Frame(EncodedFrame frame, boolean isShared) && !isShared) {
+        backlogBytes = Math.min(backlogBytes, stream.getBacklogBytes());
+        if (context.output.isOverLimit(backlogBytes, false)) {
+          dropSession();
+          return;
+        }
+        backlogBytes += frame.getLength();
+      } else if (event instanceof SessionEvent.End) {
+        isEnded = true;
+        removeSession(id);
+      }
+      events.sendEvent(id, event);
+    }
+
+    private void dropSession() {
+      context.events.recordEvent("slow_reader_dropped");
+      findSession(id).ifPresent(input -> context.scheduler.defer(() -> input.handleClosed(false)));
+      sendEvent(new SessionEvent.Failed(GatewaySession.createSlowReaderError(backlogBytes)));
+    }
   }
 
   @Override

@@ -238,6 +238,10 @@ final class LinkStream {
     return !inFlight.isEmpty();
   }
 
+  boolean isGateway() {
+    return isGateway;
+  }
+
   LinkPath getPath() {
     return path;
   }

@@ -28,7 +28,7 @@ final class LinkTable {
 
   private static final Logger LOG = LoggerFactory.getLogger(LinkTable.class);
 
-  /** Reached only by output that objects cannot hold back, such as broadcasts. */
+  /** Reached by the Changes and broadcasts for a gateway that is slow or paused. */
   private static final long MAX_BACKLOG_BYTES = 256L << 20;
 
   /** A link ends at one shard of the owner. */
@@ -183,7 +183,8 @@ final class LinkTable {
 
   private boolean isOverflowing(LinkStream stream) {
     long backlogBytes = stream.getBacklogBytes();
-    if (backlogBytes <= MAX_BACKLOG_BYTES) {
+    boolean isCostly = !stream.isGateway() && context.memory.getBudget().isOverLimit();
+    if (backlogBytes <= (isCostly ? context.config.maxBacklogBytes() : MAX_BACKLOG_BYTES)) {
       return false;
     }
     LOG.warn("Resetting the link with {}: backlogBytes={}", stream.getPath().peer(), backlogBytes);

@@ -3,6 +3,7 @@ package dev.tenure.core.session.routing;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tenure.api.Position;
+import dev.tenure.core.session.Session;
 import dev.tenure.core.session.endpoint.EncodedFrame;
 import dev.tenure.core.session.endpoint.PlainMessage;
 import dev.tenure.core.session.endpoint.SessionAttachment;
@@ -244,6 +245,63 @@ final class SessionRoutingTest {
 
     assertThat(client.closeStatusCode).isEqualTo(CloseCodes.SERVICE_RESTART);
     assertThat(object.plainMessages).hasSize(1);
+  }
+
+  @Test
+  void closesAReplacedSocketOnlyAfterAllOfItsOutput() {
+    FakeClient client = openAttachedClient();
+    client.isWritable = false;
+    for (int count = 0; count < 5; count++) {
+      object.publishFrame(new ServerFrame.Message(new byte[1 << 20]));
+    }
+    object.outputs.getFirst().sendEvent(new SessionEvent.Failed(Session.REPLACED));
+    fleet.runFor(Duration.ofSeconds(1));
+
+    client.isWritable = true;
+    client.session.handleWritable();
+    fleet.runUntil(() -> client.closeStatusCode != 0);
+
+    assertThat(client.getFrames(ServerFrame.Message.class)).hasSize(5);
+    assertThat(client.frames.getLast()).isEqualTo(new ServerFrame.Close(Session.REPLACED));
+  }
+
+  @Test
+  void dropsASessionWhoseAnswersWouldOverflowTheLinkAndKeepsTheOthers() {
+    FakeClient greedy = openAttachedClient();
+    FakeClient other = FakeClient.openPlain(gateway);
+    fleet.runUntil(() -> object.attachments.size() == 2);
+    EncodedFrame answer =
+        EncodedFrame.encode(new ServerFrame.Answer(1, Position.START, new byte[8 << 20]));
+    fleet.isBlocked = (_, _) -> true;
+
+    for (int count = 0; count < 33; count++) {
+      object.outputs.getFirst().sendEvent(new SessionEvent.Frame(answer, false));
+    }
+    fleet.runFor(Duration.ofMillis(200));
+    fleet.isBlocked = (_, _) -> false;
+    fleet.runFor(Duration.ofSeconds(2));
+
+    assertThat(other.closeStatusCode).isZero();
+    assertThat(greedy.getFrames(ServerFrame.Close.class).getFirst().error().code())
+        .isEqualTo(ErrorCode.SLOW_READER.getCode());
+    assertThat(object.closedCount).isOne();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void resetsTheLinkOfAPausedGatewayOnlyIfItsBacklogExhaustsTheMemory(boolean isMemoryShort) {
+    FakeFleet small = createSmallFleet(1, isMemoryShort ? 1 << 20 : 1 << 28);
+    FakeClient client = FakeClient.openFramed(small.nodes.getFirst());
+    small.runUntil(() -> !client.frames.isEmpty());
+    small.isBlocked = (_, _) -> true;
+
+    small.object.publishFrame(new ServerFrame.Message(new byte[6 << 20]));
+    small.runFor(Duration.ofMillis(200));
+    small.isBlocked = (_, _) -> false;
+    small.runUntil(() -> client.frames.size() == 2);
+
+    assertThat(client.frames.getLast())
+        .isInstanceOf(isMemoryShort ? ServerFrame.Welcome.class : ServerFrame.Message.class);
   }
 
   @Test

@@ -1,0 +1,185 @@
+package dev.tenure.core.session.output;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tenure.api.ObjectId;
+import dev.tenure.api.Position;
+import dev.tenure.core.memory.MemoryAccount;
+import dev.tenure.core.memory.MemoryBudget;
+import dev.tenure.core.memory.MemoryPurpose;
+import dev.tenure.core.session.endpoint.EncodedFrame;
+import dev.tenure.core.session.endpoint.SessionEvent;
+import dev.tenure.wire.ChangeOperation;
+import dev.tenure.wire.ServerFrame;
+import dev.tenure.wire.ServerFrameCodec;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.UUID;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class SocketOutputTest {
+  private static final long FEED_ID = 1;
+
+  private final ManualScheduler scheduler = new ManualScheduler();
+  private final MemoryBudget budget = new MemoryBudget(1 << 30);
+  private final MemoryAccount memory = new MemoryAccount(budget, scheduler);
+  private final OutputContext context =
+      new OutputContext(new OutputStage(scheduler), memory, 16 << 20);
+  private final FeedTable feeds = new FeedTable(context, new UUID(0, 0));
+
+  /** Records the type and sequence of each frame. */
+  private final class Socket implements OutputSocket, SocketOutput.Listener {
+    final SocketOutput output =
+        new SocketOutput(context, this, this, new ObjectId("board", "a"), 1, false);
+    final List<String> frames = new ArrayList<>();
+    int queuedBytes;
+    int packetCount;
+    int checkCount;
+    long deliveredSequence;
+
+    Socket(String prefix) {
+      output.joinFeed(feeds, FEED_ID);
+      output.addEvent(new SessionEvent.PrefixesChanged(List.of(prefix)));
+      scheduler.runIteration();
+    }
+
+    @Override
+    public void queueFrame(EncodedFrame frame) {
+      ServerFrame decoded = ServerFrameCodec.decodeAll(frame.toByteArray()).getFirst();
+      frames.add(decoded.getClass().getSimpleName() + " " + frame.getPosition().sequence());
+      queuedBytes += frame.getLength();
+    }
+
+    @Override
+    public int getQueuedBytes() {
+      return queuedBytes;
+    }
+
+    @Override
+    public boolean isWritable() {
+      checkCount++;
+      return true;
+    }
+
+    @Override
+    public int writeChunk() {
+      int writtenBytes = queuedBytes;
+      queuedBytes = 0;
+      packetCount++;
+      return writtenBytes;
+    }
+
+    @Override
+    public void deliverFrame(EncodedFrame frame) {
+      queueFrame(frame);
+    }
+
+    @Override
+    public void handleChangesDelivered(Position position) {
+      deliveredSequence = position.sequence();
+    }
+
+    @Override
+    public void handlePiecesTaken(int byteCount) {}
+
+    @Override
+    public void handleEndReached(SessionEvent.End end) {
+      output.close();
+    }
+
+    @Override
+    public void handleOverflow(long backlogBytes) {
+      throw new AssertionError("the socket was dropped: backlogBytes=" + backlogBytes);
+    }
+  }
+
+  @Test
+  void appliesEachEventBetweenTheChangesThatWerePublishedAroundIt() {
+    var socket = new Socket("a/");
+    publishChange(1, List.of("a/"));
+    socket.output.addEvent(createConfirm(1));
+    publishChange(2, List.of("b/"));
+    publishChange(3, List.of("a/"));
+    socket.output.addEvent(new SessionEvent.PrefixesChanged(List.of("b/")));
+    publishChange(4, List.of("a/"));
+    publishChange(5, List.of("b/"));
+    socket.output.addEvent(new SessionEvent.FeedLeft());
+    publishChange(6, List.of("b/"));
+    socket.output.addEvent(createConfirm(6));
+
+    scheduler.runIteration();
+
+    assertThat(socket.frames)
+        .containsExactly("Change 1", "Confirm 1", "Change 3", "Change 5", "Confirm 6");
+    assertThat(socket.deliveredSequence).isEqualTo(5);
+    assertThat(socket.packetCount).isOne();
+    assertThat(getChargedBytes()).isZero();
+  }
+
+  @Test
+  void holdsLaterOutputBehindATransferAndDiscardsItWithTheAttachment() {
+    var socket = new Socket("a/");
+    publishChange(1, List.of("a/"));
+    socket.output.addEvent(new SessionEvent.TransferStarted());
+    publishChange(2, List.of("a/"));
+    socket.output.addEvent(createConfirm(2));
+    var state = new ServerFrame.State("b/", new Position(1, 1), true, false, List.of());
+    socket.output.addEvent(
+        new SessionEvent.TransferPiece(new SessionEvent.Frame(EncodedFrame.encode(state), false)));
+
+    socket.output.drain();
+    scheduler.runFor(Duration.ofSeconds(1));
+
+    assertThat(socket.frames).containsExactly("Change 1", "State 1");
+    assertThat(socket.deliveredSequence).isOne();
+    assertThat(getChargedBytes()).isZero();
+  }
+
+  @Test
+  void sendsAWaitingCursorWithTheNextChange() {
+    var socket = new Socket("a/");
+    var cursor = new ServerFrame.EphemeralFrom(7, "cursor", new byte[8]);
+    feeds.publishFrame(FEED_ID, EncodedFrame.encode(cursor), 0);
+    scheduler.runFor(Duration.ofMillis(30));
+    assertThat(socket.frames).isEmpty();
+
+    publishChange(1, List.of("a/"));
+    scheduler.runIteration();
+
+    assertThat(socket.frames).containsExactly("EphemeralFrom 0", "Change 1");
+    assertThat(socket.packetCount).isOne();
+  }
+
+  @Test
+  void filtersALargeChangeForOneSocketInEachIteration() {
+    List<Socket> sockets =
+        IntStream.range(0, 20).mapToObj(index -> new Socket("user/%d/".formatted(index))).toList();
+    scheduler.runFor(Duration.ofSeconds(1));
+    sockets.forEach(socket -> socket.checkCount = 0);
+
+    publishChange(1, IntStream.range(0, 20_000).mapToObj(index -> "user/19/" + index).toList());
+    scheduler.runIteration();
+    assertThat(sockets).filteredOn(socket -> socket.checkCount > 0).hasSize(1);
+
+    scheduler.runFor(Duration.ofMillis(10));
+    assertThat(sockets).flatMap(socket -> socket.frames).containsExactly("Change 1");
+  }
+
+  private void publishChange(long sequence, List<String> keys) {
+    List<ChangeOperation> operations =
+        keys.stream().<ChangeOperation>map(ChangeOperation.Delete::new).toList();
+    var change = new ServerFrame.Change(new Position(1, sequence), operations);
+    feeds.publishFrame(FEED_ID, EncodedFrame.encode(change), 0);
+  }
+
+  private static SessionEvent createConfirm(long sequence) {
+    var confirm = new ServerFrame.Confirm(sequence, new Position(1, sequence), new byte[0]);
+    return new SessionEvent.Frame(EncodedFrame.encode(confirm), false);
+  }
+
+  private long getChargedBytes() {
+    return budget.getUsedBytes(MemoryPurpose.SOCKET) - memory.getSpareBytes(MemoryPurpose.SOCKET);
+  }
+}
