@@ -15,6 +15,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -40,12 +41,14 @@ final class ChangePageCache {
    */
   static final class Run {
     private final List<WriteRecord> records;
+    private final int byteCount;
 
     private List<String> encodedPrefixes = List.of();
     private @Nullable EncodedFrame encoded;
 
-    private Run(List<WriteRecord> records) {
+    private Run(List<WriteRecord> records, int byteCount) {
       this.records = records;
+      this.byteCount = byteCount;
     }
 
     long getLastSequence() {
@@ -116,15 +119,29 @@ final class ChangePageCache {
     context.events().recordEvent("subscription_read_changes");
     history.readRecords(
         afterSequence,
-        (long) PIECES_PER_PAGE * context.limits().pieceBytes(),
+        getMaxPageBytes(),
         records -> {
           if (!records.isEmpty()) {
-            page = splitIntoRuns(records);
+            storeRuns(afterSequence, splitIntoRuns(records));
             expiry.cancel();
             expiry = context.scheduler().schedule(LIFETIME_NANOS, () -> page = List.of());
           }
           onDone.run();
         });
+  }
+
+  /** A later subscriber also needs the writes since the page was read, which must not evict it. */
+  private void storeRuns(long afterSequence, List<Run> runs) {
+    List<Run> joined = Stream.concat(page.stream(), runs.stream()).toList();
+    boolean extendsPage =
+        !page.isEmpty()
+            && page.getLast().getLastSequence() == afterSequence
+            && joined.stream().mapToLong(run -> run.byteCount).sum() <= getMaxPageBytes();
+    page = extendsPage ? joined : runs;
+  }
+
+  private long getMaxPageBytes() {
+    return (long) PIECES_PER_PAGE * context.limits().pieceBytes();
   }
 
   private List<Run> splitIntoRuns(List<WriteRecord> records) {
@@ -140,7 +157,7 @@ final class ChangePageCache {
             };
       }
       if (byteCount >= context.limits().pieceBytes() / 2 || index == records.size() - 1) {
-        runs.add(new Run(records.subList(startIndex, index + 1)));
+        runs.add(new Run(records.subList(startIndex, index + 1), byteCount));
         startIndex = index + 1;
         byteCount = 0;
       }

@@ -66,6 +66,22 @@ class FeedTest {
   }
 
   @Test
+  void encodesTheHistoryOnceForReconnectsBetweenWrites() {
+    Position mirrored = fleet.post(FIRST, "fill s/large 3000000").position();
+    writeMegabyte();
+
+    var sockets = new ArrayList<TestSocket>();
+    for (int count = 0; count < 12; count++) {
+      sockets.add(openSocket(List.of(new ClientFrame.Mirror("s/", mirrored))));
+      sockets.getLast().waitFor(ServerFrame.Synced.class);
+      assertThat(readLog(sockets.getLast().frames)).hasSize(50 + count);
+      fleet.post(FIRST, "append s/log x");
+    }
+
+    assertThat(sumDistinctBuffers(sockets)).isLessThan(NODE_COUNT * 1_200_000L);
+  }
+
+  @Test
   void servesNoPurgedChange() {
     Position mirrored = fleet.post(FIRST, "fill s/large 10000").position();
     connectSockets(SOCKET_COUNT, List.of());
