@@ -16,6 +16,7 @@ import dev.tenure.core.storage.history.HistoryKeys;
 import dev.tenure.core.storage.state.ObjectState;
 import dev.tenure.node.common.OperatorException;
 import dev.tenure.node.probe.BucketMarkers;
+import dev.tenure.wire.SupportedVersions;
 import java.util.UUID;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.UnaryOperator;
@@ -97,7 +98,8 @@ final class ClusterRestore {
   }
 
   void createCluster() {
-    if (!target.writeKey(ClusterIdentity.KEY, null, Json.encode(cluster))) {
+    if (!target.writeKey(
+        ClusterIdentity.KEY, null, Json.encode(cluster, SupportedVersions.LOCAL.maxFormat()))) {
       throw new OperatorException(
           "another cluster was created in " + target + " during the restore");
     }
