@@ -10,6 +10,7 @@ import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.StringJoiner;
 import java.util.regex.Pattern;
 import java.util.spi.ToolProvider;
 import java.util.stream.Stream;
@@ -71,7 +72,10 @@ final class NextRelease {
 
     String classDirectory = home.resolve("classes").toString();
     var arguments = new ArrayList<>(List.of("-proc:none", "-d", classDirectory));
-    arguments.addAll(List.of("-cp", System.getProperty("java.class.path")));
+    // The test's own class path has the annotations, which a distribution lacks.
+    var classPath = new StringJoiner(":").add(System.getProperty("java.class.path"));
+    listFiles(home.resolve("lib")).forEach(jar -> classPath.add(jar.toString()));
+    arguments.addAll(List.of("-cp", classPath.toString()));
     for (Patch patch : PATCHES) {
       arguments.add(writePatchedSource(patch, home).toString());
     }
