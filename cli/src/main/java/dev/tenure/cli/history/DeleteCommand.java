@@ -10,7 +10,7 @@ import picocli.CommandLine.Option;
 /** Erases an object. Repeating it finishes an erasure that was interrupted. */
 @Command(
     name = "delete",
-    description = "Erase an object and its whole history. This cannot be undone.")
+    description = "Erase an object and its whole history. Only a backup can undo this.")
 public final class DeleteCommand implements Callable<Integer> {
   @Mixin private OwnerOptions owner = new OwnerOptions();
   @Mixin private Output output = new Output();

@@ -56,6 +56,15 @@ class BackupCommandsTest extends BackupFixtureTest {
   }
 
   @Test
+  void readsAGenerationWithMoreObjectsThanOnePage() throws IOException {
+    run("import", writeBoards("more.jsonl", 1100, "v").toString());
+
+    checkSuccess(runBackup());
+
+    assertThat(runOnPrefix("backup", "export").output().lines().distinct()).hasSize(1101);
+  }
+
+  @Test
   void failedRunChangesNoKeyOfAPublishedGeneration() throws IOException, InterruptedException {
     runBackup();
     String expected = readHistory("test", "board/large");

@@ -68,7 +68,8 @@ class BackupFaultTest {
       var faults = new ArrayList<Fault>();
       IntStream.range(0, ROUND_COUNT).forEach(_ -> faults.addAll(List.of(Fault.values())));
       Collections.shuffle(faults, random);
-      faults.addFirst(Fault.SLOW_LOGS);
+      // The first run has to publish.
+      Collections.swap(faults, 0, faults.indexOf(Fault.SLOW_LOGS));
       for (Fault fault : faults) {
         String context =
             "seed=%d, fault=%s, clocks=%s".formatted(SEED, fault, clocks.drawOffsets(random));
