@@ -27,6 +27,7 @@ export async function measureTenure(directory: string, durations: Durations): Pr
     const { stdout } = await promisify(execFile)(LAUNCHER, [
       'bench-local',
       '--json',
+      '--seed=1',
       `--directory=${directory}`,
       `--rates=${JIT_WARM_UP_RATE},${rate}`,
       `--warm-up=${durations.warmUpSeconds}s`,

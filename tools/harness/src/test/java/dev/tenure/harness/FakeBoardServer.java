@@ -22,14 +22,17 @@ import io.netty.handler.codec.http.websocketx.BinaryWebSocketFrame;
 import io.netty.handler.codec.http.websocketx.WebSocketServerProtocolHandler;
 import java.io.IOException;
 import java.net.URI;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 
 /** Serves {@link FakeBoard}s over tenure.v1 on a free loopback port. */
 public final class FakeBoardServer implements AutoCloseable {
   private final Map<String, FakeBoard> boards = new ConcurrentHashMap<>();
+  private final AtomicLong sendsWithCursorCount = new AtomicLong();
   private final FakeBoard.Defect defect;
   private final EventLoopGroup group;
   private final URI url;
@@ -44,6 +47,11 @@ public final class FakeBoardServer implements AutoCloseable {
 
   public URI getUrl() {
     return url;
+  }
+
+  /** Returns the number of Sends that shared their WebSocket message with an Ephemeral. */
+  public long getSendsWithCursorCount() {
+    return sendsWithCursorCount.get();
   }
 
   @Override
@@ -82,8 +90,13 @@ public final class FakeBoardServer implements AutoCloseable {
 
     @Override
     protected void channelRead0(ChannelHandlerContext context, BinaryWebSocketFrame message) {
-      for (ClientFrame frame :
-          ClientFrameCodec.decodeAll(ByteBufUtil.getBytes(message.content()))) {
+      List<ClientFrame> frames =
+          ClientFrameCodec.decodeAll(ByteBufUtil.getBytes(message.content()));
+      if (frames.stream().anyMatch(ClientFrame.Ephemeral.class::isInstance)) {
+        sendsWithCursorCount.addAndGet(
+            frames.stream().filter(ClientFrame.Send.class::isInstance).count());
+      }
+      for (ClientFrame frame : frames) {
         switch (frame) {
           case ClientFrame.Send send -> board.handleSend(clientId, send, this);
           case ClientFrame.Ping ping -> accept(new ServerFrame.Pong(ping.id()));

@@ -189,13 +189,17 @@ final class FrameSocket implements Link.Handler, SilenceDetector.Handler {
   public void onMessage(ByteBuf message) {
     int length = message.readableBytes();
     byte[] buffer = RECEIVE_BUFFER.get();
-    if (length <= buffer.length) {
+    int offset = 0;
+    if (message.hasArray()) {
+      buffer = message.array();
+      offset = message.arrayOffset() + message.readerIndex();
+    } else if (length <= buffer.length) {
       message.readBytes(buffer, 0, length);
     } else {
       buffer = ByteBufUtil.getBytes(message);
     }
     silenceDetector.setTransferring(uploadPingId > 0);
-    for (var reader = new ByteReader(buffer, 0, length); reader.hasRemaining() && isOpen; ) {
+    for (var reader = new ByteReader(buffer, offset, length); reader.hasRemaining() && isOpen; ) {
       ServerFrame frame;
       try {
         frame = ServerFrameCodec.readKnownFrame(reader);

@@ -33,6 +33,9 @@ public interface Link {
 
     void onWritable();
 
+    /** Whether a call waits for input on this link, so that it should be read before others. */
+    boolean isAwaitingAnswer();
+
     /** {@code httpStatus} is that of a refused upgrade, or 0. */
     void onLost(String reason, int httpStatus);
   }

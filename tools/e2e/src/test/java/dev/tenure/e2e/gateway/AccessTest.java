@@ -11,25 +11,23 @@ import dev.tenure.client.TenureClient;
 import dev.tenure.harness.cluster.ClusterOptions;
 import dev.tenure.harness.cluster.LocalCluster;
 import dev.tenure.harness.cluster.LocalNode;
+import dev.tenure.harness.cluster.LoopbackCertificate;
 import dev.tenure.harness.cluster.Polling;
 import dev.tenure.wire.ClientFrame;
 import dev.tenure.wire.ServerFrame;
+import io.netty.handler.ssl.JdkSslContext;
 import io.netty.handler.ssl.SslContextBuilder;
+import io.netty.handler.ssl.SslProvider;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.security.GeneralSecurityException;
-import java.security.KeyStore;
 import java.time.Duration;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
-import java.util.Base64;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import javax.net.ssl.SSLContext;
-import javax.net.ssl.TrustManagerFactory;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -38,7 +36,6 @@ import org.junit.jupiter.api.io.TempDir;
 /** Access rules, token expiry and TLS on the client port. */
 final class AccessTest {
   private static final String TARGET = "/objects/guarded/a";
-  private static final String PASSWORD = "password";
 
   @TempDir private static Path directory;
   private static LocalCluster cluster;
@@ -125,18 +122,11 @@ final class AccessTest {
 
   @Test
   void servesTlsAndRotatesItsCertificate() throws Exception {
-    KeyStore keys = generateKeyStore();
+    LoopbackCertificate served = LoopbackCertificate.generateFiles(directory);
     LocalNode secure = cluster.createNode();
-    secure.setExtraArguments(
-        "--tls-certificate",
-        writePem("CERTIFICATE", keys.getCertificate("node").getEncoded()),
-        "--tls-key",
-        writePem("PRIVATE KEY", keys.getKey("node", PASSWORD.toCharArray()).getEncoded()));
+    secure.setExtraArguments(served.toNodeArguments());
     secure.start();
-    var trust = TrustManagerFactory.getInstance("PKIX");
-    trust.init(keys);
-    SSLContext tls = SSLContext.getInstance("TLS");
-    tls.init(null, trust.getTrustManagers(), null);
+    SSLContext tls = createTrustingContext(served);
     Polling.waitUntil("the node is ready", Duration.ofSeconds(60), () -> isReady(tls, secure));
 
     try (RawConnection socket = connectWithTls(tls, secure)) {
@@ -148,26 +138,28 @@ final class AccessTest {
     URI secureUrl = URI.create("https://localhost:" + secure.getUrl().getPort());
     try (TenureClient client =
         TenureClient.builder(List.of(secureUrl))
-            .setSslContext(SslContextBuilder.forClient().trustManager(trust).build())
+            .setSslContext(
+                SslContextBuilder.forClient()
+                    .trustManager(served.certificateFile().toFile())
+                    .build())
             .build()) {
       Reply reply =
           client.connect(new ObjectId("echo", "tls")).send(new byte[1]).get(60, TimeUnit.SECONDS);
       assertThat(reply.position().sequence()).isPositive();
     }
 
-    KeyStore newKeys = generateKeyStore();
-    trust.init(newKeys);
-    SSLContext newTls = SSLContext.getInstance("TLS");
-    newTls.init(null, trust.getTrustManagers(), null);
+    LoopbackCertificate next =
+        LoopbackCertificate.generateFiles(Files.createDirectory(directory.resolve("next")));
+    SSLContext newTls = createTrustingContext(next);
     assertThat(isReady(newTls, secure)).isFalse();
-    writePem("CERTIFICATE", newKeys.getCertificate("node").getEncoded());
+    Files.write(served.certificateFile(), Files.readAllBytes(next.certificateFile()));
     Polling.waitUntil(
         "the mismatched pair is refused",
         Duration.ofSeconds(60),
         () -> secure.readLog().contains("the key does not match the certificate"));
     assertThat(secure.readLog()).doesNotContain("Reloaded");
     assertThat(isReady(tls, secure)).as("serves the previous certificate").isTrue();
-    writePem("PRIVATE KEY", newKeys.getKey("node", PASSWORD.toCharArray()).getEncoded());
+    Files.write(served.keyFile(), Files.readAllBytes(next.keyFile()));
     Polling.waitUntil(
         "the new certificate is served", Duration.ofSeconds(60), () -> isReady(newTls, secure));
   }
@@ -213,22 +205,9 @@ final class AccessTest {
     return new RawConnection(tls.getSocketFactory().createSocket(url.getHost(), url.getPort()));
   }
 
-  private static KeyStore generateKeyStore()
-      throws IOException, InterruptedException, GeneralSecurityException {
-    Path file = directory.resolve("keys.p12");
-    Files.deleteIfExists(file);
-    var command = new ArrayList<>(List.of(System.getProperty("java.home") + "/bin/keytool"));
-    command.addAll(
-        List.of("-genkeypair", "-alias", "node", "-keyalg", "EC", "-dname", "CN=localhost"));
-    command.addAll(List.of("-keystore", file.toString(), "-storepass", PASSWORD));
-    assertThat(new ProcessBuilder(command).start().waitFor()).isZero();
-    return KeyStore.getInstance(file.toFile(), PASSWORD.toCharArray());
-  }
-
-  private static String writePem(String label, byte[] content) throws IOException {
-    String text =
-        "-----BEGIN %s-----\n%s\n-----END %s-----\n"
-            .formatted(label, Base64.getMimeEncoder().encodeToString(content), label);
-    return Files.writeString(directory.resolve(label + ".pem"), text).toString();
+  private static SSLContext createTrustingContext(LoopbackCertificate trusted) throws IOException {
+    SslContextBuilder builder = SslContextBuilder.forClient().sslProvider(SslProvider.JDK);
+    return ((JdkSslContext) builder.trustManager(trusted.certificateFile().toFile()).build())
+        .context();
   }
 }

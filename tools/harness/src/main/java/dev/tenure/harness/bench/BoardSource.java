@@ -21,7 +21,7 @@ final class BoardSource {
 
   BoardSource(LoadOptions options) {
     existingPrefix = options.boardPrefix;
-    processCount = options.processCount;
+    processCount = options.getProfileProcessCount();
     nextExistingIndex.set(options.processIndex);
     Matcher range = RANGE.matcher(options.boardRange == null ? "0:0" : options.boardRange);
     if (!range.matches()) {

@@ -33,7 +33,7 @@ final class GeneratorFactory {
           case WHITEBOARD -> planWhiteboardGenerators(loadDuration);
         };
     return IntStream.range(0, plan.size())
-        .filter(index -> index % options.processCount == options.processIndex)
+        .filter(index -> index % options.getProfileProcessCount() == options.processIndex)
         .mapToObj(index -> plan.get(index).get())
         .toList();
   }

@@ -24,8 +24,12 @@ public final class GeneratorProcesses implements AutoCloseable {
   static final String READY_LINE = "ready";
 
   /** A heap that grows would put page faults between a write's scheduled time and its send. */
-  private static final String JAVA_OPTIONS =
-      "-Xms2g -Xmx8g -XX:SoftMaxHeapSize=2g -XX:+AlwaysPreTouch ";
+  private static final int HEAP_MEBIBYTES = 2048;
+
+  private static final int SPARE_HEAP_MEBIBYTES = 6144;
+
+  /** Every socket of the hot board holds a paste of up to 1 MB at once, and then decodes it. */
+  private static final int PASTE_MEBIBYTES_PER_SOCKET = 3;
 
   private static final Duration START_DELAY = Duration.ofMillis(200);
 
@@ -59,7 +63,10 @@ public final class GeneratorProcesses implements AutoCloseable {
     command.add("--rate=" + options.formatRate());
     command.add("--seed=" + options.seed);
     command.add("--duration=" + duration.toMillis() + "ms");
-    int processCount = options.getNeededProcessCount();
+    if (options.trustedCertificate != null) {
+      command.add("--trust=" + options.trustedCertificate);
+    }
+    int processCount = options.getNeededProcessCount() + (options.hotEditorCount > 0 ? 1 : 0);
     command.add("--process-count=" + processCount);
     for (int index = 0; index < processCount; index++) {
       Path reportFile = directory.resolve("generator-" + index + ".json");
@@ -69,7 +76,8 @@ public final class GeneratorProcesses implements AutoCloseable {
       builder.command().addAll(List.of("--process-index=" + index, "--output=" + reportFile));
       builder
           .environment()
-          .merge("TENURE_JAVA_OPTS", JAVA_OPTIONS, (given, defaults) -> defaults + given);
+          .merge(
+              "TENURE_JAVA_OPTS", createJavaOptions(index), (given, defaults) -> defaults + given);
       processes.add(builder.redirectError(ProcessBuilder.Redirect.INHERIT).start());
     }
   }
@@ -110,6 +118,16 @@ public final class GeneratorProcesses implements AutoCloseable {
   public void close() {
     killProcesses();
     Runtime.getRuntime().removeShutdownHook(shutdownHook);
+  }
+
+  private String createJavaOptions(int processIndex) {
+    int heapMebibytes = HEAP_MEBIBYTES;
+    if (processIndex == options.getNeededProcessCount() && options.hasRoomEvents) {
+      heapMebibytes +=
+          PASTE_MEBIBYTES_PER_SOCKET * (options.hotEditorCount + options.hotViewerCount);
+    }
+    return "-Xms%1$dm -Xmx%2$dm -XX:SoftMaxHeapSize=%1$dm -XX:+AlwaysPreTouch "
+        .formatted(heapMebibytes, heapMebibytes + SPARE_HEAP_MEBIBYTES);
   }
 
   private void killProcesses() {

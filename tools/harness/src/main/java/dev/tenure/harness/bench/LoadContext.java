@@ -4,12 +4,14 @@ import dev.tenure.client.transport.Link;
 import dev.tenure.client.transport.NodeOrder;
 import dev.tenure.client.transport.TransportOptions;
 import dev.tenure.harness.socket.DirectSockets;
+import dev.tenure.harness.socket.PollClock;
 import io.netty.channel.ManualIoEventLoop;
 import io.netty.channel.epoll.EpollIoHandler;
 import io.netty.channel.nio.NioIoHandler;
 import java.net.URI;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.ThreadLocalRandom;
@@ -29,6 +31,9 @@ final class LoadContext {
 
   private static final int MAX_SOCKETS_PER_STEP = 16;
 
+  /** While sockets are ready, the others are polled this often. */
+  private static final long BUSY_POLL_NANOS = 200_000;
+
   /** The scheduled time of a write that prepares a board, and is never measured. */
   static final long UNSCHEDULED = Long.MIN_VALUE;
 
@@ -45,12 +50,16 @@ final class LoadContext {
   /** Rises with every answer, so that a wait can tell slow progress from none. */
   long progressCount;
 
+  private final PollClock pollClock = new PollClock();
   private final @Nullable DirectSockets directSockets;
+  private final Link.Factory linkFactory;
   private final Histogram confirmLatencies = statistics.getHistogram(LoadStatistics.CONFIRM);
   private final Histogram seenLatencies = statistics.getHistogram(LoadStatistics.SEEN);
   private final Histogram epochChangeLatencies =
       statistics.getHistogram(LoadStatistics.EPOCH_CHANGE);
   private final Histogram sendLags = statistics.getHistogram(LoadStatistics.SEND_LAG);
+  private final Histogram readLags = statistics.getHistogram(LoadStatistics.READ_LAG);
+  private final Histogram seenReadLags = statistics.getHistogram(LoadStatistics.SEEN_READ_LAG);
 
   // Not from the seed: a second run on the same boards must not repeat the ids of the first.
   private long nextShapeId = ThreadLocalRandom.current().nextLong(ShapePayloads.ID_LIMIT / 2);
@@ -58,7 +67,11 @@ final class LoadContext {
   private long measurementEndNanos = Long.MAX_VALUE;
 
   LoadContext(LoadOptions options, Supplier<List<URI>> nodeUrls, SplittableRandom random) {
-    this.directSockets = options.usesDirectSockets ? new DirectSockets() : null;
+    this.directSockets = options.usesDirectSockets ? new DirectSockets(pollClock) : null;
+    this.linkFactory =
+        directSockets != null
+            ? directSockets
+            : Link.createChannelFactory(options.createSslContext());
     this.eventLoop =
         new ManualIoEventLoop(
             null,
@@ -73,7 +86,7 @@ final class LoadContext {
         () -> listEntryUrls(board),
         () -> options.token,
         TransportOptions.DEFAULT_SILENCE_TIMEOUT,
-        directSockets != null ? directSockets : Link.createChannelFactory(null),
+        linkFactory,
         options.movesToOwner,
         options.entersAtRandom ? NodeOrder.RANDOM : NodeOrder.HASHED);
   }
@@ -93,8 +106,11 @@ final class LoadContext {
    */
   boolean runEventLoop(long waitNanos) {
     eventLoop.runNonBlockingTasks(0);
-    if (directSockets == null || !directSockets.hasReadySockets()) {
-      var _ = waitNanos > 0 ? eventLoop.run(waitNanos) : eventLoop.runNow();
+    long nowNanos = System.nanoTime();
+    boolean isBusy = directSockets != null && directSockets.hasReadySockets();
+    if (!isBusy || nowNanos - pollClock.getPollStartNanos() >= BUSY_POLL_NANOS) {
+      pollClock.beginPoll(nowNanos);
+      var _ = waitNanos > 0 && !isBusy ? eventLoop.run(waitNanos) : eventLoop.runNow();
     }
     return directSockets != null && directSockets.serveReadySockets(MAX_SOCKETS_PER_STEP);
   }
@@ -119,13 +135,16 @@ final class LoadContext {
 
   void recordSendLag(long scheduledNanos, long nowNanos) {
     if (isMeasured(scheduledNanos)) {
-      long lagMicros = toMicros(nowNanos - scheduledNanos);
-      sendLags.recordValue(lagMicros);
-      statistics.maxSendLagMicrosBySecond.merge(
-          (int) ((scheduledNanos - measurementStartNanos) / NANOS_PER_SECOND),
-          lagMicros,
-          Math::max);
+      recordLag(
+          sendLags, statistics.maxSendLagMicrosBySecond, scheduledNanos, nowNanos - scheduledNanos);
     }
+  }
+
+  private void recordLag(
+      Histogram lags, Map<Integer, Long> maxBySecond, long scheduledNanos, long lagNanos) {
+    int second = (int) ((scheduledNanos - measurementStartNanos) / NANOS_PER_SECOND);
+    lags.recordValue(toMicros(lagNanos));
+    maxBySecond.merge(second, toMicros(lagNanos), Math::max);
   }
 
   /** Records a confirmation or a failure. A failure's latency counts, so it hides no stall. */
@@ -140,6 +159,11 @@ final class LoadContext {
       long latencyMicros = toMicros(nowNanos - scheduledNanos);
       long offsetNanos = scheduledNanos - measurementStartNanos;
       confirmLatencies.recordValue(latencyMicros);
+      // A closed loop waits inside its polls, which would count as lag.
+      if (confirmed && !options.isClosedLoop()) {
+        long lagNanos = nowNanos - Math.max(scheduledNanos, pollClock.getReadArrivalNanos());
+        recordLag(readLags, statistics.maxReadLagMicrosBySecond, scheduledNanos, lagNanos);
+      }
       if (ownerLatencies != null) {
         ownerLatencies.recordValue(latencyMicros);
       }
@@ -163,7 +187,12 @@ final class LoadContext {
 
   void recordSeen(long scheduledNanos) {
     if (isMeasured(scheduledNanos)) {
-      seenLatencies.recordValue(toMicros(System.nanoTime() - scheduledNanos));
+      long nowNanos = System.nanoTime();
+      seenLatencies.recordValue(toMicros(nowNanos - scheduledNanos));
+      if (!options.isClosedLoop()) {
+        seenReadLags.recordValue(
+            toMicros(nowNanos - Math.max(scheduledNanos, pollClock.getReadArrivalNanos())));
+      }
     }
   }
 

@@ -1,7 +1,11 @@
 package dev.tenure.harness.bench;
 
+import io.netty.handler.ssl.SslContext;
+import io.netty.handler.ssl.SslContextBuilder;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.concurrent.ThreadLocalRandom;
+import javax.net.ssl.SSLException;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.ITypeConverter;
 import picocli.CommandLine.Option;
@@ -141,6 +145,12 @@ public final class LoadOptions {
   String token = "";
 
   @Option(
+      names = "--trust",
+      paramLabel = "FILE",
+      description = "For https URLs: the PEM certificates to trust, instead of the JDK's.")
+  @Nullable Path trustedCertificate;
+
+  @Option(
       names = "--relay",
       description = "The servers are bare relays, which share and store nothing.")
   boolean usesRelays;
@@ -161,6 +171,11 @@ public final class LoadOptions {
 
   public void setRate(int writesPerSecond) {
     rate = writesPerSecond;
+  }
+
+  /** Makes the generators use TLS, and trust {@code certificateFile}. */
+  public void setTrustedCertificate(Path certificateFile) {
+    trustedCertificate = certificateFile;
   }
 
   public boolean usesRelays() {
@@ -184,8 +199,19 @@ public final class LoadOptions {
     if (shedsWrites && profile != Profile.SIMPLE) {
       throw new IllegalArgumentException("--shed needs the profile simple");
     }
+    if (trustedCertificate != null) {
+      requireTlsSupport();
+    }
     if ((boardPrefix == null) != (boardRange == null)) {
       throw new IllegalArgumentException("--board-prefix and --board-range need each other");
+    }
+  }
+
+  /** Throws {@link IllegalArgumentException} if a part of the load cannot use TLS. */
+  public void requireTlsSupport() {
+    if (usesDirectSockets || usesRelays || hotSlowViewerCount + hotStalledViewerCount > 0) {
+      throw new IllegalArgumentException(
+          "TLS excludes --direct-sockets, --relay, --hot-slow-viewers and --hot-stalled-viewers");
     }
   }
 
@@ -207,7 +233,7 @@ public final class LoadOptions {
 
   /** Returns the threads of the profile in all processes. */
   int getThreadCount() {
-    int writesPerThread = profile == Profile.SIMPLE ? 25_000 : 6250;
+    int writesPerThread = profile == Profile.SIMPLE ? 25_000 : usesDirectSockets ? 5000 : 2500;
     int neededCount =
         isClosedLoop()
             ? Math.min(8, PROCESSOR_COUNT / 4)
@@ -216,10 +242,28 @@ public final class LoadOptions {
     return Math.min(threadCount != null ? threadCount : defaultCount, getBoardCount());
   }
 
+  /** Returns the processes that the profile's sockets need. */
   int getNeededProcessCount() {
     double socketsPerBoard = profile == Profile.SIMPLE ? 1 : WhiteboardWorkload.MEAN_PARTICIPANTS;
-    double socketCount = socketsPerBoard * getBoardCount() + hotEditorCount + hotViewerCount;
-    return (int) Math.ceil(socketCount / SOCKETS_PER_PROCESS);
+    return (int) Math.ceil(socketsPerBoard * getBoardCount() / SOCKETS_PER_PROCESS);
+  }
+
+  /** Returns how many of {@link #processCount} run the profile. A hot board gets the last one. */
+  int getProfileProcessCount() {
+    return hotEditorCount > 0 ? Math.max(1, processCount - 1) : processCount;
+  }
+
+  /** Returns null for the JDK's trust store. */
+  @Nullable SslContext createSslContext() {
+    if (trustedCertificate == null) {
+      return null;
+    }
+    try {
+      return SslContextBuilder.forClient().trustManager(trustedCertificate.toFile()).build();
+    } catch (SSLException e) {
+      throw new IllegalArgumentException(
+          "--trust %s: %s".formatted(trustedCertificate, e.getMessage()), e);
+    }
   }
 
   int getHotRate() {

@@ -75,6 +75,7 @@ public record LoadReport(
       ObjectNode entry = seconds.addObject();
       addPercentiles(entry, source.latenciesBySecond.get(second));
       entry.put("maxSendLag", toMillis(source.maxSendLagMicrosBySecond.getOrDefault(second, 0L)));
+      entry.put("maxReadLag", toMillis(source.maxReadLagMicrosBySecond.getOrDefault(second, 0L)));
     }
   }
 

@@ -29,6 +29,12 @@ public final class LoadStatistics {
 
   static final String SEND_LAG = "sendLag";
 
+  /** An upper bound of the time from a confirmation's arrival until the generator has read it. */
+  static final String READ_LAG = "readLag";
+
+  /** The same for another participant's change. */
+  static final String SEEN_READ_LAG = "seenReadLag";
+
   /** The prefix of the histogram of the boards that one node owned first. */
   static final String OWNER_PREFIX = "owner/";
 
@@ -44,6 +50,7 @@ public final class LoadStatistics {
   final List<Histogram> latenciesBySecond = new ArrayList<>();
 
   final Map<Integer, Long> maxSendLagMicrosBySecond = new TreeMap<>();
+  final Map<Integer, Long> maxReadLagMicrosBySecond = new TreeMap<>();
   final List<String> violationDescriptions = new ArrayList<>();
   SlowestWrite slowestWrite = new SlowestWrite(0, 0, "");
 
@@ -101,6 +108,8 @@ public final class LoadStatistics {
     }
     other.maxSendLagMicrosBySecond.forEach(
         (second, micros) -> maxSendLagMicrosBySecond.merge(second, micros, Math::max));
+    other.maxReadLagMicrosBySecond.forEach(
+        (second, micros) -> maxReadLagMicrosBySecond.merge(second, micros, Math::max));
     other.violationDescriptions.forEach(this::addDescription);
     if (other.slowestWrite.latencyMicros() > slowestWrite.latencyMicros()) {
       slowestWrite = other.slowestWrite;

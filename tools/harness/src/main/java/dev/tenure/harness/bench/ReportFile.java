@@ -7,6 +7,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.zip.DataFormatException;
 import org.HdrHistogram.Histogram;
 import tools.jackson.core.JacksonException;
@@ -17,7 +18,7 @@ import tools.jackson.databind.node.ObjectNode;
 
 /** A report as a JSON file with its full histograms, so that runs can be merged without loss. */
 final class ReportFile {
-  private static final int VERSION = 2;
+  private static final int VERSION = 3;
 
   private ReportFile() {}
 
@@ -81,9 +82,8 @@ final class ReportFile {
     statistics.histograms.forEach((name, value) -> histograms.put(name, encodeHistogram(value)));
     ArrayNode seconds = json.putArray("seconds");
     statistics.latenciesBySecond.forEach(histogram -> seconds.add(encodeHistogram(histogram)));
-    ObjectNode lags = json.putObject("maxSendLagMicros");
-    statistics.maxSendLagMicrosBySecond.forEach(
-        (second, micros) -> lags.put(second.toString(), micros));
+    encodeLags(json.putObject("maxSendLagMicros"), statistics.maxSendLagMicrosBySecond);
+    encodeLags(json.putObject("maxReadLagMicros"), statistics.maxReadLagMicrosBySecond);
     statistics.violationDescriptions.forEach(json.putArray("violationDescriptions")::add);
     json.putObject("slowestWrite")
         .put("latencyMicros", statistics.slowestWrite.latencyMicros())
@@ -102,10 +102,8 @@ final class ReportFile {
     for (JsonNode second : json.required("seconds")) {
       statistics.latenciesBySecond.add(decodeHistogram(second));
     }
-    json.required("maxSendLagMicros")
-        .forEachEntry(
-            (second, micros) ->
-                statistics.maxSendLagMicrosBySecond.put(Integer.valueOf(second), micros.asLong()));
+    decodeLags(json.required("maxSendLagMicros"), statistics.maxSendLagMicrosBySecond);
+    decodeLags(json.required("maxReadLagMicros"), statistics.maxReadLagMicrosBySecond);
     for (JsonNode description : json.required("violationDescriptions")) {
       statistics.violationDescriptions.add(description.asString());
     }
@@ -116,6 +114,15 @@ final class ReportFile {
             slowest.required("scheduledMillis").asLong(),
             slowest.required("board").asString());
     return statistics;
+  }
+
+  private static void encodeLags(ObjectNode json, Map<Integer, Long> microsBySecond) {
+    microsBySecond.forEach((second, micros) -> json.put(second.toString(), micros));
+  }
+
+  private static void decodeLags(JsonNode json, Map<Integer, Long> microsBySecond) {
+    json.forEachEntry(
+        (second, micros) -> microsBySecond.put(Integer.valueOf(second), micros.asLong()));
   }
 
   private static byte[] encodeHistogram(Histogram histogram) {

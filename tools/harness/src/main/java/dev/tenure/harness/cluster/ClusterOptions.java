@@ -29,6 +29,7 @@ public final class ClusterOptions {
   private String toolJavaOptions = SMALL_JAVA_OPTIONS;
   private @Nullable URI upstream;
   private boolean separateGroupIds;
+  private boolean usesClientTls;
   private final List<String> nodeCommandPrefix = new ArrayList<>();
 
   /** {@code directory} receives the bucket, the disks and the logs. */
@@ -57,6 +58,12 @@ public final class ClusterOptions {
   public ClusterOptions addNodeArguments(String... arguments) {
     nodeArguments.addAll(List.of(arguments));
     return this;
+  }
+
+  /** Serves the nodes' client ports over TLS. */
+  public ClusterOptions setCertificate(LoopbackCertificate certificate) {
+    usesClientTls = true;
+    return addNodeArguments(certificate.toNodeArguments());
   }
 
   public ClusterOptions setApplicationJar(Path jar) {
@@ -137,6 +144,10 @@ public final class ClusterOptions {
 
   List<String> getNodeCommandPrefix() {
     return nodeCommandPrefix;
+  }
+
+  boolean usesClientTls() {
+    return usesClientTls;
   }
 
   boolean hasSeparateGroupIds() {

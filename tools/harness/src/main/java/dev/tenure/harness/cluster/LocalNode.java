@@ -39,7 +39,8 @@ public final class LocalNode extends ServerProcess {
   }
 
   public URI getUrl() {
-    return URI.create("http://127.0.0.1:" + ports.client());
+    return URI.create(
+        (options.usesClientTls() ? "https" : "http") + "://127.0.0.1:" + ports.client());
   }
 
   public URI getAdminUrl() {
@@ -127,7 +128,7 @@ public final class LocalNode extends ServerProcess {
 
   @Override
   URI getReadinessUrl() {
-    return getUrl().resolve("/ready");
+    return (options.usesClientTls() ? getAdminUrl() : getUrl()).resolve("/ready");
   }
 
   @Override

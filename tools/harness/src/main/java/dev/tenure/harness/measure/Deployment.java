@@ -5,7 +5,6 @@ import dev.tenure.harness.cluster.LocalCluster;
 import dev.tenure.harness.cluster.LocalNode;
 import java.io.IOException;
 import java.net.URI;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -43,14 +42,12 @@ sealed interface Deployment extends AutoCloseable {
    * commas, and exits when its standard input closes, so none outlives this process.
    */
   record Servers(List<Process> processes, List<URI> urls) implements Deployment {
-    static Servers startRelays(int processCount, int threadCount, Duration cursorInterval)
-        throws IOException {
+    static Servers startRelays(int processCount, int threadCount) throws IOException {
       var builder =
           new ProcessBuilder(
               Installation.locate().getLauncher().toString(),
               "bench-relay",
-              "--threads=" + threadCount,
-              "--cursor-interval=" + cursorInterval.toMillis() + "ms");
+              "--threads=" + threadCount);
       builder
           .environment()
           .put("TENURE_JAVA_OPTS", "-Xms1g -Xmx1g -XX:+AlwaysPreTouch -XX:+UseZGC");

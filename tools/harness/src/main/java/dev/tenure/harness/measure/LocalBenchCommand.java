@@ -8,6 +8,7 @@ import dev.tenure.harness.cluster.BenchClusterOptions;
 import dev.tenure.harness.cluster.ClusterOptions;
 import dev.tenure.harness.cluster.Directories;
 import dev.tenure.harness.cluster.LocalCluster;
+import dev.tenure.harness.cluster.LoopbackCertificate;
 import dev.tenure.harness.cluster.Polling;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -54,9 +55,9 @@ public final class LocalBenchCommand implements Callable<Integer> {
   private int relayThreadCount = 6;
 
   @Option(
-      names = "--relay-cursor-interval",
-      description = "How long a --relay may hold cursors. Default: 38ms, like a node.")
-  private Duration relayCursorInterval = Duration.ofMillis(38);
+      names = "--tls",
+      description = "Serve the generators over TLS, with a self-signed certificate.")
+  private boolean usesTls;
 
   @Option(
       names = "--server-command",
@@ -84,7 +85,12 @@ public final class LocalBenchCommand implements Callable<Integer> {
   @Override
   public Integer call() {
     load.validate();
-
+    if (usesTls) {
+      load.requireTlsSupport();
+      if (!serverCommand.isEmpty()) {
+        throw new IllegalArgumentException("--tls excludes --server-command");
+      }
+    }
     if (p99Bound == null) {
       return measureLoads(rates == null ? List.of(load.getRate()) : rates) ? 0 : 1;
     }
@@ -144,11 +150,15 @@ public final class LocalBenchCommand implements Callable<Integer> {
       return Deployment.Servers.start(new ProcessBuilder(serverCommand), 1);
     }
     if (load.usesRelays()) {
-      return Deployment.Servers.startRelays(
-          clusterOptions.getNodeCount(), relayThreadCount, relayCursorInterval);
+      return Deployment.Servers.startRelays(clusterOptions.getNodeCount(), relayThreadCount);
     }
     var options = new ClusterOptions(directory);
     timeline.configureNodes(options);
+    if (usesTls) {
+      LoopbackCertificate certificate = LoopbackCertificate.generateFiles(directory);
+      options.setCertificate(certificate);
+      load.setTrustedCertificate(certificate.certificateFile());
+    }
     return new Deployment.Cluster(clusterOptions.startCluster(options));
   }
 

@@ -23,9 +23,10 @@ final class ResultLine {
               + createLatencyTemplate("hotBoard/confirmMillis")
               + ", seen "
               + createLatencyTemplate("hotBoard/seenMillis")
-              + ", lag p99 {hotBoard/sendLagMillis/p99:2} ms",
+              + ", lag p99 "
+              + createLagTemplate("hotBoard/"),
           "nodes {nodeCores:2} cores, {cpuMicrosPerWrite:1} us/write",
-          "generator {generatorCores:1} cores, lag p99 {sendLagMillis/p99:2} ms",
+          "generator {generatorCores:1} cores, lag p99 " + createLagTemplate(""),
           "{putsAndListsPer1000Writes:2} PUT+LIST/1000 writes, {uploadedBytesPerPayloadByte:2} uploaded bytes/byte",
           "{peerBytesPerWrite:0} peer bytes/write",
           "{clientPacketsPerWrite:2} packets to clients/write",
@@ -59,6 +60,11 @@ final class ResultLine {
 
   private static double readValue(JsonNode report, String path) {
     return report.at("/" + path).asDouble(0);
+  }
+
+  private static String createLagTemplate(String prefix) {
+    return "send/read/seen {%1$ssendLagMillis/p99:2}/{%1$sreadLagMillis/p99:2}/{%1$sseenReadLagMillis/p99:2} ms"
+        .formatted(prefix);
   }
 
   private static String createLatencyTemplate(String path) {

@@ -80,8 +80,13 @@ final class Timeline {
       double p99Millis = latencies.path("p99").asDouble(0);
       if (slowThreshold != null && p99Millis > (double) slowThreshold.toMillis()) {
         lines.add(
-            "second %d: confirm p99 %s ms, max %s ms; generator lag max %s ms"
-                .formatted(second, p99Millis, latencies.path("max"), latencies.path("maxSendLag")));
+            "second %d: confirm p99 %s ms, max %s ms; generator lag max %s ms to send, %s ms to read"
+                .formatted(
+                    second,
+                    p99Millis,
+                    latencies.path("max"),
+                    latencies.path("maxSendLag"),
+                    latencies.path("maxReadLag")));
         nodesBySecond.get(second).forEach(node -> lines.add(describeNode(node, p99Millis)));
       }
     }

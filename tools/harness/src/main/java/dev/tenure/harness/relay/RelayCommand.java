@@ -18,7 +18,6 @@ import java.io.OutputStream;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.URI;
-import java.time.Duration;
 import java.util.HashMap;
 import java.util.StringJoiner;
 import java.util.concurrent.Callable;
@@ -49,11 +48,6 @@ public final class RelayCommand implements Callable<Integer> {
   @Option(names = "--threads", description = "Event loops, each with a port. Default: 4.")
   private int threadCount = 4;
 
-  @Option(
-      names = "--cursor-interval",
-      description = "The least time between a socket's previous write and one of cursors alone.")
-  private Duration cursorInterval = Duration.ZERO;
-
   /** Serves until standard input is closed. */
   @Override
   public Integer call() throws IOException {
@@ -63,9 +57,7 @@ public final class RelayCommand implements Callable<Integer> {
       var boards = new HashMap<String, RelaySession.Board>();
       ServerBootstrap bootstrap =
           new ServerBootstrap().group(group.next()).channel(EpollServerSocketChannel.class);
-      urls.add(
-          bindListener(bootstrap, channel -> new RelaySession(channel, boards, cursorInterval))
-              .toString());
+      urls.add(bindListener(bootstrap, channel -> new RelaySession(channel, boards)).toString());
     }
     System.out.println(urls);
     System.in.transferTo(OutputStream.nullOutputStream());

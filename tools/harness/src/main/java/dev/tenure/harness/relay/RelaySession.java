@@ -11,21 +11,24 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.EventLoop;
 import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.handler.codec.http.websocketx.BinaryWebSocketFrame;
 import io.netty.handler.codec.http.websocketx.WebSocketServerProtocolHandler;
 import java.io.IOException;
 import java.net.URI;
-import java.time.Duration;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One socket of the relay. A frame is encoded once for all of its receivers, and the frames of one
- * event loop iteration leave in one message.
+ * One socket of the relay. A frame is encoded once for all of its receivers, and leaves when a node
+ * would send it: an answer at once, a Change one frame after the socket's previous write, and the
+ * latest cursor of each sender with other output or after 40 ms.
  *
  * <p>Thread: the event loop of the socket's port.
  */
@@ -34,30 +37,39 @@ final class RelaySession extends SimpleChannelInboundHandler<BinaryWebSocketFram
       ThreadLocal.withInitial(ByteWriter::new);
   private static final byte[] EMPTY_REPLY = new byte[0];
 
-  /** Delayed flushes share a timer at multiples of this. */
-  private static final long TIMER_GRANULARITY_NANOS = 4_000_000;
+  /** Deadlines are in ticks of 2.1 ms, like a node's. */
+  private static final int TICK_SHIFT = 21;
+
+  private static final int CHANGE_DELAY_TICKS = 8;
+  private static final int CURSOR_DELAY_TICKS = 19;
+  private static final long NO_TICK = Long.MAX_VALUE;
 
   static final class Board {
     private final List<RelaySession> subscribers = new ArrayList<>(2);
+
+    /** The latest of each sender, in the order of their versions. */
+    private final LinkedHashMap<RelaySession, Cursor> cursors = new LinkedHashMap<>(2);
+
+    private long cursorVersion;
     private long sequence;
     private long connectionCount;
   }
 
+  private record Cursor(long version, RelaySession sender, byte[] frame) {}
+
   private final Channel channel;
   private final Map<String, Board> boardsByPath;
-  private final long cursorIntervalNanos;
   private final Runnable flushTask = this::flushOutput;
-  private final Runnable delayedFlushTask = this::flushDelayedOutput;
-  private long lastFlushNanos;
-  private boolean isFlushQueued;
-  private boolean isTimerSet;
+  private long lastFlushTick = Long.MIN_VALUE;
+  private long dueTick = NO_TICK;
+  private @Nullable Future<?> timer;
   private Board board = new Board();
   private @Nullable ByteBuf output;
+  private long sentCursorVersion;
   private long connectionId;
   private boolean subscribes;
 
-  RelaySession(Channel channel, Map<String, Board> boardsByPath, Duration cursorInterval) {
-    this.cursorIntervalNanos = cursorInterval.toNanos();
+  RelaySession(Channel channel, Map<String, Board> boardsByPath) {
     this.channel = channel;
     this.boardsByPath = boardsByPath;
   }
@@ -78,7 +90,7 @@ final class RelaySession extends SimpleChannelInboundHandler<BinaryWebSocketFram
       switch (frame) {
         case ClientFrame.Send send -> relayWrite(send);
         case ClientFrame.Ephemeral(String name, byte[] payload) ->
-            broadcastFrame(new ServerFrame.EphemeralFrom(connectionId, name, payload), this);
+            relayCursor(new ServerFrame.EphemeralFrom(connectionId, name, payload));
         case ClientFrame.Ping(long id, _) -> sendFrame(new ServerFrame.Pong(id));
         case ClientFrame.Hello _ -> attachSession();
         default -> {}
@@ -89,6 +101,7 @@ final class RelaySession extends SimpleChannelInboundHandler<BinaryWebSocketFram
   @Override
   public void channelInactive(ChannelHandlerContext context) {
     board.subscribers.remove(this);
+    board.cursors.remove(this);
   }
 
   @Override
@@ -106,29 +119,40 @@ final class RelaySession extends SimpleChannelInboundHandler<BinaryWebSocketFram
       sendFrame(new ServerFrame.State(BoardMessages.SHAPE_PREFIX, position, true, true, List.of()));
       sendFrame(new ServerFrame.Synced(BoardMessages.SHAPE_PREFIX, position));
       board.subscribers.add(this);
+      sentCursorVersion = board.cursorVersion;
     }
   }
 
   private void relayWrite(ClientFrame.Send send) {
     var position = new Position(1, ++board.sequence);
     if (!board.subscribers.isEmpty()) {
-      broadcastFrame(
-          new ServerFrame.Change(position, BoardMessages.decodeShapeWrite(send.payload())), null);
+      ByteWriter change =
+          encodeFrame(
+              new ServerFrame.Change(position, BoardMessages.decodeShapeWrite(send.payload())));
+      for (RelaySession subscriber : board.subscribers) {
+        subscriber.appendOutput(change.getBuffer(), change.size());
+        subscriber.requestFlush(subscriber.equals(this) ? 0 : CHANGE_DELAY_TICKS);
+      }
     }
     sendFrame(new ServerFrame.Confirm(send.number(), position, EMPTY_REPLY));
   }
 
-  private void broadcastFrame(ServerFrame frame, @Nullable RelaySession excluded) {
-    ByteWriter encoded = encodeFrame(frame);
-    for (RelaySession subscriber : board.subscribers) {
-      if (!subscriber.equals(excluded)) {
-        subscriber.appendOutput(encoded, frame instanceof ServerFrame.EphemeralFrom);
+  private void relayCursor(ServerFrame frame) {
+    if (board.subscribers.size() > (subscribes ? 1 : 0)) {
+      board.cursors.putLast(
+          this, new Cursor(++board.cursorVersion, this, encodeFrame(frame).toByteArray()));
+      for (RelaySession subscriber : board.subscribers) {
+        if (!subscriber.equals(this)) {
+          subscriber.requestFlush(CURSOR_DELAY_TICKS);
+        }
       }
     }
   }
 
   private void sendFrame(ServerFrame frame) {
-    appendOutput(encodeFrame(frame), false);
+    ByteWriter encoded = encodeFrame(frame);
+    appendOutput(encoded.getBuffer(), encoded.size());
+    requestFlush(0);
   }
 
   private static ByteWriter encodeFrame(ServerFrame frame) {
@@ -138,52 +162,56 @@ final class RelaySession extends SimpleChannelInboundHandler<BinaryWebSocketFram
     return writer;
   }
 
-  private void appendOutput(ByteWriter encoded, boolean isCursor) {
+  private void appendOutput(byte[] bytes, int length) {
     if (output == null) {
       output = channel.alloc().ioBuffer();
     }
-    output.writeBytes(encoded.getBuffer(), 0, encoded.size());
-    if (isCursor && cursorIntervalNanos > 0) {
-      requestDelayedFlush();
-    } else {
-      requestFlush();
-    }
+    output.writeBytes(bytes, 0, length);
   }
 
-  private void requestFlush() {
-    if (!isFlushQueued) {
-      isFlushQueued = true;
-      channel.eventLoop().execute(flushTask);
-    }
-  }
-
-  private void requestDelayedFlush() {
-    if (isFlushQueued || isTimerSet) {
+  /** Flushes at the latest {@code delayTicks} after the previous flush. */
+  private void requestFlush(int delayTicks) {
+    long tick = lastFlushTick + delayTicks;
+    if (tick >= dueTick) {
       return;
     }
-    long dueNanos =
-        Math.ceilDiv(lastFlushNanos + cursorIntervalNanos, TIMER_GRANULARITY_NANOS)
-            * TIMER_GRANULARITY_NANOS;
-    long delayNanos = dueNanos - System.nanoTime();
-    if (delayNanos <= 0) {
-      requestFlush();
-    } else {
-      isTimerSet = true;
-      var _ = channel.eventLoop().schedule(delayedFlushTask, delayNanos, TimeUnit.NANOSECONDS);
+    if (timer != null) {
+      timer.cancel(false);
     }
-  }
-
-  private void flushDelayedOutput() {
-    isTimerSet = false;
-    if (output != null) {
-      requestDelayedFlush();
+    EventLoop loop = channel.eventLoop();
+    long nowNanos = loop.ticker().nanoTime();
+    if (tick <= nowNanos >> TICK_SHIFT) {
+      dueTick = Long.MIN_VALUE;
+      loop.execute(flushTask);
+    } else {
+      dueTick = tick;
+      timer = loop.schedule(flushTask, (tick << TICK_SHIFT) - nowNanos, TimeUnit.NANOSECONDS);
     }
   }
 
   private void flushOutput() {
-    var _ = channel.writeAndFlush(new BinaryWebSocketFrame(output), channel.voidPromise());
+    if (subscribes && sentCursorVersion < board.cursorVersion) {
+      appendCursors();
+    }
+    ByteBuf message = output;
     output = null;
-    isFlushQueued = false;
-    lastFlushNanos = System.nanoTime();
+    timer = null;
+    dueTick = NO_TICK;
+    lastFlushTick = channel.eventLoop().ticker().nanoTime() >> TICK_SHIFT;
+    if (message != null) {
+      var _ = channel.writeAndFlush(new BinaryWebSocketFrame(message), channel.voidPromise());
+    }
+  }
+
+  private void appendCursors() {
+    for (Cursor cursor : board.cursors.sequencedValues().reversed()) {
+      if (cursor.version() <= sentCursorVersion) {
+        break;
+      }
+      if (!cursor.sender().equals(this)) {
+        appendOutput(cursor.frame(), cursor.frame().length);
+      }
+    }
+    sentCursorVersion = board.cursorVersion;
   }
 }

@@ -30,8 +30,11 @@ final class DirectLink implements Link, EpollIoHandle {
       Pattern.compile("HTTP/1\\.1 (\\d{3}).*?\r\n\r\n", Pattern.DOTALL);
   private static final int SWITCHING_PROTOCOLS = 101;
 
+  final Handler handler;
+  boolean isQueued;
+  long earliestArrivalNanos;
+
   private final DirectSockets shared;
-  private final Handler handler;
   private @Nullable Socket socket;
   private @Nullable IoRegistration registration;
   private @Nullable ByteBuf partialInput;
@@ -109,7 +112,7 @@ final class DirectLink implements Link, EpollIoHandle {
 
   @Override
   public void handle(IoRegistration source, IoEvent event) {
-    shared.readyLinks.add(this);
+    shared.markReady(this);
   }
 
   void transferBytes() {
@@ -151,8 +154,11 @@ final class DirectLink implements Link, EpollIoHandle {
     }
     if (!input.isReadable()) {
       partialInput = null;
-    } else {
-      partialInput = partialInput == null ? copyToHeap(input) : partialInput.discardReadBytes();
+    } else if (partialInput == null || input.readerIndex() > 0) {
+      // A large frame gets room for all of it and one more read, so that it is copied once.
+      int frameBytes = opened ? WebSocketFrames.peekFrameLength(input) : 0;
+      int spareBytes = frameBytes > DirectSockets.BUFFER_BYTES ? DirectSockets.BUFFER_BYTES : 0;
+      partialInput = Unpooled.buffer(frameBytes + spareBytes).writeBytes(input);
     }
   }
 

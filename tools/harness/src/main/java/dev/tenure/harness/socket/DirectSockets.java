@@ -13,18 +13,24 @@ import java.util.ArrayDeque;
  * The WebSockets of one generator thread, directly on epoll. With tens of thousands of sockets, the
  * cache misses in a Netty channel and its pipeline cost nearly as much as the system calls
  * (journal/load-generator.md). Reads are deferred to {@link #serveReadySockets}, so that a burst of
- * input does not delay a scheduled write.
+ * input does not delay a scheduled write, nor a viewer's input a writer's confirmation.
  *
  * <p>Thread: the event loop, which must use Netty's epoll transport.
  */
 public final class DirectSockets implements Link.Factory {
-  private static final int BUFFER_BYTES = 64 * 1024;
+  static final int BUFFER_BYTES = 64 * 1024;
 
   final ByteBuffer receiveBuffer = ByteBuffer.allocateDirect(BUFFER_BYTES);
   final ByteBuf receivedBytes = Unpooled.wrappedBuffer(receiveBuffer);
   final ByteBuffer sendBuffer = ByteBuffer.allocateDirect(BUFFER_BYTES);
   final ByteBuf encodedFrame = Unpooled.buffer(BUFFER_BYTES);
-  final ArrayDeque<DirectLink> readyLinks = new ArrayDeque<>();
+  private final ArrayDeque<DirectLink> answerLinks = new ArrayDeque<>();
+  private final ArrayDeque<DirectLink> otherLinks = new ArrayDeque<>();
+  private final PollClock clock;
+
+  public DirectSockets(PollClock clock) {
+    this.clock = clock;
+  }
 
   @Override
   public Link openLink(EventLoop eventLoop, URI uri, String subprotocols, Link.Handler handler) {
@@ -33,16 +39,32 @@ public final class DirectSockets implements Link.Factory {
     return link;
   }
 
-  /** The event loop must not poll for I/O while this is true, or it would report them again. */
   public boolean hasReadySockets() {
-    return !readyLinks.isEmpty();
+    return !answerLinks.isEmpty() || !otherLinks.isEmpty();
   }
 
-  /** Returns whether more are ready. */
+  /** Serves up to {@code maxCount} of each kind, and returns whether more are ready. */
   public boolean serveReadySockets(int maxCount) {
-    for (int count = 0; count < maxCount && hasReadySockets(); count++) {
-      readyLinks.remove().transferBytes();
-    }
+    serveLinks(answerLinks, maxCount);
+    serveLinks(otherLinks, maxCount);
     return hasReadySockets();
+  }
+
+  /** Each poll reports a link again until it is served. */
+  void markReady(DirectLink link) {
+    if (!link.isQueued) {
+      link.isQueued = true;
+      link.earliestArrivalNanos = clock.getPolledArrivalNanos();
+      (link.handler.isAwaitingAnswer() ? answerLinks : otherLinks).add(link);
+    }
+  }
+
+  private void serveLinks(ArrayDeque<DirectLink> links, int maxCount) {
+    for (int count = 0; count < maxCount && !links.isEmpty(); count++) {
+      DirectLink link = links.remove();
+      link.isQueued = false;
+      clock.beginRead(link.earliestArrivalNanos);
+      link.transferBytes();
+    }
   }
 }

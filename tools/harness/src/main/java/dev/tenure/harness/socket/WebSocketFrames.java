@@ -14,6 +14,7 @@ final class WebSocketFrames {
   static final int PING = 9;
   static final int PONG = 10;
 
+  private static final int MIN_HEADER_BYTES = 2;
   private static final int MASKED_FLAG = 0x80;
   private static final int SHORT_LENGTH_CODE = 126;
   private static final int LONG_LENGTH_CODE = 127;
@@ -42,26 +43,38 @@ final class WebSocketFrames {
 
   /** Consumes one unmasked frame. Returns null, and consumes nothing, if it is incomplete. */
   static @Nullable ByteBuf readPayload(ByteBuf input) {
-    if (!input.isReadable(2)) {
+    int frameLength = peekFrameLength(input);
+    if (!input.isReadable(frameLength)) {
       return null;
     }
-    int lengthIndex = input.readerIndex() + 2;
-    int length = input.getByte(lengthIndex - 1);
-    int headerLength =
-        2
-            + (length == SHORT_LENGTH_CODE
-                ? Short.BYTES
-                : length == LONG_LENGTH_CODE ? Long.BYTES : 0);
+    int headerLength = peekHeaderLength(input);
+    return input.skipBytes(headerLength).readSlice(frameLength - headerLength);
+  }
+
+  /** Returns the length of the next unmasked frame, or of its header while that is incomplete. */
+  static int peekFrameLength(ByteBuf input) {
+    int headerLength = peekHeaderLength(input);
     if (!input.isReadable(headerLength)) {
-      return null;
+      return headerLength;
     }
-    if (length == SHORT_LENGTH_CODE) {
-      length = input.getUnsignedShort(lengthIndex);
-    } else if (length == LONG_LENGTH_CODE) {
-      length = Math.toIntExact(input.getLong(lengthIndex));
-    }
-    return input.isReadable(headerLength + length)
-        ? input.skipBytes(headerLength).readSlice(length)
-        : null;
+    int lengthIndex = input.readerIndex() + MIN_HEADER_BYTES;
+    int lengthCode = input.getByte(lengthIndex - 1);
+    return headerLength
+        + switch (lengthCode) {
+          case SHORT_LENGTH_CODE -> input.getUnsignedShort(lengthIndex);
+          case LONG_LENGTH_CODE -> Math.toIntExact(input.getLong(lengthIndex));
+          default -> lengthCode;
+        };
+  }
+
+  private static int peekHeaderLength(ByteBuf input) {
+    int lengthCode =
+        input.isReadable(MIN_HEADER_BYTES) ? input.getByte(input.readerIndex() + 1) : 0;
+    return MIN_HEADER_BYTES
+        + switch (lengthCode) {
+          case SHORT_LENGTH_CODE -> Short.BYTES;
+          case LONG_LENGTH_CODE -> Long.BYTES;
+          default -> 0;
+        };
   }
 }

@@ -31,6 +31,10 @@ class LoadRunTest {
     JsonNode json = report.toJson();
     assertThat(report.isClean()).as(report.toText()).isTrue();
     assertThat(json.at("/confirmMillis/count").asLong()).isBetween(999L, 1003L);
+    assertThat(json.at("/readLagMillis/count")).isEqualTo(json.at("/confirmMillis/count"));
+    assertThat(json.at("/readLagMillis/max").asDouble())
+        .isPositive()
+        .isLessThanOrEqualTo(json.at("/confirmMillis/max").asDouble());
     assertThat(json.get("statesChecked").asLong()).isGreaterThanOrEqualTo(8);
   }
 
@@ -55,6 +59,19 @@ class LoadRunTest {
     assertThat(report.isClean()).isFalse();
     assertThat(report.statistics().violationDescriptions)
         .anyMatch(text -> text.contains(description));
+  }
+
+  @Test
+  void sendsAnAuthorsCursorInTheMessageOfItsWrite() {
+    try (var server = new FakeBoardServer(Defect.NONE, 1)) {
+      LoadOptions options = createOptions(LoadOptions.Profile.WHITEBOARD);
+      LoadReport report =
+          LoadRun.start(options, () -> List.of(server.getUrl()), DURATION, Instant.EPOCH)
+              .waitForReport();
+
+      assertThat(report.isClean()).as(report.toText()).isTrue();
+      assertThat(server.getSendsWithCursorCount()).isGreaterThan(950);
+    }
   }
 
   @Test
