@@ -59,6 +59,10 @@ public final class NodeMetrics implements EventRecorder {
   private final Map<String, LatencySeries> latencies = new LinkedHashMap<>();
   private final LatencySeries commitLatency =
       addLatency("commit", "From the end of a batch of writes to its commit");
+  private final LatencySeries confirmDelay =
+      addLatency("output.confirm", "From a Confirm's release to its socket's write, sampled");
+  private final LatencySeries changeDelay =
+      addLatency("output.change", "From a Change's release to each socket's write, sampled");
   private final LatencySeries syncLatency =
       addLatency("journal.sync", "One write and sync of the journal");
   private final LatencySeries bucketLatency =
@@ -151,6 +155,11 @@ public final class NodeMetrics implements EventRecorder {
   @Override
   public void recordCommitLatency(long nanos) {
     commitLatency.recordLatency(nanos);
+  }
+
+  @Override
+  public void recordOutputDelay(boolean isConfirm, long nanos) {
+    (isConfirm ? confirmDelay : changeDelay).recordLatency(nanos);
   }
 
   @Override

@@ -151,6 +151,7 @@ final class Feed {
     }
     endOffset += ENTRY_WEIGHT + frame.getLength();
     var entry = new FeedEntry(endOffset, frame, excludedId);
+    entry.sampleStartNanos = context.delays().startSample(frame);
     entry.previous = tail;
     tail.next = entry;
     tail = entry;

@@ -15,6 +15,7 @@ final class FeedEntry {
   final long endOffset;
 
   final long excludedId;
+  long sampleStartNanos = DelaySampler.NOT_SAMPLED;
 
   /** Null once every reader has passed it, or a later ephemeral frame has replaced it. */
   @Nullable EncodedFrame frame;

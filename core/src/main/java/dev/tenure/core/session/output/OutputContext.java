@@ -10,7 +10,8 @@ import dev.tenure.core.session.endpoint.EncodedFrame;
  * @param maxBacklogBytes how far a blocked socket may be behind its feed, and separately how much
  *     of its own output may wait
  */
-public record OutputContext(OutputStage stage, MemoryAccount memory, long maxBacklogBytes) {
+public record OutputContext(
+    OutputStage stage, MemoryAccount memory, DelaySampler delays, long maxBacklogBytes) {
   /** What a blocked socket may be behind however little memory there is. */
   private static final long GUARANTEED_BACKLOG_BYTES = 256 << 10;
 

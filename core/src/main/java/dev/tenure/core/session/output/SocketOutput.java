@@ -46,7 +46,7 @@ public final class SocketOutput implements OutputStage.Producer, Feed.Consumer {
   }
 
   /** {@code feedOffset} is where the feed ended when {@code event} arrived. */
-  private record QueuedEvent(SessionEvent event, long feedOffset) {}
+  private record QueuedEvent(SessionEvent event, long feedOffset, long sampleStartNanos) {}
 
   private final OutputContext context;
   private final OutputSocket socket;
@@ -64,6 +64,11 @@ public final class SocketOutput implements OutputStage.Producer, Feed.Consumer {
   private long eventBytes;
   private int answerCount;
   private boolean isClosed;
+
+  /** The starts of the oldest samples that were pulled since the last write. */
+  private long confirmStartNanos = DelaySampler.NOT_SAMPLED;
+
+  private long changeStartNanos = DelaySampler.NOT_SAMPLED;
 
   public SocketOutput(
       OutputContext context,
@@ -98,7 +103,12 @@ public final class SocketOutput implements OutputStage.Producer, Feed.Consumer {
       transferEvents.add(event);
       requestRun(Urgency.BULK);
     } else {
-      events.add(new QueuedEvent(event, reader == null ? 0 : reader.getEndOffset()));
+      long sampleStartNanos =
+          event instanceof SessionEvent.Frame(EncodedFrame frame, boolean _)
+              ? context.delays().startSample(frame)
+              : DelaySampler.NOT_SAMPLED;
+      events.add(
+          new QueuedEvent(event, reader == null ? 0 : reader.getEndOffset(), sampleStartNanos));
       requestRun(getUrgency(event));
     }
   }
@@ -163,11 +173,19 @@ public final class SocketOutput implements OutputStage.Producer, Feed.Consumer {
             OutputStage.ITERATION_COST_BYTES);
     if (socket.getQueuedBytes() > 0) {
       costBytes += OutputStage.SEND_COST_BYTES + socket.writeChunk();
+      finishSamples();
     }
     if (socket.isWritable() && (socket.getQueuedBytes() > 0 || hasReadyOutput())) {
       resume();
     }
     return STEP_COST_BYTES + costBytes;
+  }
+
+  private void finishSamples() {
+    context.delays().finishSample(true, confirmStartNanos);
+    context.delays().finishSample(false, changeStartNanos);
+    confirmStartNanos = DelaySampler.NOT_SAMPLED;
+    changeStartNanos = DelaySampler.NOT_SAMPLED;
   }
 
   private boolean hasReadyOutput() {
@@ -210,6 +228,7 @@ public final class SocketOutput implements OutputStage.Producer, Feed.Consumer {
       EncodedFrame frame = isPlain ? entry.selectPlainMessage() : entry.selectFrame(prefixes);
       if (frame != null && entry.excludedId != connectionId) {
         socket.queueFrame(frame);
+        changeStartNanos = Math.min(changeStartNanos, entry.sampleStartNanos);
         pulledBytes += frame.getLength();
         lastChange = frame.getType() == ServerFrameCodec.CHANGE ? frame.getPosition() : lastChange;
       }
@@ -229,7 +248,7 @@ public final class SocketOutput implements OutputStage.Producer, Feed.Consumer {
         return part;
       }
     }
-    events.remove();
+    confirmStartNanos = Math.min(confirmStartNanos, events.remove().sampleStartNanos());
     countEvent(event, -1);
     return event;
   }

@@ -9,6 +9,7 @@ import dev.tenure.core.model.Member;
 import dev.tenure.core.model.ObjectKey;
 import dev.tenure.core.port.EventRecorder;
 import dev.tenure.core.port.Scheduler;
+import dev.tenure.core.session.output.DelaySampler;
 import dev.tenure.core.session.output.FeedTable;
 import dev.tenure.core.session.output.OutputContext;
 import dev.tenure.core.session.output.OutputStage;
@@ -59,7 +60,9 @@ final class RoutingContext {
 
     memory = node.memory();
     inputBudget = new InputBudget(memory);
-    output = new OutputContext(stage, memory, config.maxBacklogBytes());
+    output =
+        new OutputContext(
+            stage, memory, new DelaySampler(scheduler, events), config.maxBacklogBytes());
     localFeeds = createFeedTable();
     links = new LinkTable(this, node.messenger());
   }

@@ -24,7 +24,12 @@ class FeedReaderTest {
   private final MemoryAccount memory = new MemoryAccount(budget, scheduler);
   private final FeedTable feeds =
       new FeedTable(
-          new OutputContext(new OutputStage(scheduler), memory, MAX_BACKLOG_BYTES), new UUID(0, 0));
+          new OutputContext(
+              new OutputStage(scheduler),
+              memory,
+              new DelaySampler(scheduler, _ -> {}),
+              MAX_BACKLOG_BYTES),
+          new UUID(0, 0));
   private final List<Client> clients = new ArrayList<>();
 
   /** A reader, and as its model the list of the frames that it has yet to get. */

@@ -7,6 +7,7 @@ import dev.tenure.api.Position;
 import dev.tenure.core.memory.MemoryAccount;
 import dev.tenure.core.memory.MemoryBudget;
 import dev.tenure.core.memory.MemoryPurpose;
+import dev.tenure.core.port.EventRecorder;
 import dev.tenure.core.session.endpoint.EncodedFrame;
 import dev.tenure.core.session.endpoint.SessionEvent;
 import dev.tenure.wire.ChangeOperation;
@@ -14,6 +15,7 @@ import dev.tenure.wire.ServerFrame;
 import dev.tenure.wire.ServerFrameCodec;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.UUID;
 import java.util.stream.IntStream;
@@ -25,8 +27,21 @@ class SocketOutputTest {
   private final ManualScheduler scheduler = new ManualScheduler();
   private final MemoryBudget budget = new MemoryBudget(1 << 30);
   private final MemoryAccount memory = new MemoryAccount(budget, scheduler);
+  private final List<Duration> confirmDelays = new ArrayList<>();
+  private final List<Duration> changeDelays = new ArrayList<>();
+  private final EventRecorder recorder =
+      new EventRecorder() {
+        @Override
+        public void recordEvent(String eventName) {}
+
+        @Override
+        public void recordOutputDelay(boolean isConfirm, long nanos) {
+          (isConfirm ? confirmDelays : changeDelays).add(Duration.ofNanos(nanos));
+        }
+      };
   private final OutputContext context =
-      new OutputContext(new OutputStage(scheduler), memory, 16 << 20);
+      new OutputContext(
+          new OutputStage(scheduler), memory, new DelaySampler(scheduler, recorder), 16 << 20);
   private final FeedTable feeds = new FeedTable(context, new UUID(0, 0));
 
   /** Records the type and sequence of each frame. */
@@ -165,6 +180,24 @@ class SocketOutputTest {
 
     scheduler.runFor(Duration.ofMillis(10));
     assertThat(sockets).flatMap(socket -> socket.frames).containsExactly("Change 1");
+  }
+
+  @Test
+  void timesASampleOfTheFramesUntilEachSocketIsWritten() {
+    Socket writer = new Socket("a/");
+    Socket viewer = new Socket("a/");
+
+    for (int sequence = 1; sequence <= 10 * DelaySampler.FRAMES_PER_SAMPLE; sequence++) {
+      publishChange(sequence, List.of("a/"));
+      writer.output.addEvent(createConfirm(sequence));
+      scheduler.runFor(Duration.ofMillis(1));
+    }
+
+    assertThat(viewer.packetCount).isLessThan(40);
+    assertThat(confirmDelays).hasSize(10).allMatch(delay -> delay.toNanos() == 100_000);
+    assertThat(changeDelays).hasSize(20);
+    assertThat(Collections.max(changeDelays))
+        .isBetween(Duration.ofMillis(12), Duration.ofMillis(17));
   }
 
   private void publishChange(long sequence, List<String> keys) {

@@ -8,15 +8,15 @@ import java.util.regex.Pattern;
 import tools.jackson.databind.node.ObjectNode;
 
 /**
- * All histograms of durations in a node's metrics, except those of bucket requests, for which no
- * write waits.
+ * All histograms of durations in a node's metrics, except those of bucket requests and of Changes,
+ * for which no confirmation waits.
  *
  * @param countsByStage cumulative counts by their upper bound in seconds
  */
 record StageHistograms(Map<String, NavigableMap<Double, Double>> countsByStage) {
   private static final Pattern BUCKET_LINE =
       Pattern.compile(
-          "^tenure_(?!bucket_)(\\w+)_seconds_bucket\\{(.*?),?le=\"([^\"]+)\"(.*)} (\\S+)",
+          "^tenure_(?!bucket_|output_change_)(\\w+)_seconds_bucket\\{(.*?),?le=\"([^\"]+)\"(.*)} (\\S+)",
           Pattern.MULTILINE);
   private static final Pattern LABEL = Pattern.compile(",?\\w+=\"([^\"]*)\"");
 
