@@ -291,7 +291,8 @@ final class SessionRoutingTest {
   @ValueSource(booleans = {true, false})
   void resetsTheLinkOfAPausedGatewayOnlyIfItsBacklogExhaustsTheMemory(boolean isMemoryShort) {
     FakeFleet small = createSmallFleet(1, isMemoryShort ? 1 << 20 : 1 << 28);
-    FakeClient client = FakeClient.openFramed(small.nodes.getFirst());
+    small.owner = small.nodes.getFirst();
+    FakeClient client = FakeClient.openFramed(small.nodes.getLast());
     small.runUntil(() -> !client.frames.isEmpty());
     small.isBlocked = (_, _) -> true;
 
