@@ -6,6 +6,7 @@ import java.lang.foreign.Arena;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
 
@@ -15,19 +16,33 @@ import java.util.stream.Stream;
  *
  * <p>Invariant: the file is opened read-only, so no content changes. Thread: any.
  */
-record HeapFile(FileChannel channel) {
+public record HeapFile(FileChannel channel) {
   private static final Path DESCRIPTOR_DIRECTORY = Path.of("/proc/self/fd");
   private static final String LINK_TARGET = "/memfd:java_heap (deleted)";
 
   /** Returns nothing on another system, or with another collector. */
   static Optional<HeapFile> open() {
-    try (Stream<Path> descriptors = Files.list(DESCRIPTOR_DIRECTORY)) {
-      Optional<Path> path = descriptors.filter(HeapFile::isHeapDescriptor).findAny();
-      return path.isEmpty()
+    List<Integer> descriptors = listDescriptors();
+    try {
+      return descriptors.isEmpty()
           ? Optional.empty()
-          : Optional.of(new HeapFile(FileChannel.open(path.get())));
+          : Optional.of(
+              new HeapFile(
+                  FileChannel.open(DESCRIPTOR_DIRECTORY.resolve("" + descriptors.getFirst()))));
     } catch (IOException e) {
       return Optional.empty();
+    }
+  }
+
+  /** Returns this process's descriptors of the file, which include the collector's own. */
+  public static List<Integer> listDescriptors() {
+    try (Stream<Path> descriptors = Files.list(DESCRIPTOR_DIRECTORY)) {
+      return descriptors
+          .filter(HeapFile::isHeapDescriptor)
+          .map(descriptor -> Integer.parseInt(descriptor.getFileName().toString()))
+          .toList();
+    } catch (IOException e) {
+      return List.of();
     }
   }
 

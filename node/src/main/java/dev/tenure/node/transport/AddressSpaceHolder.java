@@ -4,6 +4,7 @@ import static java.lang.foreign.ValueLayout.ADDRESS;
 import static java.lang.foreign.ValueLayout.JAVA_INT;
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
 
+import dev.tenure.node.heap.HeapFile;
 import java.io.IOException;
 import java.lang.foreign.Arena;
 import java.lang.foreign.FunctionDescriptor;
@@ -12,6 +13,7 @@ import java.lang.foreign.MemoryLayout;
 import java.lang.foreign.MemorySegment;
 import java.lang.invoke.MethodHandle;
 import java.util.OptionalInt;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.locks.LockSupport;
@@ -27,7 +29,8 @@ import org.slf4j.LoggerFactory;
  * The unmapping thus happens in that process, after the descriptors are closed. If it is killed
  * too, the node is only noticed later. journal/failure-detection.md has the figures.
  *
- * <p>Invariant: the holder has no descriptor but its pipe, so it keeps no socket and no file lock.
+ * <p>Invariant: the holder has no descriptor but its pipe and the heap's file, so it keeps no
+ * socket and no file lock.
  *
  * <p>Thread: one of its own, which never ends, because the clone borrows its thread-local storage.
  */
@@ -98,7 +101,11 @@ public final class AddressSpaceHolder {
     }
   }
 
-  /** Leaves the calling thread without descriptors, so it must not log or start a thread later. */
+  /**
+   * Closes the calling thread's descriptors, so it must not log or start a thread later. The heap's
+   * file stays open: ZGC commits memory on whichever thread allocates, and after one failure it
+   * lowers the maximum heap to the current one for good.
+   */
   private int cloneHolder() throws Throwable {
     Arena arena = Arena.global();
     MemorySegment pipe = arena.allocate(JAVA_INT, 2);
@@ -116,10 +123,20 @@ public final class AddressSpaceHolder {
     checkResult("pthread_sigmask", -maskError);
 
     MemorySegment stackTop = arena.allocate(STACK_BYTES, 16).asSlice(STACK_BYTES);
+    var keptDescriptors = new TreeSet<>(HeapFile.listDescriptors());
+    keptDescriptors.add(readEnd);
     checkResult(
         "close_range",
-        (int) closeRange.invokeExact(readEnd + 1, LAST_DESCRIPTOR, CLOSE_RANGE_UNSHARE));
-    checkResult("close_range", (int) closeRange.invokeExact(0, readEnd - 1, 0));
+        (int)
+            closeRange.invokeExact(
+                keptDescriptors.last() + 1, LAST_DESCRIPTOR, CLOSE_RANGE_UNSHARE));
+    int first = 0;
+    for (int kept : keptDescriptors) {
+      if (first < kept) {
+        checkResult("close_range", (int) closeRange.invokeExact(first, kept - 1, 0));
+      }
+      first = kept + 1;
+    }
     return checkResult(
         "clone", (int) cloneProcess.invokeExact(readCharacter, stackTop, CLONE_VM, stream));
   }

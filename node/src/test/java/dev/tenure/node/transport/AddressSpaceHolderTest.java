@@ -12,9 +12,11 @@ import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Optional;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 @Timeout(120)
 class AddressSpaceHolderTest {
@@ -45,12 +47,16 @@ class AddressSpaceHolderTest {
     }
   }
 
-  @Test
-  void holderHasOnlyItsPipeAndEndsWithItsProcess() throws Exception {
+  /** The holder has the descriptors of its thread, on which ZGC may have to grow the heap. */
+  @ParameterizedTest
+  @CsvSource({"-XX:+UseG1GC, pipe", "-XX:+UseZGC, /memfd pipe"})
+  void holderHasOnlyItsPipeAndTheHeapAndEndsWithItsProcess(String collector, String expectedKinds)
+      throws Exception {
     Process process =
         new ProcessBuilder(
                 Path.of(System.getProperty("java.home"), "bin", "java").toString(),
                 "-Xmx64m",
+                collector,
                 "--enable-native-access=ALL-UNNAMED",
                 "-cp",
                 System.getProperty("java.class.path"),
@@ -70,10 +76,11 @@ class AddressSpaceHolderTest {
       holder = Path.of("/proc", line.substring(PREFIX.length()));
 
       try (var descriptors = Files.list(holder.resolve("fd"))) {
-        assertThat(descriptors.toList())
-            .singleElement()
-            .satisfies(
-                link -> assertThat(Files.readSymbolicLink(link).toString()).startsWith("pipe:"));
+        var kinds = new ArrayList<String>();
+        for (Path link : descriptors.toList()) {
+          kinds.add(Files.readSymbolicLink(link).toString().split(":", 2)[0]);
+        }
+        assertThat(kinds).containsExactlyInAnyOrder(expectedKinds.split(" "));
       }
       assertThat(isRunning(holder)).isTrue();
     } finally {
