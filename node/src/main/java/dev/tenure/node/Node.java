@@ -27,6 +27,7 @@ import dev.tenure.node.common.HostPort;
 import dev.tenure.node.common.OperatorException;
 import dev.tenure.node.config.NodeConfig;
 import dev.tenure.node.gateway.Gateway;
+import dev.tenure.node.heap.MemoryMonitor;
 import dev.tenure.node.probe.BucketOrigin;
 import dev.tenure.node.tracing.NodeTracer;
 import dev.tenure.wire.ErrorCode;
@@ -97,6 +98,7 @@ public final class Node implements AdminBackend {
   /** Opens the ports and starts the core. It blocks for as long as the bucket is unavailable. */
   public static Node start(NodeConfig config) throws IOException {
     var node = new Node(config);
+    MemoryMonitor.start(node.memory);
     var admin =
         new AdminServer(
             config.getAdminListen(), config.getAdminAccess(), node, node.adapters.metrics());

@@ -14,6 +14,7 @@ import dev.tenure.node.common.OpenFileBudget;
 import dev.tenure.node.common.OperatorException;
 import dev.tenure.node.disk.SyncMode;
 import dev.tenure.node.gateway.GatewayConfig;
+import dev.tenure.node.heap.ProcessMemory;
 import dev.tenure.node.s3.S3Config;
 import java.io.IOException;
 import java.net.URI;

@@ -30,7 +30,10 @@ public final class HeapSizer {
       ManagementFactory.getPlatformMXBean(HotSpotDiagnosticMXBean.class);
   private final ThreadMXBean threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
   private final HeapPolicy policy =
-      new HeapPolicy(readOption("InitialHeapSize"), readOption(SOFT_LIMIT_OPTION));
+      new HeapPolicy(
+          readOption("InitialHeapSize"),
+          Math.min(
+              readOption(SOFT_LIMIT_OPTION), ProcessMemory.readFromProcess().getUsableHeapBytes()));
   private final Optional<HeapFile> file = HeapFile.open();
   private final Executor pageAllocators =
       Executors.newFixedThreadPool(
@@ -46,12 +49,15 @@ public final class HeapSizer {
   /** Returns at once. With a collector other than ZGC, nothing happens. */
   public static void start() {
     Runnable task =
-        () ->
-            ManagementFactory.getPlatformMXBeans(GarbageCollectorMXBean.class).stream()
-                .filter(collector -> collector.getName().equals("ZGC Major Cycles"))
-                .findAny()
-                .ifPresent(collector -> new HeapSizer(collector).run());
+        () -> findMajorCollector().ifPresent(collector -> new HeapSizer(collector).run());
     ThreadClass.BACKGROUND.createThread("heap-sizer", task).start();
+  }
+
+  /** Returns nothing with a collector other than ZGC. */
+  static Optional<GarbageCollectorMXBean> findMajorCollector() {
+    return ManagementFactory.getPlatformMXBeans(GarbageCollectorMXBean.class).stream()
+        .filter(collector -> collector.getName().equals("ZGC Major Cycles"))
+        .findAny();
   }
 
   private void run() {

@@ -1,4 +1,4 @@
-package dev.tenure.node.config;
+package dev.tenure.node.heap;
 
 import static org.assertj.core.api.Assertions.assertThat;
 

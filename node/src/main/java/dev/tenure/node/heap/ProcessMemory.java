@@ -1,4 +1,4 @@
-package dev.tenure.node.config;
+package dev.tenure.node.heap;
 
 import com.sun.management.OperatingSystemMXBean;
 import java.lang.management.ManagementFactory;
@@ -8,7 +8,7 @@ import java.lang.management.ManagementFactory;
  *
  * @param processBytes the machine's memory, the container's limit or {@link #LIMIT_PROPERTY}
  */
-record ProcessMemory(long maxHeapBytes, long processBytes) {
+public record ProcessMemory(long maxHeapBytes, long processBytes) {
   /** A system property that lowers {@code processBytes}, for tests that have no container. */
   private static final String LIMIT_PROPERTY = "tenure.processMemoryBytes";
 
@@ -20,28 +20,32 @@ record ProcessMemory(long maxHeapBytes, long processBytes) {
 
   private static final long IDLE_HEAP_BYTES = 28 << 20;
 
-  static ProcessMemory readFromProcess() {
-    long totalBytes =
-        ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize();
+  public static ProcessMemory readFromProcess() {
+    long totalBytes = readTotalBytes();
     return new ProcessMemory(
         Runtime.getRuntime().maxMemory(),
         Math.min(totalBytes, Long.getLong(LIMIT_PROPERTY, totalBytes)));
   }
 
-  long getBudgetBytes() {
+  /** Returns the machine's memory, or the container's limit. */
+  static long readTotalBytes() {
+    return ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize();
+  }
+
+  public long getBudgetBytes() {
     long heapBytes = getUsableHeapBytes();
     return Math.max(heapBytes / 2, heapBytes / 100 * HEAP_PERCENT - IDLE_HEAP_BYTES);
   }
 
   /** Socket buffers get half of what the heap leaves, since their pools keep what is freed. */
-  long getSocketBytes() {
+  public long getSocketBytes() {
     return Math.clamp(
         (processBytes - getUsableHeapBytes() - NATIVE_BYTES) / 2,
         getBudgetBytes() / 16,
         getBudgetBytes() / 4);
   }
 
-  private long getUsableHeapBytes() {
+  long getUsableHeapBytes() {
     return Math.min(maxHeapBytes, Math.max(processBytes / 2, processBytes - NATIVE_BYTES));
   }
 }
