@@ -60,8 +60,8 @@ class RuleMutationTest {
             "P1:",
             new Patch(
                 "object.actor.OutputGate",
-                "actor.getHost().addToGateQueue(batch);",
-                "actor.getHost().addToGateQueue(batch); batch.open(0);")),
+                "host.addToGateQueue(batch);",
+                "host.addToGateQueue(batch); batch.open(0);")),
         new Mutation(
             "R2: a read needs no barrier",
             suite,

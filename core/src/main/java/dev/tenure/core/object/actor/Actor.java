@@ -1,10 +1,13 @@
 package dev.tenure.core.object.actor;
 
+import dev.tenure.api.ObjectId;
 import dev.tenure.api.Position;
+import dev.tenure.core.memory.MemoryAccount;
 import dev.tenure.core.model.TaskLimiter;
 import dev.tenure.core.monitoring.ObjectStatus;
 import dev.tenure.core.object.activation.OwnedObject;
 import dev.tenure.core.object.activation.ResidentObject;
+import dev.tenure.core.port.Scheduler;
 import dev.tenure.core.session.SessionTable;
 import dev.tenure.core.session.endpoint.Invocation;
 import dev.tenure.core.session.endpoint.InvocationResult;
@@ -32,13 +35,13 @@ import org.jspecify.annotations.Nullable;
  * <p>Invariant: once it stops, every invocation gets an outcome and every session is detached,
  * after the output that was already at the gate. Thread: the loop.
  */
-public final class Actor implements ResidentObject, ObjectEndpoint {
+public final class Actor implements ResidentObject, ObjectEndpoint, ActorHandle {
   private static final int MAX_OPERATION_COUNT = 1024;
   private static final int MAX_HISTORY_READ_COUNT = 2;
 
   private final ActorHost host;
   private final OwnedObject owned;
-  private final ObjectDefinition definition;
+  private final CommittedConnections connections;
   private final TurnMeter meter;
   private final Mailbox mailbox;
   private final TurnSequencer runner;
@@ -57,17 +60,18 @@ public final class Actor implements ResidentObject, ObjectEndpoint {
   Actor(ActorHost host, OwnedObject owned, ObjectDefinition definition) {
     this.host = host;
     this.owned = owned;
-    this.definition = definition;
-    this.meter = new TurnMeter(host, owned.getId());
-    this.mailbox = new Mailbox(host);
-    this.gate = new OutputGate(this);
+    this.connections = new CommittedConnections(getMemory());
+    this.meter = new TurnMeter(host.getMonitor(), getScheduler(), owned.getId());
+    this.mailbox = new Mailbox(getConfig(), host.getCounters(), getMemory());
+    this.gate = new OutputGate(this, host);
     var dispatcher = new SocketDispatcher(this);
     this.sessions =
         new SessionTable(
             host.getSessionContext(), owned.getId(), host.createFeedId(), dispatcher, dispatcher);
-    this.outbox = new Outbox(this);
     this.wakeUpTimer = new WakeUpTimer(this);
-    this.runner = new TurnSequencer(this, host, mailbox);
+    this.outbox =
+        new Outbox(this, meter.getStatistics(), wakeUpTimer, definition, host.getTaskPool());
+    this.runner = new TurnSequencer(this, host, definition, mailbox);
   }
 
   void start() {
@@ -217,8 +221,8 @@ public final class Actor implements ResidentObject, ObjectEndpoint {
     return true;
   }
 
-  /** Queues work whose amount is bounded by its source. */
-  void enqueue(Work work) {
+  @Override
+  public void enqueue(Work work) {
     if (isStopping()) {
       work.cancel();
     } else {
@@ -228,12 +232,13 @@ public final class Actor implements ResidentObject, ObjectEndpoint {
     }
   }
 
-  /** Counts an operation of a handler until {@link #finishOperation}; false means too many. */
-  boolean startOperation() {
+  @Override
+  public boolean startOperation() {
     return ++operationCount <= MAX_OPERATION_COUNT;
   }
 
-  void finishOperation(Work continuation) {
+  @Override
+  public void finishOperation(Work continuation) {
     operationCount--;
     enqueue(continuation);
   }
@@ -242,20 +247,63 @@ public final class Actor implements ResidentObject, ObjectEndpoint {
     return HostError.of(ErrorCode.OVERLOADED, "too much work waits for " + owned.getId());
   }
 
-  boolean isStopping() {
+  @Override
+  public boolean isStopping() {
     return stopReason != null;
   }
 
-  ActorHost getHost() {
-    return host;
+  @Override
+  public void submitOutput(Effect effect) {
+    gate.submit(List.of(effect), 0);
   }
 
-  OwnedObject getOwned() {
+  @Override
+  public void appendRecord(WriteRecord record) {
+    gate.requireCommit(owned.append(record));
+  }
+
+  @Override
+  public void startOutboxEntries(WriteRecord record) {
+    outbox.handleCommitted(record);
+  }
+
+  @Override
+  public void callObject(
+      ObjectId target,
+      Invocation.Call call,
+      Consumer<byte[]> onAnswer,
+      Consumer<HostError> onError) {
+    host.callObject(target, call, onAnswer, onError);
+  }
+
+  @Override
+  public void recordEvent(String eventName) {
+    host.recordEvent(eventName);
+  }
+
+  @Override
+  public Scheduler getScheduler() {
+    return host.getScheduler();
+  }
+
+  @Override
+  public MemoryAccount getMemory() {
+    return host.getContext().memory();
+  }
+
+  @Override
+  public ActorConfig getConfig() {
+    return host.getConfig();
+  }
+
+  @Override
+  public CommittedConnections getConnections() {
+    return connections;
+  }
+
+  @Override
+  public OwnedObject getOwned() {
     return owned;
-  }
-
-  ObjectDefinition getDefinition() {
-    return definition;
   }
 
   TurnSequencer getRunner() {
@@ -270,28 +318,27 @@ public final class Actor implements ResidentObject, ObjectEndpoint {
     return gate;
   }
 
-  SessionTable getSessions() {
+  @Override
+  public SessionTable getSessions() {
     return sessions;
-  }
-
-  Outbox getOutbox() {
-    return outbox;
   }
 
   WakeUpTimer getWakeUpTimer() {
     return wakeUpTimer;
   }
 
-  TaskLimiter getHistoryLimiter() {
+  @Override
+  public TaskLimiter getHistoryLimiter() {
     if (historyLimiter == null) {
       historyLimiter = new TaskLimiter(MAX_HISTORY_READ_COUNT);
     }
     return historyLimiter;
   }
 
-  PinnedSnapshots getPinnedSnapshots() {
+  @Override
+  public PinnedSnapshots getPinnedSnapshots() {
     if (pinnedSnapshots == null) {
-      pinnedSnapshots = new PinnedSnapshots(host, owned);
+      pinnedSnapshots = new PinnedSnapshots(getScheduler(), getMemory().getBudget(), owned);
     }
     return pinnedSnapshots;
   }
@@ -304,7 +351,7 @@ public final class Actor implements ResidentObject, ObjectEndpoint {
   void handleDivergence(Position position, Position survivingPosition, Effect answer) {
     host.recordEvent("client_diverged");
     if (!owned.getClaim().isUndeclaredLoss(position, survivingPosition)) {
-      gate.submit(answer);
+      submitOutput(answer);
       return;
     }
     enqueue(new EpochWork());
@@ -313,7 +360,7 @@ public final class Actor implements ResidentObject, ObjectEndpoint {
         survivingPosition,
         () -> {
           if (!isStopping()) {
-            gate.submit(answer);
+            submitOutput(answer);
           }
         });
   }
@@ -347,7 +394,7 @@ public final class Actor implements ResidentObject, ObjectEndpoint {
 
   private boolean tryAdmitRequest() {
     if (requestAdmission == null && exchanges.size() > RequestAdmission.INCREMENT) {
-      requestAdmission = new RequestAdmission(this);
+      requestAdmission = new RequestAdmission(this, host.getContext().cluster());
     }
     return requestAdmission == null || requestAdmission.tryAdmit(exchanges.size());
   }
@@ -385,7 +432,7 @@ public final class Actor implements ResidentObject, ObjectEndpoint {
   }
 
   private void endClients() {
-    runner.getConnections().clear();
+    connections.clear();
     dropPinnedSnapshots();
     List.copyOf(exchanges).forEach(exchange -> exchange.finish(new InvocationResult.Interrupted()));
     sessions.endAll(stopReason == StopReason.DELETED);

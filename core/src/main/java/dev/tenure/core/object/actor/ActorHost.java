@@ -7,7 +7,6 @@ import dev.tenure.core.cluster.NodeContext;
 import dev.tenure.core.cluster.ReplicatedLog;
 import dev.tenure.core.model.InvariantViolationException;
 import dev.tenure.core.model.Peer;
-import dev.tenure.core.model.TaskLimiter;
 import dev.tenure.core.monitoring.ObjectLatency;
 import dev.tenure.core.monitoring.SlowObjects;
 import dev.tenure.core.monitoring.Stage;
@@ -25,7 +24,6 @@ import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.UUID;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -37,7 +35,6 @@ import org.jspecify.annotations.Nullable;
  * <p>Invariant (R3): no turn starts and no gate opens while the log is paused. Thread: the loop.
  */
 public final class ActorHost implements ResidentFactory<Actor>, ClusterListener {
-  private static final int MAX_RUNNING_TASK_COUNT = 128;
 
   private final NodeContext context;
   private final ActorConfig config;
@@ -46,8 +43,8 @@ public final class ActorHost implements ResidentFactory<Actor>, ClusterListener 
   private final ActorMonitor monitor;
   private final @Nullable TurnSampler sampler;
   private final SessionContext sessionContext;
-  private final TaskLimiter taskLimiter = new TaskLimiter(MAX_RUNNING_TASK_COUNT);
-  private final TaskMemory taskMemory;
+
+  private final TaskQueue.Pool taskPool;
   private final ActorCounters counters = new ActorCounters();
   private final ArrayDeque<TurnSequencer> readyRunners = new ArrayDeque<>();
   private final ArrayDeque<OutputGate.Batch> commitQueue = new ArrayDeque<>();
@@ -96,12 +93,12 @@ public final class ActorHost implements ResidentFactory<Actor>, ClusterListener 
     this.context = context;
     this.config = config;
     this.application = application;
-    this.taskMemory = new TaskMemory(context.memory());
+    this.taskPool = new TaskQueue.Pool(context.memory(), this::isActive);
     this.sessionContext = sessionContext;
     this.monitor = new ActorMonitor(context, application.getSchemaVersions().keySet());
     TurnTracer tracer = context.events().getTracer();
     this.sampler = tracer == null ? null : new TurnSampler(tracer);
-    this.wakeUpIndex = new WakeUpIndex(context, this);
+    this.wakeUpIndex = new WakeUpIndex(context, this, config.wakeUpScanInterval());
     context.cluster().addListener(this);
   }
 
@@ -240,14 +237,6 @@ public final class ActorHost implements ResidentFactory<Actor>, ClusterListener 
     return context;
   }
 
-  UUID getClusterId() {
-    return context.identity().clusterId();
-  }
-
-  int getMemberCount() {
-    return context.cluster().getMembers().size();
-  }
-
   Scheduler getScheduler() {
     return context.scheduler();
   }
@@ -285,12 +274,8 @@ public final class ActorHost implements ResidentFactory<Actor>, ClusterListener 
     return counters;
   }
 
-  TaskMemory getTaskMemory() {
-    return taskMemory;
-  }
-
-  TaskLimiter getTaskLimiter() {
-    return taskLimiter;
+  TaskQueue.Pool getTaskPool() {
+    return taskPool;
   }
 
   private static void openGates(

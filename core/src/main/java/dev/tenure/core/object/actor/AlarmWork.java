@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  * @param remainingCount how many more may fire before other work gets its turn
  */
 record AlarmWork(int remainingCount) implements Work {
-  static final AlarmWork FIRST = new AlarmWork(TurnSequencer.MAX_ITEMS_PER_TURN);
+  static final AlarmWork FIRST = new AlarmWork(Work.MAX_COUNT_PER_TURN);
 
   @Override
   public void run(ObjectRuntime runtime) {

@@ -28,20 +28,16 @@ record CallWork(Exchange exchange, ObjectId caller, boolean isReadOnly, byte[] p
         runtime,
         payload.length,
         (actor, result) ->
-            actor
-                .getHost()
-                .callObject(
-                    target,
-                    call,
-                    body -> {
-                      var reservation =
-                          new Reservation(
-                              actor.getHost().getContext().memory().getBudget(),
-                              MemoryPurpose.OUTPUT);
-                      reservation.resizeTo(MemoryBudget.getArrayBytes(body.length));
-                      result.succeed(actor, body, reservation);
-                    },
-                    error -> result.fail(actor, error)));
+            actor.callObject(
+                target,
+                call,
+                body -> {
+                  var reservation =
+                      new Reservation(actor.getMemory().getBudget(), MemoryPurpose.OUTPUT);
+                  reservation.resizeTo(MemoryBudget.getArrayBytes(body.length));
+                  result.succeed(actor, body, reservation);
+                },
+                error -> result.fail(actor, error)));
   }
 
   static CallWork read(Exchange exchange, ByteReader reader) {

@@ -6,6 +6,7 @@ import dev.tenure.core.session.ConnectionState;
 import dev.tenure.core.session.Session;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.function.BiConsumer;
 
 /**
  * An object's connections as of its last completed turn, from which a runtime is rebuilt. Thread:
@@ -33,9 +34,12 @@ final class CommittedConnections {
     detachmentSequence = newDetachmentSequence;
   }
 
-  void restoreInto(ObjectRuntime runtime) {
-    states.forEach(runtime::restoreConnection);
-    runtime.getFences().recordDetachment(detachmentSequence);
+  void forEach(BiConsumer<Session, ConnectionState> action) {
+    states.forEach(action);
+  }
+
+  long getDetachmentSequence() {
+    return detachmentSequence;
   }
 
   /** Forgets all connections of an object that runs no further turn. */

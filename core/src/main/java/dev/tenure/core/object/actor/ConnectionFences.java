@@ -3,10 +3,13 @@ package dev.tenure.core.object.actor;
 import dev.tenure.api.Position;
 import dev.tenure.core.session.SavedConnection;
 import dev.tenure.core.storage.state.Operation;
+import dev.tenure.core.storage.state.StateView;
 import dev.tenure.wire.ByteReader;
 import dev.tenure.wire.ByteWriter;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -30,12 +33,16 @@ final class ConnectionFences {
   private static final String ALL_CONNECTIONS_KEY = KEY_PREFIX + "all";
   private static final int PARTITION_COUNT = 256;
 
-  private final ObjectRuntime runtime;
-  private @Nullable Map<String, Position> pendingFences;
+  private final long epoch;
+  private final boolean isFirstClaim;
+  private final Supplier<StateView> state;
+  private @Nullable Map<String, Operation> pendingFences;
   private long detachmentSequence = NO_DETACHMENT;
 
-  ConnectionFences(ObjectRuntime runtime) {
-    this.runtime = runtime;
+  ConnectionFences(long epoch, boolean isFirstClaim, Supplier<StateView> state) {
+    this.epoch = epoch;
+    this.isFirstClaim = isFirstClaim;
+    this.state = state;
   }
 
   /** Notes that a connection whose state was saved at or before {@code sequence} may resume. */
@@ -49,7 +56,7 @@ final class ConnectionFences {
 
   /** Notes that the handler has listed the connections with {@code tag}, or with null all. */
   void recordLookup(@Nullable String tag) {
-    boolean mayMissConnections = !runtime.isFirstClaim() || detachmentSequence != NO_DETACHMENT;
+    boolean mayMissConnections = !isFirstClaim || detachmentSequence != NO_DETACHMENT;
     if (mayMissConnections) {
       addFence(tag == null ? ALL_CONNECTIONS_KEY : createTagKey(tag), detachmentSequence + 1);
     }
@@ -57,23 +64,20 @@ final class ConnectionFences {
 
   /** Notes that the handler has closed or changed the connection {@code connectionId}. */
   void recordChange(long connectionId) {
-    addFence(createConnectionKey(connectionId), runtime.getState().getPosition().sequence() + 1);
+    addFence(createConnectionKey(connectionId), state.get().getPosition().sequence() + 1);
   }
 
   /**
-   * Ends a handler call, and adds its fences to {@code transaction} if it has succeeded. A
-   * read-only handler can close sockets too, and then gets a record for them.
+   * Ends a handler call, and returns the operations that store its fences. A read-only handler can
+   * close sockets too, and then gets a record for them.
    */
-  void finishHandler(HandlerTransaction transaction, boolean hasSucceeded) {
-    Map<String, Position> fences = pendingFences;
-    pendingFences = null;
-    if (fences != null && hasSucceeded) {
-      fences.forEach(
-          (key, fence) ->
-              transaction.applyUnchecked(
-                  new Operation.SystemPut(
-                      key, new ByteWriter().writePosition(fence).toByteArray())));
+  List<Operation> takeOperations() {
+    if (pendingFences == null) {
+      return List.of();
     }
+    List<Operation> operations = List.copyOf(pendingFences.values());
+    pendingFences = null;
+    return operations;
   }
 
   boolean isFenced(long connectionId, SavedConnection saved) {
@@ -84,20 +88,21 @@ final class ConnectionFences {
   }
 
   private void addFence(String key, long sequence) {
-    var fence = new Position(runtime.getEpoch(), sequence);
+    var fence = new Position(epoch, sequence);
     if (isBefore(readFence(key), fence)) {
       if (pendingFences == null) {
         pendingFences = new TreeMap<>();
       }
-      pendingFences.put(key, fence);
+      pendingFences.put(
+          key, new Operation.SystemPut(key, new ByteWriter().writePosition(fence).toByteArray()));
     }
   }
 
   /** A fence of a later epoch was imported, and concerns the sockets of another cluster. */
   private Position readFence(String key) {
-    byte[] stored = runtime.getState().getSystemValue(key);
+    byte[] stored = state.get().getSystemValue(key);
     Position fence = stored == null ? Position.START : new ByteReader(stored).readPosition();
-    return fence.epoch() > runtime.getEpoch() ? Position.START : fence;
+    return fence.epoch() > epoch ? Position.START : fence;
   }
 
   private static boolean isBefore(Position first, Position second) {

@@ -80,7 +80,7 @@ record CopySource(Exchange exchange, @Nullable Position position, String startKe
     runtime.emit(actor -> servePiece(actor, current));
   }
 
-  private void servePiece(Actor actor, StateSnapshot current) {
+  private void servePiece(ActorHandle actor, StateSnapshot current) {
     boolean isCurrent = position == null || position.equals(current.getPosition());
     StateSnapshot snapshot = isCurrent ? current : actor.getPinnedSnapshots().find(position);
     if (snapshot == null) {
@@ -89,12 +89,12 @@ record CopySource(Exchange exchange, @Nullable Position position, String startKe
           new InvocationResult.Failed(HostError.of(ErrorCode.UNAVAILABLE, message), null));
       return;
     }
-    ActorHost host = actor.getHost();
-    MemoryAccount memory = host.getContext().memory();
+
+    MemoryAccount memory = actor.getMemory();
     boolean isSmall =
         snapshot.getHeapBytes() <= memory.getBudget().getSmallBytes() / PIECE_COPY_COUNT;
     int pieceBytes =
-        position == null && !isSmall ? 0 : host.getConfig().pieceBytes() * PIECE_SIZE_FACTOR;
+        position == null && !isSmall ? 0 : actor.getConfig().pieceBytes() * PIECE_SIZE_FACTOR;
     long maxBytes =
         pieceBytes == 0
             ? 0
@@ -105,7 +105,8 @@ record CopySource(Exchange exchange, @Nullable Position position, String startKe
         MemoryPurpose.OUTPUT,
         PIECE_COPY_COUNT * maxBytes,
         reservation ->
-            host.getScheduler()
+            actor
+                .getScheduler()
                 .runInBackground(
                     () -> encodePiece(snapshot, pieceBytes),
                     piece -> {

@@ -1,6 +1,7 @@
 package dev.tenure.core.object.actor;
 
 import dev.tenure.core.cluster.Cluster;
+import dev.tenure.core.cluster.NodeContext;
 import dev.tenure.core.object.activation.OwnedObject;
 import dev.tenure.core.port.Scheduler;
 import java.time.Duration;
@@ -25,7 +26,7 @@ import org.slf4j.LoggerFactory;
  * that process serves under a new incarnation. Work with an unfinished attempt starts after a
  * random delay, so that the same crash rarely interrupts the work of another object again.
  *
- * <p>Thread: the loop; the nested work runs in turns.
+ * <p>Thread: the loop.
  */
 final class CrashGuard {
   private static final Logger LOGGER = LoggerFactory.getLogger(CrashGuard.class);
@@ -45,28 +46,42 @@ final class CrashGuard {
     ENDED
   }
 
-  private final Actor actor;
+  private final ActorHandle actor;
+  private final NodeContext context;
+  private final String version;
+  private final Runnable requestTurn;
   private long endNanos;
   private Phase phase = Phase.IDLE;
 
   /** The marker without the attempt of the current batch. */
   private @Nullable CrashMarker markerBeforeBatch;
 
-  private CrashGuard(Actor actor, long probationNanos) {
+  private CrashGuard(
+      ActorHandle actor,
+      NodeContext context,
+      String version,
+      Runnable requestTurn,
+      long probationNanos) {
     this.actor = actor;
-    this.endNanos = actor.getHost().getScheduler().getMonotonicNanos() + probationNanos;
+    this.context = context;
+    this.version = version;
+    this.requestTurn = requestTurn;
+    this.endNanos = actor.getScheduler().getMonotonicNanos() + probationNanos;
   }
 
-  static @Nullable CrashGuard createIfSuspected(Actor actor) {
+  /** {@code version} is the application's. */
+  static @Nullable CrashGuard createIfSuspected(
+      ActorHandle actor, NodeContext context, String version, Runnable requestTurn) {
     OwnedObject owned = actor.getOwned();
     int takeoverCount = owned.getRecentTakeoverCount();
     boolean hasMarker = owned.getState().getSystemValue(SystemKeys.CRASH_GUARD) != null;
     if (takeoverCount < TAKEOVERS_BEFORE_PROBATION && !hasMarker) {
       return null;
     }
-    actor.getHost().recordEvent("probation_started");
+    actor.recordEvent("probation_started");
     boolean isFirst = takeoverCount == TAKEOVERS_BEFORE_PROBATION && !hasMarker;
-    return new CrashGuard(actor, isFirst ? FIRST_PROBATION_NANOS : PROBATION_NANOS);
+    return new CrashGuard(
+        actor, context, version, requestTurn, isFirst ? FIRST_PROBATION_NANOS : PROBATION_NANOS);
   }
 
   /** Brackets the next batch of {@code mailbox}, and returns whether a turn may start now. */
@@ -74,8 +89,8 @@ final class CrashGuard {
     if (phase != Phase.IDLE && phase != Phase.DELAYED) {
       return phase == Phase.RUNNING || phase == Phase.ENDED;
     }
-    Scheduler scheduler = actor.getHost().getScheduler();
-    String version = actor.getHost().getApplication().getVersion();
+    Scheduler scheduler = actor.getScheduler();
+
     CrashMarker marker = CrashMarker.load(actor.getOwned().getState(), version);
     if (scheduler.getWallMillis() < marker.quarantineEndMillis()) {
       extendProbation();
@@ -85,7 +100,8 @@ final class CrashGuard {
       extendProbation();
     } else if (scheduler.getMonotonicNanos() - endNanos > 0) {
       phase = Phase.ENDED;
-      mailbox.addFirst(new Store(new CrashMarker(version, 0, List.of()), _ -> {}));
+      mailbox.addFirst(
+          new HostWork.CrashMarkerUpdate(new CrashMarker(version, 0, List.of()), _ -> {}));
       return true;
     }
     return bracketBatch(mailbox, marker);
@@ -95,12 +111,14 @@ final class CrashGuard {
    * Returns the work that withdraws the attempt of a batch which a release ends, if there is one.
    */
   @Nullable Work createWithdrawal() {
-    return markerBeforeBatch == null ? null : new Store(markerBeforeBatch, _ -> {});
+    return markerBeforeBatch == null
+        ? null
+        : new HostWork.CrashMarkerUpdate(markerBeforeBatch, _ -> {});
   }
 
   private boolean bracketBatch(Mailbox mailbox, CrashMarker marker) {
-    ActorHost host = actor.getHost();
-    Work[] batch = mailbox.take(TurnSequencer.MAX_ITEMS_PER_TURN);
+
+    Work[] batch = mailbox.take(Work.MAX_COUNT_PER_TURN);
     List<Integer> fingerprints =
         Arrays.stream(batch)
             .map(work -> 31 * work.getClass().getName().hashCode() + work.getFingerprint())
@@ -109,18 +127,20 @@ final class CrashGuard {
     List<CrashMarker.Attempt> crashes = findMostCrashes(marker, fingerprints);
     if (crashes.size() >= MAX_ATTEMPT_COUNT) {
       mailbox.putBack(batch, 0);
-      mailbox.addFirst(new Store(createQuarantine(marker, crashes.getFirst()), _ -> {}));
+      mailbox.addFirst(
+          new HostWork.CrashMarkerUpdate(createQuarantine(marker, crashes.getFirst()), _ -> {}));
       return true;
     }
     if (!crashes.isEmpty() && phase == Phase.IDLE) {
       mailbox.putBack(batch, 0);
       phase = Phase.DELAYING;
-      host.getScheduler()
+      actor
+          .getScheduler()
           .schedule(
-              host.getContext().random().nextLong(crashes.size() * MAX_START_DELAY_NANOS),
+              context.random().nextLong(crashes.size() * MAX_START_DELAY_NANOS),
               () -> {
                 phase = Phase.DELAYED;
-                actor.getRunner().requestTurn();
+                requestTurn.run();
               });
       return false;
     }
@@ -128,12 +148,13 @@ final class CrashGuard {
     markerBeforeBatch = marker;
     var attempt =
         new CrashMarker.Attempt(
-            host.getContext().cluster().getLocalPeer().processId(),
+            context.cluster().getLocalPeer().processId(),
             actor.getOwned().getLog().getIncarnation(),
             fingerprints);
-    mailbox.addFirst(new Store(marker.withoutWork(fingerprints), new Finished(this)));
+    mailbox.addFirst(
+        new HostWork.CrashMarkerUpdate(marker.withoutWork(fingerprints), new Finished(this)));
     mailbox.putBack(batch, 0);
-    mailbox.addFirst(new Store(marker.withAttempt(attempt), new Marked(this)));
+    mailbox.addFirst(new HostWork.CrashMarkerUpdate(marker.withAttempt(attempt), new Marked(this)));
     return true;
   }
 
@@ -153,7 +174,7 @@ final class CrashGuard {
   }
 
   private boolean hasProcessSurvived(CrashMarker.Attempt attempt) {
-    Cluster cluster = actor.getHost().getContext().cluster();
+    Cluster cluster = context.cluster();
     return cluster.getLocalPeer().processId().equals(attempt.processId())
         || cluster.getMembers().stream()
             .anyMatch(
@@ -163,61 +184,43 @@ final class CrashGuard {
   }
 
   private CrashMarker createQuarantine(CrashMarker marker, CrashMarker.Attempt oldestCrash) {
-    ActorHost host = actor.getHost();
-    Duration duration = host.getConfig().quarantineDuration();
+
+    Duration duration = actor.getConfig().quarantineDuration();
     LOGGER.error(
         "quarantining {} for {}: its host crashed {} times during the same request",
         actor.getOwned().getId(),
         duration,
         MAX_ATTEMPT_COUNT);
-    host.recordEvent("object_quarantined");
+    actor.recordEvent("object_quarantined");
     return marker.withQuarantine(
-        host.getScheduler().getWallMillis() + duration.toMillis(), oldestCrash);
+        actor.getScheduler().getWallMillis() + duration.toMillis(), oldestCrash);
   }
 
   private void extendProbation() {
-    endNanos = actor.getHost().getScheduler().getMonotonicNanos() + PROBATION_NANOS;
-  }
-
-  private record Store(CrashMarker marker, Effect effect) implements Work {
-    @Override
-    public void run(ObjectRuntime runtime) {
-      if (!marker.attempts().isEmpty()
-          || runtime.getState().getSystemValue(SystemKeys.CRASH_GUARD) != null) {
-        runtime.commitOperations(marker.toOperation());
-      }
-      runtime.setQuarantineEnd(marker.quarantineEndMillis());
-      runtime.emit(effect);
-      runtime.getOutput().endTurn();
-    }
-
-    @Override
-    public boolean runsHandler() {
-      return false;
-    }
+    endNanos = actor.getScheduler().getMonotonicNanos() + PROBATION_NANOS;
   }
 
   private record Marked(CrashGuard guard) implements Effect {
     @Override
-    public void prepare(Actor actor) {
+    public void prepare(ActorHandle actor) {
       guard.phase = Phase.MARKING;
     }
 
     @Override
-    public void release(Actor actor) {
+    public void release(ActorHandle actor) {
       guard.phase = Phase.RUNNING;
-      actor.getRunner().requestTurn();
+      guard.requestTurn.run();
     }
   }
 
   private record Finished(CrashGuard guard) implements Effect {
     @Override
-    public void prepare(Actor actor) {
+    public void prepare(ActorHandle actor) {
       guard.phase = Phase.IDLE;
       guard.markerBeforeBatch = null;
     }
 
     @Override
-    public void release(Actor actor) {}
+    public void release(ActorHandle actor) {}
   }
 }

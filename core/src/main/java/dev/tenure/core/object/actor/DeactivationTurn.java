@@ -12,12 +12,12 @@ import dev.tenure.core.port.Turn;
  * <p>Thread: {@link #run} on any thread, and the rest on the loop.
  */
 final class DeactivationTurn implements Turn {
-  private final ActorHost host;
+  private final ActorHandle actor;
   private final ObjectRuntime runtime;
   private Cancellable timeout = Cancellable.NONE;
 
-  DeactivationTurn(ActorHost host, ObjectRuntime runtime) {
-    this.host = host;
+  DeactivationTurn(ActorHandle actor, ObjectRuntime runtime) {
+    this.actor = actor;
     this.runtime = runtime;
   }
 
@@ -39,6 +39,8 @@ final class DeactivationTurn implements Turn {
   @Override
   public void handleDetached(Runnable interruptThread) {
     timeout =
-        host.getScheduler().schedule(host.getConfig().handlerTimeout().toNanos(), interruptThread);
+        actor
+            .getScheduler()
+            .schedule(actor.getConfig().handlerTimeout().toNanos(), interruptThread);
   }
 }

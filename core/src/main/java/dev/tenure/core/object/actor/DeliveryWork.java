@@ -75,7 +75,7 @@ record DeliveryWork(
           runtime.getObjectId(),
           SystemKeys.parseInboxSender(inboxKey),
           order);
-      runtime.emit(actor -> actor.getHost().recordEvent("salvaged_message_skipped"));
+      runtime.emit(actor -> actor.recordEvent("salvaged_message_skipped"));
     }
     return inbox.isApplied(order, isSalvaged);
   }

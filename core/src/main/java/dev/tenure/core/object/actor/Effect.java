@@ -13,10 +13,10 @@ import java.util.List;
 @FunctionalInterface
 interface Effect {
   /** Runs when the turn completes, before the output gate. Nothing may leave the node here. */
-  default void prepare(Actor actor) {}
+  default void prepare(ActorHandle actor) {}
 
   /** Runs when the output gate opens (R2). */
-  void release(Actor actor);
+  void release(ActorHandle actor);
 
   /**
    * Logs a record, and shows it to subscribers and to the outbox once it is committed. Subscribers
@@ -25,18 +25,18 @@ interface Effect {
   record Written(WriteRecord record, boolean hasOutboxEntries, boolean isPartOfCopy)
       implements Effect {
     @Override
-    public void prepare(Actor actor) {
-      actor.getGate().requireCommit(actor.getOwned().append(record));
+    public void prepare(ActorHandle actor) {
+      actor.appendRecord(record);
     }
 
     @Override
-    public void release(Actor actor) {
+    public void release(ActorHandle actor) {
       actor
           .getSessions()
           .getSubscriptions()
           .publishChange(isPartOfCopy ? record.withOperations(List.of()) : record);
       if (hasOutboxEntries) {
-        actor.getOutbox().handleCommitted(record);
+        actor.startOutboxEntries(record);
       }
     }
   }
@@ -44,7 +44,7 @@ interface Effect {
   /** Sends one frame to one session. */
   record Frame(Session session, ServerFrame frame, int payloadBytes) implements Effect {
     @Override
-    public void release(Actor actor) {
+    public void release(ActorHandle actor) {
       session.sendFrame(frame, payloadBytes);
     }
   }

@@ -8,7 +8,7 @@ import java.util.List;
  * Gives the current epoch a record after a loss, so that every later answer has a position in that
  * epoch (P4). The record changes no key, so salvage still finds the object unchanged.
  */
-record EpochWork() implements Work {
+record EpochWork() implements Work.WithoutHandler {
   /** Whether the history ends in an epoch that a declared loss has ended. */
   static boolean isNeeded(OwnedObject owned) {
     return getLastLostEpoch(owned) >= Math.max(1, owned.getLastPosition().epoch());
@@ -25,10 +25,5 @@ record EpochWork() implements Work {
     if (runtime.getPosition().epoch() < runtime.getEpoch()) {
       runtime.commitEmptyRecord();
     }
-  }
-
-  @Override
-  public boolean runsHandler() {
-    return false;
   }
 }

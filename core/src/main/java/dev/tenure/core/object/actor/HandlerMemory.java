@@ -6,6 +6,7 @@ import dev.tenure.api.ObjectId;
 import dev.tenure.core.memory.MemoryBudget;
 import dev.tenure.core.memory.MemoryPurpose;
 import dev.tenure.core.memory.Reservation;
+import dev.tenure.core.storage.state.ObjectState;
 import dev.tenure.wire.ErrorCode;
 import dev.tenure.wire.HostError;
 import dev.tenure.wire.Limits;
@@ -34,8 +35,10 @@ final class HandlerMemory {
 
   private static final long RETRYABLE_GROWTH_MILLIS = 15_000;
 
-  private final ObjectRuntime runtime;
+  private final ObjectId objectId;
   private final MemoryBudget budget;
+  private ObjectState state;
+  private long nowMillis;
   private long allowanceBytes;
   private long scratchBytes;
   private long coveredScratchBytes;
@@ -54,13 +57,19 @@ final class HandlerMemory {
   private @Nullable Reservation writeReservation;
   private @Nullable MemoryShortage shortage;
 
-  HandlerMemory(ObjectRuntime runtime, MemoryBudget budget) {
-    this.runtime = runtime;
+  HandlerMemory(ObjectId objectId, MemoryBudget budget, ObjectState state) {
+    this.objectId = objectId;
     this.budget = budget;
+    this.state = state;
+  }
+
+  void startTurn(ObjectState turnState, long timeMillis) {
+    state = turnState;
+    nowMillis = timeMillis;
   }
 
   ObjectId getObjectId() {
-    return runtime.getObjectId();
+    return objectId;
   }
 
   void beginTransaction() {
@@ -85,8 +94,7 @@ final class HandlerMemory {
       if (!hasOvercommit) {
         long expectedBytes =
             Math.max(
-                2 * nextBytes,
-                Math.min(8 * nextBytes, STATE_LISTING_FACTOR * runtime.getState().getByteSize()));
+                2 * nextBytes, Math.min(8 * nextBytes, STATE_LISTING_FACTOR * state.getByteSize()));
         throw recordShortage(
             MemoryPurpose.HANDLER,
             Math.min(expectedBytes, budget.getAttainableBytes(MemoryPurpose.HANDLER)));
@@ -156,7 +164,7 @@ final class HandlerMemory {
 
   /** It also ends a shortage, if the state could now reach the size that was refused. */
   boolean allowsGrowth(long addedBytes) {
-    long heapBytes = runtime.getState().getHeapBytes();
+    long heapBytes = state.getHeapBytes();
     boolean isAllowed = !isOverMemoryLimit && budget.allowsGrowth(heapBytes, addedBytes);
     if (isAllowed
         && refusedStateBytes > 0
@@ -180,8 +188,8 @@ final class HandlerMemory {
     if (addedBytes <= 0 || allowsGrowth(addedBytes)) {
       return;
     }
-    long newBytes = runtime.getState().getHeapBytes() + addedBytes;
-    long nowMillis = runtime.getOutput().getTimeMillis();
+    long newBytes = state.getHeapBytes() + addedBytes;
+
     long gapMillis = Math.abs(nowMillis - lastRefusalMillis);
     lastRefusalMillis = nowMillis;
     if (refusedStateBytes == 0 || gapMillis > 3 * RETRYABLE_GROWTH_MILLIS) {
@@ -221,9 +229,9 @@ final class HandlerMemory {
 
   Refusal createRefusal(MemoryShortage cause) {
     if (cause.purpose == MemoryPurpose.STATE) {
-      return Refusal.of(createGrowthRefusal(runtime.getObjectId(), cause.byteCount));
+      return Refusal.of(createGrowthRefusal(objectId, cause.byteCount));
     }
-    return Refusal.of(budget.createRefusal(runtime.getObjectId(), cause.purpose, cause.byteCount));
+    return Refusal.of(budget.createRefusal(objectId, cause.purpose, cause.byteCount));
   }
 
   /** Uses what work has waited for. A turn has no other reservation when such work starts. */

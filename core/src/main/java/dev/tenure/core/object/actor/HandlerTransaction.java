@@ -1,5 +1,6 @@
 package dev.tenure.core.object.actor;
 
+import dev.tenure.api.Pending;
 import dev.tenure.api.Position;
 import dev.tenure.api.Principal;
 import dev.tenure.api.RefusedException;
@@ -27,6 +28,20 @@ final class HandlerTransaction {
   private static final int OUTPUT_OVERHEAD_BYTES = 64;
   private static final long MAX_OUTPUT_BYTES = 64 << 20;
 
+  /** Whose code runs. {@code MUTATING} lasts only if an error interrupts a change of the state. */
+  private enum Phase {
+    HOST,
+    HANDLER,
+    MUTATING
+  }
+
+  /** Which step of a migration the transaction is. */
+  private enum Migration {
+    NONE,
+    LAST_STEP,
+    INTERMEDIATE_STEP
+  }
+
   private final ObjectRuntime runtime;
   private final Principal principal;
   private final boolean isReadOnly;
@@ -35,19 +50,18 @@ final class HandlerTransaction {
   private @Nullable List<Effect> restrictions;
   private int restrictionsBeforeWrite;
   private List<HostedConnection> changedConnections = List.of();
-  private @Nullable PendingResult<?> deferredResult;
-  private @Nullable PendingResult<?> startedCopy;
+  private @Nullable Pending<?> deferredResult;
+  private @Nullable Pending<?> startedCopy;
   private @Nullable Object token;
   private long writtenBytes;
   private long outputBytes;
-  private boolean isInHandler;
-  private boolean isMutating;
+  private Phase phase = Phase.HOST;
+  private Migration migration = Migration.NONE;
   private boolean hasKeyWrite;
   private boolean hasOutboxEntries;
   private boolean changesCopyMarker;
   private boolean hasCalls;
-  private boolean isMigration;
-  private boolean continuesMigration;
+
   private boolean deletesObject;
 
   /** An error, such as a stack overflow, ended a change of the state halfway. */
@@ -78,12 +92,13 @@ final class HandlerTransaction {
   /** Applies an operation of the host, which no limit refuses. */
   void applyUnchecked(Operation operation) {
     checkStateIntact();
-    isMutating = true;
+    Phase callerPhase = phase;
+    phase = Phase.MUTATING;
     if (writes == null) {
       writes = beginWrites();
     }
     writes.apply(operation);
-    isMutating = false;
+    phase = callerPhase;
     if (operation instanceof Operation.KeyOperation) {
       hasKeyWrite = true;
       restrictionsBeforeWrite = restrictions == null ? 0 : restrictions.size();
@@ -110,7 +125,7 @@ final class HandlerTransaction {
   }
 
   void checkStateIntact() {
-    if (isMutating) {
+    if (phase == Phase.MUTATING) {
       throw new DamagedStateException();
     }
   }
@@ -188,7 +203,7 @@ final class HandlerTransaction {
     hasOutboxEntries = false;
     changesCopyMarker = false;
     hasCalls = false;
-    isMigration = false;
+    migration = Migration.NONE;
     deletesObject = false;
   }
 
@@ -201,11 +216,17 @@ final class HandlerTransaction {
   }
 
   boolean isInHandler() {
-    return isInHandler;
+    return phase != Phase.HOST;
   }
 
-  void setInHandler(boolean inHandler) {
-    isInHandler = inHandler;
+  void enterHandler() {
+    checkStateIntact();
+    phase = Phase.HANDLER;
+  }
+
+  void leaveHandler() {
+    checkStateIntact();
+    phase = Phase.HOST;
   }
 
   /**
@@ -217,7 +238,7 @@ final class HandlerTransaction {
         || (startedCopy != null && !startedCopy.equals(deferredResult));
   }
 
-  void recordCopy(PendingResult<?> copy) {
+  void recordCopy(Pending<?> copy) {
     hasCalls |= startedCopy != null;
     startedCopy = copy;
   }
@@ -235,27 +256,27 @@ final class HandlerTransaction {
     hasCalls = true;
   }
 
-  void deferResponse(PendingResult<?> result) {
+  void deferResponse(Pending<?> result) {
     deferredResult = result;
   }
 
-  @Nullable PendingResult<?> getDeferredResult() {
+  @Nullable Pending<?> getDeferredResult() {
     return deferredResult;
   }
 
   void startMigration() {
-    isMigration = true;
+    migration = Migration.LAST_STEP;
   }
 
   void continueMigration() {
-    if (!isMigration) {
+    if (migration == Migration.NONE) {
       throw new IllegalStateException("continueMigration is called outside onMigrate");
     }
-    continuesMigration = true;
+    migration = Migration.INTERMEDIATE_STEP;
   }
 
   boolean continuesMigration() {
-    return continuesMigration;
+    return migration == Migration.INTERMEDIATE_STEP;
   }
 
   void deleteObject() {
@@ -267,7 +288,7 @@ final class HandlerTransaction {
   private Transaction beginWrites() {
     ObjectState state = runtime.getState();
     int schemaVersion =
-        isMigration || state.getSchemaVersion() == 0
+        migration != Migration.NONE || state.getSchemaVersion() == 0
             ? runtime.getDefinition().schemaVersion()
             : state.getSchemaVersion();
     var position = new Position(runtime.getEpoch(), state.getPosition().sequence() + 1);

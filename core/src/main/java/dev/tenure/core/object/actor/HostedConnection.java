@@ -312,12 +312,12 @@ final class HostedConnection implements Connection {
       @Nullable Position savedPosition)
       implements Effect {
     @Override
-    public void prepare(Actor actor) {
-      actor.getRunner().getConnections().put(session, state);
+    public void prepare(ActorHandle actor) {
+      actor.getConnections().put(session, state);
     }
 
     @Override
-    public void release(Actor actor) {
+    public void release(ActorHandle actor) {
       session.applyState(state, snapshot, savedPosition);
     }
   }

@@ -72,9 +72,11 @@ record HttpWork(Exchange exchange, Invocation.Http http, boolean hasApplied) imp
               responses[0] = checkResponse(handler.apply(object), transaction);
               runtime.getMemory().addOutput(responses[0].body().length);
             });
-    PendingResult<?> deferred = transaction.getDeferredResult();
+
     String key = getKey();
-    if (refusal == null && deferred != null && isDeferred(responses[0])) {
+    if (refusal == null
+        && transaction.getDeferredResult() instanceof PendingResult<?> deferred
+        && isDeferred(responses[0])) {
       boolean hasSideEffects = hasApplied || transaction.hasSideEffects();
       if (key != null && hasSideEffects && !hasApplied) {
         transaction.applyUnchecked(new Operation.IdempotentRequest(key, Bytes.EMPTY));

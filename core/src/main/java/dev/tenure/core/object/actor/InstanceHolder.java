@@ -57,7 +57,7 @@ final class InstanceHolder {
   @Nullable Refusal advanceActivation() {
     ObjectState state = runtime.getState();
     if (CopyMarks.hasPartialCopy(state)) {
-      ObjectCopy.rollBack(runtime);
+      runtime.rollBackCopy();
       return null;
     }
     int fromVersion =

@@ -20,10 +20,10 @@ final class Mailbox {
   private long byteCount;
   private boolean hasGrown;
 
-  Mailbox(ActorHost host) {
-    this.config = host.getConfig();
-    this.counters = host.getCounters();
-    this.memory = host.getContext().memory();
+  Mailbox(ActorConfig config, ActorCounters counters, MemoryAccount memory) {
+    this.config = config;
+    this.counters = counters;
+    this.memory = memory;
   }
 
   /**

@@ -30,13 +30,8 @@ record MemoryWait(Work work, MemoryPurpose purpose, long byteCount, int waitCoun
         error -> finish.accept(new Refused(work, Refusal.of(error))));
   }
 
-  private interface Wrapper extends Work {
+  private interface Wrapper extends Work.WithoutHandler {
     Work work();
-
-    @Override
-    default boolean runsHandler() {
-      return false;
-    }
 
     @Override
     default void cancel() {

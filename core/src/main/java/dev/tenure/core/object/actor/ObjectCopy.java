@@ -4,7 +4,6 @@ import dev.tenure.api.ObjectId;
 import dev.tenure.api.Pending;
 import dev.tenure.api.Position;
 import dev.tenure.api.Principal;
-import dev.tenure.core.memory.MemoryAccount;
 import dev.tenure.core.memory.MemoryPurpose;
 import dev.tenure.core.memory.Reservation;
 import dev.tenure.core.storage.history.CopyMarks;
@@ -29,7 +28,7 @@ final class ObjectCopy {
   /** A last piece up to this size shares the record of the continuation. */
   private static final int MAX_COMMIT_PIECE_BYTES = 1 << 20;
 
-  private final Actor actor;
+  private final ActorHandle actor;
   private final ObjectId source;
   private final Principal principal;
   private final PendingResult<Position> result;
@@ -40,12 +39,12 @@ final class ObjectCopy {
   private Reservation reservation;
 
   private ObjectCopy(
-      Actor actor, ObjectId source, Principal principal, PendingResult<Position> result) {
+      ActorHandle actor, ObjectId source, Principal principal, PendingResult<Position> result) {
     this.actor = actor;
     this.source = source;
     this.principal = principal;
     this.result = result;
-    this.reservation = new Reservation(getMemory().getBudget(), MemoryPurpose.LOAD);
+    this.reservation = new Reservation(actor.getMemory().getBudget(), MemoryPurpose.LOAD);
   }
 
   static Pending<Position> start(ObjectRuntime runtime, ObjectId source) {
@@ -65,28 +64,15 @@ final class ObjectCopy {
     return copy;
   }
 
-  /** Removes the pieces of a copy that did not commit, if there are any. */
-  static void rollBack(ObjectRuntime runtime) {
-    if (CopyMarks.hasPartialCopy(runtime.getState())) {
-      runtime.commitOperations(CopyMarks.ROLLBACK.toArray(Operation[]::new));
-    }
-  }
-
-  private MemoryAccount getMemory() {
-    return actor.getHost().getContext().memory();
-  }
-
   private void fetchPiece(@Nullable Position position, String startKey) {
     if (actor.isStopping()) {
       reservation.release();
     } else {
-      actor
-          .getHost()
-          .callObject(
-              source,
-              CopySource.createCall(position, startKey),
-              position == null ? this::reserveMemory : this::addPiece,
-              this::fail);
+      actor.callObject(
+          source,
+          CopySource.createCall(position, startKey),
+          position == null ? this::reserveMemory : this::addPiece,
+          this::fail);
     }
   }
 
@@ -97,13 +83,14 @@ final class ObjectCopy {
 
   private void reserveMemory(byte[] firstPiece) {
     CopySource.Header header = CopySource.Header.decode(firstPiece);
-    if (header.storageBytes() > actor.getHost().getConfig().maxObjectStateBytes()) {
+    if (header.storageBytes() > actor.getConfig().maxObjectStateBytes()) {
       fail(
           HostError.of(
               ErrorCode.LIMIT_EXCEEDED, source + " is larger than the limit of an object's state"));
       return;
     }
-    getMemory()
+    actor
+        .getMemory()
         .reserve(
             "a copy of " + source,
             MemoryPurpose.LOAD,
@@ -167,13 +154,13 @@ final class ObjectCopy {
 
     /** The state counts the piece from here on. */
     @Override
-    public void prepare(Actor writer) {
+    public void prepare(ActorHandle writer) {
       long remainingBytes = reservation.getByteCount() - pieces.set(index, Bytes.EMPTY).length;
       reservation.resizeTo(index == pieces.size() - 1 ? 0 : Math.max(0, remainingBytes));
     }
 
     @Override
-    public void release(Actor writer) {}
+    public void release(ActorHandle writer) {}
 
     @Override
     public void cancel() {
@@ -186,7 +173,7 @@ final class ObjectCopy {
       }
       try {
         result.resumeWithOperations(runtime, position, operations);
-        rollBack(runtime);
+        runtime.rollBackCopy();
       } catch (MemoryShortage shortage) {
         refuse(runtime, runtime.getMemory().createRefusal(shortage));
       }
@@ -200,7 +187,7 @@ final class ObjectCopy {
     @Override
     public void refuse(ObjectRuntime runtime, Refusal refusal) {
       cancel();
-      rollBack(runtime);
+      runtime.rollBackCopy();
       result.createFailure(refusal.error()).refuse(runtime, refusal);
     }
 

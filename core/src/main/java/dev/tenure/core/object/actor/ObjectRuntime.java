@@ -1,21 +1,24 @@
 package dev.tenure.core.object.actor;
 
 import dev.tenure.api.DurableObject;
+import dev.tenure.api.ObjectContext;
 import dev.tenure.api.ObjectId;
 import dev.tenure.api.Position;
 import dev.tenure.api.Principal;
 import dev.tenure.api.RefusedException;
 import dev.tenure.core.object.activation.OwnedObject;
-import dev.tenure.core.session.ConnectionState;
 import dev.tenure.core.session.Session;
+import dev.tenure.core.storage.history.CopyMarks;
 import dev.tenure.core.storage.history.LifecycleMarks;
 import dev.tenure.core.storage.state.ObjectState;
 import dev.tenure.core.storage.state.Operation;
 import dev.tenure.wire.ErrorCode;
 import dev.tenure.wire.HostError;
+import java.util.List;
 import java.util.Objects;
 import java.util.UUID;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -37,13 +40,13 @@ final class ObjectRuntime {
   private final ObjectId objectId;
   private final UUID clusterId;
   private final long epoch;
-  private final boolean isFirstClaim;
+
   private final ObjectDefinition definition;
   private final ActorConfig config;
   private final ConnectionTable connections = new ConnectionTable();
   private final InstanceHolder instanceHolder;
   private final HandlerMemory memory;
-  private final ConnectionFences fences = new ConnectionFences(this);
+  private final ConnectionFences fences;
   private ObjectState state;
 
   /** Saves the cache misses of a lookup in {@code connections}. A removed connection is closed. */
@@ -62,20 +65,28 @@ final class ObjectRuntime {
   private volatile String handlerName = "";
   private volatile boolean isTimedOut;
 
-  ObjectRuntime(OwnedObject owned, ActorHost host, ObjectDefinition definition) {
+  ObjectRuntime(
+      ActorHandle actor,
+      UUID clusterId,
+      ObjectDefinition definition,
+      Function<ObjectRuntime, ObjectContext> contextFactory) {
+    OwnedObject owned = actor.getOwned();
     this.objectId = owned.getId();
-    this.clusterId = host.getClusterId();
+    this.clusterId = clusterId;
     this.epoch = owned.getEpoch();
-    this.isFirstClaim = owned.isFirstClaim();
+    this.fences = new ConnectionFences(epoch, owned.isFirstClaim(), this::getState);
     this.state = owned.getState();
     this.definition = definition;
-    this.config = host.getConfig();
-    this.memory = new HandlerMemory(this, host.getContext().memory().getBudget());
+    this.config = actor.getConfig();
+    this.memory = new HandlerMemory(objectId, actor.getMemory().getBudget(), state);
     this.lastKeyWriteSequence = state.getPosition().sequence();
-    this.instanceHolder =
-        new InstanceHolder(this, new HandlerContext(this, host.getApplication().getEnvironment()));
-    this.quarantineEndMillis =
-        CrashMarker.load(state, host.getApplication().getVersion()).quarantineEndMillis();
+    this.instanceHolder = new InstanceHolder(this, contextFactory.apply(this));
+    actor
+        .getConnections()
+        .forEach(
+            (session, committed) ->
+                connections.add(new HostedConnection(this, session, committed)));
+    fences.recordDetachment(actor.getConnections().getDetachmentSequence());
     if (state.getSystemValue(LifecycleMarks.DELETED) != null) {
       refuseAsDeleted();
     }
@@ -84,6 +95,7 @@ final class ObjectRuntime {
   TurnOutput startTurn(long timeMillis) {
     isTimedOut = false;
     output = new TurnOutput(timeMillis);
+    memory.startTurn(state, timeMillis);
     return output;
   }
 
@@ -172,7 +184,7 @@ final class ObjectRuntime {
       handlerToFail = null;
       refusal = forcedRefusal;
     } else {
-      current.setInHandler(true);
+      current.enterHandler();
       try {
         handler.accept(instanceHolder.getOrCreateInstance());
       } catch (Throwable thrown) {
@@ -183,8 +195,7 @@ final class ObjectRuntime {
           logFailure(name, thrown);
         }
       }
-      current.setInHandler(false);
-      current.checkStateIntact();
+      current.leaveHandler();
     }
     MemoryShortage shortage = memory.endHandler();
     if (isTimedOut) {
@@ -192,12 +203,14 @@ final class ObjectRuntime {
       shortage = null;
     }
     boolean hasFailed = refusal != null || shortage != null;
-    fences.finishHandler(current, !hasFailed);
+    List<Operation> fenceOperations = fences.takeOperations();
     if (hasFailed) {
       current.reset();
       if (!isInstanceIntact || isTimedOut) {
         instanceHolder.discard();
       }
+    } else if (!fenceOperations.isEmpty()) {
+      fenceOperations.forEach(current::applyUnchecked);
     }
     if (shortage != null && !failsOnShortage) {
       throw shortage;
@@ -233,8 +246,11 @@ final class ObjectRuntime {
     return instanceHolder.isActivated();
   }
 
-  void restoreConnection(Session session, ConnectionState committedState) {
-    connections.add(new HostedConnection(this, session, committedState));
+  /** Removes the pieces of a copy that did not commit, if there are any. */
+  void rollBackCopy() {
+    if (CopyMarks.hasPartialCopy(state)) {
+      commitOperations(CopyMarks.ROLLBACK.toArray(Operation[]::new));
+    }
   }
 
   void setQuarantineEnd(long timeMillis) {
@@ -302,10 +318,6 @@ final class ObjectRuntime {
 
   UUID getClusterId() {
     return clusterId;
-  }
-
-  boolean isFirstClaim() {
-    return isFirstClaim;
   }
 
   long getEpoch() {

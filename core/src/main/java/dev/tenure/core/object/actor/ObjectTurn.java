@@ -23,10 +23,21 @@ final class ObjectTurn implements Turn {
   private static final long SLOW_SLICE_NANOS = Duration.ofMillis(10).toNanos();
 
   /** Bounds a chain of follow-ups, such as the steps of a migration, in one turn. */
-  private static final int MAX_STEP_COUNT = 4 * TurnSequencer.MAX_ITEMS_PER_TURN;
+  private static final int MAX_STEP_COUNT = 4 * Work.MAX_COUNT_PER_TURN;
 
-  private final TurnSequencer runner;
-  private final ActorHost host;
+  /** Takes the result of a turn. Thread: the shard. */
+  interface Listener {
+    void handleCompleted(ObjectTurn completed);
+
+    /** Gives up a turn whose handler does not return or has damaged the state. */
+    void handleAbandoned(ObjectTurn abandoned, Refusal refusal);
+
+    /** Counts the threads that abandoned handlers still hold. */
+    void addAbandonedThreads(int difference);
+  }
+
+  private final Listener listener;
+  private final ActorHandle actor;
   private final ObjectRuntime runtime;
   private final Work[] items;
   private final TurnOutput output;
@@ -44,14 +55,14 @@ final class ObjectTurn implements Turn {
   private long startNanos;
 
   ObjectTurn(
-      TurnSequencer runner,
-      ActorHost host,
+      Listener listener,
+      ActorHandle actor,
       ObjectRuntime runtime,
       Work[] items,
       long timeMillis,
       boolean isSlow) {
-    this.runner = runner;
-    this.host = host;
+    this.listener = listener;
+    this.actor = actor;
     this.runtime = runtime;
     this.items = items;
     this.output = runtime.startTurn(timeMillis);
@@ -60,7 +71,7 @@ final class ObjectTurn implements Turn {
 
   @Override
   public void run() {
-    startNanos = host.getScheduler().getMonotonicNanos();
+    startNanos = actor.getScheduler().getMonotonicNanos();
     ScopedValue.where(HandlerMemory.CURRENT, runtime.getMemory()).run(this::runItems);
   }
 
@@ -85,14 +96,14 @@ final class ObjectTurn implements Turn {
   public void complete() {
     timer.cancel();
     if (isAbandoned) {
-      runner.addAbandonedThreads(-1);
+      listener.addAbandonedThreads(-1);
     } else if (hostFailure == null) {
-      runner.handleCompleted(this);
+      listener.handleCompleted(this);
     } else if (hostFailure instanceof HandlerTransaction.DamagedStateException) {
       String message =
           "%s of %s ran out of stack or memory"
               .formatted(runtime.getHandlerName(), runtime.getObjectId());
-      runner.handleAbandoned(this, Refusal.of(ErrorCode.HANDLER_FAILED, message));
+      listener.handleAbandoned(this, Refusal.of(ErrorCode.HANDLER_FAILED, message));
     } else {
       throw new IllegalStateException("host code failed in " + runtime.getObjectId(), hostFailure);
     }
@@ -103,9 +114,9 @@ final class ObjectTurn implements Turn {
   public void handleDetached(Runnable interrupt) {
     interruptThread = interrupt;
     if (isSlow) {
-      timer = host.getScheduler().schedule(SLOW_SLICE_NANOS, this::startTimeout);
+      timer = actor.getScheduler().schedule(SLOW_SLICE_NANOS, this::startTimeout);
     } else {
-      host.recordEvent("turn_detached");
+      actor.recordEvent("turn_detached");
       startTimeout();
     }
   }
@@ -136,8 +147,8 @@ final class ObjectTurn implements Turn {
     return items.length - startedCount;
   }
 
-  Work getItem(int index) {
-    return items[index];
+  Work[] getItems() {
+    return items;
   }
 
   @SuppressWarnings("ReferenceEquality")
@@ -160,7 +171,7 @@ final class ObjectTurn implements Turn {
 
   String describeProgress() {
     String handlerName = getHandlerName();
-    long elapsedMillis = (host.getScheduler().getMonotonicNanos() - startNanos) / 1_000_000;
+    long elapsedMillis = (actor.getScheduler().getMonotonicNanos() - startNanos) / 1_000_000;
     return startNanos == 0
         ? "waiting for a thread"
         : "running " + handlerName + " for " + elapsedMillis + " ms";
@@ -178,55 +189,43 @@ final class ObjectTurn implements Turn {
     return output;
   }
 
-  void putBackUnstarted(Mailbox mailbox) {
-    mailbox.putBack(items, startedCount);
-    Work followUp = output.takeFollowUp();
-    if (followUp != null) {
-      mailbox.addFirst(followUp);
-    }
-  }
-
   /** Returns every item, and makes the handler call that was running fail next time. */
-  void putBackAll(Mailbox mailbox, Refusal refusal) {
+  Work[] createRepetition(Refusal refusal) {
     String handlerName = runtime.getHandlerName();
     Work[] repeated = items.clone();
     int index = Math.max(0, startedCount - 1);
     repeated[index] = new Failing(items[index], handlerName, refusal);
-    mailbox.putBack(repeated, 0);
+    return repeated;
   }
 
   private void startTimeout() {
     shouldEnd = true;
-    timer = host.getScheduler().schedule(getTimeoutNanos(), this::interrupt);
+    timer = actor.getScheduler().schedule(getTimeoutNanos(), this::interrupt);
   }
 
   private void interrupt() {
-    host.recordEvent("handler_timed_out");
+    actor.recordEvent("handler_timed_out");
     runtime.markTimedOut();
     Objects.requireNonNull(interruptThread).run();
-    timer = host.getScheduler().schedule(getTimeoutNanos() / 10, this::abandon);
+    timer = actor.getScheduler().schedule(getTimeoutNanos() / 10, this::abandon);
   }
 
   private void abandon() {
     isAbandoned = true;
-    runner.addAbandonedThreads(1);
-    runner.handleAbandoned(this, runtime.createTimeoutRefusal());
+    listener.addAbandonedThreads(1);
+    listener.handleAbandoned(this, runtime.createTimeoutRefusal());
   }
 
   private long getTimeoutNanos() {
-    return host.getConfig().handlerTimeout().toNanos();
+    return actor.getConfig().handlerTimeout().toNanos();
   }
 
-  private record Failing(Work work, String handlerName, Refusal refusal) implements Work {
+  private record Failing(Work work, String handlerName, Refusal refusal)
+      implements Work.WithoutHandler {
     @Override
     public void run(ObjectRuntime runtime) {
       runtime.failNextCall(handlerName, refusal);
       runtime.execute(work);
-    }
-
-    @Override
-    public boolean runsHandler() {
-      return false;
     }
 
     @Override

@@ -146,12 +146,12 @@ record OpenWork(
       Session retired, Session successor, Position position, long detachmentSequence)
       implements Effect {
     @Override
-    public void prepare(Actor actor) {
-      actor.getRunner().getConnections().remove(retired, detachmentSequence);
+    public void prepare(ActorHandle actor) {
+      actor.getConnections().remove(retired, detachmentSequence);
     }
 
     @Override
-    public void release(Actor actor) {
+    public void release(ActorHandle actor) {
       retired.retire();
       successor.inheritPresence(retired);
       successor.accept(position);

@@ -1,11 +1,9 @@
 package dev.tenure.core.object.actor;
 
 import dev.tenure.api.ObjectId;
-import dev.tenure.api.Task;
 import dev.tenure.core.memory.MemoryPurpose;
-import dev.tenure.core.memory.Reservation;
 import dev.tenure.core.model.TaskLimiter;
-import dev.tenure.core.port.Scheduler;
+import dev.tenure.core.monitoring.TypeStatistics;
 import dev.tenure.core.storage.state.Operation;
 import dev.tenure.core.storage.state.StateView;
 import dev.tenure.core.storage.state.WriteRecord;
@@ -13,11 +11,10 @@ import dev.tenure.wire.ErrorCode;
 import dev.tenure.wire.HostError;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.UUID;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -33,19 +30,21 @@ import org.slf4j.LoggerFactory;
 final class Outbox {
   private static final Logger LOGGER = LoggerFactory.getLogger(Outbox.class);
   private static final int MAX_CALL_COUNT = 32;
-  private static final int MAX_RUNNING_TASK_COUNT = 16;
+
   private static final int MAX_BATCH_BYTES = 1 << 20;
   private static final int MAX_HIBERNATING_BYTES = 16 << 10;
   private static final int ENTRY_OVERHEAD_BYTES = 128;
   private static final int FAILURES_BEFORE_WARNING = 5;
 
-  private final Actor actor;
+  private final ActorHandle actor;
+  private final TypeStatistics statistics;
+  private final WakeUpTimer wakeUpTimer;
+  private final ObjectDefinition definition;
+  private final TaskQueue.Pool taskPool;
   private final Map<ObjectId, ArrayDeque<OutboxEntry.Delivery>> queues = new LinkedHashMap<>(2);
   private final TaskLimiter callLimiter = new TaskLimiter(MAX_CALL_COUNT);
-  private final TaskLimiter taskLimiter = new TaskLimiter(MAX_RUNNING_TASK_COUNT);
 
-  /** The results that wait for their transaction, by task id. */
-  private final Map<UUID, Reservation> resultReservations = new HashMap<>();
+  private @Nullable TaskQueue tasks;
 
   private int callCount;
   private int taskCount;
@@ -53,8 +52,17 @@ final class Outbox {
   private boolean isStopped;
   private long byteCount;
 
-  Outbox(Actor actor) {
+  Outbox(
+      ActorHandle actor,
+      TypeStatistics statistics,
+      WakeUpTimer wakeUpTimer,
+      ObjectDefinition definition,
+      TaskQueue.Pool taskPool) {
     this.actor = actor;
+    this.statistics = statistics;
+    this.wakeUpTimer = wakeUpTimer;
+    this.definition = definition;
+    this.taskPool = taskPool;
   }
 
   /** Takes the entries of a newly activated state, which holds committed writes only. */
@@ -73,13 +81,13 @@ final class Outbox {
 
   void stop() {
     if (!isStopped) {
-      actor.getMeter().getStatistics().addBacklog(-messageCount, -taskCount);
+      statistics.addBacklog(-messageCount, -taskCount);
     }
     isStopped = true;
     callLimiter.clear();
-    taskLimiter.clear();
-    resultReservations.values().forEach(Reservation::release);
-    resultReservations.clear();
+    if (tasks != null) {
+      tasks.stop();
+    }
   }
 
   /**
@@ -108,26 +116,7 @@ final class Outbox {
     return taskCount;
   }
 
-  TaskLimiter getTaskLimiter() {
-    return taskLimiter;
-  }
-
-  /** Holds {@code reservation} until the task is removed, or this object stops. */
-  void retainResult(Task task, Reservation reservation) {
-    if (isStopped || resultReservations.putIfAbsent(task.id(), reservation) != null) {
-      reservation.release();
-    }
-  }
-
-  void releaseResult(Task task) {
-    Reservation reservation = resultReservations.remove(task.id());
-    if (reservation != null) {
-      reservation.release();
-    }
-  }
-
-  void handleTaskRemoved(Task task) {
-    releaseResult(task);
+  private void handleTaskRemoved(OutboxEntry.OutsideTask task) {
     byteCount -= task.payload().length + ENTRY_OVERHEAD_BYTES;
     addBacklog(0, -1);
   }
@@ -136,25 +125,28 @@ final class Outbox {
     messageCount += addedMessageCount;
     taskCount += addedTaskCount;
     if (!isStopped) {
-      actor.getMeter().getStatistics().addBacklog(addedMessageCount, addedTaskCount);
+      statistics.addBacklog(addedMessageCount, addedTaskCount);
     }
   }
 
   private void add(Operation.AddOutboxEntry stored) {
-    Scheduler scheduler = actor.getHost().getScheduler();
+
     OutboxEntry entry = OutboxEntry.decode(stored);
     byteCount += entry.payload().length + ENTRY_OVERHEAD_BYTES;
     switch (entry) {
       case OutboxEntry.OutsideTask task -> {
         addBacklog(0, 1);
-        scheduler.defer(() -> TaskAttempt.start(actor, task, 1));
+        if (tasks == null) {
+          tasks = new TaskQueue(actor, definition, taskPool, this::handleTaskRemoved);
+        }
+        tasks.add(task);
       }
       case OutboxEntry.Delivery delivery -> {
         var queue = queues.computeIfAbsent(delivery.target(), _ -> new ArrayDeque<>(2));
         queue.add(delivery);
         addBacklog(1, 0);
         if (queue.size() == 1) {
-          scheduler.defer(() -> deliver(delivery.target(), queue, 0));
+          actor.getScheduler().defer(() -> deliver(delivery.target(), queue, 0));
         }
       }
     }
@@ -170,9 +162,7 @@ final class Outbox {
           List<OutboxEntry.Delivery> batch = selectBatch(queue);
           long batchBytes = batch.stream().mapToLong(delivery -> delivery.payload().length).sum();
           actor
-              .getHost()
-              .getContext()
-              .memory()
+              .getMemory()
               .reserveEventually(
                   MemoryPurpose.TASK,
                   batchBytes,
@@ -201,19 +191,17 @@ final class Outbox {
       onDone.run();
       return;
     }
-    actor
-        .getHost()
-        .callObject(
-            target,
-            DeliveryWork.createCall(actor.getOwned(), batch),
-            body -> {
-              onDone.run();
-              acknowledge(target, queue, DeliveryWork.decodeAppliedCount(body));
-            },
-            error -> {
-              onDone.run();
-              handleFailure(target, queue, failureCount + 1, error);
-            });
+    actor.callObject(
+        target,
+        DeliveryWork.createCall(actor.getOwned(), batch),
+        body -> {
+          onDone.run();
+          acknowledge(target, queue, DeliveryWork.decodeAppliedCount(body));
+        },
+        error -> {
+          onDone.run();
+          handleFailure(target, queue, failureCount + 1, error);
+        });
   }
 
   private static List<OutboxEntry.Delivery> selectBatch(ArrayDeque<OutboxEntry.Delivery> queue) {
@@ -221,7 +209,7 @@ final class Outbox {
     long byteCount = 0;
     for (OutboxEntry.Delivery delivery : queue) {
       byteCount += delivery.payload().length;
-      if (batch.size() == TurnSequencer.MAX_ITEMS_PER_TURN
+      if (batch.size() == Work.MAX_COUNT_PER_TURN
           || (byteCount > MAX_BATCH_BYTES && !batch.isEmpty())) {
         break;
       }
@@ -237,7 +225,7 @@ final class Outbox {
       removals[index] = new Operation.RemoveOutboxEntry(queue.remove().id());
     }
     addBacklog(-count, 0);
-    actor.enqueue(new Removal(removals));
+    actor.enqueue(new HostWork.OutboxRemoval(removals));
     if (queue.isEmpty()) {
       queues.remove(target);
     } else {
@@ -251,8 +239,8 @@ final class Outbox {
    */
   private void handleFailure(
       ObjectId target, ArrayDeque<OutboxEntry.Delivery> queue, int failureCount, HostError error) {
-    if (error.hasCode(ErrorCode.OBJECT_DELETED) && actor.getWakeUpTimer().isDeleted()) {
-      actor.getHost().recordEvent("delivery_dropped");
+    if (error.hasCode(ErrorCode.OBJECT_DELETED) && wakeUpTimer.isDeleted()) {
+      actor.recordEvent("delivery_dropped");
       acknowledge(target, queue, queue.size());
     } else {
       retry(target, queue, failureCount, error);
@@ -261,25 +249,12 @@ final class Outbox {
 
   private void retry(
       ObjectId target, ArrayDeque<OutboxEntry.Delivery> queue, int failureCount, HostError error) {
-    ActorHost host = actor.getHost();
-    host.recordEvent("delivery_retried");
+
+    actor.recordEvent("delivery_retried");
     if (failureCount == FAILURES_BEFORE_WARNING) {
       LOGGER.warn(
           "cannot deliver from {} to {}: {}", actor.getOwned().getId(), target, error.message());
     }
-    long delayNanos = host.getConfig().getRetryDelay(failureCount).toNanos();
-    host.getScheduler().schedule(delayNanos, () -> deliver(target, queue, failureCount));
-  }
-
-  private record Removal(Operation[] operations) implements Work {
-    @Override
-    public void run(ObjectRuntime runtime) {
-      runtime.commitOperations(operations);
-    }
-
-    @Override
-    public boolean runsHandler() {
-      return false;
-    }
+    actor.scheduleRetry(failureCount, () -> deliver(target, queue, failureCount));
   }
 }

@@ -22,6 +22,7 @@ final class OutputGate {
   private static final int EFFECT_OVERHEAD_BYTES = 64;
 
   private final Actor actor;
+  private final ActorHost host;
   private final long maxHeldBytes;
 
   private final ArrayDeque<Batch> batches = new ArrayDeque<>(2);
@@ -60,26 +61,18 @@ final class OutputGate {
     void open(long nowNanos) {
       if (turnEndNanos != NO_TURN) {
         actor.getMeter().recordStage(Stage.COMMIT, nowNanos - turnEndNanos, nowNanos);
-        actor
-            .getHost()
-            .getSessionContext()
-            .stage()
-            .recordCommitDelay(nowNanos - turnEndNanos, nowNanos);
+        host.getSessionContext().stage().recordCommitDelay(nowNanos - turnEndNanos, nowNanos);
       }
       isOpen = true;
       releaseOpenBatches();
     }
   }
 
-  OutputGate(Actor actor) {
+  OutputGate(Actor actor, ActorHost host) {
     this.actor = actor;
+    this.host = host;
 
-    this.maxHeldBytes = actor.getHost().getConfig().maxMailboxBytes();
-  }
-
-  /** Queues output of the host that no turn produced. */
-  void submit(Effect effect) {
-    submit(List.of(effect), 0);
+    this.maxHeldBytes = host.getConfig().maxMailboxBytes();
   }
 
   /** Appends the records among {@code effects}, and queues all of them. */
@@ -103,9 +96,9 @@ final class OutputGate {
     batch.byteCount = payloadBytes + (long) effects.size() * EFFECT_OVERHEAD_BYTES;
     batch.turnEndNanos = turnEndNanos;
     heldBytes += batch.byteCount;
-    actor.getHost().getContext().memory().addBytes(MemoryPurpose.OUTPUT, batch.byteCount);
+    host.getContext().memory().addBytes(MemoryPurpose.OUTPUT, batch.byteCount);
     batches.add(batch);
-    actor.getHost().addToGateQueue(batch);
+    host.addToGateQueue(batch);
   }
 
   /** Releases {@code reservation} with the latest batch. */
@@ -121,7 +114,7 @@ final class OutputGate {
   /** Makes the batch that is being submitted wait for {@code offset}. */
   void requireCommit(long offset) {
     requiredOffset = offset;
-    actor.getHost().getCounters().writeTotal++;
+    host.getCounters().writeTotal++;
   }
 
   /** Reads take no log capacity, so this is what stops them while no barrier completes. */
@@ -172,7 +165,7 @@ final class OutputGate {
 
   private void releaseMemory(Batch batch) {
     heldBytes -= batch.byteCount;
-    actor.getHost().getContext().memory().release(MemoryPurpose.OUTPUT, batch.byteCount);
+    host.getContext().memory().release(MemoryPurpose.OUTPUT, batch.byteCount);
     batch.byteCount = 0;
     if (batch.reservation != null) {
       batch.reservation.release();

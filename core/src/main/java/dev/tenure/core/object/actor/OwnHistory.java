@@ -144,7 +144,7 @@ record OwnHistory(ObjectRuntime runtime) implements History {
   }
 
   private void purgeThrough(long sequence) {
-    HistoryPurge.createRequest(getState(), sequence).forEach(this::applyOperation);
+    PurgeWork.createRequest(getState(), sequence).forEach(this::applyOperation);
   }
 
   private void applyOperation(Operation.SystemPut put) {
@@ -187,7 +187,7 @@ record OwnHistory(ObjectRuntime runtime) implements History {
   }
 
   private static <S, T> void complete(
-      Actor actor,
+      ActorHandle actor,
       PendingResult<T> result,
       HistoryResult<S> outcome,
       Function<S, Optional<T>> converter) {
@@ -211,9 +211,8 @@ record OwnHistory(ObjectRuntime runtime) implements History {
     }
   }
 
-  private static Reservation reservePage(Actor actor, List<?> records) {
-    var reservation =
-        new Reservation(actor.getHost().getContext().memory().getBudget(), MemoryPurpose.HISTORY);
+  private static Reservation reservePage(ActorHandle actor, List<?> records) {
+    var reservation = new Reservation(actor.getMemory().getBudget(), MemoryPurpose.HISTORY);
     reservation.resizeTo(
         records.stream()
             .map(WriteRecord.class::cast)

@@ -51,7 +51,7 @@ final class PendingResult<T> implements Pending<T> {
 
   /** Runs {@code operation} on the loop once the current transaction has passed the gate. */
   static <T> PendingResult<T> start(
-      ObjectRuntime runtime, int byteCount, BiConsumer<Actor, PendingResult<T>> operation) {
+      ObjectRuntime runtime, int byteCount, BiConsumer<ActorHandle, PendingResult<T>> operation) {
     var result = new PendingResult<T>(runtime);
     runtime
         .getTransaction()
@@ -93,11 +93,11 @@ final class PendingResult<T> implements Pending<T> {
   }
 
   /** {@code reservation} covers {@code value}, and is released after the continuation. */
-  void succeed(Actor actor, T value, Reservation reservation) {
+  void succeed(ActorHandle actor, T value, Reservation reservation) {
     actor.finishOperation(new Continuation<>(this, value, null, reservation::release));
   }
 
-  void fail(Actor actor, HostError error) {
+  void fail(ActorHandle actor, HostError error) {
     actor.finishOperation(createFailure(error));
   }
 

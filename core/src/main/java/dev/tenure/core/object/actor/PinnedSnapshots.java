@@ -28,9 +28,9 @@ final class PinnedSnapshots {
 
   private record Pin(StateSnapshot snapshot, long supersededBytes, long expiryNanos) {}
 
-  PinnedSnapshots(ActorHost host, OwnedObject owned) {
-    this.scheduler = host.getScheduler();
-    this.budget = host.getContext().memory().getBudget();
+  PinnedSnapshots(Scheduler scheduler, MemoryBudget budget, OwnedObject owned) {
+    this.scheduler = scheduler;
+    this.budget = budget;
     this.owned = owned;
   }
 

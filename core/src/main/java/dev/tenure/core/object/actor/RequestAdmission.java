@@ -1,37 +1,26 @@
 package dev.tenure.core.object.actor;
 
+import dev.tenure.core.cluster.Cluster;
 import dev.tenure.core.model.AdmissionWindow;
 
 /**
  * Refuses an object's HTTP requests while a queue stands in its mailbox or at its output gate. It
  * times markers instead of requests, so a response that the application defers is no delay.
  *
- * <p>Thread: the loop, except for {@link Marker#run}.
+ * <p>Thread: the loop.
  */
 final class RequestAdmission {
   /** A refusal is an error to an HTTP client, so this many requests are always admitted. */
   static final int INCREMENT = 64;
 
   private final Actor actor;
+  private final Cluster cluster;
   private final AdmissionWindow window;
 
-  private record Marker(Effect effect) implements Work {
-    @Override
-    public void run(ObjectRuntime runtime) {
-      runtime.emit(effect);
-    }
-
-    @Override
-    public boolean runsHandler() {
-      return false;
-    }
-  }
-
-  RequestAdmission(Actor actor) {
+  RequestAdmission(Actor actor, Cluster cluster) {
     this.actor = actor;
-    window =
-        new AdmissionWindow(
-            actor.getHost().getConfig().queueDelayTarget(), INCREMENT, getNowNanos());
+    this.cluster = cluster;
+    window = new AdmissionWindow(actor.getConfig().queueDelayTarget(), INCREMENT, getNowNanos());
   }
 
   /** {@code outstandingCount} includes the new request. */
@@ -43,13 +32,13 @@ final class RequestAdmission {
     if (sample != null) {
       // A full mailbox drops the marker, and refuses the requests by itself.
       actor.offer(
-          new Marker(
-              _ -> window.finishSample(sample, getNowNanos(), actor.getHost().getMemberCount())));
+          new HostWork.Marker(
+              _ -> window.finishSample(sample, getNowNanos(), cluster.getMembers().size())));
     }
     return !window.isLimiting() || outstandingCount <= window.getSize();
   }
 
   private long getNowNanos() {
-    return actor.getHost().getScheduler().getMonotonicNanos();
+    return actor.getScheduler().getMonotonicNanos();
   }
 }

@@ -17,12 +17,13 @@ import java.util.List;
  * that cannot be read for good. Anything else repeats the check, because kept records wait for an
  * operator. Thread: the loop.
  */
-record SalvageCheck(Actor actor, List<WriteRecord> records, Runnable onDone) {
+record SalvageCheck(ActorHandle actor, List<WriteRecord> records, Runnable onDone)
+    implements SalvageWork.Check {
   private static final long PAGE_BYTES = 1 << 20;
   private static final long RETRY_NANOS = Duration.ofSeconds(1).toNanos();
 
   /** Delivers one epoch after the other, because each has its own mark of what was delivered. */
-  static void start(Actor actor, List<WriteRecord> records, Runnable onDone) {
+  static void start(ActorHandle actor, List<WriteRecord> records, Runnable onDone) {
     if (records.isEmpty()) {
       onDone.run();
       return;
@@ -37,15 +38,15 @@ record SalvageCheck(Actor actor, List<WriteRecord> records, Runnable onDone) {
         .findSurvivingPosition();
   }
 
-  /** Starts again after a delay, unless the object stops first. */
-  void retryLater() {
+  @Override
+  public void retryLater() {
     if (!actor.isStopping()) {
-      actor.getHost().getScheduler().schedule(RETRY_NANOS, this::findSurvivingPosition);
+      actor.getScheduler().schedule(RETRY_NANOS, this::findSurvivingPosition);
     }
   }
 
-  /** Continues the check with the records after {@code checkedSequence}. */
-  void scanHistory(long survivingSequence, long checkedSequence) {
+  @Override
+  public void scanHistory(long survivingSequence, long checkedSequence) {
     if (checkedSequence >= actor.getOwned().getLastPosition().sequence()) {
       enqueue(survivingSequence, checkedSequence);
       return;

@@ -26,12 +26,27 @@ import org.slf4j.LoggerFactory;
  *
  * @param checkedSequence no write up to it has changed a key since the loss, or {@link #CHANGED}
  */
-record SalvageWork(SalvageCheck check, long survivingSequence, long checkedSequence)
-    implements Work {
+record SalvageWork(Check check, long survivingSequence, long checkedSequence) implements Work {
   static final long CHANGED = -1;
   private static final long NO_OUTBOX_ID = 0;
 
   private static final Logger LOGGER = LoggerFactory.getLogger(SalvageWork.class);
+
+  /**
+   * The search for writes since the loss of {@code records}. Thread: the shard, but for its
+   * accessors.
+   */
+  interface Check {
+    List<WriteRecord> records();
+
+    Runnable onDone();
+
+    /** Continues the check with the records after {@code checkedSequence}. */
+    void scanHistory(long survivingSequence, long checkedSequence);
+
+    /** Starts again after a delay, unless the object stops first. */
+    void retryLater();
+  }
 
   @Override
   public void run(ObjectRuntime runtime) {
@@ -164,7 +179,8 @@ record SalvageWork(SalvageCheck check, long survivingSequence, long checkedSeque
    * Writes one record again, unless it has been repeated in the meantime: by its client (R16), or
    * by another run of the task whose result it applied.
    */
-  private record Reapply(List<WriteRecord> records, int index, Effect next) implements Work {
+  private record Reapply(List<WriteRecord> records, int index, Effect next)
+      implements Work.WithoutHandler {
     @Override
     public void run(ObjectRuntime runtime) {
       WriteRecord record = records.get(index);
@@ -193,11 +209,6 @@ record SalvageWork(SalvageCheck check, long survivingSequence, long checkedSeque
       } else {
         runtime.emit(next);
       }
-    }
-
-    @Override
-    public boolean runsHandler() {
-      return false;
     }
 
     private static boolean isResent(
@@ -251,7 +262,7 @@ record SalvageWork(SalvageCheck check, long survivingSequence, long checkedSeque
               requested < record.position().sequence()
                   ? Math.min(requested, state.getPosition().sequence())
                   : state.getPosition().sequence() + 1;
-          HistoryPurge.createRequest(state, sequence).forEach(transaction::applyUnchecked);
+          PurgeWork.createRequest(state, sequence).forEach(transaction::applyUnchecked);
         }
         case Operation.SystemPut put when put.key().equals(Pins.KEY) ->
             transaction.applyUnchecked(put);

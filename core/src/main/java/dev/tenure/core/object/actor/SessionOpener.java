@@ -79,7 +79,6 @@ final class SessionOpener {
         "no Activate followed the standby Hello within %d s".formatted(STANDBY_TIMEOUT.toSeconds());
     Cancellable timeout =
         actor
-            .getHost()
             .getScheduler()
             .schedule(
                 STANDBY_TIMEOUT.toNanos(),
@@ -91,7 +90,7 @@ final class SessionOpener {
             start.accept(movedConnectionId);
           }
         });
-    actor.getGate().submit(new Effect.Frame(session, new ServerFrame.Ready(), 0));
+    actor.submitOutput(new Effect.Frame(session, new ServerFrame.Ready(), 0));
   }
 
   private void checkLastPosition(ClientFrame.Hello hello) {

@@ -53,12 +53,12 @@ final class SocketWork {
   private record Removed(Session session, boolean hasLeft, long detachmentSequence)
       implements Effect {
     @Override
-    public void prepare(Actor actor) {
-      actor.getRunner().getConnections().remove(session, detachmentSequence);
+    public void prepare(ActorHandle actor) {
+      actor.getConnections().remove(session, detachmentSequence);
     }
 
     @Override
-    public void release(Actor actor) {
+    public void release(ActorHandle actor) {
       if (hasLeft) {
         actor.getSessions().announcePresence(session, null);
       }

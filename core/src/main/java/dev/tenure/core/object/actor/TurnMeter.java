@@ -4,6 +4,7 @@ import dev.tenure.api.ObjectId;
 import dev.tenure.core.monitoring.ObjectLatency;
 import dev.tenure.core.monitoring.Stage;
 import dev.tenure.core.monitoring.TypeStatistics;
+import dev.tenure.core.port.Scheduler;
 import java.time.Duration;
 import org.jspecify.annotations.Nullable;
 
@@ -17,7 +18,8 @@ import org.jspecify.annotations.Nullable;
 final class TurnMeter {
   private static final long SLOW_TURN_NANOS = Duration.ofMillis(500).toNanos();
 
-  private final ActorHost host;
+  private final ActorMonitor monitor;
+  private final Scheduler scheduler;
   private final ObjectId objectId;
   private final TypeStatistics statistics;
   private final ObjectLatency latency;
@@ -26,10 +28,11 @@ final class TurnMeter {
   private @Nullable Work busyArrival;
   private long busyArrivalNanos;
 
-  TurnMeter(ActorHost host, ObjectId objectId) {
-    this.host = host;
+  TurnMeter(ActorMonitor monitor, Scheduler scheduler, ObjectId objectId) {
+    this.monitor = monitor;
+    this.scheduler = scheduler;
     this.objectId = objectId;
-    this.statistics = host.getMonitor().getStatistics(objectId.type());
+    this.statistics = monitor.getStatistics(objectId.type());
     this.latency = new ObjectLatency(objectId, getNowNanos());
   }
 
@@ -64,7 +67,7 @@ final class TurnMeter {
     long turnNanos = endNanos - startNanos;
     recordStage(Stage.HANDLER, turnNanos, endNanos);
     if (turnNanos >= SLOW_TURN_NANOS) {
-      host.getMonitor().reportSlowTurn(objectId, turn.getHandlerName(), turnNanos);
+      monitor.reportSlowTurn(objectId, turn.getHandlerName(), turnNanos);
     }
     return startNanos - Math.max(0, queueNanos);
   }
@@ -78,7 +81,7 @@ final class TurnMeter {
   void recordStage(Stage stage, long nanos, long nowNanos) {
     statistics.getHistogram(stage).recordDuration(nanos);
     if (latency.recordDuration(stage, nanos, nowNanos)) {
-      host.getMonitor().getSlowObjects().offerObject(latency, nowNanos);
+      monitor.getSlowObjects().offerObject(latency, nowNanos);
     }
   }
 
@@ -91,6 +94,6 @@ final class TurnMeter {
   }
 
   private long getNowNanos() {
-    return host.getScheduler().getMonotonicNanos();
+    return scheduler.getMonotonicNanos();
   }
 }

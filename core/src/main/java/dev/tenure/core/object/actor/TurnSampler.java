@@ -13,7 +13,7 @@ record TurnSampler(TurnTracer tracer) {
   void sampleTurn(ObjectTurn turn, long arrivalNanos, long endNanos, List<Effect> effects) {
     boolean hasOtherWork = false;
     for (int index = 0; index < turn.getStartedCount(); index++) {
-      if (turn.getItem(index) instanceof HttpWork request) {
+      if (turn.getItems()[index] instanceof HttpWork request) {
         String traceParent = request.http().findHeader(TurnTracer.TRACE_PARENT_HEADER);
         if (traceParent != null && tracer.isParentSampled(traceParent)) {
           addExport(turn, traceParent, request.exchange().getArrivalNanos(), endNanos, effects);
@@ -46,8 +46,7 @@ record TurnSampler(TurnTracer tracer) {
       // An effect would start a barrier that the turn does not need.
       tracer.exportTurn(sample, endNanos);
     } else {
-      effects.add(
-          actor -> tracer.exportTurn(sample, actor.getHost().getScheduler().getMonotonicNanos()));
+      effects.add(actor -> tracer.exportTurn(sample, actor.getScheduler().getMonotonicNanos()));
     }
   }
 }

@@ -21,11 +21,8 @@ import org.slf4j.LoggerFactory;
  *
  * <p>Thread: the loop.
  */
-final class TurnSequencer {
+final class TurnSequencer implements ObjectTurn.Listener {
   private static final Logger LOGGER = LoggerFactory.getLogger(TurnSequencer.class);
-
-  /** Bounds how long a busy object keeps the loop from the others. */
-  static final int MAX_ITEMS_PER_TURN = 256;
 
   /** After this many fast turns in a row, an object that has blocked runs on the loop again. */
   private static final int FAST_TURNS_TO_RETURN = 8;
@@ -35,34 +32,47 @@ final class TurnSequencer {
   /** With this many handlers that have not returned, the object runs no further one. */
   private static final int MAX_ABANDONED_COUNT = 2;
 
+  private enum Phase {
+    IDLE,
+    /** A turn owns the state. */
+    RUNNING,
+    /** An item waits for memory, and the later items for it. */
+    WAITING_FOR_MEMORY,
+    /** The state of an abandoned turn is being replaced from the history. */
+    REBUILDING,
+    HIBERNATING,
+    /** The state of a hibernating object is being loaded. */
+    LOADING
+  }
+
   private final Actor actor;
   private final ActorHost host;
   private final Mailbox mailbox;
-  private final CommittedConnections connections;
+  private final ObjectDefinition definition;
+  private Phase phase = Phase.IDLE;
   private @Nullable ObjectRuntime runtime;
   private @Nullable ObjectTurn turn;
   private @Nullable CrashGuard crashGuard;
   private @Nullable List<Runnable> betweenTurns;
   private boolean isRequested;
-  private boolean isLoading;
-  private boolean isWaitingForMemory;
-  private boolean isRebuilding;
-  private boolean isHibernating;
+
   private boolean isAborted;
-  private int offLoopTurnsLeft;
+  private int detachedTurnsLeft;
   private int abandonedCount;
   private long lastTurnNanos;
 
-  TurnSequencer(Actor actor, ActorHost host, Mailbox mailbox) {
+  TurnSequencer(Actor actor, ActorHost host, ObjectDefinition definition, Mailbox mailbox) {
     this.actor = actor;
     this.host = host;
     this.mailbox = mailbox;
-    this.connections = new CommittedConnections(host.getContext().memory());
+    this.definition = definition;
   }
 
   void start() {
     lastTurnNanos = host.getScheduler().getMonotonicNanos();
-    crashGuard = CrashGuard.createIfSuspected(actor);
+    crashGuard =
+        CrashGuard.createIfSuspected(
+            actor, host.getContext(), host.getApplication().getVersion(), this::requestTurn);
   }
 
   void requestTurn() {
@@ -77,7 +87,7 @@ final class TurnSequencer {
     if (actor.isStopping() || actor.getWakeUpTimer().isErasing() || actor.getGate().isFull()) {
       return;
     }
-    if (isHibernating) {
+    if (phase == Phase.HIBERNATING) {
       loadState();
       return;
     }
@@ -87,25 +97,32 @@ final class TurnSequencer {
     ObjectRuntime current = getOrCreateRuntime();
     current.setBlocked(abandonedCount >= MAX_ABANDONED_COUNT);
     current.getMemory().setOverMemoryLimit(actor.getOwned().isMemoryExhausted());
-    boolean isSlow = offLoopTurnsLeft > 0;
+    boolean isSlow = detachedTurnsLeft > 0;
 
+    phase = Phase.RUNNING;
     turn =
-        new ObjectTurn(this, host, current, mailbox.take(MAX_ITEMS_PER_TURN), timeMillis, isSlow);
+        new ObjectTurn(
+            this, actor, current, mailbox.take(Work.MAX_COUNT_PER_TURN), timeMillis, isSlow);
     host.getScheduler().submitTurn(turn);
   }
 
-  void handleCompleted(ObjectTurn completed) {
+  @Override
+  public void handleCompleted(ObjectTurn completed) {
     if (isAborted) {
       return;
     }
     if (completed.isSlow() && completed.getRunNanos() < FAST_TURN_NANOS) {
-      offLoopTurnsLeft--;
+      detachedTurnsLeft--;
     } else if (completed.isSlow() || completed.isDetached()) {
-      offLoopTurnsLeft = FAST_TURNS_TO_RETURN;
+      detachedTurnsLeft = FAST_TURNS_TO_RETURN;
     }
     lastTurnNanos = host.getScheduler().getMonotonicNanos();
     TurnOutput output = completed.getOutput();
-    completed.putBackUnstarted(mailbox);
+    mailbox.putBack(completed.getItems(), completed.getStartedCount());
+    Work followUp = output.takeFollowUp();
+    if (followUp != null) {
+      mailbox.addFirst(followUp);
+    }
     host.getCounters().turnTotal++;
     host.getCounters().handlerFailureTotal += output.getHandlerFailureCount();
     if (output.hasScheduleChanged()) {
@@ -125,23 +142,24 @@ final class TurnSequencer {
     if (written != null) {
       actor.getGate().holdUntilOpen(written);
     }
+    turn = null;
+    phase = Phase.IDLE;
     MemoryWait wait = output.takeMemoryWait();
     if (wait != null) {
       waitForMemory(wait);
     }
-    turn = null;
     resume();
   }
 
   private void waitForMemory(MemoryWait wait) {
     boolean isInOrder = wait.work().getShortagePolicy() == Work.ShortagePolicy.WAIT_IN_ORDER;
-    isWaitingForMemory = isInOrder;
+    phase = isInOrder ? Phase.WAITING_FOR_MEMORY : Phase.IDLE;
     host.recordEvent("handler_waited_for_memory");
     wait.start(
         host.getContext().memory(),
         actor.getOwned().getId(),
         work -> {
-          isWaitingForMemory &= !isInOrder;
+          phase = isInOrder ? Phase.IDLE : phase;
           if (isInOrder && !actor.isStopping()) {
             mailbox.addFirst(work);
             requestTurn();
@@ -152,32 +170,33 @@ final class TurnSequencer {
   }
 
   /**
-   * Gives up a turn whose handler does not return or has damaged the state. Its items run again on
-   * a state that is rebuilt from the history, and there the faulty call fails without running.
+   * The items run again on a state that is rebuilt from the history, and there the faulty call
+   * fails without running.
    */
-  void handleAbandoned(ObjectTurn abandoned, Refusal refusal) {
+  @Override
+  public void handleAbandoned(ObjectTurn abandoned, Refusal refusal) {
     if (isAborted) {
       return;
     }
     LOGGER.error("abandoning a turn: {}", refusal.error().message());
     host.recordEvent("turn_abandoned");
     actor.getMeter().recordTurn(abandoned, host.getScheduler().getMonotonicNanos());
-    abandoned.putBackAll(mailbox, refusal);
+    mailbox.putBack(abandoned.createRepetition(refusal), 0);
     runtime = null;
     turn = null;
-    offLoopTurnsLeft = FAST_TURNS_TO_RETURN;
-    isRebuilding = true;
+    detachedTurnsLeft = FAST_TURNS_TO_RETURN;
+    phase = Phase.REBUILDING;
     rebuildState();
   }
 
-  /** Counts the threads that abandoned handlers still hold. */
-  void addAbandonedThreads(int difference) {
+  @Override
+  public void addAbandonedThreads(int difference) {
     abandonedCount += difference;
     host.getCounters().abandonedHandlerCount += difference;
   }
 
   void runBetweenTurns(Runnable task) {
-    if (turn == null && !isRebuilding) {
+    if (phase != Phase.RUNNING && phase != Phase.REBUILDING) {
       task.run();
       return;
     }
@@ -200,7 +219,7 @@ final class TurnSequencer {
 
   void hibernate() {
     dropRuntime(true);
-    isHibernating = true;
+    phase = Phase.HIBERNATING;
   }
 
   void dropRuntime(boolean runsOnDeactivate) {
@@ -210,7 +229,7 @@ final class TurnSequencer {
         && runsOnDeactivate
         && host.isActive()
         && dropped.prepareDeactivation(host.getScheduler().getWallMillis())) {
-      host.getScheduler().submitTurn(new DeactivationTurn(host, dropped));
+      host.getScheduler().submitTurn(new DeactivationTurn(actor, dropped));
     }
   }
 
@@ -221,12 +240,8 @@ final class TurnSequencer {
     runtime = null;
   }
 
-  CommittedConnections getConnections() {
-    return connections;
-  }
-
   boolean isBusy() {
-    return turn != null || isLoading || isRebuilding || isWaitingForMemory;
+    return phase != Phase.IDLE && phase != Phase.HIBERNATING;
   }
 
   int getQueuedCount() {
@@ -238,16 +253,16 @@ final class TurnSequencer {
       return turn.describeProgress();
     } else if (!host.isActive()) {
       return "paused";
-    } else if (isLoading || isRebuilding) {
+    } else if (phase == Phase.LOADING || phase == Phase.REBUILDING) {
       return "loading its state";
-    } else if (isWaitingForMemory) {
+    } else if (phase == Phase.WAITING_FOR_MEMORY) {
       return "waiting for memory";
     } else if (!actor.getGate().isEmpty()) {
       return "waiting for a commit";
     } else if (!mailbox.isEmpty()) {
       return "waiting for a turn";
     }
-    return isHibernating ? "hibernating" : "idle";
+    return phase == Phase.HIBERNATING ? "hibernating" : "idle";
   }
 
   long getNanosSinceLastTurn() {
@@ -256,21 +271,26 @@ final class TurnSequencer {
 
   private ObjectRuntime getOrCreateRuntime() {
     if (runtime == null) {
-      var created = new ObjectRuntime(actor.getOwned(), host, actor.getDefinition());
-      connections.restoreInto(created);
-      runtime = created;
+      Application application = host.getApplication();
+      runtime =
+          new ObjectRuntime(
+              actor,
+              host.getContext().identity().clusterId(),
+              definition,
+              created -> new HandlerContext(created, application.getEnvironment()));
+      runtime.setQuarantineEnd(
+          CrashMarker.load(runtime.getState(), application.getVersion()).quarantineEndMillis());
     }
     return runtime;
   }
 
   private void loadState() {
-    isLoading = true;
+    phase = Phase.LOADING;
     actor
         .getOwned()
         .loadState(
             () -> {
-              isLoading = false;
-              isHibernating = false;
+              phase = Phase.IDLE;
               requestTurn();
             });
   }
@@ -289,7 +309,7 @@ final class TurnSequencer {
           switch (result) {
             case HistoryResult.Success<RestoredState>(RestoredState restored) -> {
               owned.replaceState(restored.state());
-              isRebuilding = false;
+              phase = Phase.IDLE;
               resume();
             }
             case HistoryResult.Failure<RestoredState> failure -> {

@@ -43,6 +43,7 @@ final class WakeUpIndex {
 
   private final NodeContext context;
   private final ActorHost host;
+  private final Duration scanInterval;
 
   private final TaskLimiter limiter = new TaskLimiter(MAX_CONCURRENT_COUNT);
   private final Set<String> takenKeys = new LinkedHashSet<>();
@@ -50,9 +51,10 @@ final class WakeUpIndex {
   private ResidentFactory.@Nullable DeletionHandler deletionHandler;
   private boolean isStopped;
 
-  WakeUpIndex(NodeContext context, ActorHost host) {
+  WakeUpIndex(NodeContext context, ActorHost host, Duration scanInterval) {
     this.context = context;
     this.host = host;
+    this.scanInterval = scanInterval;
   }
 
   void setDeletionHandler(ResidentFactory.DeletionHandler handler) {
@@ -60,7 +62,7 @@ final class WakeUpIndex {
   }
 
   void start() {
-    long delayNanos = context.random().nextLong(host.getConfig().wakeUpScanInterval().toNanos());
+    long delayNanos = context.random().nextLong(scanInterval.toNanos());
     scan = context.scheduler().schedule(delayNanos, () -> listPage(""));
   }
 
@@ -91,7 +93,7 @@ final class WakeUpIndex {
       }
       long timeMillis = parsed.timeMillis();
       long delayMillis = timeMillis - nowMillis;
-      if (delayMillis > 2 * getIntervalMillis() || takenKeys.size() >= MAX_TAKEN_COUNT) {
+      if (delayMillis > 2 * scanInterval.toMillis() || takenKeys.size() >= MAX_TAKEN_COUNT) {
         scheduleScan();
         return;
       }
@@ -116,7 +118,7 @@ final class WakeUpIndex {
     if (members.isEmpty()) {
       return false;
     }
-    long shift = Math.max(0, overdueMillis) / (SCANS_BEFORE_REASSIGNMENT * getIntervalMillis());
+    long shift = Math.max(0, overdueMillis) / (SCANS_BEFORE_REASSIGNMENT * scanInterval.toMillis());
     Member assignee = members.get(Math.floorMod(objectKey.low() + shift, members.size()));
     return assignee.peer().processId().equals(context.cluster().getLocalPeer().processId());
   }
@@ -170,13 +172,6 @@ final class WakeUpIndex {
   }
 
   private void scheduleScan() {
-    scan =
-        context
-            .scheduler()
-            .schedule(host.getConfig().wakeUpScanInterval().toNanos(), () -> listPage(""));
-  }
-
-  private long getIntervalMillis() {
-    return host.getConfig().wakeUpScanInterval().toMillis();
+    scan = context.scheduler().schedule(scanInterval.toNanos(), () -> listPage(""));
   }
 }

@@ -18,7 +18,7 @@ final class WakeUpTimer {
   /** The wall clock may jump, so a distant alarm is looked at again after this long. */
   private static final long MAX_SLEEP_MILLIS = 30_000;
 
-  private final Actor actor;
+  private final ActorHandle actor;
   private long alarmMillis = ResidentObject.NO_WAKE_UP;
   private boolean hasOutboxEntries;
   private boolean isDeleted;
@@ -27,7 +27,7 @@ final class WakeUpTimer {
   private boolean isArmed;
   private @Nullable HistoryPurge purge;
 
-  WakeUpTimer(Actor actor) {
+  WakeUpTimer(ActorHandle actor) {
     this.actor = actor;
   }
 
@@ -39,7 +39,7 @@ final class WakeUpTimer {
       alarmMillis = nextMillis;
       arm();
     }
-    long purgeSequence = HistoryPurge.getRequestedSequence(state);
+    long purgeSequence = PurgeWork.getRequestedSequence(state);
     if (purgeSequence > 0 || purge != null) {
       getPurge().setRequestedSequence(purgeSequence);
       actor.getSessions().getSubscriptions().handlePurge(purgeSequence);
@@ -48,7 +48,7 @@ final class WakeUpTimer {
     isDeleted = state.getSystemValue(LifecycleMarks.DELETED) != null;
     if (!isErasing && !hasOutboxEntries && isDeleted) {
       isErasing = true;
-      actor.getHost().getScheduler().defer(this::eraseAfterOutput);
+      actor.getScheduler().defer(this::eraseAfterOutput);
     }
   }
 
@@ -78,8 +78,8 @@ final class WakeUpTimer {
     if (!hasOutboxEntries && !isErasing && (purge == null || !purge.isRequested())) {
       return alarmMillis;
     }
-    long delayMillis = 2 * actor.getHost().getConfig().wakeUpScanInterval().toMillis();
-    return Math.min(alarmMillis, actor.getHost().getScheduler().getWallMillis() + delayMillis);
+    long delayMillis = 2 * actor.getConfig().wakeUpScanInterval().toMillis();
+    return Math.min(alarmMillis, actor.getScheduler().getWallMillis() + delayMillis);
   }
 
   void stop() {
@@ -88,14 +88,12 @@ final class WakeUpTimer {
 
   private void eraseAfterOutput() {
     if (!actor.isStopping()) {
-      actor
-          .getGate()
-          .submit(
-              _ -> {
-                if (!actor.isStopping()) {
-                  actor.getOwned().delete();
-                }
-              });
+      actor.submitOutput(
+          _ -> {
+            if (!actor.isStopping()) {
+              actor.getOwned().delete();
+            }
+          });
     }
   }
 
@@ -103,14 +101,14 @@ final class WakeUpTimer {
     timer.cancel();
     isArmed = alarmMillis != ResidentObject.NO_WAKE_UP && !actor.isStopping();
     if (isArmed) {
-      Scheduler scheduler = actor.getHost().getScheduler();
+      Scheduler scheduler = actor.getScheduler();
       long delayMillis = Math.clamp(alarmMillis - scheduler.getWallMillis(), 0, MAX_SLEEP_MILLIS);
       timer = scheduler.schedule(Duration.ofMillis(delayMillis).toNanos(), this::handleTimer);
     }
   }
 
   private void handleTimer() {
-    if (actor.getHost().getScheduler().getWallMillis() < alarmMillis) {
+    if (actor.getScheduler().getWallMillis() < alarmMillis) {
       arm();
     } else {
       isArmed = false;

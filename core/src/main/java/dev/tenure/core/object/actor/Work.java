@@ -9,6 +9,17 @@ import java.util.Arrays;
  * turn is abandoned. Thread: a turn, except where a method says otherwise.
  */
 interface Work {
+  /** Bounds how long a busy object keeps the shard from the others. */
+  int MAX_COUNT_PER_TURN = 256;
+
+  /** An item that needs no activated instance, and runs even if the object refuses handlers. */
+  interface WithoutHandler extends Work {
+    @Override
+    default boolean runsHandler() {
+      return false;
+    }
+  }
+
   /** What an item does after a {@link MemoryShortage}. */
   enum ShortagePolicy {
     /** It cannot run twice, so its handler fails with the refusal. */

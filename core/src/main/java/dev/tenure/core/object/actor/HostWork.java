@@ -1,0 +1,35 @@
+package dev.tenure.core.object.actor;
+
+import dev.tenure.core.storage.state.Operation;
+
+/** The host's small items of a mailbox. Thread: a turn. */
+final class HostWork {
+  private HostWork() {}
+
+  record OutboxRemoval(Operation[] operations) implements Work.WithoutHandler {
+    @Override
+    public void run(ObjectRuntime runtime) {
+      runtime.commitOperations(operations);
+    }
+  }
+
+  record Marker(Effect effect) implements Work.WithoutHandler {
+    @Override
+    public void run(ObjectRuntime runtime) {
+      runtime.emit(effect);
+    }
+  }
+
+  record CrashMarkerUpdate(CrashMarker marker, Effect effect) implements Work.WithoutHandler {
+    @Override
+    public void run(ObjectRuntime runtime) {
+      if (!marker.attempts().isEmpty()
+          || runtime.getState().getSystemValue(SystemKeys.CRASH_GUARD) != null) {
+        runtime.commitOperations(marker.toOperation());
+      }
+      runtime.setQuarantineEnd(marker.quarantineEndMillis());
+      runtime.emit(effect);
+      runtime.getOutput().endTurn();
+    }
+  }
+}
