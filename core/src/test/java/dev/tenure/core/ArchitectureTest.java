@@ -7,6 +7,8 @@ import com.tngtech.archunit.core.domain.JavaAccess;
 import com.tngtech.archunit.core.domain.JavaClasses;
 import com.tngtech.archunit.core.importer.ClassFileImporter;
 import com.tngtech.archunit.core.importer.ImportOption;
+import dev.tenure.core.object.turn.Work;
+import dev.tenure.core.port.Turn;
 import java.util.regex.Pattern;
 import org.junit.jupiter.api.Test;
 
@@ -58,6 +60,19 @@ class ArchitectureTest {
         .haveNameNotMatching(".*[.](ConditionalWriter([$].*)?|BucketGuard[$]GuardedBucket)")
         .should()
         .accessTargetWhere(createTargetPredicate(".*[.]port[.]Bucket[.]putConditionally.*"))
+        .check(CORE);
+  }
+
+  /** That package cannot reach an actor or its mailbox, because no packages form a cycle. */
+  @Test
+  void keepsCodeThatMayRunDetachedInItsOwnPackage() {
+    noClasses()
+        .that()
+        .resideOutsideOfPackage(Work.class.getPackageName())
+        .should()
+        .beAssignableTo(Work.class)
+        .orShould()
+        .implement(Turn.class)
         .check(CORE);
   }
 

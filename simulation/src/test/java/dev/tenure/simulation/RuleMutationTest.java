@@ -325,7 +325,7 @@ class RuleMutationTest {
             "anotherRequestUnderAUsedKeyIsRefused",
             "P6:",
             new Patch(
-                "object.actor.RequestFingerprint",
+                "object.turn.RequestFingerprint",
                 "Sha256.computeDigest(request.body())",
                 "new byte[0]")),
         new Mutation(

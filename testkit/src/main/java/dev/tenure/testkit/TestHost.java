@@ -3,7 +3,7 @@ package dev.tenure.testkit;
 import dev.tenure.api.DurableObject;
 import dev.tenure.api.ObjectId;
 import dev.tenure.core.object.actor.Application;
-import dev.tenure.core.object.actor.HostEnvironment;
+import dev.tenure.core.object.turn.HostEnvironment;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.LinkedHashMap;

@@ -2,8 +2,8 @@ package dev.tenure.cli.history;
 
 import dev.tenure.api.ObjectId;
 import dev.tenure.cli.common.Output;
-import dev.tenure.core.object.actor.AlarmRetry;
-import dev.tenure.core.object.actor.OutboxEntry;
+import dev.tenure.core.object.model.AlarmRetry;
+import dev.tenure.core.object.model.OutboxEntry;
 import dev.tenure.core.storage.history.CopyMarks;
 import dev.tenure.core.storage.history.ObjectImporter;
 import dev.tenure.core.storage.history.Pins;

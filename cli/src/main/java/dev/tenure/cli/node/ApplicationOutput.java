@@ -1,7 +1,7 @@
 package dev.tenure.cli.node;
 
 import dev.tenure.api.ObjectId;
-import dev.tenure.core.object.actor.CurrentObject;
+import dev.tenure.core.object.turn.CurrentObject;
 import java.io.ByteArrayOutputStream;
 import java.io.OutputStream;
 import java.io.PrintStream;

@@ -4,7 +4,7 @@ import ch.qos.logback.classic.spi.ILoggingEvent;
 import ch.qos.logback.classic.spi.ThrowableProxyUtil;
 import ch.qos.logback.core.LayoutBase;
 import dev.tenure.api.ObjectId;
-import dev.tenure.core.object.actor.CurrentObject;
+import dev.tenure.core.object.turn.CurrentObject;
 import dev.tenure.node.config.NodeOptions.LogFormat;
 import java.time.ZoneOffset;
 import java.time.format.DateTimeFormatter;

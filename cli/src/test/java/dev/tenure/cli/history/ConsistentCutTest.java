@@ -6,7 +6,7 @@ import dev.tenure.api.Codec;
 import dev.tenure.api.ObjectId;
 import dev.tenure.api.Position;
 import dev.tenure.cli.common.BucketSession;
-import dev.tenure.core.object.actor.OutboxEntry;
+import dev.tenure.core.object.model.OutboxEntry;
 import dev.tenure.core.storage.state.Operation;
 import dev.tenure.core.storage.state.WriteRecord;
 import dev.tenure.wire.ByteReader;

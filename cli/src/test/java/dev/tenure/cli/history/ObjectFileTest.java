@@ -6,8 +6,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tenure.api.ObjectId;
 import dev.tenure.api.Position;
-import dev.tenure.core.object.actor.AlarmRetry;
-import dev.tenure.core.object.actor.OutboxEntry;
+import dev.tenure.core.object.model.AlarmRetry;
+import dev.tenure.core.object.model.OutboxEntry;
 import dev.tenure.core.storage.history.HostWrites;
 import dev.tenure.core.storage.history.ObjectImporter.Source;
 import dev.tenure.core.storage.history.WakeUpEntry;

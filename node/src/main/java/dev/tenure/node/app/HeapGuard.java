@@ -1,7 +1,7 @@
 package dev.tenure.node.app;
 
 import com.sun.management.ThreadMXBean;
-import dev.tenure.core.object.actor.ApplicationMemory;
+import dev.tenure.core.object.turn.ApplicationMemory;
 import java.lang.management.ManagementFactory;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;

@@ -5,7 +5,7 @@ import dev.tenure.api.AccessRule;
 import dev.tenure.api.Principal;
 import dev.tenure.api.RefusedException;
 import dev.tenure.core.object.actor.Application;
-import dev.tenure.core.object.actor.ObjectDefinition;
+import dev.tenure.core.object.model.ObjectDefinition;
 import dev.tenure.wire.ErrorCode;
 import dev.tenure.wire.HostError;
 import io.netty.util.concurrent.EventExecutor;

@@ -8,7 +8,7 @@ import dev.tenure.api.AccessRule;
 import dev.tenure.api.DurableObject;
 import dev.tenure.api.ObjectId;
 import dev.tenure.core.object.actor.Application;
-import dev.tenure.core.object.actor.ObjectDefinition;
+import dev.tenure.core.object.model.ObjectDefinition;
 import io.netty.handler.codec.http.DefaultHttpHeaders;
 import io.netty.util.concurrent.ImmediateEventExecutor;
 import java.util.List;

@@ -4,7 +4,7 @@ import dev.tenure.core.CoreConfig;
 import dev.tenure.core.cluster.ClusterConfig;
 import dev.tenure.core.cluster.placement.PlacementConfig;
 import dev.tenure.core.object.activation.ActivationConfig;
-import dev.tenure.core.object.actor.ActorConfig;
+import dev.tenure.core.object.model.ActorConfig;
 import dev.tenure.core.session.routing.RoutingConfig;
 import dev.tenure.core.storage.history.HistoryConfig;
 import dev.tenure.simulation.port.World;

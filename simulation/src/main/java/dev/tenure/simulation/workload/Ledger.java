@@ -16,7 +16,7 @@ import dev.tenure.api.Storage;
 import dev.tenure.api.Task;
 import dev.tenure.api.TaskResult;
 import dev.tenure.core.object.actor.Application;
-import dev.tenure.core.object.actor.ObjectDefinition;
+import dev.tenure.core.object.model.ObjectDefinition;
 import dev.tenure.simulation.check.Checker;
 import dev.tenure.simulation.check.Command;
 import dev.tenure.simulation.check.Execution;

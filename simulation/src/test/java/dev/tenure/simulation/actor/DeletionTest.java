@@ -4,8 +4,8 @@ import static dev.tenure.simulation.actor.ObjectFleet.FIRST;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tenure.api.Alarm;
-import dev.tenure.core.object.actor.ActorConfig;
-import dev.tenure.core.object.actor.ObjectDefinition;
+import dev.tenure.core.object.model.ActorConfig;
+import dev.tenure.core.object.model.ObjectDefinition;
 import dev.tenure.simulation.fleet.SimulatedNode;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;

@@ -5,8 +5,8 @@ import static dev.tenure.simulation.actor.ObjectFleet.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tenure.api.Task;
-import dev.tenure.core.object.actor.ActorConfig;
-import dev.tenure.core.object.actor.ObjectDefinition;
+import dev.tenure.core.object.model.ActorConfig;
+import dev.tenure.core.object.model.ObjectDefinition;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;

@@ -7,8 +7,8 @@ import static dev.tenure.simulation.actor.ObjectFleet.toText;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tenure.api.Position;
-import dev.tenure.core.object.actor.ActorConfig;
-import dev.tenure.core.object.actor.ObjectDefinition;
+import dev.tenure.core.object.model.ActorConfig;
+import dev.tenure.core.object.model.ObjectDefinition;
 import dev.tenure.simulation.actor.ObjectFleet.Answer;
 import dev.tenure.simulation.fleet.SimulatedNode;
 import dev.tenure.simulation.port.BucketFaults;

@@ -17,7 +17,7 @@ import dev.tenure.core.object.activation.ActivationConfig;
 import dev.tenure.core.object.activation.ObjectCommand;
 import dev.tenure.core.object.activation.ObjectHost;
 import dev.tenure.core.object.actor.Application;
-import dev.tenure.core.object.actor.ObjectDefinition;
+import dev.tenure.core.object.model.ObjectDefinition;
 import dev.tenure.core.session.endpoint.Invocation;
 import dev.tenure.core.session.endpoint.InvocationResult;
 import dev.tenure.core.session.routing.Router;

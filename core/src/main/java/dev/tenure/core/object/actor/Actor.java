@@ -7,6 +7,18 @@ import dev.tenure.core.model.TaskLimiter;
 import dev.tenure.core.monitoring.ObjectStatus;
 import dev.tenure.core.object.activation.OwnedObject;
 import dev.tenure.core.object.activation.ResidentObject;
+import dev.tenure.core.object.model.ActorConfig;
+import dev.tenure.core.object.model.ObjectDefinition;
+import dev.tenure.core.object.turn.ActorHandle;
+import dev.tenure.core.object.turn.CallHandler;
+import dev.tenure.core.object.turn.CommittedConnections;
+import dev.tenure.core.object.turn.DeletionWork;
+import dev.tenure.core.object.turn.Effect;
+import dev.tenure.core.object.turn.EpochWork;
+import dev.tenure.core.object.turn.Exchange;
+import dev.tenure.core.object.turn.HttpWork;
+import dev.tenure.core.object.turn.PinnedSnapshots;
+import dev.tenure.core.object.turn.Work;
 import dev.tenure.core.port.Scheduler;
 import dev.tenure.core.session.SessionTable;
 import dev.tenure.core.session.endpoint.Invocation;
@@ -33,7 +45,7 @@ import org.jspecify.annotations.Nullable;
  * One resident object: it admits requests and sockets into the mailbox, and stops in order.
  *
  * <p>Invariant: once it stops, every invocation gets an outcome and every session is detached,
- * after the output that was already at the gate. Thread: the loop.
+ * after the output that was already at the gate. Thread: the shard.
  */
 public final class Actor implements ResidentObject, ObjectEndpoint, ActorHandle {
   private static final int MAX_OPERATION_COUNT = 1024;

@@ -1,6 +1,6 @@
 package dev.tenure.core.object.actor;
 
-/** The sums over all actors of a node. Thread: the loop. */
+/** The sums over all actors of a node. Thread: the shard. */
 final class ActorCounters {
   long mailboxBytes;
 

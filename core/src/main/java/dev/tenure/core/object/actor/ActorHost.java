@@ -13,6 +13,8 @@ import dev.tenure.core.monitoring.Stage;
 import dev.tenure.core.monitoring.TypeStatistics;
 import dev.tenure.core.object.activation.OwnedObject;
 import dev.tenure.core.object.activation.ResidentFactory;
+import dev.tenure.core.object.model.ActorConfig;
+import dev.tenure.core.object.model.ObjectDefinition;
 import dev.tenure.core.port.Scheduler;
 import dev.tenure.core.port.TurnTracer;
 import dev.tenure.core.session.SessionContext;
@@ -32,7 +34,7 @@ import org.jspecify.annotations.Nullable;
  * The application layer of a shard: it creates the actors, starts their turns, and opens their
  * output gates as the log advances.
  *
- * <p>Invariant (R3): no turn starts and no gate opens while the log is paused. Thread: the loop.
+ * <p>Invariant (R3): no turn starts and no gate opens while the log is paused. Thread: the shard.
  */
 public final class ActorHost implements ResidentFactory<Actor>, ClusterListener {
 
@@ -197,7 +199,7 @@ public final class ActorHost implements ResidentFactory<Actor>, ClusterListener 
     deferStart();
   }
 
-  /** Starts a turn of {@code runner} once this loop iteration has filled its mailbox. */
+  /** Starts a turn of {@code runner} once this iteration of the shard has filled its mailbox. */
   void requestTurn(TurnSequencer runner) {
     readyRunners.add(runner);
     deferStart();

@@ -15,7 +15,7 @@ import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** What the {@link TurnMeter}s of one shard report to. Thread: the loop. */
+/** What the {@link TurnMeter}s of one shard report to. Thread: the shard. */
 final class ActorMonitor {
   private static final Logger LOGGER = LoggerFactory.getLogger(ActorMonitor.class);
 

@@ -1,6 +1,8 @@
 package dev.tenure.core.object.actor;
 
 import dev.tenure.api.Environment;
+import dev.tenure.core.object.model.ObjectDefinition;
+import dev.tenure.core.object.turn.HostEnvironment;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.Collections;

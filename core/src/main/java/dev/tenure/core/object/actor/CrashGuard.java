@@ -3,6 +3,12 @@ package dev.tenure.core.object.actor;
 import dev.tenure.core.cluster.Cluster;
 import dev.tenure.core.cluster.NodeContext;
 import dev.tenure.core.object.activation.OwnedObject;
+import dev.tenure.core.object.model.CrashMarker;
+import dev.tenure.core.object.model.SystemKeys;
+import dev.tenure.core.object.turn.ActorHandle;
+import dev.tenure.core.object.turn.Effect;
+import dev.tenure.core.object.turn.HostWork;
+import dev.tenure.core.object.turn.Work;
 import dev.tenure.core.port.Scheduler;
 import java.time.Duration;
 import java.util.Arrays;
@@ -26,7 +32,7 @@ import org.slf4j.LoggerFactory;
  * that process serves under a new incarnation. Work with an unfinished attempt starts after a
  * random delay, so that the same crash rarely interrupts the work of another object again.
  *
- * <p>Thread: the loop.
+ * <p>Thread: the shard.
  */
 final class CrashGuard {
   private static final Logger LOGGER = LoggerFactory.getLogger(CrashGuard.class);
@@ -120,10 +126,7 @@ final class CrashGuard {
 
     Work[] batch = mailbox.take(Work.MAX_COUNT_PER_TURN);
     List<Integer> fingerprints =
-        Arrays.stream(batch)
-            .map(work -> 31 * work.getClass().getName().hashCode() + work.getFingerprint())
-            .distinct()
-            .toList();
+        Arrays.stream(batch).map(CrashGuard::computeFingerprint).distinct().toList();
     List<CrashMarker.Attempt> crashes = findMostCrashes(marker, fingerprints);
     if (crashes.size() >= MAX_ATTEMPT_COUNT) {
       mailbox.putBack(batch, 0);
@@ -156,6 +159,12 @@ final class CrashGuard {
     mailbox.putBack(batch, 0);
     mailbox.addFirst(new HostWork.CrashMarkerUpdate(marker.withAttempt(attempt), new Marked(this)));
     return true;
+  }
+
+  /** Stored fingerprints have the names that the classes of work had in this package. */
+  private static int computeFingerprint(Work work) {
+    return 31 * work.getClass().getName().replace(".turn.", ".actor.").hashCode()
+        + work.getFingerprint();
   }
 
   /** Returns the crashed attempts of the one of {@code fingerprints} that has the most. */

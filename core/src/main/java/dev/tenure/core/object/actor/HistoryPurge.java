@@ -1,5 +1,7 @@
 package dev.tenure.core.object.actor;
 
+import dev.tenure.core.object.turn.ActorHandle;
+import dev.tenure.core.object.turn.PurgeWork;
 import dev.tenure.wire.HostError;
 import dev.tenure.wire.Outcome;
 import java.util.ArrayList;
@@ -15,7 +17,7 @@ import org.slf4j.LoggerFactory;
  * <p>Invariant: the request is removed only after every copy is erased, so a later owner repeats an
  * interrupted purge. Requests that arrive during a purge are served by one further purge.
  *
- * <p>Thread: the loop.
+ * <p>Thread: the shard.
  */
 final class HistoryPurge {
   private static final Logger LOGGER = LoggerFactory.getLogger(HistoryPurge.class);

@@ -3,12 +3,14 @@ package dev.tenure.core.object.actor;
 import dev.tenure.core.memory.MemoryAccount;
 import dev.tenure.core.memory.MemoryBudget;
 import dev.tenure.core.memory.MemoryPurpose;
+import dev.tenure.core.object.model.ActorConfig;
+import dev.tenure.core.object.turn.Work;
 import java.util.ArrayDeque;
 
 /**
  * The work that waits for an object's turns, with its bounds.
  *
- * <p>Thread: the loop.
+ * <p>Thread: the shard.
  */
 final class Mailbox {
   private static final int ITEM_OVERHEAD_BYTES = 128;

@@ -4,6 +4,12 @@ import dev.tenure.api.ObjectId;
 import dev.tenure.core.memory.MemoryPurpose;
 import dev.tenure.core.model.TaskLimiter;
 import dev.tenure.core.monitoring.TypeStatistics;
+import dev.tenure.core.object.model.ObjectDefinition;
+import dev.tenure.core.object.model.OutboxEntry;
+import dev.tenure.core.object.turn.ActorHandle;
+import dev.tenure.core.object.turn.DeliveryWork;
+import dev.tenure.core.object.turn.HostWork;
+import dev.tenure.core.object.turn.Work;
 import dev.tenure.core.storage.state.Operation;
 import dev.tenure.core.storage.state.StateView;
 import dev.tenure.core.storage.state.WriteRecord;
@@ -25,7 +31,7 @@ import org.slf4j.LoggerFactory;
  * message. With the receiver's record of the last message that it applied, that gives once and in
  * order, also when two epochs of the sender overlap.
  *
- * <p>Thread: the loop.
+ * <p>Thread: the shard.
  */
 final class Outbox {
   private static final Logger LOGGER = LoggerFactory.getLogger(Outbox.class);

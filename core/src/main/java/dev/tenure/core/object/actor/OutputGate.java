@@ -3,6 +3,7 @@ package dev.tenure.core.object.actor;
 import dev.tenure.core.memory.MemoryPurpose;
 import dev.tenure.core.memory.Reservation;
 import dev.tenure.core.monitoring.Stage;
+import dev.tenure.core.object.turn.Effect;
 import java.util.ArrayDeque;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -14,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  * earlier write. A batch with a record waits for its commit, which proves, as a barrier would, that
  * the log was not sealed when its requests arrived. Any other batch waits for a barrier.
  *
- * <p>Thread: the loop.
+ * <p>Thread: the shard.
  */
 final class OutputGate {
   private static final long NO_OFFSET = -1;

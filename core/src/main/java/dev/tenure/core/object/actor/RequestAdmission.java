@@ -2,12 +2,13 @@ package dev.tenure.core.object.actor;
 
 import dev.tenure.core.cluster.Cluster;
 import dev.tenure.core.model.AdmissionWindow;
+import dev.tenure.core.object.turn.HostWork;
 
 /**
  * Refuses an object's HTTP requests while a queue stands in its mailbox or at its output gate. It
  * times markers instead of requests, so a response that the application defers is no delay.
  *
- * <p>Thread: the loop.
+ * <p>Thread: the shard.
  */
 final class RequestAdmission {
   /** A refusal is an error to an HTTP client, so this many requests are always admitted. */

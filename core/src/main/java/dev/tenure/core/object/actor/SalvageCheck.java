@@ -1,6 +1,8 @@
 package dev.tenure.core.object.actor;
 
 import dev.tenure.api.Position;
+import dev.tenure.core.object.turn.ActorHandle;
+import dev.tenure.core.object.turn.SalvageWork;
 import dev.tenure.core.storage.history.HistoryResult;
 import dev.tenure.core.storage.history.SalvageMarks;
 import dev.tenure.core.storage.state.Operation;
@@ -15,7 +17,7 @@ import java.util.List;
  *
  * <p>Invariant: the verdict "changed" follows only from a write in the history, or from a history
  * that cannot be read for good. Anything else repeats the check, because kept records wait for an
- * operator. Thread: the loop.
+ * operator. Thread: the shard.
  */
 record SalvageCheck(ActorHandle actor, List<WriteRecord> records, Runnable onDone)
     implements SalvageWork.Check {

@@ -1,6 +1,8 @@
 package dev.tenure.core.object.actor;
 
 import dev.tenure.api.Position;
+import dev.tenure.core.object.turn.Effect;
+import dev.tenure.core.object.turn.OpenWork;
 import dev.tenure.core.port.Cancellable;
 import dev.tenure.core.session.SavedConnection;
 import dev.tenure.core.session.Session;
@@ -23,7 +25,7 @@ import java.util.function.LongConsumer;
  * Checks the positions that a client presents (R15), and then opens its session. For a standby
  * socket both wait for its Activate, so a hedge that the client discards has had no effect.
  *
- * <p>Thread: the loop.
+ * <p>Thread: the shard.
  */
 final class SessionOpener {
   private static final Duration STANDBY_TIMEOUT = Duration.ofSeconds(30);

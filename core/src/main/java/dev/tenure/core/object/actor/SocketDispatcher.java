@@ -1,5 +1,7 @@
 package dev.tenure.core.object.actor;
 
+import dev.tenure.core.object.turn.SendWork;
+import dev.tenure.core.object.turn.SocketWork;
 import dev.tenure.core.session.ChangeHistory;
 import dev.tenure.core.session.Session;
 import dev.tenure.core.session.SessionEnd;
@@ -16,7 +18,7 @@ import java.util.function.Consumer;
 
 /**
  * Turns the input of an object's sessions into items of its mailbox, and reads its history for
- * them. Thread: the loop.
+ * them. Thread: the shard.
  */
 record SocketDispatcher(Actor actor) implements SessionHandler, ChangeHistory {
   @Override

@@ -13,7 +13,7 @@ import java.util.function.Consumer;
  * Reserves the input and the result of a shard's tasks before they run. A result's size is known
  * only once it exists, so a task reserves what the recent tasks of its type have returned.
  *
- * <p>Invariant: a result is kept only with a charge. Thread: the loop, except {@link #tryKeep}.
+ * <p>Invariant: a result is kept only with a charge. Thread: the shard, except {@link #tryKeep}.
  */
 final class TaskMemory {
   private final MemoryAccount account;

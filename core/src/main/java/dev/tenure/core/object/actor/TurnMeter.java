@@ -4,6 +4,8 @@ import dev.tenure.api.ObjectId;
 import dev.tenure.core.monitoring.ObjectLatency;
 import dev.tenure.core.monitoring.Stage;
 import dev.tenure.core.monitoring.TypeStatistics;
+import dev.tenure.core.object.turn.ObjectTurn;
+import dev.tenure.core.object.turn.Work;
 import dev.tenure.core.port.Scheduler;
 import java.time.Duration;
 import org.jspecify.annotations.Nullable;
@@ -13,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  * the clock is not read for each item: it times one item that found the object idle, and one that
  * found it busy.
  *
- * <p>Thread: the loop.
+ * <p>Thread: the shard.
  */
 final class TurnMeter {
   private static final long SLOW_TURN_NANOS = Duration.ofMillis(500).toNanos();

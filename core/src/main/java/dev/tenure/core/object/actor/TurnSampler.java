@@ -1,12 +1,15 @@
 package dev.tenure.core.object.actor;
 
+import dev.tenure.core.object.turn.Effect;
+import dev.tenure.core.object.turn.HttpWork;
+import dev.tenure.core.object.turn.ObjectTurn;
 import dev.tenure.core.port.TurnTracer;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Selects the turns to trace. For an HTTP request the gateway has decided, and says so in {@code
- * traceparent}. Thread: the loop.
+ * traceparent}. Thread: the shard.
  */
 record TurnSampler(TurnTracer tracer) {
   /** Exports the turn's samples after {@code effects}, to which it adds that step. */

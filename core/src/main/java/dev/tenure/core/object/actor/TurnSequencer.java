@@ -2,6 +2,17 @@ package dev.tenure.core.object.actor;
 
 import dev.tenure.core.memory.Reservation;
 import dev.tenure.core.object.activation.OwnedObject;
+import dev.tenure.core.object.model.CrashMarker;
+import dev.tenure.core.object.model.ObjectDefinition;
+import dev.tenure.core.object.turn.DeactivationTurn;
+import dev.tenure.core.object.turn.Effect;
+import dev.tenure.core.object.turn.HandlerContext;
+import dev.tenure.core.object.turn.MemoryWait;
+import dev.tenure.core.object.turn.ObjectRuntime;
+import dev.tenure.core.object.turn.ObjectTurn;
+import dev.tenure.core.object.turn.Refusal;
+import dev.tenure.core.object.turn.TurnOutput;
+import dev.tenure.core.object.turn.Work;
 import dev.tenure.core.storage.history.HistoryPoint;
 import dev.tenure.core.storage.history.HistoryResult;
 import dev.tenure.core.storage.history.RestoredState;
@@ -15,16 +26,16 @@ import org.slf4j.LoggerFactory;
 /**
  * Runs an object's mailbox in turns, and owns its state between them.
  *
- * <p>Invariant: while {@link #isBusy}, the loop does not touch the state. A turn's records are
+ * <p>Invariant: while {@link #isBusy}, the shard does not touch the state. A turn's records are
  * appended all at once when it completes, so an abandoned turn leaves no trace but in its own copy
  * of the state, which is then replaced.
  *
- * <p>Thread: the loop.
+ * <p>Thread: the shard.
  */
 final class TurnSequencer implements ObjectTurn.Listener {
   private static final Logger LOGGER = LoggerFactory.getLogger(TurnSequencer.class);
 
-  /** After this many fast turns in a row, an object that has blocked runs on the loop again. */
+  /** After this many fast turns in a row, an object that has blocked runs on the shard again. */
   private static final int FAST_TURNS_TO_RETURN = 8;
 
   private static final long FAST_TURN_NANOS = Duration.ofMillis(2).toNanos();

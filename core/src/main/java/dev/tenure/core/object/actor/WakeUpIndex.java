@@ -7,6 +7,7 @@ import dev.tenure.core.model.Member;
 import dev.tenure.core.model.ObjectKey;
 import dev.tenure.core.model.TaskLimiter;
 import dev.tenure.core.object.activation.ResidentFactory;
+import dev.tenure.core.object.turn.WakeUpWork;
 import dev.tenure.core.port.Bucket;
 import dev.tenure.core.port.Cancellable;
 import dev.tenure.core.session.endpoint.Invocation;
@@ -33,7 +34,7 @@ import org.slf4j.LoggerFactory;
  * to the next node. Waking an object twice is harmless.
  *
  * <p>Invariant: an entry is deleted only after its object has answered a {@link WakeUpWork}, or is
- * known to be deleted. A wake-up never creates an object. Thread: the loop.
+ * known to be deleted. A wake-up never creates an object. Thread: the shard.
  */
 final class WakeUpIndex {
   private static final Logger LOGGER = LoggerFactory.getLogger(WakeUpIndex.class);

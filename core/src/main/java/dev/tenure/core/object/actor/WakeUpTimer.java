@@ -1,6 +1,9 @@
 package dev.tenure.core.object.actor;
 
 import dev.tenure.core.object.activation.ResidentObject;
+import dev.tenure.core.object.turn.ActorHandle;
+import dev.tenure.core.object.turn.AlarmWork;
+import dev.tenure.core.object.turn.PurgeWork;
 import dev.tenure.core.port.Cancellable;
 import dev.tenure.core.port.Scheduler;
 import dev.tenure.core.storage.history.LifecycleMarks;
@@ -12,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  * Follows what an object has to do without a client: fire its alarms, empty its outbox, purge its
  * history, and erase itself after a self-deletion.
  *
- * <p>Invariant: the fields describe the state as of the last completed turn. Thread: the loop.
+ * <p>Invariant: the fields describe the state as of the last completed turn. Thread: the shard.
  */
 final class WakeUpTimer {
   /** The wall clock may jump, so a distant alarm is looked at again after this long. */

@@ -1,0 +1,68 @@
+package dev.tenure.core.object.turn;
+
+import dev.tenure.api.ObjectId;
+import dev.tenure.core.memory.MemoryAccount;
+import dev.tenure.core.model.TaskLimiter;
+import dev.tenure.core.object.activation.OwnedObject;
+import dev.tenure.core.object.model.ActorConfig;
+import dev.tenure.core.port.Scheduler;
+import dev.tenure.core.session.SessionTable;
+import dev.tenure.core.session.endpoint.Invocation;
+import dev.tenure.core.storage.state.WriteRecord;
+import dev.tenure.wire.HostError;
+import java.util.function.Consumer;
+
+/**
+ * What an {@link Effect} may do with its object. It gives no access to the object's turns, mailbox
+ * or host. Thread: the shard.
+ */
+public interface ActorHandle {
+  OwnedObject getOwned();
+
+  SessionTable getSessions();
+
+  CommittedConnections getConnections();
+
+  PinnedSnapshots getPinnedSnapshots();
+
+  TaskLimiter getHistoryLimiter();
+
+  Scheduler getScheduler();
+
+  MemoryAccount getMemory();
+
+  ActorConfig getConfig();
+
+  void recordEvent(String eventName);
+
+  /** Calls an object, and passes on the body of its answer or the error. */
+  void callObject(
+      ObjectId target,
+      Invocation.Call call,
+      Consumer<byte[]> onAnswer,
+      Consumer<HostError> onError);
+
+  boolean isStopping();
+
+  /** Queues work whose amount is bounded by its source. */
+  void enqueue(Work work);
+
+  /** Queues output that no turn produced at the output gate. */
+  void submitOutput(Effect effect);
+
+  /** Counts an operation of a handler until {@link #finishOperation}; false means too many. */
+  boolean startOperation();
+
+  void finishOperation(Work continuation);
+
+  /** Logs {@code record}, for whose commit the effects that are being prepared then wait. */
+  void appendRecord(WriteRecord record);
+
+  /** Starts the deliveries and tasks that the committed {@code record} adds. */
+  void startOutboxEntries(WriteRecord record);
+
+  /** Runs {@code retry} after the delay that follows {@code failureCount} failures. */
+  default void scheduleRetry(int failureCount, Runnable retry) {
+    getScheduler().schedule(getConfig().getRetryDelay(failureCount).toNanos(), retry);
+  }
+}

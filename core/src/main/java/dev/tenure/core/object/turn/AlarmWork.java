@@ -1,0 +1,64 @@
+package dev.tenure.core.object.turn;
+
+import dev.tenure.api.Alarm;
+import dev.tenure.api.Principal;
+import dev.tenure.core.object.model.AlarmRetry;
+import dev.tenure.core.storage.state.Operation;
+import java.time.Instant;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Fires the alarms that are due, each in its own transaction.
+ *
+ * <p>Invariant: the transaction that runs an alarm's handler also removes the alarm, so its writes
+ * apply once. After a failure the alarm moves to a later time, and stores an {@link AlarmRetry}.
+ *
+ * @param remainingCount how many more may fire before other work gets its turn
+ */
+public record AlarmWork(int remainingCount) implements Work {
+  public static final AlarmWork FIRST = new AlarmWork(Work.MAX_COUNT_PER_TURN);
+
+  @Override
+  public void run(ObjectRuntime runtime) {
+    Alarm alarm = findDueAlarm(runtime);
+    if (alarm == null) {
+      return;
+    }
+    HandlerTransaction transaction = runtime.begin(Principal.SYSTEM, false);
+    transaction.applyUnchecked(new Operation.DeleteAlarm(alarm.name()));
+    if (runtime.invoke("onAlarm", object -> object.onAlarm(alarm)) != null) {
+      transaction.applyUnchecked(createRetry(runtime, alarm));
+    }
+    transaction.commit();
+    if (remainingCount > 1) {
+      runtime.getOutput().setFollowUp(new AlarmWork(remainingCount - 1));
+    }
+  }
+
+  @Override
+  public void refuse(ObjectRuntime runtime, Refusal refusal) {
+    Alarm alarm = findDueAlarm(runtime);
+    if (alarm != null) {
+      runtime.commitOperations(createRetry(runtime, alarm));
+    }
+  }
+
+  private static @Nullable Alarm findDueAlarm(ObjectRuntime runtime) {
+    runtime.getOutput().markScheduleChanged();
+    var alarms = runtime.getState().scanAlarms();
+    Operation.SetAlarm first = alarms.hasNext() ? alarms.next() : null;
+    if (first == null || first.timeMillis() > runtime.getOutput().getTimeMillis()) {
+      return null;
+    }
+    AlarmRetry retry = AlarmRetry.decode(first);
+    return new Alarm(
+        first.name(), Instant.ofEpochMilli(retry.originalMillis()), retry.failureCount() + 1);
+  }
+
+  private static Operation createRetry(ObjectRuntime runtime, Alarm alarm) {
+    long delayMillis = runtime.getConfig().getRetryDelay(alarm.attempt()).toMillis();
+    var retry = new AlarmRetry(alarm.time().toEpochMilli(), alarm.attempt());
+    return new Operation.SetAlarm(
+        alarm.name(), runtime.getOutput().getTimeMillis() + delayMillis, retry.encode());
+  }
+}

@@ -1,0 +1,48 @@
+package dev.tenure.core.object.turn;
+
+import dev.tenure.api.RefusedException;
+import dev.tenure.wire.ErrorCode;
+import dev.tenure.wire.Limits;
+
+/** Size checks for the arrays and strings that an application passes to the host. */
+final class Bytes {
+  static final byte[] EMPTY = {};
+
+  private Bytes() {}
+
+  /** Returns a private copy of {@code bytes}, or refuses more than {@code maxBytes}. */
+  static byte[] copyWithin(String subject, byte[] bytes, int maxBytes) {
+    checkSize(subject, bytes.length, maxBytes);
+    return bytes.clone();
+  }
+
+  static void checkSize(String subject, long byteCount, long maxBytes) {
+    if (byteCount > maxBytes) {
+      throw createRefusal(
+          ErrorCode.TOO_LARGE,
+          "%s has %d bytes; the limit is %d".formatted(subject, byteCount, maxBytes));
+    }
+  }
+
+  /** Returns the UTF-8 size of a key or name, and refuses one that is too long or has none. */
+  static int checkKey(String subject, String key) {
+    int byteCount = 0;
+    for (int index = 0; index < key.length(); index++) {
+      char unit = key.charAt(index);
+      if (!Character.isSurrogate(unit)) {
+        byteCount += unit < 0x80 ? 1 : unit < 0x800 ? 2 : 3;
+      } else if (Character.isSupplementaryCodePoint(key.codePointAt(index))) {
+        byteCount += 4;
+        index++;
+      } else {
+        throw createRefusal(ErrorCode.BAD_REQUEST, subject + " contains an unpaired surrogate");
+      }
+    }
+    checkSize(subject, byteCount, Limits.MAX_KEY_BYTES);
+    return byteCount;
+  }
+
+  static RefusedException createRefusal(ErrorCode code, String message) {
+    return new HostRefusedException(code, message);
+  }
+}

@@ -1,0 +1,62 @@
+package dev.tenure.core.object.turn;
+
+import dev.tenure.core.session.Session;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The connections of a runtime, by session and by client.
+ *
+ * <p>Invariant: a client, which is a principal's name and a client id, has at most one connection.
+ *
+ * <p>Thread: a turn.
+ */
+final class ConnectionTable {
+  private record ClientKey(String principalName, String clientId) {
+    static ClientKey of(Session session) {
+      return new ClientKey(session.getPrincipal().name(), session.getClientId());
+    }
+  }
+
+  private final Map<Session, HostedConnection> bySession = new LinkedHashMap<>();
+  private @Nullable Map<ClientKey, HostedConnection> byClient;
+
+  void add(HostedConnection connection) {
+    Session session = connection.getSession();
+    if (!session.isPlain()) {
+      if (byClient == null) {
+        byClient = new HashMap<>(2);
+      }
+      HostedConnection other = byClient.putIfAbsent(ClientKey.of(session), connection);
+      if (other != null) {
+        throw new IllegalStateException(
+            "a client has two connections: ids %d and %d"
+                .formatted(other.getId(), connection.getId()));
+      }
+    }
+    bySession.put(session, connection);
+  }
+
+  @Nullable HostedConnection remove(Session session) {
+    HostedConnection connection = bySession.remove(session);
+    if (connection != null && byClient != null && !session.isPlain()) {
+      byClient.remove(ClientKey.of(session));
+    }
+    return connection;
+  }
+
+  @Nullable HostedConnection find(Session session) {
+    return bySession.get(session);
+  }
+
+  @Nullable HostedConnection findByClient(String principalName, String clientId) {
+    return byClient == null ? null : byClient.get(new ClientKey(principalName, clientId));
+  }
+
+  Stream<HostedConnection> stream() {
+    return bySession.values().stream();
+  }
+}

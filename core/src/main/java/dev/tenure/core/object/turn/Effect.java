@@ -1,0 +1,51 @@
+package dev.tenure.core.object.turn;
+
+import dev.tenure.core.session.Session;
+import dev.tenure.core.storage.state.WriteRecord;
+import dev.tenure.wire.ServerFrame;
+import java.util.List;
+
+/**
+ * What a turn leaves for the shard to do. The effects of an object run in the order of emission.
+ *
+ * <p>Thread: the shard.
+ */
+@FunctionalInterface
+public interface Effect {
+  /** Runs when the turn completes, before the output gate. Nothing may leave the node here. */
+  default void prepare(ActorHandle actor) {}
+
+  /** Runs when the output gate opens (R2). */
+  void release(ActorHandle actor);
+
+  /**
+   * Logs a record, and shows it to subscribers and to the outbox once it is committed. Subscribers
+   * see no operation of a record that {@code isPartOfCopy}.
+   */
+  record Written(WriteRecord record, boolean hasOutboxEntries, boolean isPartOfCopy)
+      implements Effect {
+    @Override
+    public void prepare(ActorHandle actor) {
+      actor.appendRecord(record);
+    }
+
+    @Override
+    public void release(ActorHandle actor) {
+      actor
+          .getSessions()
+          .getSubscriptions()
+          .publishChange(isPartOfCopy ? record.withOperations(List.of()) : record);
+      if (hasOutboxEntries) {
+        actor.startOutboxEntries(record);
+      }
+    }
+  }
+
+  /** Sends one frame to one session. */
+  record Frame(Session session, ServerFrame frame, int payloadBytes) implements Effect {
+    @Override
+    public void release(ActorHandle actor) {
+      session.sendFrame(frame, payloadBytes);
+    }
+  }
+}

@@ -1,0 +1,236 @@
+package dev.tenure.core.object.turn;
+
+import dev.tenure.api.Connection;
+import dev.tenure.api.Environment;
+import dev.tenure.api.History;
+import dev.tenure.api.ObjectContext;
+import dev.tenure.api.ObjectId;
+import dev.tenure.api.Pending;
+import dev.tenure.api.Position;
+import dev.tenure.api.Principal;
+import dev.tenure.api.Storage;
+import dev.tenure.core.object.model.OutboxEntry;
+import dev.tenure.core.session.SessionTable;
+import dev.tenure.core.storage.history.WakeUpEntry;
+import dev.tenure.core.storage.state.ObjectState;
+import dev.tenure.core.storage.state.Operation;
+import dev.tenure.wire.ByteWriter;
+import dev.tenure.wire.ErrorCode;
+import dev.tenure.wire.Limits;
+import java.time.Instant;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.UUID;
+import java.util.function.BiConsumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The {@link ObjectContext} of one runtime. Each call becomes a part of the current transaction.
+ *
+ * <p>Thread: a turn.
+ */
+public final class HandlerContext implements ObjectContext {
+  private final ObjectRuntime runtime;
+  private final Environment environment;
+  private final Storage storage;
+
+  public HandlerContext(ObjectRuntime runtime, Environment environment) {
+    this.runtime = runtime;
+    this.environment = environment;
+    this.storage = new TransactionalStorage(runtime);
+  }
+
+  @Override
+  public ObjectId getId() {
+    return runtime.getObjectId();
+  }
+
+  @Override
+  public Storage getStorage() {
+    return storage;
+  }
+
+  @Override
+  public Environment getEnvironment() {
+    return environment;
+  }
+
+  @Override
+  public Position getPosition() {
+    return getState().getPosition();
+  }
+
+  @Override
+  public Instant getTime() {
+    return Instant.ofEpochMilli(runtime.getOutput().getTimeMillis());
+  }
+
+  @Override
+  public Principal getPrincipal() {
+    return runtime.getTransaction().getPrincipal();
+  }
+
+  @Override
+  public List<Connection> getConnections() {
+    return findConnections(null);
+  }
+
+  @Override
+  public List<Connection> getConnections(String tag) {
+    return findConnections(Objects.requireNonNull(tag, "tag"));
+  }
+
+  @Override
+  public int getConnectionCount() {
+    runtime.getTransaction().checkStateIntact();
+    return (int) runtime.getConnections().stream().filter(each -> !each.isClosed()).count();
+  }
+
+  @Override
+  public void broadcast(byte[] payload) {
+    broadcast(payload, (sessions, copy) -> sessions.broadcast(copy, SessionTable.NO_CONNECTION));
+  }
+
+  @Override
+  public void broadcastToTag(String tag, byte[] payload) {
+    Objects.requireNonNull(tag, "tag");
+    broadcast(payload, (sessions, copy) -> sessions.broadcastToTag(copy, tag));
+  }
+
+  @Override
+  public void broadcastExcept(Connection excluded, byte[] payload) {
+    long excludedId =
+        excluded instanceof HostedConnection hosted
+            ? hosted.getSession().getId()
+            : excluded.getId();
+    broadcast(payload, (sessions, copy) -> sessions.broadcast(copy, excludedId));
+  }
+
+  @Override
+  public void setAlarm(String name, Instant time) {
+    int nameBytes = Bytes.checkKey("the alarm's name", name);
+    long timeMillis = Math.clamp(time.toEpochMilli(), 0, WakeUpEntry.MAX_TIME_MILLIS);
+    if (getState().getAlarm(name) == null) {
+      checkHostTables();
+      runtime.getMemory().checkGrowth(2L * nameBytes);
+    }
+    runtime
+        .getTransaction()
+        .apply(new Operation.SetAlarm(name, timeMillis, Bytes.EMPTY), nameBytes);
+  }
+
+  @Override
+  public Optional<Instant> getAlarm(String name) {
+    return Optional.ofNullable(getState().getAlarm(name))
+        .map(alarm -> Instant.ofEpochMilli(alarm.timeMillis()));
+  }
+
+  @Override
+  public void deleteAlarm(String name) {
+    if (getState().getAlarm(name) != null) {
+      int nameBytes = Bytes.checkKey("the alarm's name", name);
+      runtime.getTransaction().apply(new Operation.DeleteAlarm(name), nameBytes);
+    }
+  }
+
+  @Override
+  public void send(ObjectId target, byte[] payload) {
+    long id = getState().getNextOutboxId();
+    var order = new Position(runtime.getEpoch(), id);
+    addToOutbox(
+        new OutboxEntry.Delivery(
+            id, target, runtime.getClusterId(), order, checkMessage(payload), false));
+  }
+
+  @Override
+  public UUID startTask(String name, byte[] payload) {
+    if (runtime.getDefinition().taskRunner() == null) {
+      throw new IllegalStateException(
+          "type " + getId().type() + " has no task runner: set @ObjectType(tasks = ...)");
+    }
+    Bytes.checkKey("the task's name", name);
+    long id = getState().getNextOutboxId();
+    UUID taskId = createTaskId(id);
+    addToOutbox(new OutboxEntry.OutsideTask(id, taskId, name, checkMessage(payload)));
+    return taskId;
+  }
+
+  @Override
+  public Pending<byte[]> call(ObjectId target, byte[] payload) {
+    return CallWork.startCall(runtime, Objects.requireNonNull(target), checkMessage(payload));
+  }
+
+  @Override
+  public History getHistory() {
+    return new OwnHistory(runtime);
+  }
+
+  @Override
+  public Pending<Position> copyFrom(ObjectId source) {
+    return ObjectCopy.start(runtime, source);
+  }
+
+  @Override
+  public void continueMigration() {
+    runtime.getTransaction().continueMigration();
+  }
+
+  @Override
+  public void deleteObject() {
+    runtime.getTransaction().deleteObject();
+  }
+
+  private ObjectState getState() {
+    runtime.getTransaction().checkStateIntact();
+    return runtime.getState();
+  }
+
+  private List<Connection> findConnections(@Nullable String tag) {
+    runtime.getTransaction().checkStateIntact();
+    runtime.getFences().recordLookup(tag);
+    return runtime.getConnections().stream()
+        .filter(connection -> !connection.isClosed())
+        .filter(connection -> tag == null || connection.getState().tags().contains(tag))
+        .map(Connection.class::cast)
+        .toList();
+  }
+
+  private void broadcast(byte[] payload, BiConsumer<SessionTable, byte[]> sender) {
+    byte[] copy = checkMessage(payload).clone();
+    runtime
+        .getTransaction()
+        .addOutput(actor -> sender.accept(actor.getSessions(), copy), copy.length);
+  }
+
+  /** {@code outboxId} restarts after a deletion or a declared loss, and the epoch does not. */
+  private UUID createTaskId(long outboxId) {
+    var writer = new ByteWriter().writeUuid(runtime.getClusterId()).writeString(getId().toString());
+    writer.writeVarint(runtime.getEpoch()).writeVarint(outboxId);
+    return UUID.nameUUIDFromBytes(writer.toByteArray());
+  }
+
+  private void addToOutbox(OutboxEntry entry) {
+    checkHostTables();
+    // The outbox keeps a second copy.
+    runtime.getMemory().checkGrowth(2L * entry.payload().length);
+    byte[] encoded = entry.encode();
+    runtime
+        .getTransaction()
+        .apply(new Operation.AddOutboxEntry(entry.id(), encoded), encoded.length);
+  }
+
+  private void checkHostTables() {
+    if (runtime.hasFullHostTables()) {
+      throw Bytes.createRefusal(
+          ErrorCode.LIMIT_EXCEEDED,
+          "alarms, outbox and deduplication state exceed their limit of %d bytes"
+              .formatted(runtime.getConfig().maxObjectStateBytes()));
+    }
+  }
+
+  private static byte[] checkMessage(byte[] payload) {
+    Bytes.checkSize("the message", payload.length, Limits.MAX_MESSAGE_BYTES);
+    return payload;
+  }
+}

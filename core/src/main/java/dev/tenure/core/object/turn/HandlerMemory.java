@@ -1,0 +1,291 @@
+package dev.tenure.core.object.turn;
+
+import static dev.tenure.core.memory.MemoryBudget.WRITE_COPY_COUNT;
+
+import dev.tenure.api.ObjectId;
+import dev.tenure.core.memory.MemoryBudget;
+import dev.tenure.core.memory.MemoryPurpose;
+import dev.tenure.core.memory.Reservation;
+import dev.tenure.core.storage.state.ObjectState;
+import dev.tenure.wire.ErrorCode;
+import dev.tenure.wire.HostError;
+import dev.tenure.wire.Limits;
+import java.util.Objects;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Reserves what the host allocates for an object's handlers: copies that they read, JSON that they
+ * encode, their writes and their output. A handler that needs little reserves nothing.
+ *
+ * <p>Thread: the running turn. Every method that counts bytes may throw a {@link MemoryShortage}.
+ */
+public final class HandlerMemory {
+  /** Bound during a turn, for code that an application may share between objects. */
+  static final ScopedValue<HandlerMemory> CURRENT = ScopedValue.newInstance();
+
+  /** Unreserved reads last only while a handler runs, so they may be this much larger. */
+  private static final int SCRATCH_ALLOWANCE_FACTOR = 16;
+
+  /** A handler that lists its whole state as JSON needs about this multiple of it. */
+  private static final int STATE_LISTING_FACTOR = 4;
+
+  /** A connection's state or a stored reply up to this size is never refused. */
+  private static final int SMALL_HOST_STATE_BYTES = 1024;
+
+  private static final long RETRYABLE_GROWTH_MILLIS = 15_000;
+
+  private final ObjectId objectId;
+  private final MemoryBudget budget;
+  private ObjectState state;
+  private long nowMillis;
+  private long allowanceBytes;
+  private long scratchBytes;
+  private long coveredScratchBytes;
+  private long applicationBytes;
+  private long outputBytes;
+  private long writtenBytes;
+
+  /** The smallest size to which the state could not grow in the current shortage, or 0. */
+  private long refusedStateBytes;
+
+  private long shortageMillis;
+  private long lastRefusalMillis;
+  private boolean hasOvercommit;
+  private boolean isOverMemoryLimit;
+  private @Nullable Reservation handlerReservation;
+  private @Nullable Reservation writeReservation;
+  private @Nullable MemoryShortage shortage;
+
+  HandlerMemory(ObjectId objectId, MemoryBudget budget, ObjectState state) {
+    this.objectId = objectId;
+    this.budget = budget;
+    this.state = state;
+  }
+
+  void startTurn(ObjectState turnState, long timeMillis) {
+    state = turnState;
+    nowMillis = timeMillis;
+  }
+
+  ObjectId getObjectId() {
+    return objectId;
+  }
+
+  void beginTransaction() {
+    allowanceBytes = budget.getSmallBytes() / (budget.isOverLimit() ? 16 : 1);
+    coveredScratchBytes = SCRATCH_ALLOWANCE_FACTOR * allowanceBytes;
+    scratchBytes = 0;
+    applicationBytes = 0;
+    outputBytes = 0;
+    writtenBytes = 0;
+    shortage = null;
+  }
+
+  /** Counts memory that the handler may or may not keep until it returns. */
+  void addScratch(long byteCount) {
+    scratchBytes += byteCount;
+    if (scratchBytes <= coveredScratchBytes) {
+      return;
+    }
+    long nextBytes = scratchBytes + SCRATCH_ALLOWANCE_FACTOR * allowanceBytes;
+    if (!getHandlerReservation().tryGrowTo(nextBytes + outputBytes)) {
+      hasOvercommit = hasOvercommit || budget.tryStartOvercommit();
+      if (!hasOvercommit) {
+        long expectedBytes =
+            Math.max(
+                2 * nextBytes, Math.min(8 * nextBytes, STATE_LISTING_FACTOR * state.getByteSize()));
+        throw recordShortage(
+            MemoryPurpose.HANDLER,
+            Math.min(expectedBytes, budget.getAttainableBytes(MemoryPurpose.HANDLER)));
+      } else if (!budget.hasHeapRoom(byteCount)) {
+        throw recordShortage(MemoryPurpose.HANDLER, 2 * nextBytes - byteCount);
+      }
+    }
+    coveredScratchBytes = nextBytes;
+  }
+
+  /** A handler that no node could serve is left to the heap's guard, which fails it for good. */
+  void addApplicationArray(long byteCount) {
+    applicationBytes += byteCount;
+    if (!isRunaway()) {
+      addScratch(MemoryBudget.getArrayBytes(byteCount));
+    }
+  }
+
+  /** Throws a shortage, unless a handler with {@code allocatedBytes} is the likely cause itself. */
+  void handleFullHeap(long allocatedBytes) {
+    if (!isRunaway() && allocatedBytes - 2 * scratchBytes < budget.getLimitBytes() / 3) {
+      throw recordShortage(
+          MemoryPurpose.HANDLER,
+          Math.min(2 * allocatedBytes, budget.getAttainableBytes(MemoryPurpose.HANDLER)));
+    }
+  }
+
+  /** Counts a message or a response, which outlives the handler. */
+  void addOutput(long byteCount) {
+    outputBytes += MemoryBudget.getArrayBytes(byteCount);
+    if (outputBytes > allowanceBytes && !getHandlerReservation().tryGrowTo(outputBytes)) {
+      long expectedBytes =
+          coveredScratchBytes + (outputBytes > 2 * byteCount ? 4 : 1) * outputBytes;
+      throw recordShortage(
+          MemoryPurpose.HANDLER,
+          Math.max(
+              outputBytes,
+              Math.min(expectedBytes, budget.getAttainableBytes(MemoryPurpose.HANDLER))));
+    }
+  }
+
+  void addWrite(long byteCount) {
+    writtenBytes += byteCount;
+    if (writtenBytes <= allowanceBytes) {
+      return;
+    }
+    if (writeReservation == null) {
+      writeReservation = new Reservation(budget, MemoryPurpose.WRITE);
+    }
+    long stepBytes = budget.getSmallBytes();
+    long neededBytes = WRITE_COPY_COUNT * Math.ceilDiv(writtenBytes, stepBytes) * stepBytes;
+    if (!writeReservation.tryGrowTo(neededBytes)) {
+      // A transaction of several large writes may go on up to its limit.
+      boolean isSingleWrite = writtenBytes - byteCount <= stepBytes / 16;
+      throw recordShortage(
+          MemoryPurpose.WRITE,
+          isSingleWrite
+              ? neededBytes + WRITE_COPY_COUNT * stepBytes
+              : WRITE_COPY_COUNT * (Limits.MAX_TRANSACTION_BYTES + stepBytes));
+    }
+  }
+
+  /** Thread: the shard, between turns. */
+  public void setOverMemoryLimit(boolean isOver) {
+    isOverMemoryLimit = isOver;
+  }
+
+  /** It also ends a shortage, if the state could now reach the size that was refused. */
+  boolean allowsGrowth(long addedBytes) {
+    long heapBytes = state.getHeapBytes();
+    boolean isAllowed = !isOverMemoryLimit && budget.allowsGrowth(heapBytes, addedBytes);
+    if (isAllowed
+        && refusedStateBytes > 0
+        && budget.allowsGrowth(heapBytes, Math.max(addedBytes, refusedStateBytes - heapBytes))) {
+      refusedStateBytes = 0;
+    }
+    return isAllowed;
+  }
+
+  /** They count as a state of their own, so a large object on a full node can still be emptied. */
+  boolean allowsHostTables(long byteCount) {
+    return byteCount <= budget.getSmallBytes() || budget.allowsGrowth(byteCount, 0);
+  }
+
+  /**
+   * A refusal is retryable while an eviction or a move may still make room. It is then final, so
+   * that a client's later deletions do not wait behind the write for good. Memory may have been
+   * free between two distant refusals, so only a part of that time counts.
+   */
+  void checkGrowth(long addedBytes) {
+    if (addedBytes <= 0 || allowsGrowth(addedBytes)) {
+      return;
+    }
+    long newBytes = state.getHeapBytes() + addedBytes;
+
+    long gapMillis = Math.abs(nowMillis - lastRefusalMillis);
+    lastRefusalMillis = nowMillis;
+    if (refusedStateBytes == 0 || gapMillis > 3 * RETRYABLE_GROWTH_MILLIS) {
+      refusedStateBytes = newBytes;
+      shortageMillis = 0;
+    } else {
+      refusedStateBytes = Math.min(refusedStateBytes, newBytes);
+      shortageMillis += Math.min(gapMillis, RETRYABLE_GROWTH_MILLIS / 3);
+    }
+    throw shortageMillis < RETRYABLE_GROWTH_MILLIS
+        ? recordShortage(MemoryPurpose.STATE, newBytes)
+        : Bytes.createRefusal(
+            ErrorCode.LIMIT_EXCEEDED, createGrowthRefusal("the state", newBytes).message());
+  }
+
+  void checkConnectionGrowth(long oldBytes, long newBytes) {
+    if (newBytes > Math.max(oldBytes, SMALL_HOST_STATE_BYTES) && !budget.allowsLargeConnection()) {
+      throw recordShortage(MemoryPurpose.CONNECTION, newBytes);
+    }
+  }
+
+  /** Checks a reply that is stored for deduplication. */
+  void checkStoredReply(long byteCount) {
+    if (byteCount > SMALL_HOST_STATE_BYTES) {
+      checkGrowth(byteCount);
+    }
+  }
+
+  /** Returns the shortage of the handler that has just ended, even if the handler caught it. */
+  @Nullable MemoryShortage endHandler() {
+    if (hasOvercommit) {
+      hasOvercommit = false;
+      budget.endOvercommit();
+    }
+    return shortage;
+  }
+
+  Refusal createRefusal(MemoryShortage cause) {
+    if (cause.purpose == MemoryPurpose.STATE) {
+      return Refusal.of(createGrowthRefusal(objectId, cause.byteCount));
+    }
+    return Refusal.of(budget.createRefusal(objectId, cause.purpose, cause.byteCount));
+  }
+
+  /** Uses what work has waited for. A turn has no other reservation when such work starts. */
+  void adopt(Reservation granted) {
+    releaseAll();
+    if (granted.getPurpose() == MemoryPurpose.WRITE) {
+      writeReservation = granted;
+    } else {
+      handlerReservation = granted;
+    }
+  }
+
+  /** A turn ends once this is true, so that a reservation belongs to one item. */
+  boolean hasReservation() {
+    return handlerReservation != null || writeReservation != null;
+  }
+
+  /** Hands over what lasts until the turn's writes are committed. Thread: the shard. */
+  @Nullable Reservation takeWriteReservation() {
+    Reservation taken = writeReservation;
+    writeReservation = null;
+    return taken;
+  }
+
+  /** Ends a turn. Thread: the shard, once the turn's thread has returned. */
+  void releaseAll() {
+    endHandler();
+    if (hasReservation()) {
+      Stream.of(handlerReservation, takeWriteReservation())
+          .filter(Objects::nonNull)
+          .forEach(Reservation::release);
+      handlerReservation = null;
+    }
+  }
+
+  private HostError createGrowthRefusal(Object subject, long byteCount) {
+    return budget.createRefusal(
+        "%s cannot grow to %d bytes, because its node is out of memory: its objects have %d bytes, and its budget is %d"
+            .formatted(subject, byteCount, budget.getStateBytes(), budget.getLimitBytes()));
+  }
+
+  private boolean isRunaway() {
+    return applicationBytes >= budget.getCapacityBytes(MemoryPurpose.HANDLER);
+  }
+
+  private Reservation getHandlerReservation() {
+    if (handlerReservation == null) {
+      handlerReservation = new Reservation(budget, MemoryPurpose.HANDLER);
+    }
+    return handlerReservation;
+  }
+
+  private MemoryShortage recordShortage(MemoryPurpose purpose, long byteCount) {
+    shortage = new MemoryShortage(purpose, byteCount);
+    return shortage;
+  }
+}

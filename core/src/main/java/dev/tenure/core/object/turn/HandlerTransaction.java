@@ -1,0 +1,300 @@
+package dev.tenure.core.object.turn;
+
+import dev.tenure.api.Pending;
+import dev.tenure.api.Position;
+import dev.tenure.api.Principal;
+import dev.tenure.api.RefusedException;
+import dev.tenure.core.storage.history.CopyMarks;
+import dev.tenure.core.storage.history.LifecycleMarks;
+import dev.tenure.core.storage.state.Deduplication;
+import dev.tenure.core.storage.state.ObjectState;
+import dev.tenure.core.storage.state.Operation;
+import dev.tenure.core.storage.state.Transaction;
+import dev.tenure.core.storage.state.WriteRecord;
+import dev.tenure.wire.Limits;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The writes, connection changes and output of one handler call.
+ *
+ * <p>Invariant: nothing reaches the turn's output before {@link #commit}. Thread: a turn.
+ */
+final class HandlerTransaction {
+  /** Exceeds the encoded size of an operation without its key and value. */
+  static final int OPERATION_OVERHEAD_BYTES = 16;
+
+  private static final int OUTPUT_OVERHEAD_BYTES = 64;
+  private static final long MAX_OUTPUT_BYTES = 64 << 20;
+
+  /** Whose code runs. {@code MUTATING} lasts only if an error interrupts a change of the state. */
+  private enum Phase {
+    HOST,
+    HANDLER,
+    MUTATING
+  }
+
+  /** Which step of a migration the transaction is. */
+  private enum Migration {
+    NONE,
+    LAST_STEP,
+    INTERMEDIATE_STEP
+  }
+
+  private final ObjectRuntime runtime;
+  private final Principal principal;
+  private final boolean isReadOnly;
+  private @Nullable Transaction writes;
+  private List<Effect> outputs = List.of();
+  private @Nullable List<Effect> restrictions;
+  private int restrictionsBeforeWrite;
+  private List<HostedConnection> changedConnections = List.of();
+  private @Nullable Pending<?> deferredResult;
+  private @Nullable Pending<?> startedCopy;
+  private @Nullable Object token;
+  private long writtenBytes;
+  private long outputBytes;
+  private Phase phase = Phase.HOST;
+  private Migration migration = Migration.NONE;
+  private boolean hasKeyWrite;
+  private boolean hasOutboxEntries;
+  private boolean changesCopyMarker;
+  private boolean hasCalls;
+
+  private boolean deletesObject;
+
+  /** An error, such as a stack overflow, ended a change of the state halfway. */
+  static final class DamagedStateException extends RuntimeException {
+    private static final long serialVersionUID = 1L;
+
+    DamagedStateException() {
+      super("an error interrupted a change of the state");
+    }
+  }
+
+  HandlerTransaction(ObjectRuntime runtime, Principal principal, boolean isReadOnly) {
+    this.runtime = runtime;
+    this.principal = principal;
+    this.isReadOnly = isReadOnly;
+  }
+
+  /** Applies a handler's operation, whose key and value have {@code byteCount} bytes. */
+  void apply(Operation operation, long byteCount) {
+    checkWritable();
+    long newBytes = writtenBytes + byteCount + OPERATION_OVERHEAD_BYTES;
+    Bytes.checkSize("the transaction", newBytes, Limits.MAX_TRANSACTION_BYTES);
+    runtime.getMemory().addWrite(newBytes - writtenBytes);
+    writtenBytes = newBytes;
+    applyUnchecked(operation);
+  }
+
+  /** Applies an operation of the host, which no limit refuses. */
+  void applyUnchecked(Operation operation) {
+    checkStateIntact();
+    Phase callerPhase = phase;
+    phase = Phase.MUTATING;
+    if (writes == null) {
+      writes = beginWrites();
+    }
+    writes.apply(operation);
+    phase = callerPhase;
+    if (operation instanceof Operation.KeyOperation) {
+      hasKeyWrite = true;
+      restrictionsBeforeWrite = restrictions == null ? 0 : restrictions.size();
+    } else if (!(operation instanceof Operation.ClientMessage)) {
+      hasOutboxEntries |= operation instanceof Operation.AddOutboxEntry;
+      changesCopyMarker |= CopyMarks.changesMarker(operation);
+      runtime.getOutput().markScheduleChanged();
+    }
+  }
+
+  /** Returns an object that is equal only for this transaction, and refers to nothing. */
+  Object getToken() {
+    if (token == null) {
+      token = new Object();
+    }
+    return token;
+  }
+
+  void checkWritable() {
+    if (isReadOnly) {
+      throw new IllegalStateException(
+          "queries, GET and HEAD requests and onDeactivate cannot write");
+    }
+  }
+
+  void checkStateIntact() {
+    if (phase == Phase.MUTATING) {
+      throw new DamagedStateException();
+    }
+  }
+
+  void addOutput(Effect effect, long byteCount) {
+    outputBytes += byteCount + OUTPUT_OVERHEAD_BYTES;
+    Bytes.checkSize("the output of the transaction", outputBytes, MAX_OUTPUT_BYTES);
+    runtime.getMemory().addOutput(byteCount + OUTPUT_OVERHEAD_BYTES);
+    if (outputs.isEmpty()) {
+      outputs = new ArrayList<>();
+    }
+    outputs.add(effect);
+  }
+
+  /** Adds the end of a connection's access, which precedes the record if a key is written later. */
+  void addRestriction(Effect restriction) {
+    if (restrictions == null) {
+      restrictions = new ArrayList<>();
+    }
+    restrictions.add(restriction);
+  }
+
+  void addChangedConnection(HostedConnection connection) {
+    if (changedConnections.isEmpty()) {
+      changedConnections = new ArrayList<>();
+    }
+    changedConnections.add(connection);
+  }
+
+  /** Emits the record, then the connection changes, then the output. */
+  void commit() {
+    TurnOutput output = runtime.getOutput();
+    if (restrictions != null) {
+      restrictions.subList(0, restrictionsBeforeWrite).forEach(output::add);
+    }
+    if (writes != null) {
+      WriteRecord record = writes.commit();
+      if (changesCopyMarker && CopyMarks.getRole(record) == CopyMarks.Role.COMMIT) {
+        runtime.getConnections().stream().forEach(each -> each.restartSubscriptions(this));
+      }
+      output.add(new Effect.Written(record, hasOutboxEntries, changesCopyMarker));
+      if (hasKeyWrite) {
+        runtime.recordKeyWrite();
+      }
+    }
+    for (int index = 0; index < changedConnections.size(); index++) {
+      changedConnections.get(index).commit();
+    }
+    for (int index = 0; index < outputs.size(); index++) {
+      output.add(outputs.get(index));
+    }
+    output.addBytes(writtenBytes + outputBytes);
+    if (deletesObject) {
+      runtime.refuseAsDeleted();
+      output.endTurn();
+    }
+  }
+
+  /** Reverts everything. The transaction stays open for the host's record of the failure. */
+  void reset() {
+    if (writes != null) {
+      writes.rollBack();
+    }
+    changedConnections.forEach(HostedConnection::rollBack);
+    writes = null;
+    outputs = List.of();
+    restrictions = null;
+    restrictionsBeforeWrite = 0;
+    changedConnections = List.of();
+    deferredResult = null;
+    startedCopy = null;
+    writtenBytes = 0;
+    outputBytes = 0;
+    hasKeyWrite = false;
+    hasOutboxEntries = false;
+    changesCopyMarker = false;
+    hasCalls = false;
+    migration = Migration.NONE;
+    deletesObject = false;
+  }
+
+  Principal getPrincipal() {
+    return principal;
+  }
+
+  boolean isReadOnly() {
+    return isReadOnly;
+  }
+
+  boolean isInHandler() {
+    return phase != Phase.HOST;
+  }
+
+  void enterHandler() {
+    checkStateIntact();
+    phase = Phase.HANDLER;
+  }
+
+  void leaveHandler() {
+    checkStateIntact();
+    phase = Phase.HOST;
+  }
+
+  /**
+   * Whether the transaction changes an object, or starts an operation that may. A copy whose
+   * continuation answers the request does not count, because it commits with that answer.
+   */
+  boolean hasSideEffects() {
+    return ((writes != null || hasCalls) && !isReadOnly)
+        || (startedCopy != null && !startedCopy.equals(deferredResult));
+  }
+
+  void recordCopy(Pending<?> copy) {
+    hasCalls |= startedCopy != null;
+    startedCopy = copy;
+  }
+
+  /**
+   * Whether {@code thrown} has ended the handler before its fields could differ from the storage.
+   */
+  boolean isCleanRefusal(Throwable thrown) {
+    return thrown instanceof HostRefusedException
+        ? isReadOnly
+        : thrown instanceof RefusedException && writes == null;
+  }
+
+  void recordCall() {
+    hasCalls = true;
+  }
+
+  void deferResponse(Pending<?> result) {
+    deferredResult = result;
+  }
+
+  @Nullable Pending<?> getDeferredResult() {
+    return deferredResult;
+  }
+
+  void startMigration() {
+    migration = Migration.LAST_STEP;
+  }
+
+  void continueMigration() {
+    if (migration == Migration.NONE) {
+      throw new IllegalStateException("continueMigration is called outside onMigrate");
+    }
+    migration = Migration.INTERMEDIATE_STEP;
+  }
+
+  boolean continuesMigration() {
+    return migration == Migration.INTERMEDIATE_STEP;
+  }
+
+  void deleteObject() {
+    apply(new Operation.SystemPut(LifecycleMarks.DELETED, Bytes.EMPTY), 0);
+    deletesObject = true;
+  }
+
+  /** Only a migration changes the schema version of an object that has been written. */
+  private Transaction beginWrites() {
+    ObjectState state = runtime.getState();
+    int schemaVersion =
+        migration != Migration.NONE || state.getSchemaVersion() == 0
+            ? runtime.getDefinition().schemaVersion()
+            : state.getSchemaVersion();
+    var position = new Position(runtime.getEpoch(), state.getPosition().sequence() + 1);
+    long timeMillis =
+        Deduplication.selectRecordMillis(
+            state.getTimeMillis(), runtime.getOutput().getTimeMillis());
+    return state.beginTransaction(position, timeMillis, principal.name(), schemaVersion);
+  }
+}

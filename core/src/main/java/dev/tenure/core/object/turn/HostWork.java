@@ -1,0 +1,38 @@
+package dev.tenure.core.object.turn;
+
+import dev.tenure.core.object.model.CrashMarker;
+import dev.tenure.core.object.model.SystemKeys;
+import dev.tenure.core.storage.state.Operation;
+
+/** The host's small items of a mailbox. Thread: a turn. */
+public final class HostWork {
+  private HostWork() {}
+
+  public record OutboxRemoval(Operation[] operations) implements Work.WithoutHandler {
+    @Override
+    public void run(ObjectRuntime runtime) {
+      runtime.commitOperations(operations);
+    }
+  }
+
+  public record Marker(Effect effect) implements Work.WithoutHandler {
+    @Override
+    public void run(ObjectRuntime runtime) {
+      runtime.emit(effect);
+    }
+  }
+
+  public record CrashMarkerUpdate(CrashMarker marker, Effect effect)
+      implements Work.WithoutHandler {
+    @Override
+    public void run(ObjectRuntime runtime) {
+      if (!marker.attempts().isEmpty()
+          || runtime.getState().getSystemValue(SystemKeys.CRASH_GUARD) != null) {
+        runtime.commitOperations(marker.toOperation());
+      }
+      runtime.setQuarantineEnd(marker.quarantineEndMillis());
+      runtime.emit(effect);
+      runtime.getOutput().endTurn();
+    }
+  }
+}

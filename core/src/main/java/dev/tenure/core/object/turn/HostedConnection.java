@@ -1,0 +1,324 @@
+package dev.tenure.core.object.turn;
+
+import dev.tenure.api.Codec;
+import dev.tenure.api.Connection;
+import dev.tenure.api.Position;
+import dev.tenure.api.Principal;
+import dev.tenure.api.Request;
+import dev.tenure.core.session.ConnectionState;
+import dev.tenure.core.session.Session;
+import dev.tenure.core.session.endpoint.PlainMessage;
+import dev.tenure.core.storage.state.StateSnapshot;
+import dev.tenure.wire.ErrorCode;
+import dev.tenure.wire.Limits;
+import dev.tenure.wire.Prefixes;
+import dev.tenure.wire.ServerFrame;
+import java.util.Collections;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A {@link Session} as handlers see it. Its changes commit and roll back with the transaction.
+ *
+ * <p>Thread: a turn. It reads only the session's immutable fields and its principal.
+ */
+final class HostedConnection implements Connection {
+  private static final int MAX_TAG_COUNT = 32;
+  private static final int MAX_ATTACHMENT_BYTES = 16 << 10;
+  private static final int MAX_PRESENCE_BYTES = 4 << 10;
+  private static final int MAX_CLOSE_REASON_BYTES = 123;
+
+  private final ObjectRuntime runtime;
+
+  /** Changes in a move, so an effect, which runs on the shard, must capture its value. */
+  private Session session;
+
+  private ConnectionState committedState;
+  private ConnectionState state;
+  private boolean isChanged;
+  private @Nullable Effect pendingClose;
+  private boolean isCloseCommitted;
+  private boolean isResumable;
+  private boolean needsSnapshot;
+  private boolean isChangeLogged;
+  private long requestedResendNumber;
+
+  HostedConnection(ObjectRuntime runtime, Session session, ConnectionState committedState) {
+    this.runtime = runtime;
+    this.session = session;
+    this.committedState = committedState;
+    this.state = committedState;
+  }
+
+  @Override
+  public long getId() {
+    return session.getConnectionId();
+  }
+
+  @Override
+  public Principal getPrincipal() {
+    return session.getPrincipal();
+  }
+
+  @Override
+  public Request getRequest() {
+    return session.createRequest();
+  }
+
+  @Override
+  public boolean isPlain() {
+    return session.isPlain();
+  }
+
+  @Override
+  public void send(byte[] payload) {
+    sendMessage(payload, false);
+  }
+
+  @Override
+  public void sendText(String text) {
+    sendMessage(Codec.STRING.encode(text), true);
+  }
+
+  @Override
+  public void close(int code, String reason) {
+    if (code != 1000 && (code < 3000 || code > 4999)) {
+      throw new IllegalArgumentException("close code must be 1000 or 3000 to 4999, got " + code);
+    }
+    Bytes.checkSize("the close reason", Codec.STRING.encode(reason).length, MAX_CLOSE_REASON_BYTES);
+    if (!isClosed()) {
+      joinTransaction(runtime.getTransaction());
+      Session target = session;
+      pendingClose = _ -> target.close(code, reason);
+      Effect leave = _ -> target.leaveFanOut();
+      runtime.getTransaction().addRestriction(leave);
+      runtime.getTransaction().addOutput(leave, 0);
+      if (isResumable) {
+        runtime.getFences().recordChange(getId());
+      }
+    }
+  }
+
+  @Override
+  public void subscribe(String prefix) {
+    if (isPlain()) {
+      throw new IllegalStateException("a subscription needs the subprotocol tenure.v1");
+    }
+    Bytes.checkKey("the prefix", prefix);
+    for (String other : state.prefixes()) {
+      if (!other.equals(prefix) && Prefixes.overlap(other, prefix)) {
+        throw new IllegalArgumentException(
+            "prefix '%s' overlaps the subscription to '%s'".formatted(prefix, other));
+      }
+    }
+    setState(
+        state.withPrefixes(
+            add(state.prefixes(), prefix, "subscriptions", Limits.MAX_SUBSCRIPTIONS)));
+  }
+
+  @Override
+  public void unsubscribe(String prefix) {
+    HandlerTransaction transaction = runtime.getTransaction();
+    if (state.prefixes().contains(prefix) && !isClosed()) {
+      Position position = runtime.getPosition();
+      Session target = session;
+      transaction.addRestriction(_ -> target.unsubscribe(prefix, position));
+      needsSnapshot = true;
+    }
+    setState(state.withPrefixes(remove(state.prefixes(), prefix)));
+  }
+
+  @Override
+  public void addTag(String tag) {
+    Bytes.checkKey("the tag", tag);
+    setState(state.withTags(add(state.tags(), tag, "tags", MAX_TAG_COUNT)));
+  }
+
+  @Override
+  public void removeTag(String tag) {
+    setState(state.withTags(remove(state.tags(), tag)));
+  }
+
+  @Override
+  public Set<String> getTags() {
+    return Collections.unmodifiableSet(new LinkedHashSet<>(state.tags()));
+  }
+
+  @Override
+  public void setAttachment(byte[] attachment) {
+    setState(
+        state.withAttachment(Bytes.copyWithin("the attachment", attachment, MAX_ATTACHMENT_BYTES)));
+  }
+
+  @Override
+  public byte[] getAttachment() {
+    return state.attachment().clone();
+  }
+
+  @Override
+  public void setPresence(byte[] info) {
+    setState(state.withPresence(Bytes.copyWithin("the presence", info, MAX_PRESENCE_BYTES)));
+  }
+
+  @Override
+  public void setEphemeralAllowed(boolean allowed) {
+    setState(state.withEphemeralAllowed(allowed));
+  }
+
+  void sendMessage(byte[] payload, boolean isText) {
+    byte[] copy = Bytes.copyWithin("the message", payload, Limits.MAX_MESSAGE_BYTES);
+    if (!isClosed()) {
+      Session target = session;
+      Effect effect =
+          isPlain()
+              ? _ -> target.sendPlainMessage(new PlainMessage(copy, isText))
+              : new Effect.Frame(session, new ServerFrame.Message(copy), copy.length);
+      runtime.getTransaction().addOutput(effect, copy.length);
+    }
+  }
+
+  /** Sets whether a change is logged with the current message, whose resend then restores it. */
+  void setChangeLogged(boolean isLogged) {
+    isChangeLogged = isLogged;
+  }
+
+  /** Sets a state that an earlier owner committed. */
+  void restoreState(HandlerTransaction transaction, ConnectionState restored) {
+    joinTransaction(transaction);
+    state = restored;
+  }
+
+  /** Continues on {@code successor}, whose subscriptions start when {@code transaction} commits. */
+  void moveTo(Session successor, HandlerTransaction transaction) {
+    session = successor;
+    requestedResendNumber = 0;
+    needsSnapshot = true;
+    joinTransaction(transaction);
+  }
+
+  /** Ends the subscriptions, which start again with the state that {@code transaction} commits. */
+  void restartSubscriptions(HandlerTransaction transaction) {
+    if (isCloseCommitted || committedState.prefixes().isEmpty()) {
+      return;
+    }
+    Position position = runtime.getPosition();
+    Session target = session;
+    for (String prefix : committedState.prefixes()) {
+      runtime.emit(_ -> target.unsubscribe(prefix, position));
+    }
+    needsSnapshot = true;
+    joinTransaction(transaction);
+  }
+
+  Session getSession() {
+    return session;
+  }
+
+  ConnectionState getState() {
+    return state;
+  }
+
+  boolean hasUncommittedState() {
+    return state.revision() != committedState.revision();
+  }
+
+  boolean isClosed() {
+    return isCloseCommitted || pendingClose != null;
+  }
+
+  /** Closes the socket with a host error, and skips its remaining messages. */
+  void fail(Refusal refusal) {
+    isCloseCommitted = true;
+    Session target = session;
+    runtime.emit(_ -> target.fail(refusal.error()));
+  }
+
+  /** Returns true once for each {@code number}, so that one gap causes one Retry. */
+  boolean markResendRequested(long number) {
+    boolean isNew = requestedResendNumber != number;
+    requestedResendNumber = number;
+    return isNew;
+  }
+
+  /** Runs after the transaction's record is applied, so that a new subscription includes it. */
+  void commit() {
+    boolean hasNewPrefixes = needsSnapshot || !state.prefixes().equals(committedState.prefixes());
+    needsSnapshot = false;
+    StateSnapshot snapshot = hasNewPrefixes ? runtime.getState().snapshot() : StateSnapshot.EMPTY;
+    var position = new Position(runtime.getEpoch(), runtime.getState().getPosition().sequence());
+    isResumable = !isPlain() && pendingClose == null;
+    runtime.emit(new StateChanged(session, state, snapshot, isResumable ? position : null));
+    committedState = state;
+    isChanged = false;
+    if (pendingClose != null) {
+      runtime.getOutput().addTrailing(pendingClose);
+      pendingClose = null;
+      isCloseCommitted = true;
+    }
+  }
+
+  void rollBack() {
+    state = committedState;
+    pendingClose = null;
+    isChanged = false;
+  }
+
+  private void setState(ConnectionState newState) {
+    HandlerTransaction transaction = runtime.getTransaction();
+    if (!isClosed()) {
+      runtime.getMemory().checkConnectionGrowth(state.getByteCount(), newState.getByteCount());
+      restoreState(transaction, newState);
+      if (isResumable && !isChangeLogged) {
+        runtime.getFences().recordChange(getId());
+      }
+    }
+  }
+
+  private void joinTransaction(HandlerTransaction transaction) {
+    if (!isChanged) {
+      transaction.addChangedConnection(this);
+      isChanged = true;
+    }
+  }
+
+  /**
+   * Marks a connection that has left the runtime, to which a handler may still hold a reference.
+   */
+  void markRemoved() {
+    isCloseCommitted = true;
+  }
+
+  private static List<String> add(List<String> values, String value, String subject, int maxCount) {
+    var extended = new TreeSet<>(values);
+    extended.add(value);
+    if (extended.size() > maxCount) {
+      throw Bytes.createRefusal(
+          ErrorCode.LIMIT_EXCEEDED, "a connection has at most %d %s".formatted(maxCount, subject));
+    }
+    return List.copyOf(extended);
+  }
+
+  private static List<String> remove(List<String> values, String value) {
+    return values.stream().filter(other -> !other.equals(value)).toList();
+  }
+
+  private record StateChanged(
+      Session session,
+      ConnectionState state,
+      StateSnapshot snapshot,
+      @Nullable Position savedPosition)
+      implements Effect {
+    @Override
+    public void prepare(ActorHandle actor) {
+      actor.getConnections().put(session, state);
+    }
+
+    @Override
+    public void release(ActorHandle actor) {
+      session.applyState(state, snapshot, savedPosition);
+    }
+  }
+}

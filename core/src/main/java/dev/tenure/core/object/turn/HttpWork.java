@@ -1,0 +1,193 @@
+package dev.tenure.core.object.turn;
+
+import dev.tenure.api.DurableObject;
+import dev.tenure.api.Request;
+import dev.tenure.api.Response;
+import dev.tenure.core.session.endpoint.Invocation;
+import dev.tenure.core.session.endpoint.InvocationResult;
+import dev.tenure.core.storage.state.ObjectState;
+import dev.tenure.core.storage.state.Operation;
+import dev.tenure.core.storage.state.StoredOutcome;
+import dev.tenure.wire.ErrorCode;
+import dev.tenure.wire.HostError;
+import java.util.Arrays;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * An HTTP request, or the rest of one whose response was deferred.
+ *
+ * <p>Invariant (R16): the answer to an idempotency key is in the record of the transaction that
+ * gave it. If an earlier transaction of the request had side effects, that one stored an empty
+ * marker under the key, so a repeat never starts again, and the answer goes under a second key.
+ *
+ * @param hasApplied whether an earlier transaction of this request had side effects
+ */
+public record HttpWork(Exchange exchange, Invocation.Http http, boolean hasApplied)
+    implements Work {
+  /** What a handler returns to defer its response. It is recognized by its body's identity. */
+  static final Response DEFERRED = new Response(202, Map.of(), new byte[0]);
+
+  private static final int MAX_RESPONSE_BYTES = 256 << 20;
+  private static final int MAX_STORED_RESPONSE_BYTES = 1 << 20;
+  private static final int MAX_HEADER_BYTES = 32 << 10;
+
+  /** A header cannot contain a line feed, so no client's key ends with this. */
+  private static final String ANSWER_KEY_SUFFIX = "\n";
+
+  private static final HostError KEY_EXPIRED =
+      HostError.of(
+          ErrorCode.DEDUPLICATION_EXPIRED,
+          "this Idempotency-Key was used before, and its answer has expired");
+
+  @Override
+  public void run(ObjectRuntime runtime) {
+    if (repeatStoredAnswer(runtime)) {
+      return;
+    }
+    if (getKey() != null && runtime.refusesNewClients()) {
+      String message = "the deduplication state of " + runtime.getObjectId() + " is full";
+      refuse(runtime, Refusal.of(ErrorCode.OVERLOADED, message));
+      return;
+    }
+    var headers = new LinkedHashMap<String, String>();
+    for (var header : http.headers()) {
+      headers.merge(header.getKey(), header.getValue(), (first, next) -> first + ", " + next);
+    }
+    var request = new Request(http.method(), http.path(), http.query(), headers, http.body());
+    respond(runtime, "onRequest", object -> object.onRequest(request));
+  }
+
+  /** Runs one transaction of the request, which answers it or defers it again. */
+  void respond(
+      ObjectRuntime runtime, String handlerName, Function<DurableObject, Response> handler) {
+    HandlerTransaction transaction = runtime.begin(http.principal(), http.isReadOnly());
+    var responses = new Response[1];
+    Refusal refusal =
+        runtime.invoke(
+            handlerName,
+            object -> {
+              responses[0] = checkResponse(handler.apply(object), transaction);
+              runtime.getMemory().addOutput(responses[0].body().length);
+            });
+
+    String key = getKey();
+    if (refusal == null
+        && transaction.getDeferredResult() instanceof PendingResult<?> deferred
+        && isDeferred(responses[0])) {
+      boolean hasSideEffects = hasApplied || transaction.hasSideEffects();
+      if (key != null && hasSideEffects && !hasApplied) {
+        transaction.applyUnchecked(new Operation.IdempotentRequest(key, Bytes.EMPTY));
+      }
+      transaction.commit();
+      deferred.bindRequest(new HttpWork(exchange, http, hasSideEffects));
+      return;
+    }
+    HttpAnswer answer =
+        refusal == null ? new HttpAnswer.Responded(responses[0]) : createRefusedAnswer(refusal);
+    if (key != null) {
+      transaction.applyUnchecked(new Operation.IdempotentRequest(key, answer.encode(http)));
+    }
+    transaction.commit();
+    if (refusal == null) {
+      runtime.getOutput().addBytes(responses[0].body().length);
+    }
+    exchange.emitOutcome(runtime, answer.toOutcome(runtime.getPosition()));
+  }
+
+  /** Answers with a host error, which is not stored, so that a repeat may succeed. */
+  @Override
+  public void refuse(ObjectRuntime runtime, Refusal refusal) {
+    if (!repeatStoredAnswer(runtime)) {
+      exchange.emitOutcome(runtime, createRefusedAnswer(refusal).toOutcome(runtime.getPosition()));
+    }
+  }
+
+  @Override
+  public void cancel() {
+    exchange.finish(
+        hasApplied ? new InvocationResult.Interrupted() : new InvocationResult.NotRun());
+  }
+
+  @Override
+  public ShortagePolicy getShortagePolicy() {
+    return ShortagePolicy.WAIT_UNORDERED;
+  }
+
+  @Override
+  public byte[] getPayload() {
+    return http.body();
+  }
+
+  @Override
+  public int getFingerprint() {
+    return Objects.hash(http.method(), http.path(), http.query(), Arrays.hashCode(http.body()));
+  }
+
+  /** Answers from the deduplication state, and returns false if it has nothing for this request. */
+  boolean repeatStoredAnswer(ObjectRuntime runtime) {
+    String key = getKey();
+    String principal = http.principal().name();
+    ObjectState state = runtime.getState();
+    if (key == null) {
+      return false;
+    }
+    StoredOutcome stored = state.getIdempotentResponse(principal, key);
+    if (stored == null) {
+      boolean isExpired = state.isIdempotencyKeyExpired(principal, key);
+      if (isExpired) {
+        exchange.emitOutcome(
+            runtime, new InvocationResult.Failed(KEY_EXPIRED, runtime.getPosition()));
+      }
+      return isExpired;
+    }
+    if (stored.bytes().length == 0) {
+      stored = state.getIdempotentResponse(principal, key + ANSWER_KEY_SUFFIX);
+    }
+    String message = "the first request with this Idempotency-Key started and has no answer";
+    exchange.emitOutcome(
+        runtime,
+        stored == null
+            ? new InvocationResult.Failed(
+                HostError.of(ErrorCode.OUTCOME_UNKNOWN, message), runtime.getPosition())
+            : HttpAnswer.decode(stored.bytes(), http).toOutcome(stored.position()));
+    return true;
+  }
+
+  /** Returns the key under which this transaction's answer is stored, if it is. */
+  private @Nullable String getKey() {
+    String key = http.isReadOnly() ? null : http.idempotencyKey();
+    return key != null && hasApplied ? key + ANSWER_KEY_SUFFIX : key;
+  }
+
+  private HttpAnswer createRefusedAnswer(Refusal refusal) {
+    return new HttpAnswer.Refused(hasApplied ? refusal.withUnknownOutcome() : refusal);
+  }
+
+  @SuppressWarnings("ReferenceEquality")
+  private static boolean isDeferred(Response response) {
+    return response.body() == DEFERRED.body();
+  }
+
+  private Response checkResponse(Response response, HandlerTransaction transaction) {
+    Objects.requireNonNull(response, "the handler returned no response");
+    if (isDeferred(response) && transaction.getDeferredResult() == null) {
+      throw new IllegalStateException("a deferred response is returned by a different handler");
+    }
+    long headerBytes = 0;
+    for (var header : response.headers().entrySet()) {
+      headerBytes += header.getKey().length() + header.getValue().length();
+    }
+    Bytes.checkSize("the response's header", headerBytes, MAX_HEADER_BYTES);
+    if (getKey() == null) {
+      Bytes.checkSize("the response", response.body().length, MAX_RESPONSE_BYTES);
+    } else {
+      Bytes.checkSize(
+          "the response to an Idempotency-Key", response.body().length, MAX_STORED_RESPONSE_BYTES);
+    }
+    return response;
+  }
+}

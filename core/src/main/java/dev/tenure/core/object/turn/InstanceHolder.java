@@ -1,0 +1,89 @@
+package dev.tenure.core.object.turn;
+
+import dev.tenure.api.DurableObject;
+import dev.tenure.api.ObjectContext;
+import dev.tenure.api.Principal;
+import dev.tenure.core.object.model.SystemKeys;
+import dev.tenure.core.storage.history.CopyMarks;
+import dev.tenure.core.storage.history.LifecycleMarks;
+import dev.tenure.core.storage.state.ObjectState;
+import dev.tenure.core.storage.state.Operation;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Creates, migrates, activates and discards an object's application instance.
+ *
+ * <p>Invariant: an activated instance sees storage of its own schema version that holds no partial
+ * copy. Thread: a turn.
+ */
+final class InstanceHolder {
+  private final ObjectRuntime runtime;
+  private final ObjectContext context;
+  private @Nullable DurableObject instance;
+  private boolean isActivated;
+  private Generation generation = new Generation();
+
+  /** Stands for one instance. */
+  static final class Generation {}
+
+  InstanceHolder(ObjectRuntime runtime, ObjectContext context) {
+    this.runtime = runtime;
+    this.context = context;
+  }
+
+  boolean isActivated() {
+    return isActivated;
+  }
+
+  /** Returns a token that is replaced whenever the instance is discarded. */
+  Generation getGeneration() {
+    return generation;
+  }
+
+  /** Runs the constructor if necessary, so it is called only inside a transaction. */
+  DurableObject getOrCreateInstance() {
+    if (instance == null) {
+      instance = runtime.getDefinition().factory().apply(context);
+    }
+    return instance;
+  }
+
+  void discard() {
+    instance = null;
+    generation = new Generation();
+    isActivated = false;
+  }
+
+  /** Runs the next transaction of the activation, and returns why it failed, if it did. */
+  @Nullable Refusal advanceActivation() {
+    ObjectState state = runtime.getState();
+    if (CopyMarks.hasPartialCopy(state)) {
+      runtime.rollBackCopy();
+      return null;
+    }
+    int fromVersion =
+        (int) SystemKeys.getNumber(state, LifecycleMarks.MIGRATION, state.getSchemaVersion());
+    if (fromVersion != 0 && fromVersion < runtime.getDefinition().schemaVersion()) {
+      return migrate(fromVersion);
+    }
+    Refusal refusal =
+        runtime.invokeAndCommit("onActivate", Principal.SYSTEM, false, DurableObject::onActivate);
+    isActivated = refusal == null;
+    return refusal;
+  }
+
+  /** Even a partial migration has the new version, which keeps older code away from it. */
+  private @Nullable Refusal migrate(int fromVersion) {
+    HandlerTransaction transaction = runtime.begin(Principal.SYSTEM, false);
+    transaction.startMigration();
+    Refusal refusal = runtime.invoke("onMigrate", object -> object.onMigrate(fromVersion));
+    if (refusal == null) {
+      transaction.applyUnchecked(
+          transaction.continuesMigration()
+              ? SystemKeys.putNumber(LifecycleMarks.MIGRATION, fromVersion)
+              : new Operation.SystemDelete(LifecycleMarks.MIGRATION));
+    }
+    transaction.commit();
+    return refusal;
+  }
+}

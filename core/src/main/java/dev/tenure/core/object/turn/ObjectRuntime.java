@@ -1,0 +1,395 @@
+package dev.tenure.core.object.turn;
+
+import dev.tenure.api.DurableObject;
+import dev.tenure.api.ObjectContext;
+import dev.tenure.api.ObjectId;
+import dev.tenure.api.Position;
+import dev.tenure.api.Principal;
+import dev.tenure.api.RefusedException;
+import dev.tenure.core.object.activation.OwnedObject;
+import dev.tenure.core.object.model.ActorConfig;
+import dev.tenure.core.object.model.ObjectDefinition;
+import dev.tenure.core.object.model.SystemKeys;
+import dev.tenure.core.session.Session;
+import dev.tenure.core.storage.history.CopyMarks;
+import dev.tenure.core.storage.history.LifecycleMarks;
+import dev.tenure.core.storage.state.ObjectState;
+import dev.tenure.core.storage.state.Operation;
+import dev.tenure.wire.ErrorCode;
+import dev.tenure.wire.HostError;
+import java.util.List;
+import java.util.Objects;
+import java.util.UUID;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The part of an object that its turns own: the application instance, its connections, and the
+ * effects of the current turn.
+ *
+ * <p>Invariant: everything here can be rebuilt from the state and from the connections' committed
+ * states, so a runtime is simply dropped for hibernation or when a handler does not return.
+ *
+ * <p>Thread: the running turn, and the shard between turns. The two volatile fields are shared.
+ */
+public final class ObjectRuntime {
+  private static final Logger LOGGER = LoggerFactory.getLogger(ObjectRuntime.class);
+  private static final long LOG_INTERVAL_MILLIS = 10_000;
+  private static final long QUARANTINE_RETRY_MILLIS = 10_000;
+
+  private final ObjectId objectId;
+  private final UUID clusterId;
+  private final long epoch;
+
+  private final ObjectDefinition definition;
+  private final ActorConfig config;
+  private final ConnectionTable connections = new ConnectionTable();
+  private final InstanceHolder instanceHolder;
+  private final HandlerMemory memory;
+  private final ConnectionFences fences;
+  private ObjectState state;
+
+  /** Saves the cache misses of a lookup in {@code connections}. A removed connection is closed. */
+  private @Nullable HostedConnection lastConnection;
+
+  private @Nullable HandlerTransaction transaction;
+  private TurnOutput output = new TurnOutput(0);
+  private @Nullable Refusal standingRefusal;
+  private @Nullable String handlerToFail;
+  private @Nullable Refusal forcedRefusal;
+  private long lastKeyWriteSequence;
+  private long lastLogMillis;
+  private long quarantineEndMillis;
+  private boolean isBlocked;
+  private boolean failsOnShortage;
+  private volatile String handlerName = "";
+  private volatile boolean isTimedOut;
+
+  public ObjectRuntime(
+      ActorHandle actor,
+      UUID clusterId,
+      ObjectDefinition definition,
+      Function<ObjectRuntime, ObjectContext> contextFactory) {
+    OwnedObject owned = actor.getOwned();
+    this.objectId = owned.getId();
+    this.clusterId = clusterId;
+    this.epoch = owned.getEpoch();
+    this.fences = new ConnectionFences(epoch, owned.isFirstClaim(), this::getState);
+    this.state = owned.getState();
+    this.definition = definition;
+    this.config = actor.getConfig();
+    this.memory = new HandlerMemory(objectId, actor.getMemory().getBudget(), state);
+    this.lastKeyWriteSequence = state.getPosition().sequence();
+    this.instanceHolder = new InstanceHolder(this, contextFactory.apply(this));
+    actor
+        .getConnections()
+        .forEach(
+            (session, committed) ->
+                connections.add(new HostedConnection(this, session, committed)));
+    fences.recordDetachment(actor.getConnections().getDetachmentSequence());
+    if (state.getSystemValue(LifecycleMarks.DELETED) != null) {
+      refuseAsDeleted();
+    }
+  }
+
+  public TurnOutput startTurn(long timeMillis) {
+    isTimedOut = false;
+    output = new TurnOutput(timeMillis);
+    memory.startTurn(state, timeMillis);
+    return output;
+  }
+
+  /** Runs {@code work}, or one step of the activation that has to precede it. */
+  public void execute(Work work) {
+    execute(work, 0);
+  }
+
+  /** Like {@link #execute(Work)}, for work that has waited for memory {@code waitCount} times. */
+  void execute(Work work, int waitCount) {
+    failsOnShortage = work.getShortagePolicy() == Work.ShortagePolicy.FAIL;
+    try {
+      runOrActivate(work);
+    } catch (MemoryShortage shortage) {
+      if (!shortage.isWorthWaiting() || waitCount == MemoryWait.MAX_WAIT_COUNT) {
+        work.refuse(this, memory.createRefusal(shortage));
+      } else {
+        output.setMemoryWait(
+            new MemoryWait(work, shortage.purpose, shortage.byteCount, waitCount + 1));
+      }
+    }
+    // An idle object would retain its last writes and output.
+    transaction = null;
+    output.finishWork();
+    if (!output.hasFollowUp()) {
+      handlerToFail = null;
+    }
+  }
+
+  private void runOrActivate(Work work) {
+    if (!work.runsHandler()) {
+      work.run(this);
+    } else if (standingRefusal != null) {
+      work.refuse(this, standingRefusal);
+    } else if (isBlocked || output.getTimeMillis() < quarantineEndMillis) {
+      work.refuse(this, createQuarantineRefusal());
+    } else if (instanceHolder.isActivated()) {
+      work.run(this);
+    } else {
+      Refusal refusal = instanceHolder.advanceActivation();
+      if (refusal == null) {
+        output.setFollowUp(work);
+      } else {
+        work.refuse(this, new Refusal(refusal.status(), refusal.error(), false));
+      }
+    }
+  }
+
+  /** Makes the next call of the handler {@code name} by the current item fail without running. */
+  void failNextCall(String name, Refusal refusal) {
+    handlerToFail = name;
+    forcedRefusal = refusal;
+  }
+
+  HandlerTransaction begin(Principal principal, boolean isReadOnly) {
+    memory.beginTransaction();
+    transaction = new HandlerTransaction(this, principal, isReadOnly);
+    return transaction;
+  }
+
+  /** Commits one record of the host's own operations. */
+  void commitOperations(Operation... operations) {
+    HandlerTransaction hostTransaction = begin(Principal.SYSTEM, false);
+    for (Operation operation : operations) {
+      hostTransaction.applyUnchecked(operation);
+    }
+    hostTransaction.commit();
+  }
+
+  /** Commits a record that changes nothing: it deletes a system key that never exists. */
+  void commitEmptyRecord() {
+    commitOperations(new Operation.SystemDelete(SystemKeys.INBOX_PREFIX));
+  }
+
+  /**
+   * Calls a handler in the transaction that {@link #begin} opened, which the caller then commits.
+   * After a failure that transaction is empty again, and the instance is discarded unless it has
+   * refused before its first write.
+   */
+  @Nullable Refusal invoke(String name, Consumer<DurableObject> handler) {
+    HandlerTransaction current = Objects.requireNonNull(transaction);
+    handlerName = name;
+    Refusal refusal = null;
+    boolean isInstanceIntact = false;
+    if (name.equals(handlerToFail)) {
+      handlerToFail = null;
+      refusal = forcedRefusal;
+    } else {
+      current.enterHandler();
+      try {
+        handler.accept(instanceHolder.getOrCreateInstance());
+      } catch (Throwable thrown) {
+
+        refusal = Refusal.fromThrowable(objectId, name, thrown);
+        isInstanceIntact = instanceHolder.isActivated() && current.isCleanRefusal(thrown);
+        if (!(thrown instanceof RefusedException) && !isTimedOut) {
+          logFailure(name, thrown);
+        }
+      }
+      current.leaveHandler();
+    }
+    MemoryShortage shortage = memory.endHandler();
+    if (isTimedOut) {
+      refusal = createTimeoutRefusal();
+      shortage = null;
+    }
+    boolean hasFailed = refusal != null || shortage != null;
+    List<Operation> fenceOperations = fences.takeOperations();
+    if (hasFailed) {
+      current.reset();
+      if (!isInstanceIntact || isTimedOut) {
+        instanceHolder.discard();
+      }
+    } else if (!fenceOperations.isEmpty()) {
+      fenceOperations.forEach(current::applyUnchecked);
+    }
+    if (shortage != null && !failsOnShortage) {
+      throw shortage;
+    }
+    return shortage == null ? refusal : memory.createRefusal(shortage);
+  }
+
+  /** Runs a handler whose result nobody waits for, as a transaction of its own. */
+  @Nullable Refusal invokeAndCommit(
+      String name, Principal principal, boolean isReadOnly, Consumer<DurableObject> handler) {
+    HandlerTransaction current = begin(principal, isReadOnly);
+    Refusal refusal = invoke(name, handler);
+    current.commit();
+    return refusal;
+  }
+
+  /** Returns the transaction of the handler that is running, for a call of the object API. */
+  HandlerTransaction getTransaction() {
+    if (transaction == null || !transaction.isInHandler()) {
+      throw new IllegalStateException("the context of " + objectId + " is used outside a handler");
+    }
+    if (isTimedOut) {
+      throw new IllegalStateException(createTimeoutRefusal().error().message());
+    }
+    return transaction;
+  }
+
+  /** Moves to a private copy of the state, and returns whether there is an instance to tell. */
+  public boolean prepareDeactivation(long timeMillis) {
+    state = new ObjectState(state.snapshot());
+    failsOnShortage = true;
+    startTurn(timeMillis);
+    return instanceHolder.isActivated();
+  }
+
+  /** Removes the pieces of a copy that did not commit, if there are any. */
+  void rollBackCopy() {
+    if (CopyMarks.hasPartialCopy(state)) {
+      commitOperations(CopyMarks.ROLLBACK.toArray(Operation[]::new));
+    }
+  }
+
+  public void setQuarantineEnd(long timeMillis) {
+    quarantineEndMillis = timeMillis;
+  }
+
+  /** Sets whether too many earlier handlers have not returned. */
+  public void setBlocked(boolean blocked) {
+    isBlocked = blocked;
+  }
+
+  void emit(Effect effect) {
+    output.add(effect);
+  }
+
+  void refuseAsDeleted() {
+    standingRefusal = Refusal.of(ErrorCode.OBJECT_DELETED, objectId + " has deleted itself");
+  }
+
+  /**
+   * Returns whether the deduplication, alarm and outbox tables are at their limit. Deduplication
+   * entries expire only when a record is written, so a refusal writes an empty one.
+   */
+  boolean refusesNewClients() {
+    if (!hasFullHostTables() && memory.allowsHostTables(getHostTableBytes())) {
+      return false;
+    }
+    commitEmptyRecord();
+    return true;
+  }
+
+  public HandlerMemory getMemory() {
+    return memory;
+  }
+
+  boolean hasFullHostTables() {
+    return getHostTableBytes() > config.maxObjectStateBytes();
+  }
+
+  private long getHostTableBytes() {
+    return state.getByteSize() - state.getStorageByteSize();
+  }
+
+  /** Thread: the shard, while the turn runs. */
+  void markTimedOut() {
+    isTimedOut = true;
+  }
+
+  /** Returns the handler that started last. Thread: any. */
+  String getHandlerName() {
+    return handlerName;
+  }
+
+  /** Thread: any. */
+  Refusal createTimeoutRefusal() {
+    return Refusal.of(
+        ErrorCode.HANDLER_TIMEOUT,
+        "%s of %s did not return within %d ms"
+            .formatted(handlerName, objectId, config.handlerTimeout().toMillis()));
+  }
+
+  ObjectId getObjectId() {
+    return objectId;
+  }
+
+  UUID getClusterId() {
+    return clusterId;
+  }
+
+  long getEpoch() {
+    return epoch;
+  }
+
+  public ObjectState getState() {
+    return state;
+  }
+
+  Position getPosition() {
+    return state.getPosition();
+  }
+
+  ObjectDefinition getDefinition() {
+    return definition;
+  }
+
+  ActorConfig getConfig() {
+    return config;
+  }
+
+  TurnOutput getOutput() {
+    return output;
+  }
+
+  ConnectionFences getFences() {
+    return fences;
+  }
+
+  InstanceHolder getInstanceHolder() {
+    return instanceHolder;
+  }
+
+  ConnectionTable getConnections() {
+    return connections;
+  }
+
+  /** Returns the connection of {@code session} unless it is closed or was never accepted. */
+  @Nullable HostedConnection findOpenConnection(Session session) {
+    HostedConnection connection = lastConnection;
+    if (connection == null || !connection.getSession().equals(session)) {
+      connection = connections.find(session);
+      lastConnection = connection;
+    }
+    return connection == null || connection.isClosed() ? null : connection;
+  }
+
+  /** Returns an upper bound of the sequence of the last write that changed a key. */
+  long getLastKeyWriteSequence() {
+    return lastKeyWriteSequence;
+  }
+
+  void recordKeyWrite() {
+    lastKeyWriteSequence = state.getPosition().sequence();
+  }
+
+  private Refusal createQuarantineRefusal() {
+    String cause =
+        isBlocked ? "its earlier handlers have not returned" : "it keeps crashing its hosts";
+    var error = HostError.of(ErrorCode.QUARANTINED, objectId + " is quarantined: " + cause);
+    return Refusal.of(error.withRetryAfterMillis(QUARANTINE_RETRY_MILLIS));
+  }
+
+  private void logFailure(String name, Throwable thrown) {
+    output.recordHandlerFailure();
+    if (Math.abs(output.getTimeMillis() - lastLogMillis) >= LOG_INTERVAL_MILLIS) {
+      lastLogMillis = output.getTimeMillis();
+      LOGGER.warn("handler failed: object={}, handler={}", objectId, name, thrown);
+    }
+  }
+}

@@ -1,0 +1,236 @@
+package dev.tenure.core.object.turn;
+
+import dev.tenure.api.ObjectId;
+import dev.tenure.core.memory.Reservation;
+import dev.tenure.core.port.Cancellable;
+import dev.tenure.core.port.Turn;
+import dev.tenure.wire.ErrorCode;
+import java.time.Duration;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One batch of an object's mailbox, with the watchdog for a handler that blocks or spins.
+ *
+ * <p>A turn that is detached from the shard ends after its current item, so the timeout measures
+ * that item. A handler that exceeds it is interrupted, and its transaction fails; if it does not
+ * return even then, the turn is abandoned.
+ *
+ * <p>Thread: {@link #run} on any thread, and the rest on the shard.
+ */
+public final class ObjectTurn implements Turn {
+  /** How long a turn that starts detached takes further items. */
+  private static final long SLOW_SLICE_NANOS = Duration.ofMillis(10).toNanos();
+
+  /** Bounds a chain of follow-ups, such as the steps of a migration, in one turn. */
+  private static final int MAX_STEP_COUNT = 4 * Work.MAX_COUNT_PER_TURN;
+
+  /** Takes the result of a turn. Thread: the shard. */
+  public interface Listener {
+    void handleCompleted(ObjectTurn completed);
+
+    /** Gives up a turn whose handler does not return or has damaged the state. */
+    void handleAbandoned(ObjectTurn abandoned, Refusal refusal);
+
+    /** Counts the threads that abandoned handlers still hold. */
+    void addAbandonedThreads(int difference);
+  }
+
+  private final Listener listener;
+  private final ActorHandle actor;
+  private final ObjectRuntime runtime;
+  private final Work[] items;
+  private final TurnOutput output;
+  private final boolean isSlow;
+  private volatile boolean shouldEnd;
+
+  /** The shard reads it after the runtime's volatile handler name, which is written later. */
+  private int startedCount;
+
+  private @Nullable Throwable hostFailure;
+  private @Nullable Runnable interruptThread;
+  private Cancellable timer = Cancellable.NONE;
+  private boolean isAbandoned;
+  private long runNanos;
+  private long startNanos;
+
+  public ObjectTurn(
+      Listener listener,
+      ActorHandle actor,
+      ObjectRuntime runtime,
+      Work[] items,
+      long timeMillis,
+      boolean isSlow) {
+    this.listener = listener;
+    this.actor = actor;
+    this.runtime = runtime;
+    this.items = items;
+    this.output = runtime.startTurn(timeMillis);
+    this.isSlow = isSlow;
+  }
+
+  @Override
+  public void run() {
+    startNanos = actor.getScheduler().getMonotonicNanos();
+    ScopedValue.where(HandlerMemory.CURRENT, runtime.getMemory()).run(this::runItems);
+  }
+
+  private void runItems() {
+    try {
+      for (int stepCount = 0; stepCount < MAX_STEP_COUNT; stepCount++) {
+        Work work = output.takeFollowUp();
+        if (work == null && startedCount == items.length) {
+          return;
+        }
+        runtime.execute(work != null ? work : items[startedCount++]);
+        if (shouldEnd || output.isFull() || runtime.getMemory().hasReservation()) {
+          return;
+        }
+      }
+    } catch (Throwable thrown) {
+      hostFailure = thrown;
+    }
+  }
+
+  @Override
+  public void complete() {
+    timer.cancel();
+    if (isAbandoned) {
+      listener.addAbandonedThreads(-1);
+    } else if (hostFailure == null) {
+      listener.handleCompleted(this);
+    } else if (hostFailure instanceof HandlerTransaction.DamagedStateException) {
+      String message =
+          "%s of %s ran out of stack or memory"
+              .formatted(runtime.getHandlerName(), runtime.getObjectId());
+      listener.handleAbandoned(this, Refusal.of(ErrorCode.HANDLER_FAILED, message));
+    } else {
+      throw new IllegalStateException("host code failed in " + runtime.getObjectId(), hostFailure);
+    }
+    runtime.getMemory().releaseAll();
+  }
+
+  @Override
+  public void handleDetached(Runnable interrupt) {
+    interruptThread = interrupt;
+    if (isSlow) {
+      timer = actor.getScheduler().schedule(SLOW_SLICE_NANOS, this::startTimeout);
+    } else {
+      actor.recordEvent("turn_detached");
+      startTimeout();
+    }
+  }
+
+  @Override
+  public boolean isSlow() {
+    return isSlow;
+  }
+
+  @Override
+  public void recordRunNanos(long nanos) {
+    runNanos = nanos;
+  }
+
+  public long getRunNanos() {
+    return runNanos;
+  }
+
+  public long getStartNanos() {
+    return startNanos;
+  }
+
+  public int getStartedCount() {
+    return startedCount;
+  }
+
+  public int getUnstartedCount() {
+    return items.length - startedCount;
+  }
+
+  public Work[] getItems() {
+    return items;
+  }
+
+  @SuppressWarnings("ReferenceEquality")
+  public boolean hasStarted(Work work) {
+    for (int index = 0; index < startedCount; index++) {
+      if (items[index] == work) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  public ObjectId getObjectId() {
+    return runtime.getObjectId();
+  }
+
+  public String getHandlerName() {
+    return runtime.getHandlerName();
+  }
+
+  public String describeProgress() {
+    String handlerName = getHandlerName();
+    long elapsedMillis = (actor.getScheduler().getMonotonicNanos() - startNanos) / 1_000_000;
+    return startNanos == 0
+        ? "waiting for a thread"
+        : "running " + handlerName + " for " + elapsedMillis + " ms";
+  }
+
+  public boolean isDetached() {
+    return interruptThread != null;
+  }
+
+  public @Nullable Reservation takeWriteReservation() {
+    return runtime.getMemory().takeWriteReservation();
+  }
+
+  public TurnOutput getOutput() {
+    return output;
+  }
+
+  /** Returns every item, and makes the handler call that was running fail next time. */
+  public Work[] createRepetition(Refusal refusal) {
+    String handlerName = runtime.getHandlerName();
+    Work[] repeated = items.clone();
+    int index = Math.max(0, startedCount - 1);
+    repeated[index] = new Failing(items[index], handlerName, refusal);
+    return repeated;
+  }
+
+  private void startTimeout() {
+    shouldEnd = true;
+    timer = actor.getScheduler().schedule(getTimeoutNanos(), this::interrupt);
+  }
+
+  private void interrupt() {
+    actor.recordEvent("handler_timed_out");
+    runtime.markTimedOut();
+    Objects.requireNonNull(interruptThread).run();
+    timer = actor.getScheduler().schedule(getTimeoutNanos() / 10, this::abandon);
+  }
+
+  private void abandon() {
+    isAbandoned = true;
+    listener.addAbandonedThreads(1);
+    listener.handleAbandoned(this, runtime.createTimeoutRefusal());
+  }
+
+  private long getTimeoutNanos() {
+    return actor.getConfig().handlerTimeout().toNanos();
+  }
+
+  private record Failing(Work work, String handlerName, Refusal refusal)
+      implements Work.WithoutHandler {
+    @Override
+    public void run(ObjectRuntime runtime) {
+      runtime.failNextCall(handlerName, refusal);
+      runtime.execute(work);
+    }
+
+    @Override
+    public void cancel() {
+      work.cancel();
+    }
+  }
+}

@@ -1,0 +1,160 @@
+package dev.tenure.core.object.turn;
+
+import dev.tenure.api.Position;
+import dev.tenure.api.Request;
+import dev.tenure.core.session.ConnectionState;
+import dev.tenure.core.session.SavedConnection;
+import dev.tenure.core.session.Session;
+import dev.tenure.core.session.SessionEnd;
+import dev.tenure.core.storage.state.Deduplication;
+import dev.tenure.wire.ErrorCode;
+import dev.tenure.wire.HostError;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Gives a socket its connection: a new one, one that an earlier activation saved, or one that moves
+ * from another socket of its client. See journal/one-connection-per-client.md.
+ *
+ * <p>Invariant: a client's earlier connection has ended, with its {@code onClose}, before {@code
+ * onOpen} runs for the next. Only a new socket displaces another. One that resumes may have been
+ * abandoned long ago; if it was not, its client connects again.
+ *
+ * @param previousClientId an earlier id of the same client, or empty
+ * @param movedConnectionId the connection that the client asks to continue, or 0
+ * @param resendAgeMillis the age of the oldest Send that an earlier attachment may have applied
+ */
+public record OpenWork(
+    Session session,
+    @Nullable SavedConnection savedState,
+    String previousClientId,
+    long movedConnectionId,
+    long resendAgeMillis)
+    implements Work {
+  /** A client that resends for longer than this may have outlived its deduplication state. */
+  private static final long MAX_SAFE_RESEND_AGE_MILLIS = Deduplication.LIFETIME_MILLIS / 2;
+
+  @Override
+  public ShortagePolicy getShortagePolicy() {
+    return ShortagePolicy.FAIL;
+  }
+
+  @Override
+  public void run(ObjectRuntime runtime) {
+    HostedConnection earlier = findEarlierConnection(runtime);
+    Refusal refusal = findRefusal(runtime, earlier);
+    if (refusal != null) {
+      refuse(runtime, refusal);
+    } else if (earlier == null) {
+      openConnection(runtime);
+    } else if (canMove(earlier)) {
+      moveConnection(runtime, earlier);
+    } else {
+      Session retired = earlier.getSession();
+      runtime.emit(_ -> retired.retire());
+      new SocketWork.Close(retired, SessionEnd.CLOSED).run(runtime);
+      // A step of its own, because onClose may have discarded the instance or deleted the object.
+      runtime.getOutput().setFollowUp(this);
+    }
+  }
+
+  @Override
+  public void refuse(ObjectRuntime runtime, Refusal refusal) {
+    boolean mayHaveApplied = savedState != null || resendAgeMillis > 0;
+    HostError error = (mayHaveApplied ? refusal.withUnknownOutcome() : refusal).error();
+    runtime.emit(_ -> session.fail(error));
+  }
+
+  private @Nullable HostedConnection findEarlierConnection(ObjectRuntime runtime) {
+    if (session.isPlain()) {
+      return null;
+    }
+    String principalName = session.getPrincipal().name();
+    ConnectionTable connections = runtime.getConnections();
+    HostedConnection previous = connections.findByClient(principalName, previousClientId);
+    return previous != null
+        ? previous
+        : connections.findByClient(principalName, session.getClientId());
+  }
+
+  private @Nullable Refusal findRefusal(ObjectRuntime runtime, @Nullable HostedConnection earlier) {
+    if (resendAgeMillis > MAX_SAFE_RESEND_AGE_MILLIS
+        && runtime.getState().getClient(session.getPrincipal().name(), session.getClientId())
+            == null) {
+      String message = "the unconfirmed messages are too old to be deduplicated";
+      return Refusal.of(ErrorCode.DEDUPLICATION_EXPIRED, message);
+    }
+    if (savedState == null) {
+      return null;
+    }
+    if (runtime.getFences().isFenced(savedState.connectionId(), savedState)) {
+      String message = "the object addressed this connection while it was detached; connect again";
+      return Refusal.of(ErrorCode.UNAVAILABLE, message);
+    }
+    return earlier == null ? null : Refusal.of(Session.REPLACED);
+  }
+
+  /** {@code onOpen} has decided on the connection's request, so a move may not change that. */
+  private boolean canMove(HostedConnection earlier) {
+    Request request = session.createRequest();
+    return earlier.getId() == movedConnectionId
+        && !earlier.isClosed()
+        && earlier.getSession().getClientId().equals(session.getClientId())
+        && earlier.getRequest().path().equals(request.path())
+        && earlier.getRequest().query().equals(request.query());
+  }
+
+  private void openConnection(ObjectRuntime runtime) {
+    session.setConnectionId(savedState == null ? session.getId() : savedState.connectionId());
+    var connection = new HostedConnection(runtime, session, ConnectionState.INITIAL);
+    runtime.getConnections().add(connection);
+    runtime.getOutput().countConnectionEvent();
+    HandlerTransaction transaction = runtime.begin(session.getPrincipal(), false);
+    connection.restoreState(
+        transaction, savedState == null ? ConnectionState.INITIAL : savedState.state());
+    Refusal refusal =
+        savedState == null
+            ? runtime.invoke("onOpen", object -> object.onOpen(connection))
+            : runtime.invoke("onResume", object -> object.onResume(connection));
+    if (refusal != null) {
+      runtime.getConnections().remove(session);
+      connection.markRemoved();
+      refuse(runtime, refusal);
+      return;
+    }
+    Position position = runtime.getPosition();
+    runtime.emit(_ -> session.accept(position));
+    transaction.commit();
+  }
+
+  /** Runs no handler: the application keeps its {@code Connection}. */
+  private void moveConnection(ObjectRuntime runtime, HostedConnection connection) {
+    Session retired = connection.getSession();
+    session.setConnectionId(connection.getId());
+    HandlerTransaction transaction = runtime.begin(session.getPrincipal(), true);
+    runtime.getConnections().remove(retired);
+    connection.moveTo(session, transaction);
+    runtime.getConnections().add(connection);
+    runtime.getOutput().countConnectionEvent();
+    runtime.emit(
+        new Moved(
+            retired, session, runtime.getPosition(), runtime.getFences().getDetachmentSequence()));
+    transaction.commit();
+  }
+
+  /** All earlier output goes to {@code retired}, and all later output to {@code successor}. */
+  private record Moved(
+      Session retired, Session successor, Position position, long detachmentSequence)
+      implements Effect {
+    @Override
+    public void prepare(ActorHandle actor) {
+      actor.getConnections().remove(retired, detachmentSequence);
+    }
+
+    @Override
+    public void release(ActorHandle actor) {
+      retired.retire();
+      successor.inheritPresence(retired);
+      successor.accept(position);
+    }
+  }
+}

@@ -1,0 +1,223 @@
+package dev.tenure.core.object.turn;
+
+import dev.tenure.api.History;
+import dev.tenure.api.KeyRange;
+import dev.tenure.api.Pending;
+import dev.tenure.api.Position;
+import dev.tenure.api.Write;
+import dev.tenure.core.memory.MemoryPurpose;
+import dev.tenure.core.memory.Reservation;
+import dev.tenure.core.object.activation.OwnedObject;
+import dev.tenure.core.storage.history.CopyMarks;
+import dev.tenure.core.storage.history.HistoryPoint;
+import dev.tenure.core.storage.history.HistoryResult;
+import dev.tenure.core.storage.history.Pins;
+import dev.tenure.core.storage.history.RestoredState;
+import dev.tenure.core.storage.state.ObjectState;
+import dev.tenure.core.storage.state.Operation;
+import dev.tenure.core.storage.state.OperationBatch;
+import dev.tenure.core.storage.state.WriteRecord;
+import dev.tenure.wire.ErrorCode;
+import dev.tenure.wire.HostError;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.Predicate;
+
+/** An object's access to its own history. Reads start on the shard, after the transaction. */
+record OwnHistory(ObjectRuntime runtime) implements History {
+  private static final int MAX_PAGE_BYTES = 4 << 20;
+  private static final int MAX_PIN_COUNT = 256;
+  private static final int TYPICAL_RECORD_BYTES = 512;
+
+  @Override
+  public Pending<List<Write>> readWrites(long afterSequence, int maxCount) {
+    if (afterSequence < 0 || maxCount < 1) {
+      throw new IllegalArgumentException(
+          "expected afterSequence >= 0 and maxCount >= 1: afterSequence=%d, maxCount=%d"
+              .formatted(afterSequence, maxCount));
+    }
+    long maxBytes = Math.min(MAX_PAGE_BYTES, (long) maxCount * TYPICAL_RECORD_BYTES);
+    return OwnHistory.<List<WriteRecord>, List<Write>>read(
+        runtime,
+        (owned, callback) -> {
+          if (afterSequence >= owned.getLastPosition().sequence()) {
+            callback.accept(new HistoryResult.Success<>(List.of()));
+          } else {
+            owned.readRecords(
+                Math.max(afterSequence, owned.getImportedSequence()), maxBytes, callback);
+          }
+        },
+        records -> Optional.of(records.stream().limit(maxCount).map(OwnHistory::toWrite).toList()));
+  }
+
+  @Override
+  public Pending<State> readStateAt(Position position) {
+    return readState(
+        new HistoryPoint.AtPosition(position),
+        found -> found.equals(position) || position.sequence() == 0);
+  }
+
+  @Override
+  public Pending<State> readStateAtSequence(long sequence) {
+    return readState(new HistoryPoint.AtSequence(sequence), found -> found.sequence() == sequence);
+  }
+
+  @Override
+  public Pending<State> readStateAt(Instant time) {
+    return readState(new HistoryPoint.AtTime(time.toEpochMilli()), _ -> true);
+  }
+
+  @Override
+  public void purge() {
+    purgeThrough(getState().getPosition().sequence() + 1);
+  }
+
+  @Override
+  public void purgeBefore(Position position) {
+    purgeThrough(checkNotFuture(position).sequence());
+  }
+
+  @Override
+  public void pin(String name, Position position) {
+    Bytes.checkKey("the pin's name", name);
+    var pins = Pins.loadPins(getState());
+    pins.put(name, checkNotFuture(position));
+    if (pins.size() > MAX_PIN_COUNT) {
+      throw Bytes.createRefusal(
+          ErrorCode.LIMIT_EXCEEDED, "an object has at most " + MAX_PIN_COUNT + " pins");
+    }
+    applyOperation(Pins.createOperation(pins));
+  }
+
+  @Override
+  public void unpin(String name) {
+    var pins = Pins.loadPins(getState());
+    if (pins.remove(name) != null) {
+      applyOperation(Pins.createOperation(pins));
+    }
+  }
+
+  @Override
+  public Map<String, Position> getPins() {
+    return Collections.unmodifiableMap(Pins.loadPins(getState()));
+  }
+
+  static Write toWrite(WriteRecord record) {
+    var changes = new ArrayList<Write.Change>();
+    for (Operation operation : record.operations()) {
+      if (operation instanceof Operation.KeyOperation keyOperation) {
+        changes.add(
+            switch (keyOperation) {
+              case Operation.Put put -> new Write.Put(put.key(), put.value().clone());
+              case Operation.Append append ->
+                  new Write.Append(append.key(), append.suffix().clone());
+              case Operation.Delete delete -> new Write.Delete(delete.key());
+              case Operation.DeleteRange range ->
+                  new Write.DeleteRange(new KeyRange(range.startKey(), range.endKey()));
+            });
+      }
+    }
+    Instant time = Instant.ofEpochMilli(record.timeMillis());
+    return new Write(record.position(), time, record.principal(), record.schemaVersion(), changes);
+  }
+
+  private ObjectState getState() {
+    runtime.getTransaction().checkStateIntact();
+    return runtime.getState();
+  }
+
+  private Position checkNotFuture(Position position) {
+    Position last = getState().getPosition();
+    if (position.sequence() > last.sequence()
+        || (position.sequence() > 0 && position.epoch() > last.epoch())) {
+      throw new IllegalArgumentException(
+          "position %s is after the last write, %s".formatted(position, last));
+    }
+    return position;
+  }
+
+  private void purgeThrough(long sequence) {
+    PurgeWork.createRequest(getState(), sequence).forEach(this::applyOperation);
+  }
+
+  private void applyOperation(Operation.SystemPut put) {
+    runtime.getTransaction().apply(put, put.value().length);
+  }
+
+  private Pending<State> readState(HistoryPoint point, Predicate<Position> isRequested) {
+    return OwnHistory.<RestoredState, State>read(
+        runtime,
+        (owned, callback) -> owned.readState(point, callback),
+        restored ->
+            Optional.of(
+                    new State(
+                        restored.position(),
+                        restored.state().getSchemaVersion(),
+                        new StorageReader(
+                            () -> CopyMarks.getVisibleStorage(restored.state()),
+                            runtime.getMemory())))
+                .filter(state -> isRequested.test(state.position())));
+  }
+
+  private static <S, T> Pending<T> read(
+      ObjectRuntime runtime,
+      BiConsumer<OwnedObject, Consumer<HistoryResult<S>>> source,
+      Function<S, Optional<T>> converter) {
+    return PendingResult.start(
+        runtime,
+        0,
+        (actor, result) ->
+            actor
+                .getHistoryLimiter()
+                .submit(
+                    onDone ->
+                        source.accept(
+                            actor.getOwned(),
+                            outcome -> {
+                              complete(actor, result, outcome, converter);
+                              onDone.run();
+                            })));
+  }
+
+  private static <S, T> void complete(
+      ActorHandle actor,
+      PendingResult<T> result,
+      HistoryResult<S> outcome,
+      Function<S, Optional<T>> converter) {
+    String message = "the position is not in the history of " + actor.getOwned().getId();
+    switch (outcome) {
+      case HistoryResult.Success<S>(S value) -> {
+        Reservation reservation =
+            value instanceof RestoredState restored
+                ? restored.reservation()
+                : reservePage(actor, (List<?>) value);
+        converter
+            .apply(value)
+            .ifPresentOrElse(
+                converted -> result.succeed(actor, converted, reservation),
+                () -> {
+                  reservation.release();
+                  result.fail(actor, HostError.of(ErrorCode.NOT_FOUND, message));
+                });
+      }
+      case HistoryResult.Failure<S> failure -> result.fail(actor, failure.toError());
+    }
+  }
+
+  private static Reservation reservePage(ActorHandle actor, List<?> records) {
+    var reservation = new Reservation(actor.getMemory().getBudget(), MemoryPurpose.HISTORY);
+    reservation.resizeTo(
+        records.stream()
+            .map(WriteRecord.class::cast)
+            .mapToLong(record -> new OperationBatch("", record.operations()).estimateBytes())
+            .sum());
+    return reservation;
+  }
+}

@@ -1,0 +1,213 @@
+package dev.tenure.core.object.turn;
+
+import dev.tenure.api.DurableObject;
+import dev.tenure.api.Pending;
+import dev.tenure.api.Principal;
+import dev.tenure.api.Response;
+import dev.tenure.core.memory.Reservation;
+import dev.tenure.core.storage.state.Operation;
+import dev.tenure.wire.ErrorCode;
+import dev.tenure.wire.HostError;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * An operation that a handler started, and the continuation that takes its result.
+ *
+ * <p>Invariant: a continuation runs only on the instance that attached it. Thread: turns own the
+ * fields. The shard calls {@link #succeed} or {@link #fail}, once, which only queue work.
+ */
+final class PendingResult<T> implements Pending<T> {
+  private static final String HANDLER_NAME = "a continuation";
+  private static final Refusal DISCARDED =
+      Refusal.of(ErrorCode.OUTCOME_UNKNOWN, "the instance was discarded while the request waited");
+
+  private final ObjectRuntime runtime;
+
+  /**
+   * Identifies the transaction without retaining it, since it holds the payloads of all its calls.
+   */
+  private final Object originToken;
+
+  private final Principal principal;
+  private final boolean isReadOnly;
+  private final InstanceHolder.Generation generation;
+  private @Nullable Function<T, Response> onSuccess;
+  private @Nullable Function<Failure, Response> onFailure;
+  private @Nullable HttpWork request;
+
+  private PendingResult(ObjectRuntime runtime) {
+    this.runtime = runtime;
+    HandlerTransaction origin = runtime.getTransaction();
+    this.originToken = origin.getToken();
+    this.principal = origin.getPrincipal();
+    this.isReadOnly = origin.isReadOnly();
+    this.generation = runtime.getInstanceHolder().getGeneration();
+  }
+
+  /** Runs {@code operation} on the shard once the current transaction has passed the gate. */
+  static <T> PendingResult<T> start(
+      ObjectRuntime runtime, int byteCount, BiConsumer<ActorHandle, PendingResult<T>> operation) {
+    var result = new PendingResult<T>(runtime);
+    runtime
+        .getTransaction()
+        .addOutput(
+            actor -> {
+              if (actor.startOperation()) {
+                operation.accept(actor, result);
+              } else {
+                String message = actor.getOwned().getId() + " has too many operations in progress";
+                result.fail(actor, HostError.of(ErrorCode.OVERLOADED, message));
+              }
+            },
+            byteCount);
+    return result;
+  }
+
+  @Override
+  public void whenDone(Consumer<T> successHandler, Consumer<Failure> failureHandler) {
+    attach(withoutResponse(successHandler), withoutResponse(failureHandler));
+  }
+
+  @Override
+  public Response respondWith(Function<T, Response> responder) {
+    attach(responder, null);
+    runtime.getTransaction().deferResponse(this);
+    return HttpWork.DEFERRED;
+  }
+
+  @Override
+  public Response respondWith(
+      Function<T, Response> responder, Function<Failure, Response> failureResponder) {
+    Response deferred = respondWith(responder);
+    onFailure = failureResponder;
+    return deferred;
+  }
+
+  void bindRequest(HttpWork deferredRequest) {
+    request = deferredRequest;
+  }
+
+  /** {@code reservation} covers {@code value}, and is released after the continuation. */
+  void succeed(ActorHandle actor, T value, Reservation reservation) {
+    actor.finishOperation(new Continuation<>(this, value, null, reservation::release));
+  }
+
+  void fail(ActorHandle actor, HostError error) {
+    actor.finishOperation(createFailure(error));
+  }
+
+  /** Whether a continuation is attached that can no longer run. */
+  boolean isOrphaned(ObjectRuntime current) {
+    return onSuccess != null && !current.getInstanceHolder().getGeneration().equals(generation);
+  }
+
+  /**
+   * Runs the continuation in a transaction that starts with {@code operations}. They are not
+   * applied if it fails or does not run.
+   */
+  void resumeWithOperations(ObjectRuntime current, T value, List<Operation> operations) {
+    Function<T, Response> successHandler = onSuccess;
+    if (successHandler == null) {
+      HandlerTransaction transaction = current.begin(principal, false);
+      operations.forEach(transaction::applyUnchecked);
+      transaction.commit();
+      return;
+    }
+    Function<DurableObject, Response> handler =
+        _ -> {
+          operations.forEach(current.getTransaction()::applyUnchecked);
+          return successHandler.apply(value);
+        };
+    resume(current, handler, null);
+  }
+
+  Work createFailure(HostError error) {
+    return new Continuation<>(this, null, error, () -> {});
+  }
+
+  private void attach(
+      Function<T, Response> successHandler, @Nullable Function<Failure, Response> failureHandler) {
+    if (!runtime.getTransaction().getToken().equals(originToken) || onSuccess != null) {
+      throw new IllegalStateException(
+          "a pending result takes one continuation, in the handler that obtained it");
+    }
+    onSuccess = Objects.requireNonNull(successHandler);
+    onFailure = failureHandler;
+  }
+
+  private void resume(
+      ObjectRuntime current,
+      @Nullable Function<DurableObject, Response> handler,
+      @Nullable HostError error) {
+    boolean isLive = current.getInstanceHolder().getGeneration().equals(generation);
+    if (request == null) {
+      if (isLive && handler != null) {
+        current.invokeAndCommit(
+            HANDLER_NAME,
+            principal,
+            isReadOnly,
+            object -> {
+              var _ = handler.apply(object);
+            });
+      }
+    } else if (!isLive && request.http().isReadOnly()) {
+      current.getOutput().setFollowUp(request);
+    } else if (!isLive || handler == null) {
+      request.refuse(current, error == null ? DISCARDED : Refusal.of(error));
+    } else if (!request.repeatStoredAnswer(current)) {
+      request.respond(current, HANDLER_NAME, handler);
+    }
+  }
+
+  private @Nullable Function<DurableObject, Response> selectHandler(
+      @Nullable T value, @Nullable HostError error) {
+    Function<T, Response> successHandler = onSuccess;
+    Function<Failure, Response> failureHandler = onFailure;
+    if (error == null) {
+      return successHandler == null ? null : _ -> successHandler.apply(value);
+    }
+    boolean isUnknown = error.outcome() == dev.tenure.wire.Outcome.UNKNOWN;
+    var failure = new Failure(error.code(), error.message(), isUnknown);
+    return failureHandler == null ? null : _ -> failureHandler.apply(failure);
+  }
+
+  private static <V> Function<V, Response> withoutResponse(Consumer<V> handler) {
+    return value -> {
+      handler.accept(value);
+      return HttpWork.DEFERRED;
+    };
+  }
+
+  private record Continuation<T>(
+      PendingResult<T> result, @Nullable T value, @Nullable HostError error, Runnable onEnded)
+      implements Work {
+    @Override
+    public ShortagePolicy getShortagePolicy() {
+      return ShortagePolicy.WAIT_UNORDERED;
+    }
+
+    @Override
+    public void cancel() {
+      onEnded.run();
+    }
+
+    @Override
+    public void run(ObjectRuntime runtime) {
+      result.resume(runtime, result.selectHandler(value, error), error);
+      onEnded.run();
+    }
+
+    @Override
+    public void refuse(ObjectRuntime runtime, Refusal refusal) {
+      onEnded.run();
+      if (result.request != null) {
+        result.request.refuse(runtime, refusal.withUnknownOutcome());
+      }
+    }
+  }
+}

@@ -1,0 +1,150 @@
+package dev.tenure.core.object.turn;
+
+import dev.tenure.api.Message;
+import dev.tenure.core.session.Session;
+import dev.tenure.core.session.SessionEnd;
+import dev.tenure.core.session.endpoint.PlainMessage;
+import dev.tenure.wire.ClientFrame;
+import dev.tenure.wire.Limits;
+import dev.tenure.wire.ServerFrame;
+import org.jspecify.annotations.Nullable;
+
+/** The events of a socket that are not logged for deduplication. */
+public final class SocketWork {
+
+  private SocketWork() {}
+
+  /** Removes a connection. If the socket has attached again, the application is not told. */
+  public record Close(Session session, SessionEnd cause) implements Work {
+    @Override
+    public ShortagePolicy getShortagePolicy() {
+      return ShortagePolicy.FAIL;
+    }
+
+    @Override
+    public void run(ObjectRuntime runtime) {
+      HostedConnection connection = removeConnection(runtime);
+      if (connection != null && cause != SessionEnd.DETACHED) {
+        runtime.invokeAndCommit(
+            "onClose", session.getPrincipal(), false, object -> object.onClose(connection));
+      }
+    }
+
+    @Override
+    public void refuse(ObjectRuntime runtime, Refusal refusal) {
+      removeConnection(runtime);
+    }
+
+    private @Nullable HostedConnection removeConnection(ObjectRuntime runtime) {
+      HostedConnection connection = runtime.getConnections().remove(session);
+      if (connection != null) {
+        connection.markRemoved();
+        runtime.getOutput().countConnectionEvent();
+        boolean hasLeft = connection.getState().presence() != null;
+        if (cause != SessionEnd.CLOSED && !session.isPlain()) {
+          runtime.getFences().recordDetachment(runtime.getState().getPosition().sequence());
+        }
+        runtime.emit(new Removed(session, hasLeft, runtime.getFences().getDetachmentSequence()));
+      }
+      return connection;
+    }
+  }
+
+  private record Removed(Session session, boolean hasLeft, long detachmentSequence)
+      implements Effect {
+    @Override
+    public void prepare(ActorHandle actor) {
+      actor.getConnections().remove(session, detachmentSequence);
+    }
+
+    @Override
+    public void release(ActorHandle actor) {
+      if (hasLeft) {
+        actor.getSessions().announcePresence(session, null);
+      }
+    }
+  }
+
+  public record Query(Session session, ClientFrame.Query query) implements Work {
+    @Override
+    public void run(ObjectRuntime runtime) {
+      HostedConnection connection = runtime.findOpenConnection(session);
+      if (connection == null) {
+        return;
+      }
+      HandlerTransaction transaction = runtime.begin(session.getPrincipal(), true);
+      Refusal refusal =
+          runtime.invoke(
+              "onQuery",
+              object -> {
+                byte[] reply = object.onQuery(connection, query.payload());
+                byte[] copy = Bytes.copyWithin("the reply", reply, Limits.MAX_VALUE_BYTES + 1024);
+                var answer = new ServerFrame.Answer(query.id(), runtime.getPosition(), copy);
+                transaction.addOutput(new Effect.Frame(session, answer, copy.length), copy.length);
+              });
+      transaction.commit();
+      if (refusal != null) {
+        refuse(runtime, refusal);
+      }
+    }
+
+    @Override
+    public void refuse(ObjectRuntime runtime, Refusal refusal) {
+      var frame = new ServerFrame.QueryError(query.id(), refusal.error());
+      runtime.emit(new Effect.Frame(session, frame, 0));
+    }
+
+    @Override
+    public byte[] getPayload() {
+      return query.payload();
+    }
+  }
+
+  /** A plain socket has no frame for an error, so a handler that throws closes it. */
+  public record Plain(Session session, PlainMessage message) implements Work {
+    @Override
+    public void run(ObjectRuntime runtime) {
+      HostedConnection connection = runtime.findOpenConnection(session);
+      if (connection == null) {
+        return;
+      }
+      var incoming = new PlainIncoming(connection, message.payload(), message.isText());
+      Refusal refusal =
+          runtime.invokeAndCommit(
+              "onMessage",
+              session.getPrincipal(),
+              false,
+              object -> object.onMessage(connection, incoming));
+      if (refusal == null) {
+        runtime.emit(_ -> session.acknowledgePlainMessage());
+      } else {
+        connection.fail(refusal);
+      }
+    }
+
+    @Override
+    public void refuse(ObjectRuntime runtime, Refusal refusal) {
+      failConnection(runtime, session, refusal);
+    }
+
+    @Override
+    public byte[] getPayload() {
+      return message.payload();
+    }
+  }
+
+  static void failConnection(ObjectRuntime runtime, Session session, Refusal refusal) {
+    HostedConnection connection = runtime.findOpenConnection(session);
+    if (connection != null) {
+      connection.fail(refusal);
+    }
+  }
+
+  private record PlainIncoming(HostedConnection connection, byte[] payload, boolean isText)
+      implements Message {
+    @Override
+    public void reply(byte[] reply) {
+      connection.sendMessage(reply, isText);
+    }
+  }
+}

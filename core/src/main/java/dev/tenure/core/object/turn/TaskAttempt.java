@@ -1,0 +1,132 @@
+package dev.tenure.core.object.turn;
+
+import dev.tenure.api.Principal;
+import dev.tenure.api.RefusedException;
+import dev.tenure.api.Task;
+import dev.tenure.api.TaskResult;
+import dev.tenure.api.TaskRunner;
+import dev.tenure.core.port.Cancellable;
+import dev.tenure.core.port.Turn;
+import dev.tenure.core.storage.state.Operation;
+import dev.tenure.wire.ErrorCode;
+import dev.tenure.wire.HostError;
+import java.util.Objects;
+import java.util.function.Consumer;
+import java.util.function.IntPredicate;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** One attempt to run a task. Thread: {@link #run} on its own, and the rest on the shard. */
+public final class TaskAttempt implements Turn {
+  private static final Logger LOGGER = LoggerFactory.getLogger(TaskAttempt.class);
+  private static final int MAX_ATTEMPT_COUNT = 10;
+
+  public interface Listener {
+    /**
+     * {@code result} is null if the task has to run again. {@code resultBytes} is the size of the
+     * value that the runner has returned, or -1.
+     */
+    void handleCompleted(@Nullable TaskResult result, int resultBytes);
+  }
+
+  private final ActorHandle actor;
+  private final Task task;
+  private final @Nullable TaskRunner taskRunner;
+  private final IntPredicate tryKeepResult;
+  private final Listener listener;
+  private @Nullable TaskResult result;
+  private int resultBytes = -1;
+  private Cancellable timeout = Cancellable.NONE;
+
+  public TaskAttempt(
+      ActorHandle actor,
+      Task task,
+      @Nullable TaskRunner taskRunner,
+      IntPredicate tryKeepResult,
+      Listener listener) {
+    this.actor = actor;
+    this.task = task;
+    this.taskRunner = taskRunner;
+    this.tryKeepResult = tryKeepResult;
+    this.listener = listener;
+  }
+
+  @Override
+  public void run() {
+    CurrentObject.runAs(task.objectId(), this::runTask);
+  }
+
+  private void runTask() {
+    try {
+      byte[] value = Objects.requireNonNull(taskRunner, "the type has no task runner").run(task);
+      resultBytes = Objects.requireNonNull(value, "the task returned null").length;
+      if (tryKeepResult.test(resultBytes)) {
+        result = new TaskResult.Succeeded(task, value);
+      }
+    } catch (Throwable thrown) {
+      LOGGER.warn(
+          "task failed: object={}, task={}, attempt={}: {}",
+          task.objectId(),
+          task.name(),
+          task.attempt(),
+          thrown.toString());
+      if (thrown instanceof RefusedException || task.attempt() >= MAX_ATTEMPT_COUNT) {
+        result = new TaskResult.Failed(task, thrown.toString());
+      }
+    }
+  }
+
+  @Override
+  public void complete() {
+    timeout.cancel();
+    listener.handleCompleted(result, resultBytes);
+  }
+
+  @Override
+  public void handleDetached(Runnable interruptThread) {
+    timeout =
+        actor.getScheduler().schedule(actor.getConfig().taskTimeout().toNanos(), interruptThread);
+  }
+
+  @Override
+  public boolean isSlow() {
+    return true;
+  }
+
+  /** The task's reservation covers {@code result}, so the mailbox does not count it. */
+  public record ResultWork(
+      long entryId, TaskResult result, Effect removal, Consumer<HostError> onRefused)
+      implements Work {
+    @Override
+    public void run(ObjectRuntime runtime) {
+      if (!runtime.getState().hasOutboxEntry(entryId)) {
+        // Salvage has applied the result of an earlier run.
+        runtime.emit(removal);
+        return;
+      }
+      HandlerTransaction transaction = runtime.begin(Principal.SYSTEM, false);
+      Refusal refusal = runtime.invoke("onTaskResult", object -> object.onTaskResult(result));
+      if (refusal == null || refusal.isDeliberate()) {
+        removeTask(runtime, transaction);
+      } else {
+        refuse(runtime, refusal);
+      }
+    }
+
+    @Override
+    public void refuse(ObjectRuntime runtime, Refusal refusal) {
+      if (refusal.error().hasCode(ErrorCode.OBJECT_DELETED)) {
+        removeTask(runtime, runtime.begin(Principal.SYSTEM, false));
+      } else {
+        runtime.emit(_ -> onRefused.accept(refusal.error()));
+      }
+    }
+
+    private void removeTask(ObjectRuntime runtime, HandlerTransaction transaction) {
+      transaction.applyUnchecked(new Operation.RemoveOutboxEntry(entryId));
+      transaction.commit();
+      runtime.emit(removal);
+    }
+  }
+}

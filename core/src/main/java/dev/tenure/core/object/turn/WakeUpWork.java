@@ -1,0 +1,33 @@
+package dev.tenure.core.object.turn;
+
+import dev.tenure.core.session.endpoint.Invocation;
+import dev.tenure.core.session.endpoint.InvocationResult;
+
+/**
+ * The call that a due entry of the wake-up index causes. It is answered after a checkpoint that
+ * holds the firing, and after which another entry covers whatever is still pending.
+ */
+public record WakeUpWork(Exchange exchange, long entryMillis) implements CallHandler {
+  public static final String OPERATION = Invocation.Call.WAKE_UP_OPERATION;
+
+  @Override
+  public void run(ObjectRuntime runtime) {
+    var alarms = runtime.getState().scanAlarms();
+    if (alarms.hasNext() && alarms.next().timeMillis() <= runtime.getOutput().getTimeMillis()) {
+      runtime.getOutput().setFollowUp(AlarmWork.FIRST);
+    }
+    InvocationResult answer = Exchange.createAnswer(Bytes.EMPTY, runtime.getPosition());
+    runtime.emit(
+        actor -> {
+          if (!actor.isStopping()) {
+            actor.getOwned().checkpoint(entryMillis, () -> exchange.finish(answer));
+          }
+        });
+  }
+
+  /** An entry may be stale, and then the application is not disturbed. */
+  @Override
+  public boolean runsHandler() {
+    return false;
+  }
+}

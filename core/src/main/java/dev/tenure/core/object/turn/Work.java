@@ -1,0 +1,64 @@
+package dev.tenure.core.object.turn;
+
+import java.util.Arrays;
+
+/**
+ * One item of an object's mailbox.
+ *
+ * <p>Invariant: an item is immutable and acts only through the runtime, so it can run again if its
+ * turn is abandoned. Thread: a turn, except where a method says otherwise.
+ */
+public interface Work {
+  /** Bounds how long a busy object keeps the shard from the others. */
+  int MAX_COUNT_PER_TURN = 256;
+
+  /** An item that needs no activated instance, and runs even if the object refuses handlers. */
+  interface WithoutHandler extends Work {
+    @Override
+    default boolean runsHandler() {
+      return false;
+    }
+  }
+
+  /** What an item does after a {@link MemoryShortage}. */
+  enum ShortagePolicy {
+    /** It cannot run twice, so its handler fails with the refusal. */
+    FAIL,
+    /** It runs again, and the later items wait for it. */
+    WAIT_IN_ORDER,
+    /** It runs again, and the later items go on meanwhile. */
+    WAIT_UNORDERED
+  }
+
+  /** Runs the item. If {@link #runsHandler}, the application instance is activated. */
+  void run(ObjectRuntime runtime);
+
+  /** Takes the place of {@link #run} if the object cannot run handlers. */
+  default void refuse(ObjectRuntime runtime, Refusal refusal) {}
+
+  default boolean runsHandler() {
+    return true;
+  }
+
+  /** Runs on the shard, in place of {@link #run}, if the object stops first. */
+  default void cancel() {}
+
+  /** Returns the client's bytes that the item holds. */
+  default byte[] getPayload() {
+    return Bytes.EMPTY;
+  }
+
+  /** Returns the size of all data that the item holds. */
+  default long getByteCount() {
+    return getPayload().length;
+  }
+
+  default ShortagePolicy getShortagePolicy() {
+    return ShortagePolicy.WAIT_IN_ORDER;
+  }
+
+  /** Returns a hash that is the same when a client repeats this work at another owner. */
+  default int getFingerprint() {
+    return Arrays.hashCode(getPayload());
+  }
+}
