@@ -46,7 +46,8 @@ class MemoryBudgetTest {
 
     assertThat(budget.tryReserve(LOG, 190 * MEGABYTE)).isTrue();
     assertThat(budget.tryReserve(RESPONSE, 40 * MEGABYTE)).isTrue();
-    assertThat(budget.tryReserve(REQUEST, 40 * MEGABYTE)).isTrue();
+    assertThat(budget.tryReserve(REQUEST, 30 * MEGABYTE)).isTrue();
+    assertThat(budget.getAvailableBytes(MemoryPurpose.SMALL_INPUT)).isPositive();
     assertThat(budget.isOverLimit()).isFalse();
   }
 

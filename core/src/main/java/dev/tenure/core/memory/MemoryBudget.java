@@ -131,11 +131,10 @@ public final class MemoryBudget {
         || (waiters.getWaiterCount() > 0 && waiters.hasWaiterBelowCeiling(current));
   }
 
-  /** Whether input holds more than half of what it can get. */
-  public boolean isInputUnderPressure() {
+  /** Whether the pool of {@code purpose} holds more than half of what it can get. */
+  public boolean isHalfFull(MemoryPurpose purpose) {
     MemoryLedger current = getLedger();
-    return current.getUsedBytes(MemoryPool.INPUT)
-        >= current.getAvailableBytes(MemoryPool.INPUT, true);
+    return current.getUsedBytes(purpose.pool) >= current.getAvailableBytes(purpose.pool, true);
   }
 
   /** Whether output that clients have not read holds memory that other work needs. */

@@ -10,7 +10,8 @@ enum MemoryPool {
   OUTPUT(5, 100),
   STATE(0, 100),
   WORK(10, 100),
-  INPUT(5, 25),
+  INPUT(4, 25),
+  SMALL_INPUT(1, 25),
   CONNECTION(0, 25);
 
   final int guaranteedPercent;

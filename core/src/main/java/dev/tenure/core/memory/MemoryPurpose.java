@@ -42,15 +42,26 @@ public enum MemoryPurpose {
   REQUEST(MemoryPool.INPUT),
   /** Work that waits for an object's turn. */
   MAILBOX(MemoryPool.INPUT),
+  /** Small requests and mailbox items, in a pool of their own that large ones cannot fill. */
+  SMALL_INPUT(MemoryPool.SMALL_INPUT),
   /**
    * Client connections, and their tags, prefixes and attachments at the gateway and at the owner.
    */
   CONNECTION(MemoryPool.CONNECTION);
 
+  private static final int MAX_SMALL_INPUT_BYTES = 4 << 10;
+
   final MemoryPool pool;
 
   MemoryPurpose(MemoryPool pool) {
     this.pool = pool;
+  }
+
+  /** Returns the purpose that one item of this purpose and of {@code byteCount} is charged to. */
+  public MemoryPurpose selectBySize(long byteCount) {
+    return byteCount <= MAX_SMALL_INPUT_BYTES && (this == REQUEST || this == MAILBOX)
+        ? SMALL_INPUT
+        : this;
   }
 
   /** Whether a client, a task or the bucket decides how long it is held. */

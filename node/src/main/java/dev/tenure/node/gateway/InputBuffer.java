@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
  * The bytes of a connection that have been read and not decoded, and the size of its next read.
  *
  * <p>Invariant: between reads, a connection holds no direct buffer and no input without a charge.
- * While input is under pressure, a read exceeds the credit of its message by at most {@link
+ * While input holds half of its memory, a read exceeds the credit of its message by at most {@link
  * MessageBuffer#UNRESERVED_BYTES}.
  *
  * <p>Thread: the connection's.
@@ -39,7 +39,7 @@ final class InputBuffer extends DefaultMaxMessagesRecvByteBufAllocator {
     return new MaxMessageHandle() {
       @Override
       public int guess() {
-        boolean isBurst = totalBytesRead() > 0 && !budget.isInputUnderPressure();
+        boolean isBurst = totalBytesRead() > 0 && !budget.isHalfFull(MemoryPurpose.UPLOAD);
         return Math.clamp(
             message.getMissingBytes(),
             isBurst ? BURST_READ_BYTES : MessageBuffer.UNRESERVED_BYTES,

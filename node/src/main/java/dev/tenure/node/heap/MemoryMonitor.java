@@ -24,7 +24,7 @@ import org.slf4j.LoggerFactory;
 public final class MemoryMonitor {
   private static final Logger LOG = LoggerFactory.getLogger(MemoryMonitor.class);
   private static final Duration INTERVAL = Duration.ofMillis(250);
-  private static final int SAMPLES_BETWEEN_COLLECTIONS = 8;
+  private static final int SAMPLES_BETWEEN_COLLECTIONS = 20;
   private static final int SAMPLES_BETWEEN_WARNINGS = 240;
   private static final String OLD_GENERATION = "ZGC Old Generation";
 
@@ -73,7 +73,8 @@ public final class MemoryMonitor {
       untracked.recordSample(budget.getTrackedBytes(), usedShare);
       collector.map(GarbageCollectorMXBean::getLastGcInfo).ifPresent(this::checkHeap);
       reservation.resizeTo(untracked.getByteCount());
-      if (untracked.getByteCount() > 0 && sampleNumber >= nextWarningNumber) {
+      if (untracked.getByteCount() > budget.getLimitBytes() / 8
+          && sampleNumber >= nextWarningNumber) {
         nextWarningNumber = sampleNumber + SAMPLES_BETWEEN_WARNINGS;
         logExcess(usedShare);
       }

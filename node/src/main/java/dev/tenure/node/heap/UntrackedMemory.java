@@ -14,7 +14,7 @@ final class UntrackedMemory {
 
   private final long budgetBytes;
 
-  /** Half of the heap beyond the budget. The collector needs the other half for garbage. */
+  /** Of the heap beyond the budget, what pages that are partly garbage may take: three quarters. */
   private final long toleratedBytes;
 
   private long peakTrackedBytes;
@@ -24,7 +24,7 @@ final class UntrackedMemory {
 
   UntrackedMemory(long budgetBytes, long maxHeapBytes) {
     this.budgetBytes = budgetBytes;
-    toleratedBytes = (maxHeapBytes - budgetBytes) / 2;
+    toleratedBytes = (maxHeapBytes - budgetBytes) / 4 * 3;
   }
 
   /**

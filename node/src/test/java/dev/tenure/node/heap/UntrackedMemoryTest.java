@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import org.junit.jupiter.api.Test;
 
-/** A budget of 700 in a heap of 1,000, which tolerates 150 beyond the reservations. */
+/** A budget of 700 in a heap of 1,000, which tolerates 225 beyond the reservations. */
 class UntrackedMemoryTest {
   private final UntrackedMemory untracked = new UntrackedMemory(700, 1000);
 
@@ -16,7 +16,7 @@ class UntrackedMemoryTest {
     assertThat(untracked.needsCollection()).isTrue();
 
     untracked.recordCollection(550, 100);
-    assertThat(untracked.getByteCount()).isEqualTo(250);
+    assertThat(untracked.getByteCount()).isEqualTo(175);
 
     untracked.recordCollection(240, 100);
     assertThat(untracked.getByteCount()).isZero();

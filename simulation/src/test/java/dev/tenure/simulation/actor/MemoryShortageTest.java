@@ -117,6 +117,16 @@ class MemoryShortageTest {
   }
 
   @Test
+  void admitsSmallInputWhileLargeInputExceedsItsPool() {
+    TestSocket socket = fleet.connect(FIRST, "client");
+    fillMemory(fleet.fleet.getNodes(), MemoryPurpose.REQUEST);
+    reservations.forEach(filled -> filled.resizeTo(2 * filled.getByteCount()));
+
+    assertThat(socket.send("put a 1")).isInstanceOf(ServerFrame.Confirm.class);
+    assertThat(fleet.post(FIRST, "put b 1;get").body()).isEqualTo("a=1 b=1");
+  }
+
+  @Test
   void refusesAForwardedRequestThatItsOwnerHasNoMemoryFor() {
     SimulatedNode owner = fleet.findOwner(FIRST);
     fillMemory(List.of(owner), MemoryPurpose.REQUEST);

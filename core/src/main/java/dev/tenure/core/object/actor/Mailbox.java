@@ -36,7 +36,7 @@ final class Mailbox {
     return items.size() < config.maxMailboxCount()
         && byteCount < config.maxMailboxBytes()
         && ((items.isEmpty() && !memory.getBudget().isOverLimit())
-            || memory.hasRoomFor(MemoryPurpose.MAILBOX, work.getByteCount()));
+            || memory.hasRoomFor(selectPurpose(work), work.getByteCount()));
   }
 
   void add(Work work) {
@@ -85,11 +85,15 @@ final class Mailbox {
     }
   }
 
+  private static MemoryPurpose selectPurpose(Work work) {
+    return MemoryPurpose.MAILBOX.selectBySize(work.getByteCount());
+  }
+
   private void updateByteCount(Work work, int sign) {
     long difference =
         sign * (MemoryBudget.getArrayBytes(work.getByteCount()) + ITEM_OVERHEAD_BYTES);
     byteCount += difference;
     counters.mailboxBytes += difference;
-    memory.addBytes(MemoryPurpose.MAILBOX, difference);
+    memory.addBytes(selectPurpose(work), difference);
   }
 }

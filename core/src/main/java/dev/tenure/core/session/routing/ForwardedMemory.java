@@ -24,20 +24,24 @@ final class ForwardedMemory {
 
   /** Returns the refusal, or null if {@code byteCount} is reserved. */
   @Nullable HostError tryReserve(long id, Object subject, long byteCount) {
-    if (!memory.tryReserve(purpose, byteCount)) {
+    if (!memory.tryReserve(purpose.selectBySize(byteCount), byteCount)) {
       return memory.getBudget().createRefusal(subject, purpose, byteCount);
     }
-    memory.release(purpose, bytesById.put(id, byteCount));
+    releaseBytes(bytesById.put(id, byteCount));
     return null;
   }
 
   /** It does nothing for an unknown {@code id}. */
   void release(long id) {
-    memory.release(purpose, bytesById.remove(id));
+    releaseBytes(bytesById.remove(id));
   }
 
   void releaseAll() {
-    bytesById.forEachLong((_, byteCount) -> memory.release(purpose, byteCount));
+    bytesById.forEachLong((_, byteCount) -> releaseBytes(byteCount));
     bytesById.clear();
+  }
+
+  private void releaseBytes(long byteCount) {
+    memory.release(purpose.selectBySize(byteCount), byteCount);
   }
 }

@@ -188,7 +188,7 @@ final class FramedSession extends GatewaySession {
     }
     InputBudget budget = context.inputBudget;
     if (budget.hasRoomFor(payload)
-        && !(budget.isUnderPressure() && getWaitNanos() > InputBudget.STALL_NANOS)) {
+        && !(budget.isUnderPressure(payload) && getWaitNanos() > InputBudget.STALL_NANOS)) {
       return true;
     }
     context.events.recordEvent("gateway_overloaded");

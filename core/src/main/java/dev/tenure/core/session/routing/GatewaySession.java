@@ -46,6 +46,7 @@ abstract sealed class GatewaySession extends RoutedWork
   private boolean isClosed;
   private boolean isReading = true;
   private long heldBytes;
+  private long heldSmallBytes;
 
   /** Receives the events of one attachment, until it ends. */
   private final class Attachment implements SessionOutput {
@@ -239,6 +240,8 @@ abstract sealed class GatewaySession extends RoutedWork
       return;
     }
     heldBytes += byteCount;
+    heldSmallBytes +=
+        InputBudget.selectPurpose(byteCount) == MemoryPurpose.SMALL_INPUT ? byteCount : 0;
     context.inputBudget.add(byteCount);
     boolean shouldRead = heldBytes < MAX_HELD_BYTES && !isInputWindowFull();
     if (shouldRead != isReading) {
@@ -288,7 +291,7 @@ abstract sealed class GatewaySession extends RoutedWork
     attachment = null;
     output.close();
     context.sessions.remove(this);
-    context.inputBudget.add(-heldBytes);
+    context.inputBudget.releaseAll(heldBytes, heldSmallBytes);
     countSavedState(-1);
     SessionInput attached = upstream;
     upstream = null;

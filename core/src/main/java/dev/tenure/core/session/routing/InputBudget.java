@@ -35,24 +35,37 @@ final class InputBudget {
     return payload.length + OVERHEAD_BYTES;
   }
 
-  /** Whether input is admitted only from sources whose earlier input is being answered. */
-  boolean isUnderPressure() {
-    return memory.getBudget().isInputUnderPressure();
+  /** Whether such input is admitted only from sources whose earlier input is being answered. */
+  boolean isUnderPressure(byte[] payload) {
+    return memory.getBudget().isHalfFull(selectPurpose(getCost(payload)));
   }
 
   boolean hasRoomFor(byte[] payload) {
-    return memory.hasRoomFor(MemoryPurpose.REQUEST, getCost(payload));
+    return memory.hasRoomFor(selectPurpose(getCost(payload)), getCost(payload));
   }
 
   /** Input that cannot be refused, such as a plain socket's, is taken until this is true. */
-  boolean isOverLimit() {
-    return isUnderPressure() && memory.getBudget().isOverLimit();
+  boolean isOverLimit(byte[] payload) {
+    return isUnderPressure(payload) && memory.getBudget().isOverLimit();
   }
 
-  /** Adds {@code byteCount}, which is negative when input is released. */
-  void add(long byteCount) {
-    usedBytes += byteCount;
-    memory.addBytes(MemoryPurpose.REQUEST, byteCount);
+  /** Adds the {@code cost} of one item, which is negative when the item is released. */
+  void add(long cost) {
+    usedBytes += cost;
+    memory.addBytes(selectPurpose(cost), cost);
+  }
+
+  /**
+   * Releases items that cost {@code totalBytes}, of which the small ones cost {@code smallBytes}.
+   */
+  void releaseAll(long totalBytes, long smallBytes) {
+    usedBytes -= totalBytes;
+    memory.release(MemoryPurpose.REQUEST, totalBytes - smallBytes);
+    memory.release(MemoryPurpose.SMALL_INPUT, smallBytes);
+  }
+
+  static MemoryPurpose selectPurpose(long cost) {
+    return MemoryPurpose.REQUEST.selectBySize(Math.abs(cost));
   }
 
   long getUsedBytes() {

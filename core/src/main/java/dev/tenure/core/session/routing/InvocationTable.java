@@ -29,7 +29,7 @@ final class InvocationTable {
   void submit(ObjectId objectId, Invocation invocation, Router.OutcomeCallback callback) {
     InputBudget budget = context.inputBudget;
     if (!budget.hasRoomFor(invocation.body())
-        || (budget.isUnderPressure() && isStalled(objectId))) {
+        || (budget.isUnderPressure(invocation.body()) && isStalled(objectId))) {
       context.events.recordEvent("gateway_overloaded");
       callback.handleOutcome(new InvocationResult.Failed(InputBudget.EXHAUSTED, null), "");
       return;

@@ -34,7 +34,7 @@ final class PlainSession extends GatewaySession {
     if (isFinished()) {
       return;
     }
-    if (context.inputBudget.isOverLimit()) {
+    if (context.inputBudget.isOverLimit(message.payload())) {
       context.events.recordEvent("gateway_overloaded");
       fail(InputBudget.EXHAUSTED);
       return;
@@ -86,7 +86,8 @@ final class PlainSession extends GatewaySession {
 
   @Override
   boolean isInputWindowFull() {
-    return unacknowledged.size()
-        >= (context.inputBudget.isUnderPressure() ? 1 : MAX_UNACKNOWLEDGED_MESSAGES);
+    return unacknowledged.size() >= MAX_UNACKNOWLEDGED_MESSAGES
+        || (!unacknowledged.isEmpty()
+            && context.inputBudget.isUnderPressure(unacknowledged.getLast().payload()));
   }
 }
