@@ -1,6 +1,6 @@
 /*
- * One object's head under claims, checkpoints, releases and drains (R4, R12 to R14, and step 5 of
- * recovery), by several incarnations at once. Run it with bin/model-check.
+ * One object's head under claims, checkpoints, releases, transfers and drains (R4, R12 to R14, R19,
+ * and step 5 of recovery), by several incarnations at once. Run it with bin/model-check.
  *
  * The logs are reduced to what log.pml shows about them: closing a log keeps every committed write
  * and a prefix of the rest, and nothing else commits or passes a barrier afterwards.
@@ -8,6 +8,8 @@
  * No process is ever obliged to take a step. That covers crashes, pauses, outages and spurious
  * rejections, and lets a CAS land after any delay. An incarnation whose log is closed does not know
  * it, and keeps writing to the head.
+ *
+ * TRANSFERS adds R19, which multiplies the states.
  *
  * Writes are numbered in the order in which handlers make them. A history or an object's state is
  * the set of its writes, as a bit mask.
@@ -33,6 +35,9 @@
 #define RESUME_AFTER_RELEASE 8        /* takes an unanswered release as not applied */
 #define DROP_BEFORE_RELEASE 9         /* takes an unanswered release as applied */
 #define DRAIN_TRUSTS_SUPERSEDED 10    /* takes a lost race for another node's claim */
+#define CLAIM_KEEPS_OFFER 11          /* an offer outlives the target's own claim */
+#define OFFER_OF_FORMER_OWNER 12      /* an offer counts without a head write after its acceptance */
+#define START_ANY_EPOCH 13            /* starts an epoch that is not above the offer's */
 #define MUTATED(name) (MUTATION == name)
 #ifndef MUTATION
 #define MUTATION 0
@@ -42,10 +47,14 @@
 #define BIT(index) (1 << (index))
 #define INCLUDES(set, subset) (((set) & (subset)) == (subset))
 
-/* The head's writers: the incarnations, a drainer, and a request that its sender has forgotten. */
+/*
+ * The head's writers: the incarnations, a drainer, and a request that its sender has forgotten.
+ * NOTICE only holds the last transferred head, which may reach its target late and repeatedly.
+ */
 #define DRAINER NODE_COUNT
 #define ORPHAN (NODE_COUNT + 1)
-#define WRITER_COUNT (NODE_COUNT + 2)
+#define NOTICE (NODE_COUNT + 2)
+#define WRITER_COUNT (NODE_COUNT + 3)
 
 typedef Head { byte owner = NOBODY; byte epoch; byte history }
 
@@ -65,13 +74,14 @@ Writer writers[WRITER_COUNT];
 Write writes[WRITE_COUNT];
 Log logs[NODE_COUNT];
 Activation activations[NODE_COUNT];
+byte offerEpochs[NODE_COUNT]; /* the sender's epoch in a node's prepared offer, or 0 */
 byte writeCount, committed;
 
 /* Scratch variables, meaningful only inside one d_step. */
 hidden byte i, j, tail;
 
 #ifdef WITNESS
-bool sawLateClaim, sawRelease, sawDrainedTail;
+bool sawLateClaim, sawRelease, sawDrainedTail, sawTransfer;
 #define RECORD(event) event = true
 #else
 #define RECORD(event) skip
@@ -141,6 +151,7 @@ proctype Bucket(byte writer) {
 
 #define SELF activations[node]
 #define REQUEST writers[node]
+#define TARGET ((node + 1) % NODE_COUNT)
 #define COMMITTED_STATE (SELF.state & ~(SELF.ownWrites & ~committed))
 
 inline sendCheckpoint(newOwner, newPhase) {
@@ -163,7 +174,8 @@ proctype Incarnation(byte node) {
        :: else
        fi;
        REQUEST.body.epoch = REQUEST.body.epoch + (MUTATED(CLAIM_KEEPS_EPOCH) -> 0 : 1);
-       REQUEST.body.owner = node; REQUEST.pending = true; SELF.phase = CLAIMING
+       REQUEST.body.owner = node; REQUEST.pending = true; SELF.phase = CLAIMING;
+       offerEpochs[node] = (MUTATED(CLAIM_KEEPS_OFFER) -> offerEpochs[node] : 0)
      }
   :: d_step {
        SELF.phase == CLAIMING && (REQUEST.applied || (MUTATED(SERVE_UNCONFIRMED_CLAIM) && IS_SUPERSEDED(node))) ->
@@ -201,9 +213,41 @@ proctype Incarnation(byte node) {
        SELF.phase == RESIDENT && (INCLUDES(committed, SELF.ownWrites) || MUTATED(RELEASE_BEFORE_COMMIT)) ->
        sendCheckpoint(NOBODY, RELEASING)
      }
-  :: d_step { SELF.phase == RELEASING && REQUEST.applied -> RECORD(sawRelease); dropObject(node) }
+  :: d_step {
+       SELF.phase == RELEASING && REQUEST.applied ->
+       if
+       :: REQUEST.body.owner == NOBODY -> RECORD(sawRelease)
+       :: else -> copyHead(writers[NOTICE].body, REQUEST.body); writers[NOTICE].hasCurrentEtag = REQUEST.hasCurrentEtag
+       fi;
+       dropObject(node)
+     }
   :: d_step { MUTATED(RESUME_AFTER_RELEASE) && SELF.phase == RELEASING && CAN_ORPHAN(node) -> orphanRequest(node); SELF.phase = RESIDENT }
   :: d_step { MUTATED(DROP_BEFORE_RELEASE) && SELF.phase == RELEASING && CAN_ORPHAN(node) -> orphanRequest(node); dropObject(node) }
+
+#ifdef TRANSFERS
+  /* R19. The target accepts an offer, and the sender's next head write succeeds. */
+  :: d_step {
+       SELF.phase == RESIDENT && (REQUEST.hasCurrentEtag || MUTATED(OFFER_OF_FORMER_OWNER)) ->
+       offerEpochs[TARGET] = SELF.epoch
+     }
+  /* The sender cannot know whether the offer still exists. */
+  :: d_step {
+       SELF.phase == RESIDENT && INCLUDES(committed, SELF.ownWrites) && SELF.epoch < MAX_EPOCH ->
+       sendCheckpoint(TARGET, RELEASING); REQUEST.body.epoch++
+     }
+  :: d_step {
+       SELF.phase == ABSENT && writers[NOTICE].body.owner == node && writers[NOTICE].body.epoch < MAX_EPOCH ->
+       copyHead(REQUEST.body, writers[NOTICE].body); REQUEST.hasCurrentEtag = writers[NOTICE].hasCurrentEtag;
+       SELF.phase = PREPARING
+     }
+  :: d_step {
+       SELF.phase == PREPARING && REQUEST.body.owner == node && offerEpochs[node] != 0 &&
+         (REQUEST.body.epoch > offerEpochs[node] || MUTATED(START_ANY_EPOCH)) ->
+       RECORD(sawTransfer); offerEpochs[node] = 0;
+       SELF.epoch = REQUEST.body.epoch; SELF.state = REQUEST.body.history; SELF.phase = RESIDENT;
+       forgetRequest(node)
+     }
+#endif
 
   /* An owner loses its head only after its log was closed, or after its own release. */
   :: d_step {
@@ -282,14 +326,14 @@ inline checkInvariants() {
   assert(j <= 1);
 
 #ifdef WITNESS
-  assert(!(sawLateClaim && sawRelease && sawDrainedTail && head.history == BIT(WRITE_COUNT) - 1))
+  assert(!(sawLateClaim && sawTransfer && sawRelease && sawDrainedTail && head.history == BIT(WRITE_COUNT) - 1))
 #endif
 }
 
 init {
   byte index;
   atomic {
-    for (index : 0 .. WRITER_COUNT - 1) { run Bucket(index) }
+    for (index : 0 .. ORPHAN) { run Bucket(index) }
     for (index : 0 .. NODE_COUNT - 1) { run Incarnation(index); run Recovery(index) }
     run Drainer()
   }

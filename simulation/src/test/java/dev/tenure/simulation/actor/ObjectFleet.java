@@ -7,6 +7,7 @@ import dev.tenure.api.ObjectId;
 import dev.tenure.api.Position;
 import dev.tenure.api.Principal;
 import dev.tenure.core.CoreConfig;
+import dev.tenure.core.cluster.ClusterConfig;
 import dev.tenure.core.model.ObjectKey;
 import dev.tenure.core.object.activation.ActivationConfig;
 import dev.tenure.core.object.activation.ObjectCommand;
@@ -15,6 +16,7 @@ import dev.tenure.core.object.model.ActorConfig;
 import dev.tenure.core.object.model.ObjectDefinition;
 import dev.tenure.core.session.endpoint.Invocation;
 import dev.tenure.core.session.endpoint.InvocationResult;
+import dev.tenure.core.session.routing.RoutingConfig;
 import dev.tenure.core.storage.history.Head;
 import dev.tenure.core.storage.history.HistoryKeys;
 import dev.tenure.core.storage.history.LossReport;
@@ -53,13 +55,21 @@ final class ObjectFleet {
 
   ObjectFleet(
       long seed, ActivationConfig activation, ActorConfig config, ObjectDefinition definition) {
-    CoreConfig base = SimulationConfigs.createDefaultConfig();
+    this(seed, SimulationConfigs.createDefaultConfig().cluster(), activation, config, definition);
+  }
+
+  ObjectFleet(
+      long seed,
+      ClusterConfig cluster,
+      ActivationConfig activation,
+      ActorConfig config,
+      ObjectDefinition definition) {
     world = new World(seed, Boolean.getBoolean("tenure.simulation.trace") ? System.out : null);
     fleet =
         new Fleet(
             world,
             new BucketStore(world),
-            new CoreConfig(base.cluster(), activation, config, base.routing()),
+            new CoreConfig(cluster, activation, config, RoutingConfig.createDefault()),
             _ -> Application.of(definition));
     for (int index = 0; index < 3; index++) {
       fleet.addNode("zone-" + index);

@@ -108,7 +108,8 @@ class PlacementScenarioTest {
     assertThat(requests).doesNotContainKey("GET history");
     assertThat(NoteFleet.getStatus(notes.findOwner(id)).memoryBytes()).isGreaterThan(6 << 20);
     assertThat(notes.get(id, "k5")).isEqualTo(value);
-    assertThat(notes.getEventCount("object_claimed")).isEqualTo(2);
+    assertThat(notes.getEventCount("object_claimed")).isEqualTo(1);
+    assertThat(notes.getEventCount("object_transferred")).isEqualTo(1);
     assertThat(notes.getEventCount("object_claimed_with_tail")).isZero();
   }
 

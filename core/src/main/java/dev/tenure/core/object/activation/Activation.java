@@ -99,10 +99,9 @@ final class Activation<R extends ResidentObject> {
     this.callback = callback;
   }
 
-  /** Starts with what a handover has supplied, if anything. A stale head only fails its CAS. */
-  void start(@Nullable StoredHead knownHead, @Nullable StateSnapshot knownState) {
-    hasBaseState = knownState != null;
-    baseState.complete(Optional.ofNullable(knownState));
+  /** Starts with the head that a handover has supplied, if any. A stale one only fails its CAS. */
+  void start(@Nullable StoredHead knownHead) {
+    baseState.complete(Optional.empty());
     if (knownHead == null) {
       ticket.queueHeadRead(() -> store.readHead(key, this::handleHead));
     } else {
@@ -148,11 +147,16 @@ final class Activation<R extends ResidentObject> {
     }
     IncarnationId owner = stored.head().owner();
     if (owner == null || owner.equals(ownership.getLog().getIncarnation())) {
-      if (owner != null) {
-        host.recordEvent("late_claim");
-      }
       Head head = stored.head();
       isSearching = false;
+      if (owner != null) {
+        IncomingMove move = takeIncomingMove();
+        if (move != null && move.isTransferredBy(head)) {
+          startTransferred(stored);
+          return;
+        }
+        host.recordEvent("late_claim");
+      }
       claim(
           stored,
           new History(key, head.manifest()),
@@ -209,6 +213,30 @@ final class Activation<R extends ResidentObject> {
                 }
               }
             });
+  }
+
+  /** Starts the epoch that the previous owner has claimed for this incarnation (R19). */
+  private void startTransferred(StoredHead stored) {
+    isClaiming = true;
+    host.recordEvent("object_transferred");
+    Pending<HistoryResult<StateSnapshot>> loaded =
+        loadState(new History(key, stored.head().manifest()));
+    new ClaimWriter(host, key, _ -> loaded.await(state -> finish(stored, state)))
+        .checkImage(stored);
+  }
+
+  /** Ends the accepted offer of the object, if any, and keeps its state for the next load. */
+  private @Nullable IncomingMove takeIncomingMove() {
+    IncomingMove move = ownership.getIncomingMoves().get(id);
+    StateSnapshot prepared = move == null ? null : move.findPreparedState();
+    if (move != null && prepared != null && !hasBaseState) {
+      memory.takeReservation(move.getMemory());
+      baseState = new Pending<>();
+      baseState.complete(Optional.of(prepared));
+      hasBaseState = true;
+    }
+    ownership.getIncomingMoves().expire(id);
+    return move;
   }
 
   private void reportOwner(Member owner) {
@@ -272,6 +300,7 @@ final class Activation<R extends ResidentObject> {
     if (ownership.isEnded()) {
       return;
     }
+    takeIncomingMove();
     Optional<Location<R>> elsewhere =
         placer.selectPlacement(
             schemaVersion,

@@ -29,6 +29,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.ObjIntConsumer;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -49,6 +50,7 @@ final class Checkpointer {
    * What one checkpoint does beyond adding the records.
    *
    * @param snapshot if not null, the state after the last record, to be stored
+   * @param changeOwner amends the next head for a release or a transfer
    * @param edits if not null, records that are not logged. Readers do not see them until the head
    *     holds them.
    */
@@ -57,7 +59,7 @@ final class Checkpointer {
       @Nullable StateSnapshot snapshot,
       int inlineBytes,
       WakeUpPlan wakeUp,
-      boolean isRelease,
+      UnaryOperator<Head> changeOwner,
       @Nullable Iterator<WriteRecord> edits) {}
 
   private final Ownership<?> ownership;
@@ -140,6 +142,10 @@ final class Checkpointer {
     return Math.min(firstUploadingOffset, firstBufferedOffset);
   }
 
+  boolean isUploading() {
+    return firstUploadingOffset != NO_OFFSET;
+  }
+
   boolean isCommitted() {
     return lastOffset < ownership.getLog().getCommittedEnd();
   }
@@ -166,7 +172,7 @@ final class Checkpointer {
                   .head()
                   .advance(manifest, Math.max(loggedSchemaVersion, editSchemaVersion))
                   .withIndexedWakeUp(request.wakeUp().indexedMillis());
-          replaceHead(request.store(), request.isRelease() ? head.withoutOwner() : head, callback);
+          replaceHead(request.store(), request.changeOwner().apply(head), callback);
         };
     Consumer<Manifest> addEdits =
         manifest -> {

@@ -58,7 +58,7 @@ record ClaimWriter(HostContext<?> host, ObjectKey objectKey, Consumer<WriteResul
         });
   }
 
-  private void checkImage(StoredHead claimed) {
+  void checkImage(StoredHead claimed) {
     Position position = host.images().findImagePosition(objectKey);
     Runnable onDone = () -> callback.accept(new Written(claimed));
     if (position == null) {

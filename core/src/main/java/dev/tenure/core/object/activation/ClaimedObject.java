@@ -8,6 +8,7 @@ import dev.tenure.core.cluster.ReplicatedLog;
 import dev.tenure.core.cluster.placement.ObjectLoad;
 import dev.tenure.core.memory.MemoryPurpose;
 import dev.tenure.core.memory.Reservation;
+import dev.tenure.core.model.IncarnationId;
 import dev.tenure.core.model.ObjectKey;
 import dev.tenure.core.model.Pending;
 import dev.tenure.core.object.activation.HeadUpdates.ReleaseKind;
@@ -143,7 +144,7 @@ final class ClaimedObject<R extends ResidentObject> implements OwnedObject {
 
   @Override
   public long getImportedSequence() {
-    Manifest manifest = checkpointer.getStoredHead().head().manifest();
+    Manifest manifest = getHead().manifest();
     return manifest.startsAtImport() ? manifest.getStart().sequence() : 0;
   }
 
@@ -240,8 +241,24 @@ final class ClaimedObject<R extends ResidentObject> implements OwnedObject {
     release(ReleaseKind.URGENT);
   }
 
-  void release(ReleaseKind kind) {
+  private void release(ReleaseKind kind) {
     stop(ResidentObject.StopReason.RELEASED, () -> writeRelease(kind));
+  }
+
+  /**
+   * Stops the object and gives the next epoch to {@code target} (R19). If a write has meanwhile
+   * exceeded {@code acceptedSchemaVersion}, the target's code may be too old, and it only releases.
+   */
+  void transferTo(IncarnationId target, int acceptedSchemaVersion) {
+    stop(
+        ResidentObject.StopReason.RELEASED,
+        () -> {
+          if (getSchemaVersion() > acceptedSchemaVersion) {
+            writeRelease(ReleaseKind.URGENT);
+          } else if (!ownership.isEnded()) {
+            updates.writeTransfer(target, state == null ? null : state.snapshot());
+          }
+        });
   }
 
   @Override
@@ -377,7 +394,16 @@ final class ClaimedObject<R extends ResidentObject> implements OwnedObject {
 
   @Override
   public Claim getClaim() {
-    return checkpointer.getStoredHead().head().claim();
+    return getHead().claim();
+  }
+
+  Head getHead() {
+    return checkpointer.getStoredHead().head();
+  }
+
+  /** Whether a checkpoint has started since {@code head} was confirmed. */
+  boolean hasCheckpointedSince(Head head) {
+    return getHead().revision() != head.revision() || checkpointer.isUploading();
   }
 
   History getHistory() {
@@ -401,7 +427,7 @@ final class ClaimedObject<R extends ResidentObject> implements OwnedObject {
   }
 
   void measureMemory() {
-    long inlineBytes = checkpointer.getStoredHead().head().manifest().inline().length();
+    long inlineBytes = getHead().manifest().inline().length();
     memory.setOtherBytes(inlineBytes + getResident().getRetainedBytes());
     memory.setRecordBytes(checkpointer.getUncheckpointedBytes());
   }

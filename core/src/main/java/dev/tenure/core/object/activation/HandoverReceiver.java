@@ -3,77 +3,80 @@ package dev.tenure.core.object.activation;
 import dev.tenure.api.ObjectId;
 import dev.tenure.core.memory.MemoryBudget;
 import dev.tenure.core.memory.MemoryPurpose;
+import dev.tenure.core.model.ObjectKey;
 import dev.tenure.core.object.activation.HandoverMessage.Offer;
 import dev.tenure.core.port.Cancellable;
 import dev.tenure.core.port.ExpiringMap;
-import dev.tenure.core.storage.state.StateSnapshot;
-import java.time.Duration;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
+import java.util.function.LongConsumer;
 
 /**
- * The target's side of {@link HandoverSender}. It holds a received state until the release arrives.
- * The state may include uncommitted writes, so activation uses it only if the head contains its
- * position.
+ * The target's side of {@link HandoverSender}. It accepts offers and prepares their states, which
+ * an {@link Activation} then takes.
  *
- * <p>Thread: the event loop.
+ * <p>Thread: the shard.
  */
 final class HandoverReceiver<R extends ResidentObject> {
-
-  private static final Duration PART_TIMEOUT = Duration.ofSeconds(20);
-
-  private record Incoming(IncomingState state, LoadMemory memory) {}
+  private static final long MAX_OFFER_ID = 1L << 62;
 
   private final Ownership<R> ownership;
   private final HostContext<R> host;
   private final Locator<R> locator;
-  private final ExpiringMap<ObjectId, Incoming> incoming;
+  private final ExpiringMap<ObjectId, IncomingMove> incoming;
 
   HandoverReceiver(Ownership<R> ownership, Locator<R> locator) {
     this.ownership = ownership;
     this.host = ownership.getHost();
     this.locator = locator;
-    this.incoming =
-        new ExpiringMap<>(host.scheduler(), PART_TIMEOUT, expired -> expired.memory().close());
+    this.incoming = ownership.getIncomingMoves();
   }
 
-  void handleMessage(HandoverMessage message, Consumer<Boolean> reply) {
+  void handleMessage(HandoverMessage message, LongConsumer reply) {
     switch (message) {
       case Offer offer -> probeBucket(offer, reply);
-      case HandoverMessage.Part part -> storePart(part, reply);
+      case HandoverMessage.Part part ->
+          continueMove(
+              part.id(),
+              part.offerId(),
+              reply,
+              (move, onResult) -> move.addPart(part.encoded(), onResult));
+      case HandoverMessage.Prepare prepare ->
+          continueMove(
+              prepare.id(),
+              prepare.offerId(),
+              reply,
+              (move, onResult) -> prepareState(move, prepare, onResult));
       case HandoverMessage.Released released -> {
-        Incoming received = incoming.get(released.id());
-        incoming.remove(released.id());
-        locator.adopt(
-            released.id(),
-            released.head(),
-            received == null ? null : assemble(received),
-            received == null
-                ? new LoadMemory(host, released.id(), MemoryPurpose.LOAD)
-                : received.memory());
-        reply.accept(true);
+        locator.adopt(released.id(), released.head());
+        reply.accept(HandoverMessage.DECLINED);
       }
     }
   }
 
-  /** A node without the bucket could not claim the object, which would then run nowhere. */
-  private void probeBucket(Offer offer, Consumer<Boolean> reply) {
+  /** Whether a sender may be writing a head that names this incarnation. */
+  boolean expectsTransfer() {
+    return incoming.streamValues().anyMatch(IncomingMove::isPrepared);
+  }
+
+  /** A node without the bucket would stop the object when its lease expires. */
+  private void probeBucket(Offer offer, LongConsumer reply) {
     Cancellable probe = host.probeBucket(() -> handleOffer(offer, reply));
     host.scheduler().schedule(HandoverSender.CALL_TIMEOUT_NANOS, probe::cancel);
   }
 
-  private void handleOffer(Offer offer, Consumer<Boolean> reply) {
+  private void handleOffer(Offer offer, LongConsumer reply) {
     var memory = new LoadMemory(host, offer.id(), MemoryPurpose.LOAD);
     incoming.expire(offer.id());
-    int localVersion = host.factory().getSchemaVersions().getOrDefault(offer.id().type(), -1);
-    if (localVersion < offer.schemaVersion()
+    if (!hasSchemaVersion(offer.id(), offer.schemaVersion())
         || !ownership.canAccept(offer.stateBytes())
         || !leavesRoomToGrow(offer.stateBytes())
         || !memory.getReservation().tryGrowTo(offer.stateBytes())) {
-      reply.accept(false);
+      reply.accept(HandoverMessage.DECLINED);
       return;
     }
-    incoming.put(offer.id(), new Incoming(new IncomingState(host.urgentStore()), memory));
+    long offerId = host.node().random().nextLong(1, MAX_OFFER_ID);
+    incoming.put(offer.id(), new IncomingMove(offerId, memory, host.urgentStore()));
     host.placement()
         .admitMove(
             offer.id(),
@@ -83,7 +86,7 @@ final class HandoverReceiver<R extends ResidentObject> {
               if (!isAdmitted) {
                 incoming.expire(offer.id());
               }
-              reply.accept(isAdmitted);
+              reply.accept(isAdmitted ? offerId : HandoverMessage.DECLINED);
             });
   }
 
@@ -94,21 +97,42 @@ final class HandoverReceiver<R extends ResidentObject> {
         <= budget.getAttainableBytes(MemoryPurpose.LOAD);
   }
 
-  private void storePart(HandoverMessage.Part part, Consumer<Boolean> reply) {
-    Incoming received = incoming.get(part.id());
-    if (received == null) {
-      reply.accept(false);
-    } else {
-      incoming.put(part.id(), received);
-      received.state().addPart(part.encoded(), reply);
-    }
+  private boolean hasSchemaVersion(ObjectId objectId, int schemaVersion) {
+    return host.factory().getSchemaVersions().getOrDefault(objectId.type(), -1) >= schemaVersion;
   }
 
-  private @Nullable StateSnapshot assemble(Incoming received) {
-    StateSnapshot state = received.state().findSnapshot();
-    if (state == null) {
-      host.recordEvent("handover_state_incomplete");
+  /** Runs {@code step} and renews the offer's lifetime, if the offer still exists. */
+  private void continueMove(
+      ObjectId objectId,
+      long offerId,
+      LongConsumer reply,
+      BiConsumer<IncomingMove, Consumer<Boolean>> step) {
+    IncomingMove move = incoming.get(objectId);
+    if (move == null || move.getOfferId() != offerId) {
+      reply.accept(HandoverMessage.DECLINED);
+      return;
     }
-    return state;
+    incoming.put(objectId, move);
+    step.accept(move, isDone -> reply.accept(isDone ? offerId : HandoverMessage.DECLINED));
+  }
+
+  private void prepareState(
+      IncomingMove move, HandoverMessage.Prepare prepare, Consumer<Boolean> callback) {
+    ObjectId objectId = prepare.id();
+    Consumer<Boolean> onLoaded =
+        isLoaded -> {
+          boolean isCurrent = move.equals(incoming.get(objectId));
+          boolean isReady = isLoaded && isCurrent && ownership.isAccepting();
+          if (isCurrent && !isReady) {
+            incoming.expire(objectId);
+          }
+          callback.accept(isReady);
+        };
+    if (prepare.target().equals(ownership.getLog().getIncarnation())
+        && hasSchemaVersion(objectId, prepare.head().schemaVersion())) {
+      move.prepare(ownership.getLoader(), ObjectKey.of(objectId), prepare.head(), onLoaded);
+    } else {
+      onLoaded.accept(false);
+    }
   }
 }

@@ -1,6 +1,5 @@
 package dev.tenure.core.object.activation;
 
-import dev.tenure.api.ObjectId;
 import dev.tenure.core.cluster.placement.ObjectLoad;
 import dev.tenure.core.model.Address;
 import dev.tenure.core.model.Member;
@@ -8,26 +7,35 @@ import dev.tenure.core.model.TaskLimiter;
 import dev.tenure.core.peer.Service;
 import dev.tenure.core.port.PeerNetwork;
 import dev.tenure.core.port.PeerNetwork.Lane;
+import dev.tenure.core.storage.history.Head;
 import dev.tenure.core.storage.history.HistoryResult;
 import dev.tenure.core.storage.history.Parallel;
 import dev.tenure.core.storage.state.SnapshotEncoder;
-import dev.tenure.wire.ByteWriter;
+import dev.tenure.wire.ByteReader;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 import java.util.stream.IntStream;
 
 /**
- * Moves an object to another node: a release and a claim, with the slow parts done beforehand. The
- * target gets a copy of the state while the object still runs, and rolls it forward from the
- * released head like an image. The object thus stalls for two head CASes, whatever its size.
+ * Moves an object to another node (R19). The target gets a copy of the state and rolls it forward
+ * while the object still runs. The object then stalls for one head CAS, whatever its size.
  *
- * <p>Any message may be lost, and the target then loads from the bucket or never claims.
+ * <p>Any message may be lost. The object then stays, or the target claims it as usual.
  *
- * <p>Thread: the event loop.
+ * <p>Thread: the shard.
  */
 final class HandoverSender<R extends ResidentObject> {
   static final long CALL_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(2);
   private static final int MAX_CONCURRENT_PARTS = 2;
+
+  /** A target without a copy loads the state from the bucket in this time. */
+  private static final long PREPARE_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(10);
+
+  /** A longer round is repeated, because its writes would enlarge the head of the transfer. */
+  private static final long MAX_ROUND_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+
+  private static final int MAX_ROUND_COUNT = 3;
 
   private final HostContext<R> host;
   private final Locator<R> locator;
@@ -56,98 +64,23 @@ final class HandoverSender<R extends ResidentObject> {
         target,
         Lane.INTERACTIVE,
         offer,
-        isAccepted -> {
-          if (isAccepted) {
-            sendState(object, target, () -> checkpointThenRelease(object, target, callback));
+        CALL_TIMEOUT_NANOS,
+        offerId -> {
+          if (offerId == HandoverMessage.DECLINED) {
+            reportDeclined(callback);
           } else {
-            host.recordEvent("handover_declined");
-            callback.accept(false);
+            new Move(object, target, offerId, callback).sendState();
           }
         });
   }
 
-  private void sendState(ClaimedObject<R> object, Member target, Runnable onSent) {
-    int partBytes = host.config().history().snapshotPartBytes();
-    long storedSequence = object.getHistory().manifest().getSnapshotSequence();
-    object.captureSnapshot(
-        snapshot ->
-            snapshot.ifPresentOrElse(
-                state ->
-                    host.scheduler()
-                        .runInBackground(
-                            () -> SnapshotEncoder.createFull(state, storedSequence, partBytes),
-                            encoder -> sendParts(object.getId(), target, encoder, onSent)),
-                onSent));
+  private void reportDeclined(Consumer<Boolean> callback) {
+    host.recordEvent("handover_declined");
+    callback.accept(false);
   }
 
-  /** Stops at the first failure. Parts are encoded one at a time, so that they arrive in order. */
-  private void sendParts(
-      ObjectId objectId, Member target, SnapshotEncoder encoder, Runnable onSent) {
-    var encodingQueue = new TaskLimiter(1);
-    Parallel.<Integer, Boolean>map(
-        IntStream.range(0, encoder.getPartCount()).boxed().toList(),
-        MAX_CONCURRENT_PARTS,
-        (index, onResult) ->
-            encodingQueue.submit(
-                onEncoded ->
-                    host.scheduler()
-                        .runInBackground(
-                            () -> encoder.encodePart(index),
-                            part -> {
-                              sendPart(objectId, target, part, onResult);
-                              onEncoded.run();
-                            })),
-        _ -> onSent.run());
-  }
-
-  private void sendPart(
-      ObjectId objectId, Member target, byte[] part, Consumer<HistoryResult<Boolean>> callback) {
-    Consumer<Boolean> onReply =
-        isStored ->
-            callback.accept(
-                isStored
-                    ? new HistoryResult.Success<>(true)
-                    : new HistoryResult.Failure<>(
-                        HistoryResult.Cause.DAMAGED, "part was not stored"));
-    if (part.length > PeerNetwork.MAX_FRAME_BYTES / 2) {
-      onReply.accept(false);
-    } else {
-      call(target, Lane.BULK, new HandoverMessage.Part(objectId, part), onReply);
-    }
-  }
-
-  /** Uploads chunks and a due snapshot first, so that the release is a single CAS. */
-  private void checkpointThenRelease(
-      ClaimedObject<R> object, Member target, Consumer<Boolean> callback) {
-    object.prepareRelease(
-        () -> {
-          if (!object.isRunning()) {
-            callback.accept(true);
-            return;
-          }
-          object.awaitEnding(
-              ending -> {
-                ByteWriter claim =
-                    new HandoverMessage.Released(object.getId(), ending.lastHead().orElse(null))
-                        .encode();
-                host.node()
-                    .messenger()
-                    .call(
-                        Address.ofObject(target.peer(), object.getKey()),
-                        Lane.INTERACTIVE,
-                        Service.HANDOVER,
-                        claim,
-                        CALL_TIMEOUT_NANOS,
-                        _ -> {});
-                locator.redirect(object.getId(), target);
-                host.recordEvent("object_handed_over");
-                callback.accept(true);
-              });
-          object.release(HeadUpdates.ReleaseKind.HANDOVER);
-        });
-  }
-
-  private void call(Member target, Lane lane, HandoverMessage message, Consumer<Boolean> callback) {
+  private void call(
+      Member target, Lane lane, HandoverMessage message, long timeoutNanos, LongConsumer callback) {
     host.node()
         .messenger()
         .call(
@@ -155,7 +88,124 @@ final class HandoverSender<R extends ResidentObject> {
             lane,
             Service.HANDOVER,
             message.encode(),
-            CALL_TIMEOUT_NANOS,
-            reply -> callback.accept(reply.isPresent() && reply.get().readBoolean()));
+            timeoutNanos,
+            reply ->
+                callback.accept(
+                    reply.map(ByteReader::readVarint).orElse(HandoverMessage.DECLINED)));
+  }
+
+  /** The steps after an accepted offer. */
+  private final class Move {
+    private final ClaimedObject<R> object;
+    private final Member target;
+    private final long offerId;
+    private final Consumer<Boolean> callback;
+    private int roundCount;
+
+    Move(ClaimedObject<R> object, Member target, long offerId, Consumer<Boolean> callback) {
+      this.object = object;
+      this.target = target;
+      this.offerId = offerId;
+      this.callback = callback;
+    }
+
+    void sendState() {
+      int partBytes = host.config().history().snapshotPartBytes();
+      long storedSequence = object.getHistory().manifest().getSnapshotSequence();
+      object.captureSnapshot(
+          snapshot ->
+              snapshot.ifPresentOrElse(
+                  state ->
+                      host.scheduler()
+                          .runInBackground(
+                              () -> SnapshotEncoder.createFull(state, storedSequence, partBytes),
+                              this::sendParts),
+                  this::startRound));
+    }
+
+    /**
+     * Stops at the first failure. Parts are encoded one at a time, so that they arrive in order.
+     */
+    private void sendParts(SnapshotEncoder encoder) {
+      var encodingQueue = new TaskLimiter(1);
+      Parallel.<Integer, Boolean>map(
+          IntStream.range(0, encoder.getPartCount()).boxed().toList(),
+          MAX_CONCURRENT_PARTS,
+          (index, onResult) ->
+              encodingQueue.submit(
+                  onEncoded ->
+                      host.scheduler()
+                          .runInBackground(
+                              () -> encoder.encodePart(index),
+                              part -> {
+                                sendPart(part, onResult);
+                                onEncoded.run();
+                              })),
+          _ -> startRound());
+    }
+
+    private void sendPart(byte[] part, Consumer<HistoryResult<Boolean>> onResult) {
+      LongConsumer onReply =
+          reply ->
+              onResult.accept(
+                  reply == offerId
+                      ? new HistoryResult.Success<>(true)
+                      : new HistoryResult.Failure<>(
+                          HistoryResult.Cause.DAMAGED, "part was not stored"));
+      if (part.length > PeerNetwork.MAX_FRAME_BYTES / 2) {
+        onReply.accept(HandoverMessage.DECLINED);
+      } else {
+        var message = new HandoverMessage.Part(object.getId(), offerId, part);
+        call(target, Lane.BULK, message, CALL_TIMEOUT_NANOS, onReply);
+      }
+    }
+
+    /**
+     * Checkpoints, and lets the target roll its copy forward to that head. The records that follow
+     * fit in the head of the transfer, so neither node has a blob to write or read in the stall.
+     */
+    private void startRound() {
+      roundCount++;
+      long startNanos = host.scheduler().getMonotonicNanos();
+      object.prepareRelease(
+          () -> {
+            if (!object.isRunning()) {
+              callback.accept(true);
+              return;
+            }
+            Head head = object.getHead();
+            call(
+                target,
+                Lane.INTERACTIVE,
+                new HandoverMessage.Prepare(object.getId(), offerId, target.incarnation(), head),
+                PREPARE_TIMEOUT_NANOS,
+                reply -> finishRound(reply == offerId, head, startNanos));
+          });
+    }
+
+    private void finishRound(boolean isPrepared, Head prepared, long startNanos) {
+      boolean isOutdated =
+          host.scheduler().getMonotonicNanos() - startNanos > MAX_ROUND_NANOS
+              || object.hasCheckpointedSince(prepared);
+      if (!object.isRunning()) {
+        callback.accept(true);
+      } else if (!isPrepared) {
+        reportDeclined(callback);
+      } else if (isOutdated && roundCount < MAX_ROUND_COUNT) {
+        host.recordEvent("handover_round_repeated");
+        startRound();
+      } else {
+        object.awaitEnding(this::notifyTarget);
+        object.transferTo(target.incarnation(), prepared.schemaVersion());
+      }
+    }
+
+    private void notifyTarget(ClaimedObject.Ending ending) {
+      var notice = new HandoverMessage.Released(object.getId(), ending.lastHead().orElse(null));
+      call(target, Lane.INTERACTIVE, notice, CALL_TIMEOUT_NANOS, _ -> {});
+      locator.redirect(object.getId(), target);
+      host.recordEvent("object_handed_over");
+      callback.accept(true);
+    }
   }
 }

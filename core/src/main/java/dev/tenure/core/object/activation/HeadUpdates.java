@@ -1,14 +1,16 @@
 package dev.tenure.core.object.activation;
 
+import dev.tenure.core.model.IncarnationId;
 import dev.tenure.core.model.TaskLimiter;
 import dev.tenure.core.storage.history.Head;
-import dev.tenure.core.storage.history.HistoryConfig;
 import dev.tenure.core.storage.history.HistoryResult;
 import dev.tenure.core.storage.state.StateSnapshot;
 import dev.tenure.core.storage.state.WriteRecord;
 import java.util.Iterator;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -28,9 +30,7 @@ final class HeadUpdates {
   enum ReleaseKind {
     /** Nobody: the object is idle. */
     BACKGROUND,
-    URGENT,
-    /** Connected clients, so the uploads are left to the next owner. */
-    HANDOVER
+    URGENT
   }
 
   private final ClaimedObject<?> object;
@@ -96,19 +96,40 @@ final class HeadUpdates {
    */
   void writeRelease(
       ReleaseKind kind, @Nullable StateSnapshot last, @Nullable Iterator<WriteRecord> edits) {
-    HistoryConfig config = host.config().history();
-    boolean isHandover = kind == ReleaseKind.HANDOVER;
+    submitRelease(
+        last,
+        () ->
+            new Checkpointer.Request(
+                kind == ReleaseKind.BACKGROUND ? host.backgroundStore() : host.urgentStore(),
+                edits == null && checkpointer.isSnapshotDue() ? last : null,
+                host.config().history().inlineBytes(),
+                planWakeUp(ResidentObject.NO_WAKE_UP),
+                Head::withoutOwner,
+                edits));
+  }
+
+  /**
+   * Like {@link #writeRelease}, but the head names {@code target} in a new epoch (R19). Clients
+   * wait, so the uploads are left to the target.
+   */
+  void writeTransfer(IncarnationId target, @Nullable StateSnapshot last) {
+    submitRelease(
+        last,
+        () ->
+            new Checkpointer.Request(
+                host.urgentStore(),
+                null,
+                host.config().history().claimInlineBytes(),
+                planWakeUp(ResidentObject.NO_WAKE_UP),
+                head -> head.withNewEpoch(object.getId(), target, host.scheduler().getWallMillis()),
+                null));
+  }
+
+  private void submitRelease(
+      @Nullable StateSnapshot last, Supplier<Checkpointer.Request> createRequest) {
     submitLastWrite(
         () -> {
-          boolean storesSnapshot = !isHandover && edits == null && checkpointer.isSnapshotDue();
-          var request =
-              new Checkpointer.Request(
-                  kind == ReleaseKind.BACKGROUND ? host.backgroundStore() : host.urgentStore(),
-                  storesSnapshot ? last : null,
-                  isHandover ? config.claimInlineBytes() : config.inlineBytes(),
-                  planWakeUp(ResidentObject.NO_WAKE_UP),
-                  true,
-                  edits);
+          Checkpointer.Request request = createRequest.get();
           checkpointer.writeCheckpoint(request, isWritten -> handleReleased(isWritten, last));
         });
   }
@@ -185,7 +206,12 @@ final class HeadUpdates {
     int inlineBytes = host.config().history().inlineBytes();
     checkpointer.writeCheckpoint(
         new Checkpointer.Request(
-            host.backgroundStore(), snapshot.orElse(null), inlineBytes, wakeUp, false, null),
+            host.backgroundStore(),
+            snapshot.orElse(null),
+            inlineBytes,
+            wakeUp,
+            UnaryOperator.identity(),
+            null),
         isWritten -> {
           if (isWritten) {
             host.recordEvent(snapshot.isPresent() ? "checkpoint_with_snapshot" : "checkpoint");

@@ -62,6 +62,13 @@ final class LoadMemory {
     replaceTakeover(null);
   }
 
+  /** Takes over the state that {@code source} has built. Neither may have a build in progress. */
+  void takeReservation(LoadMemory source) {
+    reservation.release();
+    reservation = source.reservation;
+    source.reservation = new Reservation(budget, purpose);
+  }
+
   /** Keeps the memory of the tail that the build reads, and releases that of an earlier one. */
   void replaceTakeover(@Nullable Takeover next) {
     if (takeover != null) {

@@ -10,7 +10,6 @@ import dev.tenure.core.model.ObjectKey;
 import dev.tenure.core.port.Cancellable;
 import dev.tenure.core.port.ExpiringMap;
 import dev.tenure.core.storage.history.StoredHead;
-import dev.tenure.core.storage.state.StateSnapshot;
 import dev.tenure.wire.ErrorCode;
 import dev.tenure.wire.HostError;
 import java.time.Duration;
@@ -97,7 +96,7 @@ final class Locator<R extends ResidentObject> implements ObjectDirectory<R> {
     } else {
       lookup = new Lookup(objectId);
       lookup.addWaiter(hints, callback);
-      lookup.start(null, null);
+      lookup.start(null);
     }
   }
 
@@ -110,17 +109,12 @@ final class Locator<R extends ResidentObject> implements ObjectDirectory<R> {
   }
 
   /**
-   * Claims an object that its previous owner has just released for this node. Its clients often
-   * arrive first, and their search for the owner is then replaced, which saves its bucket reads.
+   * Activates an object that its previous owner has just transferred to this node. Its clients
+   * often arrive first, and their search for the owner is then replaced, which saves its reads.
    */
-  void adopt(
-      ObjectId objectId,
-      @Nullable StoredHead head,
-      @Nullable StateSnapshot state,
-      LoadMemory memory) {
+  void adopt(ObjectId objectId, @Nullable StoredHead head) {
     Lookup lookup = lookups.get(objectId);
     if (ownership.findObject(objectId) != null || (lookup != null && !lookup.tryCancelSearch())) {
-      memory.close();
       return;
     }
     if (lookup == null) {
@@ -129,13 +123,15 @@ final class Locator<R extends ResidentObject> implements ObjectDirectory<R> {
     recentAnswers.remove(objectId);
     lookup.hints = new Hints(FINAL_HOP, List.of(), false);
     lookup.memory.close();
-    lookup.memory = memory;
+    lookup.memory = new LoadMemory(host, objectId, MemoryPurpose.LOAD);
     lookup.ticket.leaveStep();
     lookup.ticket.markUrgent();
-    lookup.start(head, state);
+    lookup.start(head);
   }
 
-  /** Sends requests to {@code target} while it claims the object, instead of claiming it back. */
+  /**
+   * Sends requests to {@code target} while it activates the object, instead of claiming it back.
+   */
   void redirect(ObjectId objectId, Member target) {
     recentAnswers.put(objectId, new Remote<>(target, false));
   }
@@ -207,13 +203,13 @@ final class Locator<R extends ResidentObject> implements ObjectDirectory<R> {
       }
     }
 
-    void start(@Nullable StoredHead knownHead, @Nullable StateSnapshot knownState) {
+    void start(@Nullable StoredHead knownHead) {
       if (ownership.isEnded()) {
         return;
       }
       ClaimedObject<R> stopping = ownership.findObject(id);
       if (stopping != null) {
-        stopping.awaitEnding(_ -> start(null, null));
+        stopping.awaitEnding(_ -> start(null));
         return;
       }
       Location<R> answer = findAnswerWithoutHead();
@@ -224,7 +220,7 @@ final class Locator<R extends ResidentObject> implements ObjectDirectory<R> {
       activation =
           new Activation<>(ownership, id, key, this, memory, ticket, this::handleActivation);
       scheduleSearch();
-      activation.start(knownHead, knownState);
+      activation.start(knownHead);
     }
 
     boolean tryCancelSearch() {

@@ -23,6 +23,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -274,7 +275,8 @@ public final class ObjectHost<R extends ResidentObject>
     if (incarnation != null) {
       incarnation.mover().drainObjects();
       if (incarnation.ownership().getObjectCount() > 0
-          || incarnation.locator().hasClaimsInProgress()) {
+          || incarnation.locator().hasClaimsInProgress()
+          || incarnation.receiver().expectsTransfer()) {
         return;
       }
       incarnation.ownership().measureObjects(_ -> {}, () -> {});
@@ -285,11 +287,10 @@ public final class ObjectHost<R extends ResidentObject>
   }
 
   private void handleHandover(ByteReader request, Consumer<ByteWriter> reply) {
-    Consumer<Boolean> onAnswer = answer -> reply.accept(new ByteWriter(1).writeBoolean(answer));
+    LongConsumer onAnswer = offerId -> reply.accept(new ByteWriter().writeVarint(offerId));
     if (current == null) {
-      onAnswer.accept(false);
+      onAnswer.accept(HandoverMessage.DECLINED);
     } else {
-
       current.receiver().handleMessage(HandoverMessage.decode(request), onAnswer);
     }
   }

@@ -6,9 +6,11 @@ import dev.tenure.core.memory.MemoryBudget;
 import dev.tenure.core.memory.MemoryPurpose;
 import dev.tenure.core.model.InvariantViolationException;
 import dev.tenure.core.model.TaskLimiter;
+import dev.tenure.core.port.ExpiringMap;
 import dev.tenure.core.storage.state.WriteRecord;
 import dev.tenure.wire.ByteWriter;
 import dev.tenure.wire.Limits;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -36,6 +38,9 @@ final class Ownership<R extends ResidentObject> {
 
   private static final long SLICE_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
 
+  /** An offer lasts this long after its sender's last call. */
+  private static final Duration OFFER_LIFETIME = Duration.ofSeconds(20);
+
   private record CommitWaiter(long offset, Runnable onCommitted) {}
 
   private final HostContext<R> host;
@@ -43,6 +48,7 @@ final class Ownership<R extends ResidentObject> {
   private final ByteWriter recordWriter = new ByteWriter();
   private final StateLoader loader;
   private final MemoryBudget budget;
+  private final ExpiringMap<ObjectId, IncomingMove> incomingMoves;
   private final Map<ObjectId, ClaimedObject<R>> objects = new HashMap<>();
 
   /** The same objects in an array, which is copied without touching them. */
@@ -61,6 +67,8 @@ final class Ownership<R extends ResidentObject> {
     this.log = log;
     this.loader = new StateLoader(host.scheduler(), host.images());
     this.budget = host.node().memory().getBudget();
+    this.incomingMoves =
+        new ExpiringMap<>(host.scheduler(), OFFER_LIFETIME, move -> move.getMemory().close());
   }
 
   HostContext<R> getHost() {
@@ -80,6 +88,10 @@ final class Ownership<R extends ResidentObject> {
 
   StateLoader getLoader() {
     return loader;
+  }
+
+  ExpiringMap<ObjectId, IncomingMove> getIncomingMoves() {
+    return incomingMoves;
   }
 
   TaskLimiter getCheckpointLimiter() {

@@ -1,0 +1,141 @@
+package dev.tenure.simulation.actor;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tenure.api.Connection;
+import dev.tenure.api.DurableObject;
+import dev.tenure.api.Message;
+import dev.tenure.api.ObjectContext;
+import dev.tenure.api.ObjectId;
+import dev.tenure.api.Position;
+import dev.tenure.core.cluster.ClusterConfig;
+import dev.tenure.core.object.activation.ActivationConfig;
+import dev.tenure.core.object.actor.ActorConfig;
+import dev.tenure.core.object.actor.ObjectDefinition;
+import dev.tenure.simulation.fleet.SimulatedNode;
+import dev.tenure.wire.ClientFrame;
+import dev.tenure.wire.ServerFrame;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.BooleanSupplier;
+import org.junit.jupiter.api.Test;
+
+/** How long the writes of a moving object wait, in virtual time and with the latencies of S3. */
+class MoveStallTest {
+  private static final int STEP_MILLIS = 2;
+
+  /** With journal files of the real size: recycling hundreds of small ones would delay commits. */
+  private final ObjectFleet objects =
+      new ObjectFleet(
+          1,
+          ClusterConfig.createDefault(),
+          ActivationConfig.createDefault(),
+          ActorConfig.createDefault(),
+          ObjectDefinition.of("test", Board::new));
+
+  private final SimulatedNode owner = objects.fleet.getNodes().getFirst();
+  private final List<Writer> writers = new ArrayList<>();
+  private int nowMillis;
+
+  /** The message {@code KEY SIZE} stores SIZE bytes under KEY. */
+  private record Board(ObjectContext context) implements DurableObject {
+    @Override
+    public void onMessage(Connection connection, Message message) {
+      String[] words = ObjectFleet.toText(message.payload()).split(" ", -1);
+      context.getStorage().put(words[0], new byte[Integer.parseInt(words[1])]);
+    }
+  }
+
+  /** An open-loop client of one object, which records the latency of its slowest write. */
+  private final class Writer {
+    final TestSocket socket;
+    final ArrayDeque<Integer> sendMillis = new ArrayDeque<>();
+    int stallMillis;
+
+    Writer(TestSocket socket) {
+      this.socket = socket;
+    }
+
+    void send(int byteCount) {
+      socket.startSend("stroke " + byteCount);
+      sendMillis.add(nowMillis);
+    }
+
+    void readConfirms() {
+      for (ServerFrame frame : socket.frames) {
+        if (frame instanceof ServerFrame.Confirm) {
+          stallMillis = Math.max(stallMillis, nowMillis - sendMillis.remove());
+        }
+      }
+      socket.frames.clear();
+    }
+  }
+
+  @Test
+  void drainStallsEachBusyObjectForOneBucketWrite() {
+    openObjects(400, 0);
+
+    List<Integer> stalls = measureDrain(20, 200);
+
+    assertThat(stalls.get(stalls.size() / 2)).as("p50").isLessThan(65);
+    assertThat(stalls.get(stalls.size() * 99 / 100)).as("p99").isLessThan(250);
+    assertThat(stalls.getLast()).isLessThan(1000);
+  }
+
+  @Test
+  void largeObjectsWithMuchTrafficStallNoLonger() {
+    openObjects(30, 3);
+
+    List<Integer> stalls = measureDrain(4, 4000);
+
+    assertThat(stalls.get(stalls.size() / 2)).as("p50").isLessThan(65);
+    assertThat(stalls.getLast()).isLessThan(250);
+  }
+
+  /** Activates objects on {@link #owner}, each with a writer on another node. */
+  private void openObjects(int objectCount, int stateMebibytes) {
+    for (int index = 0; writers.size() < objectCount; index++) {
+      var id = new ObjectId("test", "board-" + index);
+      if (objects.findOwner(id).equals(owner)) {
+        var hello = new ClientFrame.Hello("writer", "", Position.START, 0, 0, List.of());
+        SimulatedNode gateway = objects.fleet.getNodes().get(1 + index % 2);
+        var socket = new TestSocket(objects, gateway, id, hello);
+        socket.waitFor(ServerFrame.Welcome.class);
+        for (int keyIndex = 0; keyIndex < 4 * stateMebibytes; keyIndex++) {
+          socket.send("image-" + keyIndex + " " + (256 << 10));
+        }
+        socket.frames.clear();
+        writers.add(new Writer(socket));
+      }
+    }
+    objects.fleet.getNodes().forEach(node -> node.getBucketFaults().hasS3Latency = true);
+  }
+
+  /** Shuts the owner down under load, and returns the sorted stalls in milliseconds. */
+  private List<Integer> measureDrain(int intervalMillis, int writeBytes) {
+    owner.shutDown(() -> {});
+    writeUntil(() -> !owner.isRunning(), intervalMillis, writeBytes);
+    int endMillis = nowMillis + 1000;
+    writeUntil(() -> nowMillis > endMillis, intervalMillis, writeBytes);
+    assertThat(writers)
+        .allMatch(
+            writer ->
+                writer.sendMillis.stream().allMatch(sentMillis -> sentMillis > endMillis - 500));
+    return writers.stream().map(writer -> writer.stallMillis).sorted().toList();
+  }
+
+  private void writeUntil(BooleanSupplier condition, int intervalMillis, int writeBytes) {
+    while (!condition.getAsBoolean()) {
+      for (int index = 0; index < writers.size(); index++) {
+        if ((nowMillis + STEP_MILLIS * index) % intervalMillis == 0) {
+          writers.get(index).send(writeBytes);
+        }
+      }
+      objects.runFor(Duration.ofMillis(STEP_MILLIS));
+      nowMillis += STEP_MILLIS;
+      writers.forEach(Writer::readConfirms);
+    }
+  }
+}
