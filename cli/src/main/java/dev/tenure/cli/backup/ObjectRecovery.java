@@ -70,7 +70,9 @@ final class ObjectRecovery {
             "exists in the cluster; export what it holds now if you need that, and delete it first");
       }
       // The revisions continue, so that a later erasure reaches the blobs of a head that was lost.
-      baseRevision = Math.max(head.revision(), backedUp.revision());
+      long blobRevision =
+          target.await(callback -> target.getStore().findLastBlobRevision(key, callback));
+      baseRevision = Math.max(blobRevision, Math.max(head.revision(), backedUp.revision()));
       long firstEpoch =
           Math.max(
               generation.computeUnusedEpoch(), Math.max(head.epoch() + 1, cluster.firstEpoch()));

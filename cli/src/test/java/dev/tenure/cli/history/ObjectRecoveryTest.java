@@ -9,6 +9,8 @@ import dev.tenure.core.storage.state.Operation;
 import dev.tenure.core.storage.state.WriteRecord;
 import dev.tenure.wire.ByteWriter;
 import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
@@ -132,6 +134,19 @@ class ObjectRecoveryTest extends BackupFixtureTest {
 
     assertThat(readHistory("backup", "board/large", "--generation", "1"))
         .isEqualTo(expectedHistory);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void deletionErasesTheBlobsOfALostHeadThatWasReplaced(boolean isImported) throws IOException {
+    IntStream.range(0, 4).forEach(index -> appendValue("later" + index));
+    deleteKey("test", HEAD_KEY);
+    Path file = Files.writeString(directory.resolve("large.jsonl"), createLine("large", "new"));
+    checkSuccess(isImported ? run("import", file.toString()) : runRestore("test", "board/large"));
+
+    deleteObject(LARGE_KEY);
+
+    assertThat(listKeys(HistoryKeys.getBlobPrefix(LARGE_KEY))).isEmpty();
   }
 
   private void checkRecovered() {

@@ -104,8 +104,11 @@ public final class ObjectImporter {
         };
     Consumer<Manifest> writeHead =
         manifest -> {
+          // The time exceeds the revisions of a head that the bucket has lost, without a listing,
+          // so that a deletion erases the blobs of that head too (R18).
           Head next =
               head.advance(manifest, source.schemaVersion())
+                  .advancePast(nowMillis)
                   .withNewEpoch(source.id(), null, first.epoch());
           store.writeHead(key, stored, next, onResult);
         };
