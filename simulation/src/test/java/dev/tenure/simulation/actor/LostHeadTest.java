@@ -108,6 +108,24 @@ class LostHeadTest {
   }
 
   @Test
+  void nodeThatFindsNoHeadUsesTheLiveOwner() {
+    objects.post(FIRST, "put a 1");
+    var hello = new ClientFrame.Hello("client", "", Position.START, 0, 0, List.of());
+    SimulatedNode other = objects.fleet.addNode("zone-0");
+    objects.waitUntilSettled();
+    deleteKeys(HEAD_KEY);
+
+    new TestSocket(objects, other, FIRST, hello).send("put b 2");
+    objects.runFor(Duration.ofSeconds(1));
+
+    assertThat(getBucket().listKeys(HEAD_KEY)).hasSize(1);
+    assertThat(objects.getEventCount("head_recreated")).isPositive();
+    assertThat(objects.get(FIRST, "get").body()).isEqualTo("a=1 b=2");
+    assertThat(objects.readLossReports()).isEmpty();
+  }
+
+  /** The owner is paused while the other node asks for it. */
+  @Test
   void ownerDeclaresTheLossAndYieldsIfAnotherNodeHasCreatedAHead() {
     Position lost = objects.post(FIRST, "put a lost").position();
     SimulatedNode owner = objects.findOwner(FIRST);
@@ -116,9 +134,13 @@ class LostHeadTest {
     deleteKeys(HEAD_KEY);
     SimulatedNode other = objects.fleet.addNode("zone-0");
     objects.waitUntilSettled();
+    Runnable resume = owner.suspend(false);
     new TestSocket(objects, other, FIRST, hello).send("put c new");
+    resume.run();
     long appendedEnd = owner.getLogStatus().appendedEnd();
 
+    objects.runFor(Duration.ofSeconds(1));
+    assertThat(objects.getEventCount("checkpoint_fenced")).isEqualTo(1);
     objects.waitUntil(
         "the floor has passed the lost records",
         () -> owner.getLogStatus().floorOffset() >= appendedEnd);

@@ -130,9 +130,24 @@ final class Activation<R extends ResidentObject> {
       return;
     }
     switch (result) {
+      case Success<StoredHead>(StoredHead stored) when stored.etag() == null ->
+          routeWithoutHead(stored);
       case Success<StoredHead>(StoredHead stored) -> route(stored);
       case Failure<StoredHead> failure -> reportFailure(failure);
     }
+  }
+
+  /** The object is new, unless the bucket has lost the head of one that a peer runs (R18). */
+  private void routeWithoutHead(StoredHead absent) {
+    ticket.leaveStep();
+    OwnerSearch.findOwnerWithoutHead(
+        host,
+        id,
+        owner -> {
+          if (!isCancelled && !ownership.isEnded()) {
+            owner.ifPresentOrElse(this::reportOwner, () -> route(absent));
+          }
+        });
   }
 
   private void route(StoredHead stored) {

@@ -295,8 +295,17 @@ final class ClaimedObject<R extends ResidentObject> implements OwnedObject {
         });
   }
 
+  /**
+   * A release cannot be undone (R14), so it follows only a write of the head that has just
+   * succeeded, and is then one small CAS.
+   */
   void prepareRelease(Runnable onPrepared) {
-    updates.prepareRelease(onPrepared);
+    updates.forceCheckpoint(onPrepared);
+  }
+
+  /** Writes the head even if nothing is new, because a peer has found none (R18). */
+  void rewriteHead() {
+    updates.forceCheckpoint(() -> {});
   }
 
   /** Queues a background checkpoint, unless one is queued or running. */

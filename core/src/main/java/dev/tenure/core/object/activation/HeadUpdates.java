@@ -54,12 +54,9 @@ final class HeadUpdates {
     queueCheckpoint(firedMillis, false, callback);
   }
 
-  /**
-   * Writes the head while the object still runs, even if nothing is new. A release cannot be undone
-   * (R14), so it follows only a write that has just succeeded, and is then one small CAS.
-   */
-  void prepareRelease(Runnable onPrepared) {
-    queueCheckpoint(ResidentObject.NO_WAKE_UP, true, _ -> onPrepared.run());
+  /** Writes the head while the object still runs, even if nothing is new. */
+  void forceCheckpoint(Runnable onDone) {
+    queueCheckpoint(ResidentObject.NO_WAKE_UP, true, _ -> onDone.run());
   }
 
   private void queueCheckpoint(long firedMillis, boolean isForced, Consumer<Boolean> callback) {

@@ -108,7 +108,7 @@ public final class ObjectHost<R extends ResidentObject>
                     key,
                     revision,
                     result -> callback.accept(result instanceof HistoryResult.Success<?>)));
-    OwnerSearch.registerHandler(host, objectId -> findResident(objectId) != null);
+    OwnerSearch.registerHandler(host, this::findObject);
     host.images().loadIndex();
   }
 

@@ -2,27 +2,34 @@ package dev.tenure.core.object.activation;
 
 import dev.tenure.api.ObjectId;
 import dev.tenure.core.model.Address;
+import dev.tenure.core.model.Countdown;
 import dev.tenure.core.model.Member;
+import dev.tenure.core.model.Pending;
 import dev.tenure.core.peer.Service;
 import dev.tenure.core.port.PeerNetwork;
 import dev.tenure.core.storage.history.Fields;
-import dev.tenure.wire.ByteReader;
 import dev.tenure.wire.ByteWriter;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
-import java.util.function.Predicate;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Asks all peers who runs an object, when its head cannot be read. Without it, a bucket outage
- * would cut new clients off from resident objects that are not on their placement target. An answer
- * is only a routing hint. A node searches at a bounded rate.
+ * Asks all peers who runs an object, when its head cannot be read or does not exist. Without it, a
+ * bucket outage would cut new clients off from resident objects that are not on their placement
+ * target, and a head that the bucket has lost would give its object a second owner (R18). An answer
+ * is only a routing hint.
  *
  * <p>Thread: the event loop.
  */
 final class OwnerSearch {
   private static final long TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(1);
   private static final int MAX_CALLS_PER_SECOND = 1000;
+
+  /** The longest that an unresponsive peer delays the creation of an object. */
+  private static final long CREATION_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
   private final HostContext<?> host;
   private long windowStartNanos;
@@ -33,48 +40,83 @@ final class OwnerSearch {
     this.windowStartNanos = host.scheduler().getMonotonicNanos();
   }
 
-  static void registerHandler(HostContext<?> host, Predicate<ObjectId> isResident) {
+  /**
+   * An owner that is told of an absent head writes its head at once. That restores it, or fences
+   * the owner if the caller has stopped waiting and created one.
+   */
+  static void registerHandler(
+      HostContext<?> host, Function<ObjectId, @Nullable ClaimedObject<?>> findObject) {
     host.node()
         .messenger()
         .registerCall(
             Service.OWNER_SEARCH,
-            (_, request, reply) ->
-                reply.accept(
-                    new ByteWriter(1).writeBoolean(isResident.test(Fields.readObjectId(request)))));
+            (_, request, reply) -> {
+              ClaimedObject<?> object = findObject.apply(Fields.readObjectId(request));
+              boolean isHeadAbsent = request.readBoolean();
+              if (object != null && isHeadAbsent) {
+                object.rewriteHead();
+              }
+              reply.accept(new ByteWriter(1).writeBoolean(object != null && object.isRunning()));
+            });
   }
 
-  /** Runs {@code onFound} for each peer that answers that it runs the object. */
+  /** Runs {@code onFound} for each peer that answers that it runs the object, at a bounded rate. */
   void findOwner(ObjectId objectId, Consumer<Member> onFound) {
     long nowNanos = host.scheduler().getMonotonicNanos();
     if (nowNanos - windowStartNanos >= TimeUnit.SECONDS.toNanos(1)) {
       windowStartNanos = nowNanos;
       callCount = 0;
     }
-    if (callCount >= MAX_CALLS_PER_SECOND) {
-      return;
+    if (callCount < MAX_CALLS_PER_SECOND) {
+      callCount += host.cluster().getMembers().size() - 1;
+      askPeers(host, objectId, false, onFound, () -> {});
     }
+  }
+
+  /** Reports the peer that runs an object whose head is absent, or empty if none has said so. */
+  static void findOwnerWithoutHead(
+      HostContext<?> host, ObjectId objectId, Consumer<Optional<Member>> callback) {
+    var owner = new Pending<Optional<Member>>();
+    owner.await(callback);
+    askPeers(
+        host,
+        objectId,
+        true,
+        member -> owner.complete(Optional.of(member)),
+        () -> owner.complete(Optional.empty()));
+  }
+
+  private static void askPeers(
+      HostContext<?> host,
+      ObjectId objectId,
+      boolean isHeadAbsent,
+      Consumer<Member> onFound,
+      Runnable onDone) {
     var request = new ByteWriter();
     Fields.writeObjectId(objectId, request);
-    for (Member member : host.cluster().getMembers()) {
-      if (!host.placement().isOnLocalDisk(member)) {
-        callCount++;
-        Consumer<Optional<ByteReader>> onReply =
-            reply -> {
-              if (reply.isPresent() && reply.get().readBoolean()) {
-                host.recordEvent("owner_found_by_search");
-                onFound.accept(member);
-              }
-            };
-        host.node()
-            .messenger()
-            .call(
-                Address.ofObject(member.peer(), objectId),
-                PeerNetwork.Lane.INTERACTIVE,
-                Service.OWNER_SEARCH,
-                request,
-                TIMEOUT_NANOS,
-                onReply);
-      }
-    }
+    request.writeBoolean(isHeadAbsent);
+    List<Member> peers =
+        host.cluster().getMembers().stream()
+            .filter(member -> !host.placement().isOnLocalDisk(member))
+            .toList();
+    Countdown.runAll(
+        peers,
+        (member, onReplied) ->
+            host.node()
+                .messenger()
+                .call(
+                    Address.ofObject(member.peer(), objectId),
+                    PeerNetwork.Lane.INTERACTIVE,
+                    Service.OWNER_SEARCH,
+                    request,
+                    isHeadAbsent ? CREATION_TIMEOUT_NANOS : TIMEOUT_NANOS,
+                    reply -> {
+                      if (reply.isPresent() && reply.get().readBoolean()) {
+                        host.recordEvent("owner_found_by_search");
+                        onFound.accept(member);
+                      }
+                      onReplied.run();
+                    }),
+        onDone);
   }
 }
