@@ -62,7 +62,7 @@ final class CatalogBuilder {
     return catalog;
   }
 
-  /** Returns why the logs may lack confirmed writes. Other errors go to {@code scan}. */
+  /** Returns the defects of the cut. Other errors go to {@code scan}. */
   List<String> copyObjects(ObjectScan scan) {
     var listedHashes = new LongHashSet();
     var cut = new ConsistentCut(source, scan, List.of(), ConsistentCut.LOG_TIMEOUT_MILLIS);
@@ -82,7 +82,7 @@ final class CatalogBuilder {
       }
     }
     keepObjects(keptKeys, listedHashes, scan);
-    return cut.describeLaggingLogs();
+    return cut.describeDefects();
   }
 
   private Optional<Catalog.Item> findReusableItem(ObjectKey key) {

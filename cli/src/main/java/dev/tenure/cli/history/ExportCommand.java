@@ -141,7 +141,7 @@ public final class ExportCommand implements Callable<Integer> {
       } else {
         cut.visitCurrent((_, _) -> Optional.empty(), "export", visitor);
       }
-      List<String> warnings = cut.describeLaggingLogs();
+      List<String> warnings = cut.describeDefects();
       warnings.forEach(line -> output.getErr().println("warning: " + line));
       boolean isAccepted = warnings.isEmpty() || allowsIncomplete;
       if (!isAccepted) {

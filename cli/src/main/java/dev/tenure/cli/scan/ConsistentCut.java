@@ -20,6 +20,7 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BiPredicate;
 import java.util.function.Function;
+import java.util.stream.Stream;
 
 /**
  * Selects one position in each object's history, such that no selected write follows from one that
@@ -61,6 +62,7 @@ public final class ConsistentCut {
   private final long logTimeoutMillis;
   private final MessageCheck messages;
   private final Set<IncarnationId> laggingLogs = ConcurrentHashMap.newKeySet();
+  private List<String> erasureConflicts = List.of();
 
   /** An empty list of {@code objects} selects all. */
   public ConsistentCut(
@@ -74,7 +76,7 @@ public final class ConsistentCut {
 
   /**
    * Visits a cut with every write that was confirmed before this call, unless {@link
-   * #describeLaggingLogs} then says otherwise.
+   * #describeDefects} then says otherwise.
    *
    * @param label names the work in the progress report
    */
@@ -103,10 +105,16 @@ public final class ConsistentCut {
     } else {
       session.refreshLogs(SegmentReader.NO_WAIT);
     }
+    var erasures = new ErasureCheck(session);
     visitObjects(
         unchanged,
         label,
-        visitor,
+        (object, position) -> {
+          visitor.visitObject(object, position);
+          if (bounds.wasErased(object)) {
+            erasures.addErasedObject(object, position);
+          }
+        },
         object -> {
           if (isComplete) {
             noteLag(object);
@@ -116,6 +124,9 @@ public final class ConsistentCut {
         (object, position) ->
             messages.addObject(
                 object, position, bounds.getEarlier(object), bounds.getRequired(object)));
+    if (erasures.hasErasedObjects() && laggingLogs.isEmpty()) {
+      checkErasures(bounds, erasures);
+    }
   }
 
   /** Visits the cut of the writes that their owners stamped up to {@code point}. */
@@ -148,14 +159,16 @@ public final class ConsistentCut {
   }
 
   /**
-   * Describes each log that may lack confirmed writes, because its owner is dead or cannot upload.
+   * Describes each log that may lack confirmed writes, because its owner is dead or cannot upload,
+   * and each object whose erasure has made the cut inconsistent.
    */
-  public List<String> describeLaggingLogs() {
-    return laggingLogs.stream()
-        .map(
-            "log %s is not known to be in the bucket, as when its node is dead or cannot upload; later writes of its objects may be missing"
-                ::formatted)
-        .toList();
+  public List<String> describeDefects() {
+    Stream<String> logs =
+        laggingLogs.stream()
+            .map(
+                "log %s is not known to be in the bucket, as when its node is dead or cannot upload; later writes of its objects may be missing"
+                    ::formatted);
+    return Stream.concat(logs, erasureConflicts.stream()).toList();
   }
 
   /**
@@ -169,6 +182,22 @@ public final class ConsistentCut {
       return Position.START;
     }
     return position.sequence() < start.sequence() ? start : position;
+  }
+
+  private void checkErasures(CutBounds bounds, ErasureCheck erasures) {
+    refreshLogs();
+    bounds.visitObjects(
+        bounds::mayHaveChanged,
+        "check erasures",
+        key ->
+            session.readObject(
+                key,
+                object -> {
+                  noteLag(object);
+                  erasures.scanLaterRecords(object, messages.getSelectedSequence(key));
+                  return key;
+                }));
+    erasureConflicts = erasures.describeConflicts();
   }
 
   /** Visits each object at once, unless it {@code dependsOnOthers}. */

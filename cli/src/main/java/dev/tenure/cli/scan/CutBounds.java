@@ -5,6 +5,7 @@ import dev.tenure.api.Position;
 import dev.tenure.cli.common.BucketSession;
 import dev.tenure.core.model.ObjectKey;
 import dev.tenure.core.storage.history.BucketHistories.StoredObject;
+import dev.tenure.core.storage.history.Head;
 import dev.tenure.core.storage.history.HistoryPoint;
 import dev.tenure.core.storage.history.StoredHead;
 import java.util.List;
@@ -29,11 +30,17 @@ final class CutBounds {
   /** Stands for all records of an object that could not be read. */
   private static final Position UNBOUNDED = new Position(Long.MAX_VALUE, Long.MAX_VALUE);
 
-  /** {@code releasedVersion} is the {@link ObjectScan#computeReleasedVersion} of the first read. */
-  private record Bounds(Position earlier, Position required, long releasedVersion) {}
+  /**
+   * What is known of one object.
+   *
+   * @param releasedVersion the {@link ObjectScan#computeReleasedVersion} of the first read
+   * @param deletedEpoch that of the first read, or 0 if the object was not read
+   */
+  private record Bounds(
+      Position earlier, Position required, long releasedVersion, long deletedEpoch) {}
 
   private static final Bounds ABSENT =
-      new Bounds(Position.START, Position.START, ObjectScan.NO_VERSION);
+      new Bounds(Position.START, Position.START, ObjectScan.NO_VERSION, 0);
 
   private final BucketSession session;
   private final ObjectScan scan;
@@ -60,27 +67,46 @@ final class CutBounds {
         (key, etag) -> {
           Optional<Position> known = unchanged.findPosition(key, etag);
           known.ifPresent(
-              last -> putBounds(key, new Bounds(last, last, ObjectScan.computeVersion(etag))));
+              last -> putBounds(key, new Bounds(last, last, ObjectScan.computeVersion(etag), 0)));
           return known.isEmpty();
         },
         "read heads",
         key -> {
           StoredHead stored = session.readHead(key);
           Position last = stored.head().getLastPosition();
-          putBounds(key, new Bounds(last, last, ObjectScan.computeReleasedVersion(stored)));
+          putBounds(
+              key,
+              new Bounds(
+                  last,
+                  last,
+                  ObjectScan.computeReleasedVersion(stored),
+                  stored.head().claim().deletedEpoch()));
         });
   }
 
   /** Reads what has an owner or has changed. The session's logs must have been refreshed. */
   void readRequiredPositions(Consumer<StoredObject> onObject) {
     visitObjects(
-        (key, etag) -> getBounds(key).releasedVersion() != ObjectScan.computeVersion(etag),
+        this::mayHaveChanged,
         "read logs",
         key -> {
           StoredObject object = session.readObjectOrTombstone(key, Function.identity());
           onObject.accept(object);
           setRequired(key, object.history().getLast().position());
         });
+  }
+
+  /** Whether the object whose head has {@code etag} may have records that the first read lacks. */
+  boolean mayHaveChanged(ObjectKey key, String etag) {
+    return getBounds(key).releasedVersion() != ObjectScan.computeVersion(etag);
+  }
+
+  /** Whether a purge or a deletion may have removed records after the earlier position. */
+  boolean wasErased(StoredObject object) {
+    Bounds first = getBounds(object.history().objectKey());
+    Head head = object.head();
+    return head.claim().deletedEpoch() > first.deletedEpoch()
+        || head.manifest().getStart().sequence() > first.earlier().sequence();
   }
 
   HistoryPoint getEarlier(StoredObject object) {
@@ -92,7 +118,7 @@ final class CutBounds {
   }
 
   /** An object that stays unreadable is reported when the cut visits it. */
-  private void visitObjects(
+  void visitObjects(
       BiPredicate<ObjectKey, String> headFilter, String label, Consumer<ObjectKey> reader) {
     Consumer<ObjectKey> visitor =
         key -> {
@@ -110,7 +136,9 @@ final class CutBounds {
   }
 
   private synchronized void setRequired(ObjectKey key, Position required) {
-    putBounds(key, new Bounds(getBounds(key).earlier(), required, ObjectScan.NO_VERSION));
+    Bounds first = getBounds(key);
+    putBounds(
+        key, new Bounds(first.earlier(), required, ObjectScan.NO_VERSION, first.deletedEpoch()));
   }
 
   private synchronized void putBounds(ObjectKey key, Bounds bounds) {

@@ -103,6 +103,11 @@ final class MessageCheck {
     return isDependent;
   }
 
+  /** Returns the sequence up to which the cut has the object's records, or a negative number. */
+  synchronized long getSelectedSequence(ObjectKey key) {
+    return sequences.getOrDefault(key.high(), defaultSequence);
+  }
+
   /** Returns the final position of each object for which {@link #addObject} returned true. */
   Map<ObjectKey, Position> resolvePositions() {
     Set<ObjectKey> uncheckedKeys = requirementsByCounterpart.keySet();
@@ -131,7 +136,7 @@ final class MessageCheck {
    */
   private List<Requirement> findViolations(StoredObject counterpart) {
     History history = counterpart.history();
-    long sequence = sequences.getOrDefault(history.objectKey().high(), defaultSequence);
+    long sequence = getSelectedSequence(history.objectKey());
     boolean isLatest = sequence == history.getLast().sequence();
     if (sequence == NOT_SELECTED || (isLatest && counterpart.head().owner() == null)) {
       return List.of();
