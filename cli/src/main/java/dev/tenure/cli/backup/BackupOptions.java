@@ -42,15 +42,6 @@ final class BackupOptions {
     } catch (IllegalArgumentException e) {
       throw new IllegalArgumentException("--backup-bucket: " + e.getMessage(), e);
     }
-    return new S3Config(
-        url,
-        endpoint == null ? cluster.endpoint() : endpoint,
-        region == null ? cluster.region() : region,
-        profile == null ? cluster.accessKeyId() : null,
-        profile == null ? cluster.secretAccessKey() : null,
-        profile == null ? cluster.profile() : profile,
-        cluster.instanceCredentials(),
-        cluster.unquotedEtags(),
-        cluster.progressTimeout());
+    return cluster.withLocation(url, endpoint, region, profile);
   }
 }

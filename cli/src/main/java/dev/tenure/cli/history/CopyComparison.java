@@ -12,10 +12,16 @@ import dev.tenure.core.storage.history.WakeUpEntry;
 import dev.tenure.node.common.OperatorException;
 import dev.tenure.node.probe.BucketOrigin;
 import dev.tenure.node.s3.BucketUrl;
+import dev.tenure.node.s3.S3Config;
+import java.io.PrintWriter;
+import java.net.URI;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Option;
 
 /**
  * Compares a prefix that another tool has copied with its original. Nothing in the copy itself need
@@ -28,39 +34,82 @@ final class CopyComparison {
   private static final List<String> COMPARED_PREFIXES =
       List.of(HistoryKeys.HEAD_PREFIX, WakeUpEntry.PREFIX, LossRecord.PREFIX);
 
-  private CopyComparison() {}
+  @Option(
+      names = "--original-endpoint",
+      paramLabel = "URL",
+      description = "For a copied prefix, the store of its original. Default: that of --endpoint.")
+  private @Nullable URI endpoint;
+
+  @Option(
+      names = "--original-region",
+      paramLabel = "NAME",
+      description = "Default: that of --bucket.")
+  private @Nullable String region;
+
+  @Option(
+      names = "--original-aws-profile",
+      paramLabel = "NAME",
+      description = "A profile with the original's credentials. Default: those of --bucket.")
+  private @Nullable String profile;
+
+  @Option(
+      names = "--allow-incomplete",
+      description = "Pass a copied prefix that cannot be compared with its original.")
+  private boolean allowsIncomplete;
 
   /**
-   * Reports each difference to {@code scan}, if {@code copy} is a copy on which no node has
-   * started. Returns a warning if it is one, and cannot be compared.
+   * Reports to {@code scan} if {@code copy} is a copy that is torn, or is not shown to be whole.
    */
-  static Optional<String> compareWithOriginal(BucketSession copy, ObjectScan scan) {
-    Optional<BucketUrl> url =
+  void checkCopy(BucketSession copy, ObjectScan scan, PrintWriter errorOutput) {
+    var origin = new BucketOrigin(copy.getBucketClient(), copy.getConfig().url());
+    copy.await(origin::findDefect).ifPresent(defect -> scan.addError(ClusterIdentity.KEY, defect));
+    if (endpoint == null && !copy.<Boolean>await(origin::detectCopy)) {
+      return;
+    }
+    Optional<String> obstacle = compareWithOriginal(copy, scan);
+    if (obstacle.isPresent()) {
+      String message =
+          "%s may lack confirmed writes, because it is a copy and cannot be compared with its original: %s"
+              .formatted(copy, obstacle.get());
+      if (allowsIncomplete) {
+        errorOutput.println("warning: " + message);
+      } else {
+        scan.addError(BucketOrigin.ORIGIN_KEY, message + "; --allow-incomplete accepts that");
+      }
+    }
+  }
+
+  /** Reports each difference to {@code scan}, or returns why there can be no comparison. */
+  private Optional<String> compareWithOriginal(BucketSession copy, ObjectScan scan) {
+    S3Config copyConfig = copy.getConfig();
+    BucketUrl url =
         copy.readKey(BucketOrigin.ORIGIN_KEY)
             .flatMap(found -> BucketOrigin.parseOriginalUrl(found.body()))
-            .filter(parsed -> !parsed.equals(copy.getConfig().url()));
-    if (url.isEmpty()) {
-      return Optional.empty();
+            .orElse(copyConfig.url());
+    S3Config config = copyConfig.withLocation(url, endpoint, region, profile);
+    if (url.equals(copyConfig.url()) && Objects.equals(config.endpoint(), copyConfig.endpoint())) {
+      return Optional.of(
+          "%s names no other prefix; give the original's store with --original-endpoint"
+              .formatted(BucketOrigin.ORIGIN_KEY));
     }
     Optional<ClusterIdentity> cluster = copy.readClusterIdentity();
     if (cluster.isEmpty()) {
-      scan.addError(ClusterIdentity.KEY, "is missing from this copy of " + url.get());
+      scan.addError(ClusterIdentity.KEY, "is missing from this copy of " + url);
       return Optional.empty();
     }
-    String reason = "that is gone, or has run since";
-    try (var original = BucketSession.openPossiblyEmpty(copy.getConfig().withUrl(url.get()))) {
-      if (original.readClusterIdentity().equals(cluster)
-          && copy.listKeys(Lease.PREFIX).containsAll(original.listKeys(Lease.PREFIX))
-          && original.readOpenLeases().isEmpty()) {
-        COMPARED_PREFIXES.forEach(prefix -> compareKeys(original, copy, prefix, scan));
-        return Optional.empty();
+    try (var original = BucketSession.openPossiblyEmpty(config)) {
+      if (!original.readClusterIdentity().equals(cluster)) {
+        return Optional.of(url + " is gone, or is on the store that --original-endpoint must name");
       }
+      if (!copy.listKeys(Lease.PREFIX).containsAll(original.listKeys(Lease.PREFIX))
+          || !original.readOpenLeases().isEmpty()) {
+        return Optional.of("a node has run on " + url + " since");
+      }
+      COMPARED_PREFIXES.forEach(prefix -> compareKeys(original, copy, prefix, scan));
+      return Optional.empty();
     } catch (OperatorException e) {
-      reason = String.valueOf(e.getMessage());
+      return Optional.of(String.valueOf(e.getMessage()));
     }
-    return Optional.of(
-        "%s may lack confirmed writes, because it is a copy and cannot be compared with %s: %s"
-            .formatted(copy, url.get(), reason));
   }
 
   private static void compareKeys(

@@ -8,12 +8,10 @@ import dev.tenure.cli.common.BucketSession;
 import dev.tenure.cli.common.Output;
 import dev.tenure.cli.scan.MemoryBudget;
 import dev.tenure.cli.scan.ObjectScan;
-import dev.tenure.core.cluster.ClusterIdentity;
 import dev.tenure.core.storage.history.BucketHistories.StoredObject;
 import dev.tenure.core.storage.history.History;
 import dev.tenure.core.storage.history.HistoryVerifier;
 import dev.tenure.core.storage.state.ObjectState;
-import dev.tenure.node.probe.BucketOrigin;
 import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.atomic.AtomicLong;
@@ -34,6 +32,7 @@ public final class VerifyCommand implements Callable<Integer> {
       List<ObjectScan.ObjectError> errors) {}
 
   @Mixin private SourceOptions bucket = new SourceOptions();
+  @Mixin private CopyComparison original = new CopyComparison();
   @Mixin private Output output = new Output();
 
   @Mixin private ObjectSelection objects = new ObjectSelection();
@@ -57,6 +56,7 @@ public final class VerifyCommand implements Callable<Integer> {
         BucketSession session = bucket.selectView(prefix);
         scan = new ObjectScan(session, output.getErr());
         verifyObjects(session, scan);
+        original.checkCopy(prefix, scan, output.getErr());
       }
       var report =
           new Report(
@@ -88,11 +88,7 @@ public final class VerifyCommand implements Callable<Integer> {
   private void verifyCluster(BucketSession session, ObjectScan scan) {
     verifyObjects(session, scan);
     MissingHeadScan.reportMissingHeads(session, scan);
-    session
-        .await(new BucketOrigin(session.getBucketClient(), session.getConfig().url())::findDefect)
-        .ifPresent(defect -> scan.addError(ClusterIdentity.KEY, defect));
-    CopyComparison.compareWithOriginal(session, scan)
-        .ifPresent(warning -> output.getErr().println("warning: " + warning));
+    original.checkCopy(session, scan, output.getErr());
   }
 
   private void verifyBackup(StoredBackup backup, ObjectScan scan) {

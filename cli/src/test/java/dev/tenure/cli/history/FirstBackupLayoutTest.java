@@ -7,6 +7,7 @@ import dev.tenure.cli.common.BucketSession;
 import dev.tenure.core.cluster.ClusterIdentity;
 import dev.tenure.core.model.ObjectKey;
 import dev.tenure.core.storage.history.HistoryKeys;
+import dev.tenure.emulator.Emulator;
 import dev.tenure.node.probe.BucketOrigin;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
@@ -24,6 +25,9 @@ import org.junit.jupiter.api.Test;
  * cluster's bucket after that, and after a drain.
  */
 class FirstBackupLayoutTest extends BackupFixtureTest {
+  private static final byte[] ORIGIN =
+      "s3://tenure/test 2020-01-01T00:00:00Z".getBytes(StandardCharsets.UTF_8);
+
   @BeforeEach
   void uploadFixture() throws IOException {
     try (var zip = new ZipInputStream(getClass().getResourceAsStream("backup-layout-1.zip"))) {
@@ -60,8 +64,38 @@ class FirstBackupLayoutTest extends BackupFixtureTest {
     checkFailure(runOnPrefix("without-head", "verify"), "the copy is torn");
     checkFailure(runOnPrefix("without-identity", "verify"), "is missing from this copy");
     checkFailure(runOnPrefix("stale", "verify"), "the copy is torn");
+    checkFailure(runOnPrefix("stale", "verify", "board/small"), "the copy is torn");
+    checkFailure(runOnPrefix("stale", "verify", "--allow-incomplete"), "the copy is torn");
+  }
+
+  @Test
+  void verifyPassesACopyThatItCannotCompareOnlyOnRequest() {
+    copyCluster("orphaned", _ -> true);
+    copyCluster("without-origin", key -> !key.equals(BucketOrigin.ORIGIN_KEY));
     deleteKey("test", ClusterIdentity.KEY);
-    assertThat(runOnPrefix("whole", "verify").errorOutput()).contains("cannot be compared");
+
+    for (String prefix : List.of("orphaned", "without-origin")) {
+      checkFailure(runOnPrefix(prefix, "verify"), "cannot be compared");
+      Result accepted = runOnPrefix(prefix, "verify", "--allow-incomplete");
+      checkSuccess(accepted);
+      assertThat(accepted.errorOutput()).contains("cannot be compared");
+    }
+  }
+
+  @Test
+  void verifyComparesACopyWithTheSameUrlOnAnotherStore() throws IOException, InterruptedException {
+    try (Emulator originalStore = emulator) {
+      directory = directory.resolve("second-store");
+      startEmulator();
+      uploadFixture();
+      putObject(BucketOrigin.ORIGIN_KEY, ORIGIN);
+      String[] verify = {"verify", "--original-endpoint", originalStore.getEndpoint().toString()};
+
+      checkFailure(run("verify"), "--original-endpoint");
+      checkSuccess(run(verify));
+      deleteKey("test", HistoryKeys.getHeadKey(ObjectKey.of(new ObjectId("board", "small"))));
+      checkFailure(run(verify), "the copy is torn");
+    }
   }
 
   private void copyCluster(String bucketPrefix, Predicate<String> keyFilter) {
@@ -70,9 +104,7 @@ class FirstBackupLayoutTest extends BackupFixtureTest {
       for (String key : source.listKeys("").stream().filter(keyFilter).toList()) {
         // The fixture was written under another prefix.
         byte[] body =
-            key.equals(BucketOrigin.ORIGIN_KEY)
-                ? "s3://tenure/test 2020-01-01T00:00:00Z".getBytes(StandardCharsets.UTF_8)
-                : source.readKey(key).orElseThrow().body();
+            key.equals(BucketOrigin.ORIGIN_KEY) ? ORIGIN : source.readKey(key).orElseThrow().body();
         target.writeKey(key, null, body);
       }
     }
@@ -118,7 +150,8 @@ class FirstBackupLayoutTest extends BackupFixtureTest {
     checkSuccess(runRestore("test", "board/large"));
 
     assertThat(readHistory("test", "board/large")).isEqualTo(expected);
-    checkSuccess(run("verify", "board/large"));
+    // The fixture was written under another prefix, and so counts as a copy.
+    checkSuccess(run("verify", "board/large", "--allow-incomplete"));
   }
 
   @Test

@@ -62,6 +62,14 @@ public final class BucketOrigin {
     inspectPrefix(callback, (_, _) -> callback.accept(Optional.empty()));
   }
 
+  /** Reports whether the prefix is a copy on which no node has started, or lacks its origin. */
+  public void detectCopy(Consumer<Boolean> callback) {
+    readOrigin(
+        (actual, stored) ->
+            callback.accept(
+                stored.map(found -> !isOriginal(actual, found)).orElse(actual.isPresent())));
+  }
+
   /** Reports why no node may run on the prefix, or else marks it as the original. */
   public void adoptPrefix(Consumer<Optional<String>> callback) {
     var refusal = new Pending<Optional<String>>();
@@ -105,41 +113,47 @@ public final class BucketOrigin {
   private void inspectPrefix(
       Consumer<Optional<String>> onTorn,
       BiConsumer<Optional<byte[]>, Optional<Bucket.Found>> onWhole) {
+    readOrigin(
+        (actual, stored) -> {
+          if (stored.isEmpty() || isOriginal(actual, stored.get())) {
+            onWhole.accept(actual, stored);
+            return;
+          }
+          detectRunningCluster(
+              wasRunning ->
+                  bucket.get(
+                      ORIGIN_KEY,
+                      current -> {
+                        // Another node may have adopted the copy, and written a lease, in
+                        // the meantime.
+                        boolean isUnchanged =
+                            current
+                                .filter(found -> found.etag().equals(stored.get().etag()))
+                                .isPresent();
+                        if (isUnchanged && wasRunning) {
+                          onTorn.accept(
+                              Optional.of(
+                                  ("%s was copied while its cluster was running or after a crash, and may lack confirmed writes of"
+                                          + " any age; use 'tenure backup' and 'tenure restore-backup', or delete"
+                                          + " %s to accept the copy")
+                                      .formatted(url, ORIGIN_KEY)));
+                        } else {
+                          onWhole.accept(actual, current);
+                        }
+                      }));
+        });
+  }
+
+  /** Reports the body that {@link #ORIGIN_KEY} should have, and that key. */
+  private void readOrigin(BiConsumer<Optional<byte[]>, Optional<Bucket.Found>> callback) {
     var origin = new Pending<Optional<Bucket.Found>>();
     bucket.get(ORIGIN_KEY, origin::complete);
     bucket.listAll(
         ANCHOR_KEY,
         anchors ->
             origin.await(
-                stored -> {
-                  Optional<byte[]> actual = anchors.stream().findFirst().map(this::encodeOrigin);
-                  if (stored.isEmpty() || isOriginal(actual, stored.get())) {
-                    onWhole.accept(actual, stored);
-                    return;
-                  }
-                  detectRunningCluster(
-                      wasRunning ->
-                          bucket.get(
-                              ORIGIN_KEY,
-                              current -> {
-                                // Another node may have adopted the copy, and written a lease, in
-                                // the meantime.
-                                boolean isUnchanged =
-                                    current
-                                        .filter(found -> found.etag().equals(stored.get().etag()))
-                                        .isPresent();
-                                if (isUnchanged && wasRunning) {
-                                  onTorn.accept(
-                                      Optional.of(
-                                          ("%s was copied while its cluster was running or after a crash, and may lack confirmed writes of"
-                                                  + " any age; use 'tenure backup' and 'tenure restore-backup', or delete"
-                                                  + " %s to accept the copy")
-                                              .formatted(url, ORIGIN_KEY)));
-                                } else {
-                                  onWhole.accept(actual, current);
-                                }
-                              }));
-                }));
+                stored ->
+                    callback.accept(anchors.stream().findFirst().map(this::encodeOrigin), stored)));
   }
 
   /** Without an anchor, which a first start may still be writing, only the URL can be compared. */

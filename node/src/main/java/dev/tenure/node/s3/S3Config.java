@@ -56,14 +56,19 @@ public record S3Config(
         DEFAULT_PROGRESS_TIMEOUT);
   }
 
-  public S3Config withUrl(BucketUrl otherUrl) {
+  /** Returns the settings for another prefix. A null argument keeps this one's setting. */
+  public S3Config withLocation(
+      BucketUrl otherUrl,
+      @Nullable URI otherEndpoint,
+      @Nullable String otherRegion,
+      @Nullable String otherProfile) {
     return new S3Config(
         otherUrl,
-        endpoint,
-        region,
-        accessKeyId,
-        secretAccessKey,
-        profile,
+        otherEndpoint == null ? endpoint : otherEndpoint,
+        otherRegion == null ? region : otherRegion,
+        otherProfile == null ? accessKeyId : null,
+        otherProfile == null ? secretAccessKey : null,
+        otherProfile == null ? profile : otherProfile,
         instanceCredentials,
         unquotedEtags,
         progressTimeout);
