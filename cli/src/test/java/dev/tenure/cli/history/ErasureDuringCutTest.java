@@ -8,7 +8,7 @@ import dev.tenure.cli.common.BucketSession;
 import dev.tenure.cli.scan.ConsistentCut;
 import dev.tenure.cli.scan.ObjectScan;
 import dev.tenure.core.model.ObjectKey;
-import dev.tenure.core.object.actor.OutboxEntry;
+import dev.tenure.core.object.model.OutboxEntry;
 import dev.tenure.core.storage.history.Head;
 import dev.tenure.core.storage.history.HistoryConfig;
 import dev.tenure.core.storage.history.HistoryKeys;
