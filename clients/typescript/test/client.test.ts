@@ -286,6 +286,26 @@ test('coalesces ephemeral messages, and forgets participants when disconnected',
   await waitUntil(() => client.participants.size === 0);
 });
 
+test('sends a cursor in the message of a write of the same tick', async () => {
+  const { server, client } = await startClient();
+  const connection = await welcomeClient(server);
+  await waitUntil(() => client.status === 'connected');
+  const frameCounts: number[][] = [];
+  connection.socket.on('message', () =>
+    frameCounts.push([connection.sends.length, connection.ephemerals.length]),
+  );
+
+  client.sendEphemeral('cursor', '1');
+  client.send('a').catch(() => undefined);
+  await waitUntil(() => connection.sends.length === 1);
+  client.send('b').catch(() => undefined);
+  client.sendEphemeral('cursor', '2');
+  await waitUntil(() => connection.ephemerals.length === 2);
+
+  expect(frameCounts.filter(([sendCount, cursorCount]) => sendCount !== cursorCount)).toEqual([]);
+  expect(frameCounts.at(-1)).toEqual([2, 2]);
+});
+
 test('encodes the name in the URL, and refuses options that cannot form one', async () => {
   const { server } = await startClient({ name: 'a/b é?', parameters: { x: '1&2' } });
   expect((await server.acceptConnection()).path).toBe('/objects/board/a%2Fb%20%C3%A9%3F?x=1%262');

@@ -35,6 +35,7 @@ interface Draft {
  */
 export class BoardEditor {
   onShapesChange: (() => void) | undefined;
+  onWriteQueued: (() => void) | undefined;
   readonly #client: TenureClient;
   readonly #shapes: Mirror;
   readonly #counters: Mirror;
@@ -125,6 +126,7 @@ export class BoardEditor {
 
   #sendCommand(command: Uint8Array): void {
     void this.#showWrite(command, this.#client.send(command));
+    this.onWriteQueued?.();
   }
 
   /** Shows the effect of `command` until it has its answer. */

@@ -154,7 +154,7 @@ async function startPage(): Promise<void> {
   toolbar.disabled = isViewer;
   installTools(editor, viewport);
   installNavigation(viewport, editor);
-  showParticipants(client, viewport);
+  showParticipants(client, viewport, editor);
   showHeldEdits(client, editor);
   if (store !== undefined) {
     showUnsentBoards(client, { principal: store.principal, boardName, hasToken: token !== '' });

@@ -1,14 +1,19 @@
 import { decodeText, type Participant, type TenureClient } from '@tenure/client';
+import type { BoardEditor } from './board-editor.js';
+import { CURSOR_CHANNEL, CursorSender } from './cursor-sender.js';
 import { createSvgElement, getElement } from './dom.js';
 import { decodePoints, encodePoints } from './shapes.js';
 import type { Viewport } from './viewport.js';
 
-const CURSOR_CHANNEL = 'cursor';
 const COLORS = ['#7c3aed', '#0e7490', '#be185d', '#b45309', '#15803d', '#1d4ed8', '#b91c1c'];
 const MAX_LISTED_PARTICIPANTS = 6;
 
 /** Lists who is on the board, shows their cursors, and publishes this tab's cursor. */
-export function showParticipants(client: TenureClient, viewport: Viewport): void {
+export function showParticipants(
+  client: TenureClient,
+  viewport: Viewport,
+  editor: BoardEditor,
+): void {
   const board = getElement('#board', HTMLElement);
   const cursors = new Map<number, SVGGElement>();
   const removeCursor = (connectionId: number) => {
@@ -16,10 +21,12 @@ export function showParticipants(client: TenureClient, viewport: Viewport): void
     cursors.delete(connectionId);
   };
 
+  const sender = new CursorSender(client);
+  editor.onWriteQueued = () => sender.flushCursor();
   board.addEventListener('pointermove', (event) =>
-    client.sendEphemeral(CURSOR_CHANNEL, encodePoints([viewport.toBoardPoint(event)])),
+    sender.setCursor(encodePoints([viewport.toBoardPoint(event)])),
   );
-  board.addEventListener('pointerleave', () => client.sendEphemeral(CURSOR_CHANNEL, ''));
+  board.addEventListener('pointerleave', () => sender.setCursor(encodePoints([])));
 
   client.on('ephemeral', ({ connectionId, channel, payload }) => {
     const participant = client.participants.get(connectionId);
@@ -37,7 +44,9 @@ export function showParticipants(client: TenureClient, viewport: Viewport): void
   });
 
   client.on('presence', ({ participant, joined }) => {
-    if (!joined) {
+    if (joined) {
+      sender.flushCursor();
+    } else {
       removeCursor(participant.connectionId);
     }
     const names = [...client.participants.values()].map(getDisplayName);

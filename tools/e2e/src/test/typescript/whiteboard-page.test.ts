@@ -1,10 +1,19 @@
 import { TenureClient } from '@tenure/client';
 import type { Browser } from 'playwright-core';
 import { afterAll, beforeAll, describe, expect, onTestFinished, test } from 'vitest';
+import { ByteReader } from '../../../../../clients/typescript/src/bytes.js';
 import { encodeCommand } from '../../../../../examples/whiteboard/src/main/page/commands.js';
 import { encodeShape } from '../../../../../examples/whiteboard/src/main/page/shapes.js';
 import { BoardTab, findChromium, launchChromium } from './board-tab.js';
 import { DevCluster } from './dev-cluster.js';
+
+function listFrameTypes(message: Uint8Array): number[] {
+  const types: number[] = [];
+  for (const reader = new ByteReader(message); reader.hasRemaining(); reader.readBytes()) {
+    types.push(reader.readByte());
+  }
+  return types;
+}
 
 describe.skipIf(findChromium() === undefined)('the whiteboard page in Chromium', () => {
   const cluster = new DevCluster();
@@ -56,6 +65,40 @@ describe.skipIf(findChromium() === undefined)('the whiteboard page in Chromium',
     await expect
       .poll(() => reader.page.locator('#participants li').allTextContents())
       .toEqual(['reader']);
+  });
+
+  test('sends no cursor to an empty room, and then a cursor with its stroke', async () => {
+    const [SEND, EPHEMERAL] = [2, 4];
+    const author = await openTab(cluster.urls[0], 'cursors', 'author');
+    const messages: number[][] = [];
+    author.page.on('websocket', (socket) =>
+      socket.on('framesent', ({ payload }) => messages.push(listFrameTypes(Buffer.from(payload)))),
+    );
+    await author.page.clock.install();
+    await author.page.reload();
+    await author.waitUntilConfirmed();
+
+    await author.drag('Pen', [300, 300], [400, 300]);
+    await author.waitUntilConfirmed();
+    await expect.poll(() => messages.flat()).toContain(SEND);
+    expect(messages.flat()).not.toContain(EPHEMERAL);
+
+    const reader = await openTab(cluster.urls[1], 'cursors', 'reader');
+    await expect.poll(() => reader.page.locator('.cursor').count()).toBe(1);
+
+    await author.page.clock.pauseAt((await author.page.evaluate(() => Date.now())) + 1000);
+    messages.length = 0;
+    await author.page.mouse.move(300, 400);
+    await author.page.mouse.down();
+    await expect.poll(() => messages.flat()).toContain(SEND);
+    messages.length = 0;
+    for (let step = 1; step <= 10; step++) {
+      await author.page.mouse.move(300 + 10 * step, 400, { steps: 3 });
+      await author.page.clock.runFor(33);
+    }
+    const listCursorMessages = () => messages.filter((types) => types.includes(EPHEMERAL));
+    await expect.poll(() => listCursorMessages().length).toBe(10);
+    expect(listCursorMessages().filter((types) => !types.includes(SEND))).toEqual([]);
   });
 
   test('erases a stroke, which the history slider still shows', async () => {

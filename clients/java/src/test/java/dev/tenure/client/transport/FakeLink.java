@@ -15,7 +15,7 @@ import java.util.List;
 public final class FakeLink implements Link {
   private final Handler handler;
   private final List<FakeLink> openLinks;
-  private final List<ClientFrame> sentFrames = new ArrayList<>();
+  private final List<List<ClientFrame>> sentMessages = new ArrayList<>();
 
   private FakeLink(Handler handler, List<FakeLink> openLinks) {
     this.handler = handler;
@@ -47,7 +47,15 @@ public final class FakeLink implements Link {
   }
 
   public <T extends ClientFrame> List<T> listSentFrames(Class<T> type) {
-    return sentFrames.stream().filter(type::isInstance).map(type::cast).toList();
+    return sentMessages.stream()
+        .flatMap(List::stream)
+        .filter(type::isInstance)
+        .map(type::cast)
+        .toList();
+  }
+
+  public List<ClientFrame> getLastMessage() {
+    return sentMessages.getLast();
   }
 
   @Override
@@ -57,7 +65,7 @@ public final class FakeLink implements Link {
 
   @Override
   public void writeMessage(byte[] bytes, int length) {
-    sentFrames.addAll(ClientFrameCodec.decodeAll(Arrays.copyOf(bytes, length)));
+    sentMessages.add(ClientFrameCodec.decodeAll(Arrays.copyOf(bytes, length)));
   }
 
   @Override
