@@ -92,3 +92,21 @@ nodes let cursors wait for other output, that was no lower bound, so the relay n
 Three of eleven runs at 75,000 writes/s ended without a report. In a stall, thousands of clients each opened a second
 socket, a process with 14,000 reached its limit of 20,000 files, and the direct socket threw. That is now a failed
 attempt, and a process has 12,000 sockets. The same runs led to the clients' budget for second sockets.
+
+## The lag covered only sends
+
+A thread that cannot keep up with its input still sends on time, because reads yield to the schedule. Its Confirms are then
+late, and the report blamed the node. `readLagMillis` is now the time from the start of the poll before the one that reported a
+socket until its Confirm was handled. That is an upper bound, and costs no system call; the kernel's receive timestamps would
+be exact, and were not tried.
+
+- Sockets that await an answer are read before the others, and a busy thread polls again after 0.2 ms. Neither adds capacity,
+  so `seenReadLagMillis` shows what the other sockets pay.
+- A thread gets 5,000 writes/s, not 6,250. This follows from the 115 µs a write above, and was not measured at 75,000/s.
+- A paste went through a doubling buffer and two more copies. It is now copied into one buffer of its size, and by the decoder.
+  A node sends to all viewers in turn, so all of them hold a partial paste at once; the hot board therefore has its own process,
+  with 3 MiB of touched heap for each socket.
+- The relay holds Changes and cursors as a node does. Otherwise it would send more packets than the node that it bounds.
+
+Only short runs on a shared machine checked these: at 1,500 writes/s against one relay thread, the lag's p99 was 0.29 ms
+in sending, 0.55 ms in reading Confirms and 0.81 ms in reading Changes.
