@@ -52,8 +52,6 @@ public interface Connection {
    */
   void setPresence(byte[] info);
 
-  /**
-   * Sets whether the client's ephemeral messages are relayed to the others. The default is true.
-   */
+  /** Sets whether the client's ephemeral messages are sent to the others. The default is true. */
   void setEphemeralAllowed(boolean allowed);
 }

@@ -34,7 +34,7 @@ class ClassCycleTest {
 
     assertThat(graph)
         .containsKeys("dev.tenure.core.CoreNode", "dev.tenure.node.gateway.GatewayContext");
-    assertThat(findCycles(graph, MAX_CYCLE_SIZE + 1).stream().map(Set::size)).containsExactly(18);
+    assertThat(findCycles(graph, MAX_CYCLE_SIZE + 1)).isEmpty();
   }
 
   @Test

@@ -44,7 +44,7 @@ import org.slf4j.LoggerFactory;
  * The cluster layer of one process: it loads the journal, runs one incarnation after another, and
  * leaves the cluster cleanly. Its roles as a follower and a recoverer outlast each incarnation.
  *
- * <p>Thread: the loop.
+ * <p>Thread: the log's loop.
  */
 final class ClusterNode implements ClusterServices, PeerNetwork.Listener, OwnerLog.Listener {
   private static final Logger LOGGER = LoggerFactory.getLogger(ClusterNode.class);

@@ -10,7 +10,6 @@ import dev.tenure.core.cluster.EnabledFormat;
 import dev.tenure.core.memory.MemoryAccount;
 import dev.tenure.core.memory.MemoryBudget;
 import dev.tenure.core.model.Member;
-import dev.tenure.core.model.ObjectKey;
 import dev.tenure.core.model.Peer;
 import dev.tenure.core.monitoring.ObjectStatus;
 import dev.tenure.core.object.actor.Actor;
@@ -24,8 +23,6 @@ import dev.tenure.core.session.routing.Router;
 import dev.tenure.core.shard.NodeServices;
 import dev.tenure.core.shard.Shard;
 import dev.tenure.core.shard.ShardSet;
-import java.util.ArrayList;
-import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
@@ -40,7 +37,6 @@ public final class CoreNode {
   private final ClusterNode cluster;
   private final ClusterContext context;
   private final ShardSet shardSet;
-  private final List<Shard> shards = new ArrayList<>();
 
   public CoreNode(
       Ports ports,
@@ -103,7 +99,7 @@ public final class CoreNode {
     for (int index = 0; index < localPeer.getShardCount(); index++) {
       ShardPorts shardPorts = ports.shards().get(index);
       var shard = new Shard(services, index, shardPorts);
-      shards.add(shard);
+
       shardSet.addShard(shard);
       cluster
           .getBalancer()
@@ -111,7 +107,7 @@ public final class CoreNode {
               new LoopBound<>(shardPorts.scheduler(), shard.getObjectHost()),
               new LoopBound<>(shardPorts.scheduler(), shard.getCensus()));
     }
-    Router.connectShards(shards.stream().map(Shard::getRouter).toList());
+    Router.connectShards(getShards().stream().map(Shard::getRouter).toList());
   }
 
   /**
@@ -148,12 +144,12 @@ public final class CoreNode {
 
   /** Any thread may call it. Each shard is used only on its own loop. */
   public List<Shard> getShards() {
-    return Collections.unmodifiableList(shards);
+    return shardSet.getShards().stream().map(LoopBound::getTarget).toList();
   }
 
   /** Returns the shard that serves an object and its sockets. Any thread may call it. */
   public Shard getShard(ObjectId objectId) {
-    return shards.get(ObjectKey.getShardIndex(objectId, shards.size()));
+    return shardSet.getShard(objectId).getTarget();
   }
 
   /** Reports the sum over all shards, once each of them has answered. */

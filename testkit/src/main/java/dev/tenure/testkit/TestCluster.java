@@ -102,6 +102,7 @@ final class TestCluster {
                             .getRouter()
                             .submitRequest(
                                 objectId,
+                                null,
                                 request,
                                 (outcome, owner) -> callback.accept(new Answer(outcome, owner)))));
   }

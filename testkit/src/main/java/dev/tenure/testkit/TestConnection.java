@@ -7,7 +7,7 @@ import dev.tenure.client.protocol.CallResult;
 import dev.tenure.client.protocol.ClientSession;
 import dev.tenure.client.protocol.Mirror;
 import dev.tenure.client.protocol.SessionListener;
-import dev.tenure.core.session.routing.Router;
+import dev.tenure.core.session.routing.SessionRequest;
 import dev.tenure.simulation.fleet.SimulatedClient;
 import dev.tenure.simulation.fleet.SimulatedNode;
 import dev.tenure.wire.ClientFrame;
@@ -33,7 +33,7 @@ public final class TestConnection implements AutoCloseable {
   TestConnection(
       TestCluster cluster,
       ObjectId objectId,
-      Function<ClientFrame.Hello, Router.SessionRequest> requestFactory) {
+      Function<ClientFrame.Hello, SessionRequest> requestFactory) {
     this.cluster = cluster;
     // Entering through another node lets the socket survive a failover, which runs onResume.
     SimulatedNode owner = cluster.findOwner(objectId);

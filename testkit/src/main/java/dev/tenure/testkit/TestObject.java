@@ -9,7 +9,7 @@ import dev.tenure.api.Principal;
 import dev.tenure.api.Request;
 import dev.tenure.core.session.endpoint.Invocation;
 import dev.tenure.core.session.endpoint.InvocationResult;
-import dev.tenure.core.session.routing.Router;
+import dev.tenure.core.session.routing.SessionRequest;
 import dev.tenure.wire.ErrorCode;
 import dev.tenure.wire.HostError;
 import java.util.LinkedHashMap;
@@ -81,7 +81,7 @@ public final class TestObject {
     return new TestConnection(
         cluster,
         id,
-        hello -> new Router.SessionRequest(id, principal, request.path(), request.query(), hello));
+        hello -> new SessionRequest(id, principal, request.path(), request.query(), hello));
   }
 
   /**

@@ -65,7 +65,7 @@ public sealed interface ClientFrame {
   /** A read-only call, which is not logged and may be repeated. */
   record Query(long id, byte[] payload) implements ClientFrame {}
 
-  /** Relayed to other connections without the log; only the latest per channel matters. */
+  /** Sent to other connections without the log; only the latest per channel matters. */
   record Ephemeral(String channel, byte[] payload) implements ClientFrame {}
 
   /** Replaces the connection's token before it expires. */

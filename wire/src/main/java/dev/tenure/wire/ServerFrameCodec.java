@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Encodes and decodes {@link ServerFrame}s. Decoded frames share no bytes with the input. The type
- * constants are public so that a relay can inspect encoded frames without decoding them.
+ * constants are public so that a gateway can inspect encoded frames without decoding them.
  */
 public final class ServerFrameCodec {
   public static final int WELCOME = 65;

@@ -137,7 +137,7 @@ public final class ObjectConnection implements AutoCloseable {
     return submitCall(payload, session::query);
   }
 
-  /** Relays {@code payload} to the other connections, unless a later one replaces it first. */
+  /** Sends {@code payload} to the other connections, unless a later one replaces it first. */
   public void sendEphemeral(String channel, byte[] payload) {
     requireValid(new ClientFrame.Ephemeral(channel, payload));
     if (latestEphemerals.put(channel, payload.clone()) == null) {

@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  * thereby converge to equal sizes, and one with at most {@code increment} requests is never
  * limited.
  *
- * <p>Thread: the loop.
+ * <p>Thread: the shard.
  */
 public final class AdmissionWindow {
   /** A window that reaches this size no longer limits. */

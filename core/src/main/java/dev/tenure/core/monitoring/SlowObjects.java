@@ -9,7 +9,7 @@ import java.util.stream.Stream;
 /**
  * The slowest objects of one shard. Objects offer themselves, so nothing scans the fast ones.
  *
- * <p>Thread: the loop.
+ * <p>Thread: the shard.
  */
 public final class SlowObjects {
   private static final int MAX_OBJECT_COUNT = 10;

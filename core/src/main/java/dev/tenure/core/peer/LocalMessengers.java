@@ -27,7 +27,7 @@ public final class LocalMessengers {
     var messenger =
         new Messenger(new Address(localPeer, messengers.size()), transport, scheduler, this);
     messengers.add(new LoopBound<>(scheduler, messenger));
-    new CallRelay(messenger, scheduler).registerHandlers();
+    new IndirectCaller(messenger, scheduler).registerHandlers();
     transport.setReceiver(messenger);
     return messenger;
   }

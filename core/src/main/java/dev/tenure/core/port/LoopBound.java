@@ -20,6 +20,11 @@ public final class LoopBound<T> {
     this.target = target;
   }
 
+  /** Only the target's loop may use the result, except for its final fields. */
+  public T getTarget() {
+    return target;
+  }
+
   /** Returns the part of the target that {@code getPart} reads from a final field. */
   public <U> LoopBound<U> selectPart(Function<T, U> getPart) {
     return new LoopBound<>(loop, getPart.apply(target));

@@ -4,7 +4,7 @@ import dev.tenure.core.storage.state.WriteRecord;
 import java.util.List;
 import java.util.function.Consumer;
 
-/** An object's past writes, for subscribers that resume. Thread: the loop. */
+/** An object's past writes, for subscribers that resume. Thread: the shard. */
 public interface ChangeHistory {
   long estimateBytesAfter(long sequence);
 

@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
  * about the same range at once, so one read is in flight and its page is kept and encoded for all
  * of them.
  *
- * <p>Thread: the loop.
+ * <p>Thread: the shard.
  */
 final class ChangePageCache {
   private static final int PIECES_PER_PAGE = 16;

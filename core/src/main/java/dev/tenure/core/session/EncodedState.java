@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
  * <p>Invariant: pieces are retained only while the state is shared or has several readers, and then
  * its whole size is reserved.
  *
- * <p>Thread: the loop.
+ * <p>Thread: the shard.
  */
 final class EncodedState {
   private static final long SHARING_NANOS = Duration.ofSeconds(2).toNanos();

@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  * The Presence frames of an object's sessions, in pages. A joiner gets each page as one shared run,
  * and a change encodes one page again.
  *
- * <p>Thread: the loop.
+ * <p>Thread: the shard.
  */
 final class Roster {
   private static final int MAX_PAGE_SIZE = 64;

@@ -7,7 +7,7 @@ import dev.tenure.wire.HostError;
 
 /**
  * The object, as its sessions see it. An offer returns false if the mailbox is full. Thread: the
- * loop.
+ * shard.
  */
 public interface SessionHandler {
   /** Checks a new attachment, and then calls {@link Session#open} or ends the session. */

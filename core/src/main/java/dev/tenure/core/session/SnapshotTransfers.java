@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  * The transfers of one object that keep a snapshot alive. When writes have made the oldest costly
  * and memory is short, its reader is dropped.
  *
- * <p>Thread: the loop.
+ * <p>Thread: the shard.
  */
 final class SnapshotTransfers {
   private static final long CHECK_INTERVAL_NANOS = Duration.ofMillis(250).toNanos();

@@ -9,7 +9,7 @@ import java.util.Optional;
 /**
  * Decides who may use the admin port. With a token, whoever presents it; {@code metricsToken} is
  * valid up to {@link Level#MONITORING}. Without a token, the port is on loopback, to which a proxy
- * can relay anyone, so {@link Level#OPERATOR} needs {@code allowsAnonymous}.
+ * can forward anyone, so {@link Level#OPERATOR} needs {@code allowsAnonymous}.
  */
 public record AdminAccess(
     Optional<String> token, Optional<String> metricsToken, boolean allowsAnonymous) {

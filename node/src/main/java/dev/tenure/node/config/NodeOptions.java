@@ -119,7 +119,7 @@ public final class NodeOptions {
   @Nullable Path metricsTokenFile;
 
   /**
-   * Saves the set-up of access rules and tokens. Off by default, because a proxy can relay anyone
+   * Saves the set-up of access rules and tokens. Off by default, because a proxy can forward anyone
    * to a loopback port; set it in development only. See journal/safe-defaults.md.
    */
   @Option(

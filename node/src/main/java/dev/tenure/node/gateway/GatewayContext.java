@@ -4,7 +4,6 @@ import dev.tenure.api.ObjectId;
 import dev.tenure.core.Readiness;
 import dev.tenure.core.memory.MemoryBudget;
 import dev.tenure.core.memory.MemoryPurpose;
-import dev.tenure.core.model.ObjectKey;
 import dev.tenure.node.app.ApplicationJar;
 import dev.tenure.node.loop.CoreLoop;
 import dev.tenure.node.loop.NodeLoops;
@@ -63,14 +62,11 @@ final class GatewayContext {
   }
 
   /** Returns the shard for the WebSocket on {@code channel}. */
-  GatewayShard placeSocket(ObjectId objectId, Channel channel) {
-    int shardIndex = placement.addSocket(objectId);
+  GatewayShard placeSocket(ObjectRequest request, Channel channel) {
+    ObjectId objectId = request.objectId();
+    int shardIndex = placement.addSocket(objectId, request.shardIndex());
     var _ = channel.closeFuture().addListener(_ -> placement.removeSocket(objectId, shardIndex));
     return shards.get(shardIndex);
-  }
-
-  GatewayShard getShard(ObjectId objectId) {
-    return shards.get(ObjectKey.getShardIndex(objectId, shards.size()));
   }
 
   /**

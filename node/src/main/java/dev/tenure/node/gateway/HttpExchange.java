@@ -5,7 +5,7 @@ import dev.tenure.api.Principal;
 import dev.tenure.core.Readiness;
 import dev.tenure.core.session.endpoint.Invocation;
 import dev.tenure.core.session.endpoint.InvocationResult;
-import dev.tenure.core.session.routing.Router;
+import dev.tenure.core.session.routing.OutcomeCallback;
 import dev.tenure.node.app.StaticPage;
 import dev.tenure.node.tracing.RequestSpan;
 import dev.tenure.wire.ErrorCode;
@@ -124,13 +124,12 @@ final class HttpExchange {
       sendReply(OriginPolicy.createPreflightReply(request.headers()));
       return;
     }
-    ObjectRequest objectRequest = ObjectRequest.parse(request, target);
-    GatewayShard shard = context.getShard(objectRequest.objectId());
+    ObjectRequest objectRequest = ObjectRequest.parse(request, target, context.shards.size());
     if (!context.hasRouters()) {
       sendProblem(createNotReadyError(Readiness.WAITING_FOR_BUCKET));
 
     } else if (!WebSocketUpgrade.isRequested(request)) {
-      authorize(objectRequest, false, principal -> submitRequest(shard, objectRequest, principal));
+      authorize(objectRequest, false, principal -> submitRequest(objectRequest, principal));
     } else if (!context.slowStart.tryAdmitSocket()) {
       throw new RequestRejectedException(
           ErrorCode.OVERLOADED, "the node has just started and limits new sockets; use another");
@@ -138,12 +137,10 @@ final class HttpExchange {
       var upgrade = new WebSocketUpgrade(connection, request, objectRequest);
       if (upgrade.isFramed()) {
         // A browser can neither set headers nor see a refusal, so the Hello is authorized instead.
-        completeUpgrade(upgrade, objectRequest.objectId(), null);
+        completeUpgrade(upgrade, objectRequest, null);
       } else {
         authorize(
-            objectRequest,
-            true,
-            principal -> completeUpgrade(upgrade, objectRequest.objectId(), principal));
+            objectRequest, true, principal -> completeUpgrade(upgrade, objectRequest, principal));
       }
     }
   }
@@ -164,7 +161,7 @@ final class HttpExchange {
   }
 
   private void completeUpgrade(
-      WebSocketUpgrade upgrade, ObjectId objectId, @Nullable Principal principal) {
+      WebSocketUpgrade upgrade, ObjectRequest objectRequest, @Nullable Principal principal) {
     if (!handler.isKeepAlive()) {
       sendProblem(HostError.of(ErrorCode.UNAVAILABLE, "the connection is closing"));
       return;
@@ -172,16 +169,17 @@ final class HttpExchange {
     body.release();
     headMemory.retainUntilClosed(connection.channel);
     if (connection.channel.isActive()) {
-      GatewayShard shard = context.placeSocket(objectId, connection.channel);
+      GatewayShard shard = context.placeSocket(objectRequest, connection.channel);
       connection.moveToWorker(shard.worker, () -> upgrade.complete(shard, principal));
     }
   }
 
-  private void submitRequest(GatewayShard shard, ObjectRequest objectRequest, Principal principal) {
+  private void submitRequest(ObjectRequest objectRequest, Principal principal) {
+    GatewayShard shard = context.shards.get(objectRequest.shardIndex());
     Invocation.Http invocation =
         traceRequest(
             objectRequest.objectId(), objectRequest.createInvocation(principal, body.bytes()));
-    Router.OutcomeCallback callback =
+    OutcomeCallback callback =
         (outcome, ownerName) -> {
           byte[] responseBody =
               outcome instanceof InvocationResult.Answered answered ? answered.body() : new byte[0];
@@ -194,7 +192,10 @@ final class HttpExchange {
         };
     shard.loop.execute(
         () -> {
-          shard.getRouter().submitRequest(objectRequest.objectId(), invocation, callback);
+          shard
+              .getRouter()
+              .submitRequest(
+                  objectRequest.objectId(), objectRequest.objectKey(), invocation, callback);
           body.release();
         });
   }

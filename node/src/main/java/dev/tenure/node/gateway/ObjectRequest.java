@@ -5,6 +5,7 @@ import dev.tenure.api.ObjectId;
 import dev.tenure.api.Position;
 import dev.tenure.api.Principal;
 import dev.tenure.api.Request;
+import dev.tenure.core.model.ObjectKey;
 import dev.tenure.core.session.endpoint.Invocation;
 import dev.tenure.wire.ErrorCode;
 import dev.tenure.wire.Limits;
@@ -21,10 +22,14 @@ import org.jspecify.annotations.Nullable;
 /**
  * The head of an HTTP request or WebSocket upgrade that is addressed to an object. It is immutable.
  *
+ * @param objectKey null on a node with one shard, which may not need the hash
+ * @param shardIndex the object's shard on this node
  * @param headers with lower-case names
  */
 record ObjectRequest(
     ObjectId objectId,
+    @Nullable ObjectKey objectKey,
+    int shardIndex,
     String method,
     String path,
     String query,
@@ -35,9 +40,10 @@ record ObjectRequest(
   private static final AsciiString LAST_POSITION = AsciiString.cached("tenure-last-position");
   private static final String BEARER_PREFIX = "Bearer ";
 
-  static ObjectRequest parse(HttpRequest request, RequestTarget target)
+  static ObjectRequest parse(HttpRequest request, RequestTarget target, int shardCount)
       throws RequestRejectedException {
     ObjectId objectId = target.parseObjectId();
+    ObjectKey objectKey = shardCount == 1 ? null : ObjectKey.of(objectId);
     var headers = new ArrayList<Map.Entry<String, String>>(request.headers().size());
     for (var iterator = request.headers().iteratorCharSequence(); iterator.hasNext(); ) {
       Map.Entry<CharSequence, CharSequence> header = iterator.next();
@@ -47,6 +53,8 @@ record ObjectRequest(
     }
     return new ObjectRequest(
         objectId,
+        objectKey,
+        objectKey == null ? 0 : objectKey.getShardIndex(shardCount),
         request.method().name(),
         target.getPathInObject(),
         target.query(),

@@ -6,6 +6,7 @@ import dev.tenure.core.session.endpoint.PlainMessage;
 import dev.tenure.core.session.routing.ClientSession;
 import dev.tenure.core.session.routing.ClientSocket;
 import dev.tenure.core.session.routing.Router;
+import dev.tenure.core.session.routing.SessionRequest;
 import dev.tenure.node.loop.CoreLoop;
 import dev.tenure.wire.ClientFrame;
 import dev.tenure.wire.HostError;
@@ -46,7 +47,7 @@ final class SessionBridge implements ClientSocket {
     return writer;
   }
 
-  void openSession(Router.SessionRequest request) {
+  void openSession(SessionRequest request) {
     loop.runGuarded(() -> session = router.openSession(request, this));
   }
 

@@ -1,7 +1,7 @@
 package dev.tenure.node.gateway;
 
 import dev.tenure.api.Principal;
-import dev.tenure.core.session.routing.Router;
+import dev.tenure.core.session.routing.SessionRequest;
 import dev.tenure.wire.ClientFrame;
 import dev.tenure.wire.ErrorCode;
 import dev.tenure.wire.HostError;
@@ -98,10 +98,9 @@ final class SocketAuthorization {
     }
   }
 
-  Router.SessionRequest createSessionRequest(
-      Principal principal, ClientFrame.@Nullable Hello hello) {
-    return new Router.SessionRequest(
-        request.objectId(), principal, request.path(), request.query(), hello);
+  SessionRequest createSessionRequest(Principal principal, ClientFrame.@Nullable Hello hello) {
+    return new SessionRequest(
+        request.objectId(), request.objectKey(), principal, request.path(), request.query(), hello);
   }
 
   void cancel() {

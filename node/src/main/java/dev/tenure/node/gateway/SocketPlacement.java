@@ -1,7 +1,6 @@
 package dev.tenure.node.gateway;
 
 import dev.tenure.api.ObjectId;
-import dev.tenure.core.model.ObjectKey;
 import java.util.Arrays;
 import java.util.concurrent.ConcurrentHashMap;
 
@@ -26,13 +25,13 @@ final class SocketPlacement {
   }
 
   /** Returns the index of the shard, which counts the socket until {@link #removeSocket}. */
-  int addSocket(ObjectId objectId) {
-    int[] chosenIndex = {ObjectKey.getShardIndex(objectId, shardCount)};
+  int addSocket(ObjectId objectId, int homeIndex) {
+    int[] chosenIndex = {homeIndex};
     socketCounts.compute(
         objectId,
         (_, existing) -> {
           int[] counts = existing != null ? existing : new int[shardCount];
-          chosenIndex[0] = selectShard(counts, chosenIndex[0]);
+          chosenIndex[0] = selectShard(counts, homeIndex);
           counts[chosenIndex[0]]++;
           return counts;
         });

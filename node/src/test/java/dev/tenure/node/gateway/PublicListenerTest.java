@@ -24,7 +24,8 @@ final class PublicListenerTest {
     Map.Entry<String, String> header = Map.entry("host", "127.0.0.1:7010");
     var definition = new ObjectDefinition("note", 1, _ -> new DurableObject() {}, rule, null);
     var request =
-        new ObjectRequest(new ObjectId("note", "a"), "GET", "", "", List.of(header), null, null);
+        new ObjectRequest(
+            new ObjectId("note", "a"), null, 0, "GET", "", "", List.of(header), null, null);
     var result = new AtomicReference<Authorizer.Result>();
     try (var authorizer = new Authorizer(Application.of(definition), allowsAnonymous)) {
       authorizer.authorize(request, "", false, ImmediateEventExecutor.INSTANCE, result::set);

@@ -19,7 +19,7 @@ class SocketPlacementTest {
   @Test
   void fillsTheObjectsShardFirstAndThenGivesItASmallerShare() {
     List<Integer> indexes =
-        Stream.generate(() -> placement.addSocket(BOARD)).limit(99 + 3 * 298).toList();
+        Stream.generate(() -> placement.addSocket(BOARD, HOME_INDEX)).limit(99 + 3 * 298).toList();
 
     assertThat(indexes.subList(0, SOCKETS_PER_SHARD)).containsOnly(HOME_INDEX);
     assertThat(indexes.subList(SOCKETS_PER_SHARD, 2 * SOCKETS_PER_SHARD))
@@ -29,6 +29,6 @@ class SocketPlacementTest {
             index -> Collections.frequency(indexes, index) == (index == HOME_INDEX ? 99 : 298));
 
     indexes.forEach(index -> placement.removeSocket(BOARD, index));
-    assertThat(placement.addSocket(BOARD)).isEqualTo(HOME_INDEX);
+    assertThat(placement.addSocket(BOARD, HOME_INDEX)).isEqualTo(HOME_INDEX);
   }
 }

@@ -6,7 +6,7 @@ import dev.tenure.client.protocol.SessionListener;
 import dev.tenure.client.protocol.SessionTransport;
 import dev.tenure.core.port.Cancellable;
 import dev.tenure.core.session.endpoint.PlainMessage;
-import dev.tenure.core.session.routing.Router;
+import dev.tenure.core.session.routing.SessionRequest;
 import dev.tenure.simulation.port.World;
 import dev.tenure.wire.ClientFrame;
 import dev.tenure.wire.ServerFrame;
@@ -22,7 +22,7 @@ public final class SimulatedClient implements SessionTransport {
   private final Fleet fleet;
   private final World world;
   private final ObjectId objectId;
-  private final Function<ClientFrame.Hello, Router.SessionRequest> requestFactory;
+  private final Function<ClientFrame.Hello, SessionRequest> requestFactory;
   private final ClientSession session;
   private Predicate<SimulatedNode> nodeFilter = _ -> true;
   private String clientId = "";
@@ -33,7 +33,7 @@ public final class SimulatedClient implements SessionTransport {
   public SimulatedClient(
       Fleet fleet,
       ObjectId objectId,
-      Function<ClientFrame.Hello, Router.SessionRequest> requestFactory,
+      Function<ClientFrame.Hello, SessionRequest> requestFactory,
       SessionListener listener) {
     this.fleet = fleet;
     this.objectId = objectId;

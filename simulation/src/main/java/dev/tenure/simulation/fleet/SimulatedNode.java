@@ -6,6 +6,7 @@ import dev.tenure.core.log.replication.LogStatus;
 import dev.tenure.core.port.Cancellable;
 import dev.tenure.core.session.endpoint.Invocation;
 import dev.tenure.core.session.endpoint.InvocationResult;
+import dev.tenure.core.session.routing.OutcomeCallback;
 import dev.tenure.core.session.routing.Router;
 import dev.tenure.core.shard.Shard;
 import dev.tenure.simulation.port.BucketFaults;
@@ -161,7 +162,7 @@ public final class SimulatedNode {
         addExitListener(() -> callback.accept(new InvocationResult.Failed(error, null)));
     World world = fleet.getWorld();
     Router router = getCore().getShard(objectId).getRouter();
-    Router.OutcomeCallback onOutcome =
+    OutcomeCallback onOutcome =
         (outcome, _) -> {
           if (isRunning()) {
             exitListener.cancel();
@@ -169,7 +170,9 @@ public final class SimulatedNode {
           }
         };
     getLoop(objectId)
-        .post(world.drawNanos(0.1, 5), () -> router.submitRequest(objectId, request, onOutcome));
+        .post(
+            world.drawNanos(0.1, 5),
+            () -> router.submitRequest(objectId, null, request, onOutcome));
   }
 
   /** Runs {@code listener} shortly after the current process has ended. */

@@ -7,6 +7,7 @@ import dev.tenure.core.session.endpoint.PlainMessage;
 import dev.tenure.core.session.routing.ClientSession;
 import dev.tenure.core.session.routing.ClientSocket;
 import dev.tenure.core.session.routing.Router;
+import dev.tenure.core.session.routing.SessionRequest;
 import dev.tenure.core.shard.Shard;
 import dev.tenure.simulation.port.SimulatedProcess;
 import dev.tenure.simulation.port.World;
@@ -60,7 +61,7 @@ public final class SimulatedSocket implements ClientSocket {
     this.exitListener = node.addExitListener(() -> deliverToClient(listener::handleClosed));
   }
 
-  public void open(Router.SessionRequest request) {
+  public void open(SessionRequest request) {
     deliverToNode(() -> session = router.openSession(request, this));
   }
 

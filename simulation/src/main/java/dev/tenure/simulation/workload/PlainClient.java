@@ -3,7 +3,7 @@ package dev.tenure.simulation.workload;
 import dev.tenure.api.ObjectId;
 import dev.tenure.api.Principal;
 import dev.tenure.core.session.endpoint.PlainMessage;
-import dev.tenure.core.session.routing.Router;
+import dev.tenure.core.session.routing.SessionRequest;
 import dev.tenure.simulation.check.Checker;
 import dev.tenure.simulation.check.Command;
 import dev.tenure.simulation.check.Execution;
@@ -101,7 +101,7 @@ public final class PlainClient implements SimulatedSocket.Listener {
     if (socket == null && !fleet.getReadyNodes().isEmpty()) {
       World world = fleet.getWorld();
       socket = new SimulatedSocket(world, world.drawElement(fleet.getReadyNodes()), objectId, this);
-      socket.open(new Router.SessionRequest(objectId, Principal.ANONYMOUS, "", "", null));
+      socket.open(new SessionRequest(objectId, Principal.ANONYMOUS, "", "", null));
       socketCount++;
     }
     return socket != null;

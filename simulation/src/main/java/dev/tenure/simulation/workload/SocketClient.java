@@ -6,7 +6,7 @@ import dev.tenure.api.Principal;
 import dev.tenure.client.protocol.CallResult;
 import dev.tenure.client.protocol.Mirror;
 import dev.tenure.client.protocol.SessionListener;
-import dev.tenure.core.session.routing.Router;
+import dev.tenure.core.session.routing.SessionRequest;
 import dev.tenure.simulation.check.Checker;
 import dev.tenure.simulation.check.Command;
 import dev.tenure.simulation.check.Execution;
@@ -139,7 +139,7 @@ public final class SocketClient implements SessionListener {
     return new SimulatedClient(
         fleet,
         objectId,
-        hello -> new Router.SessionRequest(objectId, Principal.ANONYMOUS, "", "", hello),
+        hello -> new SessionRequest(objectId, Principal.ANONYMOUS, "", "", hello),
         this);
   }
 

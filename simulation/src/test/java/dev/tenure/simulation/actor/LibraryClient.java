@@ -14,7 +14,7 @@ import dev.tenure.client.transport.SessionDriver;
 import dev.tenure.client.transport.TransportOptions;
 import dev.tenure.core.port.Cancellable;
 import dev.tenure.core.session.endpoint.PlainMessage;
-import dev.tenure.core.session.routing.Router;
+import dev.tenure.core.session.routing.SessionRequest;
 import dev.tenure.simulation.fleet.Fleet;
 import dev.tenure.simulation.fleet.SimulatedNode;
 import dev.tenure.simulation.fleet.SimulatedSocket;
@@ -199,8 +199,7 @@ final class LibraryClient implements ClientEnvironment {
         if (frame instanceof ClientFrame.Hello hello) {
           // Judged by the client's sockets, and not by the flag that is under test.
           isStandby = listOpenLinks().size() > 1;
-          var request =
-              new Router.SessionRequest(FIRST, Principal.named(name), "", "" + index, hello);
+          var request = new SessionRequest(FIRST, Principal.named(name), "", "" + index, hello);
           transmit(() -> socket.open(request));
         } else {
           isStandby &= !(frame instanceof ClientFrame.Activate);

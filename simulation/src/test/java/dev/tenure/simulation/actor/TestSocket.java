@@ -6,7 +6,7 @@ import dev.tenure.core.session.endpoint.EncodedFrame;
 import dev.tenure.core.session.endpoint.PlainMessage;
 import dev.tenure.core.session.routing.ClientSession;
 import dev.tenure.core.session.routing.ClientSocket;
-import dev.tenure.core.session.routing.Router;
+import dev.tenure.core.session.routing.SessionRequest;
 import dev.tenure.simulation.fleet.SimulatedNode;
 import dev.tenure.simulation.port.SimulatedProcess;
 import dev.tenure.wire.ClientFrame;
@@ -47,7 +47,7 @@ final class TestSocket implements ClientSocket {
     this.fleet = fleet;
     this.loop = gateway.getLoop(objectId);
     this.nextNumber = hello == null ? 1 : hello.confirmedThrough() + 1;
-    var request = new Router.SessionRequest(objectId, Principal.named("user"), "", "", hello);
+    var request = new SessionRequest(objectId, Principal.named("user"), "", "", hello);
     loop.runTask(
         () ->
             session = gateway.getCore().getShard(objectId).getRouter().openSession(request, this));

@@ -20,7 +20,7 @@ import dev.tenure.core.object.actor.Application;
 import dev.tenure.core.object.model.ObjectDefinition;
 import dev.tenure.core.session.endpoint.Invocation;
 import dev.tenure.core.session.endpoint.InvocationResult;
-import dev.tenure.core.session.routing.Router;
+import dev.tenure.core.session.routing.SessionRequest;
 import dev.tenure.simulation.fleet.Fleet;
 import dev.tenure.simulation.fleet.SimulatedClient;
 import dev.tenure.simulation.fleet.SimulatedNode;
@@ -144,7 +144,7 @@ final class NoteFleet {
         new SimulatedClient(
             fleet,
             id,
-            hello -> new Router.SessionRequest(id, Principal.ANONYMOUS, "", "", hello),
+            hello -> new SessionRequest(id, Principal.ANONYMOUS, "", "", hello),
             listener);
     waitUntil("the mirror is complete", () -> client.getSession().findMirror("") != null);
     return client;

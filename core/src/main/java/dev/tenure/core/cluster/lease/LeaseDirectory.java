@@ -23,7 +23,7 @@ import org.slf4j.LoggerFactory;
 /**
  * The newest known version of each lease that this node has met, from reads, writes and peers.
  *
- * <p>Invariant: a cached version never goes backward. Thread: the loop.
+ * <p>Invariant: a cached version never goes backward. Thread: the log's loop.
  */
 public final class LeaseDirectory {
   private static final Logger LOGGER = LoggerFactory.getLogger(LeaseDirectory.class);

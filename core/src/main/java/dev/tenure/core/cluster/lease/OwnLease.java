@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  * Creates and renews the lease of this node's incarnation.
  *
  * <p>Invariant: one write is unresolved at a time (R4), and the lease is valid for its duration
- * from when the last successful write was first sent (R3). Thread: the loop.
+ * from when the last successful write was first sent (R3). Thread: the log's loop.
  */
 public final class OwnLease {
   /** The part of a lease that the log decides. */

@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  * Judges heartbeats (R5). Silence counts only while this process itself was running, and each peer
  * has a timeout that follows the gaps between its replies.
  *
- * <p>Thread: the loop.
+ * <p>Thread: the log's loop.
  */
 public final class FailureDetector {
 

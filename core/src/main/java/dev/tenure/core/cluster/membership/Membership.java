@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * This node's view of {@code members/}: listed periodically, and when an unknown process connects.
  *
- * <p>Thread: the loop, except that any thread may call {@link #getActiveMembers}.
+ * <p>Thread: the log's loop, except that any thread may call {@link #getActiveMembers}.
  */
 public final class Membership {
   private static final long MIN_LIST_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(250);

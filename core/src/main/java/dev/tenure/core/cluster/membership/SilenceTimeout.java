@@ -8,7 +8,7 @@ import java.util.concurrent.TimeUnit;
  * trip. The latter shows a starved machine, where a long stall comes without a shorter one before
  * it.
  *
- * <p>Thread: the loop.
+ * <p>Thread: the log's loop.
  */
 final class SilenceTimeout {
   private static final double GAP_FACTOR = 3;

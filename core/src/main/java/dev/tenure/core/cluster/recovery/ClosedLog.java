@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
  * disk's copies and fills what they lack from segments.
  *
  * <p>Invariant: an index covers the floor through the closed end, or is empty because the log is
- * drained. Thread: the loop.
+ * drained. Thread: the log's loop.
  */
 final class ClosedLog implements TailSource {
 

@@ -20,7 +20,7 @@ import java.util.concurrent.TimeUnit;
  * Seals the ensemble of a revoked log, and gathers the entries that may not be in the bucket.
  *
  * <p>Invariant: a disk's vote counts only once all of its entries are here, so that losing the disk
- * afterwards loses nothing. Thread: the loop.
+ * afterwards loses nothing. Thread: the log's loop.
  */
 final class CopyCollector {
   /** Applies to each page of a transfer, so it is a progress timeout. */
@@ -57,8 +57,8 @@ final class CopyCollector {
       }
     }
 
-    private void request(Peer peer, long cursor) {
-      long fromOffset = entries.findGap(Math.max(cursor, uploaded.offset()));
+    private void request(Peer peer, long minOffset) {
+      long fromOffset = entries.findGap(Math.max(minOffset, uploaded.offset()));
       calledPeers.add(peer);
       context
           .cluster()
@@ -67,7 +67,7 @@ final class CopyCollector {
               peer,
               // The first reply is usually a few entries, and a BULK connection may need a
               // handshake.
-              cursor == 0 ? Lane.INTERACTIVE : Lane.BULK,
+              minOffset == 0 ? Lane.INTERACTIVE : Lane.BULK,
               Service.SEAL,
               SealService.encodeRequest(revoked, fromOffset),
               CALL_TIMEOUT_NANOS,

@@ -19,7 +19,7 @@ import java.util.function.BinaryOperator;
  * parses only a log's last entries, however long the log is.
  *
  * <p>Invariant: an index ends within the log's uploaded segments, and so not above any end at which
- * the log can close. Thread: the loop.
+ * the log can close. Thread: the log's loop.
  */
 final class CopyIndexer {
   /** Bounds the work on the loop for one block. */

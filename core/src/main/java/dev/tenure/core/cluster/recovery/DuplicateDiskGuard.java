@@ -28,7 +28,7 @@ import org.slf4j.LoggerFactory;
  *
  * <p>Invariants: a process revokes nothing and votes for nothing until each listed process with its
  * disk id is gone or has stopped renewing. A duplicate is reported only on proof that both
- * processes ran at the same time, so a restart is never refused. Thread: the loop.
+ * processes ran at the same time, so a restart is never refused. Thread: the log's loop.
  */
 public final class DuplicateDiskGuard {
   private static final Logger LOGGER = LoggerFactory.getLogger(DuplicateDiskGuard.class);
@@ -153,7 +153,7 @@ public final class DuplicateDiskGuard {
         lastEtag = etag;
         lastChangeNanos = context.getNowNanos();
         try {
-          judgeLease(Lease.decode(member.incarnation(), found));
+          checkLease(Lease.decode(member.incarnation(), found));
         } catch (MalformedDataException e) {
           LOGGER.error("an earlier process on this disk has a damaged lease: {}", e.getMessage());
         }
@@ -162,7 +162,7 @@ public final class DuplicateDiskGuard {
       }
     }
 
-    private void judgeLease(Lease lease) {
+    private void checkLease(Lease lease) {
       if (firstCounter == 0) {
         firstCounter = lease.counter();
       }

@@ -21,7 +21,7 @@ import org.slf4j.LoggerFactory;
  * Decides whether this node is the one that its fleet has lost, from its successors in {@code
  * members/}. Peers that have all failed do not isolate it; peers that run without it do.
  *
- * <p>Thread: the loop.
+ * <p>Thread: the log's loop.
  */
 public final class IsolationDetector {
   private static final Logger LOGGER = LoggerFactory.getLogger(IsolationDetector.class);

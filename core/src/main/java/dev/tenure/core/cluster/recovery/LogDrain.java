@@ -19,7 +19,7 @@ import org.slf4j.LoggerFactory;
  * Takes a log from CLOSED to DRAINED, and then removes it from the bucket. The member key goes
  * last, so that another node repeats the work if this one dies.
  *
- * <p>Invariant: the key of a recoverer's segment is never deleted (R9). Thread: the loop.
+ * <p>Invariant: the key of a recoverer's segment is never deleted (R9). Thread: the log's loop.
  */
 final class LogDrain {
   private static final Logger LOGGER = LoggerFactory.getLogger(LogDrain.class);

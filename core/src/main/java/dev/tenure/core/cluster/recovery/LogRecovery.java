@@ -16,7 +16,7 @@ import org.slf4j.LoggerFactory;
  * run at once; the first final segment decides for all.
  *
  * <p>Invariant: without a quorum of disks it closes only under R10, with verdict POSSIBLE_LOSS and
- * after writing a loss record. Thread: the loop.
+ * after writing a loss record. Thread: the log's loop.
  */
 final class LogRecovery implements Cancellable {
   private static final Logger LOGGER = LoggerFactory.getLogger(LogRecovery.class);

@@ -14,7 +14,7 @@ import java.util.concurrent.TimeUnit;
  * Whether this node and one member can exchange frames. A heartbeat does not show that: its reply
  * returns on this node's connection, while frames arrive on connections that the member opens.
  *
- * <p>Thread: the loop.
+ * <p>Thread: the log's loop.
  */
 final class PeerContact {
   private static final long ECHO_INTERVAL_NANOS = 5 * ClusterContext.TICK_NANOS;

@@ -26,7 +26,7 @@ import org.jspecify.annotations.Nullable;
  * had its disk, its successors in {@code members/}, and those that a client waits for. That is a
  * constant number in steady state, and covers every dead log whatever set of nodes survives.
  *
- * <p>Thread: the loop.
+ * <p>Thread: the log's loop.
  */
 public final class RecoveryCoordinator {
 

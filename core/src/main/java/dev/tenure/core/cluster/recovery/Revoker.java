@@ -21,7 +21,7 @@ import org.slf4j.event.Level;
 /**
  * Watches one ACTIVE lease, and revokes it for as long as a cause of R5 holds.
  *
- * <p>Thread: the loop.
+ * <p>Thread: the log's loop.
  */
 final class Revoker {
   private static final Logger LOGGER = LoggerFactory.getLogger(Revoker.class);

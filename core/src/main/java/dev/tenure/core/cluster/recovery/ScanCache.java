@@ -12,7 +12,7 @@ import java.util.function.Consumer;
 /**
  * Bounds the memory of all {@link ScannedLog}s of a node, however many logs it recovers.
  *
- * <p>Thread: the loop.
+ * <p>Thread: the log's loop.
  */
 final class ScanCache {
   private static final int MAX_CONCURRENT_SCANS = 2;

@@ -18,7 +18,8 @@ import org.jspecify.annotations.Nullable;
  * as many objects as fit in memory, and a request for another object causes another scan.
  *
  * <p>Invariant: an index covers the floor through the closed end for the objects of its partition,
- * except those that exceed a partition alone, which {@link TailScanner} reads. Thread: the loop.
+ * except those that exceed a partition alone, which {@link TailScanner} reads. Thread: the log's
+ * loop.
  */
 final class ScannedLog implements TailSource {
   private record Waiter(long hash, Consumer<Loaded> callback) {}
@@ -101,26 +102,27 @@ final class ScannedLog implements TailSource {
     scannedOffset = lease.floor().offset();
     long startNanos = cluster.getNowNanos();
     cluster.events().recordEvent("log_scanned");
-    SegmentScan.start(
-        cluster.recoveryBucket(),
-        cluster.scheduler(),
-        lease.incarnation(),
-        lease.floor(),
-        cache.getScanWindow(),
-        segment -> {
-          Map<Long, LogEntry> grouped = RecordPartition.groupByHash(segment.run().entries());
-          long entryCount = segment.run().entries().size();
-          return () -> addSegment(grouped, entryCount);
-        },
-        end -> {
-          if (!isDrained && isScanComplete()) {
-            buildIndex(startNanos, onEnded);
-          } else {
-            unloadPartition();
-            onEnded.run();
-            context.retryUnlessDrained(lease, end, () -> cache.submitScan(this::scanSegments));
-          }
-        });
+    new SegmentScan(
+            cluster.recoveryBucket(),
+            cluster.scheduler(),
+            lease.incarnation(),
+            lease.floor(),
+            cache.getScanWindow(),
+            segment -> {
+              Map<Long, LogEntry> grouped = RecordPartition.groupByHash(segment.run().entries());
+              long entryCount = segment.run().entries().size();
+              return () -> addSegment(grouped, entryCount);
+            },
+            end -> {
+              if (!isDrained && isScanComplete()) {
+                buildIndex(startNanos, onEnded);
+              } else {
+                unloadPartition();
+                onEnded.run();
+                context.retryUnlessDrained(lease, end, () -> cache.submitScan(this::scanSegments));
+              }
+            })
+        .start();
   }
 
   /** Each round starts at the lowest hash, so that a log that fits is loaded whole. */

@@ -24,7 +24,7 @@ import org.slf4j.LoggerFactory;
  * however large the fleet is.
  *
  * <p>Invariant: it deletes only slots below a published floor, or below the fence of a drained log,
- * which the owner or the drain deletes too (R9). Thread: the loop.
+ * which the owner or the drain deletes too (R9). Thread: the log's loop.
  */
 public final class SegmentSweeper {
   private static final Logger LOGGER = LoggerFactory.getLogger(SegmentSweeper.class);

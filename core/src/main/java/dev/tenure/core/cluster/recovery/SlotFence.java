@@ -20,7 +20,7 @@ import org.slf4j.LoggerFactory;
  * the last as a final segment (R9). If it meets another recoverer's final segment, it adopts that
  * one's end and verdict.
  *
- * <p>Thread: the loop.
+ * <p>Thread: the log's loop.
  */
 final class SlotFence implements Cancellable {
   private static final Logger LOGGER = LoggerFactory.getLogger(SlotFence.class);

@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
  * so after a stall the owner's connection can take about as long again to resume, and a
  * confirmation of silence counts only after that.
  *
- * <p>Thread: the loop.
+ * <p>Thread: the log's loop.
  */
 final class Suspicion {
   /** The timeout of a request, and the lifetime of a confirmation. */

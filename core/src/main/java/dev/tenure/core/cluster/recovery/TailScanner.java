@@ -23,7 +23,7 @@ import java.util.function.Consumer;
  * Reads tails that exceed a {@link ScannedLog}'s partition from segments, a page at a time. Each
  * page starts in the segment in which an earlier one ended, so a tail takes one pass.
  *
- * <p>Thread: the loop.
+ * <p>Thread: the log's loop.
  */
 final class TailScanner {
   private record TailId(IncarnationId incarnation, ObjectKey key, long epoch) {}
@@ -82,17 +82,18 @@ final class TailScanner {
     }
 
     void start(Runnable onEnded) {
-      SegmentScan.start(
-          cluster.recoveryBucket(),
-          cluster.scheduler(),
-          lease.incarnation(),
-          next,
-          cache.getScanWindow(),
-          this::prepareSegment,
-          end -> {
-            onEnded.run();
-            finish(end);
-          });
+      new SegmentScan(
+              cluster.recoveryBucket(),
+              cluster.scheduler(),
+              lease.incarnation(),
+              next,
+              cache.getScanWindow(),
+              this::prepareSegment,
+              end -> {
+                onEnded.run();
+                finish(end);
+              })
+          .start();
     }
 
     private BooleanSupplier prepareSegment(Segment segment) {

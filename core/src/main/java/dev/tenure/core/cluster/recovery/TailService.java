@@ -29,7 +29,7 @@ import java.util.stream.Stream;
  * Gives objects their tails of closed logs: from this node's copy, else from a member of the
  * ensemble, else from segments.
  *
- * <p>Thread: the loop.
+ * <p>Thread: the log's loop.
  */
 final class TailService {
   private static final int MAX_PAGE_BYTES = 2 << 20;

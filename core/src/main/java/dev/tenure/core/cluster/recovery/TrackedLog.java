@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  * at once, and the others only if it does not.
  *
  * <p>Invariant: a copy loses entries only if the lease lists them as uploaded, or after its salvage
- * (R11). Thread: the loop.
+ * (R11). Thread: the log's loop.
  */
 final class TrackedLog {
   private static final long URGENT_POLL_NANOS = 2 * ClusterContext.TICK_NANOS;

@@ -22,7 +22,7 @@ import org.slf4j.LoggerFactory;
  * this node would claim objects that the other nodes cannot reach.
  *
  * <p>Invariant: this process writes nothing until the lease of every such node has ended, or has
- * been unchanged for its duration while the bucket answered. Thread: the loop.
+ * been unchanged for its duration while the bucket answered. Thread: the log's loop.
  */
 final class UpgradeGate {
   private static final Logger LOGGER = LoggerFactory.getLogger(UpgradeGate.class);

@@ -19,7 +19,7 @@ import java.util.function.Consumer;
  *
  * <p>Invariant: a sealed log is never opened or appended to again in this process. A seal needs no
  * disk write, because a later process never appends to an earlier one's copy (R7). Thread: the
- * loop.
+ * log's loop.
  */
 public final class CopyStore {
   private final List<LogCopy> copies;

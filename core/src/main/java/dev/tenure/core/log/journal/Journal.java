@@ -23,7 +23,7 @@ import org.slf4j.LoggerFactory;
  *
  * <p>Invariants: the first frame of each file holds a marker for every copy, so older files are
  * needed only for their entries. After a failed write the file is abandoned and the entries are
- * written again from memory, so nothing depends on its unsynced part. Thread: the loop.
+ * written again from memory, so nothing depends on its unsynced part. Thread: the log's loop.
  */
 final class Journal {
   private static final Logger LOGGER = LoggerFactory.getLogger(Journal.class);

@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  * that is needed again soon is renamed instead, which halves the bytes written; its old frames have
  * another salt.
  *
- * <p>Thread: the loop.
+ * <p>Thread: the log's loop.
  */
 final class JournalFiles {
   private static final int RETIRED_FILE_ALLOWANCE = 2;

@@ -8,7 +8,7 @@ import dev.tenure.core.model.IncarnationId;
  * One ensemble member's copy of a log: its entries in memory, and its state on disk.
  *
  * <p>Invariant: only the process that opened a copy appends to it (R7), and every entry that it
- * retains up to {@link #getSyncedEnd} is in the journal. Thread: the loop.
+ * retains up to {@link #getSyncedEnd} is in the journal. Thread: the log's loop.
  */
 public final class LogCopy {
   private final IncarnationId incarnation;

@@ -9,7 +9,7 @@ import java.util.List;
  * and in the memory of the next start.
  *
  * <p>Invariant: the old files are released only after every entry that they hold above the copy's
- * floor is synced in a later file. Thread: the loop.
+ * floor is synced in a later file. Thread: the log's loop.
  */
 final class Relocation {
   /** Small, because each run delays the sync of the new entries in its frame. */

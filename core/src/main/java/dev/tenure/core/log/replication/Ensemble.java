@@ -9,7 +9,7 @@ import java.util.function.ToLongFunction;
  * The copies that count for commits and barriers, and the steps of changing them (R6).
  *
  * <p>Invariant: whichever ensemble the lease in the bucket names, every committed offset is in the
- * bucket or on two of its disks. Thread: the loop.
+ * bucket or on two of its disks. Thread: the log's loop.
  */
 final class Ensemble {
   enum Phase {

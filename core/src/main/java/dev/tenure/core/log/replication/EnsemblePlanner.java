@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  * Decides when the ensemble changes, and to what: it adds missing followers, removes failed
  * followers, replaces slow ones, and moves to the preferred followers once the membership is quiet.
  *
- * <p>Thread: the loop.
+ * <p>Thread: the log's loop.
  */
 final class EnsemblePlanner {
   static final long LOCAL_COPY_ID = Lease.OWNER_COPY_ID;

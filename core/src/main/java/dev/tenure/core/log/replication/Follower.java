@@ -17,7 +17,7 @@ import java.util.Map;
  * Stores other nodes' logs.
  *
  * <p>Invariants: it appends only to copies that this process opened (R7). Once a log is sealed it
- * acknowledges no entry and confirms no barrier of it (R8). Thread: the loop.
+ * acknowledges no entry and confirms no barrier of it (R8). Thread: the log's loop.
  */
 public final class Follower {
   private static final class FollowedLog {

@@ -29,7 +29,7 @@ import org.slf4j.LoggerFactory;
  * bucket, and decides commits (R1) and barriers (R2).
  *
  * <p>Invariant: after {@link #stop}, which precedes any seal of its own copy, nothing commits and
- * no barrier completes. Thread: the loop.
+ * no barrier completes. Thread: the log's loop.
  */
 public final class OwnerLog implements OwnLease.Holder, SegmentUploader.Listener {
   private static final Logger LOGGER = LoggerFactory.getLogger(OwnerLog.class);
@@ -41,6 +41,13 @@ public final class OwnerLog implements OwnLease.Holder, SegmentUploader.Listener
 
     /** The lease has been revoked; {@code cause} says how that was learned. */
     void handleFenced(String cause);
+  }
+
+  private enum Phase {
+    OPEN,
+    /** The last object is released, so uploads and renewals do not wait. */
+    EMPTYING,
+    STOPPED
   }
 
   private final ClusterContext context;
@@ -80,8 +87,7 @@ public final class OwnerLog implements OwnLease.Holder, SegmentUploader.Listener
   private boolean readingLease;
   private boolean flushDeferred;
   private boolean reportedPaused;
-  private boolean emptying;
-  private boolean stopped;
+  private Phase phase = Phase.OPEN;
 
   public OwnerLog(
       ClusterContext context,
@@ -111,7 +117,7 @@ public final class OwnerLog implements OwnLease.Holder, SegmentUploader.Listener
   }
 
   public void stop() {
-    stopped = true;
+    phase = Phase.STOPPED;
     lease.stop();
     uploader.stop();
     ensemble.close();
@@ -148,7 +154,7 @@ public final class OwnerLog implements OwnLease.Holder, SegmentUploader.Listener
   }
 
   public boolean isPaused() {
-    return stopped || lease.isExpired();
+    return phase == Phase.STOPPED || lease.isExpired();
   }
 
   public boolean hasCapacity() {
@@ -176,7 +182,9 @@ public final class OwnerLog implements OwnLease.Holder, SegmentUploader.Listener
 
   /** Hurries the floor to the end, after the last object has been released. */
   public void emptyLog() {
-    emptying = true;
+    if (phase == Phase.OPEN) {
+      phase = Phase.EMPTYING;
+    }
   }
 
   public boolean isEmpty() {
@@ -222,9 +230,11 @@ public final class OwnerLog implements OwnLease.Holder, SegmentUploader.Listener
       lease.renewIfOlderThan(context.config().getRenewalIntervalNanos() / 3);
     }
     // Publishing a floor early frees memory; stores limit a key to about one write a second.
-    boolean needsSpace = emptying || entries.getWeight() > context.config().maxLogBytes() / 2;
+    boolean needsSpace =
+        phase == Phase.EMPTYING || entries.getWeight() > context.config().maxLogBytes() / 2;
     if (needsSpace && uploader.updateFloor(checkpointedEnd).offset() > entries.getStartOffset()) {
-      lease.renewIfOlderThan(emptying ? 0 : context.config().getRenewalIntervalNanos() / 3);
+      lease.renewIfOlderThan(
+          phase == Phase.EMPTYING ? 0 : context.config().getRenewalIntervalNanos() / 3);
     }
     // An owner that uploads back to back would otherwise keep its recoverer from taking a slot.
     if (planner.areFollowersSilent() && !leases.isReading(incarnation)) {
@@ -236,7 +246,7 @@ public final class OwnerLog implements OwnLease.Holder, SegmentUploader.Listener
 
   /** Reconsiders the followers. No change starts that an unavailable bucket could not complete. */
   private void planEnsemble() {
-    if (!stopped
+    if (phase != Phase.STOPPED
         && lease.isCreated()
         && (ensemble.getPhase() != Ensemble.Phase.STABLE
             || !lease.isWriteSlowerThan(10 * ClusterContext.TICK_NANOS))) {
@@ -261,7 +271,7 @@ public final class OwnerLog implements OwnLease.Holder, SegmentUploader.Listener
   @Override
   public void handlePublished(StoredLease stored) {
     leases.observe(stored);
-    if (stopped) {
+    if (phase == Phase.STOPPED) {
       return;
     }
     leases.announce(stored, ensemble.getRemotes().stream().map(Replica::getPeer).toList());
@@ -320,7 +330,7 @@ public final class OwnerLog implements OwnLease.Holder, SegmentUploader.Listener
 
   private void handleAck(Peer sender, ByteReader reader) {
     AppendAck ack = AppendAck.read(reader);
-    if (stopped || !ack.incarnation().equals(incarnation)) {
+    if (phase == Phase.STOPPED || !ack.incarnation().equals(incarnation)) {
       return;
     }
     if (Math.max(ack.receivedEnd(), ack.syncedEnd()) > entries.getEndOffset()
@@ -341,7 +351,7 @@ public final class OwnerLog implements OwnLease.Holder, SegmentUploader.Listener
 
   /** Applies every rule that a new entry, sync, acknowledgement or upload can trigger. */
   private void updateProgress() {
-    if (stopped) {
+    if (phase == Phase.STOPPED) {
       return;
     }
     long uploadedEnd = uploader.getUploaded().offset();
@@ -360,7 +370,7 @@ public final class OwnerLog implements OwnLease.Holder, SegmentUploader.Listener
     }
     sendAppends();
     boolean needsBucket = !ensemble.hasQuorumSize();
-    uploader.uploadIfDue(needsBucket || quorumStalled || emptying);
+    uploader.uploadIfDue(needsBucket || quorumStalled || phase == Phase.EMPTYING);
     if (completedBarrier < startedBarrier && (needsBucket || barrierStalled)) {
       confirmBarrierByLease();
     }
@@ -401,7 +411,7 @@ public final class OwnerLog implements OwnLease.Holder, SegmentUploader.Listener
         incarnation,
         stored -> {
           readingLease = false;
-          if (!stopped && stored.lease().state() == Lease.State.ACTIVE) {
+          if (phase != Phase.STOPPED && stored.lease().state() == Lease.State.ACTIVE) {
             context.events().recordEvent("barrier_by_lease");
             completedBarrier = Math.max(completedBarrier, barrier);
             updateProgress();
@@ -411,7 +421,7 @@ public final class OwnerLog implements OwnLease.Holder, SegmentUploader.Listener
   }
 
   private void reportPauseChange() {
-    if (stopped || !lease.isCreated() || isPaused() == reportedPaused) {
+    if (phase == Phase.STOPPED || !lease.isCreated() || isPaused() == reportedPaused) {
       return;
     }
     reportedPaused = !reportedPaused;

@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * What an owner has sent to one follower, what the follower has synced, and whether it keeps up.
  *
- * <p>Invariant: the entries that are sent and not yet synced are bounded. Thread: the loop.
+ * <p>Invariant: the entries that are sent and not yet synced are bounded. Thread: the log's loop.
  */
 final class RemoteReplica implements Replica {
   private static final int MAX_APPEND_BYTES = 1 << 20;

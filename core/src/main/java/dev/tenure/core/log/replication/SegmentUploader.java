@@ -16,7 +16,7 @@ import java.util.ArrayDeque;
  *
  * <p>Invariants: one upload is in flight, and a slot's content is fixed before its first attempt
  * (R1). A segment is deleted only below a floor that a lease write has published (R9). Thread: the
- * loop.
+ * log's loop.
  */
 final class SegmentUploader {
   interface Listener {

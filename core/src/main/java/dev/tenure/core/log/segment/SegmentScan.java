@@ -51,7 +51,13 @@ public final class SegmentScan implements Cancellable {
   private long nextRequestedSlot;
   private boolean done;
 
-  private SegmentScan(
+  /**
+   * Creates a scan that reads {@code window} slots at a time.
+   *
+   * @param preparer runs in the background. Its result runs on the loop of {@code scheduler}, in
+   *     slot order, and tells whether to continue.
+   */
+  public SegmentScan(
       BucketClient bucket,
       Scheduler scheduler,
       IncarnationId incarnation,
@@ -78,33 +84,20 @@ public final class SegmentScan implements Cancellable {
       LogPoint start,
       Predicate<Segment> visitor,
       Consumer<End> onEnd) {
-    return start(
-        bucket,
-        scheduler,
-        incarnation,
-        start,
-        MAX_WINDOW,
-        segment -> () -> visitor.test(segment),
-        onEnd);
+    return new SegmentScan(
+            bucket,
+            scheduler,
+            incarnation,
+            start,
+            MAX_WINDOW,
+            segment -> () -> visitor.test(segment),
+            onEnd)
+        .start();
   }
 
-  /**
-   * Starts a scan that reads {@code window} slots at a time.
-   *
-   * @param preparer runs off the loop. Its result runs on the loop, in slot order, and tells
-   *     whether to continue.
-   */
-  public static Cancellable start(
-      BucketClient bucket,
-      Scheduler scheduler,
-      IncarnationId incarnation,
-      LogPoint start,
-      int window,
-      Function<Segment, BooleanSupplier> preparer,
-      Consumer<End> onEnd) {
-    var scan = new SegmentScan(bucket, scheduler, incarnation, start, window, preparer, onEnd);
-    scan.requestSlots();
-    return scan;
+  public Cancellable start() {
+    requestSlots();
+    return this;
   }
 
   @Override

@@ -14,7 +14,7 @@ import dev.tenure.core.object.activation.ObjectCommand.Done;
 import dev.tenure.core.object.activation.ObjectCommand.Failed;
 import dev.tenure.core.object.activation.ObjectCommand.Result;
 import dev.tenure.core.object.activation.ObjectDirectory.Hints;
-import dev.tenure.core.peer.CallRelay;
+import dev.tenure.core.peer.IndirectCaller;
 import dev.tenure.core.peer.Service;
 import dev.tenure.core.port.Cancellable;
 import dev.tenure.core.port.ExpiringMap;
@@ -174,7 +174,7 @@ final class ObjectCommands<R extends ResidentObject> {
     var request = new ByteWriter();
     Fields.writeObjectId(id, request);
     command.write(request.writeVarint(hopCount));
-    var relay = new CallRelay(host.node().messenger(), host.scheduler());
+    var caller = new IndirectCaller(host.node().messenger(), host.scheduler());
     List<Peer> otherPeers =
         host.cluster().getMembers().stream()
             .filter(other -> !host.placement().isOnLocalDisk(other))
@@ -188,12 +188,12 @@ final class ObjectCommands<R extends ResidentObject> {
           callback.accept(
               reply.map(ObjectCommands::decodeResult).orElseGet(() -> createUnknown(id)));
         };
-    relay.findPath(
+    caller.findPath(
         Address.ofObject(member.peer(), id),
         otherPeers,
         path -> {
           if (path.isPresent()) {
-            relay.call(path.get(), Service.OBJECT_COMMAND, request, TIMEOUT_NANOS, onReply);
+            caller.call(path.get(), Service.OBJECT_COMMAND, request, TIMEOUT_NANOS, onReply);
           } else {
             reportUnreachable(member);
             String message =

@@ -3,7 +3,7 @@ package dev.tenure.core.session.endpoint;
 import dev.tenure.api.ObjectId;
 import java.util.function.Consumer;
 
-/** Reaches any object of the cluster, activating it if necessary. Thread: the loop. */
+/** Reaches any object of the cluster, activating it if necessary. Thread: the shard. */
 public interface ObjectCaller {
   /**
    * Reports exactly one outcome within the request timeout, and never inside this call. A failure

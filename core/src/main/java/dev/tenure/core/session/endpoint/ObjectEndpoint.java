@@ -10,7 +10,7 @@ import java.util.function.Consumer;
  * answers {@link InvocationResult.NotRun} and detaches new sessions, which it may do inside the
  * call.
  *
- * <p>Thread: the loop.
+ * <p>Thread: the shard.
  */
 public interface ObjectEndpoint {
   /**

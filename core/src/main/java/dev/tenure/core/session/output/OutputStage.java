@@ -14,7 +14,7 @@ import java.util.TreeMap;
  * it, so a producer is asked for everything that it has, and asked again only a frame later unless
  * a client waits for an answer. See journal/output-stage.md.
  *
- * <p>Invariant: an iteration of the loop does a bounded amount of output, in which objects take
+ * <p>Invariant: an iteration of the shard does a bounded amount of output, in which objects take
  * turns and answers go first. A producer that has to wait accumulates more, so the cost of a write
  * falls as the load rises.
  *

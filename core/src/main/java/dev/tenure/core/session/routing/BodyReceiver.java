@@ -12,7 +12,7 @@ import java.util.function.Consumer;
  * The gateway's side of {@link OutcomeSender}: it assembles large response bodies, which their
  * invocations have reserved.
  *
- * <p>Thread: the loop.
+ * <p>Thread: the shard.
  */
 final class BodyReceiver {
   private final LinkStream stream;

@@ -8,7 +8,7 @@ import dev.tenure.wire.HostError;
 /**
  * Routing's end of a client's WebSocket. Calls after the session has closed are ignored.
  *
- * <p>Thread: the loop.
+ * <p>Thread: the shard.
  */
 public interface ClientSession {
 

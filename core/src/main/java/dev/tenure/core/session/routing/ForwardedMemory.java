@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
  * Reserves the sessions or the invocations that one gateway forwards, by their ids. A gateway's own
  * budget does not bound them, because it may be larger, and an owner has many gateways.
  *
- * <p>Thread: the loop.
+ * <p>Thread: the shard.
  */
 final class ForwardedMemory {
   private final MemoryAccount memory;

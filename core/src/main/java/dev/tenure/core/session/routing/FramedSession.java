@@ -29,7 +29,7 @@ import org.jspecify.annotations.Nullable;
  * and each attachment receives the held Sends first and in order. The object's deduplication makes
  * that safe (R16).
  *
- * <p>Thread: the loop.
+ * <p>Thread: the shard.
  */
 final class FramedSession extends GatewaySession {
   private static final int MAX_UNANSWERED_QUERIES = 256;
@@ -83,8 +83,12 @@ final class FramedSession extends GatewaySession {
   private @Nullable Cancellable idleReattachment;
 
   FramedSession(
-      RoutingContext context, Router.SessionRequest request, Hello hello, ClientSocket socket) {
-    super(context, request, socket);
+      RoutingContext context,
+      LinkTable links,
+      SessionRequest request,
+      Hello hello,
+      ClientSocket socket) {
+    super(context, links, request, socket);
     clientId = hello.clientId();
     previousClientId = hello.previousClientId();
     isStandby = hello.isStandby();

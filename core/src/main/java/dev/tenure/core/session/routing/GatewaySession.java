@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
  * <p>Invariant: input is forwarded only while attached, and an attachment that has ended delivers
  * nothing. The owner is never called from inside one of its own deliveries.
  *
- * <p>Thread: the loop.
+ * <p>Thread: the shard.
  */
 abstract sealed class GatewaySession extends RoutedWork
     implements ClientSession, SocketOutput.Listener permits FramedSession, PlainSession {
@@ -78,8 +78,9 @@ abstract sealed class GatewaySession extends RoutedWork
     }
   }
 
-  GatewaySession(RoutingContext context, Router.SessionRequest request, ClientSocket socket) {
-    super(context, request.objectId());
+  GatewaySession(
+      RoutingContext context, LinkTable links, SessionRequest request, ClientSocket socket) {
+    super(context, links, request.objectId(), request.objectKey());
     this.socket = socket;
     connectionId = context.random.nextLong(1, MAX_CONNECTION_ID);
     principal = request.principal();
@@ -129,7 +130,7 @@ abstract sealed class GatewaySession extends RoutedWork
   /** Tells a lookup in progress, here or where the attachment was sent, that input now waits. */
   final void expediteLookup() {
     if (upstream == null) {
-      context.getHomeDirectory(objectId).expedite(objectId);
+      getHomeDirectory().expedite(objectId);
       if (lastLink != null) {
         lastLink.sendExpedite(objectId);
       }
@@ -191,13 +192,7 @@ abstract sealed class GatewaySession extends RoutedWork
 
   @Override
   public final void handleOverflow(long backlogBytes) {
-    context.events.recordEvent("slow_reader_dropped");
-    fail(createSlowReaderError(backlogBytes));
-  }
-
-  static HostError createSlowReaderError(long backlogBytes) {
-    return HostError.of(
-        ErrorCode.SLOW_READER, "the client is %d bytes behind".formatted(backlogBytes));
+    fail(context.reportSlowReader(backlogBytes));
   }
 
   @Override

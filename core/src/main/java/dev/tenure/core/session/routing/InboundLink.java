@@ -31,7 +31,7 @@ import org.agrona.collections.LongHashSet;
  * An owner's end of the link from one gateway. It runs what is forwarded on local objects, and
  * redirects the rest; it never forwards again.
  *
- * <p>Thread: the loop.
+ * <p>Thread: the shard.
  */
 final class InboundLink implements Relay {
   private static final GatewayMessage[] MESSAGES = GatewayMessage.values();
@@ -174,9 +174,9 @@ final class InboundLink implements Relay {
     }
 
     private void dropSession() {
-      context.events.recordEvent("slow_reader_dropped");
+
       findSession(id).ifPresent(input -> context.scheduler.defer(() -> input.handleClosed(false)));
-      sendEvent(new SessionEvent.Failed(GatewaySession.createSlowReaderError(backlogBytes)));
+      sendEvent(new SessionEvent.Failed(context.reportSlowReader(backlogBytes)));
     }
   }
 
@@ -269,7 +269,7 @@ final class InboundLink implements Relay {
   boolean handleTick() {
     events.handleTick();
     stream.handleTick(false);
-    return ++silentTicks >= LinkTable.SILENCE_TIMEOUT_TICKS;
+    return ++silentTicks >= LinkStream.SILENCE_TIMEOUT_TICKS;
   }
 
   void close() {

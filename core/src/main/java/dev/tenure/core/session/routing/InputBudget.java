@@ -12,7 +12,7 @@ import dev.tenure.wire.HostError;
  * <p>Invariant: sources that are stalled get only the first half of the memory that input can have,
  * so objects without an owner cannot crowd out the others.
  *
- * <p>Thread: the loop.
+ * <p>Thread: the shard.
  */
 final class InputBudget {
   /** Approximates the memory around one payload, here and in the owner's mailbox. */

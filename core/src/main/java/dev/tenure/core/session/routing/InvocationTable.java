@@ -1,32 +1,40 @@
 package dev.tenure.core.session.routing;
 
 import dev.tenure.api.ObjectId;
+import dev.tenure.core.model.ObjectKey;
 import dev.tenure.core.session.endpoint.Invocation;
 import dev.tenure.core.session.endpoint.InvocationResult;
 import java.util.LinkedHashSet;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Admits invocations and enforces their deadlines. All have the same timeout, so arrival order is
  * deadline order and one timer serves them all.
  *
- * <p>Thread: the loop.
+ * <p>Thread: the shard.
  */
 final class InvocationTable {
   private final RoutingContext context;
+  private final LinkTable links;
   private final LinkedHashSet<RoutedInvocation> pending = new LinkedHashSet<>();
   private final Set<ObjectId> stalledObjects = new LinkedHashSet<>();
   private final long timeoutNanos;
   private long lastScanNanos;
   private boolean isTimerScheduled;
 
-  InvocationTable(RoutingContext context) {
+  InvocationTable(RoutingContext context, LinkTable links) {
     this.context = context;
+    this.links = links;
     timeoutNanos = context.config.requestTimeout().toNanos();
     lastScanNanos = context.scheduler.getMonotonicNanos();
   }
 
-  void submit(ObjectId objectId, Invocation invocation, Router.OutcomeCallback callback) {
+  void submit(
+      ObjectId objectId,
+      @Nullable ObjectKey objectKey,
+      Invocation invocation,
+      OutcomeCallback callback) {
     InputBudget budget = context.inputBudget;
     if (!budget.hasRoomFor(invocation.body())
         || (budget.isUnderPressure(invocation.body()) && isStalled(objectId))) {
@@ -34,7 +42,8 @@ final class InvocationTable {
       callback.handleOutcome(new InvocationResult.Failed(InputBudget.EXHAUSTED, null), "");
       return;
     }
-    var routed = new RoutedInvocation(context, this, objectId, invocation, callback);
+    var routed =
+        new RoutedInvocation(context, links, this, objectId, objectKey, invocation, callback);
     pending.add(routed);
     context.inputBudget.add(InputBudget.getCost(invocation.body()));
     scheduleTimer();

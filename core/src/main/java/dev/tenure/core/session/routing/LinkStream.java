@@ -19,9 +19,12 @@ import org.jspecify.annotations.Nullable;
  * <p>Invariant: at most a window and one segment are in flight, which keeps the transport's queue
  * below its bound.
  *
- * <p>Thread: the loop.
+ * <p>Thread: the shard.
  */
 final class LinkStream {
+  /** Both ends give a link up after this much silence on every path. */
+  static final int SILENCE_TIMEOUT_TICKS = 150;
+
   private static final int SEGMENTS_PER_WINDOW = 16;
   private static final int MIN_SEGMENT_CAPACITY = 512;
   private static final int PROBE_AFTER_TICKS = 3;

@@ -20,11 +20,9 @@ import org.slf4j.LoggerFactory;
  * Opens, times and closes one shard's links, and dispatches their packets. Links open on demand and
  * close when idle, and the shared timer runs only while there are any.
  *
- * <p>Thread: the loop.
+ * <p>Thread: the shard.
  */
 final class LinkTable {
-  /** Both ends give a link up after this much silence on every path. */
-  static final int SILENCE_TIMEOUT_TICKS = 150;
 
   private static final Logger LOG = LoggerFactory.getLogger(LinkTable.class);
 
@@ -49,13 +47,14 @@ final class LinkTable {
   }
 
   void submit(Member owner, RoutedWork work) {
-    Address shard = Address.ofObject(owner.peer(), work.objectId);
+    Address shard = Address.ofShard(owner.peer(), work.getShardIndex(owner.peer().getShardCount()));
     var key = new OwnerShard(owner.incarnation(), shard.loopIndex());
     OutboundLink link = outboundByOwner.get(key);
     if (link == null) {
       var path = new LinkPath(shard, null);
       var stream = new LinkStream(context, transport, path, true, createId(), 0);
-      link = new OutboundLink(context, owner, stream);
+      link =
+          new OutboundLink(context, owner, stream, () -> handleLeaseRevoked(owner.incarnation()));
       outboundByOwner.put(key, link);
       outboundById.put(stream.getGatewayId(), link);
       stream.sendControl(Kind.PROBE);
@@ -211,10 +210,10 @@ final class LinkTable {
     return outboundById.size() + inboundById.size();
   }
 
-  int getRelayedLinkCount() {
+  int getIndirectLinkCount() {
     return (int)
         outboundById.values().stream()
-            .filter(link -> link.getStream().getPath().relay() != null)
+            .filter(link -> link.getStream().getPath().intermediary() != null)
             .count();
   }
 }

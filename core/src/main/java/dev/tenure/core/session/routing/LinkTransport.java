@@ -9,10 +9,10 @@ import dev.tenure.wire.ByteWriter;
 import java.util.function.BiConsumer;
 
 /**
- * Carries link packets directly or through one other member. A relay keeps no state, so a link can
- * change its path at any packet.
+ * Carries link packets directly or through one other member. An intermediary keeps no state, so a
+ * link can change its path at any packet.
  *
- * <p>Thread: the loop.
+ * <p>Thread: the shard.
  */
 final class LinkTransport {
   private final Messenger messenger;
@@ -23,15 +23,16 @@ final class LinkTransport {
     this.receiver = receiver;
     messenger.registerAddressed(
         Service.ROUTING, (sender, packet) -> receiver.accept(new LinkPath(sender, null), packet));
-    messenger.registerAddressed(Service.ROUTING_RELAY, this::handleRelayed);
+    messenger.registerAddressed(Service.INDIRECT_ROUTING, this::handleIndirect);
   }
 
   void send(LinkPath path, ByteWriter packet) {
-    if (path.relay() == null) {
+    if (path.intermediary() == null) {
       messenger.send(path.shard(), Lane.INTERACTIVE, Service.ROUTING, packet);
     } else {
-      sendRelayed(
-          Address.ofShard(path.relay(), path.shard().loopIndex() % path.relay().getShardCount()),
+      sendIndirect(
+          Address.ofShard(
+              path.intermediary(), path.shard().loopIndex() % path.intermediary().getShardCount()),
           false,
           path.shard(),
           new ByteReader(packet.getBuffer(), 0, packet.size()));
@@ -39,21 +40,21 @@ final class LinkTransport {
   }
 
   /** {@code otherEnd} is the target on the first hop, and the origin on the last. */
-  private void sendRelayed(
+  private void sendIndirect(
       Address nextHop, boolean isLastHop, Address otherEnd, ByteReader packet) {
     var message = new ByteWriter();
     otherEnd.write(message.writeBoolean(isLastHop));
     message.writeRaw(packet.getBuffer(), packet.getIndex(), packet.getRemaining());
-    messenger.send(nextHop, Lane.INTERACTIVE, Service.ROUTING_RELAY, message);
+    messenger.send(nextHop, Lane.INTERACTIVE, Service.INDIRECT_ROUTING, message);
   }
 
-  private void handleRelayed(Address sender, ByteReader message) {
+  private void handleIndirect(Address sender, ByteReader message) {
     boolean isLastHop = message.readBoolean();
     Address otherEnd = Address.read(message);
     if (isLastHop) {
       receiver.accept(new LinkPath(otherEnd, sender.peer()), message);
     } else {
-      sendRelayed(otherEnd, true, sender, message);
+      sendIndirect(otherEnd, true, sender, message);
     }
   }
 }

@@ -14,7 +14,7 @@ import java.util.List;
  * <p>Invariant: a reported position is exact. A mirror whose position is uncertain, because it was
  * still catching up, is not reported and therefore gets the whole state.
  *
- * <p>Thread: the loop.
+ * <p>Thread: the shard.
  */
 final class MirrorTracker {
   /** Mirrors that no frame of the current attachment has touched. */

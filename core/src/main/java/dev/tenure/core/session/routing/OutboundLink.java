@@ -25,7 +25,7 @@ import org.agrona.collections.Long2ObjectHashMap;
  * <p>Invariant: work is either held, and has certainly not run, or sent and registered under an id
  * that is never reused on this link. When the link ends, all of it is handed back.
  *
- * <p>Thread: the loop.
+ * <p>Thread: the shard.
  */
 final class OutboundLink {
   private static final OwnerMessage[] MESSAGES = OwnerMessage.values();
@@ -48,13 +48,13 @@ final class OutboundLink {
   private int revokedTicks;
   private boolean isRevoked;
 
-  OutboundLink(RoutingContext context, Member owner, LinkStream stream) {
+  OutboundLink(RoutingContext context, Member owner, LinkStream stream, Runnable onRevoked) {
     this.owner = owner;
     this.stream = stream;
     events = new EventDecoder(context.output);
     feeds = context.createFeedTable();
     bodies = new BodyReceiver(stream);
-    monitor = new OwnerMonitor(context, owner, stream);
+    monitor = new OwnerMonitor(context, owner, stream, onRevoked);
   }
 
   Member getOwner() {
@@ -192,7 +192,7 @@ final class OutboundLink {
         return true;
       }
     }
-    return monitor.getSilentTicks() >= LinkTable.SILENCE_TIMEOUT_TICKS
+    return monitor.getSilentTicks() >= LinkStream.SILENCE_TIMEOUT_TICKS
         || monitor.isLostToIsolation();
   }
 

@@ -15,7 +15,7 @@ import java.util.stream.Stream;
  * reserved its memory. It then goes in pieces and only while the link is nearly empty, so that it
  * neither exceeds a peer frame nor delays confirmations.
  *
- * <p>Thread: the loop.
+ * <p>Thread: the shard.
  */
 final class OutcomeSender {
   private static final int MAX_SEGMENTS_IN_BACKLOG = 4;

@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
  * Remembers which member last served an object. An entry is only a hint: a member that does not own
  * the object redirects.
  *
- * <p>Thread: the loop.
+ * <p>Thread: the shard.
  */
 final class OwnerCache {
   private static final int MAX_ENTRIES = 200_000;

@@ -15,7 +15,7 @@ import org.slf4j.LoggerFactory;
  *
  * <p>Silence is counted in ticks, so a stall of this node does not count against the owner.
  *
- * <p>Thread: the loop.
+ * <p>Thread: the shard.
  */
 final class OwnerMonitor {
   private static final Logger LOG = LoggerFactory.getLogger(OwnerMonitor.class);
@@ -28,6 +28,7 @@ final class OwnerMonitor {
   private final RoutingContext context;
   private final Member owner;
   private final LinkStream stream;
+  private final Runnable onRevoked;
   private long tickCount;
   private int silentTicks;
   private long lastHeardNanos;
@@ -36,10 +37,11 @@ final class OwnerMonitor {
   private boolean isOwnerPaused;
   private boolean isCheckingLease;
 
-  OwnerMonitor(RoutingContext context, Member owner, LinkStream stream) {
+  OwnerMonitor(RoutingContext context, Member owner, LinkStream stream, Runnable onRevoked) {
     this.context = context;
     this.owner = owner;
     this.stream = stream;
+    this.onRevoked = onRevoked;
   }
 
   /**
@@ -88,18 +90,18 @@ final class OwnerMonitor {
 
   void handleConnectionLost(Peer peer) {
     LinkPath path = stream.getPath();
-    if (peer.equals(Objects.requireNonNullElse(path.relay(), path.peer()))) {
+    if (peer.equals(Objects.requireNonNullElse(path.intermediary(), path.peer()))) {
       isConnected = false;
     }
   }
 
   void handlePathReply(LinkPath path) {
-    if (!path.equals(stream.getPath()) && (path.relay() == null || isSuspected())) {
+    if (!path.equals(stream.getPath()) && (path.intermediary() == null || isSuspected())) {
       LOG.info(
           "Reaching {} {}",
           owner.peer(),
-          path.relay() == null ? "directly" : "through " + path.relay());
-      context.events.recordEvent(path.relay() == null ? "link_direct" : "link_relayed");
+          path.intermediary() == null ? "directly" : "through " + path.intermediary());
+      context.events.recordEvent(path.intermediary() == null ? "link_direct" : "link_relayed");
       stream.setPath(path);
       stream.sendControl(LinkHeader.Kind.PROBE);
     }
@@ -112,11 +114,11 @@ final class OwnerMonitor {
     if (tickCount % CHECK_INTERVAL_TICKS != 0) {
       return;
     }
-    if (stream.getPath().relay() != null) {
-      stream.probePath(stream.getPath().withRelay(null));
+    if (stream.getPath().intermediary() != null) {
+      stream.probePath(stream.getPath().withIntermediary(null));
     }
     if (isSuspected()) {
-      probeRelay();
+      probeIntermediary();
     }
     // While this node is paused too, the bucket is down, and checks would only pile up.
     if ((isSuspected() || isOwnerPaused) && !context.isPaused()) {
@@ -128,14 +130,14 @@ final class OwnerMonitor {
     return silentTicks >= (isConnected ? SUSPICION_TICKS : OVERDUE_TICKS);
   }
 
-  private void probeRelay() {
+  private void probeIntermediary() {
     List<Member> candidates =
         context.cluster.getMembers().stream()
             .filter(member -> !context.isLocal(member) && !member.peer().equals(owner.peer()))
             .toList();
     if (!candidates.isEmpty()) {
-      Peer relay = candidates.get(context.random.nextInt(candidates.size())).peer();
-      stream.probePath(stream.getPath().withRelay(relay));
+      Peer intermediary = candidates.get(context.random.nextInt(candidates.size())).peer();
+      stream.probePath(stream.getPath().withIntermediary(intermediary));
     }
   }
 
@@ -148,7 +150,7 @@ final class OwnerMonitor {
           resolution -> {
             isCheckingLease = false;
             if (resolution instanceof Cluster.Closed) {
-              context.links.handleLeaseRevoked(owner.incarnation());
+              onRevoked.run();
             }
           });
     }

@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
  * A WebSocket that carries the application's own messages. They have no deduplication, so each is
  * forwarded at most once, and the socket closes with 1012 when its owner changes.
  *
- * <p>Thread: the loop.
+ * <p>Thread: the shard.
  */
 final class PlainSession extends GatewaySession {
   private static final int MAX_UNACKNOWLEDGED_MESSAGES = 256;
@@ -20,8 +20,9 @@ final class PlainSession extends GatewaySession {
   private final Deque<PlainMessage> unacknowledged = new ArrayDeque<>(2);
   private boolean hasClientClosed;
 
-  PlainSession(RoutingContext context, Router.SessionRequest request, ClientSocket socket) {
-    super(context, request, socket);
+  PlainSession(
+      RoutingContext context, LinkTable links, SessionRequest request, ClientSocket socket) {
+    super(context, links, request, socket);
   }
 
   @Override

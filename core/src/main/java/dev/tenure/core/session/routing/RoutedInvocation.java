@@ -5,6 +5,7 @@ import dev.tenure.api.Position;
 import dev.tenure.core.memory.MemoryBudget;
 import dev.tenure.core.memory.MemoryPurpose;
 import dev.tenure.core.memory.Reservation;
+import dev.tenure.core.model.ObjectKey;
 import dev.tenure.core.model.Peer;
 import dev.tenure.core.session.endpoint.Invocation;
 import dev.tenure.core.session.endpoint.InvocationResult;
@@ -23,13 +24,13 @@ import org.jspecify.annotations.Nullable;
  * still write. A large response reaches the callback only with its memory reserved, so it is never
  * dropped for memory after its first byte.
  *
- * <p>Thread: the loop.
+ * <p>Thread: the shard.
  */
 final class RoutedInvocation extends RoutedWork {
   final Invocation invocation;
   final long startNanos;
   private final InvocationTable table;
-  private final Router.OutcomeCallback callback;
+  private final OutcomeCallback callback;
   private @Nullable Reservation responseMemory;
   private String ownerName = "";
   private String lookupFailure = "";
@@ -39,11 +40,13 @@ final class RoutedInvocation extends RoutedWork {
 
   RoutedInvocation(
       RoutingContext context,
+      LinkTable links,
       InvocationTable table,
       ObjectId objectId,
+      @Nullable ObjectKey objectKey,
       Invocation invocation,
-      Router.OutcomeCallback callback) {
-    super(context, objectId);
+      OutcomeCallback callback) {
+    super(context, links, objectId, objectKey);
     this.table = table;
     this.invocation = invocation;
     this.callback = callback;

@@ -2,12 +2,15 @@ package dev.tenure.core.session.routing;
 
 import dev.tenure.api.ObjectId;
 import dev.tenure.core.model.Member;
+import dev.tenure.core.model.ObjectKey;
 import dev.tenure.core.object.activation.ObjectDirectory.Hints;
 import dev.tenure.core.session.endpoint.Invocation;
 import dev.tenure.core.session.endpoint.ObjectEndpoint;
 import dev.tenure.wire.ErrorCode;
 import dev.tenure.wire.HostError;
 import dev.tenure.wire.Outcome;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Finds the owner for a session or an invocation: a resident object, the cached owner or the
@@ -16,7 +19,7 @@ import dev.tenure.wire.Outcome;
  *
  * <p>Invariant: at most one lookup, timer or attempt is outstanding.
  *
- * <p>Thread: the loop.
+ * <p>Thread: the shard.
  */
 abstract sealed class RoutedWork implements EndpointDirectory.Callback
     permits GatewaySession, RoutedInvocation {
@@ -26,12 +29,17 @@ abstract sealed class RoutedWork implements EndpointDirectory.Callback
 
   final RoutingContext context;
   final ObjectId objectId;
+  private final LinkTable links;
+  private @Nullable ObjectKey objectKey;
   private int hopCount;
   private int retryCount;
 
-  RoutedWork(RoutingContext context, ObjectId objectId) {
+  RoutedWork(
+      RoutingContext context, LinkTable links, ObjectId objectId, @Nullable ObjectKey objectKey) {
     this.context = context;
+    this.links = links;
     this.objectId = objectId;
+    this.objectKey = objectKey;
   }
 
   abstract boolean isFinished();
@@ -59,16 +67,26 @@ abstract sealed class RoutedWork implements EndpointDirectory.Callback
     return error.isRetryable() && !error.hasCode(ErrorCode.QUARANTINED);
   }
 
-  /** An isolated node still answers pings, so a client that waited here would try no other. */
-  final void failIfIsolated() {
-    if (!isFinished() && context.cluster.isIsolated()) {
-      context.events.recordEvent("gateway_isolated");
-      fail(HostError.of(ErrorCode.UNAVAILABLE, "this node reaches no peer; use another"));
+  /**
+   * Returns the object's shard on a node with {@code shardCount}. The id is hashed at most once.
+   */
+  final int getShardIndex(int shardCount) {
+    if (objectKey == null && shardCount > 1) {
+      objectKey = ObjectKey.of(objectId);
     }
+    return objectKey == null ? 0 : objectKey.getShardIndex(shardCount);
+  }
+
+  /** Returns the directory of the shard that runs the object when this node owns it. */
+  final EndpointDirectory getHomeDirectory() {
+    List<EndpointDirectory> directories = context.getShardDirectories();
+    return directories.get(getShardIndex(directories.size()));
   }
 
   final void findOwner() {
-    failIfIsolated();
+    if (!isFinished() && context.cluster.isIsolated()) {
+      fail(context.reportIsolation());
+    }
     if (isFinished()) {
       return;
     }
@@ -83,12 +101,12 @@ abstract sealed class RoutedWork implements EndpointDirectory.Callback
       locateOnThisNode();
     } else {
       hopCount = 1;
-      context.links.submit(cachedOwner, this);
+      links.submit(cachedOwner, this);
     }
   }
 
   private void locateOnThisNode() {
-    context.getHomeDirectory(objectId).locate(objectId, getHints(), this);
+    getHomeDirectory().locate(objectId, getHints(), this);
   }
 
   final Hints getHints() {
@@ -98,7 +116,7 @@ abstract sealed class RoutedWork implements EndpointDirectory.Callback
             && call.operation().equals(Invocation.Call.WAKE_UP_OPERATION);
     return new Hints(
         hopCount,
-        context.links.getUnreachable(),
+        links.getUnreachable(),
         !isWakeUp,
         hopCount == 0 && prefersLocalOwner(),
         isUrgent());
@@ -125,7 +143,7 @@ abstract sealed class RoutedWork implements EndpointDirectory.Callback
       locateOnThisNode();
     } else {
       context.owners.putOwner(objectId, member);
-      context.links.submit(member, this);
+      links.submit(member, this);
     }
   }
 

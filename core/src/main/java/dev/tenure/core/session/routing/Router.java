@@ -1,18 +1,17 @@
 package dev.tenure.core.session.routing;
 
 import dev.tenure.api.ObjectId;
-import dev.tenure.api.Principal;
 import dev.tenure.core.cluster.ClusterListener;
 import dev.tenure.core.cluster.NodeContext;
 import dev.tenure.core.cluster.ReplicatedLog;
 import dev.tenure.core.model.IncarnationId;
+import dev.tenure.core.model.ObjectKey;
 import dev.tenure.core.object.activation.ObjectDirectory;
 import dev.tenure.core.object.activation.ResidentObject;
 import dev.tenure.core.session.endpoint.Invocation;
 import dev.tenure.core.session.endpoint.InvocationResult;
 import dev.tenure.core.session.endpoint.ObjectEndpoint;
 import dev.tenure.core.session.output.OutputStage;
-import dev.tenure.wire.ClientFrame;
 import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -21,26 +20,9 @@ import org.jspecify.annotations.Nullable;
  * Takes sessions, HTTP requests and calls to the owners of their objects, and serves those that
  * other nodes forward to this one. Callers have authorized the client and validated its input.
  *
- * <p>Thread: the loop.
+ * <p>Thread: the shard.
  */
 public final class Router {
-  /** Receives the outcome of an invocation. */
-  public interface OutcomeCallback {
-    /** {@code ownerName} is empty if the outcome does not come from an owner. */
-    void handleOutcome(InvocationResult.Final outcome, String ownerName);
-  }
-
-  /**
-   * An authorized WebSocket. The path and the query are as in {@link SessionAttachment}.
-   *
-   * @param hello the first frame of a {@code tenure.v1} socket, or null for a plain one
-   */
-  public record SessionRequest(
-      ObjectId objectId,
-      Principal principal,
-      String path,
-      String query,
-      ClientFrame.@Nullable Hello hello) {}
 
   /**
    * The gauges of routing.
@@ -67,13 +49,15 @@ public final class Router {
   }
 
   private final RoutingContext context;
+  private final LinkTable links;
   private final InvocationTable invocations;
 
   /** Registers with the messenger and the cluster, which must not have started yet. */
   public <R extends ResidentObject & ObjectEndpoint> Router(
       NodeContext node, RoutingConfig config, ObjectDirectory<R> directory, OutputStage stage) {
     context = new RoutingContext(node, config, new EndpointDirectory.Local<>(directory), stage);
-    invocations = new InvocationTable(context);
+    links = new LinkTable(context, node.messenger());
+    invocations = new InvocationTable(context, links);
     node.cluster()
         .addListener(
             new ClusterListener() {
@@ -84,12 +68,15 @@ public final class Router {
 
               @Override
               public void handleIsolation() {
-                List.copyOf(context.sessions).forEach(RoutedWork::failIfIsolated);
+                if (context.cluster.isIsolated()) {
+                  List.copyOf(context.sessions)
+                      .forEach(session -> session.fail(context.reportIsolation()));
+                }
               }
 
               @Override
               public void handleLeaseRevoked(IncarnationId incarnation) {
-                context.links.handleLeaseRevoked(incarnation);
+                links.handleLeaseRevoked(incarnation);
               }
             });
   }
@@ -98,22 +85,29 @@ public final class Router {
   public ClientSession openSession(SessionRequest request, ClientSocket socket) {
     GatewaySession session =
         request.hello() == null
-            ? new PlainSession(context, request, socket)
-            : new FramedSession(context, request, request.hello(), socket);
+            ? new PlainSession(context, links, request, socket)
+            : new FramedSession(context, links, request, request.hello(), socket);
     context.sessions.add(session);
     session.findOwner();
     return session;
   }
 
-  /** Reports exactly one outcome within the request timeout, possibly inside this call. */
-  public void submitRequest(ObjectId objectId, Invocation.Http request, OutcomeCallback callback) {
-    invocations.submit(objectId, request, callback);
+  /**
+   * Reports exactly one outcome within the request timeout, possibly inside this call. {@code
+   * objectKey} is the key of {@code objectId}, if the caller has computed it.
+   */
+  public void submitRequest(
+      ObjectId objectId,
+      @Nullable ObjectKey objectKey,
+      Invocation.Http request,
+      OutcomeCallback callback) {
+    invocations.submit(objectId, objectKey, request, callback);
   }
 
   /** Reports exactly one outcome within the request timeout, possibly inside this call. */
   public void callObject(
       ObjectId objectId, Invocation.Call call, Consumer<InvocationResult.Final> callback) {
-    invocations.submit(objectId, call, (outcome, _) -> callback.accept(outcome));
+    invocations.submit(objectId, null, call, (outcome, _) -> callback.accept(outcome));
   }
 
   /** Lets a socket on any of a node's shards reach the objects of the others, before they start. */
@@ -128,7 +122,7 @@ public final class Router {
         invocations.size(),
         context.inputBudget.getUsedBytes(),
         context.owners.size(),
-        context.links.getLinkCount(),
-        context.links.getRelayedLinkCount());
+        links.getLinkCount(),
+        links.getIndirectLinkCount());
   }
 }

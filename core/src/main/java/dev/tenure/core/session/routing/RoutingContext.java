@@ -1,18 +1,18 @@
 package dev.tenure.core.session.routing;
 
-import dev.tenure.api.ObjectId;
 import dev.tenure.core.cluster.Cluster;
 import dev.tenure.core.cluster.NodeContext;
 import dev.tenure.core.cluster.ReplicatedLog;
 import dev.tenure.core.memory.MemoryAccount;
 import dev.tenure.core.model.Member;
-import dev.tenure.core.model.ObjectKey;
 import dev.tenure.core.port.EventRecorder;
 import dev.tenure.core.port.Scheduler;
 import dev.tenure.core.session.output.DelaySampler;
 import dev.tenure.core.session.output.FeedTable;
 import dev.tenure.core.session.output.OutputContext;
 import dev.tenure.core.session.output.OutputStage;
+import dev.tenure.wire.ErrorCode;
+import dev.tenure.wire.HostError;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * What the classes of this package share on one shard.
  *
- * <p>Thread: the loop.
+ * <p>Thread: the shard.
  */
 final class RoutingContext {
   final Scheduler scheduler;
@@ -39,9 +39,8 @@ final class RoutingContext {
   final MemoryAccount memory;
   final InputBudget inputBudget;
   final OwnerCache owners = new OwnerCache();
-  final LinkTable links;
 
-  final Set<GatewaySession> sessions = new LinkedHashSet<>();
+  final Set<ClientSession> sessions = new LinkedHashSet<>();
 
   /** By the index of the shard. */
   private List<EndpointDirectory> shardDirectories;
@@ -64,7 +63,6 @@ final class RoutingContext {
         new OutputContext(
             stage, memory, new DelaySampler(scheduler, events), config.maxBacklogBytes());
     localFeeds = createFeedTable();
-    links = new LinkTable(this, node.messenger());
   }
 
   void setLog(ReplicatedLog log) {
@@ -92,9 +90,21 @@ final class RoutingContext {
             .toList();
   }
 
-  /** Returns the directory of the shard that runs the object when this node owns it. */
-  EndpointDirectory getHomeDirectory(ObjectId objectId) {
-    return shardDirectories.get(ObjectKey.getShardIndex(objectId, shardDirectories.size()));
+  /** Returns the directories of this node's shards, by their index. */
+  List<EndpointDirectory> getShardDirectories() {
+    return shardDirectories;
+  }
+
+  /** An isolated node still answers pings, so a client that waited here would try no other. */
+  HostError reportIsolation() {
+    events.recordEvent("gateway_isolated");
+    return HostError.of(ErrorCode.UNAVAILABLE, "this node reaches no peer; use another");
+  }
+
+  HostError reportSlowReader(long backlogBytes) {
+    events.recordEvent("slow_reader_dropped");
+    return HostError.of(
+        ErrorCode.SLOW_READER, "the client is %d bytes behind".formatted(backlogBytes));
   }
 
   private ShardPeer toPeer() {

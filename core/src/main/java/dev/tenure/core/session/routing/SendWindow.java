@@ -15,7 +15,7 @@ import java.util.function.Consumer;
  * <p>Invariant: a Send exceeds the window only if the client had received that window when it sent
  * it. A client that obeys Window frames therefore never has to send anything twice.
  *
- * <p>Thread: the loop.
+ * <p>Thread: the shard.
  */
 final class SendWindow {
   /** Covers a user who draws at 30 Hz, at more than twice the default target. */
@@ -51,7 +51,7 @@ final class SendWindow {
     window = new AdmissionWindow(context.config.queueDelayTarget(), INCREMENT, getNowNanos());
   }
 
-  /** Counts from the client's side, which includes the Sends that have not reached the loop. */
+  /** Counts from the client's side, which includes the Sends that have not reached the shard. */
   static long countOutstanding(Send send, int heldCount) {
     return Math.max(send.number() - send.confirmedThrough(), heldCount + 1);
   }

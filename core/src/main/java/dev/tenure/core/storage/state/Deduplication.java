@@ -93,12 +93,12 @@ public final class Deduplication {
     for (int count = 0;
         count < MAX_EXPIRED_PER_RECORD && currentPeriod - oldestPeriod > LIFETIME_PERIODS;
         count++) {
-      TreeCursor cursor = HostTable.EXPIRY_INDEX.openCursor(tree);
-      if (!cursor.advance()) {
+      TreeScanner scanner = HostTable.EXPIRY_INDEX.openScanner(tree);
+      if (!scanner.advance()) {
         oldestPeriod = currentPeriod;
         return;
       }
-      byte[] indexKey = cursor.getKey();
+      byte[] indexKey = scanner.getKey();
       oldestPeriod = new ByteReader(indexKey, 1, Long.BYTES).readLong();
       if (currentPeriod - oldestPeriod > LIFETIME_PERIODS) {
         tree.remove(indexKey);

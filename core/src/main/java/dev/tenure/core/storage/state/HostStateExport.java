@@ -26,17 +26,17 @@ public final class HostStateExport {
   /** Deduplication entries keep their principal, and the rest is under {@code hostPrincipal}. */
   public static List<OperationBatch> createBatches(StateView state, String hostPrincipal) {
     var export = new HostStateExport(state, hostPrincipal);
-    for (var cursor = new TreeCursor(state.hostTables, HostTable.NO_BYTES, null, false);
-        cursor.advance(); ) {
-      export.addEntry(cursor);
+    for (var scanner = new TreeScanner(state.hostTables, HostTable.NO_BYTES, null, false);
+        scanner.advance(); ) {
+      export.addEntry(scanner);
     }
     return export.operationsByPrincipal.entrySet().stream()
         .flatMap(entry -> OperationBatch.split(entry.getKey(), entry.getValue()).stream())
         .toList();
   }
 
-  private void addEntry(TreeCursor cursor) {
-    byte[] key = cursor.getKey();
+  private void addEntry(TreeScanner scanner) {
+    byte[] key = scanner.getKey();
     var reader = new ByteReader(key);
     HostTable table = reader.readEnum(HostTable.values());
     String principal =
@@ -47,14 +47,14 @@ public final class HostStateExport {
     List<Operation> operations =
         switch (table) {
           case CLIENTS ->
-              replayWindow(Keys.decode(key, nameStart), (ClientWindow) cursor.getValue());
+              replayWindow(Keys.decode(key, nameStart), (ClientWindow) scanner.getValue());
           case REQUESTS ->
               List.of(
-                  new Operation.IdempotentRequest(Keys.decode(key, nameStart), cursor.getBytes()));
+                  new Operation.IdempotentRequest(Keys.decode(key, nameStart), scanner.getBytes()));
           case EXPIRED_REQUESTS ->
-              List.of(new Operation.ExpiredRequestPartition(key[nameStart], cursor.getBytes()));
+              List.of(new Operation.ExpiredRequestPartition(key[nameStart], scanner.getBytes()));
           case SYSTEM ->
-              List.of(new Operation.SystemPut(Keys.decode(key, nameStart), cursor.getBytes()));
+              List.of(new Operation.SystemPut(Keys.decode(key, nameStart), scanner.getBytes()));
           case OUTBOX_COUNTER -> replayOutboxCounter(state.getNextOutboxId() - 1);
           case EXPIRY_INDEX, ALARM_TIMES, ALARMS, OUTBOX -> List.of();
         };

@@ -54,12 +54,12 @@ enum HostTable {
     return writer.writeBytes(Keys.encode(principal)).writeRaw(Keys.encode(name)).toByteArray();
   }
 
-  TreeCursor openCursor(Tree tree) {
-    return openCursor(tree, new byte[] {getTag()});
+  TreeScanner openScanner(Tree tree) {
+    return openScanner(tree, new byte[] {getTag()});
   }
 
-  /** Opens a cursor from {@code startKey} to the end of this table. */
-  TreeCursor openCursor(Tree tree, byte[] startKey) {
-    return new TreeCursor(tree, startKey, new byte[] {(byte) (getTag() + 1)}, false);
+  /** Opens a scanner from {@code startKey} to the end of this table. */
+  TreeScanner openScanner(Tree tree, byte[] startKey) {
+    return new TreeScanner(tree, startKey, new byte[] {(byte) (getTag() + 1)}, false);
   }
 }

@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
  * <p>Invariant: a transaction and the replay of its record run the same code, so they give the same
  * state.
  *
- * <p>Thread: one at a time; a turn while it runs, and the loop otherwise.
+ * <p>Thread: one at a time; a turn while it runs, and the shard otherwise.
  */
 public final class ObjectState extends StateView {
   private final Object lineage = new Object();

@@ -16,9 +16,9 @@ public final class SnapshotEncoder {
 
   /** What is encoded of one tree: {@code deletions}, and the entries after {@code baseSequence}. */
   private record Source(Tree tree, DeletionLog deletions, long baseSequence) {
-    boolean advance(TreeCursor cursor) {
-      while (cursor.advance()) {
-        if (baseSequence == 0 || cursor.getPosition().sequence() > baseSequence) {
+    boolean advance(TreeScanner scanner) {
+      while (scanner.advance()) {
+        if (baseSequence == 0 || scanner.getPosition().sequence() > baseSequence) {
           return true;
         }
       }
@@ -103,9 +103,9 @@ public final class SnapshotEncoder {
         source.deletions.write(writer);
       }
       writer.writeVarint(plan.entryCounts[index]);
-      var cursor = new TreeCursor(source.tree, plan.startKeys[index], null, false);
-      for (int count = 0; count < plan.entryCounts[index] && source.advance(cursor); count++) {
-        cursor.writeEntry(writer);
+      var scanner = new TreeScanner(source.tree, plan.startKeys[index], null, false);
+      for (int count = 0; count < plan.entryCounts[index] && source.advance(scanner); count++) {
+        scanner.writeEntry(writer);
       }
     }
     return writer;
@@ -113,16 +113,16 @@ public final class SnapshotEncoder {
 
   private void planSource(int sourceIndex, long targetPartBytes) {
     Source source = sources.get(sourceIndex);
-    var cursor = new TreeCursor(source.tree, HostTable.NO_BYTES, null, false);
-    while (source.advance(cursor)) {
+    var scanner = new TreeScanner(source.tree, HostTable.NO_BYTES, null, false);
+    while (source.advance(scanner)) {
       if (plans.getLast().byteSize >= targetPartBytes) {
         plans.add(new PartPlan());
       }
       PartPlan plan = plans.getLast();
       if (plan.entryCounts[sourceIndex]++ == 0) {
-        plan.startKeys[sourceIndex] = cursor.getKey();
+        plan.startKeys[sourceIndex] = scanner.getKey();
       }
-      plan.byteSize += cursor.getEntrySize();
+      plan.byteSize += scanner.getEntrySize();
     }
   }
 }

@@ -87,7 +87,7 @@ public abstract sealed class StateView permits ObjectState, StateSnapshot {
   /** Visits {@code startKey} up to, not including, {@code endKey}; null is unbounded. */
   public final Iterator<Entry> scan(
       String startKey, @Nullable String endKey, boolean isDescending) {
-    return openCursor(startKey, endKey, isDescending).toIterator(StateView::toEntry, isMutable());
+    return openScanner(startKey, endKey, isDescending).toIterator(StateView::toEntry, isMutable());
   }
 
   public final Iterator<Entry> scanPrefix(String prefix) {
@@ -116,8 +116,8 @@ public abstract sealed class StateView permits ObjectState, StateSnapshot {
 
   /** Visits the alarms by time, and then by name. */
   public final Iterator<SetAlarm> scanAlarms() {
-    TreeCursor alarms = HostTable.ALARMS.openCursor(hostTables);
-    return alarms.toIterator(cursor -> toAlarm(cursor.getKey(), cursor.getBytes()), isMutable());
+    TreeScanner alarms = HostTable.ALARMS.openScanner(hostTables);
+    return alarms.toIterator(scanner -> toAlarm(scanner.getKey(), scanner.getBytes()), isMutable());
   }
 
   /** Returns an id above that of every outbox entry that was ever added; the first is 1. */
@@ -134,9 +134,9 @@ public abstract sealed class StateView permits ObjectState, StateSnapshot {
   public final Iterator<AddOutboxEntry> scanOutbox(long firstId) {
     byte[] startKey = HostTable.OUTBOX.createKey(firstId, HostTable.NO_BYTES);
     return HostTable.OUTBOX
-        .openCursor(hostTables, startKey)
+        .openScanner(hostTables, startKey)
         .toIterator(
-            cursor -> new AddOutboxEntry(readNumber(cursor.getKey()), cursor.getBytes()),
+            scanner -> new AddOutboxEntry(readNumber(scanner.getKey()), scanner.getBytes()),
             isMutable());
   }
 
@@ -148,9 +148,9 @@ public abstract sealed class StateView permits ObjectState, StateSnapshot {
     return HostTable.CLIENTS.createKey(principal, clientId);
   }
 
-  final TreeCursor openCursor(String startKey, @Nullable String endKey, boolean isDescending) {
+  final TreeScanner openScanner(String startKey, @Nullable String endKey, boolean isDescending) {
     byte[] end = endKey == null ? null : Keys.encode(endKey);
-    return new TreeCursor(values, Keys.encode(startKey), end, isDescending);
+    return new TreeScanner(values, Keys.encode(startKey), end, isDescending);
   }
 
   /** Returns the key of the alarm {@code name} in {@link HostTable#ALARMS}. */
@@ -169,9 +169,9 @@ public abstract sealed class StateView permits ObjectState, StateSnapshot {
     return new ByteReader(key, 1, Long.BYTES).readLong();
   }
 
-  private static Entry toEntry(TreeCursor cursor) {
-    String key = Keys.decode(cursor.getKey(), 0);
-    return new Entry(key, cursor.getBytes(), cursor.getPosition());
+  private static Entry toEntry(TreeScanner scanner) {
+    String key = Keys.decode(scanner.getKey(), 0);
+    return new Entry(key, scanner.getBytes(), scanner.getPosition());
   }
 
   private static byte @Nullable [] getBytes(Tree tree, byte[] key) {

@@ -39,15 +39,15 @@ public final class StoredReplies {
 
   /** Whether {@code state} holds the content of an answer up to {@code throughSequence}. */
   public static boolean hasContent(StateView state, long throughSequence) {
-    for (var cursor = HostTable.REQUESTS.openCursor(state.hostTables); cursor.advance(); ) {
-      if (isErasable(cursor, throughSequence) && !isErasedResponse(cursor.getBytes())) {
+    for (var scanner = HostTable.REQUESTS.openScanner(state.hostTables); scanner.advance(); ) {
+      if (isErasable(scanner, throughSequence) && !isErasedResponse(scanner.getBytes())) {
         return true;
       }
     }
     Predicate<StoredOutcome> hasContent =
         outcome -> isErasable(outcome, throughSequence) && !isErasedOutcome(outcome.bytes());
-    for (var cursor = HostTable.CLIENTS.openCursor(state.hostTables); cursor.advance(); ) {
-      if (((ClientWindow) cursor.getValue()).streamOutcomes().anyMatch(hasContent)) {
+    for (var scanner = HostTable.CLIENTS.openScanner(state.hostTables); scanner.advance(); ) {
+      if (((ClientWindow) scanner.getValue()).streamOutcomes().anyMatch(hasContent)) {
         return true;
       }
     }
@@ -63,29 +63,29 @@ public final class StoredReplies {
 
   /** The entries get {@code position}, or with null keep theirs. */
   static void eraseContent(Tree hostTables, long throughSequence, @Nullable Position position) {
-    for (var cursor = HostTable.REQUESTS.openCursor(hostTables); cursor.advance(); ) {
-      if (isErasable(cursor, throughSequence)) {
+    for (var scanner = HostTable.REQUESTS.openScanner(hostTables); scanner.advance(); ) {
+      if (isErasable(scanner, throughSequence)) {
         hostTables.put(
-            cursor.getKey(), ERASED_RESPONSE, position == null ? cursor.getPosition() : position);
+            scanner.getKey(), ERASED_RESPONSE, position == null ? scanner.getPosition() : position);
       }
     }
-    for (var cursor = HostTable.CLIENTS.openCursor(hostTables); cursor.advance(); ) {
-      var window = (ClientWindow) cursor.getValue();
+    for (var scanner = HostTable.CLIENTS.openScanner(hostTables); scanner.advance(); ) {
+      var window = (ClientWindow) scanner.getValue();
       if (window.streamOutcomes().anyMatch(outcome -> isErasable(outcome, throughSequence))) {
         hostTables.put(
-            cursor.getKey(),
+            scanner.getKey(),
             window.replaceOutcomes(
                 outcome ->
                     isErasable(outcome, throughSequence)
                         ? new StoredOutcome(outcome.position(), ERASED_OUTCOME)
                         : outcome),
-            position == null ? cursor.getPosition() : position);
+            position == null ? scanner.getPosition() : position);
       }
     }
   }
 
   /** An empty value marks a request whose answer is under a second key. */
-  private static boolean isErasable(TreeCursor request, long throughSequence) {
+  private static boolean isErasable(TreeScanner request, long throughSequence) {
     if (request.getPosition().sequence() > throughSequence) {
       return false;
     }

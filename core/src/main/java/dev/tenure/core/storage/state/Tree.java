@@ -150,10 +150,10 @@ final class Tree {
 
   /** Removes from {@code startKey} up to, not including, {@code endKey}; null is unbounded. */
   void removeRange(byte[] startKey, byte @Nullable [] endKey) {
-    var cursor = new TreeCursor(this, startKey, endKey, false);
+    var scanner = new TreeScanner(this, startKey, endKey, false);
     int count = 0;
-    while (count < MAX_SINGLE_REMOVAL_COUNT && cursor.advance()) {
-      removeEntry(cursor.getKey());
+    while (count < MAX_SINGLE_REMOVAL_COUNT && scanner.advance()) {
+      removeEntry(scanner.getKey());
       count++;
     }
     if (count == MAX_SINGLE_REMOVAL_COUNT) {

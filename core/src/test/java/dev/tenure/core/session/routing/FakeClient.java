@@ -22,8 +22,7 @@ final class FakeClient implements ClientSocket {
 
     session =
         gateway.router.openSession(
-            new Router.SessionRequest(FakeFleet.OBJECT_ID, Principal.named("ada"), "", "", hello),
-            this);
+            new SessionRequest(FakeFleet.OBJECT_ID, Principal.named("ada"), "", "", hello), this);
   }
 
   static FakeClient openFramed(FakeNode gateway) {

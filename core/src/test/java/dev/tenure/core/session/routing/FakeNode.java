@@ -45,7 +45,7 @@ final class FakeNode implements ObjectDirectory<FakeNode.Resident> {
   int lookupCount;
 
   /** Where this node wrongly believes the object to be, or null if it knows the truth. */
-  FakeNode believedOwner;
+  FakeNode redirectTarget;
 
   /** If set, every lookup at this node fails after this delay. */
   Duration lookupFailureDelay;
@@ -121,7 +121,7 @@ final class FakeNode implements ObjectDirectory<FakeNode.Resident> {
 
   @Override
   public Resident findResident(ObjectId objectId) {
-    return equals(getBelievedOwner()) ? createFake(Resident.class, fleet.object) : null;
+    return equals(getRedirectTarget()) ? createFake(Resident.class, fleet.object) : null;
   }
 
   @Override
@@ -134,11 +134,11 @@ final class FakeNode implements ObjectDirectory<FakeNode.Resident> {
     }
     Resident resident = findResident(objectId);
     callback.accept(
-        resident != null ? new Local<>(resident) : new Remote<>(getBelievedOwner().member, true));
+        resident != null ? new Local<>(resident) : new Remote<>(getRedirectTarget().member, true));
   }
 
-  private FakeNode getBelievedOwner() {
-    return believedOwner == null ? fleet.owner : believedOwner;
+  private FakeNode getRedirectTarget() {
+    return redirectTarget == null ? fleet.owner : redirectTarget;
   }
 
   @Override

@@ -33,6 +33,7 @@ final class InvocationRoutingTest {
     var result = new CompletableFuture<Result>();
     gateway.router.submitRequest(
         FakeFleet.OBJECT_ID,
+        null,
         new Invocation.Http(
             Principal.ANONYMOUS, method, "", "", List.of(), new byte[1], idempotencyKey, null),
         (outcome, ownerName) ->
@@ -72,7 +73,7 @@ final class InvocationRoutingTest {
 
   @Test
   void followsARedirectAndCachesTheOwner() {
-    gateway.believedOwner = fleet.nodes.getLast();
+    gateway.redirectTarget = fleet.nodes.getLast();
 
     assertThat(waitForResult(submitRequest("PUT", null)).ownerName()).isEqualTo("node-1");
     assertThat(waitForResult(submitRequest("PUT", null)).ownerName()).isEqualTo("node-1");
@@ -82,8 +83,8 @@ final class InvocationRoutingTest {
 
   @Test
   void backsOffInARedirectLoopAndRefusesAtTheDeadline() {
-    fleet.nodes.get(1).believedOwner = fleet.nodes.get(2);
-    fleet.nodes.get(2).believedOwner = fleet.nodes.get(1);
+    fleet.nodes.get(1).redirectTarget = fleet.nodes.get(2);
+    fleet.nodes.get(2).redirectTarget = fleet.nodes.get(1);
 
     assertThat(waitForResult(submitRequest("PUT", null)).describeError())
         .isEqualTo("unavailable refused");
@@ -94,7 +95,7 @@ final class InvocationRoutingTest {
 
   @Test
   void refusesAtTheDeadlineIfEverySlowLookupFailed() {
-    gateway.believedOwner = fleet.nodes.getLast();
+    gateway.redirectTarget = fleet.nodes.getLast();
     fleet.nodes.getLast().lookupFailureDelay = Duration.ofSeconds(2);
 
     for (int count = 0; count < 10; count++) {

@@ -29,14 +29,14 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.MethodSource;
 
-/** Bad input gets a clear error, changes nothing, and does not affect a bystander's socket. */
+/** Bad input gets a clear error, changes nothing, and does not affect another client's socket. */
 final class BadInputTest {
   private static final String TARGET = "/objects/echo/target";
   private static final int MAX_CONNECTIONS = 30;
 
   private static LocalCluster cluster;
   private static LocalNode node;
-  private static RawConnection bystander;
+  private static RawConnection otherConnection;
 
   interface ClientAction {
     void perform(RawConnection connection) throws IOException;
@@ -52,19 +52,19 @@ final class BadInputTest {
                 .addNodeArguments("--request-read-timeout", "2s", "--slow-reader-timeout", "2s")
                 .addNodeArguments("--max-connections", String.valueOf(MAX_CONNECTIONS)));
     node = cluster.getNodes().getFirst();
-    bystander = RawConnection.openSession(node, TARGET, "");
+    otherConnection = RawConnection.openSession(node, TARGET, "");
   }
 
   @AfterEach
   void checkThatNothingChanged() throws IOException {
-    bystander.writeFrames(new ClientFrame.Query(1, new byte[0]));
-    assertThat(bystander.readFrame(ServerFrame.Answer.class).position().sequence()).isZero();
+    otherConnection.writeFrames(new ClientFrame.Query(1, new byte[0]));
+    assertThat(otherConnection.readFrame(ServerFrame.Answer.class).position().sequence()).isZero();
     assertThat(node.readLog()).doesNotContain("unexpected error", "LEAK");
   }
 
   @AfterAll
   static void stopCluster() throws IOException {
-    bystander.close();
+    otherConnection.close();
     cluster.close();
   }
 

@@ -240,7 +240,7 @@ class ObjectApiTest {
 
   @Test
   void quarantinesAnObjectThatKeepsHaltingItsHosts() {
-    cluster.runCommand("bystander", "put color red");
+    cluster.runCommand("unrelated", "put color red");
     Polling.waitUntil(
         "the object is quarantined",
         TIMEOUT.multipliedBy(2),
@@ -254,7 +254,7 @@ class ObjectApiTest {
           }
         });
     cluster.nodes.startStoppedNodes();
-    assertThat(cluster.readKey("bystander", "color")).isEqualTo("red");
+    assertThat(cluster.readKey("unrelated", "color")).isEqualTo("red");
   }
 
   @Test

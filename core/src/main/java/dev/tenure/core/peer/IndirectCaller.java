@@ -20,30 +20,32 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Thread: the loop of the messenger.
  */
-public final class CallRelay {
+public final class IndirectCaller {
   private static final long PATH_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(5);
-  private static final long RELAY_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(300);
-  private static final int MAX_RELAY_COUNT = 3;
+  private static final long INTERMEDIARY_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(300);
+  private static final int MAX_INTERMEDIARY_COUNT = 3;
 
-  /** The way to {@code target}, which is direct if {@code relay} is null. */
-  public record Path(Address target, @Nullable Peer relay) {}
+  /** The way to {@code target}, which is direct if {@code intermediary} is null. */
+  public record Path(Address target, @Nullable Peer intermediary) {}
 
   private final Messenger messenger;
   private final Scheduler scheduler;
 
-  public CallRelay(Messenger messenger, Scheduler scheduler) {
+  public IndirectCaller(Messenger messenger, Scheduler scheduler) {
     this.messenger = messenger;
     this.scheduler = scheduler;
   }
 
-  /** Answers echoes, and relays the calls of other nodes. */
+  /** Answers echoes, and forwards the calls of other nodes. */
   public void registerHandlers() {
     messenger.registerCall(Service.ECHO, (_, _, reply) -> reply.accept(new ByteWriter(0)));
-    messenger.registerCall(Service.CALL_RELAY, (_, request, reply) -> relayCall(request, reply));
+    messenger.registerCall(
+        Service.INDIRECT_CALL, (_, request, reply) -> forwardCall(request, reply));
   }
 
   /** Reports the first path on which {@code target} answers, or nothing if there is none. */
-  public void findPath(Address target, List<Peer> relays, Consumer<Optional<Path>> callback) {
+  public void findPath(
+      Address target, List<Peer> intermediaries, Consumer<Optional<Path>> callback) {
     var found = new Pending<Optional<Path>>();
     Consumer<Path> probe =
         path ->
@@ -53,19 +55,19 @@ public final class CallRelay {
                 new ByteWriter(0),
                 PATH_TIMEOUT_NANOS,
                 reply -> reply.ifPresent(_ -> found.complete(Optional.of(path))));
-    Cancellable relayTimer =
+    Cancellable intermediaryTimer =
         scheduler.schedule(
-            RELAY_DELAY_NANOS,
+            INTERMEDIARY_DELAY_NANOS,
             () ->
-                relays.stream()
-                    .filter(relay -> !relay.equals(target.peer()))
-                    .limit(MAX_RELAY_COUNT)
-                    .forEach(relay -> probe.accept(new Path(target, relay))));
+                intermediaries.stream()
+                    .filter(intermediary -> !intermediary.equals(target.peer()))
+                    .limit(MAX_INTERMEDIARY_COUNT)
+                    .forEach(intermediary -> probe.accept(new Path(target, intermediary))));
     Cancellable timeout =
         scheduler.schedule(PATH_TIMEOUT_NANOS, () -> found.complete(Optional.empty()));
     found.await(
         path -> {
-          relayTimer.cancel();
+          intermediaryTimer.cancel();
           timeout.cancel();
           callback.accept(path);
         });
@@ -79,7 +81,7 @@ public final class CallRelay {
       ByteWriter request,
       long timeoutNanos,
       Consumer<Optional<ByteReader>> callback) {
-    if (path.relay() == null) {
+    if (path.intermediary() == null) {
       messenger.call(path.target(), Lane.BULK, service, request, timeoutNanos, callback);
       return;
     }
@@ -89,10 +91,11 @@ public final class CallRelay {
         .writeEnum(service)
         .writeVarint(timeoutNanos)
         .writeRaw(request.getBuffer(), 0, request.size());
-    messenger.call(path.relay(), Lane.BULK, Service.CALL_RELAY, wrapped, timeoutNanos, callback);
+    messenger.call(
+        path.intermediary(), Lane.BULK, Service.INDIRECT_CALL, wrapped, timeoutNanos, callback);
   }
 
-  private void relayCall(ByteReader request, Consumer<ByteWriter> reply) {
+  private void forwardCall(ByteReader request, Consumer<ByteWriter> reply) {
     var path = new Path(Address.read(request), null);
     Service service = request.readEnum(Service.values());
     long timeoutNanos = request.readVarint();
@@ -101,7 +104,7 @@ public final class CallRelay {
         service,
         copyRemaining(request),
         timeoutNanos,
-        result -> result.map(CallRelay::copyRemaining).ifPresent(reply));
+        result -> result.map(IndirectCaller::copyRemaining).ifPresent(reply));
   }
 
   private static ByteWriter copyRemaining(ByteReader reader) {

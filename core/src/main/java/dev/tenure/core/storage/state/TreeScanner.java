@@ -9,9 +9,9 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Visits a key range of a {@link Tree}. The tree may change between calls of {@link #advance}: the
- * cursor then continues after the key that it returned last.
+ * scanner then continues after the key that it returned last.
  */
-final class TreeCursor {
+final class TreeScanner {
   private final Tree tree;
   private final byte[] startKey;
   private final byte @Nullable [] endKey;
@@ -23,7 +23,7 @@ final class TreeCursor {
   private int modificationCount;
 
   /** {@code startKey} is inclusive; {@code endKey} is exclusive, or null for no bound. */
-  TreeCursor(Tree tree, byte[] startKey, byte @Nullable [] endKey, boolean isDescending) {
+  TreeScanner(Tree tree, byte[] startKey, byte @Nullable [] endKey, boolean isDescending) {
     this.tree = tree;
     this.startKey = startKey;
     this.endKey = endKey;
@@ -32,7 +32,7 @@ final class TreeCursor {
     this.key = startKey;
   }
 
-  /** Moves to the next entry. After a false result the cursor is not used again. */
+  /** Moves to the next entry. After a false result the scanner is not used again. */
   boolean advance() {
     boolean isFound;
     if (!hasStarted) {
@@ -93,7 +93,7 @@ final class TreeCursor {
    * no copy of a value. If {@code treeMayChange}, it has to convert the entry that {@code hasNext}
    * finds.
    */
-  <T> Iterator<T> toIterator(Function<TreeCursor, T> converter, boolean treeMayChange) {
+  <T> Iterator<T> toIterator(Function<TreeScanner, T> converter, boolean treeMayChange) {
     return new Iterator<>() {
       private @Nullable T nextItem;
       private boolean isAtNext;
@@ -104,7 +104,7 @@ final class TreeCursor {
         if (!isAtNext && !isExhausted) {
           isAtNext = advance();
           isExhausted = !isAtNext;
-          nextItem = isAtNext && treeMayChange ? converter.apply(TreeCursor.this) : null;
+          nextItem = isAtNext && treeMayChange ? converter.apply(TreeScanner.this) : null;
         }
         return isAtNext;
       }
@@ -114,7 +114,7 @@ final class TreeCursor {
         if (!hasNext()) {
           throw new NoSuchElementException();
         }
-        T item = nextItem == null ? converter.apply(TreeCursor.this) : nextItem;
+        T item = nextItem == null ? converter.apply(TreeScanner.this) : nextItem;
         isAtNext = false;
         nextItem = null;
         return item;
@@ -132,7 +132,7 @@ final class TreeCursor {
     return candidateIndex >= 0 && candidateIndex < leaf.size;
   }
 
-  /** Finds the first entry past {@code bound} in the cursor's direction; null is no bound. */
+  /** Finds the first entry past {@code bound} in the scanner's direction; null is no bound. */
   private boolean seek(TreeNode node, byte @Nullable [] bound, boolean isInclusive) {
     int outerIndex = step > 0 ? 0 : node.size - 1;
     if (!(node instanceof InnerNode inner)) {
