@@ -108,7 +108,7 @@ final class Generator {
     boolean openLoop = pace.writesPerSecond() > 0;
     double intervalNanos = 1e9 / pace.writesPerSecond();
     // A random phase keeps the threads from sending at the same instants.
-    double writeIndex = context.random.nextDouble();
+    double intervalCount = context.random.nextDouble();
     long dueNanos = schedule.loadStartNanos();
     long maintenanceDueNanos = dueNanos;
     while (dueNanos < schedule.endNanos() && !phaser.isTerminated()) {
@@ -116,7 +116,8 @@ final class Generator {
       for (int count = 0; count < MAX_WRITES_PER_ITERATION; count++) {
         if (openLoop && dueNanos <= nowNanos && dueNanos < schedule.endNanos()) {
           sendScheduledWrite(dueNanos, nowNanos);
-          dueNanos = schedule.loadStartNanos() + (long) (++writeIndex * intervalNanos);
+          intervalCount += 1.0 / context.getRateFactor(dueNanos);
+          dueNanos = schedule.loadStartNanos() + (long) (intervalCount * intervalNanos);
         } else if (context.pendingWriteCount < pace.inFlightCount()) {
           workload.sendWrite(nowNanos);
         } else {

@@ -133,6 +133,11 @@ final class LoadContext {
     measurementEndNanos = endNanos;
   }
 
+  /** Returns the multiple of {@code --rate} that applies at {@code nanos}. */
+  int getRateFactor(long nanos) {
+    return isMeasured(nanos) ? options.surge.getFactorAt(nanos - measurementStartNanos) : 1;
+  }
+
   void recordSendLag(long scheduledNanos, long nowNanos) {
     if (isMeasured(scheduledNanos)) {
       recordLag(

@@ -8,6 +8,7 @@ import java.util.concurrent.ThreadLocalRandom;
 import javax.net.ssl.SSLException;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.ITypeConverter;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.TypeConversionException;
 
@@ -161,6 +162,12 @@ public final class LoadOptions {
   @Option(names = "--process-index", hidden = true, description = "This process among them.")
   int processIndex;
 
+  @Mixin final Surge surge = new Surge();
+
+  public Surge getSurge() {
+    return surge;
+  }
+
   public int getRate() {
     return rate;
   }
@@ -196,9 +203,6 @@ public final class LoadOptions {
         hotViewerCount + hotStalledViewerCount > 0 || hotRate != null ? 1 : 0);
     requireAtLeast("--hot-rate", getHotRate(), hotEditorCount > 0 ? 1 : 0);
     requireAtLeast("--max-shapes", maxShapeCount == null ? 1 : maxShapeCount, 1);
-    if (shedsWrites && profile != Profile.SIMPLE) {
-      throw new IllegalArgumentException("--shed needs the profile simple");
-    }
     if (trustedCertificate != null) {
       requireTlsSupport();
     }
@@ -237,7 +241,7 @@ public final class LoadOptions {
     int neededCount =
         isClosedLoop()
             ? Math.min(8, PROCESSOR_COUNT / 4)
-            : Math.min(Math.ceilDiv(rate, writesPerThread), PROCESSOR_COUNT);
+            : Math.min(Math.ceilDiv(rate * surge.factor, writesPerThread), PROCESSOR_COUNT);
     int defaultCount = Math.max(neededCount, getNeededProcessCount());
     return Math.min(threadCount != null ? threadCount : defaultCount, getBoardCount());
   }

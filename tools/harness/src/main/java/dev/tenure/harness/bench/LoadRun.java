@@ -26,6 +26,7 @@ public final class LoadRun {
     if (!duration.isPositive()) {
       throw new IllegalArgumentException("--duration must be positive");
     }
+    options.surge.validate(options.isClosedLoop(), duration);
     this.options = options;
     this.duration = duration;
     this.boardSource = new BoardSource(options);

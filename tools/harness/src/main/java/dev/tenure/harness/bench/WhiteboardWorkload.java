@@ -66,7 +66,7 @@ final class WhiteboardWorkload implements Workload {
     this.boardSource = boardSource;
     this.boardCount = boardCount;
     this.loadDuration = loadDuration;
-    this.drawings = new Drawing[drawingCount];
+    this.drawings = new Drawing[drawingCount * context.options.surge.factor];
     this.dueOpeningCount = random.nextDouble();
   }
 
@@ -85,20 +85,27 @@ final class WhiteboardWorkload implements Workload {
 
   @Override
   public void sendWrite(long scheduledNanos) {
-    drawingIndex = (drawingIndex + 1) % drawings.length;
+    // A surge has more users who draw, each at the same rate.
+    int drawingCount =
+        drawings.length / context.options.surge.factor * context.getRateFactor(scheduledNanos);
+    drawingIndex = (drawingIndex + 1) % drawingCount;
     Drawing drawing = drawings[drawingIndex];
     boolean authorPresent = drawing != null && drawing.getAuthor().isWritable();
     Participant author;
     if (drawing != null && authorPresent && !drawing.isFinished()) {
       author = drawing.getAuthor();
-      drawing.sendNextWrite(scheduledNanos);
+      if (!author.shedWrite(scheduledNanos)) {
+        drawing.sendNextWrite(scheduledNanos);
+      }
     } else {
       // A user who draws tends to go on, so most boards are idle for long periods.
       author =
           drawing != null && authorPresent && random.nextInt(10) > 0
               ? drawing.getAuthor()
               : drawParticipant();
-      startAction(author, scheduledNanos);
+      if (!author.shedWrite(scheduledNanos)) {
+        startAction(author, scheduledNanos);
+      }
     }
     author.sendCursor();
     for (dueCursorCount += OTHER_CURSORS_PER_WRITE; dueCursorCount >= 1; dueCursorCount--) {

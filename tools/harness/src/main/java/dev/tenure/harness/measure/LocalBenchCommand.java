@@ -123,6 +123,12 @@ public final class LocalBenchCommand implements Callable<Integer> {
           ObjectNode result = measureLoad(deployment, directory);
           timeline.explainSlowSeconds(result).forEach(System.err::println);
           System.out.println(json ? result : ResultLine.format(result));
+          result
+              .findValues("violationDescriptions")
+              .forEach(
+                  descriptions ->
+                      descriptions.forEach(
+                          text -> System.err.println("violation: " + text.asString())));
           hasViolations |= result.required("violations").asLong() > 0;
           if (!result.required("clean").asBoolean()) {
             System.err.println("a load had violations or unconfirmed writes; logs: " + directory);
@@ -190,6 +196,7 @@ public final class LocalBenchCommand implements Callable<Integer> {
 
       ObjectNode result = report.toJson().put("clean", report.isClean());
       result.put("rate", load.formatRate());
+      load.getSurge().addResults(report, result);
       after.addCosts(before, result);
       if (measuresHeap) {
         result.put(

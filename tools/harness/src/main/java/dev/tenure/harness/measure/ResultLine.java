@@ -25,6 +25,9 @@ final class ResultLine {
               + createLatencyTemplate("hotBoard/seenMillis")
               + ", lag p99 "
               + createLagTemplate("hotBoard/"),
+          "surge: {surge/admittedWritesPerSecond:0} writes/s admitted, confirm "
+              + createLatencyTemplate("surge/confirmMillis")
+              + ", then {surge/recoverySeconds:0} s not normal",
           "nodes {nodeCores:2} cores, {cpuMicrosPerWrite:1} us/write",
           "generator {generatorCores:1} cores, lag p99 " + createLagTemplate(""),
           "{putsAndListsPer1000Writes:2} PUT+LIST/1000 writes, {uploadedBytesPerPayloadByte:2} uploaded bytes/byte",
@@ -33,6 +36,7 @@ final class ResultLine {
           "{socketsAtOwnerPercent:0}% of sockets at their owner",
           "{heapBytesPerBoard:0} heap bytes/board",
           "{disconnects:0} disconnects",
+          "{epochChanges:0} epoch changes",
           "{revokedNodes:0} revoked nodes",
           "{refusedWrites:0} refused",
           "{skippedWrites:0} skipped",
