@@ -113,7 +113,7 @@ groups:
           summary: Stored data failed its checksum. The log names it.
           runbook: Damaged data
       - alert: TenureOverloaded
-        expr: rate(tenure_events_total{event=~"activation_refused|gateway_overloaded|session_throttled|request_window_exceeded"}[5m]) > 0
+        expr: rate(tenure_events_total{event=~"activation_refused|gateway_overloaded|session_throttled|shard_overloaded|request_window_exceeded"}[5m]) > 0
         for: 5m
         labels: { severity: ticket }
         annotations:

@@ -1,3 +1,4 @@
+import { BatchPacer } from './batch-pacer.js';
 import { copyPayload, encodeText, type Payload } from './bytes.js';
 import type { Hello } from './client-frames.js';
 import { Connector } from './connector.js';
@@ -25,6 +26,9 @@ import type { AdoptedWrite, HeldWrite, QueueState, Result } from './write-queue.
 
 /** After these errors, the user at the screen may not be allowed to see the mirrors. */
 const ACCESS_CODES = ['unauthorized', 'forbidden', 'object_deleted', 'principal_changed'];
+/** This many writes are worth a packet, and do not wait for the Window's interval. */
+const FULL_BATCH_WRITE_COUNT = 8;
+const INTERVALS_PER_EPHEMERAL = 8;
 
 /**
  * A `tenure.v1` session with one object. It connects at once, and reconnects until `close` or an
@@ -47,6 +51,9 @@ export class TenureClient extends Emitter<ClientEvents> {
   readonly #participants = new Map<number, Participant>();
   readonly #unsentEphemerals = new Map<string, Uint8Array>();
   readonly #closeController = new AbortController();
+  readonly #writePacer = new BatchPacer(() => this.#flush());
+  readonly #ephemeralPacer = new BatchPacer(() => this.#flush());
+  #intervalMillis = 0;
   #welcome: FrameOfType<'welcome'> | undefined;
   #position = START_POSITION;
   #hasHadWelcome = false;
@@ -297,16 +304,30 @@ export class TenureClient extends Emitter<ClientEvents> {
   }
 
   #writeRequests(socket: FrameSocket): void {
-    if (this.#pauseTimer === undefined) {
-      const queue = this.#writes.current;
-      const limits = this.#store?.getSendLimits(queue);
-      queue.takeFrames(Date.now(), limits).forEach((frame) => socket.writeFrame(frame));
-      this.#queries.takeFrames().forEach((frame) => socket.writeFrame(frame));
+    const queue = this.#writes.current;
+    const queries = this.#pauseTimer === undefined ? this.#queries.takeFrames() : [];
+    // A query needs a packet anyway, and does not overtake the writes before it.
+    const isHolding =
+      this.#writePacer.isHolding &&
+      queue.waitingCount < FULL_BATCH_WRITE_COUNT &&
+      queries.length === 0;
+    if (isHolding) {
+      return;
     }
-    this.#unsentEphemerals.forEach((payload, channel) =>
-      socket.writeFrame({ type: 'ephemeral', channel, payload }),
-    );
-    this.#unsentEphemerals.clear();
+    if (this.#pauseTimer === undefined) {
+      const sends = queue.takeFrames(Date.now(), this.#store?.getSendLimits(queue));
+      [...sends, ...queries].forEach((frame) => socket.writeFrame(frame));
+      if (sends.length > 0) {
+        this.#writePacer.recordBatch(this.#intervalMillis);
+      }
+    }
+    if (this.#unsentEphemerals.size > 0 && !this.#ephemeralPacer.isHolding) {
+      this.#unsentEphemerals.forEach((payload, channel) =>
+        socket.writeFrame({ type: 'ephemeral', channel, payload }),
+      );
+      this.#unsentEphemerals.clear();
+      this.#ephemeralPacer.recordBatch(INTERVALS_PER_EPHEMERAL * this.#intervalMillis);
+    }
     socket.flush();
   }
 
@@ -388,6 +409,7 @@ export class TenureClient extends Emitter<ClientEvents> {
         return;
       case 'window':
         this.#writes.current.setWindowSize(frame.size);
+        this.#intervalMillis = frame.intervalMillis;
         return;
       case 'answer':
       case 'queryError':
@@ -487,6 +509,9 @@ export class TenureClient extends Emitter<ClientEvents> {
     this.#pauseTimer = undefined;
     this.#writes.current.rewind();
     this.#writes.current.setWindowSize();
+    this.#intervalMillis = 0;
+    this.#writePacer.release();
+    this.#ephemeralPacer.release();
     this.#queries.rewind();
     this.#unsentEphemerals.clear();
     this.#forgetAttachment();

@@ -232,7 +232,8 @@ export class Connector {
   #replaceHedge(minDelayMillis: number): void {
     this.#hedge?.close();
     this.#hedge = undefined;
-    this.#scheduleAttempt(minDelayMillis + this.#drawBackoffMillis());
+    // Hedges skip the silent node, and with it some rounds' starts, so each one doubles the backoff.
+    this.#scheduleAttempt(minDelayMillis + this.#drawBackoffMillis(this.#hedgeCount - 1));
   }
 
   #cancelHedge(): void {
@@ -260,8 +261,9 @@ export class Connector {
   }
 
   /** The backoff applies between rounds, so a few dead nodes add little delay. */
-  #drawBackoffMillis(): number {
-    const doublings = this.#urlSelector.isAtRoundStart ? this.#backoffDoublings++ : 0;
+  #drawBackoffMillis(
+    doublings = this.#urlSelector.isAtRoundStart ? this.#backoffDoublings++ : 0,
+  ): number {
     const maxMillis = this.#options.maxReconnectDelayMillis ?? 5000;
     return Math.random() * Math.min(INITIAL_RECONNECT_DELAY_MILLIS * 2 ** doublings, maxMillis);
   }

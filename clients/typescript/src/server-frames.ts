@@ -89,7 +89,12 @@ const BODY_READERS = {
   }),
   78: (body: ByteReader) => ({ type: 'pong' as const, id: body.readVarint() }),
   79: (body: ByteReader) => ({ type: 'close' as const, error: readError(body) }),
-  80: (body: ByteReader) => ({ type: 'window' as const, size: body.readVarint() }),
+  80: (body: ByteReader) => ({
+    type: 'window' as const,
+    size: body.readVarint(),
+    /** Above 0 while the node is overloaded. */
+    intervalMillis: body.hasRemaining() ? body.readVarint() : 0,
+  }),
   81: () => ({ type: 'ready' as const }),
 };
 

@@ -24,6 +24,8 @@ export interface SilenceListener {
 export class SilenceDetector {
   /** Another socket would repeat a large transfer, so a suspicion then takes half the timeout. */
   isTransferring = false;
+  /** Another socket would add to an overload, so a suspicion waits as it does in a transfer. */
+  isNodeOverloaded = false;
   readonly #timeoutMillis: number;
   readonly #roundTrip: RoundTripEstimate;
   readonly #listener: SilenceListener;
@@ -91,7 +93,8 @@ export class SilenceDetector {
   }
 
   #isSuspicionDue(): boolean {
-    const timeoutShare = this.isTransferring ? 0.5 : this.#listener.isAwaitingAnswer() ? 0 : 0.2;
+    const isSlow = this.isTransferring || this.isNodeOverloaded;
+    const timeoutShare = isSlow ? 0.5 : this.#listener.isAwaitingAnswer() ? 0 : 0.2;
     return (
       this.#silentTickCount >= this.#suspicionTickCount + this.#jitterTickCount &&
       this.#silentMillis >= timeoutShare * this.#timeoutMillis

@@ -158,6 +158,8 @@ export class FrameSocket {
       if (frame.type === 'welcome') {
         // The state follows, and its first message may take many round trips.
         this.#beginTransfer();
+      } else if (frame.type === 'window') {
+        this.#silenceDetector.isNodeOverloaded = frame.intervalMillis > 0;
       } else if (frame.type === 'pong') {
         if (frame.id === 0) {
           hasUnreadInput = true;

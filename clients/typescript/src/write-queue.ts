@@ -117,6 +117,11 @@ export class WriteQueue {
     return this.#writes.size;
   }
 
+  /** The writes that the current socket has not carried. */
+  get waitingCount(): number {
+    return this.#confirmedThrough + this.size - this.#writtenThrough;
+  }
+
   get isWindowFull(): boolean {
     return this.size >= this.#windowSize;
   }

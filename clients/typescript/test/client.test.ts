@@ -169,6 +169,31 @@ test('keeps to an announced window, beyond which trySend is refused', async () =
   expect(connection.sends[2]).toEqual({ number: 3, confirmedThrough: 2, text: 'third' });
 });
 
+test('holds writes and cursors for an announced interval, unless a batch is full', async () => {
+  const { server, client } = await startClient();
+  const connection = await welcomeClient(server);
+  const first = client.send('first');
+  await waitUntil(() => connection.sends.length === 1);
+  connection.sendFrame(WINDOW, 100, 3_600_000);
+  connection.sendFrame(CONFIRM, 1, createPosition(1), '');
+  await first;
+  const sendWrites = (count: number) =>
+    void Promise.allSettled(Array.from({ length: count }, () => client.send('')));
+
+  client.sendEphemeral('cursor', 'sent');
+  sendWrites(1);
+  await waitUntil(() => connection.sends.length === 2);
+  client.sendEphemeral('cursor', 'held');
+  sendWrites(7);
+  const pingCount = connection.pingIds.length;
+  await waitUntil(() => connection.pingIds.length > pingCount);
+  expect(connection.sends).toHaveLength(2);
+
+  sendWrites(1);
+  await waitUntil(() => connection.sends.length === 10);
+  expect(connection.ephemerals).toEqual([['cursor', 'sent']]);
+});
+
 test('refuses oversized writes and a full queue without consuming a number', async () => {
   const { server, client } = await startClient({ maxPendingBytes: 1000 });
   await expect(client.send(new Uint8Array(LIMITS.maxMessageBytes + 1))).rejects.toMatchObject({

@@ -130,7 +130,13 @@ class FaultRun {
           ),
       ],
       admitUser: [4, (tab) => object.setRefusal(tab.principal, undefined)],
-      announceWindow: [1, () => object.announceWindow(1 + random.drawInteger(4))],
+      announceWindow: [
+        1,
+        () => {
+          const size = 1 + random.drawInteger(4);
+          object.announceWindow(size, size % 2 === 0 ? 100 : 0);
+        },
+      ],
       changeOwner: [1, () => object.restart(0)],
       loseHistory: [1, () => object.restart(1 + random.drawInteger(20))],
       failStorage: [2, () => (storage.fault = this.#draw(STORAGE_FAULTS))],

@@ -126,8 +126,8 @@ export class ModelObject {
     }
   }
 
-  announceWindow(size: number): void {
-    this.#sessions.forEach((_, socket) => sendFrame(socket, WINDOW, size));
+  announceWindow(size: number, intervalMillis: number): void {
+    this.#sessions.forEach((_, socket) => sendFrame(socket, WINDOW, size, intervalMillis));
   }
 
   setSubscriptions(prefixes: readonly string[]): void {

@@ -59,8 +59,11 @@ public sealed interface ServerFrame {
 
   record Pong(long id) implements ServerFrame {}
 
-  /** The client may have {@code size} unanswered Sends on this socket, until the next Window. */
-  record Window(long size) implements ServerFrame {}
+  /**
+   * Until the next Window, the client may have {@code size} unanswered Sends on this socket, and
+   * should leave {@code intervalMillis} between two messages. An interval above 0 means overload.
+   */
+  record Window(long size, long intervalMillis) implements ServerFrame {}
 
   /** A standby socket has reached the object's owner, and waits for its Activate. */
   record Ready() implements ServerFrame {}

@@ -122,7 +122,7 @@ public final class ServerFrameCodec {
           new Presence(body.readVarint(), body.readBoolean(), body.readString(), body.readBytes());
       case DIVERGED -> new Diverged(body.readPosition());
       case PONG -> new Pong(body.readVarint());
-      case WINDOW -> new Window(body.readVarint());
+      case WINDOW -> new Window(body.readVarint(), body.hasRemaining() ? body.readVarint() : 0);
       case READY -> new ServerFrame.Ready();
       case CLOSE -> new Close(HostError.readFrom(body));
       default -> null;
@@ -198,8 +198,8 @@ public final class ServerFrameCodec {
         writer.writeVarint(id);
         yield PONG;
       }
-      case Window(long size) -> {
-        writer.writeVarint(size);
+      case Window(long size, long intervalMillis) -> {
+        writer.writeVarint(size).writeVarint(intervalMillis);
         yield WINDOW;
       }
       case ServerFrame.Ready _ -> READY;

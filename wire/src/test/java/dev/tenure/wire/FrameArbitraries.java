@@ -69,7 +69,7 @@ final class FrameArbitraries {
           new ServerFrame.Presence(drawNumber(), random.nextBoolean(), drawText(), drawBytes());
       case 12 -> new ServerFrame.Diverged(drawPosition());
       case 13 -> new ServerFrame.Pong(drawNumber());
-      case 14 -> new ServerFrame.Window(drawNumber());
+      case 14 -> new ServerFrame.Window(drawNumber(), drawNumber());
       case 15 -> new ServerFrame.Ready();
       default -> new ServerFrame.Close(drawError());
     };

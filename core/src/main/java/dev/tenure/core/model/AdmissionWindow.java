@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
  * not fall over two periods in a row. After a pause it jumps once and then falls. From then on each
  * round trip sets {@code size = size * target / delay + increment}. Sources that share a queue
  * thereby converge to equal sizes, and one with at most {@code increment} requests is never
- * limited.
+ * limited, unless the caller has other evidence of the queue.
  *
  * <p>Thread: the shard.
  */
@@ -44,7 +44,8 @@ public final class AdmissionWindow {
   private record Period(long startNanos, long firstDelayNanos, int risingCount) {}
 
   private final long baseTargetNanos;
-  private final int increment;
+  private final int baseIncrement;
+  private boolean isQueueShared;
   private int size = MAX_SIZE;
   private long peakOutstandingCount;
   private long lastStartNanos;
@@ -54,10 +55,27 @@ public final class AdmissionWindow {
 
   public AdmissionWindow(Duration target, int increment, long nowNanos) {
     this.baseTargetNanos = target.toNanos();
-    this.increment = increment;
+    this.baseIncrement = increment;
     lastStartNanos = nowNanos - baseTargetNanos;
     lastActivityNanos = nowNanos;
     lastResizeNanos = nowNanos;
+  }
+
+  /** Returns the delay that a cluster of {@code memberCount} nodes aims for. */
+  public static long scaleTargetNanos(long baseTargetNanos, int memberCount) {
+    return baseTargetNanos * (memberCount > 1 ? 1 : SINGLE_MEMBER_TARGET_FACTOR);
+  }
+
+  /**
+   * States whether other sources have shown that a queue stands. The increment is then 1, and the
+   * first slow sample limits.
+   */
+  public void setQueueShared(boolean isShared) {
+    isQueueShared = isShared;
+  }
+
+  public boolean isQueueShared() {
+    return isQueueShared;
   }
 
   public int getSize() {
@@ -73,7 +91,7 @@ public final class AdmissionWindow {
    */
   public boolean observeRequest(long outstandingCount) {
     peakOutstandingCount = Math.max(peakOutstandingCount, outstandingCount);
-    return outstandingCount > increment || isLimiting() || period != null;
+    return outstandingCount > getIncrement() || isLimiting() || period != null;
   }
 
   /**
@@ -94,7 +112,7 @@ public final class AdmissionWindow {
 
   /** {@code memberCount} is the number of nodes in the cluster. */
   public void finishSample(Sample sample, long nowNanos, int memberCount) {
-    long targetNanos = baseTargetNanos * (memberCount > 1 ? 1 : SINGLE_MEMBER_TARGET_FACTOR);
+    long targetNanos = scaleTargetNanos(baseTargetNanos, memberCount);
     long delayNanos = Math.max(1, nowNanos - sample.startNanos());
     double ratio = (double) targetNanos / delayNanos;
     lastActivityNanos = nowNanos;
@@ -103,17 +121,20 @@ public final class AdmissionWindow {
       if (sample.startNanos() - lastResizeNanos >= 0) {
         double scaledSize = size * Math.clamp(ratio, MIN_STEP_RATIO, MAX_STEP_RATIO);
         boolean isFull = peakOutstandingCount >= size * FULL_RATIO;
-        resize(Math.max(scaledSize, isFull ? 0 : SPARE_INCREMENT_COUNT * increment), nowNanos);
+        resize(Math.max(scaledSize, isFull ? 0 : SPARE_INCREMENT_COUNT * getIncrement()), nowNanos);
       }
     } else if (ratio >= 1) {
       period = null;
+    } else if (isQueueShared) {
+      resize(sample.outstandingCount() * ratio + 1, nowNanos);
     } else if (period == null) {
       period = new Period(nowNanos, delayNanos, 0);
     } else if (nowNanos - period.startNanos() >= TARGETS_PER_PERIOD * targetNanos) {
       int risingCount = delayNanos < period.firstDelayNanos() ? 0 : period.risingCount() + 1;
       period = new Period(nowNanos, delayNanos, risingCount);
       if (risingCount == STANDING_PERIOD_COUNT) {
-        resize(sample.outstandingCount() * ratio + SPARE_INCREMENT_COUNT * increment, nowNanos);
+        resize(
+            sample.outstandingCount() * ratio + SPARE_INCREMENT_COUNT * getIncrement(), nowNanos);
       }
     }
   }
@@ -125,8 +146,12 @@ public final class AdmissionWindow {
     lastActivityNanos = nowNanos;
   }
 
+  private int getIncrement() {
+    return isQueueShared ? 1 : baseIncrement;
+  }
+
   private void resize(double scaledSize, long nowNanos) {
-    size = (int) Math.min(scaledSize + increment, MAX_SIZE);
+    size = (int) Math.min(scaledSize + getIncrement(), MAX_SIZE);
     period = null;
     peakOutstandingCount = 0;
     lastResizeNanos = nowNanos;

@@ -51,6 +51,7 @@ public final class NodeMetrics implements EventRecorder {
           "activation_refused",
           "schema_refused",
           "session_throttled",
+          "shard_overloaded",
           "request_window_exceeded",
           "gateway_overloaded");
 

@@ -41,7 +41,14 @@ public final class ClientSession {
           ErrorCode.OBJECT_DELETED.getCode(),
           PRINCIPAL_CHANGED);
 
+  /** This many writes are worth a packet, and do not wait for the Window's interval. */
+  private static final int FULL_BATCH_WRITE_COUNT = 8;
+
+  private static final int INTERVALS_PER_EPHEMERAL = 8;
+
   private final SessionTransport transport;
+  private final BatchPacer writePacer;
+  private final BatchPacer ephemeralPacer;
   private final SessionListener listener;
   private final MirrorSet mirrors;
   private final Map<Long, PendingQuery> queries = new LinkedHashMap<>(4);
@@ -62,6 +69,7 @@ public final class ClientSession {
   private @Nullable HostError terminalError;
   private long nextQueryId = 1;
   private long socketGeneration;
+  private long intervalMillis;
   private boolean connected;
   private boolean welcomed;
   private boolean hasAnnouncedWrites;
@@ -75,6 +83,8 @@ public final class ClientSession {
   public ClientSession(
       SessionTransport transport, SessionListener listener, boolean retainsValues) {
     this.transport = transport;
+    this.writePacer = new BatchPacer(transport, this::requestFlush);
+    this.ephemeralPacer = new BatchPacer(transport, this::requestFlush);
     this.listener = listener;
     this.mirrors = new MirrorSet(retainsValues);
     this.clientId = transport.createClientId();
@@ -191,13 +201,28 @@ public final class ClientSession {
       hasAnnouncedWrites = true;
       frame = new ClientFrame.Ping(0, true);
     }
-    if (frame == null && welcomed && !writesPaused) {
-      frame = writes.pollSend(transport);
+    return frame != null ? frame : pollPacedFrame();
+  }
+
+  private @Nullable ClientFrame pollPacedFrame() {
+    if (writes.getWaitingCount() >= FULL_BATCH_WRITE_COUNT) {
+      writePacer.release();
     }
-    if (frame == null && !latestEphemerals.isEmpty()) {
-      frame = latestEphemerals.remove(latestEphemerals.keySet().iterator().next());
+    if (writePacer.isHolding()) {
+      return null;
     }
-    return frame;
+    ClientFrame send = welcomed && !writesPaused ? writes.pollSend(transport) : null;
+    if (send != null) {
+      writePacer.recordFrame();
+      return send;
+    }
+    if (!latestEphemerals.isEmpty() && !ephemeralPacer.isHolding()) {
+      ephemeralPacer.recordFrame();
+      return latestEphemerals.remove(latestEphemerals.keySet().iterator().next());
+    }
+    writePacer.finishBatch(intervalMillis);
+    ephemeralPacer.finishBatch(INTERVALS_PER_EPHEMERAL * intervalMillis);
+    return null;
   }
 
   /** Processes a frame of the current socket. */
@@ -229,7 +254,8 @@ public final class ClientSession {
         }
       }
       case ServerFrame.Retry retry -> pauseWrites(retry);
-      case ServerFrame.Window(long size) -> {
+      case ServerFrame.Window(long size, long newIntervalMillis) -> {
+        intervalMillis = newIntervalMillis;
         writes.setWindowSize(size);
         requestFlush();
       }
@@ -331,7 +357,7 @@ public final class ClientSession {
     }
     observePosition(position);
     writes.completeNext(result);
-    if (writes.hasWaitingWrites()) {
+    if (writes.getWaitingCount() > 0) {
       requestFlush();
     }
   }
@@ -405,6 +431,9 @@ public final class ClientSession {
     welcomed = false;
     hasAnnouncedWrites = false;
     writesPaused = false;
+    intervalMillis = 0;
+    writePacer.release();
+    ephemeralPacer.release();
     pendingHello = null;
     controlFrames.clear();
     latestEphemerals.clear();

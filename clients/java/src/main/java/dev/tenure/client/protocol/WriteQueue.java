@@ -106,8 +106,8 @@ final class WriteQueue {
     return size() >= windowSize;
   }
 
-  boolean hasWaitingWrites() {
-    return !waiting.isEmpty();
+  int getWaitingCount() {
+    return waiting.size();
   }
 
   int size() {

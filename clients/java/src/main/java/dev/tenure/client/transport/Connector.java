@@ -292,10 +292,15 @@ final class Connector implements FrameSocket.Listener {
     }
   }
 
-  /** The backoff applies between rounds, so a few dead nodes add little delay. */
+  /**
+   * The backoff applies between rounds, so a few dead nodes add little delay. Hedges skip the
+   * silent node, and with it some rounds' starts, so theirs grows with every attempt.
+   */
   private void scheduleAttempt(long minimumDelayMillis) {
-    int doublings = nodeSelector.isAtRoundStart() ? Math.min(backoffDoublings++, 16) : 0;
-    long backoffMillis = Math.min(MAX_BACKOFF_MILLIS, FIRST_BACKOFF_MILLIS << doublings);
+    int doublings =
+        primary != null ? hedgeCount - 1 : nodeSelector.isAtRoundStart() ? backoffDoublings++ : 0;
+    long backoffMillis =
+        Math.min(MAX_BACKOFF_MILLIS, FIRST_BACKOFF_MILLIS << Math.clamp(doublings, 0, 16));
     long delayMillis = minimumDelayMillis + environment.getRandom().nextLong(backoffMillis);
     nextAttempt = eventLoop.schedule(this::openSocket, delayMillis, TimeUnit.MILLISECONDS);
   }

@@ -207,6 +207,9 @@ final class FrameSocket implements Link.Handler, SilenceDetector.Handler {
         listener.onMalformedFrame("malformed frame: " + e.getMessage());
         return;
       }
+      if (frame instanceof ServerFrame.Window window) {
+        silenceDetector.setNodeOverloaded(window.intervalMillis() > 0);
+      }
       if (frame instanceof ServerFrame.Pong(long id)) {
         handlePong(id);
       } else if (frame != null) {

@@ -53,6 +53,7 @@ final class SilenceDetector {
   private boolean hasReceived;
   private boolean hasReceivedSinceTick;
   private boolean isTransferring;
+  private boolean isNodeOverloaded;
   private boolean isSuspected;
   private boolean isIdle;
 
@@ -96,6 +97,11 @@ final class SilenceDetector {
     isTransferring = transferring;
   }
 
+  /** A second socket would add to an overload, so a suspicion waits as it does in a transfer. */
+  void setNodeOverloaded(boolean overloaded) {
+    isNodeOverloaded = overloaded;
+  }
+
   void recordCallSent() {
     if (isIdle) {
       start();
@@ -133,7 +139,9 @@ final class SilenceDetector {
   private boolean isSuspicionDue() {
     int tickCount = (hasReceived ? TICKS_BEFORE_SUSPICION : TICKS_PER_HANDSHAKE) + jitterTickCount;
     long minMillis =
-        isTransferring ? timeoutMillis / 2 : handler.isAwaitingAnswer() ? 0 : timeoutMillis / 5;
+        isTransferring || isNodeOverloaded
+            ? timeoutMillis / 2
+            : handler.isAwaitingAnswer() ? 0 : timeoutMillis / 5;
     return silentTickCount >= tickCount && silentMillis >= minMillis;
   }
 

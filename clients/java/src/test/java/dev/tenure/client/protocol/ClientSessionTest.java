@@ -75,7 +75,7 @@ class ClientSessionTest {
   @Test
   void keepsToTheAnnouncedWindowUntilTheNextSocket() {
     connect();
-    session.handleFrame(new ServerFrame.Window(2));
+    session.handleFrame(new ServerFrame.Window(2, 0));
     Stream.of("a", "b", "c", "d").forEach(this::send);
     assertThat(pollSends()).containsExactly("1:a", "2:b");
     confirm(1, 1);
@@ -85,6 +85,44 @@ class ClientSessionTest {
     connect();
     assertThat(pollSends()).containsExactly("2:b", "3:c", "4:d");
     assertThat(session.isThrottled()).isFalse();
+  }
+
+  @Test
+  void batchesWritesForTheAnnouncedIntervalUnlessABatchIsFull() {
+    connect();
+    session.handleFrame(new ServerFrame.Window(100, 50));
+    send("a");
+    assertThat(pollSends()).containsExactly("1:a");
+    Stream.of("b", "c").forEach(this::send);
+    assertThat(pollSends()).isEmpty();
+    timers.removeFirst().run();
+    assertThat(pollSends()).containsExactly("2:b", "3:c");
+
+    Stream.generate(() -> "x").limit(8).forEach(this::send);
+    assertThat(pollSends()).hasSize(8);
+    send("d");
+    assertThat(pollSends()).isEmpty();
+    connect();
+    assertThat(pollSends()).endsWith("12:d");
+  }
+
+  @Test
+  void sendsTheLatestEphemeralAfterTheAnnouncedInterval() {
+    connect();
+    session.handleFrame(new ServerFrame.Window(100, 50));
+    session.sendEphemeral("cursor", encode("first"));
+    assertThat(pollFrames()).hasSize(1);
+    session.sendEphemeral("cursor", encode("replaced"));
+    assertThat(pollFrames()).isEmpty();
+    session.sendEphemeral("cursor", encode("latest"));
+
+    timers.removeFirst().run();
+
+    assertThat(pollFrames())
+        .singleElement()
+        .isInstanceOfSatisfying(
+            ClientFrame.Ephemeral.class,
+            frame -> assertThat(frame.payload()).isEqualTo(encode("latest")));
   }
 
   @Test

@@ -74,8 +74,10 @@ final class FramedSession extends GatewaySession {
   private final boolean isStandby;
   private ClientFrame.@Nullable Activate activation;
 
-  /** Null until the client pipelines more Sends than are always admitted, or is refused. */
+  /** Null until the client pipelines many Sends, is refused, or meets an overloaded shard. */
   private @Nullable SendWindow window;
+
+  private OverloadDetector.@Nullable Sample overloadSample;
 
   /** When {@link #lastPosition} last advanced, or the session started. */
   private long lastWriteNanos;
@@ -106,7 +108,11 @@ final class FramedSession extends GatewaySession {
     }
     switch (frame) {
       case Send send -> handleSend(send);
-      case ClientFrame.Ephemeral _ -> forwardIfAttached(frame);
+      case ClientFrame.Ephemeral ephemeral -> {
+        if (!needsWindow() || getOrCreateWindow().tryAdmitEphemeral(ephemeral.channel())) {
+          forwardIfAttached(frame);
+        }
+      }
       case Query query -> handleQuery(query);
       case ClientFrame.Ping ping -> handlePing(ping);
       case ClientFrame.Activate activate when isStandby && activation == null -> {
@@ -127,6 +133,9 @@ final class FramedSession extends GatewaySession {
 
   private void handlePing(ClientFrame.Ping ping) {
     sendGatewayFrame(new ServerFrame.Pong(ping.id()));
+    if (needsWindow()) {
+      getOrCreateWindow().announceWindow();
+    }
     if (ping.hasWaitingCalls() && !hasWaitingCalls && !isWelcomed) {
       hasWaitingCalls = true;
       expediteLookup();
@@ -149,16 +158,35 @@ final class FramedSession extends GatewaySession {
       getOrCreateWindow().handleQueueFull(sends.size());
       return;
     }
-    if (getUpstream() != null
-        && (window != null
-            || SendWindow.countOutstanding(send, sends.size()) > SendWindow.INCREMENT)) {
-      getOrCreateWindow().handleForwarded(send, sends.size());
+    if (getUpstream() != null) {
+      startSamples(send);
     }
     confirmedThrough = Math.max(confirmedThrough, send.confirmedThrough());
     sends.addLast(send);
     addHeldBytes(InputBudget.getCost(send.payload()));
     forwardIfAttached(send);
     expediteAttachment();
+  }
+
+  private void startSamples(Send send) {
+    if (overloadSample == null) {
+      overloadSample = context.overload.startSampleIfDue(objectId, send.number());
+    }
+    if (needsWindow() || SendWindow.countOutstanding(send, sends.size()) > SendWindow.INCREMENT) {
+      getOrCreateWindow().handleForwarded(send, sends.size());
+    }
+  }
+
+  private void discardSamples() {
+    overloadSample = null;
+    if (window != null) {
+      window.discardSamples();
+    }
+  }
+
+  /** Windows follow the Welcome, because a standby socket's first frame has to be Ready. */
+  private boolean needsWindow() {
+    return window != null || (isWelcomed && context.overload.getIntervalMillis() > 0);
   }
 
   private void refuseSend(Send send) {
@@ -254,10 +282,8 @@ final class FramedSession extends GatewaySession {
 
   @Override
   public void handleWritable() {
-    if (window != null) {
-      // Their answers have waited for the client's network, which says nothing about the cluster.
-      window.discardSamples();
-    }
+    // Their answers have waited for the client's network, which says nothing about the cluster.
+    discardSamples();
     super.handleWritable();
   }
 
@@ -277,6 +303,10 @@ final class FramedSession extends GatewaySession {
       addHeldBytes(-InputBudget.getCost(sends.removeFirst().payload()));
     }
     markAnswered();
+    if (overloadSample != null && overloadSample.number() <= number) {
+      context.overload.finishSample(overloadSample);
+      overloadSample = null;
+    }
     if (window != null) {
       window.handleAnswered(number);
     }
@@ -284,6 +314,7 @@ final class FramedSession extends GatewaySession {
 
   private void releaseRefused(long fromNumber) {
     retryFromNumber = Math.min(retryFromNumber, fromNumber);
+    overloadSample = null;
     while (!sends.isEmpty() && sends.getLast().number() >= fromNumber) {
       addHeldBytes(-InputBudget.getCost(sends.removeLast().payload()));
     }
@@ -338,9 +369,7 @@ final class FramedSession extends GatewaySession {
     if (!sends.isEmpty()) {
       interruptedThrough = Math.max(interruptedThrough, sends.getLast().number());
     }
-    if (window != null) {
-      window.discardSamples();
-    }
+    discardSamples();
     if (isFailover && isIdle()) {
       long delayNanos = context.random.nextLong(MIN_IDLE_DELAY_NANOS, MAX_IDLE_DELAY_NANOS);
       idleReattachment = context.scheduler.schedule(delayNanos, this::endIdleDelay);

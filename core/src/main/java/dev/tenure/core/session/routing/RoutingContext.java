@@ -38,6 +38,7 @@ final class RoutingContext {
 
   final MemoryAccount memory;
   final InputBudget inputBudget;
+  final OverloadDetector overload;
   final OwnerCache owners = new OwnerCache();
 
   final Set<ClientSession> sessions = new LinkedHashSet<>();
@@ -59,6 +60,13 @@ final class RoutingContext {
 
     memory = node.memory();
     inputBudget = new InputBudget(memory);
+    overload =
+        new OverloadDetector(
+            scheduler,
+            events,
+            inputBudget,
+            config.queueDelayTarget(),
+            () -> cluster.getMembers().size());
     output =
         new OutputContext(
             stage, memory, new DelaySampler(scheduler, events), config.maxBacklogBytes());

@@ -10,7 +10,8 @@ import java.util.function.Consumer;
 /**
  * The flow control of one {@code tenure.v1} socket. It times Sends through the owner and back
  * through the output stage, so that every queue inside the cluster counts and the client's network
- * does not, and announces the resulting window in Window frames.
+ * does not, and announces the resulting window in Window frames, with the interval of the shard's
+ * {@link OverloadDetector}.
  *
  * <p>Invariant: a Send exceeds the window only if the client had received that window when it sent
  * it. A client that obeys Window frames therefore never has to send anything twice.
@@ -33,7 +34,13 @@ final class SendWindow {
   private final Deque<TimedSend> timedSends = new ArrayDeque<>(2);
 
   private int announcedSize = AdmissionWindow.MAX_SIZE;
+  private int announcedIntervalMillis;
   private long answeredThrough;
+
+  /** The channel of the last Ephemeral that was admitted under overload, and its period. */
+  private String ephemeralChannel = "";
+
+  private long ephemeralPeriod;
 
   /** The largest size that the client may have used for the Sends that arrive now. */
   private int enforcedSize = AdmissionWindow.MAX_SIZE;
@@ -70,21 +77,39 @@ final class SendWindow {
     }
     // Its samples follow its pauses, when the queue is short, and would earn it too large a share.
     window.limitSize(announcedSize * 3 / 4, getNowNanos());
-    announceSize();
+    announceWindow();
     return false;
+  }
+
+  /** Refuses a repeated Ephemeral of a client that ignores the interval. */
+  boolean tryAdmitEphemeral(String channel) {
+    announceWindow();
+    long period = context.overload.getEphemeralPeriod();
+    boolean isRepeated =
+        period > 0 && period == ephemeralPeriod && channel.equals(ephemeralChannel);
+    ephemeralPeriod = period;
+    ephemeralChannel = channel;
+    return !isRepeated;
   }
 
   /** Reports a Send that is about to be forwarded to an owner. */
   void handleForwarded(Send send, int heldCount) {
     long outstandingCount = countOutstanding(send, heldCount);
+    boolean isQueueStanding = context.overload.isQueueStanding();
+    if (heldCount > 0 && isQueueStanding && !window.isQueueShared()) {
+      // Its own sample would take as long as the queue, which grows meanwhile.
+      window.limitSize(
+          (int) (outstandingCount * context.overload.getDelayRatio()) + 1, getNowNanos());
+    }
+    window.setQueueShared(isQueueStanding && (heldCount > 0 || window.isQueueShared()));
     AdmissionWindow.Sample sample =
         window.observeRequest(outstandingCount)
             ? window.startSampleIfDue(getNowNanos(), outstandingCount)
             : null;
     if (sample != null) {
       timedSends.addLast(new TimedSend(send.number(), sample));
-      announceSize();
     }
+    announceWindow();
   }
 
   void handleAnswered(long number) {
@@ -93,7 +118,7 @@ final class SendWindow {
     while (!timedSends.isEmpty() && timedSends.getFirst().number() <= number) {
       AdmissionWindow.Sample sample = timedSends.removeFirst().sample();
       window.finishSample(sample, getNowNanos(), context.cluster.getMembers().size());
-      announceSize();
+      announceWindow();
     }
   }
 
@@ -101,7 +126,7 @@ final class SendWindow {
   void handleQueueFull(int heldCount) {
     discardSamples();
     window.limitSize(heldCount / 2, getNowNanos());
-    announceSize();
+    announceWindow();
   }
 
   /** Counts a refusal, and returns a delay that grows until the next Send is answered. */
@@ -117,18 +142,21 @@ final class SendWindow {
     timedSends.clear();
   }
 
-  private void announceSize() {
+  /** Sends a Window frame if its fields have changed. */
+  void announceWindow() {
     int size = window.getSize();
-    if (size == announcedSize) {
+    int intervalMillis = context.overload.getIntervalMillis();
+    if (size == announcedSize && intervalMillis == announcedIntervalMillis) {
       return;
     }
-    if (announcedSize == AdmissionWindow.MAX_SIZE) {
+    if (announcedSize == AdmissionWindow.MAX_SIZE && size < announcedSize) {
       context.events.recordEvent("session_throttled");
     }
     enforcedSize = Math.max(enforcedSize, size);
     nextEnforcedSize = Math.max(nextEnforcedSize, size);
     announcedSize = size;
-    sendFrame.accept(new ServerFrame.Window(size));
+    announcedIntervalMillis = intervalMillis;
+    sendFrame.accept(new ServerFrame.Window(size, intervalMillis));
   }
 
   private long getNowNanos() {

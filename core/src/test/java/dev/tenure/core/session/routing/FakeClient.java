@@ -1,5 +1,6 @@
 package dev.tenure.core.session.routing;
 
+import dev.tenure.api.ObjectId;
 import dev.tenure.api.Position;
 import dev.tenure.api.Principal;
 import dev.tenure.core.session.endpoint.EncodedFrame;
@@ -18,11 +19,10 @@ final class FakeClient implements ClientSocket {
   int closeStatusCode;
   private final List<EncodedFrame> queuedFrames = new ArrayList<>();
 
-  private FakeClient(FakeNode gateway, ClientFrame.Hello hello) {
-
+  private FakeClient(FakeNode gateway, ObjectId objectId, ClientFrame.Hello hello) {
     session =
         gateway.router.openSession(
-            new SessionRequest(FakeFleet.OBJECT_ID, Principal.named("ada"), "", "", hello), this);
+            new SessionRequest(objectId, Principal.named("ada"), "", "", hello), this);
   }
 
   static FakeClient openFramed(FakeNode gateway) {
@@ -30,12 +30,18 @@ final class FakeClient implements ClientSocket {
   }
 
   static FakeClient openFramed(FakeNode gateway, String clientId) {
+    return openFramed(gateway, clientId, FakeFleet.OBJECT_ID.name());
+  }
+
+  static FakeClient openFramed(FakeNode gateway, String clientId, String objectName) {
     return new FakeClient(
-        gateway, new ClientFrame.Hello(clientId, "", Position.START, 0, 0, List.of()));
+        gateway,
+        new ObjectId(FakeFleet.OBJECT_ID.type(), objectName),
+        new ClientFrame.Hello(clientId, "", Position.START, 0, 0, List.of()));
   }
 
   static FakeClient openPlain(FakeNode gateway) {
-    return new FakeClient(gateway, null);
+    return new FakeClient(gateway, FakeFleet.OBJECT_ID, null);
   }
 
   void sendWrites(long firstNumber, long lastNumber) {

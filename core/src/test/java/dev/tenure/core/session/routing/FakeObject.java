@@ -34,6 +34,7 @@ final class FakeObject implements ObjectEndpoint {
   byte[] responseBody = new byte[0];
   long takenPieceBytes;
   int closedCount;
+  int ephemeralCount;
 
   /** The time that each Send takes in a queue that all sessions share. */
   long serviceNanos;
@@ -69,6 +70,8 @@ final class FakeObject implements ObjectEndpoint {
       public void handleFrame(ClientFrame frame) {
         if (frame instanceof ClientFrame.Send send) {
           confirmSend(attachment.hello().clientId(), send.number(), output);
+        } else if (frame instanceof ClientFrame.Ephemeral) {
+          ephemeralCount++;
         }
       }
 

@@ -26,10 +26,18 @@ final class PacedClient {
   private long resumeNanos;
 
   PacedClient(FakeNode gateway, int writesPerSecond, boolean obeysWindow) {
-    this.fleet = gateway.fleet;
+    this(
+        gateway.fleet,
+        FakeClient.openFramed(gateway, "client-" + writesPerSecond),
+        writesPerSecond,
+        obeysWindow);
+  }
+
+  PacedClient(FakeFleet fleet, FakeClient socket, int writesPerSecond, boolean obeysWindow) {
+    this.fleet = fleet;
     this.intervalNanos = 1_000_000_000 / writesPerSecond;
     this.obeysWindow = obeysWindow;
-    socket = FakeClient.openFramed(gateway, "client-" + writesPerSecond);
+    this.socket = socket;
     fleet.defer(this::runStep);
   }
 
@@ -67,7 +75,7 @@ final class PacedClient {
         sentThrough = retry.fromNumber() - 1;
         resumeNanos = nowNanos + Duration.ofMillis(retry.retryAfterMillis()).toNanos();
       }
-      case ServerFrame.Window(long size) when obeysWindow -> windowSize = size;
+      case ServerFrame.Window(long size, long _) when obeysWindow -> windowSize = size;
       default -> {}
     }
   }

@@ -1,0 +1,90 @@
+package dev.tenure.client.transport;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tenure.api.Position;
+import dev.tenure.client.protocol.SessionListener;
+import dev.tenure.wire.ServerFrame;
+import io.netty.channel.embedded.EmbeddedChannel;
+import java.net.URI;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** One session with a pending write on a silent node, whose hedges are refused, in virtual time. */
+final class HedgeBackoffTest {
+  private static final int STEP_MILLIS = 10;
+
+  private final EmbeddedChannel loop = new EmbeddedChannel();
+  private final List<FakeLink> openLinks = new ArrayList<>();
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2})
+  void backsOffWhicheverNodeIsSilent(int nodeRank) {
+    connectToNode(nodeRank);
+
+    assertThat(countRefusedHedges(Duration.ofSeconds(9))).isBetween(5, 30);
+  }
+
+  @Test
+  void waitsForHalfTheTimeoutWhileTheNodeIsOverloaded() {
+    connectToNode(0);
+    openLinks.getFirst().receiveFrame(new ServerFrame.Window(100, 100));
+
+    assertThat(countRefusedHedges(Duration.ofMillis(4900))).isZero();
+    assertThat(countRefusedHedges(Duration.ofSeconds(1))).isPositive();
+  }
+
+  private void connectToNode(int nodeRank) {
+    loop.freezeTime();
+    List<URI> urls =
+        IntStream.rangeClosed(1, 3)
+            .mapToObj(port -> URI.create("http://127.0.0.1:" + port))
+            .toList();
+    var options =
+        new TransportOptions(
+            () -> urls,
+            () -> "",
+            TransportOptions.DEFAULT_SILENCE_TIMEOUT,
+            FakeLink.createOptions(openLinks).linkFactory(),
+            false,
+            NodeOrder.HASHED);
+    var driver =
+        new SessionDriver(
+            loop.eventLoop(), options, "/objects/board/a", new SessionListener() {}, false);
+    driver.start();
+    driver.getSession().send(new byte[1], _ -> {});
+    for (int rank = 0; rank < nodeRank; rank++) {
+      runStep();
+      openLinks.getFirst().fail();
+      while (openLinks.isEmpty()) {
+        runStep();
+      }
+    }
+    runStep();
+    openLinks.getFirst().receiveFrame(new ServerFrame.Welcome(1, Position.START, "owner", ""));
+  }
+
+  private int countRefusedHedges(Duration duration) {
+    int hedgeCount = 0;
+    for (int step = 0; step < duration.toMillis() / STEP_MILLIS; step++) {
+      runStep();
+      if (openLinks.size() > 1) {
+        openLinks.getLast().fail();
+        hedgeCount++;
+      }
+    }
+    return hedgeCount;
+  }
+
+  private void runStep() {
+    loop.advanceTimeBy(STEP_MILLIS, TimeUnit.MILLISECONDS);
+    loop.runPendingTasks();
+    loop.runPendingTasks();
+  }
+}
