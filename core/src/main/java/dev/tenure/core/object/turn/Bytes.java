@@ -1,6 +1,5 @@
 package dev.tenure.core.object.turn;
 
-import dev.tenure.api.RefusedException;
 import dev.tenure.wire.ErrorCode;
 import dev.tenure.wire.Limits;
 
@@ -18,7 +17,7 @@ final class Bytes {
 
   static void checkSize(String subject, long byteCount, long maxBytes) {
     if (byteCount > maxBytes) {
-      throw createRefusal(
+      throw new HostRefusedException(
           ErrorCode.TOO_LARGE,
           "%s has %d bytes; the limit is %d".formatted(subject, byteCount, maxBytes));
     }
@@ -35,14 +34,11 @@ final class Bytes {
         byteCount += 4;
         index++;
       } else {
-        throw createRefusal(ErrorCode.BAD_REQUEST, subject + " contains an unpaired surrogate");
+        throw new HostRefusedException(
+            ErrorCode.BAD_REQUEST, subject + " contains an unpaired surrogate");
       }
     }
     checkSize(subject, byteCount, Limits.MAX_KEY_BYTES);
     return byteCount;
-  }
-
-  static RefusedException createRefusal(ErrorCode code, String message) {
-    return new HostRefusedException(code, message);
   }
 }

@@ -12,7 +12,6 @@ import dev.tenure.api.Storage;
 import dev.tenure.core.object.model.OutboxEntry;
 import dev.tenure.core.session.SessionTable;
 import dev.tenure.core.storage.history.WakeUpEntry;
-import dev.tenure.core.storage.state.ObjectState;
 import dev.tenure.core.storage.state.Operation;
 import dev.tenure.wire.ByteWriter;
 import dev.tenure.wire.ErrorCode;
@@ -58,7 +57,7 @@ public final class HandlerContext implements ObjectContext {
 
   @Override
   public Position getPosition() {
-    return getState().getPosition();
+    return runtime.getHandlerState().getPosition();
   }
 
   @Override
@@ -111,7 +110,7 @@ public final class HandlerContext implements ObjectContext {
   public void setAlarm(String name, Instant time) {
     int nameBytes = Bytes.checkKey("the alarm's name", name);
     long timeMillis = Math.clamp(time.toEpochMilli(), 0, WakeUpEntry.MAX_TIME_MILLIS);
-    if (getState().getAlarm(name) == null) {
+    if (runtime.getHandlerState().getAlarm(name) == null) {
       checkHostTables();
       runtime.getMemory().checkGrowth(2L * nameBytes);
     }
@@ -122,13 +121,13 @@ public final class HandlerContext implements ObjectContext {
 
   @Override
   public Optional<Instant> getAlarm(String name) {
-    return Optional.ofNullable(getState().getAlarm(name))
+    return Optional.ofNullable(runtime.getHandlerState().getAlarm(name))
         .map(alarm -> Instant.ofEpochMilli(alarm.timeMillis()));
   }
 
   @Override
   public void deleteAlarm(String name) {
-    if (getState().getAlarm(name) != null) {
+    if (runtime.getHandlerState().getAlarm(name) != null) {
       int nameBytes = Bytes.checkKey("the alarm's name", name);
       runtime.getTransaction().apply(new Operation.DeleteAlarm(name), nameBytes);
     }
@@ -136,7 +135,7 @@ public final class HandlerContext implements ObjectContext {
 
   @Override
   public void send(ObjectId target, byte[] payload) {
-    long id = getState().getNextOutboxId();
+    long id = runtime.getHandlerState().getNextOutboxId();
     var order = new Position(runtime.getEpoch(), id);
     addToOutbox(
         new OutboxEntry.Delivery(
@@ -150,7 +149,7 @@ public final class HandlerContext implements ObjectContext {
           "type " + getId().type() + " has no task runner: set @ObjectType(tasks = ...)");
     }
     Bytes.checkKey("the task's name", name);
-    long id = getState().getNextOutboxId();
+    long id = runtime.getHandlerState().getNextOutboxId();
     UUID taskId = createTaskId(id);
     addToOutbox(new OutboxEntry.OutsideTask(id, taskId, name, checkMessage(payload)));
     return taskId;
@@ -179,11 +178,6 @@ public final class HandlerContext implements ObjectContext {
   @Override
   public void deleteObject() {
     runtime.getTransaction().deleteObject();
-  }
-
-  private ObjectState getState() {
-    runtime.getTransaction().checkStateIntact();
-    return runtime.getState();
   }
 
   private List<Connection> findConnections(@Nullable String tag) {
@@ -222,7 +216,7 @@ public final class HandlerContext implements ObjectContext {
 
   private void checkHostTables() {
     if (runtime.hasFullHostTables()) {
-      throw Bytes.createRefusal(
+      throw new HostRefusedException(
           ErrorCode.LIMIT_EXCEEDED,
           "alarms, outbox and deduplication state exceed their limit of %d bytes"
               .formatted(runtime.getConfig().maxObjectStateBytes()));

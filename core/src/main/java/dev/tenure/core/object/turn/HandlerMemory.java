@@ -201,7 +201,7 @@ public final class HandlerMemory {
     }
     throw shortageMillis < RETRYABLE_GROWTH_MILLIS
         ? recordShortage(MemoryPurpose.STATE, newBytes)
-        : Bytes.createRefusal(
+        : new HostRefusedException(
             ErrorCode.LIMIT_EXCEEDED, createGrowthRefusal("the state", newBytes).message());
   }
 

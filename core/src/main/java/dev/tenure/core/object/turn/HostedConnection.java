@@ -295,7 +295,7 @@ final class HostedConnection implements Connection {
     var extended = new TreeSet<>(values);
     extended.add(value);
     if (extended.size() > maxCount) {
-      throw Bytes.createRefusal(
+      throw new HostRefusedException(
           ErrorCode.LIMIT_EXCEEDED, "a connection has at most %d %s".formatted(maxCount, subject));
     }
     return List.copyOf(extended);

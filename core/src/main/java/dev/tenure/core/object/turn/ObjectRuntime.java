@@ -241,6 +241,12 @@ public final class ObjectRuntime {
     return transaction;
   }
 
+  /** Returns the state, for a call of the object API. */
+  ObjectState getHandlerState() {
+    getTransaction().checkStateIntact();
+    return state;
+  }
+
   /** Moves to a private copy of the state, and returns whether there is an instance to tell. */
   public boolean prepareDeactivation(long timeMillis) {
     state = new ObjectState(state.snapshot());

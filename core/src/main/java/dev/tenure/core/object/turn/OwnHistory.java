@@ -13,7 +13,6 @@ import dev.tenure.core.storage.history.HistoryPoint;
 import dev.tenure.core.storage.history.HistoryResult;
 import dev.tenure.core.storage.history.Pins;
 import dev.tenure.core.storage.history.RestoredState;
-import dev.tenure.core.storage.state.ObjectState;
 import dev.tenure.core.storage.state.Operation;
 import dev.tenure.core.storage.state.OperationBatch;
 import dev.tenure.core.storage.state.WriteRecord;
@@ -76,7 +75,7 @@ record OwnHistory(ObjectRuntime runtime) implements History {
 
   @Override
   public void purge() {
-    purgeThrough(getState().getPosition().sequence() + 1);
+    purgeThrough(runtime.getHandlerState().getPosition().sequence() + 1);
   }
 
   @Override
@@ -87,10 +86,10 @@ record OwnHistory(ObjectRuntime runtime) implements History {
   @Override
   public void pin(String name, Position position) {
     Bytes.checkKey("the pin's name", name);
-    var pins = Pins.loadPins(getState());
+    var pins = Pins.loadPins(runtime.getHandlerState());
     pins.put(name, checkNotFuture(position));
     if (pins.size() > MAX_PIN_COUNT) {
-      throw Bytes.createRefusal(
+      throw new HostRefusedException(
           ErrorCode.LIMIT_EXCEEDED, "an object has at most " + MAX_PIN_COUNT + " pins");
     }
     applyOperation(Pins.createOperation(pins));
@@ -98,7 +97,7 @@ record OwnHistory(ObjectRuntime runtime) implements History {
 
   @Override
   public void unpin(String name) {
-    var pins = Pins.loadPins(getState());
+    var pins = Pins.loadPins(runtime.getHandlerState());
     if (pins.remove(name) != null) {
       applyOperation(Pins.createOperation(pins));
     }
@@ -106,7 +105,7 @@ record OwnHistory(ObjectRuntime runtime) implements History {
 
   @Override
   public Map<String, Position> getPins() {
-    return Collections.unmodifiableMap(Pins.loadPins(getState()));
+    return Collections.unmodifiableMap(Pins.loadPins(runtime.getHandlerState()));
   }
 
   static Write toWrite(WriteRecord record) {
@@ -128,13 +127,8 @@ record OwnHistory(ObjectRuntime runtime) implements History {
     return new Write(record.position(), time, record.principal(), record.schemaVersion(), changes);
   }
 
-  private ObjectState getState() {
-    runtime.getTransaction().checkStateIntact();
-    return runtime.getState();
-  }
-
   private Position checkNotFuture(Position position) {
-    Position last = getState().getPosition();
+    Position last = runtime.getHandlerState().getPosition();
     if (position.sequence() > last.sequence()
         || (position.sequence() > 0 && position.epoch() > last.epoch())) {
       throw new IllegalArgumentException(
@@ -144,7 +138,7 @@ record OwnHistory(ObjectRuntime runtime) implements History {
   }
 
   private void purgeThrough(long sequence) {
-    PurgeWork.createRequest(getState(), sequence).forEach(this::applyOperation);
+    PurgeWork.createRequest(runtime.getHandlerState(), sequence).forEach(this::applyOperation);
   }
 
   private void applyOperation(Operation.SystemPut put) {

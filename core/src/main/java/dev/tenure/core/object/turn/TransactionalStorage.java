@@ -11,12 +11,7 @@ final class TransactionalStorage extends StorageReader implements Storage {
   private final ObjectRuntime runtime;
 
   TransactionalStorage(ObjectRuntime runtime) {
-    super(
-        () -> {
-          runtime.getTransaction().checkStateIntact();
-          return runtime.getState();
-        },
-        runtime.getMemory());
+    super(runtime::getHandlerState, runtime.getMemory());
     this.runtime = runtime;
   }
 
@@ -74,7 +69,7 @@ final class TransactionalStorage extends StorageReader implements Storage {
   private void checkGrowth(long addedBytes) {
 
     if (addedBytes > 0 && exceedsStateLimit(addedBytes)) {
-      throw Bytes.createRefusal(
+      throw new HostRefusedException(
           ErrorCode.LIMIT_EXCEEDED,
           "the state would exceed its limit of %d bytes"
               .formatted(runtime.getConfig().maxObjectStateBytes()));
