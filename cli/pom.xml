@@ -10,6 +10,11 @@
   <artifactId>tenure-cli</artifactId>
   <description>The tenure command.</description>
 
+  <properties>
+    <!-- One test JVM for five cores, and at least one. -->
+    <forkCount>0.2C</forkCount>
+  </properties>
+
   <dependencies>
     <dependency>
       <groupId>dev.tenure</groupId>

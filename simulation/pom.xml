@@ -10,6 +10,11 @@
   <artifactId>tenure-simulation</artifactId>
   <description>The core on a seeded network, disk, clock and bucket.</description>
 
+  <properties>
+    <!-- One test JVM for five cores, and at least one. -->
+    <forkCount>0.2C</forkCount>
+  </properties>
+
   <dependencies>
     <dependency>
       <groupId>dev.tenure</groupId>

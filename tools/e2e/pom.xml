@@ -13,6 +13,8 @@
   <properties>
     <!-- One test JVM for five cores, and at least one. Each class has its own ports and directory. -->
     <forkCount>0.2C</forkCount>
+    <!-- The slow packages come first, so that all JVMs finish at about the same time. -->
+    <surefire.runOrder>reversealphabetical</surefire.runOrder>
   </properties>
 
   <dependencies>
