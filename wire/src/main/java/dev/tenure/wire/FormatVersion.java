@@ -11,6 +11,9 @@ public final class FormatVersion {
    */
   public static final int BASELINE = 2;
 
+  /** Adds the operation that erases stored replies, and the snapshots that follow from it. */
+  public static final int REPLY_ERASURE = 3;
+
   private FormatVersion() {}
 
   /** Returns {@code storedVersion}, or throws {@link MalformedDataException} if it is unknown. */

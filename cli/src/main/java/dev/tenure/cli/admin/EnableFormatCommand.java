@@ -91,7 +91,7 @@ public final class EnableFormatCommand implements Callable<Integer> {
                     .map(
                         entry ->
                             entry.member().peer().name()
-                                + " does not support it, so upgrade that node"),
+                                + " does not support it, so upgrade that node, or if it is upgraded, wait until its earlier log is drained"),
                 status.findDownNodes().stream()
                     .map(node -> node.name() + " is down, so start it or run 'tenure forget-node'"))
             .flatMap(messages -> messages)

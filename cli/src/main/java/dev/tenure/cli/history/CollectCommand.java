@@ -135,7 +135,7 @@ public final class CollectCommand implements Callable<Integer> {
             key,
             head.revision(),
             head.manifest());
-    Manifest shortened = session.read(callback -> rewriter.purgeThrough(sequence, callback));
+    Manifest shortened = session.read(callback -> rewriter.purgeThrough(sequence, false, callback));
     return session.read(callback -> rewriter.keepPins(shortened, pins, callback));
   }
 }

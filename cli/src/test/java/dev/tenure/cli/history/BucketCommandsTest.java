@@ -4,14 +4,17 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tenure.api.ObjectId;
 import dev.tenure.api.Position;
+import dev.tenure.cli.common.BucketSession;
 import dev.tenure.core.log.EntryRun;
 import dev.tenure.core.log.LogEntry;
 import dev.tenure.core.log.segment.Segment;
 import dev.tenure.core.model.IncarnationId;
 import dev.tenure.core.model.ObjectKey;
+import dev.tenure.core.storage.history.BucketHistories.StoredObject;
 import dev.tenure.core.storage.history.HistoryKeys;
 import dev.tenure.core.storage.history.WakeUpEntry;
 import dev.tenure.core.storage.state.Operation;
+import dev.tenure.core.storage.state.StoredOutcome;
 import dev.tenure.core.storage.state.WriteRecord;
 import dev.tenure.wire.ByteWriter;
 import java.io.IOException;
@@ -22,6 +25,7 @@ import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
 import java.util.UUID;
+import java.util.function.Function;
 import org.junit.jupiter.api.Test;
 import tools.jackson.databind.JsonNode;
 
@@ -188,6 +192,27 @@ class BucketCommandsTest extends EmulatedBucketTest {
 
     assertThat(report.path("deletedBytes").asInt()).isEqualTo(5);
     assertThat(run("verify").exitCode()).isZero();
+  }
+
+  /** An image of the object would otherwise differ from the replay of its history. */
+  @Test
+  void retentionKeepsStoredAnswers() {
+    var id = new ObjectId("board", "answered");
+    var request = new Operation.IdempotentRequest("key", new byte[] {1, 2, 3, 4, 5});
+    try (BucketSession session = openSession("test")) {
+      appendRecords(
+          session,
+          id,
+          List.of(new WriteRecord(new Position(1, 1), 1, "user", 1, List.of(request))));
+
+      assertThat(run("collect", "--retention", "1s").exitCode()).isZero();
+
+      StoredObject object = session.readExisting(id, Function.identity());
+      assertThat(object.head().manifest().getStart().sequence()).isOne();
+      assertThat(session.readState(object, null).getIdempotentResponse("user", "key"))
+          .extracting(StoredOutcome::bytes)
+          .isEqualTo(request.response());
+    }
   }
 
   private void putBlob(String boardName, int baseRevision)

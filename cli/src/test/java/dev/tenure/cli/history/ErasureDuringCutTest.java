@@ -151,7 +151,8 @@ class ErasureDuringCutTest extends BackupFixtureTest {
               head.manifest());
       Manifest purged =
           session.read(
-              callback -> rewriter.purgeThrough(head.getLastPosition().sequence(), callback));
+              callback ->
+                  rewriter.purgeThrough(head.getLastPosition().sequence(), false, callback));
       session.writeKey(
           HistoryKeys.getHeadKey(key),
           stored.etag(),

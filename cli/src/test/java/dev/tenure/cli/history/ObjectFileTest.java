@@ -164,7 +164,7 @@ class ObjectFileTest {
           "text":"é"     | "base64":"a$b"                     | invalid base64
           "text":"é"     | "text":"a","base64":""             | exactly one of
           "text":"é"     | "text":"a"},{"key":"a","text":"b"  | key "a" occurs twice
-          "type":"board" | "formatVersion":3,"type":"board"   | format version is 3
+          "type":"board" | "formatVersion":99,"type":"board"  | format version is 99
           "type":"board" | "schemaVersion":1.5,"type":"board" | "schemaVersion" must be an integer
           "type":"board" | "type":"board","type":"note"       | invalid JSON
           }]}            | }]                                 | invalid JSON

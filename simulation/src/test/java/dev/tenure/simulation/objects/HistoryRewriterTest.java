@@ -53,7 +53,10 @@ class HistoryRewriterTest {
       model.writeHead(model.stored.head().advance(model.upload(1), 1));
       model.addCheckpoints(model.random.nextInt(3), 12);
 
-      replaceManifest(model, purgeThrough(model, sequence));
+      replaceManifest(
+          model,
+          model.access.read(
+              callback -> createRewriter(model).purgeThrough(sequence, true, callback)));
       model.addCheckpoints(model.random.nextInt(5), 12);
 
       int start = (int) model.stored.head().manifest().getStart().sequence();
@@ -127,7 +130,8 @@ class HistoryRewriterTest {
   }
 
   private static Manifest purgeThrough(RandomHistory model, long sequence) {
-    return model.access.read(callback -> createRewriter(model).purgeThrough(sequence, callback));
+    return model.access.read(
+        callback -> createRewriter(model).purgeThrough(sequence, false, callback));
   }
 
   private static HistoryRewriter createRewriter(RandomHistory model) {

@@ -192,12 +192,13 @@ final class Checkpointer {
    * Removes the checkpointed records through {@code sequence}. The value is false if another writer
    * has the head.
    */
-  void writePurge(long sequence, Consumer<HistoryResult<Boolean>> callback) {
+  void writePurge(long sequence, boolean erasesReplies, Consumer<HistoryResult<Boolean>> callback) {
     HistoryStore store = ownership.getHost().backgroundStore();
     Head head = stored.head();
     createTrimmer(store, head.manifest())
         .purgeThrough(
             Math.min(sequence, head.getLastPosition().sequence()),
+            erasesReplies,
             HistoryResult.chain(
                 callback,
                 manifest ->

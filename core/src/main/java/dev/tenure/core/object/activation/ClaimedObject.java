@@ -122,6 +122,11 @@ final class ClaimedObject<R extends ResidentObject> implements OwnedObject {
   }
 
   @Override
+  public int getEnabledFormat() {
+    return host.node().enabledFormat().getVersion();
+  }
+
+  @Override
   public ObjectState getState() {
     return requireNonNull(state, "the object hibernates");
   }
@@ -226,9 +231,11 @@ final class ClaimedObject<R extends ResidentObject> implements OwnedObject {
   }
 
   @Override
-  public void purgeHistory(long sequence, Consumer<Optional<HostError>> callback) {
+  public void purgeHistory(
+      long sequence, boolean erasesReplies, Consumer<Optional<HostError>> callback) {
     updates.runPurge(
         sequence,
+        erasesReplies,
         result ->
             callback.accept(
                 result instanceof Failure<?> failure

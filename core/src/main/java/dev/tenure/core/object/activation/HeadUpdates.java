@@ -143,7 +143,7 @@ final class HeadUpdates {
   }
 
   /** Queues a checkpoint and a purge. It reports nothing if the object stops first. */
-  void runPurge(long sequence, Consumer<HistoryResult<Head>> callback) {
+  void runPurge(long sequence, boolean erasesReplies, Consumer<HistoryResult<Head>> callback) {
     runCheckpoint(ResidentObject.NO_WAKE_UP, _ -> {});
     queue.submit(
         onEnded -> {
@@ -153,6 +153,7 @@ final class HeadUpdates {
           }
           checkpointer.writePurge(
               sequence,
+              erasesReplies,
               result -> {
                 if (result.equals(new HistoryResult.Success<>(false))) {
                   handleFenced();

@@ -53,8 +53,9 @@ record HistoryTrimmer(
                 }));
   }
 
-  void purgeThrough(long sequence, Consumer<HistoryResult<Manifest>> callback) {
-    runRewriter((rewriter, next) -> rewriter.purgeThrough(sequence, next), callback);
+  void purgeThrough(
+      long sequence, boolean erasesReplies, Consumer<HistoryResult<Manifest>> callback) {
+    runRewriter((rewriter, next) -> rewriter.purgeThrough(sequence, erasesReplies, next), callback);
   }
 
   private void runRewriter(

@@ -35,6 +35,9 @@ public interface OwnedObject {
 
   ReplicatedLog getLog();
 
+  /** Returns the highest stored format that the object may write. */
+  int getEnabledFormat();
+
   /** Returns the state. It is not available between a hibernation and {@link #loadState}. */
   ObjectState getState();
 
@@ -111,7 +114,7 @@ public interface OwnedObject {
    * Erases the history through {@code sequence}, and reports why not, if it fails. It reports
    * nothing if the object stops first.
    */
-  void purgeHistory(long sequence, Consumer<Optional<HostError>> callback);
+  void purgeHistory(long sequence, boolean erasesReplies, Consumer<Optional<HostError>> callback);
 
   /** Starts a release (R14), which calls {@link ResidentObject#stop}. */
   void release();

@@ -2,6 +2,7 @@ package dev.tenure.core.object.actor;
 
 import dev.tenure.core.object.turn.ActorHandle;
 import dev.tenure.core.object.turn.PurgeWork;
+import dev.tenure.wire.FormatVersion;
 import dev.tenure.wire.HostError;
 import dev.tenure.wire.Outcome;
 import java.util.ArrayList;
@@ -64,10 +65,16 @@ final class HistoryPurge {
 
   private void runPurge() {
     long sequence = requestedSequence;
-    actor.enqueue(new PurgeWork.ReplyErasure(sequence, _ -> purgeHistory(sequence)));
+    int format = actor.getOwned().getEnabledFormat();
+    boolean erasesReplies = format >= FormatVersion.REPLY_ERASURE;
+    actor.enqueue(
+        new PurgeWork.ReplyErasure(
+            sequence,
+            erasesReplies,
+            keepsReplies -> purgeHistory(sequence, erasesReplies, keepsReplies)));
   }
 
-  private void purgeHistory(long sequence) {
+  private void purgeHistory(long sequence, boolean erasesReplies, boolean keepsReplies) {
     if (actor.isStopping()) {
       return;
     }
@@ -75,21 +82,32 @@ final class HistoryPurge {
         .getOwned()
         .purgeHistory(
             sequence,
+            erasesReplies,
             error -> {
               if (error.isEmpty()) {
-                actor.enqueue(new PurgeWork.Completion(sequence, _ -> finishPurge(sequence)));
+                actor.enqueue(
+                    new PurgeWork.Completion(sequence, _ -> finishPurge(sequence, keepsReplies)));
               } else {
                 retryPurge(sequence, error.get());
               }
             });
   }
 
-  private void finishPurge(long sequence) {
+  private void finishPurge(long sequence, boolean keepsReplies) {
     actor.recordEvent("history_purged");
     isRunning = false;
     failureCount = 0;
-    notifyWaiters(sequence, Optional.empty());
+    notifyWaiters(sequence, keepsReplies ? Optional.of(reportKeptReplies()) : Optional.empty());
     startIfRequested();
+  }
+
+  private HostError reportKeptReplies() {
+    String message =
+        "the history of %s is purged, but its stored answers are kept; run 'tenure enable-format %d', and purge again"
+            .formatted(actor.getOwned().getId(), FormatVersion.REPLY_ERASURE);
+    LOGGER.warn("{}", message);
+    actor.recordEvent("replies_kept");
+    return new HostError("replies_kept", Outcome.UNKNOWN, message, 0);
   }
 
   private void retryPurge(long sequence, HostError error) {

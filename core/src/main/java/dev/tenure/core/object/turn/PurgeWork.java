@@ -8,6 +8,7 @@ import dev.tenure.core.storage.state.StateView;
 import dev.tenure.core.storage.state.StoredReplies;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 
 /** The records of a purge of the history. Thread: a turn. */
 public final class PurgeWork {
@@ -42,14 +43,20 @@ public final class PurgeWork {
     }
   }
 
-  /** Precedes the purge of the history, so that no later snapshot holds the replies. */
-  public record ReplyErasure(long sequence, Effect effect) implements Work.WithoutHandler {
+  /**
+   * Precedes the purge of the history, so that no later snapshot holds the replies.
+   *
+   * @param onDone is told whether the state keeps replies, because their erasure is not enabled
+   */
+  public record ReplyErasure(long sequence, boolean isEnabled, Consumer<Boolean> onDone)
+      implements Work.WithoutHandler {
     @Override
     public void run(ObjectRuntime runtime) {
-      if (StoredReplies.hasContent(runtime.getState(), sequence)) {
+      boolean hasReplies = StoredReplies.hasContent(runtime.getState(), sequence);
+      if (hasReplies && isEnabled) {
         runtime.commitOperations(new Operation.EraseReplies(sequence));
       }
-      runtime.emit(effect);
+      runtime.emit(_ -> onDone.accept(hasReplies && !isEnabled));
     }
   }
 

@@ -30,6 +30,9 @@ import org.jspecify.annotations.Nullable;
  * <p>Thread: the event loop.
  */
 public final class HistoryRewriter {
+  /** A purged sequence that precedes every stored reply. */
+  private static final long NO_REPLIES = 0;
+
   private final HistoryStore store;
   private final HistoryConfig config;
   private final HistoryReader reader;
@@ -102,16 +105,20 @@ public final class HistoryRewriter {
 
   /**
    * Replaces the records through {@code sequence} with a snapshot. The result reaches no blob that
-   * holds an earlier record, state or stored reply, so it also lacks the earlier pinned snapshots.
+   * holds an earlier record or state, so it also lacks the earlier pinned snapshots.
+   *
+   * @param erasesReplies whether the stored replies up to {@code sequence} go too. The history must
+   *     then have erased them, or a state that is in memory or in an image would differ from it.
    */
-  public void purgeThrough(long sequence, Consumer<HistoryResult<Manifest>> callback) {
+  public void purgeThrough(
+      long sequence, boolean erasesReplies, Consumer<HistoryResult<Manifest>> callback) {
     List<SnapshotRef> pinned =
         manifest.pinned().stream().filter(each -> each.mark().sequence() >= sequence).toList();
     Consumer<Manifest> finish = purged -> callback.accept(new Success<>(purged.withPinned(pinned)));
     long startSequence = manifest.getStart().sequence();
     if (sequence > startSequence) {
-      cutAfter(sequence, sequence, chain(callback, finish));
-    } else if (manifest.cut() == null || manifest.startsAtImport()) {
+      cutAfter(sequence, erasesReplies ? sequence : NO_REPLIES, chain(callback, finish));
+    } else if (!erasesReplies || manifest.cut() == null || manifest.startsAtImport()) {
       finish.accept(manifest);
     } else {
       checkForReplies(
@@ -168,6 +175,10 @@ public final class HistoryRewriter {
       return;
     }
     long sequence = sequences.next();
+    if (purgedSequence == NO_REPLIES) {
+      callback.accept(new Success<>(sequence));
+      return;
+    }
     checkForReplies(
         sequence,
         purgedSequence,

@@ -46,7 +46,10 @@ public sealed interface Operation {
   /** Stores the response to an idempotency key under the record's principal (R16). */
   record IdempotentRequest(String key, byte[] response) implements Operation {}
 
-  /** Erases the content of the {@link StoredReplies} up to {@code throughSequence}. */
+  /**
+   * Erases the content of the {@link StoredReplies} up to {@code throughSequence}. It is the only
+   * operation of its record, and needs format 3.
+   */
   record EraseReplies(long throughSequence) implements Operation {}
 
   /** Replaces one partition of {@link ExpiredRequests}. Only an import writes it. */

@@ -32,9 +32,7 @@ final class OperationCodec {
   private static final int SYSTEM_DELETE = 12;
   private static final int EXPIRED_REQUEST_PARTITION = 13;
   private static final int OVERWRITE = 14;
-
-  /** Stored as the deletion of a system key that never exists, which older releases can read. */
-  private static final String ERASE_REPLIES_PREFIX = "erase-replies/";
+  private static final int ERASE_REPLIES = 15;
 
   private OperationCodec() {}
 
@@ -69,7 +67,7 @@ final class OperationCodec {
           writer.writeByte(SYSTEM_PUT).writeString(key).writeBytes(value);
       case SystemDelete(String key) -> writer.writeByte(SYSTEM_DELETE).writeString(key);
       case Operation.EraseReplies(long throughSequence) ->
-          writer.writeByte(SYSTEM_DELETE).writeString(ERASE_REPLIES_PREFIX + throughSequence);
+          writer.writeByte(ERASE_REPLIES).writeVarint(throughSequence);
       case Operation.ExpiredRequestPartition(byte partition, byte[] fingerprints) ->
           writer.writeByte(EXPIRED_REQUEST_PARTITION).writeByte(partition).writeBytes(fingerprints);
     }
@@ -94,22 +92,11 @@ final class OperationCodec {
               reader.readString(), reader.readVarint(), reader.readVarint(), reader.readBytes());
       case IDEMPOTENT_REQUEST -> new IdempotentRequest(reader.readString(), reader.readBytes());
       case SYSTEM_PUT -> new SystemPut(reader.readString(), reader.readBytes());
-      case SYSTEM_DELETE -> decodeSystemDelete(reader.readString());
+      case SYSTEM_DELETE -> new SystemDelete(reader.readString());
+      case ERASE_REPLIES -> new Operation.EraseReplies(reader.readVarint());
       case EXPIRED_REQUEST_PARTITION ->
           new Operation.ExpiredRequestPartition((byte) reader.readByte(), reader.readBytes());
       default -> throw new MalformedDataException("unknown operation tag " + tag);
     };
-  }
-
-  private static Operation decodeSystemDelete(String key) {
-    if (!key.startsWith(ERASE_REPLIES_PREFIX)) {
-      return new SystemDelete(key);
-    }
-    try {
-      return new Operation.EraseReplies(
-          Long.parseLong(key.substring(ERASE_REPLIES_PREFIX.length())));
-    } catch (NumberFormatException e) {
-      throw new MalformedDataException("expected a sequence in the system key " + key, e);
-    }
   }
 }

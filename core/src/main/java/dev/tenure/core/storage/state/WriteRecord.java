@@ -33,11 +33,17 @@ public record WriteRecord(
   }
 
   public void write(ByteWriter writer) {
-    writer.writePosition(position).writeByte(FormatVersion.BASELINE).writeVarint(timeMillis);
+    writer.writePosition(position).writeByte(getFormatVersion()).writeVarint(timeMillis);
     writer.writeString(principal).writeVarint(schemaVersion).writeVarint(operations.size());
     for (int index = 0; index < operations.size(); index++) {
       OperationCodec.write(operations.get(index), writer);
     }
+  }
+
+  private int getFormatVersion() {
+    return operations.size() == 1 && operations.getFirst() instanceof Operation.EraseReplies
+        ? FormatVersion.REPLY_ERASURE
+        : FormatVersion.BASELINE;
   }
 
   /** Decodes exactly one record, or throws {@link MalformedDataException}. */

@@ -87,7 +87,7 @@ class HistoryFormatTest {
           .putInt(checksumIndex, Envelope.computeChecksum(stored, 0, checksumIndex));
 
       assertThatThrownBy(() -> format.parser().accept(stored))
-          .hasMessageContaining("format version is 3");
+          .hasMessageContaining("format version is " + (SupportedVersions.LOCAL.maxFormat() + 1));
     }
   }
 

@@ -7,6 +7,8 @@ import dev.tenure.harness.cluster.ClusterOptions;
 import dev.tenure.harness.cluster.CommandResult;
 import dev.tenure.harness.cluster.LocalCluster;
 import dev.tenure.harness.cluster.LocalNode;
+import dev.tenure.harness.cluster.Polling;
+import dev.tenure.wire.SupportedVersions;
 import java.io.IOException;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
@@ -14,7 +16,10 @@ import java.net.http.HttpResponse;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import java.util.zip.ZipEntry;
 import java.util.zip.ZipInputStream;
 import org.junit.jupiter.api.AfterEach;
@@ -22,14 +27,22 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
- * Opens a bucket and two disks that format version 1 left after a crash in a bucket outage. A
- * failure means that an upgrade cannot read its users' data. bin/write-format-fixture wrote them.
+ * Opens a bucket and two disks that an earlier format version left after a crash in a bucket
+ * outage. A failure means that an upgrade cannot read its users' data. bin/write-format-fixture
+ * wrote them.
  */
 @Timeout(value = 300, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 class StoredFormatTest {
   private static final String OBJECT_DIRECTORY = "objects/";
+  private static final Duration TIMEOUT = Duration.ofMinutes(1);
+
+  /** With these, the unpacked bucket would be refused as a copy of a crashed cluster. */
+  private static final Set<String> SKIPPED_ENTRIES =
+      Set.of("objects/cluster.anchor", "objects/cluster.origin");
 
   @TempDir private Path directory;
 
@@ -37,10 +50,17 @@ class StoredFormatTest {
   private LocalCluster cluster;
 
   @BeforeEach
-  void unpackFixture() throws IOException, InterruptedException {
+  void startEmulator() {
     cluster = LocalCluster.start(new ClusterOptions(directory).setNodeCount(0));
-    try (var archive = new ZipInputStream(getClass().getResourceAsStream("format-1.zip"))) {
+  }
+
+  private void unpackFixture(int formatVersion) throws IOException, InterruptedException {
+    try (var archive =
+        new ZipInputStream(getClass().getResourceAsStream("format-" + formatVersion + ".zip"))) {
       for (ZipEntry entry; (entry = archive.getNextEntry()) != null; ) {
+        if (SKIPPED_ENTRIES.contains(entry.getName())) {
+          continue;
+        }
         if (entry.isDirectory()) {
           Files.createDirectories(directory.resolve(entry.getName()));
         } else if (entry.getName().startsWith(OBJECT_DIRECTORY)) {
@@ -58,8 +78,11 @@ class StoredFormatTest {
     httpClient.close();
   }
 
-  @Test
-  void recoversEveryWrite() {
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void recoversEveryWriteAndErasesRepliesOnlyInFormat3(int formatVersion)
+      throws IOException, InterruptedException {
+    unpackFixture(formatVersion);
     cluster.runBucketCommand("verify").requireSuccess();
     assertThat(cluster.runBucketCommand("export", "--allow-incomplete").requireSuccess().output())
         .contains("shape/segment")
@@ -75,10 +98,34 @@ class StoredFormatTest {
     assertThat(sendRequest("GET", "tail", "/shapes/segment")).isEqualTo("uploaded");
     assertThat(sendRequest("GET", "tail", "/shapes/journal")).isEqualTo("synced");
     assertThat(cluster.runBucketCommand("losses", "--json").requireSuccess().parseJson()).isEmpty();
+    checkReplyErasure();
+  }
+
+  private void checkReplyErasure() {
+    String adminUrl = cluster.getNodes().getFirst().getAdminUrl().toString();
+    String[] purge = {"purge", "board/small", "--before", "now", "--admin-url", adminUrl};
+    Supplier<String> repeat =
+        () -> sendRequest("POST", "small", "/counters/votes", "Idempotency-Key", "once");
+
+    CommandResult partial = cluster.runCommand(purge);
+    assertThat(partial.exitCode()).isEqualTo(1);
+    assertThat(partial.errorOutput()).contains("replies_kept", "enable-format 3");
+    assertThat(repeat.get()).isEqualTo("1");
+
+    Polling.waitUntil(
+        "the earlier release's logs are drained",
+        TIMEOUT,
+        () -> cluster.runBucketCommand("enable-format", "3").exitCode() == 0);
+    Polling.waitUntil(
+        "the owner has adopted format 3", TIMEOUT, () -> cluster.runCommand(purge).exitCode() == 0);
+    assertThat(repeat.get()).contains("deduplication_expired");
+    assertThat(sendRequest("GET", "small", "/counters/votes")).isEqualTo("2");
+    cluster.runBucketCommand("verify").requireSuccess();
   }
 
   @Test
-  void backsUpRestoresAndPurgesWhatTheBucketHolds() {
+  void backsUpRestoresAndPurgesWhatTheBucketHolds() throws IOException, InterruptedException {
+    unpackFixture(1);
     String backupUrl = "s3://tenure/backup";
     String restoredUrl = "s3://tenure/restored";
     CompletableFuture<CommandResult> refused =
@@ -119,12 +166,15 @@ class StoredFormatTest {
 
   @Test
   void refusesABucketOfANewerFormat() throws IOException, InterruptedException {
-    putObject("cluster.json", "{\"formatVersion\": 3}".getBytes(StandardCharsets.UTF_8));
+    int version = SupportedVersions.LOCAL.maxFormat() + 1;
+    unpackFixture(1);
+    putObject(
+        "cluster.json", ("{\"formatVersion\": " + version + "}").getBytes(StandardCharsets.UTF_8));
     LocalNode node = cluster.createNode();
     node.start();
 
     assertThat(node.waitForExit()).isEqualTo(1);
-    assertThat(node.readLog()).contains("cluster.json", "format version is 3");
+    assertThat(node.readLog()).contains("cluster.json", "format version is " + version);
   }
 
   private String sendRequest(String method, String name, String path, String... headers) {
