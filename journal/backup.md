@@ -93,3 +93,17 @@ These are of the layout of 879ae66. They used the emulator on an overloaded mach
 - With 111,000 small objects and a heap of 1 GiB, the first run took 74 s, a run without changes 9 s, and the restore 52 s.
 - A copy that began just after a clean shutdown was refused as torn, because the store rounds its times down to a second.
   The comparison now has a tolerance of 2 s.
+
+## Erasure during a run
+
+A purged or deleted object cannot go back to the cut, and its records are gone, so the message check missed what it had sent.
+
+| Option | |
+|---|---|
+| Fail whenever an object is erased during a run | A cluster whose objects delete themselves would never get a backup, even without messages. |
+| Raise the other ends until the cut is closed | They are already copied, and an export has already written them. Not built. |
+| Look for the messages in the other ends' later records, and fail only then | Chosen. It costs a third wait and a read of the changed heads, and only in a run that meets an erasure. |
+
+## A copy that cannot be compared
+
+`verify` printed a warning and exited with 0, which a script takes for a pass. It now fails, and can reach an original on another store.

@@ -70,9 +70,14 @@ A small object that no node holds is wholly in its head, so only a client can sh
 | Records in a log that is drained | None. |
 | Blobs under `history/HASH/` | One LIST for each new object, beside the CAS. Before the CAS it would add a round trip. |
 
+A node that found no head created one at once, and the object had two owners until the first one's next checkpoint. Reading
+each resident head periodically would cost a GET for every object. A notice after the creation would shorten that time and still lose
+the object. The node now asks its peers first, which adds a peer round trip to each creation (not benchmarked), and up to 100 ms beside a paused peer.
+
 The object is served from what is left, as after any declared loss. Refusing it until an operator acts would work only
 for the last row, and would need a further command. Rebuilding it from an image was left out: the image may be a day
 old, and a backup does the same for every object.
 
 The new head's revision jumps above those blobs. Otherwise the collector would take them for uploads in progress, and a
 later deletion would report success and leave them.
+An import cannot afford that LIST for each object, so it takes the time as its head's revision.

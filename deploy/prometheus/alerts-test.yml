@@ -86,6 +86,15 @@ tests:
       - expr: count(ALERTS{alertname="TenureNodeNotScraped",alertstate="firing"})
         eval_time: 30m
         exp_samples: [{ labels: '{}', value: 1 }]
+  - name: a salvaged message is skipped
+    interval: 1m
+    input_series:
+      - series: 'tenure_events_total{instance="a",event="salvaged_message_skipped"}'
+        values: 0 0 1 1
+    promql_expr_test:
+      - expr: count(ALERTS{alertname="TenureLossDeclared",alertstate="firing"})
+        eval_time: 3m
+        exp_samples: [{ labels: '{}', value: 1 }]
   - name: events precede the first scrape
     interval: 1m
     input_series:

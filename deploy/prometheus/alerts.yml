@@ -5,8 +5,8 @@ groups:
     rules:
       - alert: TenureLossDeclared
         expr: >
-          increase(tenure_events_total{event=~"loss_declared|loss_reported|salvage_uploaded"}[1h]) > 0
-          or tenure_events_total{event=~"loss_declared|loss_reported|salvage_uploaded"} > 0
+          increase(tenure_events_total{event=~"loss_declared|loss_reported|salvage_uploaded|salvaged_message_skipped"}[1h]) > 0
+          or tenure_events_total{event=~"loss_declared|loss_reported|salvage_uploaded|salvaged_message_skipped"} > 0
           and ignoring (event) tenure_process_uptime_seconds < 3600
         labels: { severity: page }
         annotations:
