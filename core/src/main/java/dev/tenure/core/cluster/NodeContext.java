@@ -33,6 +33,11 @@ public record NodeContext(
     return cluster.getLocalPeer().getShardCount();
   }
 
+  /** Returns this shard's part of a limit that applies to the whole node. */
+  public int getShardShare(int nodeLimit) {
+    return Math.ceilDiv(nodeLimit, getShardCount());
+  }
+
   public boolean isOnShard(ObjectKey objectKey) {
     return objectKey.getShardIndex(getShardCount()) == shardIndex;
   }

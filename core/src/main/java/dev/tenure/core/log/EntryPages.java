@@ -1,11 +1,16 @@
 package dev.tenure.core.log;
 
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
  * A sparse array of entries by offset, with their total weight. It has pages because a log holds up
  * to a million entries, and copying or scanning that many stalls the loop for tens of milliseconds.
+ *
+ * <p>Invariant: pages start at multiples of their size, and a full page is never modified, so
+ * arrays share their full pages.
  */
 final class EntryPages {
   static final int PAGE_SIZE = 512;
@@ -24,6 +29,15 @@ final class EntryPages {
       weight = source.weight;
       entryCount = source.entryCount;
     }
+
+    @SuppressWarnings("NullAway") // The caller has checked isFull.
+    List<LogEntry> getAllEntries() {
+      return Arrays.asList(entries);
+    }
+
+    boolean isFull() {
+      return entryCount == PAGE_SIZE;
+    }
   }
 
   private final ArrayList<Page> pages = new ArrayList<>();
@@ -34,7 +48,7 @@ final class EntryPages {
   private long weight;
 
   EntryPages(long startOffset) {
-    baseOffset = startOffset;
+    baseOffset = startOffset - Math.floorMod(startOffset, PAGE_SIZE);
   }
 
   long getWeight() {
@@ -51,33 +65,63 @@ final class EntryPages {
   long findGap(long fromOffset) {
     long offset = fromOffset;
     while (get(offset) != null) {
-      boolean isPageFull =
-          pages.get((int) ((offset - baseOffset) / PAGE_SIZE)).entryCount == PAGE_SIZE;
-      offset += isPageFull ? PAGE_SIZE - getSlot(offset) : 1;
+      offset += getPage(offset).isFull() ? PAGE_SIZE - getSlot(offset) : 1;
     }
     return offset;
   }
 
-  /** Returns a copy that starts at {@code startOffset}, which may be below this array's start. */
-  EntryPages copyFrom(long startOffset) {
-    long firstIndex = Math.floorDiv(startOffset - baseOffset, PAGE_SIZE);
-    var copy = new EntryPages(baseOffset + firstIndex * PAGE_SIZE);
-    for (long index = firstIndex; index < pages.size(); index++) {
-      Page page = index < 0 ? new Page() : new Page(pages.get((int) index));
-      copy.pages.add(page);
-      copy.weight += page.weight;
+  /** Returns the entries from {@code fromOffset} up to a gap: at most {@code maxWeight}, or one. */
+  List<LogEntry> listRun(long fromOffset, int maxWeight) {
+    var run = new ArrayList<LogEntry>();
+    long runWeight = 0;
+    for (LogEntry entry = get(fromOffset); entry != null; entry = get(fromOffset + run.size())) {
+      long offset = fromOffset + run.size();
+      Page page = getPage(offset);
+      if (getSlot(offset) == 0 && page.isFull() && runWeight + page.weight <= maxWeight) {
+        runWeight += page.weight;
+        run.addAll(page.getAllEntries());
+        continue;
+      }
+      runWeight += entry.getWeight();
+      if (runWeight > maxWeight && !run.isEmpty()) {
+        break;
+      }
+      run.add(entry);
     }
-    copy.trimBelow(startOffset);
-    return copy;
+    return run;
+  }
+
+  /**
+   * Adds the missing entries of {@code source} from {@code startOffset}, this array's start, on.
+   */
+  void merge(EntryPages source, long startOffset) {
+    long endOffset = source.baseOffset + (long) source.pages.size() * PAGE_SIZE;
+    for (long offset = Math.max(baseOffset, source.baseOffset);
+        offset < endOffset;
+        offset += PAGE_SIZE) {
+      Page added = source.getPage(offset);
+      int pageIndex = getPageIndex(offset);
+      if (added.isFull() && offset >= startOffset && pageIndex <= pages.size()) {
+        weight += added.weight;
+        if (pageIndex == pages.size()) {
+          pages.add(added);
+        } else {
+          weight -= pages.set(pageIndex, added).weight;
+        }
+        continue;
+      }
+      for (long each = Math.max(offset, startOffset); each < offset + PAGE_SIZE; each++) {
+        LogEntry entry = added.entries[getSlot(each)];
+        if (entry != null && get(each) == null) {
+          set(each, entry);
+        }
+      }
+    }
   }
 
   /** Fills an empty slot. */
   void set(long offset, LogEntry entry) {
-    int pageIndex = Math.toIntExact((offset - baseOffset) / PAGE_SIZE);
-    while (pages.size() <= pageIndex) {
-      pages.add(new Page());
-    }
-    Page page = pages.get(pageIndex);
+    Page page = getOrAddPage(offset);
     page.entries[getSlot(offset)] = entry;
     page.entryCount++;
     addWeight(page, entry.getWeight());
@@ -92,6 +136,9 @@ final class EntryPages {
     }
     trimmed.clear();
     baseOffset += pageCount * PAGE_SIZE;
+    if (getSlot(offset) > 0 && !pages.isEmpty() && pages.getFirst().isFull()) {
+      pages.set(0, new Page(pages.getFirst()));
+    }
     for (int slot = 0; slot < getSlot(offset) && !pages.isEmpty(); slot++) {
       Page page = pages.getFirst();
       LogEntry entry = page.entries[slot];
@@ -101,6 +148,21 @@ final class EntryPages {
         addWeight(page, -entry.getWeight());
       }
     }
+  }
+
+  private Page getPage(long offset) {
+    return pages.get(getPageIndex(offset));
+  }
+
+  private Page getOrAddPage(long offset) {
+    while (pages.size() <= getPageIndex(offset)) {
+      pages.add(new Page());
+    }
+    return getPage(offset);
+  }
+
+  private int getPageIndex(long offset) {
+    return Math.toIntExact((offset - baseOffset) / PAGE_SIZE);
   }
 
   private int getSlot(long offset) {

@@ -54,11 +54,9 @@ public final class EntryWindow {
   }
 
   public void merge(EntryWindow other) {
-    if (getWeight() == 0 && other.getWeight() > 0) {
-      entries = other.entries.copyFrom(startOffset);
+    if (other.getWeight() > 0) {
+      entries.merge(other.entries, startOffset);
       endOffset = Math.max(endOffset, other.endOffset);
-    } else {
-      other.getRuns(startOffset, Integer.MAX_VALUE).forEach(this::merge);
     }
   }
 
@@ -87,16 +85,8 @@ public final class EntryWindow {
 
   /** Returns the entries from {@code fromOffset} up to a gap: at most {@code maxWeight}, or one. */
   public EntryRun getRun(long fromOffset, int maxWeight) {
-    var run = new ArrayList<LogEntry>();
-    long runWeight = 0;
-    for (LogEntry entry = get(fromOffset); entry != null; entry = get(fromOffset + run.size())) {
-      runWeight += entry.getWeight();
-      if (runWeight > maxWeight && !run.isEmpty()) {
-        break;
-      }
-      run.add(entry);
-    }
-    return new EntryRun(fromOffset, run);
+    return new EntryRun(
+        fromOffset, fromOffset < startOffset ? List.of() : entries.listRun(fromOffset, maxWeight));
   }
 
   /** Returns the entries from {@code fromOffset} up to {@code toOffset} or a gap. */

@@ -1,6 +1,7 @@
 package dev.tenure.core.model;
 
 import java.util.Collection;
+import java.util.Iterator;
 import java.util.function.BiConsumer;
 
 /** Joins operations that complete through callbacks on the loop. */
@@ -23,23 +24,35 @@ public final class Countdown {
 
   /**
    * Like {@link #runAll(Collection, BiConsumer, Runnable)}, with at most {@code maxConcurrency} at
-   * a time.
+   * a time. {@code items} must not change meanwhile.
    */
   public static <T> void runAll(
       Collection<T> items, int maxConcurrency, BiConsumer<T, Runnable> operation, Runnable onDone) {
     var limiter = new TaskLimiter(maxConcurrency);
-    runAll(
-        items,
-        (item, onCompleted) ->
-            limiter.submit(
-                onEnded ->
-                    operation.accept(
-                        item,
-                        () -> {
-                          onEnded.run();
-                          onCompleted.run();
-                        })),
-        onDone);
+    var countdown = new Countdown(items.size() + 1, onDone);
+    submitNext(limiter, items.iterator(), operation, countdown);
+    countdown.countDown();
+  }
+
+  /** Each task queues the next when it starts, so no call passes over all items. */
+  private static <T> void submitNext(
+      TaskLimiter limiter,
+      Iterator<T> items,
+      BiConsumer<T, Runnable> operation,
+      Countdown countdown) {
+    if (items.hasNext()) {
+      T item = items.next();
+      limiter.submit(
+          onEnded -> {
+            submitNext(limiter, items, operation, countdown);
+            operation.accept(
+                item,
+                () -> {
+                  onEnded.run();
+                  countdown.countDown();
+                });
+          });
+    }
   }
 
   private void countDown() {

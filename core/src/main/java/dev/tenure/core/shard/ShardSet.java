@@ -109,11 +109,11 @@ public final class ShardSet implements LogConsumer {
     runOnAll(
         (shard, onDrained) ->
             shard
-                .getObjectHost()
-                .drainObjects(
-                    incarnation,
-                    objectKeys.stream().filter(shard.getContext()::isOnShard).toList(),
-                    onDrained),
+                .getContext()
+                .scheduler()
+                .runInBackground(
+                    () -> objectKeys.stream().filter(shard.getContext()::isOnShard).toList(),
+                    keys -> shard.getObjectHost().drainObjects(incarnation, keys, onDrained)),
         onDone);
   }
 

@@ -35,6 +35,8 @@ public final class SimulatedProcess implements Scheduler {
   private int stallCount;
   private boolean isIterationEndScheduled;
   private long lastQueuedTaskNanos;
+  private int stepCallCount;
+  private int maxStepCallCount;
 
   public SimulatedProcess(World world, String name) {
     this.world = world;
@@ -124,8 +126,10 @@ public final class SimulatedProcess implements Scheduler {
     } else if (isAlive()) {
       SimulatedProcess outerLoop = root.runningLoop;
       root.runningLoop = this;
+      stepCallCount = 0;
       try {
         task.run();
+        maxStepCallCount = Math.max(maxStepCallCount, stepCallCount);
       } catch (RuntimeException e) {
         throw new AssertionError("exception on the loop of " + name + ": " + e, e);
       } finally {
@@ -134,8 +138,17 @@ public final class SimulatedProcess implements Scheduler {
     }
   }
 
+  /**
+   * Returns the most work of one task or iteration so far. Its unit is a call of the clock or of a
+   * port, which every visit of an object or a socket makes.
+   */
+  public int getMaxStepCallCount() {
+    return maxStepCallCount;
+  }
+
   @Override
   public long getMonotonicNanos() {
+    stepCallCount++;
     return world.getNowNanos() + monotonicOffsetNanos;
   }
 
@@ -189,6 +202,7 @@ public final class SimulatedProcess implements Scheduler {
 
   /** Fails if another loop of this process is running, which would be a data race. */
   void checkThread() {
+    stepCallCount++;
     if (root.runningLoop != null && !equals(root.runningLoop)) {
       throw new AssertionError("loop " + root.runningLoop + " uses a port of loop " + this);
     }

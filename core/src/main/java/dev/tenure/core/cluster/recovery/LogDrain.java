@@ -10,6 +10,7 @@ import dev.tenure.core.log.segment.Segment;
 import dev.tenure.core.model.Countdown;
 import dev.tenure.core.port.Bucket;
 import dev.tenure.wire.MalformedDataException;
+import java.util.Optional;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
@@ -23,6 +24,7 @@ import org.slf4j.LoggerFactory;
  */
 final class LogDrain {
   private static final Logger LOGGER = LoggerFactory.getLogger(LogDrain.class);
+  private static final int MAX_CONCURRENT_DELETES = 8;
 
   private final RecoveryContext context;
   private final ClusterContext cluster;
@@ -107,6 +109,7 @@ final class LogDrain {
                         .map(Bucket.Entry::key)
                         .filter(key -> key.compareTo(fenceKey) < 0)
                         .toList(),
+                    MAX_CONCURRENT_DELETES,
                     cluster.cleanupBucket()::delete,
                     () -> emptyFences(closure)));
   }
@@ -126,19 +129,27 @@ final class LogDrain {
   }
 
   private void emptyFence(String key, Bucket.Found found, Runnable onEmptied) {
-    Segment segment;
+    cluster
+        .scheduler()
+        .runInBackground(
+            () -> encodeEmptyFence(key, found.body()),
+            emptied ->
+                emptied.ifPresentOrElse(
+                    body ->
+                        new ConditionalWriter(cluster.cleanupBucket())
+                            .write(key, found.etag(), body, _ -> onEmptied.run()),
+                    onEmptied));
+  }
+
+  /** The result is empty if the segment stays as it is. */
+  private static Optional<byte[]> encodeEmptyFence(String key, byte[] stored) {
     try {
-      segment = Segment.decode(key, found.body());
+      return Optional.of(Segment.decode(key, stored))
+          .filter(segment -> !segment.run().entries().isEmpty())
+          .map(segment -> segment.removeEntries().encode());
     } catch (MalformedDataException e) {
       LOGGER.error("a damaged segment of a drained log stays as its fence: {}", e.getMessage());
-      onEmptied.run();
-      return;
-    }
-    if (segment.run().entries().isEmpty()) {
-      onEmptied.run();
-    } else {
-      new ConditionalWriter(cluster.cleanupBucket())
-          .write(key, found.etag(), segment.removeEntries().encode(), _ -> onEmptied.run());
+      return Optional.empty();
     }
   }
 }

@@ -52,8 +52,12 @@ final class SealService {
         .registerCall(
             Service.SEAL,
             (_, request, reply) ->
-                reply.accept(
-                    sealAndRead(StoredLease.read(request), request.readVarint()).encode()));
+                context
+                    .cluster()
+                    .scheduler()
+                    .runUrgently(
+                        sealAndRead(StoredLease.read(request), request.readVarint())::encode,
+                        reply));
   }
 
   static ByteWriter encodeRequest(StoredLease revoked, long fromOffset) {

@@ -23,6 +23,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.stream.Stream;
 
 /**
@@ -88,16 +89,17 @@ final class TailService {
     }
   }
 
-  /** Reads a page from memory. The result is empty if the tail is oversized. */
-  private void readPage(
+  /** Reads and converts a page off the loop. The page is empty if the tail is oversized. */
+  private <T> void readPage(
       TailSource.Loaded loaded,
       ObjectKey key,
       Position after,
       long maxBytes,
       long stopBytes,
-      Consumer<Optional<TailPage>> callback) {
+      Function<Optional<TailPage>, T> convert,
+      Consumer<T> callback) {
     if (loaded.oversizedKeys().contains(key)) {
-      callback.accept(Optional.empty());
+      callback.accept(convert.apply(Optional.empty()));
       return;
     }
     cluster
@@ -105,8 +107,10 @@ final class TailService {
         .runUrgently(
             () -> {
               List<byte[]> records = loaded.index().getTail(key, after, stopBytes);
-              return Optional.of(
-                  TailPage.select(records, maxBytes, TailPage.sumLengths(records) < stopBytes));
+              return convert.apply(
+                  Optional.of(
+                      TailPage.select(
+                          records, maxBytes, TailPage.sumLengths(records) < stopBytes)));
             },
             callback);
   }
@@ -223,7 +227,8 @@ final class TailService {
                                 after,
                                 maxBytes,
                                 Math.min(maxBytes + 1, MAX_PAGE_BYTES),
-                                page -> reply.accept(encodePage(page)))));
+                                TailService::encodePage,
+                                reply)));
           } else {
             replyIfInTime.accept(() -> reply.accept(encodeKind(PageKind.INCOMPLETE)));
           }
@@ -273,6 +278,7 @@ final class TailService {
                     after,
                     maxBytes,
                     maxBytes + 1,
+                    Function.identity(),
                     page -> page.ifPresentOrElse(callback, this::scanPage)));
         return;
       }

@@ -9,7 +9,9 @@ import dev.tenure.core.log.LogPoint;
 import dev.tenure.core.log.segment.Segment;
 import dev.tenure.core.model.IncarnationId;
 import dev.tenure.core.port.Cancellable;
+import dev.tenure.core.port.SlicedVisit;
 import java.util.ArrayDeque;
+import java.util.stream.LongStream;
 
 /**
  * Ships an owner's log to the bucket, and tracks which segments the floor has passed.
@@ -143,9 +145,11 @@ final class SegmentUploader {
   }
 
   void deleteSegmentsBelow(LogPoint publishedFloor) {
-    for (; deletedSlots < publishedFloor.slot(); deletedSlots++) {
-      context.cleanupBucket().delete(Segment.getKey(incarnation, deletedSlots), () -> {});
-    }
+    SlicedVisit.forEach(
+        context.scheduler(),
+        LongStream.range(deletedSlots, publishedFloor.slot()).boxed().toList(),
+        slot -> context.cleanupBucket().delete(Segment.getKey(incarnation, slot), () -> {}));
+    deletedSlots = Math.max(deletedSlots, publishedFloor.slot());
   }
 
   void stop() {

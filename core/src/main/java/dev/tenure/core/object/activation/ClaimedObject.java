@@ -84,7 +84,7 @@ final class ClaimedObject<R extends ResidentObject> implements OwnedObject {
     this.updates = new HeadUpdates(this, checkpointer, host);
     this.reader = new OwnerHistoryReader(ownership, checkpointer);
     this.loadMeter = new LoadMeter(host.scheduler().getMonotonicNanos());
-    this.memory = new ObjectMemory(host.node().memory());
+    this.memory = new ObjectMemory(host.node().memory(), ownership.getMemoryTotals());
     this.state = state;
     this.stateBytes = state.getByteSize();
   }

@@ -10,6 +10,7 @@ import dev.tenure.core.object.activation.ImageFile.ImageId;
 import dev.tenure.core.port.Disk;
 import dev.tenure.core.port.Disk.Failure;
 import dev.tenure.core.port.Disk.Success;
+import dev.tenure.core.port.SlicedVisit;
 import dev.tenure.core.storage.history.History;
 import dev.tenure.core.storage.history.HistoryResult;
 import dev.tenure.core.storage.history.HistoryStore;
@@ -21,14 +22,18 @@ import dev.tenure.wire.ByteReader;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -73,6 +78,10 @@ final class ImageCache {
   private final Map<ObjectKey, ImageWrite> writes = new HashMap<>();
 
   private final TaskLimiter writeQueue = new TaskLimiter(1);
+
+  /** The objects whose image was written or removed while the index loads; null afterwards. */
+  private @Nullable Set<ObjectKey> changedKeys = new HashSet<>();
+
   private long storedBytes;
 
   private long nextWriteNanos;
@@ -89,19 +98,55 @@ final class ImageCache {
         .listFiles(
             result -> {
               if (result instanceof Success<List<String>>(List<String> names)) {
-                names.stream()
-                    .flatMap(name -> ImageFile.parseName(name).stream())
-                    .filter(file -> node.isOnShard(file.image().key()))
-                    .filter(file -> !writes.containsKey(file.image().key()))
-                    .sorted(
-                        Comparator.<ImageFile>comparingLong(file -> file.image().createdMillis())
-                            .thenComparingInt(ImageFile::partIndex))
-                    .collect(
-                        Collectors.groupingBy(
-                            ImageFile::image, LinkedHashMap::new, Collectors.toList()))
-                    .forEach((id, files) -> addImage(new Image(id, files)));
+                node.scheduler().runInBackground(() -> parseImages(names), this::addListedImages);
+              } else {
+                changedKeys = null;
               }
             });
+  }
+
+  /** Returns this shard's images, oldest first. It runs off the loop. */
+  private List<Image> parseImages(List<String> fileNames) {
+    return fileNames.stream()
+        .flatMap(name -> ImageFile.parseName(name).stream())
+        .filter(file -> node.isOnShard(file.image().key()))
+        .sorted(
+            Comparator.<ImageFile>comparingLong(file -> file.image().createdMillis())
+                .thenComparingInt(ImageFile::partIndex))
+        .collect(Collectors.groupingBy(ImageFile::image, LinkedHashMap::new, Collectors.toList()))
+        .entrySet()
+        .stream()
+        .map(entry -> new Image(entry.getKey(), entry.getValue()))
+        .toList();
+  }
+
+  /** A listed image is deleted if its object's image was removed or rewritten since the start. */
+  private void addListedImages(List<Image> listed) {
+    SlicedVisit.start(
+        node.scheduler(),
+        SlicedVisit.Pace.SCAN,
+        listed.iterator(),
+        image -> {
+          if (changedKeys == null || !changedKeys.contains(image.id.key())) {
+            addImage(image);
+          } else if (!isCurrent(image)) {
+            deleteFiles(image);
+          }
+        },
+        () -> changedKeys = null);
+  }
+
+  private boolean isCurrent(Image listed) {
+    ImageWrite write = writes.get(listed.id.key());
+    Image stored = images.get(listed.id.key());
+    return (write != null && write.image.id.equals(listed.id))
+        || (stored != null && stored.id.equals(listed.id));
+  }
+
+  private void markChanged(ObjectKey objectKey) {
+    if (changedKeys != null) {
+      changedKeys.add(objectKey);
+    }
   }
 
   /** Reads the object's image if it saves reading a snapshot. The callback may run in the call. */
@@ -156,7 +201,7 @@ final class ImageCache {
     }
     long storedSequence = history.manifest().getSnapshotSequence();
     writes.put(history.objectKey(), write);
-
+    markChanged(history.objectKey());
     node.scheduler()
         .runInBackground(
             () -> SnapshotEncoder.createFull(state, storedSequence, partBytes),
@@ -169,6 +214,7 @@ final class ImageCache {
   }
 
   void removeImage(ObjectKey objectKey) {
+    markChanged(objectKey);
     ImageWrite write = writes.remove(objectKey);
     if (write != null) {
       deleteFiles(write.image);
@@ -225,9 +271,17 @@ final class ImageCache {
   }
 
   private void evictWhile(Predicate<Image> condition) {
-    while (!images.isEmpty() && condition.test(images.firstEntry().getValue())) {
-      discardImage(images.pollFirstEntry().getValue());
-    }
+    Iterator<Image> evicted =
+        Stream.generate(images::firstEntry)
+            .takeWhile(oldest -> oldest != null && condition.test(oldest.getValue()))
+            .map(Map.Entry::getValue)
+            .iterator();
+    SlicedVisit.start(
+        node.scheduler(),
+        SlicedVisit.Pace.ACTION,
+        evicted,
+        image -> discardImage(images.remove(image.id.key())),
+        () -> {});
   }
 
   private void discardImage(@Nullable Image image) {

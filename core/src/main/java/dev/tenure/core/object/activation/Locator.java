@@ -9,10 +9,12 @@ import dev.tenure.core.model.Member;
 import dev.tenure.core.model.ObjectKey;
 import dev.tenure.core.port.Cancellable;
 import dev.tenure.core.port.ExpiringMap;
+import dev.tenure.core.port.SlicedVisit;
 import dev.tenure.core.storage.history.StoredHead;
 import dev.tenure.wire.ErrorCode;
 import dev.tenure.wire.HostError;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -33,8 +35,11 @@ import org.slf4j.LoggerFactory;
  */
 final class Locator<R extends ResidentObject> implements ObjectDirectory<R> {
   private static final Logger LOGGER = LoggerFactory.getLogger(Locator.class);
-  private static final int MAX_WAITER_COUNT = 100_000;
-  private static final int MAX_LOOKUP_COUNT = 20_000;
+
+  /** For the node, like the lookups. */
+  private static final int MAX_WAITER_COUNT = 200_000;
+
+  private static final int MAX_LOOKUP_COUNT = 40_000;
 
   /** From this hop on, a node claims what it can host, so that differing views cannot loop. */
   private static final int FINAL_HOP = 2;
@@ -74,7 +79,9 @@ final class Locator<R extends ResidentObject> implements ObjectDirectory<R> {
   @Override
   public @Nullable R findResident(ObjectId objectId) {
     ClaimedObject<R> object = ownership.findObject(objectId);
-    return object != null && object.isRunning() ? object.getResident() : null;
+    return object != null && object.isRunning() && !ownership.isEnded()
+        ? object.getResident()
+        : null;
   }
 
   @Override
@@ -87,8 +94,8 @@ final class Locator<R extends ResidentObject> implements ObjectDirectory<R> {
     Lookup lookup = lookups.get(objectId);
     if (ownership.isEnded()) {
       callback.accept(createFailure(ErrorCode.UNAVAILABLE, "the node has lost its lease"));
-    } else if (waiterCount >= MAX_WAITER_COUNT
-        || (lookup == null && lookups.size() >= MAX_LOOKUP_COUNT)) {
+    } else if (waiterCount >= host.node().getShardShare(MAX_WAITER_COUNT)
+        || (lookup == null && lookups.size() >= host.node().getShardShare(MAX_LOOKUP_COUNT))) {
       host.recordEvent("activation_refused");
       callback.accept(createFailure(ErrorCode.OVERLOADED, "too many requests wait for activation"));
     } else if (lookup != null) {
@@ -146,11 +153,11 @@ final class Locator<R extends ResidentObject> implements ObjectDirectory<R> {
   }
 
   void failLookups() {
-    List.copyOf(lookups.values())
-        .forEach(
-            lookup ->
-                lookup.complete(
-                    createFailure(ErrorCode.UNAVAILABLE, "the node has lost its lease")));
+    SlicedVisit.forEach(
+        host.scheduler(),
+        new ArrayList<>(lookups.values()),
+        lookup ->
+            lookup.complete(createFailure(ErrorCode.UNAVAILABLE, "the node has lost its lease")));
   }
 
   static <R> Failed<R> createFailure(ErrorCode code, String message) {

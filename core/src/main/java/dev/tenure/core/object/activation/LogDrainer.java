@@ -25,7 +25,10 @@ import org.slf4j.LoggerFactory;
  */
 final class LogDrainer {
   private static final Logger LOGGER = LoggerFactory.getLogger(LogDrainer.class);
-  private static final int MAX_CONCURRENT_OBJECTS = 32;
+
+  /** For the node. */
+  private static final int MAX_CONCURRENT_OBJECTS = 64;
+
   private static final long RETRY_NANOS = TimeUnit.SECONDS.toNanos(2);
 
   private final HostContext<?> host;
@@ -44,7 +47,7 @@ final class LogDrainer {
             () ->
                 Countdown.runAll(
                     objectKeys,
-                    MAX_CONCURRENT_OBJECTS,
+                    host.node().getShardShare(MAX_CONCURRENT_OBJECTS),
                     (key, onDrained) -> new ObjectDrain(incarnation, key, onDrained).readHead(),
                     onDone));
   }

@@ -2,10 +2,6 @@ package dev.tenure.core.object.activation;
 
 import dev.tenure.core.memory.MemoryBudget;
 import dev.tenure.core.memory.MemoryPurpose;
-import java.util.ArrayList;
-import java.util.Comparator;
-import java.util.List;
-import java.util.concurrent.TimeUnit;
 
 /**
  * The periodic decisions about one incarnation's objects: checkpoints, idle releases, memory
@@ -16,7 +12,6 @@ import java.util.concurrent.TimeUnit;
 final class Maintenance<R extends ResidentObject> {
   private static final double HIGH_MEMORY_SHARE = 0.8;
   private static final double LOW_MEMORY_SHARE = 0.7;
-  private static final long MIN_EVICTION_IDLE_NANOS = TimeUnit.SECONDS.toNanos(1);
 
   private final Ownership<R> ownership;
   private final HostContext<R> host;
@@ -33,11 +28,7 @@ final class Maintenance<R extends ResidentObject> {
   void maintainObjects(Runnable onDone) {
     boolean mayRelease = isIdleReleaseAllowed();
     ownership.measureObjects(
-        object -> maintainObject(object, mayRelease),
-        () -> {
-          relieveMemoryPressure();
-          onDone.run();
-        });
+        object -> maintainObject(object, mayRelease), () -> relieveMemoryPressure(onDone));
   }
 
   private void maintainObject(ClaimedObject<R> object, boolean mayRelease) {
@@ -54,7 +45,7 @@ final class Maintenance<R extends ResidentObject> {
     }
   }
 
-  private void relieveMemoryPressure() {
+  private void relieveMemoryPressure(Runnable onDone) {
     long limitBytes = host.config().memoryLimitBytes();
     long requestedBytes = ownership.takeRequestedBytes();
     double allowedBytes = limitBytes - requestedBytes;
@@ -64,8 +55,7 @@ final class Maintenance<R extends ResidentObject> {
     if (requestedBytes <= budget.getMaxStateBytes()) {
       excessBytes =
           Math.max(
-              excessBytes,
-              (double) (double) requestedBytes - budget.getAttainableBytes(MemoryPurpose.LOAD));
+              excessBytes, (double) requestedBytes - budget.getAttainableBytes(MemoryPurpose.LOAD));
     }
     if (usedBytes > Math.min(allowedBytes, limitBytes * HIGH_MEMORY_SHARE)) {
       excessBytes =
@@ -73,7 +63,9 @@ final class Maintenance<R extends ResidentObject> {
     }
     if (excessBytes > 0) {
       // What a shard cannot free remains an excess in the others' next pass.
-      evictIdleObjects(ownership.listObjects(), excessBytes / host.node().getShardCount());
+      new Eviction<>(ownership, mover, excessBytes / host.node().getShardCount()).start(onDone);
+    } else {
+      onDone.run();
     }
   }
 
@@ -105,36 +97,5 @@ final class Maintenance<R extends ResidentObject> {
   private boolean isIdle(R resident) {
     return resident.getConnectionCount() == 0
         && resident.getIdleNanos() >= host.config().idleTimeout().toNanos();
-  }
-
-  /** Frees memory, longest idle first. An object with connections keeps its claim. */
-  private void evictIdleObjects(List<ClaimedObject<R>> objects, double evictionBytes) {
-    double excessBytes = evictionBytes;
-    record Candidate<R extends ResidentObject>(ClaimedObject<R> object, long idleNanos) {}
-    var candidates = new ArrayList<Candidate<R>>();
-    for (ClaimedObject<R> object : objects) {
-      if (!object.isRunning()) {
-        excessBytes -= object.getMemoryBytes();
-      } else if (object.getResident().getIdleNanos() >= MIN_EVICTION_IDLE_NANOS) {
-        candidates.add(new Candidate<>(object, object.getResident().getIdleNanos()));
-      }
-    }
-    candidates.sort(Comparator.comparingLong(candidate -> -candidate.idleNanos()));
-    for (int index = 0; index < candidates.size() && excessBytes > 0; index++) {
-      ClaimedObject<R> object = candidates.get(index).object();
-      long byteCount = object.getMemoryBytes();
-      if (object.getResident().getConnectionCount() == 0) {
-        object.requestRelease(resident -> resident.getIdleNanos() >= MIN_EVICTION_IDLE_NANOS);
-        excessBytes -= byteCount;
-      } else if (object.tryHibernate()) {
-        object.requestCheckpoint();
-        excessBytes -= byteCount;
-      }
-    }
-    MemoryBudget budget = host.node().memory().getBudget();
-    if (excessBytes > 0
-        && budget.getAttainableBytes(MemoryPurpose.STATE) < budget.getLimitBytes() / 32) {
-      mover.moveForMemory();
-    }
   }
 }

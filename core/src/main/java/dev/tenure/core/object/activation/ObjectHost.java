@@ -14,6 +14,7 @@ import dev.tenure.core.model.IncarnationId;
 import dev.tenure.core.model.Member;
 import dev.tenure.core.model.ObjectKey;
 import dev.tenure.core.peer.Service;
+import dev.tenure.core.port.SlicedVisit;
 import dev.tenure.core.storage.history.HistoryResult;
 import dev.tenure.wire.ByteReader;
 import dev.tenure.wire.ByteWriter;
@@ -83,6 +84,10 @@ public final class ObjectHost<R extends ResidentObject>
   private final ObjectCommands<R> commands;
   private final List<Runnable> releaseCallbacks = new ArrayList<>();
   private @Nullable Incarnation<R> current;
+
+  /** Aborts the objects of the previous incarnation. */
+  private @Nullable SlicedVisit<?> pendingAborts;
+
   private boolean isDraining;
 
   public ObjectHost(
@@ -197,6 +202,11 @@ public final class ObjectHost<R extends ResidentObject>
 
   @Override
   public void handleIncarnationStarted(ReplicatedLog log) {
+    // An object that outlived its log could otherwise run, and pass the gate of the new one.
+    if (pendingAborts != null) {
+      pendingAborts.finish();
+      pendingAborts = null;
+    }
     var ownership = new Ownership<>(host, log);
     var locator = new Locator<>(ownership);
     var mover = new ObjectMover<>(ownership, locator);
@@ -233,7 +243,7 @@ public final class ObjectHost<R extends ResidentObject>
     Incarnation<R> ended = current;
     current = null;
     if (ended != null) {
-      ended.ownership().end();
+      pendingAborts = ended.ownership().end();
       ended.locator().failLookups();
     }
     continueDrain();

@@ -17,7 +17,23 @@ final class ObjectMemory {
   /** What a write makes a snapshot retain beside the old values: the pages that it copies. */
   private static final long COPIED_PAGE_BYTES = 4096;
 
+  /** The sums over the objects of one shard. */
+  static final class Totals {
+    private long byteCount;
+    private int stateCount;
+
+    long getByteCount() {
+      return byteCount;
+    }
+
+    /** Returns the number of objects that do not hibernate. */
+    int getStateCount() {
+      return stateCount;
+    }
+  }
+
   private final MemoryAccount account;
+  private final Totals totals;
   private long stateBytes;
   private long otherBytes = FIXED_BYTES;
   private long recordBytes;
@@ -25,9 +41,11 @@ final class ObjectMemory {
   private long supersededBytes;
   private long snapshotBytes;
   private long supersededBytesAtSnapshot;
+  private boolean hasState;
   private boolean isReleased;
 
-  ObjectMemory(MemoryAccount account) {
+  ObjectMemory(MemoryAccount account, Totals totals) {
+    this.totals = totals;
     this.account = account;
   }
 
@@ -35,6 +53,8 @@ final class ObjectMemory {
   void adoptState(Reservation reservation) {
     stateBytes = reservation.transferTo(MemoryPurpose.STATE);
     countedBytes += stateBytes;
+    totals.byteCount += stateBytes;
+    setHasState(!isReleased);
     updateBudget();
   }
 
@@ -62,6 +82,7 @@ final class ObjectMemory {
   void dropState() {
     supersededBytes += stateBytes;
     stateBytes = 0;
+    setHasState(false);
     updateBudget();
   }
 
@@ -92,7 +113,13 @@ final class ObjectMemory {
   void release() {
     setRecordBytes(0);
     isReleased = true;
+    setHasState(false);
     updateBudget();
+  }
+
+  private void setHasState(boolean newHasState) {
+    totals.stateCount += Boolean.compare(newHasState, hasState);
+    hasState = newHasState;
   }
 
   /** The budget takes a lock, so it learns only of changes that add up to a 16th, or are large. */
@@ -106,6 +133,7 @@ final class ObjectMemory {
   private void updateBudget() {
     if (getByteCount() != countedBytes) {
       account.getBudget().addBytes(MemoryPurpose.STATE, getByteCount() - countedBytes);
+      totals.byteCount += getByteCount() - countedBytes;
       countedBytes = getByteCount();
     }
   }

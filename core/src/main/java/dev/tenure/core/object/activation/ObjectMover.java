@@ -25,7 +25,9 @@ import org.jspecify.annotations.Nullable;
  * <p>Thread: the event loop.
  */
 final class ObjectMover<R extends ResidentObject> {
-  private static final int MAX_CONCURRENT_DRAINS = 64;
+  /** For the node. */
+  private static final int MAX_CONCURRENT_DRAINS = 256;
+
   private static final double MIN_BUSY_REQUESTS_PER_SECOND = 0.1;
 
   /** An object that was used this recently is worth a claim on another node. */
@@ -45,6 +47,7 @@ final class ObjectMover<R extends ResidentObject> {
 
   private double localLoad;
   private int drainConcurrency;
+  private boolean isDrainScanning;
 
   /** The backlog of a pause is not load, so nothing moves for a while after one (F5). */
   private long earliestMoveNanos;
@@ -114,17 +117,24 @@ final class ObjectMover<R extends ResidentObject> {
       return;
     }
     long usedBytes = ownership.getMemoryBytes();
-    ClaimedObject<R> object =
-        ownership.listObjects().stream()
-            .filter(
-                each ->
-                    each.isRunning()
-                        && each.getMemoryBytes() >= usedBytes / 64
-                        && each.getMemoryBytes() <= usedBytes / 2)
-            .max(Comparator.comparingLong(ClaimedObject::getMemoryBytes))
-            .orElse(null);
-    Member target = object == null ? null : chooseTarget(object);
-    if (object != null && target != null) {
+    var largest = new ArrayList<ClaimedObject<R>>(1);
+    ownership.visitObjects(
+        object -> {
+          long byteCount = object.getMemoryBytes();
+          if (object.isRunning()
+              && byteCount >= usedBytes / 64
+              && byteCount <= usedBytes / 2
+              && (largest.isEmpty() || byteCount > largest.getFirst().getMemoryBytes())) {
+            largest.clear();
+            largest.add(object);
+          }
+        },
+        () -> largest.forEach(this::offerForMemory));
+  }
+
+  private void offerForMemory(ClaimedObject<R> object) {
+    Member target = chooseTarget(object);
+    if (target != null && object.isRunning() && movingObjects.isEmpty()) {
       host.recordEvent("memory_move_offered");
       movingObjects.add(object);
       sender.handOver(
@@ -153,24 +163,28 @@ final class ObjectMover<R extends ResidentObject> {
    */
   void drainObjects() {
     int targetCount = host.cluster().getMembers().size() - 1;
+    int maxConcurrency = host.node().getShardShare(MAX_CONCURRENT_DRAINS);
     int addedCount =
-        Math.min(
-            targetCount > 0 ? targetCount : MAX_CONCURRENT_DRAINS,
-            MAX_CONCURRENT_DRAINS - drainConcurrency);
+        Math.min(targetCount > 0 ? targetCount : maxConcurrency, maxConcurrency - drainConcurrency);
     drainConcurrency += addedCount;
     drainLimiter.raiseConcurrency(addedCount);
-    for (ClaimedObject<R> object : ownership.listObjects()) {
-      if (object.isRunning() && movingObjects.add(object)) {
-        drainLimiter.submit(
-            onEnded -> {
-              object.awaitEnding(
-                  _ -> {
-                    movingObjects.remove(object);
-                    onEnded.run();
-                  });
-              drainObject(object, 2);
-            });
-      }
+    if (!isDrainScanning) {
+      isDrainScanning = true;
+      ownership.visitObjects(this::queueDrain, () -> isDrainScanning = false);
+    }
+  }
+
+  private void queueDrain(ClaimedObject<R> object) {
+    if (object.isRunning() && movingObjects.add(object)) {
+      drainLimiter.submit(
+          onEnded -> {
+            object.awaitEnding(
+                _ -> {
+                  movingObjects.remove(object);
+                  onEnded.run();
+                });
+            drainObject(object, 2);
+          });
     }
   }
 

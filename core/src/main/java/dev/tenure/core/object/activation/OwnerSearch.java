@@ -26,7 +26,9 @@ import org.jspecify.annotations.Nullable;
  */
 final class OwnerSearch {
   private static final long TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(1);
-  private static final int MAX_CALLS_PER_SECOND = 1000;
+
+  /** For the node. */
+  private static final int MAX_CALLS_PER_SECOND = 2000;
 
   /** The longest that an unresponsive peer delays the creation of an object. */
   private static final long CREATION_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
@@ -67,7 +69,7 @@ final class OwnerSearch {
       windowStartNanos = nowNanos;
       callCount = 0;
     }
-    if (callCount < MAX_CALLS_PER_SECOND) {
+    if (callCount < host.node().getShardShare(MAX_CALLS_PER_SECOND)) {
       callCount += host.cluster().getMembers().size() - 1;
       askPeers(host, objectId, false, onFound, () -> {});
     }

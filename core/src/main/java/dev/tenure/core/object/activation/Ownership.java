@@ -4,20 +4,15 @@ import dev.tenure.api.ObjectId;
 import dev.tenure.core.cluster.ReplicatedLog;
 import dev.tenure.core.memory.MemoryBudget;
 import dev.tenure.core.memory.MemoryPurpose;
-import dev.tenure.core.model.InvariantViolationException;
 import dev.tenure.core.model.TaskLimiter;
 import dev.tenure.core.port.ExpiringMap;
+import dev.tenure.core.port.SlicedVisit;
 import dev.tenure.core.storage.state.WriteRecord;
 import dev.tenure.wire.ByteWriter;
 import dev.tenure.wire.Limits;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.HashMap;
-import java.util.List;
-import java.util.Map;
 import java.util.PriorityQueue;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -30,13 +25,8 @@ import org.jspecify.annotations.Nullable;
  * <p>Thread: the event loop.
  */
 final class Ownership<R extends ResidentObject> {
-
-  private static final int MAX_CONCURRENT_CHECKPOINTS = 32;
-
-  /** A slice takes about 0.2 ms, most of it in cache misses. */
-  private static final int OBJECTS_PER_SLICE = 128;
-
-  private static final long SLICE_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
+  /** For the node. */
+  private static final int MAX_CONCURRENT_CHECKPOINTS = 64;
 
   /** An offer lasts this long after its sender's last call. */
   private static final Duration OFFER_LIFETIME = Duration.ofSeconds(20);
@@ -49,12 +39,9 @@ final class Ownership<R extends ResidentObject> {
   private final StateLoader loader;
   private final MemoryBudget budget;
   private final ExpiringMap<ObjectId, IncomingMove> incomingMoves;
-  private final Map<ObjectId, ClaimedObject<R>> objects = new HashMap<>();
-
-  /** The same objects in an array, which is copied without touching them. */
-  private final List<ClaimedObject<R>> objectList = new ArrayList<>();
-
-  private final TaskLimiter checkpointLimiter = new TaskLimiter(MAX_CONCURRENT_CHECKPOINTS);
+  private final ObjectTable<R> objects = new ObjectTable<>();
+  private final ObjectMemory.Totals memoryTotals = new ObjectMemory.Totals();
+  private final TaskLimiter checkpointLimiter;
   private final PriorityQueue<CommitWaiter> commitWaiters =
       new PriorityQueue<>(Comparator.comparingLong(CommitWaiter::offset));
 
@@ -65,7 +52,8 @@ final class Ownership<R extends ResidentObject> {
   Ownership(HostContext<R> host, ReplicatedLog log) {
     this.host = host;
     this.log = log;
-    this.loader = new StateLoader(host.scheduler(), host.images());
+    this.loader = new StateLoader(host.node(), host.images());
+    this.checkpointLimiter = new TaskLimiter(host.node().getShardShare(MAX_CONCURRENT_CHECKPOINTS));
     this.budget = host.node().memory().getBudget();
     this.incomingMoves =
         new ExpiringMap<>(host.scheduler(), OFFER_LIFETIME, move -> move.getMemory().close());
@@ -90,6 +78,10 @@ final class Ownership<R extends ResidentObject> {
     return loader;
   }
 
+  ObjectMemory.Totals getMemoryTotals() {
+    return memoryTotals;
+  }
+
   ExpiringMap<ObjectId, IncomingMove> getIncomingMoves() {
     return incomingMoves;
   }
@@ -99,12 +91,7 @@ final class Ownership<R extends ResidentObject> {
   }
 
   @Nullable ClaimedObject<R> findObject(ObjectId objectId) {
-    return objects.get(objectId);
-  }
-
-  /** Returns a copy, so that the caller may start releases while it iterates. */
-  List<ClaimedObject<R>> listObjects() {
-    return new ArrayList<>(objectList);
+    return objects.findObject(objectId);
   }
 
   /**
@@ -112,41 +99,32 @@ final class Ownership<R extends ResidentObject> {
    * It skips an object that leaves meanwhile. Nothing runs after the incarnation has ended.
    */
   void visitObjects(Consumer<ClaimedObject<R>> visitor, Runnable onDone) {
-    visitSlice(listObjects(), visitor, onDone);
-  }
-
-  private void visitSlice(
-      List<ClaimedObject<R>> remaining, Consumer<ClaimedObject<R>> visitor, Runnable onDone) {
-    for (int count = 0; count < OBJECTS_PER_SLICE && !remaining.isEmpty() && !isEnded; count++) {
-      ClaimedObject<R> object = remaining.removeLast();
-      if (!object.hasEnded()) {
-        visitor.accept(object);
-      }
-    }
-    if (isEnded) {
-      return;
-    }
-    if (remaining.isEmpty()) {
-      onDone.run();
-    } else {
-      host.scheduler().schedule(SLICE_INTERVAL_NANOS, () -> visitSlice(remaining, visitor, onDone));
-    }
+    SlicedVisit.start(
+        host.scheduler(),
+        SlicedVisit.Pace.SCAN,
+        objects.copyObjects().reversed().iterator(),
+        object -> {
+          if (!isEnded && !object.hasEnded()) {
+            visitor.accept(object);
+          }
+        },
+        () -> {
+          if (!isEnded) {
+            onDone.run();
+          }
+        });
   }
 
   int getObjectCount() {
-    return objects.size();
+    return objects.getCount();
   }
 
   void addObject(ClaimedObject<R> object) {
-    if (objects.putIfAbsent(object.getId(), object) != null) {
-      throw new InvariantViolationException("object is claimed twice: id=" + object.getId());
-    }
-    objectList.add(object);
+    objects.add(object);
   }
 
   void removeObject(ClaimedObject<R> object) {
-    objects.remove(object.getId());
-    objectList.remove(object);
+    objects.remove(object);
   }
 
   /** Returns the memory of the resident and loading objects of all shards. */
@@ -188,10 +166,9 @@ final class Ownership<R extends ResidentObject> {
   /** An object above the memory limit is accepted if no state is left that eviction could free. */
   private boolean acceptsOversizedObject() {
     long limitBytes = host.config().memoryLimitBytes();
-    return objectList.stream().allMatch(ClaimedObject::isHibernating)
-        && getMemoryBytes() - objectList.stream().mapToLong(ClaimedObject::getMemoryBytes).sum()
-            <= limitBytes / 16
-        && (objects.isEmpty() || getMemoryBytes() < limitBytes);
+    return memoryTotals.getStateCount() == 0
+        && getMemoryBytes() - memoryTotals.getByteCount() <= limitBytes / 16
+        && (objects.getCount() == 0 || getMemoryBytes() < limitBytes);
   }
 
   /** Asks the next maintenance pass to free {@code byteCount} for a refused activation. */
@@ -254,12 +231,18 @@ final class Ownership<R extends ResidentObject> {
     return isEnded;
   }
 
-  void end() {
-
+  /** Returns the visit that aborts the objects. Until then they wait as in a pause (R3). */
+  SlicedVisit<?> end() {
     isEnded = true;
     commitWaiters.clear();
-    listObjects().forEach(ClaimedObject::abort);
-    objects.clear();
-    objectList.clear();
+    return SlicedVisit.start(
+        host.scheduler(),
+        SlicedVisit.Pace.ACTION,
+        objects.copyObjects().iterator(),
+        object -> {
+          object.abort();
+          objects.remove(object);
+        },
+        () -> {});
   }
 }

@@ -1,9 +1,9 @@
 package dev.tenure.core.object.activation;
 
+import dev.tenure.core.cluster.NodeContext;
 import dev.tenure.core.model.ObjectKey;
 import dev.tenure.core.model.TaskLimiter;
 import dev.tenure.core.port.ExpiringMap;
-import dev.tenure.core.port.Scheduler;
 import dev.tenure.core.storage.history.History;
 import dev.tenure.core.storage.history.HistoryReader;
 import dev.tenure.core.storage.history.HistoryResult;
@@ -23,18 +23,21 @@ import org.jspecify.annotations.Nullable;
  * <p>Thread: the event loop.
  */
 final class StateLoader {
-  private static final int MAX_CONCURRENT_LOADS = 128;
+  /** For the node. */
+  private static final int MAX_CONCURRENT_LOADS = 256;
+
   private static final long MAX_PLANNED_RECORD_BYTES = 32 << 20;
 
   private final ImageCache images;
-  private final TaskLimiter limiter = new TaskLimiter(MAX_CONCURRENT_LOADS);
+  private final TaskLimiter limiter;
 
   /** The sizes at which loads were dropped, so that a retry does not load as much again. */
   private final ExpiringMap<ObjectKey, Long> exceededSizes;
 
-  StateLoader(Scheduler scheduler, ImageCache images) {
+  StateLoader(NodeContext node, ImageCache images) {
+    this.limiter = new TaskLimiter(node.getShardShare(MAX_CONCURRENT_LOADS));
     this.images = images;
-    this.exceededSizes = new ExpiringMap<>(scheduler, Duration.ofMinutes(1));
+    this.exceededSizes = new ExpiringMap<>(node.scheduler(), Duration.ofMinutes(1));
   }
 
   /**

@@ -95,7 +95,7 @@ public final class ActorHost implements ResidentFactory<Actor>, ClusterListener 
     this.context = context;
     this.config = config;
     this.application = application;
-    this.taskPool = new TaskQueue.Pool(context.memory(), this::isActive);
+    this.taskPool = new TaskQueue.Pool(context, this::isActive);
     this.sessionContext = sessionContext;
     this.monitor = new ActorMonitor(context, application.getSchemaVersions().keySet());
     TurnTracer tracer = context.events().getTracer();
@@ -169,12 +169,20 @@ public final class ActorHost implements ResidentFactory<Actor>, ClusterListener 
 
   @Override
   public void handleIncarnationStarted(ReplicatedLog newLog) {
+    discardGatedOutput();
     log = newLog;
   }
 
   @Override
   public void handleIncarnationEnded() {
     log = null;
+    discardGatedOutput();
+  }
+
+  /**
+   * Objects are aborted in slices, so a turn may still complete after its incarnation has ended.
+   */
+  private void discardGatedOutput() {
     // An object that is released while its output waits is aborted by nobody else.
     Stream.concat(commitQueue.stream(), barrierQueue.stream())
         .map(OutputGate.Batch::getActor)

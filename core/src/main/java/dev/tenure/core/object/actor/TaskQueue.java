@@ -3,7 +3,7 @@ package dev.tenure.core.object.actor;
 import dev.tenure.api.ObjectId;
 import dev.tenure.api.Task;
 import dev.tenure.api.TaskResult;
-import dev.tenure.core.memory.MemoryAccount;
+import dev.tenure.core.cluster.NodeContext;
 import dev.tenure.core.memory.MemoryBudget;
 import dev.tenure.core.memory.Reservation;
 import dev.tenure.core.model.TaskLimiter;
@@ -30,15 +30,18 @@ import org.jspecify.annotations.Nullable;
  */
 final class TaskQueue {
   private static final int MAX_RUNNING_COUNT = 16;
-  private static final int MAX_RUNNING_COUNT_OF_SHARD = 128;
+  private static final int MAX_RUNNING_COUNT_OF_NODE = 512;
 
   /** A large result that was refused memory this often may hold what its own handler needs. */
   private static final int MAX_OVERLOAD_COUNT = 3;
 
   /** What the tasks of a shard share. No task starts unless {@code isActive}. */
   record Pool(TaskLimiter limiter, TaskMemory memory, BooleanSupplier isActive) {
-    Pool(MemoryAccount account, BooleanSupplier isActive) {
-      this(new TaskLimiter(MAX_RUNNING_COUNT_OF_SHARD), new TaskMemory(account), isActive);
+    Pool(NodeContext node, BooleanSupplier isActive) {
+      this(
+          new TaskLimiter(node.getShardShare(MAX_RUNNING_COUNT_OF_NODE)),
+          new TaskMemory(node.memory()),
+          isActive);
     }
   }
 

@@ -10,6 +10,7 @@ import dev.tenure.core.object.activation.ResidentFactory;
 import dev.tenure.core.object.turn.WakeUpWork;
 import dev.tenure.core.port.Bucket;
 import dev.tenure.core.port.Cancellable;
+import dev.tenure.core.port.SlicedVisit;
 import dev.tenure.core.session.endpoint.Invocation;
 import dev.tenure.core.storage.history.Head;
 import dev.tenure.core.storage.history.HistoryKeys;
@@ -86,32 +87,44 @@ final class WakeUpIndex {
   }
 
   private void handlePage(Bucket.Page page) {
-    long nowMillis = context.scheduler().getWallMillis();
-    for (Bucket.Entry entry : page.entries()) {
-      WakeUpEntry parsed = WakeUpEntry.parseKey(entry.key()).orElse(null);
-      if (parsed == null) {
-        continue;
-      }
-      long timeMillis = parsed.timeMillis();
-      long delayMillis = timeMillis - nowMillis;
-      if (delayMillis > 2 * scanInterval.toMillis() || takenKeys.size() >= MAX_TAKEN_COUNT) {
-        scheduleScan();
-        return;
-      }
-      ObjectKey objectKey = parsed.objectKey();
-      if (isAssignedHere(objectKey, -delayMillis) && takenKeys.add(entry.key())) {
-        context
-            .scheduler()
-            .schedule(
-                Duration.ofMillis(Math.max(0, delayMillis)).toNanos(),
-                () -> limiter.submit(onDone -> wakeUp(entry.key(), timeMillis, objectKey, onDone)));
-      }
+    boolean[] isScanComplete = {false};
+    SlicedVisit.start(
+        context.scheduler(),
+        SlicedVisit.Pace.SCAN,
+        page.entries().stream().takeWhile(_ -> !isScanComplete[0]).iterator(),
+        entry -> isScanComplete[0] = !visitEntry(entry.key()),
+        () -> {
+          if (isStopped) {
+            return;
+          }
+          if (page.truncated() && !isScanComplete[0]) {
+            listPage(page.entries().getLast().key());
+          } else {
+            scheduleScan();
+          }
+        });
+  }
+
+  /** Takes the entry if it is this node's, and returns whether the scan continues. */
+  private boolean visitEntry(String key) {
+    WakeUpEntry parsed = WakeUpEntry.parseKey(key).orElse(null);
+    if (parsed == null) {
+      return true;
     }
-    if (page.truncated()) {
-      listPage(page.entries().getLast().key());
-    } else {
-      scheduleScan();
+    long timeMillis = parsed.timeMillis();
+    long delayMillis = timeMillis - context.scheduler().getWallMillis();
+    if (delayMillis > 2 * scanInterval.toMillis() || takenKeys.size() >= MAX_TAKEN_COUNT) {
+      return false;
     }
+    ObjectKey objectKey = parsed.objectKey();
+    if (isAssignedHere(objectKey, -delayMillis) && takenKeys.add(key)) {
+      context
+          .scheduler()
+          .schedule(
+              Duration.ofMillis(Math.max(0, delayMillis)).toNanos(),
+              () -> limiter.submit(onDone -> wakeUp(key, timeMillis, objectKey, onDone)));
+    }
+    return true;
   }
 
   private boolean isAssignedHere(ObjectKey objectKey, long overdueMillis) {

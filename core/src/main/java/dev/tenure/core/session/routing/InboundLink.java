@@ -6,6 +6,7 @@ import dev.tenure.core.memory.MemoryBudget;
 import dev.tenure.core.memory.MemoryPurpose;
 import dev.tenure.core.model.Member;
 import dev.tenure.core.object.activation.ObjectDirectory.Hints;
+import dev.tenure.core.port.SlicedVisit;
 import dev.tenure.core.session.endpoint.EncodedFrame;
 import dev.tenure.core.session.endpoint.Invocation;
 import dev.tenure.core.session.endpoint.ObjectEndpoint;
@@ -20,7 +21,7 @@ import dev.tenure.wire.ByteWriter;
 import dev.tenure.wire.ClientFrame;
 import dev.tenure.wire.ClientFrameCodec;
 import dev.tenure.wire.HostError;
-import java.util.List;
+import java.util.ArrayList;
 import java.util.Optional;
 import java.util.UUID;
 import java.util.function.Consumer;
@@ -276,9 +277,15 @@ final class InboundLink implements Relay {
     isClosed = true;
     stream.close();
     outcomes.close();
-    List.copyOf(sessions.values()).forEach(session -> session.handleClosed(true));
-    events.close();
-    sessionMemory.releaseAll();
+    SlicedVisit.start(
+        context.scheduler,
+        SlicedVisit.Pace.ACTION,
+        new ArrayList<>(sessions.values()).iterator(),
+        session -> session.handleClosed(true),
+        () -> {
+          events.close();
+          sessionMemory.releaseAll();
+        });
     invocationMemory.releaseAll();
   }
 }

@@ -2,6 +2,8 @@ package dev.tenure.core.session.routing;
 
 import dev.tenure.api.ObjectId;
 import dev.tenure.core.model.Member;
+import dev.tenure.core.port.Scheduler;
+import dev.tenure.core.port.SlicedVisit;
 import dev.tenure.core.session.endpoint.EncodedFrame;
 import dev.tenure.core.session.endpoint.InvocationResult;
 import dev.tenure.core.session.endpoint.SessionEvent;
@@ -11,11 +13,13 @@ import dev.tenure.wire.ByteReader;
 import dev.tenure.wire.ByteWriter;
 import dev.tenure.wire.HostError;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.agrona.collections.Long2ObjectHashMap;
 
 /**
@@ -34,6 +38,7 @@ final class OutboundLink {
   /** A member that shuts down cleanly still answers what it received before its lease closed. */
   private static final int LINGER_TICKS = 3;
 
+  private final Scheduler scheduler;
   private final Member owner;
   private final LinkStream stream;
   private final OwnerMonitor monitor;
@@ -49,6 +54,7 @@ final class OutboundLink {
   private boolean isRevoked;
 
   OutboundLink(RoutingContext context, Member owner, LinkStream stream, Runnable onRevoked) {
+    this.scheduler = context.scheduler;
     this.owner = owner;
     this.stream = stream;
     events = new EventDecoder(context.output);
@@ -106,12 +112,24 @@ final class OutboundLink {
     if (stream.acceptPacket(header, body)) {
       handleMessages(body);
     }
-    while (!held.isEmpty() && monitor.isResponding()) {
-      RoutedWork work = held.removeFirst();
-      if (!work.isFinished()) {
-        work.forward(this);
-      }
+    if (!held.isEmpty()) {
+      forwardHeldWork();
     }
+  }
+
+  private void forwardHeldWork() {
+    SlicedVisit.start(
+        scheduler,
+        SlicedVisit.Pace.ACTION,
+        Stream.generate(() -> monitor.isResponding() ? held.pollFirst() : null)
+            .takeWhile(Objects::nonNull)
+            .iterator(),
+        work -> {
+          if (!work.isFinished()) {
+            work.forward(this);
+          }
+        },
+        () -> {});
   }
 
   private void handleMessages(ByteReader reader) {
@@ -212,15 +230,29 @@ final class OutboundLink {
   }
 
   private void returnHeldWork() {
-    for (RoutedWork work; (work = held.pollFirst()) != null; ) {
-      work.resetRetryDelay();
-      work.retry();
-    }
+    var returned = new ArrayList<>(held);
+    held.clear();
+    SlicedVisit.forEach(
+        scheduler,
+        returned,
+        work -> {
+          work.resetRetryDelay();
+          work.retry();
+        });
   }
 
+  /** Until its slice, a session holds its input as it does for a silent owner. */
   private void returnSessions() {
     returnHeldWork();
-    List.copyOf(attachments.values()).forEach(attachment -> attachment.handleLinkEnded(isRevoked));
+    SlicedVisit.forEach(
+        scheduler,
+        new ArrayList<>(attachments.keySet()),
+        id -> {
+          LinkAttachment attachment = attachments.get(id);
+          if (attachment != null) {
+            attachment.handleLinkEnded(isRevoked);
+          }
+        });
   }
 
   private void interruptInvocations(Predicate<RoutedInvocation> filter) {

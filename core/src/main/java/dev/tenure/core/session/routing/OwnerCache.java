@@ -1,6 +1,7 @@
 package dev.tenure.core.session.routing;
 
 import dev.tenure.api.ObjectId;
+import dev.tenure.core.cluster.NodeContext;
 import dev.tenure.core.model.IncarnationId;
 import dev.tenure.core.model.Member;
 import java.util.LinkedHashMap;
@@ -14,11 +15,18 @@ import org.jspecify.annotations.Nullable;
  * <p>Thread: the shard.
  */
 final class OwnerCache {
-  private static final int MAX_ENTRIES = 200_000;
+  /** For the node. */
+  private static final int MAX_ENTRIES = 400_000;
+
   private static final int MAX_REVOKED_INCARNATIONS = 4096;
 
   private final LinkedHashMap<ObjectId, Member> owners = new LinkedHashMap<>(16, 0.75f, true);
   private final LinkedHashSet<IncarnationId> revoked = new LinkedHashSet<>();
+  private final int maxEntryCount;
+
+  OwnerCache(NodeContext node) {
+    maxEntryCount = node.getShardShare(MAX_ENTRIES);
+  }
 
   @Nullable Member findOwner(ObjectId objectId) {
     Member owner = owners.get(objectId);
@@ -27,7 +35,7 @@ final class OwnerCache {
 
   void putOwner(ObjectId objectId, Member owner) {
     owners.put(objectId, owner);
-    if (owners.size() > MAX_ENTRIES) {
+    if (owners.size() > maxEntryCount) {
       owners.pollFirstEntry();
     }
   }

@@ -8,6 +8,7 @@ import dev.tenure.core.model.IncarnationId;
 import dev.tenure.core.model.ObjectKey;
 import dev.tenure.core.object.activation.ObjectDirectory;
 import dev.tenure.core.object.activation.ResidentObject;
+import dev.tenure.core.port.SlicedVisit;
 import dev.tenure.core.session.endpoint.Invocation;
 import dev.tenure.core.session.endpoint.InvocationResult;
 import dev.tenure.core.session.endpoint.ObjectEndpoint;
@@ -68,10 +69,14 @@ public final class Router {
 
               @Override
               public void handleIsolation() {
-                if (context.cluster.isIsolated()) {
-                  List.copyOf(context.sessions)
-                      .forEach(session -> session.fail(context.reportIsolation()));
-                }
+                SlicedVisit.forEach(
+                    context.scheduler,
+                    List.copyOf(context.sessions),
+                    session -> {
+                      if (context.cluster.isIsolated() && context.sessions.contains(session)) {
+                        session.fail(context.reportIsolation());
+                      }
+                    });
               }
 
               @Override

@@ -39,7 +39,7 @@ final class RoutingContext {
   final MemoryAccount memory;
   final InputBudget inputBudget;
   final OverloadDetector overload;
-  final OwnerCache owners = new OwnerCache();
+  final OwnerCache owners;
 
   final Set<ClientSession> sessions = new LinkedHashSet<>();
 
@@ -55,6 +55,7 @@ final class RoutingContext {
     this.events = node.events();
     this.cluster = node.cluster();
     this.config = config;
+    owners = new OwnerCache(node);
     shardDirectories = List.of(directory);
     this.directory = directory;
 
