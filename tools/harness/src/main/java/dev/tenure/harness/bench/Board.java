@@ -97,11 +97,7 @@ final class Board {
     if (hasPendingWrites()) {
       return false;
     }
-    long lastSequence =
-        participants.stream()
-            .mapToLong(participant -> participant.getChecker().getLastConfirmed().sequence())
-            .max()
-            .orElse(0);
+    long lastSequence = getLastConfirmedSequence();
     return hasFailedParticipant()
         || participants.stream()
             .filter(participant -> participant.belongsTo(context) && participant.isSubscribed())
@@ -116,12 +112,17 @@ final class Board {
     }
     long confirmedSum =
         participants.stream().mapToLong(writer -> writer.getChecker().getConfirmedSum()).sum();
+    long lastSequence = getLastConfirmedSequence();
     for (Participant participant : participants) {
       AnswerChecker checker = participant.getChecker();
-      if (participant.belongsTo(context)
-          && participant.isSubscribed()
-          && !checker.isResynchronized()
-          && checker.getSeenSum() != confirmedSum) {
+      if (!participant.belongsTo(context) || !participant.isSubscribed()) {
+        continue;
+      }
+      if (checker.getLastSeen().sequence() < lastSequence) {
+        participant.reportViolation(
+            "timeout: a subscriber is at %s, the last confirmed sequence is %d, isAttached=%b"
+                .formatted(checker.getLastSeen(), lastSequence, participant.isAttached()));
+      } else if (!checker.isResynchronized() && checker.getSeenSum() != confirmedSum) {
         participant.reportViolation(
             "the changes through %s differ from the confirmed writes"
                 .formatted(checker.getLastSeen()));
@@ -155,6 +156,13 @@ final class Board {
           "the state at %s differs from the %d confirmed writes"
               .formatted(reader.getChecker().getLastSeen(), getSentCount()));
     }
+  }
+
+  private long getLastConfirmedSequence() {
+    return participants.stream()
+        .mapToLong(participant -> participant.getChecker().getLastConfirmed().sequence())
+        .max()
+        .orElse(0);
   }
 
   private long getExpectedDigest() {

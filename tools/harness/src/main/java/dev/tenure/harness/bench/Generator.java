@@ -140,6 +140,7 @@ final class Generator {
       context.statistics.increment(Counter.SKIPPED_WRITES);
     } else {
       context.recordSendLag(dueNanos, nowNanos);
+      context.unservedWriteCount++;
       workload.sendWrite(dueNanos);
     }
   }

@@ -30,6 +30,7 @@ final class LoadContext {
   private static final long NANOS_PER_SECOND = 1_000_000_000;
 
   private static final int MAX_SOCKETS_PER_STEP = 16;
+  private static final int SOCKETS_PER_WRITE = 2;
 
   /** While sockets are ready, the others are polled this often. */
   private static final long BUSY_POLL_NANOS = 200_000;
@@ -46,6 +47,9 @@ final class LoadContext {
 
   /** Unanswered writes of this thread. */
   int pendingWriteCount;
+
+  /** Scheduled writes since the event loop last ran. */
+  int unservedWriteCount;
 
   /** Rises with every answer, so that a wait can tell slow progress from none. */
   long progressCount;
@@ -105,6 +109,9 @@ final class LoadContext {
    * @return whether some sockets that are known to be ready remain
    */
   boolean runEventLoop(long waitNanos) {
+    // A thread that is behind must read as fast as it sends, or its sockets take nodes for silent.
+    int socketCount = MAX_SOCKETS_PER_STEP + SOCKETS_PER_WRITE * unservedWriteCount;
+    unservedWriteCount = 0;
     eventLoop.runNonBlockingTasks(0);
     long nowNanos = System.nanoTime();
     boolean isBusy = directSockets != null && directSockets.hasReadySockets();
@@ -112,7 +119,7 @@ final class LoadContext {
       pollClock.beginPoll(nowNanos);
       var _ = waitNanos > 0 && !isBusy ? eventLoop.run(waitNanos) : eventLoop.runNow();
     }
-    return directSockets != null && directSockets.serveReadySockets(MAX_SOCKETS_PER_STEP);
+    return directSockets != null && directSockets.serveReadySockets(socketCount);
   }
 
   void scheduleTask(long delayMillis, Runnable task) {

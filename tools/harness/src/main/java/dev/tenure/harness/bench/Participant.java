@@ -197,6 +197,10 @@ final class Participant implements SessionListener {
     return subscribes;
   }
 
+  boolean isAttached() {
+    return driver.getSession().isAttached();
+  }
+
   boolean isReady() {
     return onReady == null;
   }
