@@ -29,17 +29,17 @@ import java.util.UUID;
 import tools.jackson.databind.json.JsonMapper;
 
 /** A blocking client that writes HTTP and WebSocket bytes itself, valid or not. */
-final class RawConnection implements AutoCloseable {
+public final class RawConnection implements AutoCloseable {
   static final int TEXT = 0x81;
-  static final int BINARY = 0x82;
-  static final int CLOSE = 0x88;
-  static final int PING = 0x89;
-  static final int PONG = 0x8a;
-  static final String FRAMED = "Sec-WebSocket-Protocol: tenure.v1";
+  public static final int BINARY = 0x82;
+  public static final int CLOSE = 0x88;
+  public static final int PING = 0x89;
+  public static final int PONG = 0x8a;
+  public static final String FRAMED = "Sec-WebSocket-Protocol: tenure.v1";
   private static final int READ_TIMEOUT_MILLIS = 60_000;
 
   /** Header names are in lower case. */
-  record Reply(int status, Map<String, String> headers, String body) {
+  public record Reply(int status, Map<String, String> headers, String body) {
     /** Returns a problem document as "STATUS CODE OUTCOME". */
     String describeProblem() {
       assertThat(headers).as(body).containsEntry("content-type", "application/problem+json");
@@ -49,7 +49,7 @@ final class RawConnection implements AutoCloseable {
     }
   }
 
-  record WebSocketMessage(int firstByte, byte[] payload) {}
+  public record WebSocketMessage(int firstByte, byte[] payload) {}
 
   private final Socket socket;
   private final DataInputStream input;
@@ -62,7 +62,7 @@ final class RawConnection implements AutoCloseable {
     input = new DataInputStream(new BufferedInputStream(socket.getInputStream()));
   }
 
-  static RawConnection connect(LocalNode node) throws IOException {
+  public static RawConnection connect(LocalNode node) throws IOException {
     return new RawConnection(new Socket(node.getUrl().getHost(), node.getUrl().getPort()));
   }
 
@@ -90,12 +90,12 @@ final class RawConnection implements AutoCloseable {
     return connection;
   }
 
-  static ClientFrame.Hello createHello(String token) {
+  public static ClientFrame.Hello createHello(String token) {
     return new ClientFrame.Hello(
         UUID.randomUUID().toString(), token, Position.START, 0, 0, List.of());
   }
 
-  Reply requestUpgrade(String target, String... headers) throws IOException {
+  public Reply requestUpgrade(String target, String... headers) throws IOException {
     var lines = new ArrayList<>(List.of(headers));
     lines.addAll(
         List.of(
@@ -107,19 +107,29 @@ final class RawConnection implements AutoCloseable {
     return readReply();
   }
 
-  void writeRequest(String methodAndTarget, String body, String... headers) throws IOException {
+  public void writeRequest(String methodAndTarget, String body, String... headers)
+      throws IOException {
     var text = new StringBuilder(methodAndTarget + " HTTP/1.1\r\nHost: localhost\r\n");
     Arrays.stream(headers).forEach(header -> text.append(header).append("\r\n"));
     writeText(text + "Content-Length: " + body.length() + "\r\n\r\n" + body);
   }
 
   /** Writes one byte for each character. */
-  void writeText(String text) throws IOException {
+  public void writeText(String text) throws IOException {
     writeBytes(text.getBytes(ISO_8859_1));
   }
 
   void writeBytes(byte[] bytes) throws IOException {
-    socket.getOutputStream().write(bytes);
+    writeBytes(bytes, 0, bytes.length);
+  }
+
+  public void writeBytes(byte[] bytes, int offset, int length) throws IOException {
+    socket.getOutputStream().write(bytes, offset, length);
+  }
+
+  /** Throws if the connection ends first. */
+  public void skipBytes(int byteCount) throws IOException {
+    input.skipNBytes(byteCount);
   }
 
   Reply readReply() throws IOException {
@@ -129,7 +139,7 @@ final class RawConnection implements AutoCloseable {
         head.status(), head.headers(), new String(input.readNBytes(length), ISO_8859_1));
   }
 
-  Reply readReplyHead() throws IOException {
+  public Reply readReplyHead() throws IOException {
     int status = Integer.parseInt(readLine().split(" ", 3)[1]);
     var headers = new HashMap<String, String>();
     for (String line = readLine(); !line.isEmpty(); line = readLine()) {
@@ -160,18 +170,18 @@ final class RawConnection implements AutoCloseable {
     writeBytes(Arrays.copyOf(header.array(), header.position() + 4));
   }
 
-  void writeMessage(int firstByte, byte[] payload) throws IOException {
+  public void writeMessage(int firstByte, byte[] payload) throws IOException {
     writeMessageHeader(firstByte, payload.length);
     writeBytes(payload);
   }
 
-  void writeFrames(ClientFrame... clientFrames) throws IOException {
+  public void writeFrames(ClientFrame... clientFrames) throws IOException {
     var writer = new ByteWriter();
     Arrays.stream(clientFrames).forEach(frame -> ClientFrameCodec.writeFrame(writer, frame));
     writeMessage(BINARY, writer.toByteArray());
   }
 
-  WebSocketMessage readMessage() throws IOException {
+  public WebSocketMessage readMessage() throws IOException {
     int firstByte = input.readUnsignedByte();
     int shortLength = input.readUnsignedByte();
     int length =

@@ -2,6 +2,7 @@ package dev.tenure.e2e.stress;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tenure.e2e.stress.Crowd.Behaviour;
 import dev.tenure.e2e.stress.StoreUser.Operation;
 import dev.tenure.harness.cluster.ApplicationJars;
 import dev.tenure.harness.cluster.ClusterOptions;
@@ -14,30 +15,32 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
 
 /**
  * Runs random mixes of all operations, at sizes up to their limits, on nodes with small heaps, and
- * kills an owner in every other round. {@code bin/memory-stress} sets the properties for a long
- * run.
+ * kills an owner in every other round. From the third round on, crowds of clients join, and a node
+ * may restart with a larger heap. {@code bin/memory-stress} sets the properties for a long run.
  */
 class MemoryStressTest {
   private static final long SEED = Long.getLong("tenure.stress.seed", 1);
   private static final long DURATION_SECONDS = Long.getLong("tenure.stress.seconds", 20);
   private static final long HEAP_MIB = Long.getLong("tenure.stress.heapMib", 512);
 
-  /** The launcher gives the heap 60% of a machine, and the JVM needs a fixed part as well. */
-  private static final long PROCESS_MIB = HEAP_MIB * 5 / 3 + 192;
+  private static final int LARGE_HEAP_FACTOR = 4;
 
-  /** The live heap of an idle node, and the buffers of its connections. */
-  private static final long UNRESERVED_MIB = 48 + HEAP_MIB / 16;
+  /** A short run has every behaviour at once, so it draws fewer clients of each. */
+  private static final double FIRST_CROWD_SCALE = 0.1;
 
   private static final Duration ROUND_DURATION =
       Duration.ofSeconds(Math.min(30, DURATION_SECONDS / 2));
@@ -47,37 +50,47 @@ class MemoryStressTest {
   private final SplittableRandom random = new SplittableRandom(SEED);
   private final List<StoreUser> users = new ArrayList<>();
   private final AtomicLong slowestStrokeMillis = new AtomicLong();
+  private final Map<LocalNode, Long> heapMibByNode = new ConcurrentHashMap<>();
   private LocalCluster cluster;
+  private NodeLimits limits;
 
   @Test
   void survivesEveryLoadWithinTheLimits(@TempDir(cleanup = CleanupMode.ON_SUCCESS) Path directory)
       throws IOException {
     Path jar = directory.resolve("store.jar");
-    ApplicationJars.writeJar(jar, List.of(Store.class.getNestMembers()));
+    ApplicationJars.writeJar(
+        jar,
+        Stream.of(Store.class, Lobby.class)
+            .flatMap(type -> Stream.of(type.getNestMembers()))
+            .toList());
     var options =
         new ClusterOptions(directory)
             .setApplicationJar(jar)
-            .setNodeJavaOptions(
-                "-Xmx%dm -Dtenure.processMemoryBytes=%d -XX:ActiveProcessorCount=4"
-                        .formatted(HEAP_MIB, (long) PROCESS_MIB << 20)
-                    + " -XX:+HeapDumpOnOutOfMemoryError -XX:HeapDumpPath="
-                    + directory)
             .addNodeArguments("--idle-timeout", "5s", "--image-capacity", "256MiB")
             // On two cores, a handler that writes 12 MiB can exceed the default.
             .addNodeArguments("--handler-timeout", "3m");
-    try (var started = LocalCluster.start(options);
+    limits = new NodeLimits(options);
+    limits.setHeapMib(HEAP_MIB);
+    try (var _ = limits;
+        var started = LocalCluster.start(options);
         var client = new StoreClient(started)) {
       cluster = started;
       for (int index = 0; index < LARGE_OBJECT_COUNT + SMALL_OBJECT_COUNT; index++) {
         users.add(new StoreUser(client, "user" + index, random.split(), HEAP_MIB << 20));
       }
       long endNanos = System.nanoTime() + TimeUnit.SECONDS.toNanos(DURATION_SECONDS);
-      for (int round = 0; round < 2 || System.nanoTime() - endNanos < 0; round++) {
-        runRound(round);
+      for (int round = 0; round < 3 || System.nanoTime() - endNanos < 0; round++) {
+        List<Crowd> crowds = drawCrowds(round);
+        runRound(round, crowds);
         System.out.printf(
             "seed %d, round %d: slowest stroke %d ms; %s%n",
             SEED, round, slowestStrokeMillis.getAndSet(0), client.getOutcomeCounts());
+        crowds.forEach(crowd -> System.out.println("  " + crowd));
         checkMemory();
+        crowds.forEach(Crowd::close);
+        if (round % 2 == 0) {
+          assertThat(crowds).allMatch(crowd -> crowd.getTruncatedCount() == 0);
+        }
       }
       StoreUser.runConcurrently(users.size(), index -> users.get(index).checkAndClear());
       checkNoLeak();
@@ -85,20 +98,25 @@ class MemoryStressTest {
     }
   }
 
-  private void runRound(int round) {
+  private void runRound(int round, List<Crowd> crowds) {
     List<Operation> mix = drawMix(round);
     long endNanos = System.nanoTime() + ROUND_DURATION.toNanos();
     LocalNode killedNode = cluster.getNodes().get(random.nextInt(cluster.getNodes().size()));
+    long restartHeapMib = HEAP_MIB * (round > 1 && random.nextInt(3) == 0 ? LARGE_HEAP_FACTOR : 1);
     try {
       StoreUser.runConcurrently(
-          users.size() + round % 2,
+          users.size() + crowds.size() + round % 2,
           index -> {
-            if (index == users.size()) {
+            if (index == users.size() + crowds.size()) {
               Polling.sleep(ROUND_DURATION.dividedBy(2));
               checkNodesRun();
               killedNode.kill();
+              limits.setHeapMib(restartHeapMib);
+              heapMibByNode.put(killedNode, restartHeapMib);
               killedNode.start();
               killedNode.waitUntilReady();
+            } else if (index >= users.size()) {
+              crowds.get(index - users.size()).runUntil(endNanos);
             } else {
               runUser(index, mix, new SplittableRandom(Objects.hash(SEED, round, index)), endNanos);
             }
@@ -134,6 +152,17 @@ class MemoryStressTest {
     return mix;
   }
 
+  /** The third round has every behaviour, and each later one a few. */
+  private List<Crowd> drawCrowds(int round) {
+    return Stream.of(Behaviour.values())
+        .filter(_ -> round == 2 || (round > 2 && random.nextInt(6) == 0))
+        .map(
+            behaviour ->
+                new Crowd(
+                    behaviour, cluster.getNodes(), round == 2 ? FIRST_CROWD_SCALE : 1, random))
+        .toList();
+  }
+
   private void checkNodesRun() {
     for (LocalNode node : cluster.getNodes()) {
       assertThat(node.isRunning())
@@ -152,6 +181,9 @@ class MemoryStressTest {
               Collections.disjoint(
                   NodeMemory.fetchReserved(node).keySet(), Set.of("handler", "write", "task")));
       NodeMemory memory = NodeMemory.measure(node);
+      long heapMib = heapMibByNode.getOrDefault(node, HEAP_MIB);
+      // The live heap of an idle node, and the buffers of its connections.
+      long unreservedMib = 48 + heapMib / 16;
       System.out.println("  reserved " + memory.sumReserved() + " MiB: " + memory);
       assertThat(memory.liveHeap())
           .as(
@@ -160,8 +192,10 @@ class MemoryStressTest {
                       + " "
                       + NodeMemory.runDiagnosticCommand(
                           node, "GC.heap_dump " + node.getDataDirectory() + ".hprof"))
-          .isLessThan(memory.sumReserved() + UNRESERVED_MIB);
-      assertThat(memory.peakResident()).as("%s", memory).isLessThan(PROCESS_MIB);
+          .isLessThan(memory.sumReserved() + unreservedMib);
+      assertThat(memory.peakResident())
+          .as("%s", memory)
+          .isLessThan(NodeLimits.getProcessMib(heapMib));
     }
   }
 

@@ -47,8 +47,10 @@ record NodeMemory(
         .output();
   }
 
+  /** Leaves out what the node reserves because it has measured an excess itself. */
   long sumReserved() {
-    return reservedByPurpose.values().stream().mapToLong(Long::longValue).sum();
+    return reservedByPurpose.values().stream().mapToLong(Long::longValue).sum()
+        - reservedByPurpose.getOrDefault("untracked", 0L);
   }
 
   private static long findNumber(Pattern pattern, String text) {

@@ -302,8 +302,12 @@ final class StoreUser {
     return drawSize(Math.clamp(MAX_WRITE_BYTES / (size + ITEM_OVERHEAD_BYTES), 1, maxCount));
   }
 
-  /** Draws {@code limit} itself, a uniform value or a log-uniform one. */
   private int drawSize(int limit) {
+    return drawSize(random, limit);
+  }
+
+  /** Draws {@code limit} itself, a uniform value or a log-uniform one. */
+  static int drawSize(SplittableRandom random, int limit) {
     return switch (random.nextInt(3)) {
       case 0 -> limit;
       case 1 -> 1 + random.nextInt(limit);
