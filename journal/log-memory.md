@@ -35,5 +35,5 @@ From `LogMemoryScenarioTest`, with and without each part:
 | A follower with a log limit of 8 KiB, in a bucket outage | 117 kB | under 25 kB |
 | Entries after a restart, with files of 256 KiB | 527 kB | under 410 kB |
 
-The cost is time: a log of n times the partition size takes n scans or more. The records of one object are never
-split, so one object's tail must fit.
+The cost is time: a log of n times the partition size takes n scans or more. One object's tail had to fit,
+until [tails were streamed](memory-by-construction.md).

@@ -54,7 +54,7 @@ Three nodes with 1 GiB heaps, one run each on a busy machine. No node exited.
 
 ## Not covered
 
-What an application keeps in its own fields, and the result of a task beyond the size of its input. An owner still runs
+What an application keeps in its own fields; see [the next step](memory-by-construction.md). An owner still runs
 a queued request whose deadline has passed at its gateway.
 
 ## Long runs on idle machines

@@ -1,0 +1,55 @@
+# Charging memory where it enters
+
+## Problem
+
+The [budget](memory-budget.md) worked where a site remembered to reserve. New loads ended nodes in ten more ways, and two
+made no progress. Before this change, in 1 to 1.5 GiB: 600 sockets with 1 MB messages ended a node after 4 s, and 960 task
+results of 3 MB ended all three within 1 s. The log also shared the budget's lock with the shards.
+
+## Design
+
+Only the chosen options were built, unless a number is given.
+
+| Question | Rejected | Chosen |
+|---|---|---|
+| The lock | An atomic counter for each purpose: a decision reads several, and would see torn totals. | An immutable ledger that is replaced by compare-and-set. Whichever thread finds no other at it serves the waiters. Accounts still batch 64 KiB, so a write rarely reaches it. |
+| Client input | Charging after Netty's decoders, which collect a whole frame in direct memory first. | A frame reader of our own, and Netty's HTTP parser outside the pipeline. The array is reserved from the declared length, and the socket is not read meanwhile. |
+| Credit for an upload | Growing with the bytes: when the pool is full, every holder waits for more, and all time out. | The whole length at once. A holder that stalls while others wait is dropped after 5 s. |
+| Memory whose duration others decide | A fixed share each, which is wrong for either a full or an empty node. | Uploads, responses, tasks and tails take at most half of what their pool can get, and their waiters delay no other purpose. |
+| A response without room | Holding the body while it waits, which only moves the memory to another purpose. | A read drops its body, waits, and runs again. A write waits with its body. |
+| Task results | 4 MiB for every task: about 35 at once in 1 GiB, however small. | The recent results of the type. An unexpected result is kept while handlers have room, and otherwise the task runs again. |
+| Long tails | A checkpoint for each page in the dead owner's name, which is a new kind of head write. | Pages become chunks, and the claim's one CAS refers to them. The protocol is unchanged. |
+| malloc | Variables in the launcher, for every node. Two arenas would make the log share a lock again. | `mallopt` and `malloc_trim`, only once the process nears its limit. |
+
+## Measured
+
+One run each, three nodes, on a busy machine of 32 cores.
+
+| Load | Before | After |
+|---|---|---|
+| 600 sockets, 1 MB a second, 1.5 GiB | a node is killed | 24,206 messages in 40 s; 36 to 40 MiB of direct memory |
+| 300 readers at 250 kB/s, 4 MB | none finishes (reported) | 220 finish in 60 s, none is cut off, 897 get 503 |
+| 960 results of 3 MB, 1 GiB | all nodes exit | all applied |
+| A tail of 256 MiB into heaps of 512 MiB | both survivors exit (reported) | readable 5.7 s after the crash |
+| A 20 MB board beside two empty nodes | refused for minutes (reported) | served in 0.2 s |
+| Peak private memory with 1 MB writes | 446 MiB | 238 MiB with a fixed mmap threshold and a periodic trim; 254 MiB as built |
+
+## Wrong guesses
+
+- **The task results still ended a node, so their accounting seemed wrong.** It was always the first node of a new build.
+  That node writes the class archive in the background, with a second JVM of 534 MiB in the same container.
+- **A node ran out of heap with 150 of 616 MiB in use.** The crash log had "Failed to commit memory (Bad file
+  descriptor)". The thread that starts the address space holder closes its descriptors, ZGC's heap file among them. When one
+  of its allocations needed a new page, ZGC lowered the maximum heap for good. It was 2 of 4 starts without a class archive.
+- **Headroom was thought to protect small input.** A forwarded message is copied into its link after it was admitted, which
+  overfilled the pool, and uploads made "half full" common. The stress test got a refused stroke. Small input now has a pool.
+- **Half of the heap beyond the budget seemed enough tolerance.** ZGC's old generation showed up to 160 MiB more than the
+  reservations under 1 MB writes, and 90 more in a round whose live objects were only 30 more. It is now three quarters.
+
+## Not covered
+
+- The kernel's socket buffers and TLS sessions are measured, with cgroup v2 and in the process's size, but not reserved.
+  Shedding does not shrink a buffer that is already full.
+- Frames from peers and bodies from the bucket are bounded by windows and concurrency limits, and charged only where they are kept.
+- Pages that were allocated ahead stay allocated. They are within the heap's maximum, which the budget plans for.
+- The write path's cost was not measured.
