@@ -95,6 +95,29 @@ class FalseQuarantineTest {
     others.forEach(this::checkHealthy);
   }
 
+  @Test
+  void addsRecordsOnlyDuringTheProbationAfterRepeatedTakeovers() {
+    fleet.post(FIRST, "put a 1");
+
+    fleet.restartOwner(FIRST);
+    assertThat(countRecordsOfAWrite()).isOne();
+
+    for (Duration probation : List.of(Duration.ofSeconds(3), Duration.ofMinutes(1))) {
+      fleet.restartOwner(FIRST);
+      assertThat(countRecordsOfAWrite()).isEqualTo(3);
+      for (long second = 0; second <= probation.toSeconds(); second++) {
+        fleet.runFor(Duration.ofSeconds(1));
+        fleet.get(FIRST, "get");
+      }
+      assertThat(countRecordsOfAWrite()).isOne();
+    }
+  }
+
+  private long countRecordsOfAWrite() {
+    long sequence = fleet.post(FIRST, "put a 2").position().sequence();
+    return fleet.post(FIRST, "put a 3").position().sequence() - sequence;
+  }
+
   private Position startProbation() {
     Position position = fleet.post(FIRST, "put a 1").position();
     for (int count = 0; count < 3; count++) {

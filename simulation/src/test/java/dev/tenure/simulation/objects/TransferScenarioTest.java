@@ -1,0 +1,98 @@
+package dev.tenure.simulation.objects;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tenure.api.ObjectId;
+import dev.tenure.api.Position;
+import dev.tenure.api.Principal;
+import dev.tenure.core.object.activation.ObjectDirectory;
+import dev.tenure.core.object.activation.ObjectHost;
+import dev.tenure.core.object.actor.Actor;
+import dev.tenure.core.session.endpoint.Invocation;
+import dev.tenure.core.storage.history.Head;
+import dev.tenure.simulation.fleet.SimulatedNode;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** R19: a move whose one head write is interrupted by a fault. */
+class TransferScenarioTest {
+  private static final ObjectId ID = NoteFleet.getId(0);
+
+  private final NoteFleet notes = new NoteFleet(3);
+  private final Position written = notes.put(ID, "a", "1");
+
+  @Test
+  void targetStartsTheTransferredEpochWithoutTheNotice() {
+    long epoch = transferWithoutNotice().epoch();
+
+    assertThat(notes.get(ID, "a")).isEqualTo("1");
+    assertThat(notes.put(ID, "a", "2")).isEqualTo(new Position(epoch, written.sequence() + 1));
+    assertThat(notes.getEventCount("late_claim")).isZero();
+  }
+
+  @Test
+  void targetClaimsAgainOnceTheOfferHasExpired() {
+    long epoch = transferWithoutNotice().epoch();
+    notes.fleet.runFor(Duration.ofSeconds(21));
+
+    assertThat(notes.get(ID, "a")).isEqualTo("1");
+    assertThat(notes.put(ID, "a", "2").epoch()).isGreaterThan(epoch);
+    assertThat(notes.getEventCount("late_claim")).isOne();
+  }
+
+  @Test
+  void objectIsTakenOverFromATargetThatDiesBeforeItStarts() {
+    Head head = transferWithoutNotice();
+    notes.fleet.getReadyNodes().stream()
+        .filter(node -> node.getLogStatus().incarnation().equals(head.owner()))
+        .findFirst()
+        .orElseThrow()
+        .kill();
+    notes.fleet.getNodes().stream().filter(node -> !node.isRunning()).forEach(SimulatedNode::start);
+    notes.fleet.runUntilSettled(NoteFleet.TIMEOUT);
+
+    assertThat(notes.get(ID, "a")).isEqualTo("1");
+    assertThat(notes.access.readHead(ID).head().claim().losses()).isEmpty();
+  }
+
+  @Test
+  void writeOfNewerCodeAfterThePreparationPreventsTheTransfer() {
+    notes.waitUntilReleased();
+    notes.fleet.setApplicationFactory(_ -> NoteFleet.createApplication(2));
+    SimulatedNode upgraded = notes.fleet.addNode("zone-0");
+    notes.fleet.runUntilSettled(NoteFleet.TIMEOUT);
+    ObjectHost<Actor> host = upgraded.getCore().getShard(ID).getObjectHost();
+    var finalHop = new ObjectDirectory.Hints(2, List.of(), true);
+    upgraded.getLoop(ID).runTask(() -> host.locate(ID, finalHop, _ -> {}));
+    notes.waitUntil("the object is resident", () -> host.findResident(ID) != null);
+    var write =
+        new Invocation.Http(
+            Principal.ANONYMOUS, "PUT", "/a", "", List.of(), new byte[1], null, null);
+    upgraded.setEventListener(
+        eventName -> {
+          if (eventName.equals("checkpoint")) {
+            host.findResident(ID).invoke(write, _ -> {});
+          }
+        });
+
+    notes.shutDown(upgraded);
+
+    Head head = notes.access.readHead(ID).head();
+    assertThat(notes.getEventCount("object_handed_over")).isOne();
+    assertThat(head.schemaVersion()).isEqualTo(2);
+    assertThat(head.owner()).isNull();
+  }
+
+  /** Drains the owner, and kills it as soon as the bucket holds the head of the transfer. */
+  private Head transferWithoutNotice() {
+    SimulatedNode owner = notes.findOwner(ID);
+    owner.shutDown(() -> {});
+    notes.waitUntil(
+        "the epoch has risen", () -> notes.access.readHead(ID).head().epoch() > written.epoch());
+    owner.kill();
+    notes.fleet.runFor(Duration.ofSeconds(2));
+    assertThat(notes.getEventCount("object_transferred")).isZero();
+    return notes.access.readHead(ID).head();
+  }
+}
