@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.TreeMap;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -58,6 +59,40 @@ final class EntryWindowTest {
       }
       assertThat(List.of(window.findGap(offset), copy.findGap(offset))).containsOnly(gapOffset);
     }
+  }
+
+  @Test
+  void mergesOverlappingWindowsThatThenChangeIndependently() {
+    EntryWindow first = createWindow(100, 2 * MAX_STEP);
+    EntryWindow second = createWindow(MAX_STEP + 7, 3 * MAX_STEP);
+    Map<Long, LogEntry> secondEntries = collectEntries(second);
+    var merged = new EntryWindow(200);
+
+    merged.merge(second);
+    merged.merge(first);
+    first.trimBelow(MAX_STEP + 9);
+
+    assertThat(merged.findGap(200)).isEqualTo(3 * MAX_STEP);
+    assertThat(merged.getWeight()).isEqualTo(createWindow(200, 3 * MAX_STEP).getWeight());
+    merged.trimBelow(2 * MAX_STEP + 9);
+    assertThat(collectEntries(second)).isEqualTo(secondEntries);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 411, 412, 413, 924, 925, 1500})
+  void endsARunAtItsWeightAlsoWhenItTakesWholePages(int entryCount) {
+    EntryWindow window = createWindow(100, 2 * MAX_STEP);
+    int maxWeight = (int) createWindow(100, 100 + entryCount).getWeight();
+
+    assertThat(window.getRun(100, maxWeight).entries()).hasSize(entryCount);
+  }
+
+  private static EntryWindow createWindow(long startOffset, long endOffset) {
+    var window = new EntryWindow(startOffset);
+    while (window.getEndOffset() < endOffset) {
+      window.append(new LogEntry(new byte[0], 0, (int) window.getEndOffset()));
+    }
+    return window;
   }
 
   private static Map<Long, LogEntry> collectEntries(EntryWindow window) {

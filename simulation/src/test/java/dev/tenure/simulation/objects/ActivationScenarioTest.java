@@ -6,6 +6,8 @@ import dev.tenure.api.ObjectId;
 import dev.tenure.api.Position;
 import dev.tenure.client.protocol.SessionListener;
 import dev.tenure.core.object.activation.ActivationConfig;
+import dev.tenure.core.object.activation.ObjectDirectory;
+import dev.tenure.core.object.activation.ObjectHost;
 import dev.tenure.core.session.endpoint.InvocationResult;
 import dev.tenure.core.storage.history.Head;
 import dev.tenure.simulation.fleet.SimulatedClient;
@@ -16,6 +18,7 @@ import dev.tenure.wire.HostError;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -25,6 +28,23 @@ import org.junit.jupiter.params.provider.CsvSource;
 class ActivationScenarioTest {
   private static final ObjectId ID = NoteFleet.getId(0);
   private static final String LARGE_VALUE = "x".repeat(400_000);
+
+  @Test
+  void limitsTheLookupsOfANodeWhateverItsShardCount() {
+    var notes = new NoteFleet(0);
+    notes.fleet.setShardCounts(List.of(16));
+    SimulatedNode node = notes.fleet.addNode("zone-0");
+    notes.fleet.runUntilSettled(NoteFleet.TIMEOUT);
+    node.getBucketFaults().outage = BucketFaults.Outage.HANG;
+
+    for (int index = 0; index < 45_000; index++) {
+      ObjectId id = NoteFleet.getId(index);
+      ObjectHost<?> host = node.getCore().getShard(id).getObjectHost();
+      node.getLoop(id).runTask(() -> host.locate(id, ObjectDirectory.Hints.NONE, _ -> {}));
+    }
+
+    assertThat(NoteFleet.getStatus(node).activatingCount()).isEqualTo(40_000);
+  }
 
   @Test
   void opensAndReleasesASmallObjectWithOneGetAndTwoPuts() {
