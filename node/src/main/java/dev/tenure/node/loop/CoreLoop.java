@@ -7,14 +7,16 @@ import io.netty.channel.EventLoop;
 import io.netty.util.concurrent.ScheduledFuture;
 import io.netty.util.internal.ThreadExecutorMap;
 import java.util.ArrayDeque;
+import java.util.List;
+import java.util.Objects;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
 
@@ -23,8 +25,9 @@ import org.slf4j.LoggerFactory;
  * tasks from other threads and timers, then deferred tasks, turns, the tasks that those defer, and
  * flushes.
  *
- * <p>Invariant: one thread owns the loop at a time. Turns run only at the top level of an
- * iteration, so that the loop can move to another thread while one of them blocks.
+ * <p>Invariant: one thread of a {@link LoopPool} owns the loop for an iteration. Turns run only at
+ * the top level of an iteration, so that the loop can move to another thread while one of them
+ * blocks.
  *
  * <p>Thread: {@link #execute}, {@link #startOperation}, {@link #close} and the clocks are safe on
  * any thread. Everything else is called on the loop.
@@ -36,18 +39,24 @@ public final class CoreLoop implements Scheduler, Executor, AutoCloseable {
   private static final int MAX_DEFERRED_TASKS_PER_ITERATION = 100_000;
 
   private static final long MAX_DELAY_NANOS = Long.MAX_VALUE / 4;
+  private static final long MAX_IDLE_NANOS = TimeUnit.SECONDS.toNanos(1);
   private static final long CLOSE_TIMEOUT_SECONDS = 5;
 
   private final Queue<Runnable> deferredTasks = new ArrayDeque<>();
   private final Queue<Runnable> flushTasks = new ArrayDeque<>();
   private final PhaseTimer phaseTimer = new PhaseTimer();
-  private final IterationPacer pacer = new IterationPacer();
+
   private final String name;
   private final Consumer<Throwable> onFatalError;
   private final TransferableEventLoop eventLoop;
   private final TurnRunner turnRunner;
   private final SharedThreads threads;
+  private final Iterations iterations;
+  private LoopPool.@Nullable Entry poolEntry;
+
+  /** The thread of the running iteration. Between iterations, one whose turn has overrun. */
   private @Nullable Thread owner;
+
   private long iterationTotal;
 
   /**
@@ -71,10 +80,11 @@ public final class CoreLoop implements Scheduler, Executor, AutoCloseable {
     this.threads = threads;
     this.name = name;
     this.onFatalError = onFatalError;
-    eventLoop = new TransferableEventLoop(this::hasWork);
+    eventLoop = new TransferableEventLoop(() -> getPoolEntry().wakeUp());
+    iterations = new Iterations(eventLoop.getPollDescriptor());
     turnRunner =
         new TurnRunner(
-            name, eventLoop, threads.watchdog().addMonitor(this::startOwnerThread), this::fail);
+            name, eventLoop, threads.watchdog().addMonitor(this::replaceThread), this::fail);
   }
 
   /** Starts a loop on a daemon thread. An exception that reaches it halts the process. */
@@ -84,18 +94,32 @@ public final class CoreLoop implements Scheduler, Executor, AutoCloseable {
 
   /** Starts a loop that reports an exception to {@code onFatalError} and then terminates. */
   public static CoreLoop start(String name, Consumer<Throwable> onFatalError) {
-    return new CoreLoop(name, onFatalError, SharedThreads.start()).startThreads();
+    return startPool(name, 1, 1, onFatalError, SharedThreads.start()).getFirst();
   }
 
-  /** Starts a loop that shares this one's other threads, which end with the first of the two. */
-  CoreLoop startSibling(String siblingName) {
-    return new CoreLoop(siblingName, onFatalError, threads).startThreads();
+  /**
+   * Starts loops that share a pool, and this loop's other threads, which end with the first loop.
+   */
+  List<CoreLoop> startSiblings(String siblingName, int loopCount, int maxThreadCount) {
+    return startPool(siblingName, loopCount, maxThreadCount, onFatalError, threads);
   }
 
-  private CoreLoop startThreads() {
-    startOwnerThread();
-
-    return this;
+  private static List<CoreLoop> startPool(
+      String name,
+      int loopCount,
+      int maxThreadCount,
+      Consumer<Throwable> onFatalError,
+      SharedThreads threads) {
+    List<CoreLoop> loops =
+        Stream.generate(() -> new CoreLoop(name, onFatalError, threads)).limit(loopCount).toList();
+    var pool =
+        new LoopPool(name, loops.stream().map(loop -> loop.iterations).toList(), maxThreadCount);
+    for (int index = 0; index < loopCount; index++) {
+      loops.get(index).poolEntry = pool.getEntry(index);
+    }
+    threads.watchdog().addPool(pool);
+    pool.start();
+    return loops;
   }
 
   private static void haltProcess(Throwable error) {
@@ -106,60 +130,101 @@ public final class CoreLoop implements Scheduler, Executor, AutoCloseable {
     }
   }
 
-  private void startOwnerThread() {
-    Thread previousOwner = owner;
-    Thread thread =
-        ThreadClass.LATENCY_CRITICAL.createThread(name, () -> runAsOwner(previousOwner));
-    owner = thread;
-    eventLoop.setOwner(thread);
-    thread.start();
+  private LoopPool.Entry getPoolEntry() {
+    return Objects.requireNonNull(poolEntry);
   }
 
-  private void runAsOwner(@Nullable Thread previousOwner) {
-    // Netty's allocator keeps per-thread buffers only for threads that are mapped to a loop.
-    ThreadExecutorMap.setCurrentExecutor(eventLoop);
-    try {
-      if (previousOwner == null) {
-        eventLoop.initialize();
-      } else {
-        previousOwner.setName(name + "-detached-turn");
-        turnRunner.detachRunningTurn(previousOwner);
-      }
-      while (!eventLoop.isShuttingDown()) {
-        long startNanos = hasWork() ? eventLoop.poll() : waitAndPoll();
-        long inputEndNanos = System.nanoTime();
-        // Deferred tasks submit the turns for the input that has just arrived.
-        runTasks(deferredTasks, MAX_DEFERRED_TASKS_PER_ITERATION);
-        if (turnRunner.hasTurns() && !turnRunner.runTurns()) {
-          return;
+  private void replaceThread() {
+    eventLoop.setOwner(null);
+    getPoolEntry().replaceThread();
+  }
+
+  /** The loop as its pool sees it. */
+  private final class Iterations implements LoopPool.Loop {
+    private final int pollDescriptor;
+    private volatile long deadlineNanos = System.nanoTime();
+
+    Iterations(int pollDescriptor) {
+      this.pollDescriptor = pollDescriptor;
+    }
+
+    @Override
+    public int getPollDescriptor() {
+      return pollDescriptor;
+    }
+
+    @Override
+    public boolean hasWork(long nowNanos) {
+      return eventLoop.hasTasks() || nowNanos - deadlineNanos >= 0;
+    }
+
+    @Override
+    public long getDeadlineNanos() {
+      return deadlineNanos;
+    }
+
+    @Override
+    public LoopPool.Result runIteration(boolean readsSockets) {
+      Thread previousOwner = owner;
+      owner = Thread.currentThread();
+      eventLoop.setOwner(owner);
+      // Netty's allocator keeps per-thread buffers only for threads that are mapped to a loop.
+      ThreadExecutorMap.setCurrentExecutor(eventLoop);
+      try {
+        if (previousOwner != null) {
+          previousOwner.setName(name + "-detached-turn");
+          turnRunner.detachRunningTurn(previousOwner);
         }
-        runTasks(deferredTasks, MAX_DEFERRED_TASKS_PER_ITERATION);
-        long handlersEndNanos = System.nanoTime();
-        runTasks(flushTasks, flushTasks.size());
-        long endNanos = System.nanoTime();
-        phaseTimer.recordIteration(
-            inputEndNanos - startNanos,
-            handlersEndNanos - inputEndNanos,
-            endNanos - handlersEndNanos,
-            endNanos);
-        iterationTotal++;
+        if (!runPhases(readsSockets)) {
+          return LoopPool.Result.THREAD_LOST;
+        }
+      } catch (Throwable e) {
+        fail(e);
+        return terminate();
       }
-    } catch (Throwable e) {
-      fail(e);
-    }
-    if (eventLoop.inEventLoop()) {
-      turnRunner.stop();
-      eventLoop.terminate();
-      threads.stop();
+      if (eventLoop.isShuttingDown()) {
+        return terminate();
+      }
+      deadlineNanos = System.nanoTime() + eventLoop.getTimerDelayNanos(MAX_IDLE_NANOS);
+      owner = null;
+      eventLoop.setOwner(null);
+      return turnRunner.hasTurns() || !deferredTasks.isEmpty() || !flushTasks.isEmpty()
+          ? LoopPool.Result.HAS_WORK
+          : LoopPool.Result.IDLE;
     }
   }
 
-  private long waitAndPoll() {
-    LockSupport.parkNanos(pacer.getSleepNanos(System.nanoTime()));
-    long waitStartNanos = System.nanoTime();
-    long startNanos = eventLoop.poll();
-    pacer.recordStart(waitStartNanos, startNanos);
-    return startNanos;
+  /** Returns false if a turn has kept the thread. */
+  private boolean runPhases(boolean readsSockets) {
+    long startNanos = System.nanoTime();
+    eventLoop.runEvents(readsSockets);
+    long inputEndNanos = System.nanoTime();
+    // Deferred tasks submit the turns for the input that has just arrived.
+    runTasks(deferredTasks, MAX_DEFERRED_TASKS_PER_ITERATION);
+    if (turnRunner.hasTurns() && !turnRunner.runTurns()) {
+      return false;
+    }
+    runTasks(deferredTasks, MAX_DEFERRED_TASKS_PER_ITERATION);
+    long handlersEndNanos = System.nanoTime();
+    runTasks(flushTasks, flushTasks.size());
+    long endNanos = System.nanoTime();
+    phaseTimer.recordIteration(
+        inputEndNanos - startNanos,
+        handlersEndNanos - inputEndNanos,
+        endNanos - handlersEndNanos,
+        endNanos);
+    iterationTotal++;
+    return true;
+  }
+
+  private LoopPool.Result terminate() {
+    if (!eventLoop.inEventLoop()) {
+      return LoopPool.Result.THREAD_LOST;
+    }
+    turnRunner.stop();
+    eventLoop.terminate();
+    threads.stop();
+    return LoopPool.Result.TERMINATED;
   }
 
   private static void runTasks(Queue<Runnable> tasks, int maxCount) {
@@ -167,10 +232,6 @@ public final class CoreLoop implements Scheduler, Executor, AutoCloseable {
     for (int count = 0; count < maxCount && (task = tasks.poll()) != null; count++) {
       task.run();
     }
-  }
-
-  private boolean hasWork() {
-    return turnRunner.hasTurns() || !deferredTasks.isEmpty() || !flushTasks.isEmpty();
   }
 
   /** Reports an exception from the core that a caller, such as a Netty pipeline, would swallow. */

@@ -1,7 +1,5 @@
 package dev.tenure.node.loop;
 
-import java.util.concurrent.TimeUnit;
-
 /**
  * Makes a loop with frequent input sleep between iterations, instead of being woken for each event.
  * Input that arrives meanwhile shares its wake-up, packets and syncs; see
@@ -10,27 +8,36 @@ import java.util.concurrent.TimeUnit;
  * <p>Invariant: a loop whose input is rarer than the interval is not delayed. Its sleep would be
  * followed by a wait, which doubles the wake-ups.
  *
- * <p>Thread: the loop.
+ * <p>Thread: the one that polls.
  */
 final class IterationPacer {
-  static final long INTERVAL_NANOS = TimeUnit.MICROSECONDS.toNanos(250);
 
   private static final int SMOOTHING_FACTOR = 32;
 
+  private final long intervalNanos;
   private long lastStartNanos;
-  private long meanWaitNanos = INTERVAL_NANOS;
+  private long meanWaitNanos;
+
+  IterationPacer(long intervalNanos) {
+    this.intervalNanos = intervalNanos;
+    meanWaitNanos = intervalNanos;
+  }
+
+  long getIntervalNanos() {
+    return intervalNanos;
+  }
 
   /** Records an iteration that started at {@code startNanos}, after a wait for input. */
   void recordStart(long waitStartNanos, long startNanos) {
-    long waitNanos = Math.min(startNanos - waitStartNanos, 8 * INTERVAL_NANOS);
+    long waitNanos = Math.min(startNanos - waitStartNanos, 8 * intervalNanos);
     meanWaitNanos += (waitNanos - meanWaitNanos) / SMOOTHING_FACTOR;
     lastStartNanos = startNanos;
   }
 
   /** Returns how long a loop without work of its own sleeps before it polls. */
   long getSleepNanos(long nowNanos) {
-    return meanWaitNanos < INTERVAL_NANOS / 8
-        ? Math.max(0, lastStartNanos + INTERVAL_NANOS - nowNanos)
+    return meanWaitNanos < intervalNanos / 8
+        ? Math.max(0, lastStartNanos + intervalNanos - nowNanos)
         : 0;
   }
 }

@@ -1,7 +1,6 @@
 package dev.tenure.node.loop;
 
 import java.util.List;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
@@ -18,11 +17,9 @@ public record NodeLoops(CoreLoop log, List<CoreLoop> shards) {
         && Runtime.getRuntime().availableProcessors() < MIN_PROCESSORS_FOR_LOG_THREAD) {
       return new NodeLoops(log, List.of(log));
     }
-    return new NodeLoops(
-        log,
-        IntStream.range(0, shardCount)
-            .mapToObj(index -> log.startSibling("tenure-shard-" + index))
-            .toList());
+    // One processor is left for the log, which must not wait for an object.
+    int maxThreadCount = Math.clamp(Runtime.getRuntime().availableProcessors() - 1L, 1, shardCount);
+    return new NodeLoops(log, log.startSiblings("tenure-shard", shardCount, maxThreadCount));
   }
 
   /** Returns the loops by the index that peers address them with. */

@@ -4,6 +4,7 @@ import dev.tenure.node.common.OperatorException;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.EventLoopGroup;
+import io.netty.channel.IoHandler;
 import io.netty.channel.IoHandlerFactory;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.epoll.Epoll;
@@ -15,6 +16,8 @@ import io.netty.channel.socket.ServerSocketChannel;
 import io.netty.channel.socket.SocketChannel;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.channel.socket.nio.NioSocketChannel;
+import io.netty.channel.unix.FileDescriptor;
+import java.lang.reflect.Field;
 import java.net.InetSocketAddress;
 
 /** Selects Netty's transport: epoll where it is available, and NIO elsewhere. */
@@ -23,6 +26,22 @@ public final class SocketTransport {
 
   static IoHandlerFactory createIoHandlerFactory() {
     return Epoll.isAvailable() ? EpollIoHandler.newFactory() : NioIoHandler.newFactory();
+  }
+
+  /**
+   * Returns the epoll descriptor of {@code handler}, which Netty does not expose, or -1 for NIO.
+   */
+  static int getPollDescriptor(IoHandler handler) {
+    if (!(handler instanceof EpollIoHandler)) {
+      return -1;
+    }
+    try {
+      Field field = EpollIoHandler.class.getDeclaredField("epollFd");
+      field.setAccessible(true);
+      return ((FileDescriptor) field.get(handler)).intValue();
+    } catch (ReflectiveOperationException e) {
+      throw new LinkageError("this version of Netty has no EpollIoHandler.epollFd", e);
+    }
   }
 
   /** Creates a group of daemon threads, which start on first use. */

@@ -16,12 +16,11 @@ import io.netty.util.concurrent.GlobalEventExecutor;
 import io.netty.util.concurrent.Promise;
 import java.util.Queue;
 import java.util.concurrent.TimeUnit;
-import java.util.function.BooleanSupplier;
 import org.jctools.queues.MpscUnboundedArrayQueue;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A Netty event loop that is driven from outside, and whose owning thread can change.
+ * A Netty event loop that never blocks, and that any thread can run between two iterations.
  *
  * <p>Invariant: the owner changes only while no Netty code is on the old owner's stack.
  *
@@ -31,71 +30,68 @@ import org.jspecify.annotations.Nullable;
 final class TransferableEventLoop extends AbstractScheduledEventExecutor implements IoEventLoop {
 
   private static final int MAX_TASKS_PER_POLL = 4096;
-  private static final long MAX_WAIT_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+  private static final IoHandlerContext NON_BLOCKING =
+      new IoHandlerContext() {
+        @Override
+        public boolean canBlock() {
+          return false;
+        }
+
+        @Override
+        public long delayNanos(long nowNanos) {
+          return 0;
+        }
+
+        @Override
+        public long deadlineNanos() {
+          return -1;
+        }
+      };
 
   private final Queue<Runnable> tasks = new MpscUnboundedArrayQueue<>(1024);
   private final Promise<Boolean> termination = GlobalEventExecutor.INSTANCE.newPromise();
 
   private final IoHandler ioHandler;
-  private final IoHandlerContext ioContext;
+  private final Runnable wakeUp;
   private volatile @Nullable Thread owner;
   private volatile boolean shuttingDown;
-  private long socketNanos;
 
-  /** The loop does not wait for I/O while {@code hasOtherWork} is true. */
-  TransferableEventLoop(BooleanSupplier hasOtherWork) {
+  /** {@code wakeUp} follows each queued task. */
+  TransferableEventLoop(Runnable wakeUp) {
+    this.wakeUp = wakeUp;
     ioHandler = SocketTransport.createIoHandlerFactory().newHandler(this);
-    ioContext =
-        new IoHandlerContext() {
-          @Override
-          public boolean canBlock() {
-            return tasks.isEmpty() && !hasOtherWork.getAsBoolean() && !hasScheduledTasks();
-          }
-
-          @Override
-          public long delayNanos(long nowNanos) {
-            return TransferableEventLoop.this.delayNanos(nowNanos, MAX_WAIT_NANOS);
-          }
-
-          @Override
-          public boolean shouldReportActiveIoTime() {
-            return true;
-          }
-
-          @Override
-          public void reportActiveIoTime(long activeNanos) {
-            socketNanos += activeNanos;
-          }
-
-          @Override
-          public long deadlineNanos() {
-            return nextScheduledTaskDeadlineNanos();
-          }
-        };
-  }
-
-  void setOwner(Thread thread) {
-    owner = thread;
-  }
-
-  void initialize() {
     ioHandler.initialize();
   }
 
-  /**
-   * Waits for work, then runs socket events, queued tasks and due timers, in that order. Returns
-   * the time at which the wait ended.
-   */
-  long poll() {
-    socketNanos = 0;
-    ioHandler.run(ioContext);
-    long startNanos = System.nanoTime() - socketNanos;
+  void setOwner(@Nullable Thread thread) {
+    owner = thread;
+  }
+
+  int getPollDescriptor() {
+    return SocketTransport.getPollDescriptor(ioHandler);
+  }
+
+  /** Any thread may call it. */
+  boolean hasTasks() {
+    return !tasks.isEmpty();
+  }
+
+  /** Returns the time until the next timer, and at most {@code maxNanos}. */
+  long getTimerDelayNanos(long maxNanos) {
+    return Math.min(maxNanos, delayNanos(ticker().nanoTime(), maxNanos));
+  }
+
+  /** Runs socket events, queued tasks and due timers, in that order. */
+  void runEvents(boolean readsSockets) {
+    if (readsSockets) {
+      ioHandler.run(NON_BLOCKING);
+    }
     runQueuedTasks();
     long nowNanos = ticker().nanoTime();
     for (Runnable timer; (timer = pollScheduledTask(nowNanos)) != null; ) {
       timer.run();
     }
-    return startNanos;
   }
 
   private void runQueuedTasks() {
@@ -120,8 +116,7 @@ final class TransferableEventLoop extends AbstractScheduledEventExecutor impleme
   public void execute(Runnable task) {
     if (!termination.isDone()) {
       tasks.add(task);
-      // The handler writes to its wake-up descriptor only if the owner is waiting.
-      ioHandler.wakeup();
+      wakeUp.run();
     }
   }
 

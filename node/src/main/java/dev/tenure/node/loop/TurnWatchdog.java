@@ -5,12 +5,14 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.locks.LockSupport;
 
 /**
- * The thread that samples the turns of all loops. It parks when none has run for a while.
+ * The thread that samples the turns of all loops, and the progress of their threads. It parks when
+ * none has run for a while.
  *
  * <p>Thread: any.
  */
 final class TurnWatchdog {
   private final List<TurnMonitor> monitors = new CopyOnWriteArrayList<>();
+  private final List<LoopPool> pools = new CopyOnWriteArrayList<>();
   private final Thread thread =
       Thread.ofPlatform().name("tenure-watchdog").daemon().unstarted(this::sampleTurns);
   private volatile boolean isParked;
@@ -23,6 +25,10 @@ final class TurnWatchdog {
   void stop() {
     isStopped = true;
     LockSupport.unpark(thread);
+  }
+
+  void addPool(LoopPool pool) {
+    pools.add(pool);
   }
 
   TurnMonitor addMonitor(Runnable onOverrun) {
@@ -42,6 +48,7 @@ final class TurnWatchdog {
     while (!isStopped) {
       LockSupport.parkNanos(TurnMonitor.SAMPLE_INTERVAL_NANOS);
       monitors.forEach(TurnMonitor::takeSample);
+      pools.forEach(LoopPool::checkProgress);
       if (areAllIdle()) {
         isParked = true;
         while (isParked && areAllIdle() && !isStopped) {

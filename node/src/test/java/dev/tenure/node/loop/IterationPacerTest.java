@@ -1,12 +1,13 @@
 package dev.tenure.node.loop;
 
-import static dev.tenure.node.loop.IterationPacer.INTERVAL_NANOS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import org.junit.jupiter.api.Test;
 
 class IterationPacerTest {
-  private final IterationPacer pacer = new IterationPacer();
+  private static final long INTERVAL_NANOS = 250_000;
+
+  private final IterationPacer pacer = new IterationPacer(INTERVAL_NANOS);
   private long nowNanos;
 
   @Test
