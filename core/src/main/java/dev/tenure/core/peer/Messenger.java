@@ -103,7 +103,7 @@ public final class Messenger implements FrameTransport.Receiver {
 
   /** Sends a copy of {@code message}, so the caller may reuse the writer. */
   public void send(Address target, Lane lane, Service service, ByteWriter message) {
-    sendFrame(target, lane, encodeFrame(service, Kind.MESSAGE, 0, message));
+    sendFrame(target, lane, encodeMessage(service, message));
   }
 
   public void send(Peer peer, Lane lane, Service service, ByteWriter message) {
@@ -112,7 +112,7 @@ public final class Messenger implements FrameTransport.Receiver {
 
   /** Sends one copy of {@code message} to all {@code peers}. */
   public void multicast(Iterable<Peer> peers, Lane lane, Service service, ByteWriter message) {
-    byte[] frame = encodeFrame(service, Kind.MESSAGE, 0, message);
+    byte[] frame = encodeMessage(service, message);
     for (Peer peer : peers) {
       sendFrame(Address.ofLog(peer), lane, frame);
     }
@@ -215,7 +215,12 @@ public final class Messenger implements FrameTransport.Receiver {
     }
   }
 
-  private void sendFrame(Address target, Lane lane, byte[] frame) {
+  /** Returns a frame for any number of calls of {@link #sendFrame}. */
+  public byte[] encodeMessage(Service service, ByteWriter message) {
+    return encodeFrame(service, Kind.MESSAGE, 0, message);
+  }
+
+  public void sendFrame(Address target, Lane lane, byte[] frame) {
     if (isLocal(target)) {
       localMessengers.deliverFrame(target.loopIndex(), lane, frame);
     } else {

@@ -12,6 +12,7 @@ import dev.tenure.core.log.EntryWindow;
 import dev.tenure.core.log.LogEntry;
 import dev.tenure.core.log.journal.CopyStore;
 import dev.tenure.core.log.journal.LogCopy;
+import dev.tenure.core.model.Address;
 import dev.tenure.core.model.IncarnationId;
 import dev.tenure.core.model.Peer;
 import dev.tenure.core.peer.Service;
@@ -19,7 +20,6 @@ import dev.tenure.core.port.PeerNetwork.Lane;
 import dev.tenure.wire.ByteReader;
 import dev.tenure.wire.ByteWriter;
 import dev.tenure.wire.MalformedDataException;
-import java.util.List;
 import org.agrona.collections.LongArrayQueue;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -379,24 +379,30 @@ public final class OwnerLog implements OwnLease.Holder, SegmentUploader.Listener
     }
   }
 
+  /** Followers that are equally far, which is the usual case, share one frame. */
   private void sendAppends() {
     long nowNanos = context.getNowNanos();
-    List<RemoteReplica> remotes = ensemble.getRemotes();
-    for (RemoteReplica remote : remotes) {
+    Append previous = null;
+    byte[] frame = null;
+    for (RemoteReplica remote : ensemble.getRemotes()) {
       EntryRun run;
       while ((run = remote.takeNextRun(entries, startedBarrier, nowNanos)) != null) {
-
-        new Append(
+        var append =
+            new Append(
                 incarnation,
                 remote.isOpened() ? 0 : remote.getCopyId(),
                 committedEnd,
                 entries.getStartOffset(),
                 uploader.getUploaded(),
                 startedBarrier,
-                run)
-            .write(message);
-        context.messenger().send(remote.getPeer(), Lane.INTERACTIVE, Service.APPEND, message);
-        message.truncateAndShrink(0);
+                run);
+        if (frame == null || !append.equals(previous)) {
+          previous = append;
+          append.write(message);
+          frame = context.messenger().encodeMessage(Service.APPEND, message);
+          message.truncateAndShrink(0);
+        }
+        context.messenger().sendFrame(Address.ofLog(remote.getPeer()), Lane.INTERACTIVE, frame);
       }
     }
   }
