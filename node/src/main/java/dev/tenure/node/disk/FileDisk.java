@@ -18,6 +18,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -35,14 +36,24 @@ public final class FileDisk implements Disk, AutoCloseable {
   private static final Done DONE = new Done();
   private static final int MAX_PENDING_CLOSES = 32;
 
+  /** A slower disk would delay the loop by more than the two wake-ups that an inline sync saves. */
+  private static final long MAX_INLINE_SYNC_NANOS = Long.getLong("x.inline", 600) * 1000;
+
+  private static final int MAX_INLINE_BYTES = 256 << 10;
+  private static final int SYNC_SMOOTHING_FACTOR = 16;
+
   private final Path directory;
   private final SyncMode syncMode;
   private final Executor loop;
   private final LongConsumer syncNanosRecorder;
   private final BlockWriter blockWriter;
-  private final ExecutorService orderedThread;
+  private final OrderedExecutor orderedThread;
   private final ExecutorService allocationThread;
   private final AtomicInteger pendingCloseCount = new AtomicInteger();
+
+  private @Nullable Consumer<Runnable> inlineRunner;
+
+  private volatile long meanSyncNanos;
 
   private interface FileAction {
     void run() throws IOException;
@@ -68,7 +79,8 @@ public final class FileDisk implements Disk, AutoCloseable {
     this.syncMode = selectSyncMode(directory, syncMode);
     blockWriter = new BlockWriter(this.syncMode);
     orderedThread =
-        createThread(ThreadClass.LATENCY_CRITICAL, "tenure-disk-" + directory.getFileName());
+        new OrderedExecutor(
+            createThread(ThreadClass.LATENCY_CRITICAL, "tenure-disk-" + directory.getFileName()));
     allocationThread =
         createThread(ThreadClass.BACKGROUND, "tenure-allocate-" + directory.getFileName());
   }
@@ -81,6 +93,13 @@ public final class FileDisk implements Disk, AutoCloseable {
     blockWriter = source.blockWriter;
     orderedThread = source.orderedThread;
     allocationThread = source.allocationThread;
+  }
+
+  /**
+   * Lets {@code runner} make small syncs on the loop's own thread, for as long as they are fast.
+   */
+  public void enableInlineSyncs(Consumer<Runnable> runner) {
+    inlineRunner = runner;
   }
 
   /** Returns a port on the same directory and threads, whose callbacks run on {@code otherLoop}. */
@@ -156,12 +175,18 @@ public final class FileDisk implements Disk, AutoCloseable {
           "write is not aligned or exceeds its array: offset=%d, length=%d, content.length=%d"
               .formatted(offset, length, content.length));
     }
+    Consumer<Runnable> runner = inlineRunner;
     submitAction(
-        orderedThread,
+        runner != null && length <= MAX_INLINE_BYTES && meanSyncNanos < MAX_INLINE_SYNC_NANOS
+            ? operation -> orderedThread.executeInline(operation, runner)
+            : orderedThread,
         () -> {
           long startNanos = System.nanoTime();
           blockWriter.writeAndSync(directory.resolve(name), offset, content, length);
-          syncNanosRecorder.accept(System.nanoTime() - startNanos);
+          long syncNanos = System.nanoTime() - startNanos;
+          long meanNanos = meanSyncNanos;
+          meanSyncNanos = meanNanos + (syncNanos - meanNanos) / SYNC_SMOOTHING_FACTOR;
+          syncNanosRecorder.accept(syncNanos);
         },
         callback);
   }

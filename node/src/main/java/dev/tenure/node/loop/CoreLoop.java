@@ -8,7 +8,6 @@ import io.netty.util.concurrent.ScheduledFuture;
 import io.netty.util.internal.ThreadExecutorMap;
 import java.util.ArrayDeque;
 import java.util.List;
-import java.util.Objects;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -52,11 +51,11 @@ public final class CoreLoop implements Scheduler, Executor, AutoCloseable {
   private final TurnRunner turnRunner;
   private final SharedThreads threads;
   private final Iterations iterations;
-  private LoopPool.@Nullable Entry poolEntry;
 
   /** The thread of the running iteration. Between iterations, one whose turn has overrun. */
   private @Nullable Thread owner;
 
+  private @Nullable Runnable blockingCall;
   private long iterationTotal;
 
   /**
@@ -80,7 +79,7 @@ public final class CoreLoop implements Scheduler, Executor, AutoCloseable {
     this.threads = threads;
     this.name = name;
     this.onFatalError = onFatalError;
-    eventLoop = new TransferableEventLoop(() -> getPoolEntry().wakeUp());
+    eventLoop = new TransferableEventLoop(this::wakeUp);
     iterations = new Iterations(eventLoop.getPollDescriptor());
     turnRunner =
         new TurnRunner(
@@ -114,9 +113,7 @@ public final class CoreLoop implements Scheduler, Executor, AutoCloseable {
         Stream.generate(() -> new CoreLoop(name, onFatalError, threads)).limit(loopCount).toList();
     var pool =
         new LoopPool(name, loops.stream().map(loop -> loop.iterations).toList(), maxThreadCount);
-    for (int index = 0; index < loopCount; index++) {
-      loops.get(index).poolEntry = pool.getEntry(index);
-    }
+
     threads.watchdog().addPool(pool);
     pool.start();
     return loops;
@@ -130,17 +127,18 @@ public final class CoreLoop implements Scheduler, Executor, AutoCloseable {
     }
   }
 
-  private LoopPool.Entry getPoolEntry() {
-    return Objects.requireNonNull(poolEntry);
+  private void wakeUp() {
+    iterations.wakeUp();
   }
 
   private void replaceThread() {
     eventLoop.setOwner(null);
-    getPoolEntry().replaceThread();
+    iterations.deadlineNanos = System.nanoTime();
+    iterations.replaceThread();
   }
 
   /** The loop as its pool sees it. */
-  private final class Iterations implements LoopPool.Loop {
+  private final class Iterations extends PooledLoop {
     private final int pollDescriptor;
     private volatile long deadlineNanos = System.nanoTime();
 
@@ -149,22 +147,17 @@ public final class CoreLoop implements Scheduler, Executor, AutoCloseable {
     }
 
     @Override
-    public int getPollDescriptor() {
+    int getPollDescriptor() {
       return pollDescriptor;
     }
 
     @Override
-    public boolean hasWork(long nowNanos) {
-      return eventLoop.hasTasks() || nowNanos - deadlineNanos >= 0;
+    long getIdleNanos(long nowNanos) {
+      return eventLoop.hasTasks() ? 0 : deadlineNanos - nowNanos;
     }
 
     @Override
-    public long getDeadlineNanos() {
-      return deadlineNanos;
-    }
-
-    @Override
-    public LoopPool.Result runIteration(boolean readsSockets) {
+    PooledLoop.Result runIteration(boolean readsSockets) {
       Thread previousOwner = owner;
       owner = Thread.currentThread();
       eventLoop.setOwner(owner);
@@ -176,7 +169,7 @@ public final class CoreLoop implements Scheduler, Executor, AutoCloseable {
           turnRunner.detachRunningTurn(previousOwner);
         }
         if (!runPhases(readsSockets)) {
-          return LoopPool.Result.THREAD_LOST;
+          return PooledLoop.Result.THREAD_LOST;
         }
       } catch (Throwable e) {
         fail(e);
@@ -185,12 +178,12 @@ public final class CoreLoop implements Scheduler, Executor, AutoCloseable {
       if (eventLoop.isShuttingDown()) {
         return terminate();
       }
-      deadlineNanos = System.nanoTime() + eventLoop.getTimerDelayNanos(MAX_IDLE_NANOS);
+      boolean hasWork = turnRunner.hasTurns() || !deferredTasks.isEmpty() || !flushTasks.isEmpty();
+      deadlineNanos =
+          System.nanoTime() + (hasWork ? 0 : eventLoop.getTimerDelayNanos(MAX_IDLE_NANOS));
       owner = null;
       eventLoop.setOwner(null);
-      return turnRunner.hasTurns() || !deferredTasks.isEmpty() || !flushTasks.isEmpty()
-          ? LoopPool.Result.HAS_WORK
-          : LoopPool.Result.IDLE;
+      return hasWork ? PooledLoop.Result.HAS_WORK : PooledLoop.Result.IDLE;
     }
   }
 
@@ -214,17 +207,19 @@ public final class CoreLoop implements Scheduler, Executor, AutoCloseable {
         endNanos - handlersEndNanos,
         endNanos);
     iterationTotal++;
-    return true;
+    Runnable call = blockingCall;
+    blockingCall = null;
+    return call == null || turnRunner.runBlockingCall(call);
   }
 
-  private LoopPool.Result terminate() {
+  private PooledLoop.Result terminate() {
     if (!eventLoop.inEventLoop()) {
-      return LoopPool.Result.THREAD_LOST;
+      return PooledLoop.Result.THREAD_LOST;
     }
     turnRunner.stop();
     eventLoop.terminate();
     threads.stop();
-    return LoopPool.Result.TERMINATED;
+    return PooledLoop.Result.TERMINATED;
   }
 
   private static void runTasks(Queue<Runnable> tasks, int maxCount) {
@@ -320,6 +315,14 @@ public final class CoreLoop implements Scheduler, Executor, AutoCloseable {
   @Override
   public void submitTurn(Turn turn) {
     turnRunner.submitTurn(turn);
+  }
+
+  /**
+   * Runs a short system call on the loop's thread, after this iteration's output. If it blocks for
+   * milliseconds, the loop moves to another thread as it does for a turn. One is pending at a time.
+   */
+  public void submitBlockingCall(Runnable call) {
+    blockingCall = call;
   }
 
   /** Any thread may call it. */

@@ -35,6 +35,7 @@ final class TurnRunner {
   private final TurnMonitor monitor;
   private final ExecutorService pool;
   private @Nullable Turn runningTurn;
+
   private int poolTurnCount;
   private int offLoopTurnCount;
   private long detachedTurnTotal;
@@ -79,17 +80,20 @@ final class TurnRunner {
     return true;
   }
 
+  /** Runs {@code call} like a turn, but does not count it as application code. */
+  boolean runBlockingCall(Runnable call) {
+    return runInline(new BlockingCall(call));
+  }
+
   private boolean runInline(Turn turn) {
     runningTurn = turn;
     long token = monitor.beginTurn();
     turn.run();
     if (!monitor.endTurn(token)) {
       Thread thread = Thread.currentThread();
-      loop.execute(
-          () -> {
-            HeapGuard.unwatchThread(thread);
-            completeOffLoopTurn(turn);
-          });
+      if (!(turn instanceof BlockingCall)) {
+        loop.execute(() -> completeDetachedTurn(turn, thread));
+      }
       return false;
     }
     // Application code may have set the flag, which would make a selector return at once forever.
@@ -103,10 +107,17 @@ final class TurnRunner {
   void detachRunningTurn(Thread previousOwner) {
     Turn turn = Objects.requireNonNull(runningTurn);
     runningTurn = null;
-    offLoopTurnCount++;
-    detachedTurnTotal++;
-    HeapGuard.watchThread(previousOwner);
-    turn.handleDetached(previousOwner::interrupt);
+    if (!(turn instanceof BlockingCall)) {
+      offLoopTurnCount++;
+      detachedTurnTotal++;
+      HeapGuard.watchThread(previousOwner);
+      turn.handleDetached(previousOwner::interrupt);
+    }
+  }
+
+  private void completeDetachedTurn(Turn turn, Thread thread) {
+    HeapGuard.unwatchThread(thread);
+    completeOffLoopTurn(turn);
   }
 
   private void startSlowTurns() {
@@ -154,6 +165,16 @@ final class TurnRunner {
 
   long getDetachedTurnTotal() {
     return detachedTurnTotal;
+  }
+
+  private record BlockingCall(Runnable call) implements Turn {
+    @Override
+    public void run() {
+      call.run();
+    }
+
+    @Override
+    public void complete() {}
   }
 
   /** Interrupts a pool thread only while it runs one particular turn. */

@@ -66,6 +66,14 @@ final class Feed {
       return entry;
     }
 
+    /** Returns an equal list, which most readers share, so that comparing two is cheap. */
+    List<String> sharePrefixes(List<String> prefixes) {
+      if (!prefixes.equals(latestPrefixes)) {
+        latestPrefixes = prefixes;
+      }
+      return latestPrefixes;
+    }
+
     boolean isAtEnd() {
       return position.next == null;
     }
@@ -118,6 +126,7 @@ final class Feed {
   private FeedEntry head = new FeedEntry(0, null, 0);
 
   private FeedEntry tail = head;
+  private List<String> latestPrefixes = List.of();
   private long endOffset;
 
   /** The length of the frames that the list holds. */

@@ -1,13 +1,9 @@
 package dev.tenure.core.session.output;
 
-import dev.tenure.core.port.Cancellable;
 import dev.tenure.core.port.Scheduler;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
-import java.util.TreeMap;
 
 /**
  * Decides when each producer of one shard's output runs. A send costs far more than the bytes in
@@ -26,22 +22,18 @@ public final class OutputStage {
 
   private static final int SLICE_COST_BYTES = 8 * SEND_COST_BYTES;
 
-  /** For answers, and again for other output. Each takes about 0.3 ms. */
-  static final int ITERATION_COST_BYTES = 32 * SEND_COST_BYTES;
-
-  /** Deadlines are in ticks of 2.1 ms, so that many share a timer. */
-  private static final int TICK_SHIFT = 21;
+  /** For answers, and again for other output. Each takes about 0.2 ms. */
+  static final int ITERATION_COST_BYTES = Integer.getInteger("x.budget", 16) * SEND_COST_BYTES;
 
   /** One frame of a 60 Hz display. */
-  private static final int MIN_FRAME_TICKS = 8;
+  private static final int MIN_FRAME_TICKS = 16;
 
-  private static final int MAX_FRAME_TICKS = 100;
+  private static final int MAX_FRAME_TICKS = 200;
 
   /** Longer than a period of 30 Hz, so that cursors travel with the Changes of a stroke. */
-  private static final int EPHEMERAL_EXTRA_TICKS = 11;
+  private static final int EPHEMERAL_EXTRA_TICKS = Integer.getInteger("x.eph", 22);
 
-  private static final int DELAY_WINDOW_TICKS = 50;
-  private static final long NO_TICK = Long.MAX_VALUE;
+  private static final int DELAY_WINDOW_TICKS = 100;
 
   /** How soon output has to leave, in rising order. */
   public enum Urgency {
@@ -169,18 +161,18 @@ public final class OutputStage {
   private final Map<Object, Owner> owners = new HashMap<>();
   private final RoundRobin answers = new RoundRobin(Urgency.ANSWER);
   private final RoundRobin others = new RoundRobin(Urgency.BULK);
-  private final TreeMap<Long, List<Handle>> delayedByTick = new TreeMap<>();
+  private final TimingWheel<Handle> delayedHandles;
   private final Runnable iterationTask = this::runIteration;
   private boolean isIterationDeferred;
   private long iterationTick;
-  private Cancellable timer = Cancellable.NONE;
-  private long timerTick = NO_TICK;
+
   private long delayWindowEndTick;
   private long windowMinDelayTicks;
   private long standingDelayTicks;
 
   public OutputStage(Scheduler scheduler) {
     this.scheduler = scheduler;
+    delayedHandles = new TimingWheel<>(scheduler, OutputStage::releaseHandle);
     delayWindowEndTick = getNowTick();
   }
 
@@ -196,14 +188,14 @@ public final class OutputStage {
    * that a CPU, a disk or the network is saturated, and frames then grow to twice its length.
    */
   public void recordCommitDelay(long delayNanos, long nowNanos) {
-    long nowTick = nowNanos >> TICK_SHIFT;
+    long nowTick = TimingWheel.toTicks(nowNanos);
     if (nowTick >= delayWindowEndTick) {
       boolean isContinuous = nowTick < delayWindowEndTick + DELAY_WINDOW_TICKS;
       standingDelayTicks = isContinuous ? windowMinDelayTicks : 0;
       delayWindowEndTick = nowTick + DELAY_WINDOW_TICKS;
       windowMinDelayTicks = Long.MAX_VALUE;
     }
-    windowMinDelayTicks = Math.min(windowMinDelayTicks, delayNanos >> TICK_SHIFT);
+    windowMinDelayTicks = Math.min(windowMinDelayTicks, TimingWheel.toTicks(delayNanos));
     standingDelayTicks = Math.min(standingDelayTicks, windowMinDelayTicks);
   }
 
@@ -217,35 +209,13 @@ public final class OutputStage {
     if (handle.dueTick <= nowTick) {
       handle.requestRun(Urgency.BULK);
     } else {
-      delayedByTick.computeIfAbsent(handle.dueTick, _ -> new ArrayList<>()).add(handle);
-      advanceTimer(handle.dueTick);
+      delayedHandles.addItem(handle, handle.dueTick);
     }
   }
 
-  private void advanceTimer(long tick) {
-    if (tick < timerTick) {
-      timer.cancel();
-      timerTick = tick;
-      timer =
-          scheduler.schedule(
-              Math.max(0, (tick << TICK_SHIFT) - scheduler.getMonotonicNanos()),
-              this::releaseDueHandles);
-    }
-  }
-
-  private void releaseDueHandles() {
-    long nowTick = Math.max(getNowTick(), timerTick);
-    timer = Cancellable.NONE;
-    timerTick = NO_TICK;
-    while (!delayedByTick.isEmpty() && delayedByTick.firstKey() <= nowTick) {
-      for (Handle handle : delayedByTick.pollFirstEntry().getValue()) {
-        if (handle.requested != Urgency.NONE && handle.dueTick <= nowTick) {
-          handle.requestRun(Urgency.BULK);
-        }
-      }
-    }
-    if (!delayedByTick.isEmpty()) {
-      advanceTimer(delayedByTick.firstKey());
+  private static void releaseHandle(Handle handle, long tick) {
+    if (handle.requested != Urgency.NONE && TimingWheel.isSameSlot(handle.dueTick, tick)) {
+      handle.requestRun(Urgency.BULK);
     }
   }
 
@@ -267,6 +237,6 @@ public final class OutputStage {
   }
 
   private long getNowTick() {
-    return scheduler.getMonotonicNanos() >> TICK_SHIFT;
+    return delayedHandles.getNowTick();
   }
 }

@@ -264,7 +264,8 @@ public final class SocketOutput implements OutputStage.Producer, Feed.Consumer {
         listener.handlePiecesTaken(piece.frame().getLength());
         return applyEvent(piece);
       }
-      case SessionEvent.PrefixesChanged(List<String> newPrefixes) -> prefixes = newPrefixes;
+      case SessionEvent.PrefixesChanged(List<String> newPrefixes) ->
+          prefixes = reader == null ? newPrefixes : reader.sharePrefixes(newPrefixes);
       case SessionEvent.FeedLeft _ -> leaveFeed();
       case SessionEvent.End end -> listener.handleEndReached(end);
       default -> {}

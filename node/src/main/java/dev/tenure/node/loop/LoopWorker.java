@@ -1,0 +1,134 @@
+package dev.tenure.node.loop;
+
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.ThreadFactory;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.locks.LockSupport;
+
+/**
+ * One thread of a {@link LoopPool}. In each round it polls the loops that are assigned to it with
+ * one system call, and runs an iteration of those that have work.
+ *
+ * <p>Thread: its own, except where a method says otherwise.
+ */
+final class LoopWorker {
+  private static final long MAX_WAIT_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+  /** What a worker reports to its pool. */
+  interface Listener {
+    void handleRoundEnded(LoopWorker worker, long durationNanos, long nowNanos);
+
+    void handleLoopTerminated();
+
+    boolean hasLiveLoops();
+  }
+
+  private final Listener listener;
+  private final ThreadFactory threadFactory;
+  private final IterationPacer pacer;
+  private final DescriptorPoller poller;
+  private final int[] descriptors;
+  private final AtomicBoolean isBlocked = new AtomicBoolean();
+  private volatile List<PooledLoop> loops = List.of();
+
+  /** Incremented at the start and at the end of each round: odd during one. */
+  private final AtomicLong roundState = new AtomicLong();
+
+  LoopWorker(Listener listener, ThreadFactory threadFactory, int maxLoopCount, long tickNanos) {
+    this.listener = listener;
+    this.threadFactory = threadFactory;
+    pacer = new IterationPacer(tickNanos);
+    poller = DescriptorPoller.create(maxLoopCount);
+    descriptors = new int[maxLoopCount];
+  }
+
+  /** Any thread may call it. */
+  void startThread() {
+    threadFactory.newThread(this::runRounds).start();
+  }
+
+  /** Any thread may call it. */
+  void assignLoops(List<PooledLoop> newLoops) {
+    newLoops.forEach(loop -> loop.setWorker(this));
+    loops = newLoops;
+    wakeUp();
+  }
+
+  /** Any thread may call it. */
+  List<PooledLoop> getLoops() {
+    return loops;
+  }
+
+  /** Any thread may call it. */
+  long getRoundState() {
+    return roundState.get();
+  }
+
+  /** Any thread may call it. */
+  void wakeUp() {
+    if (isBlocked.get() && isBlocked.compareAndSet(true, false)) {
+      poller.wakeUp();
+    }
+  }
+
+  private void runRounds() {
+    // A thread that replaces another starts inside that one's round.
+    roundState.addAndGet(roundState.get() % 2);
+    boolean hasWork = true;
+    while (listener.hasLiveLoops()) {
+      if (!hasWork) {
+        LockSupport.parkNanos(pacer.getSleepNanos(System.nanoTime()));
+      }
+      // Set before the loops are read, so that a change is either seen or followed by a wake-up.
+      isBlocked.set(!hasWork);
+      List<PooledLoop> polled = loops;
+      long waitStartNanos = System.nanoTime();
+      int readableMask =
+          poller.poll(descriptors, prepareDescriptors(polled, hasWork, waitStartNanos));
+      isBlocked.set(false);
+      long startNanos = System.nanoTime();
+      pacer.recordStart(waitStartNanos, startNanos);
+      roundState.incrementAndGet();
+      hasWork = false;
+      long nowNanos = startNanos;
+      for (int index = 0; index < polled.size(); index++) {
+        PooledLoop loop = polled.get(index);
+        boolean isReadable = (readableMask & (1 << index)) != 0;
+        if ((isReadable || loop.getIdleNanos(nowNanos) <= 0) && loop.tryClaim(this)) {
+          PooledLoop.Result result = loop.runIteration(isReadable);
+          if (result == PooledLoop.Result.THREAD_LOST) {
+            return;
+          }
+          long iterationStartNanos = nowNanos;
+          nowNanos = System.nanoTime();
+          hasWork |= result == PooledLoop.Result.HAS_WORK;
+          if (result == PooledLoop.Result.TERMINATED) {
+            // It stays claimed, so no thread polls it again.
+            listener.handleLoopTerminated();
+          } else {
+            loop.releaseClaim(this, nowNanos - iterationStartNanos);
+          }
+        }
+      }
+      roundState.incrementAndGet();
+      listener.handleRoundEnded(this, nowNanos - startNanos, nowNanos);
+    }
+  }
+
+  /** Returns how long the poll may wait. */
+  private long prepareDescriptors(List<PooledLoop> polled, boolean hasWork, long nowNanos) {
+    long timeoutNanos = hasWork ? 0 : MAX_WAIT_NANOS;
+    Arrays.fill(descriptors, -1);
+    for (int index = 0; index < polled.size(); index++) {
+      PooledLoop loop = polled.get(index);
+      if (loop.getRunner() == null) {
+        descriptors[index] = loop.getPollDescriptor();
+        timeoutNanos = Math.min(timeoutNanos, loop.getIdleNanos(nowNanos));
+      }
+    }
+    return Math.max(0, timeoutNanos);
+  }
+}
