@@ -9,6 +9,8 @@ import tools.jackson.databind.JsonNode;
 
 /** Formats the main figures of a load's JSON report as one line. */
 final class ResultLine {
+  private static final int SLOW_SECOND_MILLIS = 10;
+  private static final double MIN_LISTED_CORES = 0.25;
   private static final Pattern PLACEHOLDER = Pattern.compile("\\{([\\w/]+):(\\d)}");
 
   /**
@@ -59,7 +61,31 @@ final class ResultLine {
                         readValue(report, match.group(1)))));
       }
     }
+    List<JsonNode> seconds = report.path("confirmMillisBySecond").valueStream().toList();
+    line.add(
+        "%d of %d seconds with p99 over %d ms"
+            .formatted(
+                seconds.stream()
+                    .filter(second -> readValue(second, "p99") > SLOW_SECOND_MILLIS)
+                    .count(),
+                seconds.size(),
+                SLOW_SECOND_MILLIS));
+    report
+        .path("nodeThreads")
+        .propertyStream()
+        .filter(thread -> readValue(thread.getValue(), "cores") >= MIN_LISTED_CORES)
+        .forEach(thread -> line.add(describeThreads(thread.getKey(), thread.getValue())));
     return report.required("rate").asString() + ": " + line;
+  }
+
+  private static String describeThreads(String name, JsonNode usage) {
+    return String.format(
+        Locale.ROOT,
+        "%s run/wait %.2f/%.2f cores, %.0fk wake-ups/s",
+        name,
+        readValue(usage, "cores"),
+        readValue(usage, "waitingCores"),
+        readValue(usage, "wakeUpsPerSecond") / 1000);
   }
 
   private static double readValue(JsonNode report, String path) {
