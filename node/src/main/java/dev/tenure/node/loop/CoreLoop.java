@@ -112,7 +112,11 @@ public final class CoreLoop implements Scheduler, Executor, AutoCloseable {
     List<CoreLoop> loops =
         Stream.generate(() -> new CoreLoop(name, onFatalError, threads)).limit(loopCount).toList();
     var pool =
-        new LoopPool(name, loops.stream().map(loop -> loop.iterations).toList(), maxThreadCount);
+        new LoopPool(
+            name,
+            loops.stream().map(loop -> loop.iterations).toList(),
+            maxThreadCount,
+            threads.watchdog()::wakeUp);
 
     threads.watchdog().addPool(pool);
     pool.start();

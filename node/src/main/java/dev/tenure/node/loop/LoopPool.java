@@ -35,6 +35,7 @@ final class LoopPool implements LoopWorker.Listener {
   private final int maxThreadCount;
   private final ThreadFactory threadFactory;
   private final long tickNanos;
+  private final Runnable wakeWatchdog;
   private final AtomicInteger liveLoopCount;
   private final ReentrantLock lock = new ReentrantLock();
   private final List<LoopWorker> workers = new CopyOnWriteArrayList<>();
@@ -48,7 +49,13 @@ final class LoopPool implements LoopWorker.Listener {
   private long lastNeededNanos = sampleNanos;
   private int threadCount;
 
-  LoopPool(String name, List<? extends PooledLoop> loops, int maxThreadCount) {
+  /**
+   * {@code wakeWatchdog} makes another thread call {@link #relieveStalledThreads} until {@link
+   * #isIdle}.
+   */
+  LoopPool(
+      String name, List<? extends PooledLoop> loops, int maxThreadCount, Runnable wakeWatchdog) {
+    this.wakeWatchdog = wakeWatchdog;
     this.loops = loops;
     this.maxThreadCount = Math.min(maxThreadCount, loops.size());
     threadFactory = ThreadClass.LATENCY_CRITICAL.createFactory(name);
@@ -75,6 +82,23 @@ final class LoopPool implements LoopWorker.Listener {
       }
       watchedRoundStates[index] = state;
     }
+  }
+
+  /** Whether no thread is in a round that other threads could relieve. */
+  boolean isIdle() {
+    return workers.stream()
+        .noneMatch(worker -> worker.getRoundState() % 2 == 1 && canRelieve(worker));
+  }
+
+  @Override
+  public void handleRoundStarted(LoopWorker worker) {
+    if (canRelieve(worker)) {
+      wakeWatchdog.run();
+    }
+  }
+
+  private boolean canRelieve(LoopWorker worker) {
+    return maxThreadCount > 1 && worker.getLoops().size() > 1;
   }
 
   @Override

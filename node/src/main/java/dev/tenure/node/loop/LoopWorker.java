@@ -19,6 +19,8 @@ final class LoopWorker {
 
   /** What a worker reports to its pool. */
   interface Listener {
+    void handleRoundStarted(LoopWorker worker);
+
     void handleRoundEnded(LoopWorker worker, long durationNanos, long nowNanos);
 
     void handleLoopTerminated();
@@ -92,6 +94,7 @@ final class LoopWorker {
       long startNanos = System.nanoTime();
       pacer.recordStart(waitStartNanos, startNanos);
       roundState.incrementAndGet();
+      listener.handleRoundStarted(this);
       hasWork = false;
       long nowNanos = startNanos;
       for (int index = 0; index < polled.size(); index++) {

@@ -37,7 +37,7 @@ final class TurnWatchdog {
     return monitor;
   }
 
-  private void wakeUp() {
+  void wakeUp() {
     if (isParked) {
       isParked = false;
       LockSupport.unpark(thread);
@@ -60,6 +60,7 @@ final class TurnWatchdog {
   }
 
   private boolean areAllIdle() {
-    return monitors.stream().allMatch(TurnMonitor::isIdle);
+    return monitors.stream().allMatch(TurnMonitor::isIdle)
+        && pools.stream().allMatch(LoopPool::isIdle);
   }
 }

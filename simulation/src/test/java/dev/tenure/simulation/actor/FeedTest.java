@@ -272,6 +272,20 @@ class FeedTest {
     assertThat(viewer.packetCount).isBetween(50, 70);
   }
 
+  @Test
+  void doesNotDelayAChangeForTheReceiversOwnCursor() {
+    List<TestSocket> sockets = connectSockets(SOCKET_COUNT, List.of());
+    TestSocket mover = sockets.get(1);
+    for (int count = 1; count <= 20; count++) {
+      fleet.runFor(Duration.ofMillis(100));
+      mover.write(new ClientFrame.Ephemeral("cursor", new byte[1]));
+      sockets.getFirst().startSend("append s/log x");
+      fleet.runFor(Duration.ofMillis(5));
+
+      assertThat(readLog(mover.frames)).hasSize(count);
+    }
+  }
+
   private void writeMegabyte() {
     for (int count = 0; count < 50; count++) {
       fleet.post(FIRST, "fill s/paste 20000;append s/log x");

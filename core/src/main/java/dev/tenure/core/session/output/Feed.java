@@ -27,6 +27,8 @@ final class Feed {
 
   /** What a feed needs from a socket. */
   interface Consumer {
+    long getConnectionId();
+
     void requestRun(Urgency urgency);
 
     /** Whether it cannot take frames now. */
@@ -170,22 +172,38 @@ final class Feed {
     if (frame.isEphemeral()) {
       replaceEphemeral(frame, entry);
     }
-    wakeReaders(frame);
+    if (frame.isEphemeral()) {
+      wakeForEphemeral(excludedId);
+    } else {
+      wakeForOther();
+    }
   }
 
-  private void wakeReaders(EncodedFrame frame) {
-    List<Reader> woken = frame.isEphemeral() ? awaitingEphemeral : awaitingOther;
-    for (int index = 0; index < woken.size(); index++) {
-      Reader reader = woken.get(index);
-      if (frame.isEphemeral()) {
+  /** The sender may stay behind its own frames, because it has at most one for each channel. */
+  private void wakeForEphemeral(long senderId) {
+    Reader sender = null;
+    for (int index = 0; index < awaitingEphemeral.size(); index++) {
+      Reader reader = awaitingEphemeral.get(index);
+      if (reader.consumer.getConnectionId() == senderId) {
+        sender = reader;
+      } else {
         reader.awaitsEphemeral = false;
         reader.consumer.requestRun(Urgency.EPHEMERAL);
-      } else {
-        reader.awaitsOther = false;
-        reader.consumer.requestRun(Urgency.NEXT_FRAME);
       }
     }
-    woken.clear();
+    awaitingEphemeral.clear();
+    if (sender != null) {
+      awaitingEphemeral.add(sender);
+    }
+  }
+
+  private void wakeForOther() {
+    for (int index = 0; index < awaitingOther.size(); index++) {
+      Reader reader = awaitingOther.get(index);
+      reader.awaitsOther = false;
+      reader.consumer.requestRun(Urgency.NEXT_FRAME);
+    }
+    awaitingOther.clear();
   }
 
   private void replaceEphemeral(EncodedFrame frame, FeedEntry entry) {

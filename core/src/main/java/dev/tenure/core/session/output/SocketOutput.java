@@ -145,6 +145,11 @@ public final class SocketOutput implements OutputStage.Producer, Feed.Consumer {
   }
 
   @Override
+  public long getConnectionId() {
+    return connectionId;
+  }
+
+  @Override
   public boolean isBlocked() {
     return !socket.isWritable() || isWaitingForPiece();
   }

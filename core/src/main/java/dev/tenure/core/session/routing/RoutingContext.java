@@ -117,7 +117,7 @@ final class RoutingContext {
   }
 
   private ShardPeer toPeer() {
-    return new ShardPeer(scheduler, directory, memory);
+    return new ShardPeer(scheduler, directory, output);
   }
 
   boolean isLocal(Member member) {

@@ -21,6 +21,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.UUID;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -33,6 +34,9 @@ import org.jspecify.annotations.Nullable;
 final class ShardLink implements EndpointDirectory {
   /** The tasks of one loop for the other. */
   private static final class Direction {
+    private static final int MAX_QUEUED_BATCH_COUNT = 256;
+
+    private final AtomicInteger queuedBatchCount = new AtomicInteger();
     private final Scheduler source;
     private final Scheduler target;
     private List<Runnable> batch = new ArrayList<>();
@@ -52,7 +56,16 @@ final class ShardLink implements EndpointDirectory {
     private void flush() {
       List<Runnable> tasks = batch;
       batch = new ArrayList<>();
-      target.execute(() -> tasks.forEach(Runnable::run));
+      queuedBatchCount.incrementAndGet();
+      target.execute(
+          () -> {
+            queuedBatchCount.decrementAndGet();
+            tasks.forEach(Runnable::run);
+          });
+    }
+
+    boolean isBehind() {
+      return queuedBatchCount.get() > MAX_QUEUED_BATCH_COUNT;
     }
   }
 
@@ -75,11 +88,14 @@ final class ShardLink implements EndpointDirectory {
 
           @Override
           public void publishFrame(long feedId, EncodedFrame frame, long excludedId) {
-            frame.retain(objects.memory());
+            if (frame.isEphemeral() && toSockets.isBehind()) {
+              return;
+            }
+            objects.output().retainFrame(frame);
             toSockets.post(
                 () -> {
                   feeds.publishFrame(feedId, frame, excludedId);
-                  frame.release(sockets.memory());
+                  sockets.output().releaseFrame(frame);
                 });
           }
         };

@@ -44,6 +44,11 @@ class FeedReaderTest {
       clients.add(this);
     }
 
+    @Override
+    public long getConnectionId() {
+      return 1;
+    }
+
     /** Returns the number of entries that it has passed, the empty ones included. */
     int readEntries(int maxCount) {
       int count = 0;

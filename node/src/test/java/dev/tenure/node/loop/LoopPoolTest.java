@@ -1,0 +1,121 @@
+package dev.tenure.node.loop;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.Random;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.locks.LockSupport;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+@Timeout(60)
+class LoopPoolTest {
+  private static final int LOOP_COUNT = 4;
+
+  private final CompletableFuture<Throwable> fatalError = new CompletableFuture<>();
+  private final CoreLoop first = CoreLoop.start("test-log", fatalError::complete);
+  private final List<CoreLoop> loops = first.startSiblings("test-shard", LOOP_COUNT, LOOP_COUNT);
+
+  @AfterEach
+  void closeLoops() {
+    loops.forEach(CoreLoop::close);
+    first.close();
+    assertThat(fatalError).isNotDone();
+  }
+
+  @Test
+  void addsThreadsForBusyLoopsAndGivesThemBack() {
+    waitForThreadCount(1);
+    var isBusy = new AtomicBoolean(true);
+    loops.forEach(loop -> loop.execute(() -> keepBusy(loop, isBusy)));
+    waitForThreadCount(LOOP_COUNT);
+
+    isBusy.set(false);
+    waitForThreadCount(1);
+  }
+
+  @Test
+  void movesTheOtherLoopsOffAThreadThatStalls() {
+    waitForThreadCount(1);
+    var release = new CompletableFuture<Boolean>();
+    var isStalled = new CompletableFuture<Boolean>();
+    loops
+        .getFirst()
+        .execute(
+            () -> {
+              isStalled.complete(true);
+              release.join();
+            });
+    isStalled.join();
+
+    for (CoreLoop loop : loops.subList(1, LOOP_COUNT)) {
+      assertThat(findThread(loop).getName()).startsWith("test-shard");
+    }
+    release.complete(true);
+  }
+
+  @Test
+  void runsEachTaskOnceAndInOrderWhileLoopsMove() {
+    var counts = new long[LOOP_COUNT];
+    var random = new Random(1);
+    int taskCount = 20_000;
+    for (int number = 0; number < taskCount; number++) {
+      long expectedCount = number;
+      for (int index = 0; index < LOOP_COUNT; index++) {
+        int loopIndex = index;
+        long sleepNanos = random.nextInt(2000) == 0 ? 6_000_000 : 0;
+        loops
+            .get(index)
+            .execute(
+                () -> {
+                  assertThat(counts[loopIndex]++).isEqualTo(expectedCount);
+                  LockSupport.parkNanos(sleepNanos);
+                });
+      }
+      LockSupport.parkNanos(number % 2000 == 0 ? 250_000_000 : 0);
+    }
+
+    loops.forEach(LoopPoolTest::findThread);
+    assertThat(counts).containsOnly(taskCount);
+  }
+
+  @Test
+  void continuesOnAnotherThreadWhileABlockingCallHangs() {
+    var release = new CompletableFuture<Boolean>();
+    var callThread = new CompletableFuture<Thread>();
+    first.execute(
+        () ->
+            first.submitBlockingCall(
+                () -> {
+                  callThread.complete(Thread.currentThread());
+                  release.join();
+                }));
+
+    assertThat(callThread.join()).isNotEqualTo(findThread(first));
+    CoreLoop.Status status =
+        first.<CoreLoop.Status>startOperation(reply -> reply.accept(first.getStatus())).join();
+    assertThat(status.detachedTurnTotal()).isZero();
+    release.complete(true);
+  }
+
+  private void waitForThreadCount(int expectedCount) {
+    while (loops.stream().map(LoopPoolTest::findThread).distinct().count() != expectedCount) {
+      LockSupport.parkNanos(5_000_000);
+      assertThat(Thread.currentThread().isInterrupted()).isFalse();
+    }
+  }
+
+  private static Thread findThread(CoreLoop loop) {
+    return loop.<Thread>startOperation(reply -> reply.accept(Thread.currentThread())).join();
+  }
+
+  private static void keepBusy(CoreLoop loop, AtomicBoolean isBusy) {
+    LockSupport.parkNanos(100_000);
+    if (isBusy.get()) {
+      loop.deferFlush(() -> keepBusy(loop, isBusy));
+    }
+  }
+}
