@@ -37,6 +37,9 @@ public final class CoreLoop implements Scheduler, Executor, AutoCloseable {
 
   private static final int MAX_DEFERRED_TASKS_PER_ITERATION = 100_000;
 
+  /** The threads for slow turns, of all loops of a pool. */
+  private static final int MAX_SLOW_TURN_COUNT = 1024;
+
   private static final long MAX_DELAY_NANOS = Long.MAX_VALUE / 4;
   private static final long MAX_IDLE_NANOS = TimeUnit.SECONDS.toNanos(1);
   private static final long CLOSE_TIMEOUT_SECONDS = 5;
@@ -75,7 +78,8 @@ public final class CoreLoop implements Scheduler, Executor, AutoCloseable {
     }
   }
 
-  private CoreLoop(String name, Consumer<Throwable> onFatalError, SharedThreads threads) {
+  private CoreLoop(
+      String name, Consumer<Throwable> onFatalError, SharedThreads threads, int loopCount) {
     this.threads = threads;
     this.name = name;
     this.onFatalError = onFatalError;
@@ -83,7 +87,11 @@ public final class CoreLoop implements Scheduler, Executor, AutoCloseable {
     iterations = new Iterations(eventLoop.getPollDescriptor());
     turnRunner =
         new TurnRunner(
-            name, eventLoop, threads.watchdog().addMonitor(this::replaceThread), this::fail);
+            name,
+            eventLoop,
+            threads.watchdog().addMonitor(this::replaceThread),
+            this::fail,
+            Math.ceilDiv(MAX_SLOW_TURN_COUNT, loopCount));
   }
 
   /** Starts a loop on a daemon thread. An exception that reaches it halts the process. */
@@ -110,7 +118,9 @@ public final class CoreLoop implements Scheduler, Executor, AutoCloseable {
       Consumer<Throwable> onFatalError,
       SharedThreads threads) {
     List<CoreLoop> loops =
-        Stream.generate(() -> new CoreLoop(name, onFatalError, threads)).limit(loopCount).toList();
+        Stream.generate(() -> new CoreLoop(name, onFatalError, threads, loopCount))
+            .limit(loopCount)
+            .toList();
     var pool =
         new LoopPool(
             name,

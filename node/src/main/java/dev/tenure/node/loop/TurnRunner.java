@@ -26,7 +26,6 @@ final class TurnRunner {
   private static final long BATCH_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
 
   private static final int TURNS_PER_CLOCK_READ = 8;
-  private static final int MAX_POOL_TURNS = 1024;
 
   private final Queue<Turn> inlineTurns = new ArrayDeque<>();
   private final Queue<Turn> slowTurns = new ArrayDeque<>();
@@ -34,13 +33,20 @@ final class TurnRunner {
   private final Consumer<Throwable> onFatalError;
   private final TurnMonitor monitor;
   private final ExecutorService pool;
+  private final int maxPoolTurnCount;
   private @Nullable Turn runningTurn;
 
   private int poolTurnCount;
   private int offLoopTurnCount;
   private long detachedTurnTotal;
 
-  TurnRunner(String name, Executor loop, TurnMonitor monitor, Consumer<Throwable> onFatalError) {
+  TurnRunner(
+      String name,
+      Executor loop,
+      TurnMonitor monitor,
+      Consumer<Throwable> onFatalError,
+      int maxPoolTurnCount) {
+    this.maxPoolTurnCount = maxPoolTurnCount;
     this.loop = loop;
     this.onFatalError = onFatalError;
     this.monitor = monitor;
@@ -121,7 +127,7 @@ final class TurnRunner {
   }
 
   private void startSlowTurns() {
-    while (poolTurnCount < MAX_POOL_TURNS && !slowTurns.isEmpty()) {
+    while (poolTurnCount < maxPoolTurnCount && !slowTurns.isEmpty()) {
       Turn turn = slowTurns.remove();
       poolTurnCount++;
       offLoopTurnCount++;
