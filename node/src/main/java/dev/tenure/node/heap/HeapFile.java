@@ -16,7 +16,7 @@ import java.util.stream.Stream;
  *
  * <p>Invariant: the file is opened read-only, so no content changes. Thread: any.
  */
-public record HeapFile(FileChannel channel) {
+public record HeapFile(int descriptor, FileChannel channel) {
   private static final Path DESCRIPTOR_DIRECTORY = Path.of("/proc/self/fd");
   private static final String LINK_TARGET = "/memfd:java_heap (deleted)";
 
@@ -28,6 +28,7 @@ public record HeapFile(FileChannel channel) {
           ? Optional.empty()
           : Optional.of(
               new HeapFile(
+                  descriptors.getFirst(),
                   FileChannel.open(DESCRIPTOR_DIRECTORY.resolve("" + descriptors.getFirst()))));
     } catch (IOException e) {
       return Optional.empty();
@@ -56,6 +57,9 @@ public record HeapFile(FileChannel channel) {
   }
 
   void allocatePages(long offset, long byteCount) {
+    if (!Boolean.getBoolean("x.small") && HugePages.tryAllocate(descriptor, offset, byteCount)) {
+      return;
+    }
     try (Arena arena = Arena.ofConfined()) {
       channel.map(FileChannel.MapMode.READ_ONLY, offset, byteCount, arena).load();
     } catch (IOException e) {
