@@ -1,35 +1,46 @@
 package dev.tenure.node.loop;
 
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.ReentrantLock;
-import org.jspecify.annotations.Nullable;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
- * Assigns a set of loops to as few threads as keep their queueing delay low. A thread is added as
- * soon as rounds get long, or one stalls, and is given back when the others have had room for its
- * loops for a while. Loops are packed by their measured cost. See journal/loop-threads.md.
+ * Assigns a set of loops to as few threads as keep their queueing delay low. A thread's loops are
+ * split as soon as it is behind, and two threads are merged when their measured loads have allowed
+ * that for a while. See journal/loop-threads.md.
  *
- * <p>Invariant: each loop is assigned to exactly one of the first {@code threadCount} workers.
+ * <p>Invariant: each loop is assigned to exactly one worker. A worker without loops is blocked.
  *
  * <p>Thread: any. The workers only try the lock, so none waits for another.
  */
 final class LoopPool implements LoopWorker.Listener {
-  /** A thread whose loops take more of its time is relieved. */
+  /** A thread whose loops take more of its time is split. */
   private static final double MAX_LOAD = Long.getLong("x.max", 85) / 100.0;
 
   /** A thread is given back if none of the others then has more. */
-  private static final double COMPACTED_LOAD = MAX_LOAD - 0.15;
+  private static final double MERGED_LOAD = MAX_LOAD - 0.12;
 
-  private static final long LONG_ROUND_NANOS = Long.getLong("x.long", 2000) * 1000;
+  private static final long LONG_ROUND_NANOS = TimeUnit.MILLISECONDS.toNanos(3);
   private static final long SAMPLE_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
-  private static final long COMPACTION_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
-  private static final double SMOOTHING_FACTOR = 4;
+
+  /** After a split for load. A split for one long round is undone at the next sample. */
+  private static final long MERGE_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+
+  private static final double SMOOTHING_FACTOR = 8;
+
+  /** A loop without a measured cost still counts, so that a sudden burst is spread. */
+  private static final double MIN_LOAD = 0.001;
 
   private final List<? extends PooledLoop> loops;
   private final int maxThreadCount;
@@ -44,22 +55,24 @@ final class LoopPool implements LoopWorker.Listener {
   private final double[] loads;
 
   private final long[] sampledBusyNanos;
+
+  /** Owned by the watchdog. */
   private final long[] watchedRoundStates;
+
   private volatile long sampleNanos = System.nanoTime();
-  private long lastNeededNanos = sampleNanos;
-  private int threadCount;
+  private long nextMergeNanos = sampleNanos;
 
   /**
-   * {@code wakeWatchdog} makes another thread call {@link #relieveStalledThreads} until {@link
+   * {@code wakeWatchdog} makes another thread call {@link #splitStalledWorkers} until {@link
    * #isIdle}.
    */
   LoopPool(
       String name, List<? extends PooledLoop> loops, int maxThreadCount, Runnable wakeWatchdog) {
-    this.wakeWatchdog = wakeWatchdog;
     this.loops = loops;
     this.maxThreadCount = Math.min(maxThreadCount, loops.size());
+    this.wakeWatchdog = wakeWatchdog;
     threadFactory = ThreadClass.LATENCY_CRITICAL.createFactory(name);
-    tickNanos = Long.getLong(name.contains("log") ? "x.logTick" : "x.tick", 250) * 1000;
+    tickNanos = Long.getLong(name.contains("log") ? "x.logTick" : "x.tick", 350) * 1000;
     liveLoopCount = new AtomicInteger(loops.size());
     loads = new double[loops.size()];
     sampledBusyNanos = new long[loops.size()];
@@ -67,18 +80,18 @@ final class LoopPool implements LoopWorker.Listener {
   }
 
   void start() {
-    runLocked(() -> assignLoops(packLoops(1, null)));
+    runLocked(() -> addWorker().assignLoops(List.copyOf(loops)));
   }
 
   /**
    * Takes the waiting loops from a thread that was in its current round at the previous call too.
    */
-  void relieveStalledThreads() {
+  void splitStalledWorkers() {
     for (int index = 0; index < workers.size(); index++) {
       LoopWorker worker = workers.get(index);
       long state = worker.getRoundState();
-      if (state % 2 == 1 && state == watchedRoundStates[index]) {
-        runLocked(() -> relieveWorker(worker, true));
+      if (state % 2 == 1 && state == watchedRoundStates[index] && canSplit(worker)) {
+        runLocked(() -> splitWorker(worker, loop -> worker.equals(loop.getRunner())));
       }
       watchedRoundStates[index] = state;
     }
@@ -87,24 +100,20 @@ final class LoopPool implements LoopWorker.Listener {
   /** Whether no thread is in a round that other threads could relieve. */
   boolean isIdle() {
     return workers.stream()
-        .noneMatch(worker -> worker.getRoundState() % 2 == 1 && canRelieve(worker));
+        .noneMatch(worker -> worker.getRoundState() % 2 == 1 && canSplit(worker));
   }
 
   @Override
   public void handleRoundStarted(LoopWorker worker) {
-    if (canRelieve(worker)) {
+    if (canSplit(worker)) {
       wakeWatchdog.run();
     }
   }
 
-  private boolean canRelieve(LoopWorker worker) {
-    return maxThreadCount > 1 && worker.getLoops().size() > 1;
-  }
-
   @Override
   public void handleRoundEnded(LoopWorker worker, long durationNanos, long nowNanos) {
-    if (durationNanos > LONG_ROUND_NANOS) {
-      runLocked(() -> relieveWorker(worker, false));
+    if (durationNanos > LONG_ROUND_NANOS && canSplit(worker)) {
+      runLocked(() -> splitByLoad(worker));
     } else if (nowNanos - sampleNanos >= SAMPLE_NANOS && maxThreadCount > 1) {
       runLocked(this::balanceLoads);
     }
@@ -122,6 +131,10 @@ final class LoopPool implements LoopWorker.Listener {
     return liveLoopCount.get() > 0;
   }
 
+  private boolean canSplit(LoopWorker worker) {
+    return maxThreadCount > 1 && worker.getLoops().size() > 1;
+  }
+
   private void runLocked(Runnable action) {
     if (lock.tryLock()) {
       try {
@@ -132,94 +145,104 @@ final class LoopPool implements LoopWorker.Listener {
     }
   }
 
-  private void relieveWorker(LoopWorker worker, boolean isStalled) {
-    lastNeededNanos = System.nanoTime();
-    if (worker.getLoops().size() > 1 && threadCount < maxThreadCount) {
-      assignLoops(packLoops(threadCount + 1, isStalled ? worker : null));
-    }
-  }
-
   private void balanceLoads() {
     long nowNanos = System.nanoTime();
+    long elapsedNanos = Math.max(1, nowNanos - sampleNanos);
     for (int index = 0; index < loads.length; index++) {
       long busyNanos = loops.get(index).getBusyNanosTotal();
-      double load =
-          Math.min(1, (double) (busyNanos - sampledBusyNanos[index]) / (nowNanos - sampleNanos));
+      double load = Math.min(1, (double) (busyNanos - sampledBusyNanos[index]) / elapsedNanos);
       loads[index] += (load - loads[index]) / SMOOTHING_FACTOR;
       sampledBusyNanos[index] = busyNanos;
     }
     sampleNanos = nowNanos;
-    double sharedLoad = getHighestSharedLoad(workers.stream().map(LoopWorker::getLoops).toList());
-    if (sharedLoad > MAX_LOAD) {
-      lastNeededNanos = nowNanos;
-      List<List<PooledLoop>> repacked = packLoops(threadCount, null);
-      if (getHighestSharedLoad(repacked) < Math.max(COMPACTED_LOAD, sharedLoad - 0.15)) {
-        assignLoops(repacked);
-      } else if (threadCount < maxThreadCount) {
-        assignLoops(packLoops(threadCount + 1, null));
+    for (LoopWorker worker : workers) {
+      if (canSplit(worker) && sumLoads(worker.getLoops()) > MAX_LOAD) {
+        nextMergeNanos = nowNanos + MERGE_DELAY_NANOS;
+        splitByLoad(worker);
       }
-    } else if (threadCount > 1) {
-      List<List<PooledLoop>> compacted = packLoops(threadCount - 1, null);
-      if (getHighestSharedLoad(compacted) > COMPACTED_LOAD) {
-        lastNeededNanos = nowNanos;
-      } else if (nowNanos - lastNeededNanos > COMPACTION_DELAY_NANOS) {
-        lastNeededNanos = nowNanos - COMPACTION_DELAY_NANOS / 2;
-        assignLoops(compacted);
-      }
+    }
+    if (nowNanos - nextMergeNanos >= 0) {
+      mergeLightestWorker();
     }
   }
 
-  /** Returns the highest load of a thread with several loops. One loop cannot be divided. */
-  private double getHighestSharedLoad(List<List<PooledLoop>> assignment) {
-    double highest = 0;
-    for (List<PooledLoop> assigned : assignment) {
-      highest = Math.max(highest, assigned.size() > 1 ? sumLoads(assigned) : 0);
-    }
-    return highest;
-  }
-
-  private double sumLoads(List<PooledLoop> assigned) {
-    double sum = 0;
-    for (PooledLoop loop : assigned) {
-      // A loop without a measured cost still counts, so that a sudden burst is spread.
-      sum += Math.max(0.001, loads[loops.indexOf(loop)]);
-    }
-    return sum;
+  /** The costliest loop stays, so a crowded object keeps its thread and loses its neighbours. */
+  private void splitByLoad(LoopWorker worker) {
+    List<List<PooledLoop>> halves = List.of(new ArrayList<>(), new ArrayList<>());
+    distributeLoops(worker.getLoops(), halves);
+    splitWorker(worker, halves.getFirst()::contains);
   }
 
   /**
-   * Gives each loop, the costliest first, to the least loaded worker other than {@code stalled}.
+   * Moves the loops that do not stay to an idle worker, or else to one that is much less loaded.
    */
-  private List<List<PooledLoop>> packLoops(int workerCount, @Nullable LoopWorker stalled) {
-    var assignment = new ArrayList<List<PooledLoop>>();
-    for (int index = 0; index < workerCount; index++) {
-      assignment.add(new ArrayList<>());
+  private void splitWorker(LoopWorker source, Predicate<PooledLoop> stays) {
+    Map<Boolean, List<PooledLoop>> parts =
+        source.getLoops().stream().collect(Collectors.partitioningBy(stays));
+    List<PooledLoop> moved = Objects.requireNonNull(parts.get(false));
+    LoopWorker target = listByLoad().getFirst();
+    if (!target.getLoops().isEmpty() && workers.size() < maxThreadCount) {
+      target = addWorker();
     }
-    int stalledIndex = workers.indexOf(stalled);
-    var byCost = new ArrayList<PooledLoop>(loops);
-    byCost.sort(Comparator.comparingDouble(loop -> -loads[loops.indexOf(loop)]));
-    for (PooledLoop loop : byCost) {
-      int bestIndex = stalledIndex == 0 ? 1 : 0;
-      for (int index = 0; index < workerCount; index++) {
-        if (index != stalledIndex
-            && sumLoads(assignment.get(index)) < sumLoads(assignment.get(bestIndex))) {
-          bestIndex = index;
-        }
-      }
-      boolean isStuck = stalled != null && stalled.equals(loop.getRunner());
-      assignment.get(isStuck ? stalledIndex : bestIndex).add(loop);
+    List<PooledLoop> combined = Stream.concat(target.getLoops().stream(), moved.stream()).toList();
+    if (target.getLoops().isEmpty() || sumLoads(combined) < sumLoads(source.getLoops())) {
+      source.assignLoops(Objects.requireNonNull(parts.get(true)));
+      target.assignLoops(combined);
     }
-    return assignment;
   }
 
-  private void assignLoops(List<List<PooledLoop>> assignment) {
-    threadCount = assignment.size();
-    while (workers.size() < threadCount) {
-      workers.add(new LoopWorker(this, threadFactory, loops.size(), tickNanos));
-      workers.getLast().startThread();
+  private void mergeLightestWorker() {
+    List<LoopWorker> active =
+        listByLoad().stream().filter(worker -> !worker.getLoops().isEmpty()).toList();
+    if (active.size() < 2) {
+      return;
     }
-    for (int index = 0; index < workers.size(); index++) {
-      workers.get(index).assignLoops(index < threadCount ? assignment.get(index) : List.of());
+    List<LoopWorker> others = active.subList(1, active.size());
+    List<List<PooledLoop>> merged =
+        others.stream()
+            .<List<PooledLoop>>map(worker -> new ArrayList<>(worker.getLoops()))
+            .toList();
+    distributeLoops(active.getFirst().getLoops(), merged);
+    for (int index = 0; index < others.size(); index++) {
+      boolean hasGrown = merged.get(index).size() > others.get(index).getLoops().size();
+      if (hasGrown && sumLoads(merged.get(index)) > MERGED_LOAD) {
+        return;
+      }
     }
+    active.getFirst().assignLoops(List.of());
+    for (int index = 0; index < others.size(); index++) {
+      others.get(index).assignLoops(merged.get(index));
+    }
+  }
+
+  /**
+   * Adds each of {@code distributed}, the costliest first, to the least loaded of {@code groups}.
+   */
+  private void distributeLoops(List<PooledLoop> distributed, List<List<PooledLoop>> groups) {
+    distributed.stream()
+        .sorted(Comparator.comparingDouble(this::getLoad).reversed())
+        .forEach(
+            loop -> Collections.min(groups, Comparator.comparingDouble(this::sumLoads)).add(loop));
+  }
+
+  private List<LoopWorker> listByLoad() {
+    return workers.stream()
+        .sorted(Comparator.comparingDouble(worker -> sumLoads(worker.getLoops())))
+        .toList();
+  }
+
+  private double sumLoads(List<PooledLoop> group) {
+    return group.stream().mapToDouble(this::getLoad).sum();
+  }
+
+  private double getLoad(PooledLoop loop) {
+    return Math.max(MIN_LOAD, loads[loops.indexOf(loop)]);
+  }
+
+  private LoopWorker addWorker() {
+    var worker = new LoopWorker(this, threadFactory, loops.size(), tickNanos);
+    workers.add(worker);
+    worker.startThread();
+    return worker;
   }
 }

@@ -48,7 +48,7 @@ final class TurnWatchdog {
     while (!isStopped) {
       LockSupport.parkNanos(TurnMonitor.SAMPLE_INTERVAL_NANOS);
       monitors.forEach(TurnMonitor::takeSample);
-      pools.forEach(LoopPool::relieveStalledThreads);
+      pools.forEach(LoopPool::splitStalledWorkers);
       if (areAllIdle()) {
         isParked = true;
         while (isParked && areAllIdle() && !isStopped) {
