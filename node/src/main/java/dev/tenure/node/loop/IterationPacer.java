@@ -12,6 +12,7 @@ package dev.tenure.node.loop;
  */
 final class IterationPacer {
 
+  private static final int DIV = Integer.getInteger("x.div", 2);
   private static final int SMOOTHING_FACTOR = 32;
 
   private final long intervalNanos;
@@ -36,7 +37,7 @@ final class IterationPacer {
 
   /** Returns how long a loop without work of its own sleeps before it polls. */
   long getSleepNanos(long nowNanos) {
-    return meanWaitNanos < intervalNanos / 8
+    return meanWaitNanos < intervalNanos / DIV
         ? Math.max(0, lastStartNanos + intervalNanos - nowNanos)
         : 0;
   }
