@@ -14,6 +14,7 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
@@ -37,7 +38,7 @@ public final class FileDisk implements Disk, AutoCloseable {
   private static final int MAX_PENDING_CLOSES = 32;
 
   /** A slower disk would delay the loop by more than the two wake-ups that an inline sync saves. */
-  private static final long MAX_INLINE_SYNC_NANOS = Long.getLong("x.inline", 600) * 1000;
+  private static final long MAX_INLINE_SYNC_NANOS = TimeUnit.MICROSECONDS.toNanos(600);
 
   private static final int MAX_INLINE_BYTES = 256 << 10;
   private static final int SYNC_SMOOTHING_FACTOR = 16;

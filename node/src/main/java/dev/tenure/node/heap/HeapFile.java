@@ -57,7 +57,7 @@ public record HeapFile(int descriptor, FileChannel channel) {
   }
 
   void allocatePages(long offset, long byteCount) {
-    if (!Boolean.getBoolean("x.small") && HugePages.tryAllocate(descriptor, offset, byteCount)) {
+    if (HugePages.tryAllocate(descriptor, offset, byteCount)) {
       return;
     }
     try (Arena arena = Arena.ofConfined()) {

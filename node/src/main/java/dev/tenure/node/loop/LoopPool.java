@@ -26,10 +26,10 @@ import java.util.stream.Stream;
  */
 final class LoopPool implements LoopWorker.Listener {
   /** A thread whose loops take more of its time is split. */
-  private static final double MAX_LOAD = Long.getLong("x.max", 85) / 100.0;
+  private static final double MAX_LOAD = 0.85;
 
   /** A thread is given back if none of the others then has more. */
-  private static final double MERGED_LOAD = MAX_LOAD - 0.12;
+  private static final double MERGED_LOAD = 0.73;
 
   private static final long LONG_ROUND_NANOS = TimeUnit.MILLISECONDS.toNanos(3);
   private static final long SAMPLE_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
@@ -45,7 +45,7 @@ final class LoopPool implements LoopWorker.Listener {
   private final List<? extends PooledLoop> loops;
   private final int maxThreadCount;
   private final ThreadFactory threadFactory;
-  private final long tickNanos;
+
   private final Runnable wakeWatchdog;
   private final AtomicInteger liveLoopCount;
   private final ReentrantLock lock = new ReentrantLock();
@@ -72,7 +72,7 @@ final class LoopPool implements LoopWorker.Listener {
     this.maxThreadCount = Math.min(maxThreadCount, loops.size());
     this.wakeWatchdog = wakeWatchdog;
     threadFactory = ThreadClass.LATENCY_CRITICAL.createFactory(name);
-    tickNanos = Long.getLong(name.contains("log") ? "x.logTick" : "x.tick", 350) * 1000;
+
     liveLoopCount = new AtomicInteger(loops.size());
     loads = new double[loops.size()];
     sampledBusyNanos = new long[loops.size()];
@@ -240,7 +240,7 @@ final class LoopPool implements LoopWorker.Listener {
   }
 
   private LoopWorker addWorker() {
-    var worker = new LoopWorker(this, threadFactory, loops.size(), tickNanos);
+    var worker = new LoopWorker(this, threadFactory, loops.size());
     workers.add(worker);
     worker.startThread();
     return worker;

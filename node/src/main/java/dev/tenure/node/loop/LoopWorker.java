@@ -30,7 +30,7 @@ final class LoopWorker {
 
   private final Listener listener;
   private final ThreadFactory threadFactory;
-  private final IterationPacer pacer;
+  private final IterationPacer pacer = new IterationPacer();
   private final DescriptorPoller poller;
   private final int[] descriptors;
   private final AtomicBoolean isBlocked = new AtomicBoolean();
@@ -39,10 +39,10 @@ final class LoopWorker {
   /** Incremented at the start and at the end of each round: odd during one. */
   private final AtomicLong roundState = new AtomicLong();
 
-  LoopWorker(Listener listener, ThreadFactory threadFactory, int maxLoopCount, long tickNanos) {
+  LoopWorker(Listener listener, ThreadFactory threadFactory, int maxLoopCount) {
     this.listener = listener;
     this.threadFactory = threadFactory;
-    pacer = new IterationPacer(tickNanos);
+
     poller = DescriptorPoller.create(maxLoopCount);
     descriptors = new int[maxLoopCount];
   }

@@ -1,13 +1,12 @@
 package dev.tenure.node.loop;
 
+import static dev.tenure.node.loop.IterationPacer.INTERVAL_NANOS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import org.junit.jupiter.api.Test;
 
 class IterationPacerTest {
-  private static final long INTERVAL_NANOS = 250_000;
-
-  private final IterationPacer pacer = new IterationPacer(INTERVAL_NANOS);
+  private final IterationPacer pacer = new IterationPacer();
   private long nowNanos;
 
   @Test

@@ -23,7 +23,7 @@ public final class OutputStage {
   private static final int SLICE_COST_BYTES = 8 * SEND_COST_BYTES;
 
   /** For answers, and again for other output. Each takes about 0.2 ms. */
-  static final int ITERATION_COST_BYTES = Integer.getInteger("x.budget", 16) * SEND_COST_BYTES;
+  static final int ITERATION_COST_BYTES = 16 * SEND_COST_BYTES;
 
   /** One frame of a 60 Hz display. */
   private static final int MIN_FRAME_TICKS = 16;
@@ -31,7 +31,7 @@ public final class OutputStage {
   private static final int MAX_FRAME_TICKS = 200;
 
   /** Longer than a period of 30 Hz, so that cursors travel with the Changes of a stroke. */
-  private static final int EPHEMERAL_EXTRA_TICKS = Integer.getInteger("x.eph", 22);
+  private static final int EPHEMERAL_EXTRA_TICKS = 22;
 
   private static final int DELAY_WINDOW_TICKS = 100;
 
