@@ -16,8 +16,8 @@ export class Attempt {
   readonly url: URL;
   /** The id in this attempt's Hello, once that is sent. */
   clientId = '';
+  listener: AttemptListener;
   readonly #token: ClientOptions['token'];
-  readonly #listener: AttemptListener;
   #socket: FrameSocket | undefined;
   /** The timeout of the token provider, or the next refresh. */
   #timer: ReturnType<typeof setTimeout> | undefined;
@@ -27,10 +27,13 @@ export class Attempt {
   constructor(options: SocketOptions, token: ClientOptions['token'], listener: AttemptListener) {
     this.url = options.url;
     this.#token = token;
-    this.#listener = listener;
+    this.listener = listener;
     this.#requestToken((firstToken, expiresInMillis) => {
       const socket: FrameSocket = new FrameSocket(options, {
-        ...listener,
+        isAwaitingAnswer: () => this.listener.isAwaitingAnswer(),
+        onFrames: (frames) => this.listener.onFrames(frames),
+        onSuspicionChanged: (isSuspected) => this.listener.onSuspicionChanged(isSuspected),
+        onFailure: (error) => this.listener.onFailure(error),
         onOpen: () => {
           this.#scheduleRefresh(socket, expiresInMillis);
           listener.onOpen(socket, firstToken);
@@ -45,10 +48,10 @@ export class Attempt {
   }
 
   /** Answers Ready, which is repeated if the owner changes before the Welcome. */
-  activateStandby(): void {
+  activateStandby(connectionId: number): void {
     if (!this.#isActivated) {
       this.#isActivated = true;
-      this.openSocket?.writeFrame({ type: 'activate', connectionId: 0 });
+      this.openSocket?.writeFrame({ type: 'activate', connectionId });
       this.openSocket?.flush();
     }
   }
@@ -78,7 +81,7 @@ export class Attempt {
     const failAttempt = (cause: unknown) => {
       if (!this.#isClosed) {
         const message = `connection attempt failed: ${String(cause)}`;
-        this.#listener.onFailure(new TenureError('connection_failed', 'refused', message, 1));
+        this.listener.onFailure(new TenureError('connection_failed', 'refused', message, 1));
       }
     };
     this.#timer = setTimeout(

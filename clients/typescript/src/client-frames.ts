@@ -19,6 +19,10 @@ export type ClientFrame =
       previousClientId?: string;
       /** Whether the socket gets Ready, and has no effect until its Activate. */
       isStandby?: boolean;
+      /** Whether the client follows a Move. */
+      isMovable?: boolean;
+      /** That of the Move for which this standby socket is opened. */
+      moveTicket?: number;
     }
   | { type: 'send'; number: number; confirmedThrough: number; payload: Uint8Array }
   | { type: 'query'; id: number; payload: Uint8Array }
@@ -53,6 +57,7 @@ export function writeClientFrame(writer: ByteWriter, frame: ClientFrame): void {
         body.writeString(mirror.prefix).writePosition(mirror.position);
       }
       body.writeString(frame.previousClientId ?? '').writeByte(frame.isStandby ? 1 : 0);
+      body.writeByte(frame.isMovable ? 1 : 0).writeVarint(frame.moveTicket ?? 0);
       break;
     case 'activate':
       body.writeVarint(frame.connectionId);

@@ -15,6 +15,7 @@ import {
 } from './mirror.js';
 import type { Erasure, OfflineStore } from './offline-store.js';
 import type { ClientOptions } from './options.js';
+import { Participants } from './participants.js';
 import { PrincipalGuard } from './principal-guard.js';
 import { QueryTable } from './query-table.js';
 import { formatPosition, START_POSITION, type Position } from './position.js';
@@ -48,7 +49,9 @@ export class TenureClient extends Emitter<ClientEvents> {
   readonly #principalGuard: PrincipalGuard;
   readonly #queries: QueryTable;
   readonly #mirrors = new Map<string, MirrorState>();
-  readonly #participants = new Map<number, Participant>();
+  readonly #participants = new Participants((participant, joined) =>
+    this.emit('presence', { participant, joined }),
+  );
   readonly #unsentEphemerals = new Map<string, Uint8Array>();
   readonly #closeController = new AbortController();
   readonly #writePacer = new BatchPacer(() => this.#flush());
@@ -76,6 +79,7 @@ export class TenureClient extends Emitter<ClientEvents> {
         hasPendingWrites: this.#writes.size > 0,
       }),
       onFrame: (frame) => this.#receiveFrame(frame),
+      onMoved: () => this.#rewindRequests(),
       onRefusal: (error) => this.#terminate(error),
       onDisconnect: (error) => this.#handleDisconnect(error),
     });
@@ -106,7 +110,7 @@ export class TenureClient extends Emitter<ClientEvents> {
   }
 
   get participants(): ReadonlyMap<number, Participant> {
-    return this.#participants;
+    return this.#participants.byConnectionId;
   }
 
   /** It excludes the held writes. */
@@ -398,7 +402,7 @@ export class TenureClient extends Emitter<ClientEvents> {
         this.emit('message', frame.payload);
         return;
       case 'presence':
-        this.#updatePresence(frame, frame.joined);
+        this.#participants.update(frame, frame.joined);
         return;
       case 'retry':
         if (this.#writes.current.applyRetry(frame.fromNumber)) {
@@ -429,6 +433,7 @@ export class TenureClient extends Emitter<ClientEvents> {
         return;
       case 'pong':
       case 'ready':
+      case 'move':
         return;
     }
   }
@@ -458,7 +463,8 @@ export class TenureClient extends Emitter<ClientEvents> {
     const wasConnected = this.#welcome !== undefined;
     this.#welcome = frame;
     this.#hasHadWelcome = true;
-    this.#forgetAttachment();
+    this.#mirrors.forEach((mirror) => mirror.markUnsynced());
+    this.#participants.awaitAnnouncements();
     if (!wasConnected) {
       this.#store?.startAdoption();
       this.emit('status', { status: this.status });
@@ -503,8 +509,8 @@ export class TenureClient extends Emitter<ClientEvents> {
     this.#mirrors.forEach((mirror) => mirror.clear());
   }
 
-  #handleDisconnect(error: TenureError): void {
-    this.#welcome = undefined;
+  /** Makes the next socket carry every unanswered request. */
+  #rewindRequests(): void {
     clearTimeout(this.#pauseTimer);
     this.#pauseTimer = undefined;
     this.#writes.current.rewind();
@@ -513,8 +519,14 @@ export class TenureClient extends Emitter<ClientEvents> {
     this.#writePacer.release();
     this.#ephemeralPacer.release();
     this.#queries.rewind();
+  }
+
+  #handleDisconnect(error: TenureError): void {
+    this.#welcome = undefined;
+    this.#rewindRequests();
     this.#unsentEphemerals.clear();
-    this.#forgetAttachment();
+    this.#mirrors.forEach((mirror) => mirror.markUnsynced());
+    this.#participants.clear();
     this.emit('status', { status: this.status, error });
   }
 
@@ -539,22 +551,6 @@ export class TenureClient extends Emitter<ClientEvents> {
         this.#announceHeldWrites();
       }
     }
-  }
-
-  #updatePresence({ connectionId, principal, info }: Participant, joined: boolean): void {
-    const participant = { connectionId, principal, info: info.slice() };
-    if (joined) {
-      this.#participants.set(connectionId, participant);
-    } else {
-      this.#participants.delete(connectionId);
-    }
-    this.emit('presence', { participant, joined });
-  }
-
-  /** The next owner syncs every mirror and announces every participant again. */
-  #forgetAttachment(): void {
-    this.#mirrors.forEach((mirror) => mirror.markUnsynced());
-    this.#participants.forEach((participant) => this.#updatePresence(participant, false));
   }
 
   #getMirrorState(prefix: string): MirrorState {

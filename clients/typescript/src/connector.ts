@@ -1,18 +1,21 @@
-import { Attempt } from './attempt.js';
+import { Attempt, type AttemptListener } from './attempt.js';
 import type { Hello } from './client-frames.js';
+import { ConnectionMove } from './connection-move.js';
 import { TenureError } from './errors.js';
 import type { ClientOptions } from './options.js';
 import { RefusalPolicy, type RefusalContext } from './refusal-policy.js';
 import { RoundTripEstimate } from './round-trip-estimate.js';
-import type { ServerFrame } from './server-frames.js';
+import type { FrameOfType, ServerFrame } from './server-frames.js';
 import type { FrameSocket } from './socket.js';
-import { UrlSelector } from './url-selector.js';
+import { UrlSelector, type Destination } from './url-selector.js';
 
 export interface ConnectorListener {
   createHello(token: string): Hello;
   hasPendingRequests(): boolean;
   getRefusalContext(): RefusalContext;
   onFrame(frame: ServerFrame): void;
+  /** The connection has moved to another socket, whose Welcome follows. */
+  onMoved(): void;
   /** No retry can fix `error`, and no attempt is scheduled. */
   onRefusal(error: TenureError): void;
   /** The socket is gone, and the next attempt is running or scheduled. */
@@ -33,7 +36,8 @@ const TOKEN_CODES = ['unauthorized', 'token_expired'];
  * primary, if it gets Ready before the primary gets any message.
  *
  * Invariant: only the primary carries requests and delivers frames. The client therefore does not
- * advance while a hedge exists, and the hedge's Hello stays valid.
+ * advance while a hedge exists, and the hedge's Hello stays valid. A hedge and a move never exist
+ * together.
  */
 export class Connector {
   readonly #options: ClientOptions;
@@ -43,9 +47,11 @@ export class Connector {
   readonly #roundTrip = new RoundTripEstimate();
   #primary: Attempt | undefined;
   #hedge: Attempt | undefined;
+  #move: ConnectionMove | undefined;
   #nextAttemptTimer: ReturnType<typeof setTimeout> | undefined;
   /** The last id under which the object may have a connection of this client. */
   #connectedClientId = '';
+  #connectionId = 0;
   #backoffDoublings = 0;
   #refusedHelloCount = 0;
   #hedgeCount = 0;
@@ -104,6 +110,7 @@ export class Connector {
 
   stop(): void {
     this.#cancelHedge();
+    this.#cancelMove();
     this.#primary?.close();
     this.#primary = undefined;
     this.#welcomedAtMillis = Infinity;
@@ -124,35 +131,15 @@ export class Connector {
   /** Starts the primary attempt, or the hedge if there is a primary. */
   #startAttempt(): void {
     this.#hedgeCount += this.#primary === undefined ? 0 : 1;
-    const socketOptions = {
+    const destination = {
       url: this.#urlSelector.selectNextUrl(this.#primary?.url),
       attemptNumber: this.#refusedHelloCount + this.#hedgeCount,
-      timeoutMillis: this.#options.livenessTimeoutMillis ?? 10_000,
-      roundTrip: this.#roundTrip,
     };
-    const attempt: Attempt = new Attempt(socketOptions, this.#options.token, {
-      isAwaitingAnswer: () =>
-        attempt === this.#hedge || !this.#isWelcomed || this.#listener.hasPendingRequests(),
-      onOpen: (socket, token) => this.#sendHello(attempt, socket, token),
-      onFrames: (frames) => frames.forEach((frame) => this.#handleFrame(attempt, frame)),
-      onSuspicionChanged: (isSuspected) => this.#handleSuspicion(attempt, isSuspected),
-      onFailure: (error) => {
-        if (attempt === this.#hedge) {
-          this.#replaceHedge(0);
-        } else if (this.#hedge !== undefined) {
-          this.#promoteHedge(error);
-        } else if (this.#isIdle) {
-          this.stop();
-          this.#backoffDoublings = 0;
-          this.#reconnectAfterIdleDelay(
-            IDLE_DELAY_MILLIS.min + Math.random() * IDLE_DELAY_MILLIS.spread,
-          );
-          this.#listener.onDisconnect(error);
-        } else {
-          this.handleFailure(error);
-        }
-      },
-    });
+    const attempt: Attempt = this.#createAttempt(
+      destination,
+      false,
+      this.#createListener(() => attempt),
+    );
     if (this.#primary === undefined) {
       this.#primary = attempt;
     } else {
@@ -160,13 +147,50 @@ export class Connector {
     }
   }
 
-  #sendHello(attempt: Attempt, socket: FrameSocket, token: string): void {
+  #createAttempt(destination: Destination, isMove: boolean, listener: AttemptListener): Attempt {
+    const timeoutMillis = this.#options.livenessTimeoutMillis ?? 10_000;
+    const socketOptions = { ...destination, isMove, timeoutMillis, roundTrip: this.#roundTrip };
+    return new Attempt(socketOptions, this.#options.token, listener);
+  }
+
+  /** Returns the listener of a primary attempt or a hedge. */
+  #createListener(getAttempt: () => Attempt): AttemptListener {
+    return {
+      isAwaitingAnswer: () =>
+        getAttempt() === this.#hedge || !this.#isWelcomed || this.#listener.hasPendingRequests(),
+      onOpen: (socket, token) => this.#sendHello(getAttempt(), socket, token),
+      onFrames: (frames) => frames.forEach((frame) => this.#handleFrame(getAttempt(), frame)),
+      onSuspicionChanged: (isSuspected) => this.#handleSuspicion(getAttempt(), isSuspected),
+      onFailure: (error) => this.#handleLoss(getAttempt(), error),
+    };
+  }
+
+  #handleLoss(attempt: Attempt, error: TenureError): void {
+    if (attempt === this.#hedge) {
+      this.#replaceHedge(0);
+    } else if (this.#hedge !== undefined) {
+      this.#promoteHedge(error);
+    } else if (this.#isIdle) {
+      this.stop();
+      this.#backoffDoublings = 0;
+      this.#reconnectAfterIdleDelay(
+        IDLE_DELAY_MILLIS.min + Math.random() * IDLE_DELAY_MILLIS.spread,
+      );
+      this.#listener.onDisconnect(error);
+    } else {
+      this.handleFailure(error);
+    }
+  }
+
+  #sendHello(attempt: Attempt, socket: FrameSocket, token: string, moveTicket = 0): void {
     const hello = this.#listener.createHello(token);
     attempt.clientId = hello.clientId;
     socket.writeFrame({
       ...hello,
       previousClientId: hello.clientId === this.#connectedClientId ? '' : this.#connectedClientId,
-      isStandby: attempt === this.#hedge,
+      isStandby: attempt !== this.#primary,
+      isMovable: this.#options.moveToOwner !== true,
+      moveTicket,
     });
     if (this.#listener.hasPendingRequests()) {
       socket.announceWaitingCalls();
@@ -184,8 +208,18 @@ export class Connector {
     if (attempt !== this.#primary) {
       return;
     }
+    if (
+      frame.type === 'close' &&
+      frame.error.code === 'connection_replaced' &&
+      this.#move?.handlePrimaryReplaced() === true
+    ) {
+      attempt.close();
+      return;
+    }
     if (frame.type === 'ready') {
-      attempt.activateStandby();
+      attempt.activateStandby(0);
+    } else if (frame.type === 'move') {
+      this.#startMove(attempt, frame);
     } else if (frame.type === 'change' || frame.type === 'confirm') {
       this.#lastWriteAtMillis = performance.now();
     } else if (
@@ -197,6 +231,7 @@ export class Connector {
     } else if (frame.type === 'welcome') {
       this.#welcomedAtMillis = Math.min(this.#welcomedAtMillis, performance.now());
       this.#connectedClientId = attempt.clientId;
+      this.#connectionId = frame.connectionId;
       this.#refusedHelloCount = 0;
       this.#refusalPolicy.recordWelcome();
       this.#urlSelector.restartRotation();
@@ -208,10 +243,46 @@ export class Connector {
     this.#listener.onFrame(frame);
   }
 
+  #startMove(primary: Attempt, request: FrameOfType<'move'>): void {
+    if (this.#move !== undefined || !this.#isWelcomed) {
+      return;
+    }
+    this.#move = new ConnectionMove(
+      {
+        openStandby: (destination, listener) => this.#createAttempt(destination, true, listener),
+        sendHello: (attempt, socket, token) =>
+          this.#sendHello(attempt, socket, token, request.ticket),
+        onMoved: (attempt, frames) => {
+          this.#move = undefined;
+          this.#primary = attempt;
+          attempt.listener = this.#createListener(() => attempt);
+          this.#listener.onMoved();
+          attempt.listener.onFrames(frames);
+        },
+        onMoveFailed: (isPrimaryReplaced) => {
+          this.#move = undefined;
+          if (isPrimaryReplaced) {
+            this.reconnectNow('the socket to which the connection moved is lost');
+          }
+        },
+      },
+      request,
+      this.#connectionId,
+      this.#urlSelector.listDestinations(primary.url, request.isLeaving),
+    );
+    this.#move.tryNextDestination();
+  }
+
+  #cancelMove(): void {
+    this.#move?.cancel();
+    this.#move = undefined;
+  }
+
   #handleSuspicion(attempt: Attempt, isSuspected: boolean): void {
     if (attempt === this.#hedge) {
       this.#replaceHedge(0);
     } else if (isSuspected) {
+      this.#cancelMove();
       this.#startAttempt();
     } else {
       this.#cancelHedge();

@@ -21,7 +21,7 @@ export interface Participant {
 export interface ClientEvents {
   /** `error` says why the last connection ended. Emitted again after each failed attempt. */
   status: { status: Status; error?: TenureError };
-  /** The connection is attached to this owner: after each connect, and after each failover. */
+  /** The connection is attached to this owner: after each connect, move and failover. */
   owner: Owner;
   /** The object sent or broadcast a message, after committing all writes that it could see. */
   message: Uint8Array;

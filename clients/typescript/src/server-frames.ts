@@ -96,6 +96,11 @@ const BODY_READERS = {
     intervalMillis: body.hasRemaining() ? body.readVarint() : 0,
   }),
   81: () => ({ type: 'ready' as const }),
+  82: (body: ByteReader) => ({
+    type: 'move' as const,
+    ticket: body.readVarint(),
+    isLeaving: body.readBoolean(),
+  }),
 };
 
 type TypeCode = keyof typeof BODY_READERS;

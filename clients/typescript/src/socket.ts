@@ -18,6 +18,8 @@ export interface SocketOptions {
   readonly url: URL;
   /** 0, or else it makes a hashing load balancer choose another node. */
   readonly attemptNumber: number;
+  /** Whether the socket is the standby of a Move. */
+  readonly isMove: boolean;
   readonly timeoutMillis: number;
   readonly roundTrip: RoundTripEstimate;
 }
@@ -44,10 +46,13 @@ export class FrameSocket {
   #hasAnnouncedCalls = false;
 
   constructor(options: SocketOptions, listener: SocketListener) {
-    const { url, attemptNumber, timeoutMillis, roundTrip } = options;
+    const { url, attemptNumber, isMove, timeoutMillis, roundTrip } = options;
     // Node has no global WebSocket before version 22. In a browser bundle, `ws` is a stub.
     const socketClass = typeof WebSocket === 'undefined' ? NodeWebSocket : WebSocket;
-    const offers = SUBPROTOCOLS.concat(attemptNumber > 0 ? `tenure.attempt-${attemptNumber}` : []);
+    const offers = SUBPROTOCOLS.concat(
+      isMove ? 'tenure.move' : [],
+      attemptNumber > 0 ? `tenure.attempt-${attemptNumber}` : [],
+    );
     this.#socket = new socketClass(url, offers) as WebSocket;
     this.#listener = listener;
     this.#roundTrip = roundTrip;

@@ -3,6 +3,12 @@ import { createObjectUrls, type ClientOptions } from './options.js';
 
 const MAX_ROUND_SIZE = 3;
 
+export interface Destination {
+  readonly url: URL;
+  /** 0, or else it makes a hashing load balancer choose another node. */
+  readonly attemptNumber: number;
+}
+
 /**
  * Selects the URL of each socket: the configured ones in rotation, or the owner's. A move to an
  * owner that sends no Welcome is not repeated.
@@ -41,6 +47,22 @@ export class UrlSelector {
     const url = this.#nextUrl ?? this.#takeConfiguredUrl();
     this.#nextUrl = undefined;
     return url.href === avoidedUrl?.href ? this.#takeConfiguredUrl() : url;
+  }
+
+  /**
+   * Returns where a move from `currentUrl` goes, in order: to the URLs that this client prefers to
+   * it, or to any other if its node is leaving. A single URL is a load balancer.
+   */
+  listDestinations(currentUrl: URL, isLeaving: boolean): Destination[] {
+    if (this.#urls.length === 1) {
+      const length = isLeaving ? MAX_ROUND_SIZE : 1;
+      return Array.from({ length }, (_, attemptNumber) => ({ url: currentUrl, attemptNumber }));
+    }
+    return this.#urls
+      .slice(0, isLeaving ? undefined : this.#urls.indexOf(currentUrl))
+      .filter((url) => url !== currentUrl)
+      .slice(0, MAX_ROUND_SIZE)
+      .map((url) => ({ url, attemptNumber: 0 }));
   }
 
   restartRotation(): void {

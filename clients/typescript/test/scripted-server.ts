@@ -26,6 +26,7 @@ export class ScriptedConnection {
   readonly refreshedTokens: string[] = [];
   readonly pingIds: number[] = [];
   readonly activations: number[] = [];
+  moveTicket = 0;
   hasWaitingCalls = false;
   answersPings = true;
 
@@ -48,6 +49,8 @@ export class ScriptedConnection {
   #recordFrame(typeCode: number, body: ByteReader): void {
     if (typeCode === 1) {
       this.hellos.push(readHello(body));
+      body.readBoolean();
+      this.moveTicket = body.readVarint();
     } else if (typeCode === 2) {
       this.sends.push({
         number: body.readVarint(),

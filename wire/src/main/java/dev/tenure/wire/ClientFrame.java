@@ -17,6 +17,9 @@ public sealed interface ClientFrame {
   /** With a number, offered by a client that asks a hashing load balancer for another node. */
   String ATTEMPT_OFFER_PREFIX = "tenure.attempt-";
 
+  /** Offered by the standby socket of a {@link ServerFrame.Move}, which adds no client. */
+  String MOVE_OFFER = "tenure.move";
+
   /**
    * The first frame of a connection.
    *
@@ -26,6 +29,8 @@ public sealed interface ClientFrame {
    * @param resendAgeMillis time since the oldest unanswered Send was first sent; 0 if none was
    * @param previousClientId an earlier id of this client, whose connection is to end; or empty
    * @param isStandby whether the socket gets Ready, and has no effect until its {@link Activate}
+   * @param isMovable whether the client follows a {@link ServerFrame.Move}
+   * @param moveTicket that of the Move for which this standby socket is opened, or 0
    */
   record Hello(
       String clientId,
@@ -35,8 +40,33 @@ public sealed interface ClientFrame {
       long resendAgeMillis,
       List<Mirror> mirrors,
       String previousClientId,
-      boolean isStandby)
+      boolean isStandby,
+      boolean isMovable,
+      long moveTicket)
       implements ClientFrame {
+    /** Creates a Hello without the fields that only the socket's node reads. */
+    public Hello(
+        String clientId,
+        String token,
+        Position lastPosition,
+        long confirmedThrough,
+        long resendAgeMillis,
+        List<Mirror> mirrors,
+        String previousClientId,
+        boolean isStandby) {
+      this(
+          clientId,
+          token,
+          lastPosition,
+          confirmedThrough,
+          resendAgeMillis,
+          mirrors,
+          previousClientId,
+          isStandby,
+          false,
+          0);
+    }
+
     /** Creates a Hello without the optional fields. */
     public Hello(
         String clientId,

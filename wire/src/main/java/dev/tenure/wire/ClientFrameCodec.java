@@ -112,8 +112,14 @@ public final class ClientFrameCodec {
     for (Mirror mirror : hello.mirrors()) {
       writer.writeString(mirror.prefix()).writePosition(mirror.position());
     }
-    if (hello.isStandby() || !hello.previousClientId().isEmpty()) {
+    if (hello.isStandby()
+        || !hello.previousClientId().isEmpty()
+        || hello.isMovable()
+        || hello.moveTicket() != 0) {
       writer.writeString(hello.previousClientId()).writeBoolean(hello.isStandby());
+    }
+    if (hello.isMovable() || hello.moveTicket() != 0) {
+      writer.writeBoolean(hello.isMovable()).writeVarint(hello.moveTicket());
     }
   }
 
@@ -134,6 +140,8 @@ public final class ClientFrameCodec {
     }
     String previousClientId = body.hasRemaining() ? body.readString() : "";
     boolean isStandby = body.hasRemaining() && body.readBoolean();
+    boolean isMovable = body.hasRemaining() && body.readBoolean();
+    long moveTicket = body.hasRemaining() ? body.readVarint() : 0;
     return new Hello(
         clientId,
         token,
@@ -142,6 +150,8 @@ public final class ClientFrameCodec {
         resendAgeMillis,
         mirrors,
         previousClientId,
-        isStandby);
+        isStandby,
+        isMovable,
+        moveTicket);
   }
 }

@@ -68,6 +68,14 @@ public sealed interface ServerFrame {
   /** A standby socket has reached the object's owner, and waits for its Activate. */
   record Ready() implements ServerFrame {}
 
+  /**
+   * Asks the client to move its connection to a standby socket at the node that it prefers.
+   *
+   * @param ticket for the standby's Hello; positive
+   * @param isLeaving whether this socket's node stops, so that any other node is better
+   */
+  record Move(long ticket, boolean isLeaving) implements ServerFrame {}
+
   /** The reason for which the socket closes next. */
   record Close(HostError error) implements ServerFrame {}
 }

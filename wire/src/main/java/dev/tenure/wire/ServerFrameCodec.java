@@ -44,6 +44,7 @@ public final class ServerFrameCodec {
   public static final int CLOSE = 79;
   public static final int WINDOW = 80;
   public static final int READY = 81;
+  public static final int MOVE = 82;
 
   private static final int PUT = 1;
   private static final int APPEND = 2;
@@ -124,6 +125,7 @@ public final class ServerFrameCodec {
       case PONG -> new Pong(body.readVarint());
       case WINDOW -> new Window(body.readVarint(), body.hasRemaining() ? body.readVarint() : 0);
       case READY -> new ServerFrame.Ready();
+      case MOVE -> new ServerFrame.Move(body.readVarint(), body.readBoolean());
       case CLOSE -> new Close(HostError.readFrom(body));
       default -> null;
     };
@@ -203,6 +205,10 @@ public final class ServerFrameCodec {
         yield WINDOW;
       }
       case ServerFrame.Ready _ -> READY;
+      case ServerFrame.Move(long ticket, boolean isLeaving) -> {
+        writer.writeVarint(ticket).writeBoolean(isLeaving);
+        yield MOVE;
+      }
       case Close(HostError error) -> {
         error.writeTo(writer);
         yield CLOSE;

@@ -35,7 +35,9 @@ final class FrameArbitraries {
               drawNumber(),
               drawList(() -> new ClientFrame.Mirror(drawText(), drawPosition())),
               random.nextBoolean() ? "" : drawText(),
-              random.nextBoolean());
+              random.nextBoolean(),
+              random.nextBoolean(),
+              random.nextBoolean() ? 0 : drawNumber());
       case 1 -> new ClientFrame.Send(drawNumber(), drawNumber(), drawBytes());
       case 2 -> new ClientFrame.Query(drawNumber(), drawBytes());
       case 3 -> new ClientFrame.Ephemeral(drawText(), drawBytes());
@@ -46,7 +48,7 @@ final class FrameArbitraries {
   }
 
   private ServerFrame drawServerFrame() {
-    return switch (random.nextInt(17)) {
+    return switch (random.nextInt(18)) {
       case 0 ->
           new ServerFrame.Welcome(drawNumber(), drawPosition(), drawText(), drawText(), drawText());
       case 1 -> new ServerFrame.Confirm(drawNumber(), drawPosition(), drawBytes());
@@ -70,6 +72,7 @@ final class FrameArbitraries {
       case 12 -> new ServerFrame.Diverged(drawPosition());
       case 13 -> new ServerFrame.Pong(drawNumber());
       case 14 -> new ServerFrame.Window(drawNumber(), drawNumber());
+      case 16 -> new ServerFrame.Move(drawNumber(), random.nextBoolean());
       case 15 -> new ServerFrame.Ready();
       default -> new ServerFrame.Close(drawError());
     };

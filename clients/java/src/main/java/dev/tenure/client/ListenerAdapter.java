@@ -6,6 +6,8 @@ import dev.tenure.wire.HostError;
 import dev.tenure.wire.ServerFrame;
 import java.lang.System.Logger.Level;
 import java.util.List;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
 
 /** Passes a session's events to an {@link ObjectListener}, whose exceptions are only logged. */
 final class ListenerAdapter implements SessionListener {
@@ -13,9 +15,13 @@ final class ListenerAdapter implements SessionListener {
 
   private final ObjectListener listener;
   private final Runnable onProgress;
+  private final ScheduledExecutorService eventLoop;
+  private final Participants participants = new Participants();
 
   /** {@code onProgress} runs whenever a mirror may have advanced or the session has ended. */
-  ListenerAdapter(ObjectListener listener, Runnable onProgress) {
+  ListenerAdapter(
+      ObjectListener listener, Runnable onProgress, ScheduledExecutorService eventLoop) {
+    this.eventLoop = eventLoop;
     this.listener = listener;
     this.onProgress = onProgress;
   }
@@ -30,6 +36,7 @@ final class ListenerAdapter implements SessionListener {
 
   @Override
   public void onDisconnected(String reason) {
+    participants.clear();
     runGuarded(() -> listener.onDisconnected(reason));
   }
 
@@ -45,8 +52,14 @@ final class ListenerAdapter implements SessionListener {
 
   @Override
   public void onFailed(HostError error) {
+    participants.clear();
     onProgress.run();
     runGuarded(() -> listener.onFailed(TenureException.fromFailure(error)));
+  }
+
+  /** Any thread may call it. */
+  List<ServerFrame.Presence> listParticipants() {
+    return participants.listParticipants();
   }
 
   void reportHeldWrites(List<HeldWrite> writes) {
@@ -58,9 +71,19 @@ final class ListenerAdapter implements SessionListener {
       case ServerFrame.Change change -> listener.onChange(change);
       case ServerFrame.EphemeralFrom message -> listener.onEphemeral(message);
       case ServerFrame.Message message -> listener.onMessage(message.payload());
-      case ServerFrame.Presence presence -> listener.onPresence(presence);
+      case ServerFrame.Presence presence -> {
+        participants.handlePresence(presence);
+        listener.onPresence(presence);
+      }
       case ServerFrame.Synced synced -> listener.onSynced(synced.prefix(), synced.position());
-      case ServerFrame.Welcome welcome -> listener.onAttached(welcome);
+      case ServerFrame.Welcome welcome -> {
+        var _ =
+            eventLoop.schedule(
+                participants.handleWelcome(),
+                Participants.RESUME_TIMEOUT_MILLIS,
+                TimeUnit.MILLISECONDS);
+        listener.onAttached(welcome);
+      }
       default -> {}
     }
   }

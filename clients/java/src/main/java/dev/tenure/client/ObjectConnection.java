@@ -12,6 +12,7 @@ import dev.tenure.wire.ErrorCode;
 import dev.tenure.wire.HostError;
 import dev.tenure.wire.Limits;
 import dev.tenure.wire.Outcome;
+import dev.tenure.wire.ServerFrame;
 import io.netty.channel.EventLoop;
 import java.util.ArrayList;
 import java.util.List;
@@ -66,7 +67,7 @@ public final class ObjectConnection implements AutoCloseable {
     this.eventLoop = eventLoop;
     this.maxPendingBytes = maxPendingBytes;
     this.onClosed = onClosed;
-    this.adapter = new ListenerAdapter(listener, this::handleProgress);
+    this.adapter = new ListenerAdapter(listener, this::handleProgress, eventLoop);
     this.driver = new SessionDriver(eventLoop, options, requestTarget, adapter, true);
     this.session = driver.getSession();
   }
@@ -156,6 +157,14 @@ public final class ObjectConnection implements AutoCloseable {
     var frame = new ClientFrame.Refresh(token);
     requireValid(frame);
     execute(() -> session.sendControlFrame(frame));
+  }
+
+  /**
+   * Returns the connections that have announced presence, in no order; none while disconnected. A
+   * change of node or owner does not change them.
+   */
+  public List<ServerFrame.Presence> listParticipants() {
+    return adapter.listParticipants();
   }
 
   /** Returns a copy of the local mirror of {@code prefix}, as soon as there is one. */

@@ -6,7 +6,9 @@ import java.util.List;
 
 /** Events of an {@link ObjectConnection}. They run on its I/O thread, and must not block. */
 public interface ObjectListener {
-  /** The connection is attached to the object: first, after a reconnect, or to a new owner. */
+  /**
+   * The connection is attached to the object: first, after a reconnect, or at a new node or owner.
+   */
   default void onAttached(ServerFrame.Welcome welcome) {}
 
   /** The socket is lost. Writes are queued until the connection is attached again. */

@@ -139,11 +139,12 @@ public final class ClientSession {
   /** Reports that a socket has opened. */
   public void handleConnected(String token) {
     handleHelloSent();
-    pendingHello = createHello(token, false);
+    pendingHello = createHello(token, false, false, 0);
   }
 
   /** Returns the Hello for a new socket. It is valid until the next frame is handled. */
-  public ClientFrame.Hello createHello(String token, boolean isStandby) {
+  public ClientFrame.Hello createHello(
+      String token, boolean isStandby, boolean isMovable, long moveTicket) {
     return new ClientFrame.Hello(
         clientId,
         token,
@@ -152,7 +153,9 @@ public final class ClientSession {
         writes.getResendAgeMillis(transport.getTimeMillis()),
         mirrors.listPositions(),
         connectedClientId.equals(clientId) ? "" : connectedClientId,
-        isStandby);
+        isStandby,
+        isMovable,
+        moveTicket);
   }
 
   /** Like {@link #handleConnected}, for a socket on which the transport has sent the Hello. */
@@ -161,6 +164,13 @@ public final class ClientSession {
     connected = true;
     queries.values().forEach(query -> controlFrames.add(query.frame()));
     requestFlush();
+  }
+
+  /** Reports that the connection has moved to another socket, whose Welcome follows. */
+  public void handleMoved() {
+    var unsentEphemerals = new LinkedHashMap<>(latestEphemerals);
+    handleHelloSent();
+    latestEphemerals.putAll(unsentEphemerals);
   }
 
   /** Reports that the socket was lost. The transport reconnects by itself. */
@@ -242,6 +252,7 @@ public final class ClientSession {
           ServerFrame.Message _,
           ServerFrame.Presence _,
           ServerFrame.Ready _,
+          ServerFrame.Move _,
           ServerFrame.Pong _ -> {}
       case ServerFrame.Reject(long number, Position position, String code, String message) ->
           completeWrite(

@@ -6,6 +6,7 @@ import dev.tenure.wire.HostError;
 import dev.tenure.wire.ServerFrame;
 import io.netty.channel.EventLoop;
 import java.net.URI;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
@@ -17,11 +18,12 @@ import org.jspecify.annotations.Nullable;
  * primary, if it gets Ready before the primary gets any byte.
  *
  * <p>Invariant: only the primary carries calls and delivers frames. The session therefore does not
- * advance while a hedge exists, and the hedge's Hello stays valid.
+ * advance while a hedge exists, and the hedge's Hello stays valid. A hedge and a {@link
+ * ConnectionMove} never exist together.
  *
  * <p>Thread: the event loop.
  */
-final class Connector implements FrameSocket.Listener {
+final class Connector implements FrameSocket.Listener, ConnectionMove.Host {
   private static final long FIRST_BACKOFF_MILLIS = 25;
   private static final long MAX_BACKOFF_MILLIS = 2000;
   private static final long BUDGET_POLL_MILLIS = 100;
@@ -49,6 +51,7 @@ final class Connector implements FrameSocket.Listener {
   private final RefusalPolicy refusalPolicy = new RefusalPolicy();
   private @Nullable FrameSocket primary;
   private @Nullable FrameSocket hedge;
+  private @Nullable ConnectionMove move;
   private @Nullable Future<?> nextAttempt;
 
   /** The silent node for which this session holds a share of the {@link HedgeBudget}. */
@@ -58,6 +61,7 @@ final class Connector implements FrameSocket.Listener {
   private @Nullable URI replacedUrl;
 
   private @Nullable String ownerName;
+  private long connectionId;
   private long lastWriteNanos;
   private int backoffDoublings;
   private int refusedHelloCount;
@@ -81,7 +85,7 @@ final class Connector implements FrameSocket.Listener {
   }
 
   @Nullable FrameSocket getPrimary() {
-    return primary;
+    return isPrimaryReplaced() ? null : primary;
   }
 
   /** Opens the primary socket, or the hedge if there is a primary. */
@@ -104,7 +108,7 @@ final class Connector implements FrameSocket.Listener {
       hedge = socket;
       hedgeCount++;
     }
-    socket.connect(refusedHelloCount + hedgeCount);
+    socket.connect(refusedHelloCount + hedgeCount, false);
   }
 
   void reconnect(long minimumDelayMillis) {
@@ -114,6 +118,7 @@ final class Connector implements FrameSocket.Listener {
 
   void closeSockets() {
     cancelHedge();
+    cancelMove();
     if (primary != null) {
       primary.close();
       primary = null;
@@ -127,9 +132,7 @@ final class Connector implements FrameSocket.Listener {
 
   @Override
   public void onOpened(FrameSocket socket) {
-    String token = options.tokenSupplier().get();
-    hasToken = !token.isEmpty();
-    socket.sendHello(session.createHello(token, socket.equals(hedge)));
+    sendHello(socket, 0);
     if (socket.equals(primary)) {
       session.handleHelloSent();
     }
@@ -150,8 +153,17 @@ final class Connector implements FrameSocket.Listener {
     }
     switch (frame) {
       case ServerFrame.Welcome welcome -> handleWelcome(socket, welcome);
-      case ServerFrame.Ready _ -> socket.activateStandby();
-      case ServerFrame.Close(HostError error) -> handleClose(error);
+      case ServerFrame.Ready _ -> socket.activateStandby(0);
+      case ServerFrame.Move request -> startMove(socket, request);
+      case ServerFrame.Close(HostError error) -> {
+        if (move == null
+            || !error.hasCode(ErrorCode.CONNECTION_REPLACED)
+            || !move.handlePrimaryReplaced()) {
+          handleClose(error);
+        } else {
+          socket.close();
+        }
+      }
       default -> {
         if (frame instanceof ServerFrame.Change || frame instanceof ServerFrame.Confirm) {
           lastWriteNanos = environment.getMonotonicNanos();
@@ -181,6 +193,7 @@ final class Connector implements FrameSocket.Listener {
     if (socket.equals(hedge)) {
       replaceHedge(socket, 0);
     } else if (socket.isSuspected()) {
+      cancelMove();
       openSocket();
     } else {
       cancelHedge();
@@ -211,12 +224,74 @@ final class Connector implements FrameSocket.Listener {
     }
   }
 
+  @Override
+  public FrameSocket openStandby(
+      NodeSelector.Destination destination, FrameSocket.Listener listener) {
+    var socket =
+        new FrameSocket(eventLoop, options, destination.url(), requestTarget, roundTrip, listener);
+    socket.connect(destination.attemptNumber(), true);
+    return socket;
+  }
+
+  @Override
+  public void sendHello(FrameSocket socket, long moveTicket) {
+    String token = options.tokenSupplier().get();
+    hasToken = !token.isEmpty();
+    socket.sendHello(
+        session.createHello(token, !socket.equals(primary), !options.movesToOwner(), moveTicket));
+  }
+
+  @Override
+  public void onMoved(FrameSocket socket, List<ServerFrame> frames) {
+    move = null;
+    closeSockets();
+    primary = socket;
+    socket.setListener(this);
+    session.handleMoved();
+    for (int index = 0; index < frames.size() && socket.isOpen(); index++) {
+      onFrame(socket, frames.get(index));
+    }
+  }
+
+  @Override
+  public void onMoveFailed(boolean isPrimaryReplaced) {
+    move = null;
+    if (isPrimaryReplaced) {
+      reconnect(0);
+      session.handleDisconnected("the socket to which the connection moved is lost");
+    }
+  }
+
+  private void startMove(FrameSocket socket, ServerFrame.Move request) {
+    if (move == null && session.isAttached()) {
+      move =
+          new ConnectionMove(
+              this,
+              request,
+              connectionId,
+              nodeSelector.listDestinations(socket.getNodeUrl(), request.isLeaving()));
+      move.tryNextDestination();
+    }
+  }
+
+  private boolean isPrimaryReplaced() {
+    return move != null && move.isPrimaryReplaced();
+  }
+
+  private void cancelMove() {
+    if (move != null) {
+      move.cancel();
+      move = null;
+    }
+  }
+
   private void handleWelcome(FrameSocket socket, ServerFrame.Welcome welcome) {
     if (replacedUrl != null && ownerName != null && !welcome.ownerName().equals(ownerName)) {
       options.hedgeBudget().recordFailover(replacedUrl, environment.getMonotonicNanos());
     }
     replacedUrl = null;
     ownerName = welcome.ownerName();
+    connectionId = welcome.connectionId();
     refusedHelloCount = 0;
     refusalPolicy.recordWelcome();
     nodeSelector.restartRotation();

@@ -50,7 +50,7 @@ final class FrameSocket implements Link.Handler, SilenceDetector.Handler {
   private final TransportOptions options;
   private final URI nodeUrl;
   private final RoundTripEstimate roundTrip;
-  private final Listener listener;
+  private Listener listener;
   private final URI socketUri;
   private final SilenceDetector silenceDetector;
   private final long startNanos;
@@ -79,14 +79,20 @@ final class FrameSocket implements Link.Handler, SilenceDetector.Handler {
   }
 
   /** {@code attemptNumber} is 0, or else makes a hashing load balancer choose another node. */
-  void connect(int attemptNumber) {
+  void connect(int attemptNumber, boolean isMove) {
     silenceDetector.start();
     String attemptOffer =
         attemptNumber > 0 ? ", " + ClientFrame.ATTEMPT_OFFER_PREFIX + attemptNumber : "";
+    String moveOffer = isMove ? ", " + ClientFrame.MOVE_OFFER : "";
     link =
         options
             .linkFactory()
-            .openLink(eventLoop, socketUri, ClientFrame.SUBPROTOCOL + attemptOffer, this);
+            .openLink(
+                eventLoop, socketUri, ClientFrame.SUBPROTOCOL + moveOffer + attemptOffer, this);
+  }
+
+  void setListener(Listener listener) {
+    this.listener = listener;
   }
 
   URI getNodeUrl() {
@@ -126,11 +132,11 @@ final class FrameSocket implements Link.Handler, SilenceDetector.Handler {
   }
 
   /** Answers Ready, which is repeated if the owner changes before the Welcome. */
-  void activateStandby() {
+  void activateStandby(long connectionId) {
     if (!isActivated) {
       isActivated = true;
       var frames = new ByteWriter();
-      ClientFrameCodec.writeFrame(frames, new ClientFrame.Activate(0));
+      ClientFrameCodec.writeFrame(frames, new ClientFrame.Activate(connectionId));
       writeMessage(frames);
     }
   }

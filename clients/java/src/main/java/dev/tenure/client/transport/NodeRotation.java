@@ -48,12 +48,16 @@ final class NodeRotation {
     int nodeCount = nodeUrls.size();
     int rank = indexInRound == 0 || nodeCount == 1 ? 0 : 1 + fallbackCount++ % (nodeCount - 1);
     indexInRound = (indexInRound + 1) % Math.min(nodeCount, MAX_ROUND_SIZE);
+    return sortUrls(nodeUrls).get(rank);
+  }
+
+  /** Returns {@code nodeUrls} with the preferred one first. */
+  List<URI> sortUrls(List<URI> nodeUrls) {
     return nodeUrls.stream()
         .map(url -> new ScoredUrl(url, computeScore(url, hashKey)))
         .sorted(Comparator.comparingLong(ScoredUrl::score).reversed())
-        .toList()
-        .get(rank)
-        .url();
+        .map(ScoredUrl::url)
+        .toList();
   }
 
   /** FNV-1a with the finalizer of MurmurHash3. All client libraries compute the same scores. */

@@ -1,6 +1,8 @@
 package dev.tenure.client.transport;
 
 import java.net.URI;
+import java.util.List;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -10,6 +12,11 @@ import org.jspecify.annotations.Nullable;
  * reach the owner stays at a configured URL. Thread: the session's event loop.
  */
 final class NodeSelector {
+  private static final int MAX_DESTINATION_COUNT = 3;
+
+  /** {@code attemptNumber} is 0, or else makes a hashing load balancer choose another node. */
+  record Destination(URI url, int attemptNumber) {}
+
   private final TransportOptions options;
   private final NodeRotation rotation;
   private @Nullable URI nextUrl;
@@ -26,6 +33,27 @@ final class NodeSelector {
     URI url = nextUrl != null ? nextUrl : takeConfiguredUrl();
     nextUrl = null;
     return url.equals(avoidedUrl) ? takeConfiguredUrl() : url;
+  }
+
+  /**
+   * Returns where a move from {@code currentUrl} goes, in order: to the URLs that this client
+   * prefers to it, or to any other if its node is leaving. A single URL is a load balancer.
+   */
+  List<Destination> listDestinations(URI currentUrl, boolean isLeaving) {
+    List<URI> urls = rotation.sortUrls(options.nodeUrls().get());
+    if (urls.size() == 1) {
+      return IntStream.range(0, isLeaving ? MAX_DESTINATION_COUNT : 1)
+          .mapToObj(
+              number -> new Destination(ObjectUris.buildWebSocketUri(urls.getFirst(), ""), number))
+          .toList();
+    }
+    return urls.stream()
+        .map(url -> ObjectUris.buildWebSocketUri(url, ""))
+        .takeWhile(url -> isLeaving || !url.equals(currentUrl))
+        .filter(url -> !url.equals(currentUrl))
+        .limit(MAX_DESTINATION_COUNT)
+        .map(url -> new Destination(url, 0))
+        .toList();
   }
 
   void restartRotation() {

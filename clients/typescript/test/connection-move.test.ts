@@ -1,0 +1,138 @@
+import { expect, onTestFinished, test, vi } from 'vitest';
+import { Participants } from '../src/participants.js';
+import { UrlSelector } from '../src/url-selector.js';
+import {
+  CLOSE,
+  CONFIRM,
+  createPosition,
+  PRESENCE,
+  READY,
+  startClient,
+  waitUntil,
+  WELCOME,
+  welcomeClient,
+  type ScriptedConnection,
+} from './scripted-server.js';
+
+const [MESSAGE, MOVE] = [74, 82];
+const TICKET = 42;
+
+/** Returns a client behind one URL whose node has asked it to move, and the events since then. */
+async function startMove(isLeaving: boolean) {
+  const { server, client } = await startClient({ livenessTimeoutMillis: 3_600_000 });
+  const first = await welcomeClient(server);
+  first.sendFrame(PRESENCE, 9, 1, 'ada', 'red');
+  await waitUntil(() => client.participants.size === 1);
+  const events: string[] = [];
+  client.on('status', ({ status }) => events.push(status));
+  client.on('presence', ({ joined }) => events.push(`joined=${joined}`));
+  client.on('message', (payload) => events.push(new TextDecoder().decode(payload)));
+  first.sendFrame(MOVE, TICKET, Number(isLeaving));
+  return { server, client, first, events, standby: await server.acceptConnection() };
+}
+
+async function activateStandby(standby: ScriptedConnection): Promise<void> {
+  standby.sendFrame(READY);
+  await waitUntil(() => standby.activations.length === 1);
+}
+
+function sendClose(connection: ScriptedConnection, code: string): void {
+  connection.sendFrame(CLOSE, code, 1, 'closed by the test', 1);
+}
+
+async function waitForClose({ socket }: ScriptedConnection): Promise<void> {
+  await waitUntil(() => socket.readyState === socket.CLOSED);
+}
+
+test('moves without a change of status or presence, and keeps the order of output', async () => {
+  const { client, first, standby, events } = await startMove(false);
+  expect(standby.offers).toContain('tenure.move');
+  expect(standby.hellos[0]?.isStandby).toBe(true);
+  expect(standby.moveTicket).toBe(TICKET);
+  await activateStandby(standby);
+  const answer = client.send('write');
+  await waitUntil(() => first.sends.length === 1);
+
+  standby.sendFrame(WELCOME, 7, createPosition(0), 'node-1', '');
+  standby.sendFrame(PRESENCE, 9, 1, 'ada', 'red');
+  standby.sendFrame(MESSAGE, 'later');
+  // The Ping answers the Welcome, so the standby's frames arrive before the first socket's.
+  await waitUntil(() => standby.pingIds.length >= 2);
+  first.sendFrame(MESSAGE, 'earlier');
+  sendClose(first, 'connection_replaced');
+  await waitUntil(() => standby.sends.length === 1);
+  standby.sendFrame(CONFIRM, 1, createPosition(1), '');
+
+  await answer;
+  expect(standby.activations).toEqual([7]);
+  expect(events).toEqual(['earlier', 'later']);
+  await waitForClose(first);
+});
+
+test.each([false, true])('keeps its socket if refused; activated: %s', async (isActivated) => {
+  const { client, first, standby, events } = await startMove(false);
+  if (isActivated) {
+    await activateStandby(standby);
+  }
+
+  sendClose(standby, 'unavailable');
+  await waitForClose(standby);
+
+  const answer = client.send('write');
+  await waitUntil(() => first.sends.length === 1);
+  first.sendFrame(CONFIRM, 1, createPosition(1), '');
+  await answer;
+  expect(events).toEqual([]);
+});
+
+test('asks the balancer for another node if it returns to the one that is leaving', async () => {
+  const { server, standby } = await startMove(true);
+
+  sendClose(standby, 'unavailable');
+
+  expect((await server.acceptConnection()).offers).toContain('tenure.attempt-1');
+});
+
+test('reconnects if the new socket is lost after the old one was replaced', async () => {
+  const { server, first, standby } = await startMove(false);
+  await activateStandby(standby);
+  sendClose(first, 'connection_replaced');
+  await waitForClose(first);
+
+  standby.socket.terminate();
+
+  expect((await server.acceptConnection()).hellos[0]?.isStandby).toBe(false);
+});
+
+test('moves only to a preferred URL, unless its node is leaving', () => {
+  const urls = [0, 1, 2].map((index) => `http://127.0.0.1:700${index}`);
+  const selector = new UrlSelector({ urls, urlOrder: 'listed', type: 'board', name: 'a' });
+  const [first, second] = [selector.selectNextUrl(), selector.selectNextUrl()];
+  const listPorts = (current: URL, isLeaving: boolean) =>
+    selector.listDestinations(current, isLeaving).map(({ url }) => url.port);
+
+  expect(listPorts(first, false)).toEqual([]);
+  expect(listPorts(second, false)).toEqual(['7000']);
+  expect(listPorts(second, true)).toEqual(['7000', '7002']);
+});
+
+test('removes only the participants that a new owner does not announce in time', () => {
+  vi.useFakeTimers();
+  onTestFinished(() => void vi.useRealTimers());
+  const changes: [number, boolean][] = [];
+  const participants = new Participants(({ connectionId }, joined) =>
+    changes.push([connectionId, joined]),
+  );
+  const announce = (connectionId: number) =>
+    participants.update({ connectionId, principal: 'ada', info: new Uint8Array(1) }, true);
+  [1, 2].forEach(announce);
+  changes.length = 0;
+
+  participants.awaitAnnouncements();
+  vi.advanceTimersByTime(2500);
+  announce(1);
+  expect(changes).toEqual([]);
+  vi.runAllTimers();
+
+  expect(changes).toEqual([[2, false]]);
+});
