@@ -17,8 +17,8 @@ spec:
       labels: { app: tenure }
     spec:
       enableServiceLinks: false
-      # Longer than the preStop delay plus --shutdown-timeout.
-      terminationGracePeriodSeconds: 150
+      # Longer than the preStop hook plus --shutdown-timeout.
+      terminationGracePeriodSeconds: 210
       securityContext:
         runAsNonRoot: true
         fsGroup: 10001
@@ -70,9 +70,10 @@ spec:
             timeoutSeconds: 10
             failureThreshold: 6
           lifecycle:
-            # Time for load balancers to stop sending new connections.
+            # Load balancers get time to stop sending new connections, and the pod that restarted
+            # before this one to get its share. Readiness cannot wait, as only ready pods get sockets.
             preStop:
-              exec: { command: [sleep, '5'] }
+              exec: { command: [sh, -c, 'sleep 5; /opt/tenure/bin/tenure wait --timeout 1m || true'] }
           resources:
             requests: { cpu: '8', memory: 16Gi }
             limits: { memory: 16Gi }

@@ -5,6 +5,7 @@ import dev.tenure.cli.admin.EnableFormatCommand;
 import dev.tenure.cli.admin.ForgetNodeCommand;
 import dev.tenure.cli.admin.GiveUpDiskCommand;
 import dev.tenure.cli.admin.StatusCommand;
+import dev.tenure.cli.admin.WaitCommand;
 import dev.tenure.cli.backup.BackupCommand;
 import dev.tenure.cli.backup.RestoreBackupCommand;
 import dev.tenure.cli.dev.DevCommand;
@@ -30,6 +31,7 @@ import dev.tenure.harness.bench.BenchMergeCommand;
 import dev.tenure.harness.fault.FaultRunCommand;
 import dev.tenure.harness.interfaces.InterfaceBenchCommand;
 import dev.tenure.harness.measure.ColdOpenCommand;
+import dev.tenure.harness.measure.DeployBenchCommand;
 import dev.tenure.harness.measure.LocalBenchCommand;
 import dev.tenure.harness.measure.RecordClassesCommand;
 import dev.tenure.harness.measure.RestartBenchCommand;
@@ -69,6 +71,7 @@ public final class Main {
           NodeCommand.class,
           StatusCommand.class,
           DrainCommand.class,
+          WaitCommand.class,
           GiveUpDiskCommand.class,
           ForgetNodeCommand.class,
           EnableFormatCommand.class,
@@ -130,6 +133,7 @@ public final class Main {
         RelayCommand.class,
         ColdOpenCommand.class,
         RestartBenchCommand.class,
+        DeployBenchCommand.class,
         RecordClassesCommand.class,
         InterfaceBenchCommand.class,
         FaultRunCommand.class);

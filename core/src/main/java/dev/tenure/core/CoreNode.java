@@ -7,6 +7,7 @@ import dev.tenure.core.cluster.BucketGuard;
 import dev.tenure.core.cluster.ClusterContext;
 import dev.tenure.core.cluster.ClusterIdentity;
 import dev.tenure.core.cluster.EnabledFormat;
+import dev.tenure.core.cluster.placement.PlacementStatus;
 import dev.tenure.core.memory.MemoryAccount;
 import dev.tenure.core.memory.MemoryBudget;
 import dev.tenure.core.model.Member;
@@ -105,7 +106,7 @@ public final class CoreNode {
           .getBalancer()
           .addShard(
               new LoopBound<>(shardPorts.scheduler(), shard.getObjectHost()),
-              new LoopBound<>(shardPorts.scheduler(), shard.getCensus()));
+              new LoopBound<>(shardPorts.scheduler(), shard.getSocketMover()));
     }
     Router.connectShards(getShards().stream().map(Shard::getRouter).toList());
   }
@@ -188,6 +189,10 @@ public final class CoreNode {
 
   public ClusterStatus getClusterStatus() {
     return cluster.getStatus();
+  }
+
+  public PlacementStatus getPlacementStatus() {
+    return cluster.getBalancer().getStatus();
   }
 
   /** Whether another node may have an object type. Any thread may call it. */

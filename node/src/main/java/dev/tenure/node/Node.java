@@ -340,7 +340,8 @@ public final class Node implements AdminBackend {
                                     current.core().getClusterStatus(),
                                     shards.objects(),
                                     shards.actors(),
-                                    shards.routing()))));
+                                    shards.routing(),
+                                    current.core().getPlacementStatus()))));
           }
         });
   }

@@ -38,6 +38,7 @@ final class StatusReport {
     var report = new StatusReport();
     report.addProblems(fleet);
     report.addNodes(fleet);
+    report.addPlacement(fleet);
     report.addLeases(fleet);
     report.addRecoveries(fleet);
     report.addBusiestObjects(fleet);
@@ -103,6 +104,30 @@ final class StatusReport {
         "Nodes",
         NODE_COLUMNS,
         fleet.health().nodes().stream().map(node -> createNodeRow(fleet, node)));
+  }
+
+  private void addPlacement(FleetStatus fleet) {
+    addTable(
+        "Placement",
+        "NAME,SHARE,LOAD OF MEAN,SOCKETS,FORWARDED,OBJECTS MOVED,SOCKETS MOVED",
+        fleet.nodes().stream()
+            .filter(node -> node.at("/core/placement").isObject())
+            .map(StatusReport::createPlacementRow));
+  }
+
+  private static List<?> createPlacementRow(JsonNode node) {
+    JsonNode placement = node.at("/core/placement");
+    double forwardedShare =
+        placement.path("forwardedSocketCount").asDouble()
+            / Math.max(1, placement.path("socketCount").asInt());
+    return List.of(
+        node.path("name").asString(),
+        placement.path("isFilling").asBoolean() ? "filling" : "carried",
+        Math.round(100 * placement.path("loadRatio").asDouble()) + "%",
+        node.at("/core/routing/sessionCount").asInt(),
+        Math.round(100 * forwardedShare) + "%",
+        placement.path("movedObjectTotal").asLong(),
+        placement.path("movedSocketTotal").asLong());
   }
 
   private static List<?> createNodeRow(FleetStatus fleet, FleetHealth.NodeHealth health) {

@@ -12,4 +12,9 @@ public record Member(IncarnationId incarnation, Peer peer) {
   public static Member read(ByteReader reader) {
     return new Member(new IncarnationId(reader.readUuid()), Peer.read(reader));
   }
+
+  /** Whether this member runs on the disk of {@code other}: as that process, or as another. */
+  public boolean isOnDiskOf(Peer other) {
+    return peer.diskId().equals(other.diskId());
+  }
 }

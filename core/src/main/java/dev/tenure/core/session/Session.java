@@ -229,6 +229,7 @@ public final class Session implements SessionInput {
 
   /** Takes over the presence of {@code predecessor} without an announcement. */
   public void inheritPresence(Session predecessor) {
+    table.context.census().recordMove(table.objectId, relay.getProcessId());
     byte[] presence = predecessor.state.presence();
     if (presence != null) {
       state = state.withPresence(presence);

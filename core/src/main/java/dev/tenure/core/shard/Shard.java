@@ -6,6 +6,7 @@ import dev.tenure.core.bucket.BucketClient.Urgency;
 import dev.tenure.core.cluster.NodeContext;
 import dev.tenure.core.cluster.placement.Placement;
 import dev.tenure.core.cluster.placement.SocketCensus;
+import dev.tenure.core.cluster.placement.SocketMover;
 import dev.tenure.core.memory.MemoryAccount;
 import dev.tenure.core.object.activation.ObjectHost;
 import dev.tenure.core.object.actor.Actor;
@@ -45,7 +46,8 @@ public final class Shard {
   private final ActorHost actorHost;
   private final ObjectHost<Actor> objectHost;
   private final Router router;
-  private final SocketCensus census;
+  private final SocketMover socketMover;
+  private final Placement placement;
 
   public Shard(NodeServices node, int shardIndex, ShardPorts ports) {
     Scheduler scheduler = ports.scheduler();
@@ -67,7 +69,7 @@ public final class Shard {
             ports.imageDisk(),
             new MemoryAccount(node.memory(), scheduler));
     var stage = new OutputStage(scheduler);
-    census = new SocketCensus(scheduler, node.localPeer().processId());
+    var census = new SocketCensus(scheduler, node.localPeer().processId());
     var sessions =
         new SessionContext(
             context,
@@ -76,10 +78,10 @@ public final class Shard {
             node.actorConfig().createSessionLimits(),
             node.routingConfig().publicUrl());
     actorHost = new ActorHost(context, node.actorConfig(), node.application(), sessions);
-    objectHost =
-        new ObjectHost<>(
-            context, node.activationConfig(), actorHost, new Placement(context, node.balancer()));
-    router = new Router(context, node.routingConfig(), objectHost, stage);
+    socketMover = new SocketMover(context);
+    placement = new Placement(context, node.balancer(), census, socketMover);
+    objectHost = new ObjectHost<>(context, node.activationConfig(), actorHost, placement);
+    router = new Router(context, node.routingConfig(), objectHost, stage, socketMover);
   }
 
   public void start() {
@@ -87,10 +89,18 @@ public final class Shard {
     actorHost.start(this::callObject);
   }
 
-  /** Hands over or releases the objects, and accepts no further one. */
+  /** Moves the sockets away, hands over or releases the objects, and accepts no further one. */
   public void releaseObjects(Runnable onDone) {
     actorHost.stop();
-    objectHost.releaseAll(onDone);
+    socketMover.beginLeaving();
+    objectHost.releaseAll(
+        () -> {
+          if (placement.hasAcceptingPeer()) {
+            socketMover.evacuateAll(onDone);
+          } else {
+            onDone.run();
+          }
+        });
   }
 
   public Status getStatus() {
@@ -101,8 +111,8 @@ public final class Shard {
     return context;
   }
 
-  public SocketCensus getCensus() {
-    return census;
+  public SocketMover getSocketMover() {
+    return socketMover;
   }
 
   public Router getRouter() {

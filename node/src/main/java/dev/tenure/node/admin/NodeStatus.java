@@ -1,6 +1,7 @@
 package dev.tenure.node.admin;
 
 import dev.tenure.core.ClusterStatus;
+import dev.tenure.core.cluster.placement.PlacementStatus;
 import dev.tenure.core.memory.MemoryBudget;
 import dev.tenure.core.object.activation.ObjectHost;
 import dev.tenure.core.object.actor.ActorHost;
@@ -45,5 +46,6 @@ public record NodeStatus(
       ClusterStatus cluster,
       ObjectHost.Status objects,
       ActorHost.Status actors,
-      Router.Status routing) {}
+      Router.Status routing,
+      PlacementStatus placement) {}
 }

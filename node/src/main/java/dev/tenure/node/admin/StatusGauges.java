@@ -1,6 +1,7 @@
 package dev.tenure.node.admin;
 
 import dev.tenure.core.ClusterStatus;
+import dev.tenure.core.cluster.placement.PlacementStatus;
 import dev.tenure.core.log.replication.LogStatus;
 import dev.tenure.core.memory.MemoryBudget;
 import dev.tenure.core.memory.MemoryPurpose;
@@ -48,6 +49,7 @@ final class StatusGauges {
     addObjectMetrics(core.select(NodeStatus.Core::objects));
     addActorMetrics(core.select(NodeStatus.Core::actors));
     addRoutingMetrics(core.select(NodeStatus.Core::routing));
+    addPlacementMetrics(core.select(NodeStatus.Core::placement));
   }
 
   void setStatus(NodeStatus newStatus) {
@@ -175,6 +177,25 @@ final class StatusGauges {
         "client.held.bytes", "Input that waits for an answer", Router.Status::heldInputBytes);
     routing.addGauge(
         "peer.relayed.links", "Owners reached via another node", Router.Status::relayedLinkCount);
+  }
+
+  private static void addPlacementMetrics(Section<PlacementStatus> placement) {
+    placement.addGauge(
+        "placement.sockets", "Sockets of this node's objects", PlacementStatus::socketCount);
+    placement.addGauge(
+        "placement.forwarded.sockets",
+        "Those that other nodes hold",
+        PlacementStatus::forwardedSocketCount);
+    placement.addGauge(
+        "placement.load.ratio", "Load divided by the mean", PlacementStatus::loadRatio);
+    placement.addFlag(
+        "placement.filling", "The node lacks its share of sockets", PlacementStatus::isFilling);
+    placement.addFlag(
+        "placement.congested", "The node receives no moves", PlacementStatus::isCongested);
+    placement.addCounter(
+        "placement.moved.objects", "Objects handed over", PlacementStatus::movedObjectTotal);
+    placement.addCounter(
+        "placement.moved.sockets", "Connections moved away", PlacementStatus::movedSocketTotal);
   }
 
   /** A part of the status. */

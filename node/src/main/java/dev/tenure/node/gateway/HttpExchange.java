@@ -130,7 +130,7 @@ final class HttpExchange {
 
     } else if (!WebSocketUpgrade.isRequested(request)) {
       authorize(objectRequest, false, principal -> submitRequest(objectRequest, principal));
-    } else if (!context.slowStart.tryAdmitSocket()) {
+    } else if (!WebSocketUpgrade.isMove(request) && !context.slowStart.tryAdmitSocket()) {
       throw new RequestRejectedException(
           ErrorCode.OVERLOADED, "the node has just started and limits new sockets; use another");
     } else {

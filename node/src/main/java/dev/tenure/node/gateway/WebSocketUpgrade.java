@@ -63,6 +63,13 @@ final class WebSocketUpgrade {
     return request.headers().contains(HttpHeaderNames.UPGRADE, HttpHeaderValues.WEBSOCKET, true);
   }
 
+  /** Whether another node has asked the client to move here, at a pace that this one sets. */
+  static boolean isMove(HttpRequest request) {
+    return request
+        .headers()
+        .containsValue(HttpHeaderNames.SEC_WEBSOCKET_PROTOCOL, ClientFrame.MOVE_OFFER, false);
+  }
+
   /**
    * Selects tenure.v1, or else the first offer: a browser fails a socket that has none selected.
    */

@@ -30,12 +30,22 @@ public final class SimulatedNode {
   private Consumer<String> eventListener = _ -> {};
   private @Nullable NodeProcess process;
   private int startCount;
+  private double crowdedSocketShare = 0.3;
 
   SimulatedNode(Fleet fleet, int index, String zone) {
     this.fleet = fleet;
     this.index = index;
     this.zone = zone;
     this.directory = fleet.createDataDirectory();
+  }
+
+  /** Returns the share of the sockets that are put on any shard, as a crowded object's are. */
+  double getCrowdedSocketShare() {
+    return crowdedSocketShare;
+  }
+
+  public void setCrowdedSocketShare(double share) {
+    crowdedSocketShare = share;
   }
 
   /** Returns the machine's number in the {@link SimulatedNetwork}. */

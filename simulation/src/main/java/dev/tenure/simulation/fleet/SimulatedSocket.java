@@ -51,7 +51,7 @@ public final class SimulatedSocket implements ClientSocket {
     this.world = world;
     // A node puts the sockets of a crowded object on any of its shards.
     Shard shard =
-        world.drawChance(0.3)
+        world.drawChance(node.getCrowdedSocketShare())
             ? world.drawElement(node.getCore().getShards())
             : node.getCore().getShard(objectId);
     this.loop = node.getLoop().getShardLoops().get(shard.getContext().shardIndex());

@@ -171,9 +171,10 @@ class ClientIdentityTest {
     TestSocket other = fleet.connect(FIRST, createHello("other", "", true));
     other.write(new ClientFrame.Activate(first.connectionId));
 
-    assertThat(readReply(other, "describe-connection")).isEqualTo("[]");
-    assertThat(other.connectionId).isNotEqualTo(first.connectionId);
-    assertThat(readReply(first, "count-connections")).isEqualTo("3");
+    assertThat(other.waitFor(ServerFrame.Close.class).error().code()).isEqualTo("unavailable");
+    assertThat(other.getFrames(ServerFrame.Welcome.class)).isEmpty();
+    assertThat(readReply(first, "count-connections")).isEqualTo("2");
+    assertThat(calls).isEmpty();
   }
 
   private TestSocket openStandby() {

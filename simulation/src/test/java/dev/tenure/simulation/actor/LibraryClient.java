@@ -2,6 +2,7 @@ package dev.tenure.simulation.actor;
 
 import static dev.tenure.simulation.actor.ObjectFleet.FIRST;
 
+import dev.tenure.api.ObjectId;
 import dev.tenure.api.Principal;
 import dev.tenure.client.protocol.ClientSession;
 import dev.tenure.client.protocol.SessionListener;
@@ -33,53 +34,74 @@ import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.List;
+import java.util.SplittableRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.random.RandomGenerator;
 
 /**
  * The Java library, with its silence detection, hedges and backoff, in virtual time. Each socket's
- * query is its index in {@link #links}, so that an object can tell the sockets apart.
+ * query is its index in {@link #links}, so that an object can tell the sockets apart. A move keeps
+ * the query.
  */
 final class LibraryClient implements ClientEnvironment {
   /** How long a node keeps a socket from which it receives nothing. */
   private static final Duration NODE_TIMEOUT = Duration.ofMinutes(2);
+
+  /** How the client reaches the nodes. A balancer skips those that are not ready. */
+  enum Entry {
+    URL_LIST,
+    HASHING_BALANCER,
+    RANDOM_BALANCER
+  }
 
   final String name;
   final List<FaultyLink> links = new ArrayList<>();
 
   private final Fleet fleet;
   private final World world;
+  private final ObjectId objectId;
+  private final Entry entry;
   private final SessionDriver driver;
   private long onlineAtNanos;
   private long clockOffsetMillis;
   private int clientIdCount;
 
   LibraryClient(Fleet fleet, String name, SessionListener listener) {
+    this(fleet, name, FIRST, Entry.URL_LIST, listener);
+  }
+
+  LibraryClient(
+      Fleet fleet, String name, ObjectId objectId, Entry entry, SessionListener listener) {
+    this.objectId = objectId;
+    this.entry = entry;
     this.fleet = fleet;
     this.world = fleet.getWorld();
     this.name = name;
-    List<URI> urls =
-        fleet.getNodes().stream()
-            .map(node -> URI.create("http://127.0.0.1:" + (1 + node.getIndex())))
-            .toList();
     var options =
         new TransportOptions(
-            () -> urls,
+            this::listUrls,
             () -> "",
             TransportOptions.DEFAULT_SILENCE_TIMEOUT,
-            (_, uri, _, handler) -> openLink(fleet.getNodes().get(uri.getPort() - 1), handler),
+            (_, uri, offers, handler) -> openLink(selectNode(uri, offers), handler),
             false,
             NodeOrder.HASHED,
             new HedgeBudget(),
             this);
     driver =
-        new SessionDriver(createEventLoop(), options, ObjectUris.buildPath(FIRST), listener, true);
+        new SessionDriver(
+            createEventLoop(), options, ObjectUris.buildPath(objectId), listener, true);
     driver.start();
   }
 
   ClientSession getSession() {
     return driver.getSession();
+  }
+
+  /** Returns the node of the oldest open socket. */
+  SimulatedNode getNode() {
+    return listOpenLinks().getFirst().node;
   }
 
   List<FaultyLink> listOpenLinks() {
@@ -113,10 +135,31 @@ final class LibraryClient implements ClientEnvironment {
     return name + "-" + clientIdCount++;
   }
 
+  private List<URI> listUrls() {
+    return fleet.getNodes().stream()
+        .limit(entry == Entry.URL_LIST ? Long.MAX_VALUE : 1)
+        .map(node -> URI.create("http://127.0.0.1:" + (1 + node.getIndex())))
+        .toList();
+  }
+
+  private SimulatedNode selectNode(URI uri, String offers) {
+    String key = objectId + offers.replaceAll(".*?(attempt-[0-9]+|$)", "$1");
+    return switch (entry) {
+      case URL_LIST -> fleet.getNodes().get(uri.getPort() - 1);
+      case RANDOM_BALANCER -> world.drawElement(fleet.getReadyNodes());
+      case HASHING_BALANCER ->
+          fleet.getReadyNodes().stream()
+              .max(
+                  Comparator.comparingLong(
+                      node -> new SplittableRandom((node.getIndex() + key).hashCode()).nextLong()))
+              .orElseThrow();
+    };
+  }
+
   private Link openLink(SimulatedNode node, Link.Handler handler) {
-    var link = new FaultyLink(handler, links.size());
+    var link = new FaultyLink(handler, node, links.size());
     links.add(link);
-    world.schedule(world.drawNanos(1, 100), () -> link.finishHandshake(node));
+    world.schedule(world.drawNanos(1, 100), link::finishHandshake);
     return link;
   }
 
@@ -151,14 +194,16 @@ final class LibraryClient implements ClientEnvironment {
     boolean isStandby;
 
     private final Handler handler;
-    private final int index;
+    private final SimulatedNode node;
+    private int index;
     private final ArrayDeque<Runnable> stalledEvents = new ArrayDeque<>();
     private SimulatedSocket socket;
     private boolean isStalled;
     private boolean isHalfOpen;
     private boolean isClosed;
 
-    private FaultyLink(Handler handler, int index) {
+    private FaultyLink(Handler handler, SimulatedNode node, int index) {
+      this.node = node;
       this.handler = handler;
       this.index = index;
     }
@@ -199,7 +244,8 @@ final class LibraryClient implements ClientEnvironment {
         if (frame instanceof ClientFrame.Hello hello) {
           // Judged by the client's sockets, and not by the flag that is under test.
           isStandby = listOpenLinks().size() > 1;
-          var request = new SessionRequest(FIRST, Principal.named(name), "", "" + index, hello);
+          index = hello.moveTicket() == 0 ? index : listOpenLinks().getFirst().index;
+          var request = new SessionRequest(objectId, Principal.named(name), "", "" + index, hello);
           transmit(() -> socket.open(request));
         } else {
           isStandby &= !(frame instanceof ClientFrame.Activate);
@@ -232,11 +278,11 @@ final class LibraryClient implements ClientEnvironment {
       deliver(() -> handler.onLost("closed", NO_STATUS));
     }
 
-    private void finishHandshake(SimulatedNode node) {
+    private void finishHandshake() {
       if (world.getNowNanos() < onlineAtNanos || !fleet.getReadyNodes().contains(node)) {
         handleClosed();
       } else if (!isClosed) {
-        socket = new SimulatedSocket(world, node, FIRST, this);
+        socket = new SimulatedSocket(world, node, objectId, this);
         deliver(handler::onBytesReceived);
         deliver(handler::onOpened);
       }

@@ -57,7 +57,8 @@ class LocalityTest {
 
     objects.runFor(Duration.ofMinutes(5));
 
-    assertThat(countLocalObjects()).isBetween(100L, 141L);
+    // A move adds forwarding at both ends, so it has no gain below 1.5 times the target's load.
+    assertThat(countLocalObjects()).isBetween(135L, 145L);
     assertThat(countMoves()).isEqualTo(moveCount).isLessThan(220);
   }
 

@@ -33,7 +33,7 @@ final class ImbalanceDetector {
       isImbalanced = deviation > tolerance / 2;
       excessSum = 0;
     } else {
-      int rotationIntervals = Math.ceilDiv(Math.max(1, nodeCount), LoadBalancer.REPORT_FAN_OUT);
+      int rotationIntervals = Math.ceilDiv(Math.max(1, nodeCount), LoadExchange.REPORT_FAN_OUT);
       double maxExcess =
           Math.min(MAX_EXCESS_PER_INTERVAL, MAX_EXCESS_PER_ROTATION / rotationIntervals);
       double excess = Math.min(maxExcess, (deviation - tolerance) / Math.max(1, meanLoad));

@@ -2,62 +2,60 @@ package dev.tenure.core.cluster.placement;
 
 import dev.tenure.api.ObjectId;
 import dev.tenure.core.cluster.ClusterContext;
+import dev.tenure.core.cluster.placement.LoadSource.Measurement;
+import dev.tenure.core.cluster.placement.MovePlanner.Candidate;
 import dev.tenure.core.model.IncarnationId;
 import dev.tenure.core.model.Member;
-import dev.tenure.core.model.Peer;
-import dev.tenure.core.peer.Service;
 import dev.tenure.core.port.ExpiringMap;
 import dev.tenure.core.port.LoopBound;
-import dev.tenure.core.port.PeerNetwork;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import java.util.function.Supplier;
+import java.util.function.ToDoubleFunction;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Sums the load of a node's shards, exchanges it with peers, and decides which objects leave or may
- * arrive for balance or locality.
+ * Runs a node's placement, one round per interval: it measures the shards, reports to the peers,
+ * probes sockets for the nodes that are filling, and starts the moves of the {@link MovePlanner}.
  *
- * <p>A node sends its load to a bounded number of peers per interval, in rotation, and to all of
- * them when it joins, and when it stops or starts accepting objects.
+ * <p>Invariant: nothing moves to a congested node, and congestion at either end halves the pace. A
+ * cluster that is overloaded as a whole therefore stays still.
  *
  * <p>Thread: the log's loop, except where a method says otherwise.
  */
 public final class LoadBalancer {
-  static final int REPORT_FAN_OUT = 16;
-
   /** Moves for balance fill an empty node in this time, however many nodes offer objects. */
   private static final double FILL_SECONDS = 45;
 
   private static final double MIN_LOAD_PER_SECOND = 4;
+  private static final double PACE_STEP = 0.25;
 
   private final ClusterContext context;
-  private final Supplier<List<Member>> members;
   private final PlacementConfig config;
   private final Map<String, Integer> schemaVersions;
+  private final LoadExchange exchange;
   private final List<LoopBound<LoadSource>> shards = new ArrayList<>();
-  private final List<LoopBound<SocketCensus>> censuses = new ArrayList<>();
+  private final List<LoopBound<SocketMover>> socketMovers = new ArrayList<>();
   private final ImbalanceDetector overloadDetector;
+  private final ImbalanceDetector idlePeerDetector;
+  private final SweepSchedule sweeps = new SweepSchedule();
 
   /** Accepted load that the moving averages of the objects do not show yet. */
   private final ExpiringMap<ObjectId, Long> recentLoads;
 
   private final ExpiringMap<ObjectId, Long> lastSecondLoads;
 
-  /** Replaced and never modified, because the shards read it. */
-  private volatile Map<IncarnationId, LoadReport> reports = Map.of();
-
   private @Nullable IncarnationId incarnation;
-  private @Nullable LoadReport localReport;
+  private FillState fillState;
+  private PlacementStatus status = PlacementStatus.INITIAL;
+  private long reportSequence;
   private double localLoad;
+  private double pace = 1;
   private boolean isLeaving;
-  private int nextPeerIndex;
 
   public LoadBalancer(
       ClusterContext context,
@@ -65,31 +63,32 @@ public final class LoadBalancer {
       PlacementConfig config,
       Map<String, Integer> schemaVersions) {
     this.context = context;
-    this.members = members;
     this.config = config;
     this.schemaVersions = schemaVersions;
+    exchange = new LoadExchange(context, members);
     overloadDetector = new ImbalanceDetector(config);
+    idlePeerDetector = new ImbalanceDetector(config);
+    fillState = new FillState(config);
     recentLoads = new ExpiringMap<>(context.scheduler(), Duration.ofSeconds(10));
     lastSecondLoads = new ExpiringMap<>(context.scheduler(), Duration.ofSeconds(1));
-    context
-        .messenger()
-        .register(Service.PLACEMENT, (_, message) -> storeReport(LoadReport.decode(message)));
   }
 
   /** Adds the shard with the next index. */
-  public void addShard(LoopBound<LoadSource> shard, LoopBound<SocketCensus> census) {
-    censuses.add(census);
+  public void addShard(LoopBound<LoadSource> shard, LoopBound<SocketMover> socketMover) {
     shards.add(shard);
+    socketMovers.add(socketMover);
   }
 
   /** Starts to balance for {@code started}, which the shards have been told of. */
   public void startIncarnation(IncarnationId started) {
     incarnation = started;
     localLoad = 0;
-    if (localReport == null) {
-      reportLoad(!isLeaving);
+    fillState = new FillState(config);
+    status = PlacementStatus.INITIAL;
+    if (reportSequence == 0) {
+      publishReport(started, true, false, false, 0);
     }
-    scheduleRound(started, new Rebalancer(config, context.localPeer().zone()));
+    scheduleRound(started);
   }
 
   public void endIncarnation() {
@@ -99,12 +98,13 @@ public final class LoadBalancer {
   /** Tells all peers that this node accepts no further object. */
   public void beginLeaving() {
     isLeaving = true;
-    reportLoad(false);
+    if (incarnation != null) {
+      publishReport(incarnation, false, false, false, 0);
+    }
   }
 
-  /** Any thread may call it. */
-  @Nullable LoadReport findReport(Member member) {
-    return reports.get(member.incarnation());
+  public PlacementStatus getStatus() {
+    return status;
   }
 
   /**
@@ -112,10 +112,14 @@ public final class LoadBalancer {
    * it.
    */
   public boolean mayPeerHaveType(String type) {
-    return members.get().stream()
-        .filter(member -> !isOnLocalDisk(member))
-        .map(member -> Optional.ofNullable(findReport(member)))
+    return exchange.listPeers().stream()
+        .map(member -> Optional.ofNullable(exchange.findReport(member)))
         .anyMatch(report -> report.isEmpty() || report.get().schemaVersions().containsKey(type));
+  }
+
+  /** Any thread may call it. */
+  LoadExchange getExchange() {
+    return exchange;
   }
 
   /** Any thread may call it. */
@@ -124,159 +128,164 @@ public final class LoadBalancer {
   }
 
   boolean admitMove(ObjectId objectId, long load, boolean isForBalance) {
-    double meanLoad = getMeanLoad();
+    double meanLoad = computeMean(localLoad, exchange.listCandidates(), LoadReport::load);
     boolean hasRoom =
         sumLoads(lastSecondLoads) < Math.max(MIN_LOAD_PER_SECOND, meanLoad / FILL_SECONDS)
             && localLoad + sumLoads(recentLoads) + load
                 <= meanLoad + Math.max(1, config.getTolerance(meanLoad) / 2);
-    if (isForBalance && !hasRoom) {
-      return false;
+    if (isForBalance && hasRoom) {
+      recentLoads.put(objectId, load);
+      lastSecondLoads.put(objectId, load);
     }
-    recentLoads.put(objectId, load);
-    lastSecondLoads.put(objectId, load);
-    return true;
+    return hasRoom || !isForBalance;
   }
 
   private static long sumLoads(ExpiringMap<ObjectId, Long> loads) {
     return loads.streamValues().mapToLong(Long::longValue).sum();
   }
 
-  private void scheduleRound(IncarnationId expected, Rebalancer rebalancer) {
+  private void scheduleRound(IncarnationId expected) {
     context
         .scheduler()
         .schedule(
             config.reportInterval().toNanos(),
             () ->
-                LoopBound.<LoadSource, LoadSource.Measurement>callAll(
+                LoopBound.<LoadSource, Measurement>callAll(
                     shards,
                     context.scheduler(),
                     LoadSource::measureLoad,
-                    measurements -> {
-                      if (expected.equals(incarnation)) {
-                        balanceLoad(
-                            measurements, rebalancer, () -> scheduleRound(expected, rebalancer));
-                      }
-                    }));
+                    measurements -> countSockets(expected, measurements)));
   }
 
-  private void balanceLoad(
-      List<LoadSource.Measurement> measurements, Rebalancer rebalancer, Runnable onDone) {
-    localLoad = measurements.stream().mapToDouble(LoadSource.Measurement::load).sum();
-    reportLoad(!isLeaving && measurements.stream().allMatch(LoadSource.Measurement::isAccepting));
-    LoopBound.<SocketCensus, List<SocketCensus.Affinity>>callAll(
-        censuses,
+  private void countSockets(IncarnationId expected, List<Measurement> measurements) {
+    LoopBound.<SocketMover, SocketMover.Status>callAll(
+        socketMovers,
         context.scheduler(),
-        (census, reply) -> reply.accept(census.listAffinities()),
-        affinities ->
-            startMoves(
-                measurements,
-                affinities.stream().flatMap(List::stream).toList(),
-                rebalancer,
-                onDone));
+        (mover, reply) -> reply.accept(mover.getStatus()),
+        sockets -> {
+          if (expected.equals(incarnation)) {
+            runRound(expected, measurements, sockets);
+          }
+        });
+  }
+
+  private void runRound(
+      IncarnationId local, List<Measurement> measurements, List<SocketMover.Status> sockets) {
+    localLoad = measurements.stream().mapToDouble(Measurement::load).sum();
+    boolean isCongested = measurements.stream().anyMatch(Measurement::isCongested);
+    int groupCount = sockets.stream().mapToInt(SocketMover.Status::groupCount).sum();
+    long arrivedTotal = sockets.stream().mapToLong(SocketMover.Status::arrivedTotal).sum();
+    long departedTotal = sockets.stream().mapToLong(SocketMover.Status::departedTotal).sum();
+    List<Candidate> candidates = exchange.listCandidates();
+    int nodeCount = candidates.size() + 1;
+    double meanLoad = computeMean(localLoad, candidates, LoadReport::load);
+    fillState.addSample(
+        groupCount,
+        computeMean(groupCount, candidates, LoadReport::groupCount),
+        arrivedTotal,
+        isCongested);
+    LoadReport report =
+        publishReport(
+            local,
+            measurements.stream().allMatch(Measurement::isAccepting),
+            overloadDetector.addSample(localLoad - meanLoad, meanLoad, nodeCount),
+            isCongested,
+            groupCount);
+    status =
+        new PlacementStatus(
+            measurements.stream().mapToInt(Measurement::socketCount).sum(),
+            measurements.stream().mapToInt(Measurement::forwardedSocketCount).sum(),
+            meanLoad > 0 ? localLoad / meanLoad : 1,
+            report.isFilling(),
+            countFillingPeers() + (report.isFilling() ? 1 : 0),
+            isCongested,
+            measurements.stream().mapToLong(Measurement::movedTotal).sum(),
+            departedTotal);
+    probeSockets(report, candidates, departedTotal);
+
+    double minLoad =
+        candidates.stream().mapToDouble(each -> each.report().load()).min().orElse(meanLoad);
+    boolean isMoving = measurements.stream().anyMatch(Measurement::isMoving);
+    var situation =
+        new MovePlanner.Situation(
+            report,
+            context.localPeer().zone(),
+            idlePeerDetector.addSample(meanLoad - minLoad, meanLoad, nodeCount),
+            isMoving ? 0 : (int) Math.ceil(pace * config.maxMovesPerInterval()));
+    startMoves(new MovePlanner(config, situation, candidates), measurements, local);
+  }
+
+  private static double computeMean(
+      double localValue, List<Candidate> candidates, ToDoubleFunction<LoadReport> getValue) {
+    double peerSum = candidates.stream().map(Candidate::report).mapToDouble(getValue).sum();
+    return (localValue + peerSum) / (candidates.size() + 1);
+  }
+
+  private int countFillingPeers() {
+    return (int)
+        exchange.listPeers().stream()
+            .map(member -> Optional.ofNullable(exchange.findReport(member)))
+            .filter(report -> report.map(LoadReport::isFilling).orElse(true))
+            .count();
+  }
+
+  private void probeSockets(LoadReport report, List<Candidate> candidates, long departedTotal) {
+    List<LoadReport> filling =
+        candidates.stream().map(Candidate::report).filter(LoadReport::isFilling).toList();
+    boolean isTargetCongested = filling.stream().anyMatch(LoadReport::isCongested);
+    pace =
+        report.isCongested() || isTargetCongested
+            ? Math.max(PACE_STEP / 2, pace / 2)
+            : Math.min(1, pace + PACE_STEP);
+    SweepSchedule.Slice slice =
+        sweeps.advance(
+            filling.stream().map(LoadReport::incarnation).collect(Collectors.toSet()),
+            report.groupCount(),
+            departedTotal,
+            isTargetCongested ? 0 : pace);
+    for (LoopBound<SocketMover> socketMover : socketMovers) {
+      socketMover.send(
+          mover -> {
+            mover.setFilling(report.isFilling());
+            mover.probeGroups(slice, config.reportInterval());
+          });
+    }
   }
 
   private void startMoves(
-      List<LoadSource.Measurement> measurements,
-      List<SocketCensus.Affinity> affinities,
-      Rebalancer rebalancer,
-      Runnable onDone) {
-    List<Rebalancer.Candidate> candidates = listCandidates();
+      MovePlanner planner, List<Measurement> measurements, IncarnationId local) {
     context
         .scheduler()
         .runInBackground(
-            () -> {
-              List<ObjectLoad> objects =
-                  measurements.stream().flatMap(shard -> shard.objects().stream()).toList();
-              List<Rebalancer.Move> forBalance = rebalancer.planMoves(objects, candidates);
-              List<Rebalancer.Move> forLocality =
-                  LocalityPlanner.planMoves(config, objects, affinities, candidates);
-              // Both kinds lower this node's load, and these also end forwarding.
-              return forLocality.isEmpty() ? forBalance : forLocality;
-            },
+            () ->
+                planner.planMoves(
+                    measurements.stream().flatMap(shard -> shard.objects().stream()).toList()),
             moves -> {
-              if (!moves.isEmpty()
-                  && measurements.stream().noneMatch(LoadSource.Measurement::isMoving)) {
+              if (!moves.isEmpty()) {
                 shards.forEach(shard -> shard.send(source -> source.moveObjects(moves)));
               }
-              onDone.run();
+              scheduleRound(local);
             });
   }
 
-  private void reportLoad(boolean isAccepting) {
-    IncarnationId local = incarnation;
-    if (local == null) {
-      return;
-    }
-    Set<IncarnationId> current =
-        members.get().stream().map(Member::incarnation).collect(Collectors.toSet());
-    var retained = new LinkedHashMap<>(reports);
-    retained.keySet().retainAll(current);
-    reports = retained;
-    double meanLoad = getMeanLoad();
-    LoadReport previous = localReport;
+  private LoadReport publishReport(
+      IncarnationId local,
+      boolean isAccepting,
+      boolean isOverloaded,
+      boolean isCongested,
+      int groupCount) {
     var report =
         new LoadReport(
             local,
-            previous == null ? 0 : previous.sequence() + 1,
-            isAccepting,
-            overloadDetector.addSample(localLoad - meanLoad, meanLoad, current.size()),
+            reportSequence++,
+            isAccepting && !isLeaving,
+            isOverloaded,
+            isCongested,
+            fillState.isFilling() && !isLeaving,
             Math.round(localLoad),
+            groupCount,
             schemaVersions);
-    localReport = report;
-    storeReport(report);
-    boolean isUrgent = previous == null || previous.isAccepting() != isAccepting;
-    context
-        .messenger()
-        .multicast(
-            selectPeers(isUrgent ? Integer.MAX_VALUE : REPORT_FAN_OUT),
-            PeerNetwork.Lane.INTERACTIVE,
-            Service.PLACEMENT,
-            report.encode());
-  }
-
-  /** Returns the mean load of the nodes that accept objects. */
-  private double getMeanLoad() {
-    return reports.values().stream()
-        .filter(LoadReport::isAccepting)
-        .mapToLong(LoadReport::load)
-        .average()
-        .orElse(0);
-  }
-
-  /** Returns the other nodes that have reported and accept objects. */
-  private List<Rebalancer.Candidate> listCandidates() {
-    var candidates = new ArrayList<Rebalancer.Candidate>();
-    for (Member member : members.get()) {
-      LoadReport report = findReport(member);
-      if (report != null && report.isAccepting() && !isOnLocalDisk(member)) {
-        candidates.add(new Rebalancer.Candidate(member, report.load(), report.schemaVersions()));
-      }
-    }
-    return candidates;
-  }
-
-  private boolean isOnLocalDisk(Member member) {
-    return member.peer().diskId().equals(context.localPeer().diskId());
-  }
-
-  private List<Peer> selectPeers(int maxCount) {
-    List<Member> current = members.get();
-    var peers = new ArrayList<Peer>();
-    for (int count = 0; count < Math.min(maxCount, current.size()); count++) {
-      nextPeerIndex = (nextPeerIndex + 1) % current.size();
-      if (!isOnLocalDisk(current.get(nextPeerIndex))) {
-        peers.add(current.get(nextPeerIndex).peer());
-      }
-    }
-    return peers;
-  }
-
-  private void storeReport(LoadReport report) {
-    LoadReport known = reports.get(report.incarnation());
-    if (known == null || report.sequence() > known.sequence()) {
-      var updated = new LinkedHashMap<>(reports);
-      updated.put(report.incarnation(), report);
-      reports = updated;
-    }
+    exchange.publishReport(report);
+    return report;
   }
 }

@@ -14,13 +14,19 @@ import java.util.TreeMap;
  * @param isAccepting false while it drains, is isolated or is out of memory
  * @param isOverloaded whether its load has stayed above the bound. The node decides this itself, so
  *     that all peers agree.
+ * @param isCongested see {@link CongestionProbe}
+ * @param isFilling see {@link FillState}
+ * @param groupCount the objects that have movable sockets on the node
  */
 record LoadReport(
     IncarnationId incarnation,
     long sequence,
     boolean isAccepting,
     boolean isOverloaded,
+    boolean isCongested,
+    boolean isFilling,
     long load,
+    int groupCount,
     Map<String, Integer> schemaVersions) {
 
   boolean canHost(String type, int schemaVersion) {
@@ -29,7 +35,12 @@ record LoadReport(
 
   ByteWriter encode() {
     var writer = new ByteWriter().writeUuid(incarnation.value()).writeVarint(sequence);
-    writer.writeBoolean(isAccepting).writeBoolean(isOverloaded).writeVarint(load);
+    writer.writeBoolean(isAccepting).writeBoolean(isOverloaded);
+    writer
+        .writeBoolean(isCongested)
+        .writeBoolean(isFilling)
+        .writeVarint(load)
+        .writeVarint(groupCount);
     writer.writeVarint(schemaVersions.size());
     new TreeMap<>(schemaVersions)
         .forEach((type, version) -> writer.writeString(type).writeVarint(version));
@@ -42,7 +53,10 @@ record LoadReport(
         reader.readVarint(),
         reader.readBoolean(),
         reader.readBoolean(),
+        reader.readBoolean(),
+        reader.readBoolean(),
         reader.readVarint(),
+        Fields.readCount(reader),
         readSchemaVersions(reader));
   }
 

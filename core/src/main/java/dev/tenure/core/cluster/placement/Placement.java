@@ -7,11 +7,13 @@ import dev.tenure.core.model.ObjectKey;
 import dev.tenure.core.model.Peer;
 import dev.tenure.core.port.ExpiringMap;
 import java.time.Duration;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.function.ToIntFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,13 +26,18 @@ public final class Placement {
 
   private final NodeContext context;
   private final LoadBalancer balancer;
+  private final SocketCensus census;
+  private final SocketMover socketMover;
 
   /** One of these that is a member again may be cut off, so it gets no object before it reports. */
   private final ExpiringMap<Peer, Boolean> revokedPeers;
 
   private List<Member> knownMembers = List.of();
 
-  public Placement(NodeContext context, LoadBalancer balancer) {
+  public Placement(
+      NodeContext context, LoadBalancer balancer, SocketCensus census, SocketMover socketMover) {
+    this.census = census;
+    this.socketMover = socketMover;
     this.context = context;
     this.balancer = balancer;
     this.revokedPeers = new ExpiringMap<>(context.scheduler(), Duration.ofMinutes(10));
@@ -55,6 +62,32 @@ public final class Placement {
         Rendezvous.chooseMember(
             objectKey, members, member -> isEligible.test(member) && !isOverloaded(member));
     return target != null ? target : Rendezvous.chooseMember(objectKey, members, isEligible);
+  }
+
+  /** Like {@link #chooseTarget}, but prefers the node that holds most of the object's sockets. */
+  public @Nullable Member chooseTarget(ObjectLoad object, Predicate<Member> isExcluded) {
+    String type = object.id().type();
+    ToIntFunction<Member> countSockets =
+        member -> census.countSockets(object.id(), member.peer().processId());
+    return context.cluster().getMembers().stream()
+        .filter(member -> countSockets.applyAsInt(member) > 0)
+        .filter(member -> !isExcluded.test(member) && canHost(member, type, object.schemaVersion()))
+        .max(Comparator.comparingInt(countSockets))
+        .orElseGet(() -> chooseTarget(object.key(), type, object.schemaVersion(), isExcluded));
+  }
+
+  public SocketCensus.Spread getSockets(ObjectId objectId) {
+    return census.getSpread(objectId);
+  }
+
+  /** See {@link SocketMover#evacuateSockets}. */
+  public void evacuateSockets(ObjectId objectId, Runnable onDone) {
+    socketMover.evacuateSockets(objectId, onDone);
+  }
+
+  /** Whether another node accepts objects, and so could take this one's sockets. */
+  public boolean hasAcceptingPeer() {
+    return !balancer.getExchange().listCandidates().isEmpty();
   }
 
   /**
@@ -84,7 +117,7 @@ public final class Placement {
 
   /** Whether {@code member} runs on this node's disk: this incarnation, or an earlier one. */
   public boolean isOnLocalDisk(Member member) {
-    return member.peer().diskId().equals(context.cluster().getLocalPeer().diskId());
+    return member.isOnDiskOf(context.cluster().getLocalPeer());
   }
 
   /**
@@ -103,7 +136,7 @@ public final class Placement {
   }
 
   private boolean canHost(Member member, String type, int schemaVersion) {
-    LoadReport report = balancer.findReport(member);
+    LoadReport report = balancer.getExchange().findReport(member);
     // The caller excludes this node from fresher facts than its last report.
     return isOnLocalDisk(member)
         || (report == null
@@ -112,7 +145,7 @@ public final class Placement {
   }
 
   private boolean isOverloaded(Member member) {
-    LoadReport report = balancer.findReport(member);
+    LoadReport report = balancer.getExchange().findReport(member);
     return report != null && report.isOverloaded();
   }
 }

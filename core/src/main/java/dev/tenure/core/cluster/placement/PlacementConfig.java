@@ -11,7 +11,7 @@ import java.time.Duration;
  * @param imbalanceThreshold a difference counts when its part beyond the tolerance, summed over the
  *     intervals, exceeds this multiple of the mean load
  * @param minResidency an object is not moved for balance before it has been resident this long
- * @param maxMovesPerInterval bounds the rate of a node's moves; 0 turns rebalancing off
+ * @param maxMovesPerInterval bounds the rate of a node's moves that do not follow sockets
  */
 public record PlacementConfig(
     Duration reportInterval,

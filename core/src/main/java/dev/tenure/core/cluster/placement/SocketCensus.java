@@ -2,39 +2,60 @@ package dev.tenure.core.cluster.placement;
 
 import dev.tenure.api.ObjectId;
 import dev.tenure.core.port.Scheduler;
-import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Counts the sockets of one shard's objects by the process that holds them, and finds the objects
- * that would forward less on another node.
+ * Counts the sockets of one shard's objects by the process that holds them.
  *
  * <p>Thread: the shard.
  */
 public final class SocketCensus {
-  private static final int MAX_LISTED_COUNT = 256;
+  /** An object waits this long for the sockets that have not moved with the others. */
+  private static final long STRAGGLER_NANOS = 2_000_000_000;
 
-  /** For {@code durationNanos}, the process {@code gatewayId} has been the best for an object. */
-  record Affinity(ObjectId objectId, UUID gatewayId, long durationNanos) {}
+  /**
+   * Where an object's sockets are.
+   *
+   * @param betterGatewayId the process at which a further third or more would be local, or null
+   * @param stableNanos for how long that has been so
+   * @param hasMovedOnRequest whether they went there after a Move, and no more are expected
+   */
+  public record Spread(
+      int totalCount,
+      int localCount,
+      int plainCount,
+      @Nullable UUID betterGatewayId,
+      int betterGatewayCount,
+      long stableNanos,
+      boolean hasMovedOnRequest) {
+    private static final Spread NONE = new Spread(0, 0, 0, null, 0, 0, false);
+
+    public int getForwardedCount() {
+      return totalCount - localCount;
+    }
+  }
 
   private static final class Counts {
     final Map<UUID, Integer> byGateway = new LinkedHashMap<>(2);
     int total;
     int plainTotal;
-    @Nullable UUID bestGatewayId;
+    @Nullable UUID betterGatewayId;
+
+    /** Where the last moved socket went. */
+    @Nullable UUID destinationId;
+
     long sinceNanos;
   }
 
   private final Scheduler scheduler;
   private final UUID localId;
-  private final Map<ObjectId, Counts> objects = new LinkedHashMap<>();
-  private final LinkedHashMap<ObjectId, Counts> misplacedObjects = new LinkedHashMap<>();
+  private final Map<ObjectId, Counts> objects = new HashMap<>();
 
   public SocketCensus(Scheduler scheduler, UUID localProcessId) {
     this.scheduler = scheduler;
@@ -47,20 +68,37 @@ public final class SocketCensus {
     return () -> updateCounts(objectId, gatewayId, isPlain, -1);
   }
 
-  /** Returns a bounded number of affinities. Successive calls rotate through all of them. */
-  List<Affinity> listAffinities() {
-    var affinities = new ArrayList<Affinity>();
-    for (int count = Math.min(MAX_LISTED_COUNT, misplacedObjects.size()); count > 0; count--) {
-      Map.Entry<ObjectId, Counts> first = misplacedObjects.firstEntry();
-      Counts counts = first.getValue();
-      misplacedObjects.putLast(first.getKey(), counts);
-      affinities.add(
-          new Affinity(
-              first.getKey(),
-              Objects.requireNonNull(counts.bestGatewayId),
-              scheduler.getMonotonicNanos() - counts.sinceNanos));
+  /** Notes that a connection has moved to a socket at {@code gatewayId}. */
+  public void recordMove(ObjectId objectId, UUID gatewayId) {
+    Counts counts = objects.get(objectId);
+    if (counts != null) {
+      counts.destinationId = gatewayId;
     }
-    return affinities;
+  }
+
+  public Spread getSpread(ObjectId objectId) {
+    Counts counts = objects.get(objectId);
+    if (counts == null) {
+      return Spread.NONE;
+    }
+    int betterCount = counts.byGateway.getOrDefault(counts.betterGatewayId, 0);
+    long stableNanos = scheduler.getMonotonicNanos() - counts.sinceNanos;
+    return new Spread(
+        counts.total,
+        counts.byGateway.getOrDefault(localId, 0),
+        counts.plainTotal,
+        counts.betterGatewayId,
+        betterCount,
+        stableNanos,
+        counts.betterGatewayId != null
+            && counts.betterGatewayId.equals(counts.destinationId)
+            && (betterCount == counts.total || stableNanos >= STRAGGLER_NANOS));
+  }
+
+  /** Returns how many of an object's sockets the process {@code gatewayId} holds. */
+  int countSockets(ObjectId objectId, UUID gatewayId) {
+    Counts counts = objects.get(objectId);
+    return counts == null ? 0 : counts.byGateway.getOrDefault(gatewayId, 0);
   }
 
   private void updateCounts(ObjectId objectId, UUID gatewayId, boolean isPlain, int difference) {
@@ -72,20 +110,14 @@ public final class SocketCensus {
     if (counts.total == 0) {
       objects.remove(objectId);
     }
-    UUID bestId = findBetterGateway(counts);
-    if (bestId == null) {
-      misplacedObjects.remove(objectId);
-    } else if (!bestId.equals(counts.bestGatewayId)) {
+    UUID betterId = findBetterGateway(counts);
+    if (!Objects.equals(betterId, counts.betterGatewayId)) {
       counts.sinceNanos = scheduler.getMonotonicNanos();
-      misplacedObjects.put(objectId, counts);
+      counts.betterGatewayId = betterId;
     }
-    counts.bestGatewayId = bestId;
   }
 
-  /**
-   * Returns the gateway at which at least a further third of the sockets would be local. A move
-   * closes plain sockets, which might then reconnect elsewhere and cause the next move.
-   */
+  /** A move closes plain sockets, which might then reconnect elsewhere and cause the next move. */
   private @Nullable UUID findBetterGateway(Counts counts) {
     int localCount = counts.byGateway.getOrDefault(localId, 0);
     if (counts.plainTotal > 0 || localCount == counts.total) {

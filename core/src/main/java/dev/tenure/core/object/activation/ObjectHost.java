@@ -6,9 +6,9 @@ import dev.tenure.core.cluster.LogConsumer;
 import dev.tenure.core.cluster.NodeContext;
 import dev.tenure.core.cluster.ReplicatedLog;
 import dev.tenure.core.cluster.placement.LoadSource;
+import dev.tenure.core.cluster.placement.MovePlanner;
 import dev.tenure.core.cluster.placement.ObjectLoad;
 import dev.tenure.core.cluster.placement.Placement;
-import dev.tenure.core.cluster.placement.Rebalancer;
 import dev.tenure.core.memory.MemoryPurpose;
 import dev.tenure.core.model.IncarnationId;
 import dev.tenure.core.model.Member;
@@ -257,7 +257,7 @@ public final class ObjectHost<R extends ResidentObject>
   }
 
   @Override
-  public void moveObjects(List<Rebalancer.Move> moves) {
+  public void moveObjects(List<MovePlanner.Move> moves) {
     if (current != null) {
       current.mover().moveObjects(moves);
     }

@@ -1,9 +1,12 @@
 package dev.tenure.core.object.activation;
 
+import dev.tenure.core.cluster.placement.CongestionProbe;
 import dev.tenure.core.cluster.placement.LoadSource;
+import dev.tenure.core.cluster.placement.MovePlanner;
 import dev.tenure.core.cluster.placement.ObjectLoad;
+import dev.tenure.core.cluster.placement.PlacedObject;
 import dev.tenure.core.cluster.placement.Placement;
-import dev.tenure.core.cluster.placement.Rebalancer;
+import dev.tenure.core.cluster.placement.SocketCensus;
 import dev.tenure.core.model.IncarnationId;
 import dev.tenure.core.model.Member;
 import dev.tenure.core.model.TaskLimiter;
@@ -25,7 +28,7 @@ import org.jspecify.annotations.Nullable;
  * <p>Thread: the event loop.
  */
 final class ObjectMover<R extends ResidentObject> {
-  /** For the node. */
+  /** On all shards together. */
   private static final int MAX_CONCURRENT_DRAINS = 256;
 
   private static final double MIN_BUSY_REQUESTS_PER_SECOND = 0.1;
@@ -38,6 +41,7 @@ final class ObjectMover<R extends ResidentObject> {
   private final Ownership<R> ownership;
   private final HostContext<R> host;
   private final HandoverSender<R> sender;
+  private final CongestionProbe congestionProbe;
   private List<ObjectLoad> busiestLoads = List.of();
   private final TaskLimiter drainLimiter = new TaskLimiter(0);
   private final Set<ClaimedObject<R>> movingObjects = new HashSet<>();
@@ -47,7 +51,8 @@ final class ObjectMover<R extends ResidentObject> {
 
   private double localLoad;
   private int drainConcurrency;
-  private boolean isDrainScanning;
+  private long movedTotal;
+  private boolean isVisiting;
 
   /** The backlog of a pause is not load, so nothing moves for a while after one (F5). */
   private long earliestMoveNanos;
@@ -56,7 +61,7 @@ final class ObjectMover<R extends ResidentObject> {
     this.ownership = ownership;
     this.host = ownership.getHost();
     this.sender = new HandoverSender<>(host, locator);
-
+    this.congestionProbe = new CongestionProbe(host.scheduler(), ownership.getLog());
     this.decliningMembers = new ExpiringMap<>(host.scheduler(), Duration.ofSeconds(5));
     this.earliestMoveNanos = host.scheduler().getMonotonicNanos();
   }
@@ -71,9 +76,11 @@ final class ObjectMover<R extends ResidentObject> {
   }
 
   void measureLoad(Consumer<LoadSource.Measurement> callback) {
-    var measured = new ArrayList<ObjectLoad>();
+    var measured = new ArrayList<PlacedObject>();
     var busiest = new PriorityQueue<>(Comparator.comparingDouble(ObjectLoad::requestsPerSecond));
     double[] totalLoad = {0};
+    int[] socketCount = {0};
+    int[] forwardedCount = {0};
     if (ownership.getLog().isPaused()) {
       earliestMoveNanos = host.scheduler().getMonotonicNanos() + BACKLOG_NANOS;
     }
@@ -81,8 +88,11 @@ final class ObjectMover<R extends ResidentObject> {
         object -> {
           object.measureLoad(host.scheduler().getMonotonicNanos());
           ObjectLoad load = object.getLoad();
-          measured.add(load);
-          totalLoad[0] += load.getLoad();
+          var placed = new PlacedObject(load, host.placement().getSockets(load.id()));
+          measured.add(placed);
+          totalLoad[0] += placed.getLoad();
+          socketCount[0] += placed.sockets().totalCount();
+          forwardedCount[0] += placed.sockets().getForwardedCount();
           if (load.requestsPerSecond() >= MIN_BUSY_REQUESTS_PER_SECOND) {
             busiest.add(load);
           }
@@ -95,18 +105,25 @@ final class ObjectMover<R extends ResidentObject> {
           localLoad = totalLoad[0];
           callback.accept(
               new LoadSource.Measurement(
-                  measured, localLoad, ownership.canAccept(0), !movingObjects.isEmpty()));
+                  measured,
+                  localLoad,
+                  socketCount[0],
+                  forwardedCount[0],
+                  ownership.canAccept(0),
+                  congestionProbe.takeSample(),
+                  !movingObjects.isEmpty(),
+                  movedTotal));
         });
   }
 
-  void moveObjects(List<Rebalancer.Move> moves) {
+  void moveObjects(List<MovePlanner.Move> moves) {
     if (!mayMove()) {
       return;
     }
-    for (Rebalancer.Move move : moves) {
+    for (MovePlanner.Move move : moves) {
       ClaimedObject<R> object = ownership.findObject(move.object().id());
       if (object != null && object.isRunning() && movingObjects.add(object)) {
-        sender.handOver(object, move.target(), true, _ -> movingObjects.remove(object));
+        handOver(object, move.target(), !move.isFollowing(), _ -> movingObjects.remove(object));
       }
     }
   }
@@ -117,35 +134,38 @@ final class ObjectMover<R extends ResidentObject> {
       return;
     }
     long usedBytes = ownership.getMemoryBytes();
-    var largest = new ArrayList<ClaimedObject<R>>(1);
-    ownership.visitObjects(
+    var largeObjects = new ArrayList<ClaimedObject<R>>();
+    visitOnce(
         object -> {
-          long byteCount = object.getMemoryBytes();
-          if (object.isRunning()
-              && byteCount >= usedBytes / 64
-              && byteCount <= usedBytes / 2
-              && (largest.isEmpty() || byteCount > largest.getFirst().getMemoryBytes())) {
-            largest.clear();
-            largest.add(object);
+          if (object.getMemoryBytes() >= usedBytes / 64
+              && object.getMemoryBytes() <= usedBytes / 2) {
+            largeObjects.add(object);
           }
         },
-        () -> largest.forEach(this::offerForMemory));
+        () ->
+            largeObjects.stream()
+                .filter(ClaimedObject::isRunning)
+                .max(Comparator.comparingLong(ClaimedObject::getMemoryBytes))
+                .ifPresent(this::offerForMemory));
   }
 
   private void offerForMemory(ClaimedObject<R> object) {
     Member target = chooseTarget(object);
-    if (target != null && object.isRunning() && movingObjects.isEmpty()) {
+    if (target != null && movingObjects.add(object)) {
       host.recordEvent("memory_move_offered");
-      movingObjects.add(object);
-      sender.handOver(
-          object,
-          target,
-          false,
-          hasLeft -> {
-            movingObjects.remove(object);
-            if (!hasLeft) {
-              decliningMembers.put(target.incarnation(), true);
-            }
+      handOver(object, target, false, _ -> movingObjects.remove(object));
+    }
+  }
+
+  /** Visits the objects in slices, unless an earlier visit is still running. */
+  private void visitOnce(Consumer<ClaimedObject<R>> visitor, Runnable onDone) {
+    if (!isVisiting) {
+      isVisiting = true;
+      ownership.visitObjects(
+          visitor,
+          () -> {
+            isVisiting = false;
+            onDone.run();
           });
     }
   }
@@ -165,26 +185,31 @@ final class ObjectMover<R extends ResidentObject> {
     int targetCount = host.cluster().getMembers().size() - 1;
     int maxConcurrency = host.node().getShardShare(MAX_CONCURRENT_DRAINS);
     int addedCount =
-        Math.min(targetCount > 0 ? targetCount : maxConcurrency, maxConcurrency - drainConcurrency);
+        Math.min(
+            targetCount > 0 ? host.node().getShardShare(targetCount) : maxConcurrency,
+            maxConcurrency - drainConcurrency);
     drainConcurrency += addedCount;
     drainLimiter.raiseConcurrency(addedCount);
-    if (!isDrainScanning) {
-      isDrainScanning = true;
-      ownership.visitObjects(this::queueDrain, () -> isDrainScanning = false);
-    }
+    visitOnce(
+        object -> {
+          if (object.isRunning() && movingObjects.add(object)) {
+            drainLimiter.submit(onEnded -> startDrain(object, onEnded));
+          }
+        },
+        () -> {});
   }
 
-  private void queueDrain(ClaimedObject<R> object) {
-    if (object.isRunning() && movingObjects.add(object)) {
-      drainLimiter.submit(
-          onEnded -> {
-            object.awaitEnding(
-                _ -> {
-                  movingObjects.remove(object);
-                  onEnded.run();
-                });
-            drainObject(object, 2);
-          });
+  /** The sockets go first, because only their clients know which node is next for the object. */
+  private void startDrain(ClaimedObject<R> object, Runnable onEnded) {
+    object.awaitEnding(
+        _ -> {
+          movingObjects.remove(object);
+          onEnded.run();
+        });
+    if (host.placement().hasAcceptingPeer()) {
+      host.placement().evacuateSockets(object.getId(), () -> drainObject(object, 2));
+    } else {
+      drainObject(object, 2);
     }
   }
 
@@ -195,28 +220,43 @@ final class ObjectMover<R extends ResidentObject> {
     R resident = object.getResident();
     Member target = chooseTarget(object);
     boolean isActive = resident.getConnectionCount() > 0 || resident.getIdleNanos() < ACTIVE_NANOS;
-    if (target == null || !isActive || remainingOfferCount == 0) {
+    // Plain sockets close in any case, and the first that reconnects activates the object there.
+    SocketCensus.Spread sockets = host.placement().getSockets(object.getId());
+    boolean isPlainOnly = sockets.plainCount() > 0 && sockets.plainCount() == sockets.totalCount();
+    if (target == null || !isActive || isPlainOnly || remainingOfferCount == 0) {
       object.prepareRelease(object::release);
       return;
     }
-    sender.handOver(
+    handOver(
         object,
         target,
         false,
         hasLeft -> {
           if (!hasLeft) {
-            decliningMembers.put(target.incarnation(), true);
             drainObject(object, remainingOfferCount - 1);
           }
+        });
+  }
+
+  private void handOver(
+      ClaimedObject<R> object, Member target, boolean isForBalance, Consumer<Boolean> callback) {
+    sender.handOver(
+        object,
+        target,
+        isForBalance,
+        hasLeft -> {
+          movedTotal += hasLeft ? 1 : 0;
+          if (!hasLeft && !isForBalance) {
+            decliningMembers.put(target.incarnation(), true);
+          }
+          callback.accept(hasLeft);
         });
   }
 
   private @Nullable Member chooseTarget(ClaimedObject<R> object) {
     Placement placement = host.placement();
     return placement.chooseTarget(
-        object.getKey(),
-        object.getId().type(),
-        object.getSchemaVersion(),
+        object.getLoad(),
         member ->
             placement.isOnLocalDisk(member) || decliningMembers.get(member.incarnation()) != null);
   }

@@ -83,6 +83,11 @@ public record OpenWork(
       String message = "the unconfirmed messages are too old to be deduplicated";
       return Refusal.of(ErrorCode.DEDUPLICATION_EXPIRED, message);
     }
+    if (movedConnectionId != 0 && (earlier == null || !canMove(earlier))) {
+      // It may be resuming after a change of owner. The client keeps its other socket.
+      String message = "this client has no connection %d to move".formatted(movedConnectionId);
+      return Refusal.of(ErrorCode.UNAVAILABLE, message);
+    }
     if (savedState == null) {
       return null;
     }

@@ -48,6 +48,7 @@ final class FramedSession extends GatewaySession {
   private final Deque<Query> queries = new ArrayDeque<>(1);
   private final String clientId;
   private final MirrorTracker mirrors;
+  private final SocketMobility mobility;
   private Position lastPosition;
   private long confirmedThrough;
 
@@ -94,6 +95,7 @@ final class FramedSession extends GatewaySession {
     clientId = hello.clientId();
     previousClientId = hello.previousClientId();
     isStandby = hello.isStandby();
+    mobility = new SocketMobility(context.socketMover, objectId, hello, this::sendGatewayFrame);
     mirrors = new MirrorTracker(hello.mirrors());
     lastPosition = hello.lastPosition();
     lastWriteNanos = context.scheduler.getMonotonicNanos();
@@ -264,6 +266,9 @@ final class FramedSession extends GatewaySession {
       case ServerFrameCodec.STATE -> mirrors.handleState(frame.getPrefix());
       case ServerFrameCodec.SYNCED -> mirrors.handleSynced(frame.getPrefix(), frame.getPosition());
       case ServerFrameCodec.WELCOME -> {
+        if (!isWelcomed && !isFinished()) {
+          mobility.handleFirstWelcome();
+        }
         isWelcomed = true;
         hasWaitingCalls = false;
         resetRetryDelay();
@@ -412,7 +417,13 @@ final class FramedSession extends GatewaySession {
   }
 
   @Override
+  void handleEnded() {
+    mobility.handleEnded();
+  }
+
+  @Override
   void reportFailure(HostError error) {
+    mobility.handleFailure(error);
     // An earlier owner may have applied the unanswered Sends, whatever the current one says.
     boolean mayBeApplied = !sends.isEmpty() || interruptedThrough > 0;
     sendGatewayFrame(

@@ -100,6 +100,9 @@ abstract sealed class GatewaySession extends RoutedWork
   /** The owner has ended the attachment or is gone, and the socket is still open. */
   abstract void handleOwnerChanged(boolean isFailover);
 
+  /** The socket has closed, or is closing. */
+  abstract void handleEnded();
+
   /** Whether so many messages are unanswered that the socket should stop reading. */
   abstract boolean isInputWindowFull();
 
@@ -286,6 +289,7 @@ abstract sealed class GatewaySession extends RoutedWork
     attachment = null;
     output.close();
     context.sessions.remove(this);
+    handleEnded();
     context.inputBudget.releaseAll(heldBytes, heldSmallBytes);
     countSavedState(-1);
     SessionInput attached = upstream;

@@ -18,11 +18,13 @@ final class PlainSession extends GatewaySession {
   private static final int MAX_UNACKNOWLEDGED_MESSAGES = 256;
 
   private final Deque<PlainMessage> unacknowledged = new ArrayDeque<>(2);
+  private final Runnable removeFromMover;
   private boolean hasClientClosed;
 
   PlainSession(
       RoutingContext context, LinkTable links, SessionRequest request, ClientSocket socket) {
     super(context, links, request, socket);
+    removeFromMover = context.socketMover.addFixedSocket(objectId);
   }
 
   @Override
@@ -83,6 +85,11 @@ final class PlainSession extends GatewaySession {
   @Override
   void handleOwnerChanged(boolean isFailover) {
     close(CloseCodes.SERVICE_RESTART, "the object's owner changed");
+  }
+
+  @Override
+  void handleEnded() {
+    removeFromMover.run();
   }
 
   @Override

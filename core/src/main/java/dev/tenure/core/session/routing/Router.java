@@ -4,6 +4,7 @@ import dev.tenure.api.ObjectId;
 import dev.tenure.core.cluster.ClusterListener;
 import dev.tenure.core.cluster.NodeContext;
 import dev.tenure.core.cluster.ReplicatedLog;
+import dev.tenure.core.cluster.placement.SocketMover;
 import dev.tenure.core.model.IncarnationId;
 import dev.tenure.core.model.ObjectKey;
 import dev.tenure.core.object.activation.ObjectDirectory;
@@ -13,6 +14,8 @@ import dev.tenure.core.session.endpoint.Invocation;
 import dev.tenure.core.session.endpoint.InvocationResult;
 import dev.tenure.core.session.endpoint.ObjectEndpoint;
 import dev.tenure.core.session.output.OutputStage;
+import dev.tenure.wire.ErrorCode;
+import dev.tenure.wire.HostError;
 import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -55,8 +58,14 @@ public final class Router {
 
   /** Registers with the messenger and the cluster, which must not have started yet. */
   public <R extends ResidentObject & ObjectEndpoint> Router(
-      NodeContext node, RoutingConfig config, ObjectDirectory<R> directory, OutputStage stage) {
-    context = new RoutingContext(node, config, new EndpointDirectory.Local<>(directory), stage);
+      NodeContext node,
+      RoutingConfig config,
+      ObjectDirectory<R> directory,
+      OutputStage stage,
+      SocketMover socketMover) {
+    context =
+        new RoutingContext(
+            node, config, new EndpointDirectory.Local<>(directory), stage, socketMover);
     links = new LinkTable(context, node.messenger());
     invocations = new InvocationTable(context, links);
     node.cluster()
@@ -93,7 +102,11 @@ public final class Router {
             ? new PlainSession(context, links, request, socket)
             : new FramedSession(context, links, request, request.hello(), socket);
     context.sessions.add(session);
-    session.findOwner();
+    if (admitSession(request)) {
+      session.findOwner();
+    } else {
+      session.fail(HostError.of(ErrorCode.UNAVAILABLE, "a move to this node has no gain"));
+    }
     return session;
   }
 
@@ -119,6 +132,13 @@ public final class Router {
   public static void connectShards(List<Router> routers) {
     List<RoutingContext> contexts = routers.stream().map(router -> router.context).toList();
     contexts.forEach(shard -> shard.connectShards(contexts));
+  }
+
+  private boolean admitSession(SessionRequest request) {
+    long moveTicket = request.hello() == null ? 0 : request.hello().moveTicket();
+    return moveTicket == 0
+        || context.socketMover.admitSocket(
+            moveTicket, context.directory.findResident(request.objectId()) != null);
   }
 
   public Status getStatus() {

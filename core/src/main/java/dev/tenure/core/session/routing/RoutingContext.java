@@ -3,6 +3,7 @@ package dev.tenure.core.session.routing;
 import dev.tenure.core.cluster.Cluster;
 import dev.tenure.core.cluster.NodeContext;
 import dev.tenure.core.cluster.ReplicatedLog;
+import dev.tenure.core.cluster.placement.SocketMover;
 import dev.tenure.core.memory.MemoryAccount;
 import dev.tenure.core.model.Member;
 import dev.tenure.core.port.EventRecorder;
@@ -32,6 +33,7 @@ final class RoutingContext {
   final RoutingConfig config;
   final EndpointDirectory directory;
   final OutputContext output;
+  final SocketMover socketMover;
 
   /** The feeds of the objects of this node, on any of its shards. */
   final FeedTable localFeeds;
@@ -49,7 +51,12 @@ final class RoutingContext {
   private @Nullable ReplicatedLog log;
 
   RoutingContext(
-      NodeContext node, RoutingConfig config, EndpointDirectory directory, OutputStage stage) {
+      NodeContext node,
+      RoutingConfig config,
+      EndpointDirectory directory,
+      OutputStage stage,
+      SocketMover socketMover) {
+    this.socketMover = socketMover;
     this.scheduler = node.scheduler();
     this.random = node.random();
     this.events = node.events();

@@ -12,7 +12,7 @@ class ImbalanceDetectorTest {
   @ParameterizedTest
   @ValueSource(ints = {3, 60, 600})
   void ignoresTheLagOfReportsWhileEveryNodeFillsUp(int nodeCount) {
-    int rotationSeconds = Math.ceilDiv(nodeCount, LoadBalancer.REPORT_FAN_OUT);
+    int rotationSeconds = Math.ceilDiv(nodeCount, LoadExchange.REPORT_FAN_OUT);
     for (int second = 1; second < 200; second++) {
       double meanLoad = getRisingLoad(second - rotationSeconds);
 

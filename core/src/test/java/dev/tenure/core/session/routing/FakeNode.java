@@ -9,6 +9,7 @@ import dev.tenure.core.cluster.ClusterListener;
 import dev.tenure.core.cluster.EnabledFormat;
 import dev.tenure.core.cluster.NodeContext;
 import dev.tenure.core.cluster.ReplicatedLog;
+import dev.tenure.core.cluster.placement.SocketMover;
 import dev.tenure.core.memory.MemoryAccount;
 import dev.tenure.core.memory.MemoryBudget;
 import dev.tenure.core.model.Address;
@@ -61,24 +62,27 @@ final class FakeNode implements ObjectDirectory<FakeNode.Resident> {
         new LocalMessengers(member.peer())
             .addMessenger(scheduler, createFake(FrameTransport.class, this));
     Cluster cluster = createFake(Cluster.class, this);
+    var context =
+        new NodeContext(
+            new ClusterIdentity(new UUID(0, 0), 1),
+            new EnabledFormat(),
+            0,
+            scheduler,
+            fleet.random,
+            fleet.events::add,
+            messenger,
+            cluster,
+            null,
+            null,
+            null,
+            new MemoryAccount(new MemoryBudget(budgetBytes), scheduler));
     router =
         new Router(
-            new NodeContext(
-                new ClusterIdentity(new UUID(0, 0), 1),
-                new EnabledFormat(),
-                0,
-                scheduler,
-                fleet.random,
-                fleet.events::add,
-                messenger,
-                cluster,
-                null,
-                null,
-                null,
-                new MemoryAccount(new MemoryBudget(budgetBytes), scheduler)),
+            context,
             config.withPublicUrl("http://" + name),
             this,
-            new OutputStage(scheduler));
+            new OutputStage(scheduler),
+            new SocketMover(context));
     listener.handleIncarnationStarted(createFake(ReplicatedLog.class, this));
   }
 

@@ -1,0 +1,80 @@
+package dev.tenure.cli.admin;
+
+import dev.tenure.cli.common.Output;
+import dev.tenure.node.common.OperatorException;
+import dev.tenure.node.config.AdminTokenOption;
+import java.net.URI;
+import java.time.Duration;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.ExitCode;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import tools.jackson.databind.JsonNode;
+
+/** Waits until the next node of a rolling restart may stop. */
+@Command(
+    name = "wait",
+    description =
+        "Waits until a node is ready and every node carries its share of the sockets."
+            + " Exits with 1 after the timeout.")
+@SuppressWarnings("NullAway.Init") // picocli sets the fields.
+public final class WaitCommand implements Callable<Integer> {
+  private static final Duration POLL_INTERVAL = Duration.ofMillis(250);
+  private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(5);
+
+  record Result(boolean isBalanced, String description) {}
+
+  @Option(
+      names = "--admin-url",
+      defaultValue = AdminClient.DEFAULT_URL,
+      paramLabel = "URL",
+      description = "The admin port of the node. Default: " + AdminClient.DEFAULT_URL + ".")
+  private URI adminUrl;
+
+  @Mixin private AdminTokenOption token;
+
+  @Option(
+      names = "--timeout",
+      defaultValue = "3m",
+      paramLabel = "DURATION",
+      description = "How long to wait. Default: 3m.")
+  private Duration timeout;
+
+  @Mixin private Output output;
+
+  @Override
+  public Integer call() throws InterruptedException {
+    var client = new AdminClient(adminUrl, token);
+    long deadlineNanos = System.nanoTime() + timeout.toNanos();
+    Result result = checkNode(client);
+    while (!result.isBalanced() && System.nanoTime() - deadlineNanos < 0) {
+      Thread.sleep(POLL_INTERVAL);
+      result = checkNode(client);
+    }
+    output.print(result, result.description());
+    return result.isBalanced() ? ExitCode.OK : ExitCode.SOFTWARE;
+  }
+
+  private static Result checkNode(AdminClient client) throws InterruptedException {
+    JsonNode node;
+    try {
+      node = client.sendRequest("GET", "/api/node", REQUEST_TIMEOUT, JsonNode.class);
+    } catch (OperatorException e) {
+      // A node that is starting has no admin port yet.
+      return new Result(false, String.valueOf(e.getMessage()));
+    }
+    String name = node.path("name").asString("The node");
+    if (!node.path("ready").asBoolean(false)) {
+      return new Result(false, name + " is not ready: " + node.path("readiness").asString(""));
+    }
+    // A node of a release without this field has nothing to wait for.
+    int fillingCount = node.at("/core/placement/fillingNodeCount").asInt(0);
+    return fillingCount == 0
+        ? new Result(true, name + " is ready, and every node carries its share.")
+        : new Result(
+            false,
+            "%d nodes lack their share of the sockets. `tenure status` shows which; check that the clients or the load balancer list them."
+                .formatted(fillingCount));
+  }
+}

@@ -1,0 +1,105 @@
+package dev.tenure.core.cluster.placement;
+
+import dev.tenure.core.cluster.ClusterContext;
+import dev.tenure.core.model.IncarnationId;
+import dev.tenure.core.model.Member;
+import dev.tenure.core.model.Peer;
+import dev.tenure.core.peer.Service;
+import dev.tenure.core.port.PeerNetwork;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Exchanges load reports. A node sends its report to a bounded number of peers per interval, in
+ * rotation, and to all of them when it joins, and when it stops or starts accepting or filling.
+ *
+ * <p>Thread: the log's loop, except where a method says otherwise.
+ */
+final class LoadExchange {
+  static final int REPORT_FAN_OUT = 16;
+
+  private final ClusterContext context;
+  private final Supplier<List<Member>> members;
+
+  /** Replaced and never modified, because the shards read it. */
+  private volatile Map<IncarnationId, LoadReport> reports = Map.of();
+
+  private int nextPeerIndex;
+
+  LoadExchange(ClusterContext context, Supplier<List<Member>> members) {
+    this.context = context;
+    this.members = members;
+    context
+        .messenger()
+        .register(Service.PLACEMENT, (_, message) -> storeReport(LoadReport.decode(message)));
+  }
+
+  /** Any thread may call it. */
+  @Nullable LoadReport findReport(Member member) {
+    return reports.get(member.incarnation());
+  }
+
+  /** Returns the members on other disks. Any thread may call it. */
+  List<Member> listPeers() {
+    return members.get().stream()
+        .filter(member -> !member.isOnDiskOf(context.localPeer()))
+        .toList();
+  }
+
+  /** Returns the other nodes that have reported and accept objects. Any thread may call it. */
+  List<MovePlanner.Candidate> listCandidates() {
+    var candidates = new ArrayList<MovePlanner.Candidate>();
+    for (Member member : listPeers()) {
+      LoadReport report = findReport(member);
+      if (report != null && report.isAccepting()) {
+        candidates.add(new MovePlanner.Candidate(member, report));
+      }
+    }
+    return candidates;
+  }
+
+  void publishReport(LoadReport report) {
+    LoadReport previous = reports.get(report.incarnation());
+    var retained = new LinkedHashMap<>(reports);
+    retained
+        .keySet()
+        .retainAll(members.get().stream().map(Member::incarnation).collect(Collectors.toSet()));
+    retained.put(report.incarnation(), report);
+    reports = retained;
+    boolean isUrgent =
+        previous == null
+            || previous.isAccepting() != report.isAccepting()
+            || previous.isFilling() != report.isFilling();
+    context
+        .messenger()
+        .multicast(
+            selectPeers(isUrgent ? Integer.MAX_VALUE : REPORT_FAN_OUT),
+            PeerNetwork.Lane.INTERACTIVE,
+            Service.PLACEMENT,
+            report.encode());
+  }
+
+  private List<Peer> selectPeers(int maxCount) {
+    List<Member> current = listPeers();
+    var peers = new ArrayList<Peer>();
+    while (peers.size() < Math.min(maxCount, current.size())) {
+      nextPeerIndex = (nextPeerIndex + 1) % current.size();
+      peers.add(current.get(nextPeerIndex).peer());
+    }
+    return peers;
+  }
+
+  private void storeReport(LoadReport report) {
+    LoadReport known = reports.get(report.incarnation());
+    if (known == null || report.sequence() > known.sequence()) {
+      var updated = new LinkedHashMap<>(reports);
+      updated.put(report.incarnation(), report);
+      reports = updated;
+    }
+  }
+}

@@ -1,0 +1,245 @@
+package dev.tenure.core.cluster.placement;
+
+import dev.tenure.api.ObjectId;
+import dev.tenure.core.cluster.NodeContext;
+import dev.tenure.core.model.ObjectKey;
+import dev.tenure.wire.ServerFrame;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.UUID;
+
+/**
+ * Asks the clients of one shard to move their sockets, and admits the sockets that move here.
+ *
+ * <p>Only a client or its load balancer knows which node an object's name hashes to. One socket of
+ * an object therefore goes first, as a probe, and the others are asked only once it has moved.
+ *
+ * <p>Invariant: the sockets of an object are probed only if all of them on this shard can move.
+ *
+ * <p>Thread: the shard.
+ */
+public final class SocketMover {
+  /** A client's socket on this shard. */
+  public interface Socket {
+    /** Does nothing if the socket has closed. */
+    void requestMove(ServerFrame.Move request);
+  }
+
+  /**
+   * This shard's sockets.
+   *
+   * @param groupCount the objects that have movable sockets here
+   * @param arrivedTotal the moving sockets that were admitted
+   * @param departedTotal the connections that have moved away
+   */
+  record Status(int groupCount, long arrivedTotal, long departedTotal) {}
+
+  private static final long TICK_NANOS = Duration.ofMillis(20).toNanos();
+  private static final int REQUESTS_PER_TICK = 16;
+
+  /** A move takes a client about six round trips. */
+  private static final long MOVE_TIMEOUT_NANOS = Duration.ofSeconds(2).toNanos();
+
+  /** After this many more timeouts than moves, the clients evidently know no other node. */
+  private static final int MAX_EXCESS_TIMEOUT_COUNT = 32;
+
+  /** A ticket is twice the tag of the process that issued it, plus this for a probe. */
+  private static final long PROBE_BIT = 1;
+
+  private record Request(Socket socket, ServerFrame.Move frame) {}
+
+  /** The movable sockets of one object. */
+  private static final class Group {
+    final ObjectId objectId;
+    final LinkedHashSet<Socket> movableSockets = new LinkedHashSet<>(4);
+    final List<Runnable> evacuationCallbacks = new ArrayList<>(0);
+
+    /** From 0 to 1, and the same on all shards, which thus probe a crowded object together. */
+    final double sweepKey;
+
+    boolean isProbed;
+
+    Group(ObjectId objectId) {
+      this.objectId = objectId;
+      sweepKey = (ObjectKey.of(objectId).low() >>> 11) * 0x1.0p-53;
+    }
+  }
+
+  private final NodeContext context;
+  private final Map<ObjectId, Integer> fixedCounts = new HashMap<>();
+  private final long ticket;
+  private final Map<ObjectId, Group> groups = new HashMap<>();
+
+  /** The groups in the order of a hash, so that a sweep fills a node at an even rate. */
+  private final TreeMap<Double, Group> sweepOrder = new TreeMap<>();
+
+  private final ArrayDeque<Request> requests = new ArrayDeque<>();
+  private long arrivedTotal;
+  private long departedTotal;
+  private long timeoutTotal;
+  private boolean isFilling = true;
+  private boolean isLeaving;
+
+  public SocketMover(NodeContext context) {
+    this.context = context;
+    UUID processId = context.cluster().getLocalPeer().processId();
+    long bits = processId.getMostSignificantBits() ^ processId.getLeastSignificantBits();
+    ticket = 2 * (1 + Math.floorMod(bits, 1L << 50));
+  }
+
+  /** Counts a socket that cannot move, such as a plain one, until the result is run. */
+  public Runnable addFixedSocket(ObjectId objectId) {
+    fixedCounts.merge(objectId, 1, Integer::sum);
+    return () -> fixedCounts.compute(objectId, (_, count) -> count == 1 ? null : count - 1);
+  }
+
+  public void addSocket(ObjectId objectId, Socket socket) {
+    Group group = groups.computeIfAbsent(objectId, Group::new);
+    sweepOrder.put(group.sweepKey, group);
+    group.movableSockets.add(socket);
+    if (!group.evacuationCallbacks.isEmpty()) {
+      requestMoves(group);
+    }
+  }
+
+  /** {@code hasMoved} is true if the socket was asked to move, and another has replaced it. */
+  public void removeSocket(ObjectId objectId, Socket socket, boolean hasMoved) {
+    Group group = Objects.requireNonNull(groups.get(objectId));
+    group.movableSockets.remove(socket);
+    if (hasMoved) {
+      departedTotal++;
+      context.events().recordEvent("socket_moved");
+      if (group.isProbed) {
+        group.isProbed = false;
+        requestMoves(group);
+      }
+    }
+    if (group.movableSockets.isEmpty()) {
+      groups.remove(objectId);
+      sweepOrder.remove(group.sweepKey);
+      group.evacuationCallbacks.forEach(context.scheduler()::defer);
+      group.evacuationCallbacks.clear();
+    }
+  }
+
+  /**
+   * Decides on a standby socket with {@code moveTicket}. A probe is a gain only at a node that
+   * lacks its share or owns the object; behind a random balancer it lands anywhere.
+   */
+  public boolean admitSocket(long moveTicket, boolean isOwner) {
+    boolean isAdmitted =
+        !isLeaving
+            && (moveTicket & ~PROBE_BIT) != ticket
+            && ((moveTicket & PROBE_BIT) == 0 || isFilling || isOwner);
+    arrivedTotal += isAdmitted ? 1 : 0;
+    return isAdmitted;
+  }
+
+  /** Asks a client that has left a silent node to return, once that may have recovered. */
+  public void scheduleReturn(Socket socket) {
+    context.scheduler().schedule(MOVE_TIMEOUT_NANOS, () -> socket.requestMove(createProbe()));
+  }
+
+  /** Admits no further socket. */
+  public void beginLeaving() {
+    isLeaving = true;
+  }
+
+  /** Moves an object's sockets off this node, and runs {@code onDone} after that or a timeout. */
+  public void evacuateSockets(ObjectId objectId, Runnable onDone) {
+    Group group = groups.get(objectId);
+    if (group == null || timeoutTotal - departedTotal > MAX_EXCESS_TIMEOUT_COUNT) {
+      onDone.run();
+      return;
+    }
+    group.isProbed = false;
+    group.evacuationCallbacks.add(onDone);
+    requestMoves(group);
+    context
+        .scheduler()
+        .schedule(
+            MOVE_TIMEOUT_NANOS + TICK_NANOS * requests.size() / REQUESTS_PER_TICK,
+            () -> {
+              if (group.evacuationCallbacks.remove(onDone)) {
+                timeoutTotal++;
+                onDone.run();
+              }
+            });
+  }
+
+  /** Does the same for all sockets that a drain has left: those of other nodes' objects. */
+  public void evacuateAll(Runnable onDone) {
+    List<ObjectId> objectIds = sweepOrder.values().stream().map(group -> group.objectId).toList();
+    int[] remainingCount = {objectIds.size() + 1};
+    Runnable countDown =
+        () -> {
+          if (--remainingCount[0] == 0) {
+            onDone.run();
+          }
+        };
+    objectIds.forEach(objectId -> evacuateSockets(objectId, countDown));
+    countDown.run();
+  }
+
+  Status getStatus() {
+    return new Status(groups.size(), arrivedTotal, departedTotal);
+  }
+
+  void setFilling(boolean isFilling) {
+    this.isFilling = isFilling;
+  }
+
+  /** Probes the groups in {@code slice}, spread over {@code interval}. */
+  void probeGroups(SweepSchedule.Slice slice, Duration interval) {
+    sweepOrder
+        .subMap(slice.start(), slice.end())
+        .forEach(
+            (key, group) -> {
+              double share = (key - slice.start()) / (slice.end() - slice.start());
+              context
+                  .scheduler()
+                  .schedule((long) (share * interval.toNanos()), () -> probeGroup(group));
+            });
+  }
+
+  private void probeGroup(Group group) {
+    if (!isLeaving && !group.movableSockets.isEmpty() && !fixedCounts.containsKey(group.objectId)) {
+      group.isProbed = true;
+      // In turn, because a client may be asleep.
+      Socket socket = group.movableSockets.removeFirst();
+      group.movableSockets.add(socket);
+      socket.requestMove(createProbe());
+    }
+  }
+
+  private ServerFrame.Move createProbe() {
+    return new ServerFrame.Move(ticket | PROBE_BIT, false);
+  }
+
+  private void requestMoves(Group group) {
+    boolean wasIdle = requests.isEmpty();
+    var frame = new ServerFrame.Move(ticket, isLeaving);
+    group.movableSockets.forEach(socket -> requests.add(new Request(socket, frame)));
+    if (wasIdle && !requests.isEmpty()) {
+      context.scheduler().defer(this::sendRequests);
+    }
+  }
+
+  private void sendRequests() {
+    for (int count = 0; count < REQUESTS_PER_TICK && !requests.isEmpty(); count++) {
+      Request request = requests.getFirst();
+      request.socket().requestMove(request.frame());
+      requests.removeFirst();
+    }
+    if (!requests.isEmpty()) {
+      context.scheduler().schedule(TICK_NANOS, this::sendRequests);
+    }
+  }
+}

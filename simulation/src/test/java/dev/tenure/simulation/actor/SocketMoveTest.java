@@ -1,0 +1,253 @@
+package dev.tenure.simulation.actor;
+
+import static dev.tenure.simulation.actor.ObjectFleet.toBytes;
+import static dev.tenure.simulation.actor.ObjectFleet.toText;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tenure.api.Connection;
+import dev.tenure.api.ObjectContext;
+import dev.tenure.api.ObjectId;
+import dev.tenure.api.Position;
+import dev.tenure.client.protocol.CallResult;
+import dev.tenure.client.protocol.SessionListener;
+import dev.tenure.simulation.actor.LibraryClient.Entry;
+import dev.tenure.simulation.fleet.SimulatedNode;
+import dev.tenure.wire.ClientFrame;
+import dev.tenure.wire.HostError;
+import dev.tenure.wire.ServerFrame;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/** Objects and the library's sockets move together, while every client writes. */
+class SocketMoveTest {
+  private static final int OBJECT_COUNT = 120;
+  private static final int USERS_PER_OBJECT = 2;
+
+  private final List<String> disruptions = new ArrayList<>();
+  private final List<User> users = new ArrayList<>();
+  private final ObjectFleet objects = ObjectFleet.start(Room::new);
+  private int openCount;
+  private boolean isWriting = true;
+
+  private final class Room extends ScriptedObject {
+    Room(ObjectContext context) {
+      super(context);
+    }
+
+    @Override
+    public void onOpen(Connection connection) {
+      openCount++;
+      connection.subscribe("log/");
+      connection.setPresence(new byte[1]);
+    }
+  }
+
+  private final class User implements SessionListener {
+    final ObjectId objectId;
+    final LibraryClient client;
+    final StringBuilder confirmedLog = new StringBuilder();
+    int writeCount;
+
+    User(ObjectId objectId, Entry entry) {
+      this.objectId = objectId;
+      client = new LibraryClient(objects.fleet, "user-" + users.size(), objectId, entry, this);
+      scheduleWrite();
+    }
+
+    void scheduleWrite() {
+      objects.world.schedule(
+          objects.world.drawNanos(1, 4000),
+          () -> {
+            if (isWriting) {
+              String text = writeCount++ + ",";
+              client
+                  .getSession()
+                  .send(
+                      toBytes("append log/%s %s".formatted(client.name, text)),
+                      result ->
+                          confirmedLog.append(
+                              result instanceof CallResult.Success ? text : result));
+              scheduleWrite();
+            }
+          });
+    }
+
+    @Override
+    public void onFrame(ServerFrame frame) {
+      if (frame instanceof ServerFrame.Presence presence && !presence.joined()) {
+        disruptions.add(client.name + " saw a participant leave");
+      }
+    }
+
+    @Override
+    public void onDisconnected(String reason) {
+      disruptions.add(client.name + " was disconnected: " + reason);
+    }
+
+    @Override
+    public void onProtocolViolation(String description) {
+      disruptions.add(description);
+    }
+
+    @Override
+    public void onFailed(HostError error) {
+      disruptions.add(error.toString());
+    }
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"URL_LIST", "HASHING_BALANCER"})
+  void keepsEveryObjectAtItsSocketsThroughARollingRestart(Entry entry) {
+    objects.fleet.getNodes().forEach(node -> node.setCrowdedSocketShare(0));
+    connectUsers(entry);
+    List<SimulatedNode> firstOwners = listOwners();
+
+    for (SimulatedNode node : objects.fleet.getNodes()) {
+      shutDown(node);
+      assertThat(users).allMatch(this::isAtOwner);
+      node.start();
+      waitForShares();
+    }
+
+    assertThat(listOwners()).isEqualTo(firstOwners);
+    assertThat(objects.getEventCount("object_handed_over")).isEqualTo(2 * OBJECT_COUNT);
+    checkUndisrupted();
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"URL_LIST", "HASHING_BALANCER"})
+  void movesOnlyItsShareToANewNode(Entry entry) {
+    connectUsers(entry);
+
+    SimulatedNode added = objects.fleet.addNode("zone-0");
+    waitForShares();
+    objects.runFor(Duration.ofSeconds(30));
+
+    long addedCount = listOwners().stream().filter(added::equals).count();
+    assertThat(addedCount).isBetween(20L, 40L);
+    assertThat(objects.getEventCount("object_handed_over")).isEqualTo(addedCount);
+    assertThat(objects.getEventCount("socket_moved")).isEqualTo(USERS_PER_OBJECT * addedCount);
+    checkUndisrupted();
+  }
+
+  @Test
+  void returnsObjectsAndSocketsAfterACrash() {
+    connectUsers(Entry.URL_LIST);
+    List<SimulatedNode> firstOwners = listOwners();
+    SimulatedNode node = firstOwners.getFirst();
+    node.kill();
+    objects.runFor(Duration.ofSeconds(15));
+    disruptions.clear();
+    openCount = users.size();
+
+    node.start();
+    waitForShares();
+
+    assertThat(listOwners()).isEqualTo(firstOwners);
+    checkUndisrupted();
+  }
+
+  @Test
+  void movesSocketsOnlyToAFillingNodeOrTheirOwnerBehindARandomBalancer() {
+    connectUsers(Entry.RANDOM_BALANCER);
+    SimulatedNode added = objects.fleet.addNode("zone-0");
+    waitForShares();
+    objects.runFor(Duration.ofSeconds(20));
+    long movedCount = objects.getEventCount("socket_moved");
+
+    objects.runFor(Duration.ofSeconds(60));
+
+    assertThat(users.stream().filter(user -> user.client.getNode().equals(added)).count())
+        .isBetween(users.size() / 8L, users.size() / 2L);
+    assertThat(objects.getEventCount("socket_moved"))
+        .isEqualTo(movedCount)
+        .isLessThan(users.size());
+    assertThat(disruptions).isEmpty();
+  }
+
+  @Test
+  void leavesTheSocketsOfAnObjectThatHasAnOlderClient() {
+    objects.fleet.getNodes().forEach(node -> node.setCrowdedSocketShare(0));
+    connectUsers(Entry.URL_LIST);
+    List<TestSocket> olderSockets =
+        IntStream.range(0, OBJECT_COUNT)
+            .mapToObj(SocketMoveTest::getId)
+            .map(
+                id ->
+                    new TestSocket(
+                        objects,
+                        objects.findOwner(id),
+                        id,
+                        new ClientFrame.Hello("old", "", Position.START, 0, 0, List.of())))
+            .toList();
+    olderSockets.forEach(socket -> socket.waitFor(ServerFrame.Welcome.class));
+
+    objects.fleet.addNode("zone-0");
+    objects.runFor(Duration.ofSeconds(40));
+
+    assertThat(objects.getEventCount("socket_moved")).isZero();
+    assertThat(users).allMatch(this::isAtOwner);
+    assertThat(olderSockets).allMatch(socket -> socket.getFrames(ServerFrame.Move.class).isEmpty());
+  }
+
+  private void connectUsers(Entry entry) {
+    objects.fleet.getNodes().forEach(node -> node.getBucketFaults().hasS3Latency = true);
+    for (int index = 0; index < USERS_PER_OBJECT * OBJECT_COUNT; index++) {
+      users.add(new User(getId(index % OBJECT_COUNT), entry));
+    }
+    objects.runFor(Duration.ofSeconds(20));
+  }
+
+  private void shutDown(SimulatedNode node) {
+    node.shutDown(() -> {});
+    objects.waitUntil("the node has stopped", () -> !node.isRunning());
+    objects.runFor(Duration.ofSeconds(1));
+  }
+
+  private void waitForShares() {
+    objects.fleet.runUntilSettled(Duration.ofSeconds(30));
+    objects.runFor(Duration.ofSeconds(2));
+    objects.waitUntil(
+        "every node carries its share",
+        () ->
+            objects.fleet.getReadyNodes().stream()
+                .allMatch(node -> node.getCore().getPlacementStatus().fillingNodeCount() == 0));
+  }
+
+  private void checkUndisrupted() {
+    isWriting = false;
+    objects.runFor(Duration.ofSeconds(2));
+    assertThat(disruptions).isEmpty();
+    assertThat(openCount).isEqualTo(users.size());
+    assertThat(users).allMatch(this::isAtOwner);
+    for (User writer : users) {
+      assertThat(writer.confirmedLog.toString().split(",", -1)).hasSize(writer.writeCount + 1);
+      users.stream()
+          .filter(reader -> reader.objectId.equals(writer.objectId))
+          .map(reader -> reader.client.getSession().findMirror("log/").getEntries())
+          .forEach(
+              entries ->
+                  assertThat(toText(entries.get("log/" + writer.client.name)))
+                      .isEqualTo(writer.confirmedLog.toString()));
+    }
+  }
+
+  private boolean isAtOwner(User user) {
+    return objects.findOwner(user.objectId).equals(user.client.getNode());
+  }
+
+  private List<SimulatedNode> listOwners() {
+    return IntStream.range(0, OBJECT_COUNT)
+        .mapToObj(index -> objects.findOwner(getId(index)))
+        .toList();
+  }
+
+  private static ObjectId getId(int index) {
+    return new ObjectId("test", "object-" + index);
+  }
+}
