@@ -1,0 +1,92 @@
+# A move with one bucket write
+
+## Problem
+
+A moved board may stall 250 ms at p99, and never 1 s, with PUTs at 40 ms (p50) and 250 ms (p99). A rolling restart
+on three nodes had given 351 ms at p99.
+
+## Trace and floor
+
+The target already received the state while the board ran. The stall then was:
+
+| Step | Bucket requests |
+|---|---|
+| The running turn ends, and its records commit | none |
+| The release: the last records go into the head, and the owner is cleared | 1 PUT |
+| The notice reaches the target, which claims | 1 PUT |
+| Beside the claim, the target rolls its copy forward | 1 GET for a busy board: the checkpoint that follows the copy had moved the records in between to a chunk |
+| The sockets attach, and their held writes commit | none |
+
+Floors for log-normal PUTs, from 400,000 draws. A hedge is the second request that the writer sends after 120 ms.
+
+| Sequential PUTs | p50, ms | p99 | p99.99 |
+|---|---|---|---|
+| Two | 91 | 369 | 947 |
+| Two, hedged | 91 | **271** | 425 |
+| One | 40 | 251 | 743 |
+| One, hedged | 40 | **176** | 313 |
+
+No preparation meets the target with two PUTs, so the protocol had to change.
+
+## Decision
+
+The release names the target in a new epoch (R19). Before the board stops, the target rolls its copy forward to the
+owner's last checkpoint, so the head of the transfer holds everything that it still lacks. No stored format changes: to
+any other reader the head is an ordinary claim, and to a target that knows nothing of it, a late one.
+
+The danger is an epoch that starts twice: the target claims the head again, runs the board and releases it, and the notice
+arrives after that. The target therefore needs an offer that it has accepted, which any claim ends. In `heads.pml` the rule
+passes with 3 writes and 3 epochs (20.5 million states) and with 2 writes and 4 epochs (26.9 million). Each of its three
+conditions, when removed, loses a write or repeats a position.
+
+While writing the code I found a second danger. The claim used to check the schema version. A write of newer code between
+the offer and the stop would now have handed a board to older code, so such an owner only releases.
+
+The price: if the target dies during that one PUT, the board waits for the recovery of the target's log, and counts a takeover.
+
+## Results
+
+The drain of one of three nodes in the simulation, which has no CPU time. The bucket's latency was patched to the
+log-normal one above. Each number is the slowest write of a board, from one seed.
+
+| Boards | | p50, ms | p99 | Maximum | The drain, s |
+|---|---|---|---|---|---|
+| 700, each with a write every 6 ms | Two PUTs | 90 | 278 | 454 | 4.6 |
+| | One PUT | 40 | 202 | 270 | 5.2 |
+| 100 of 3 MiB, each written at 1 MB/s | Two PUTs | 104 | 318 | 318 | 2.7 |
+| | One PUT | 44 | 186 | 186 | 2.9 |
+
+Both designs are at their floors, within the error of a p99 from 700 values. The preparation gains the difference between
+the large and the small boards: 14 ms at the median before, and 4 ms after. `MoveStallTest` keeps these scenarios with the
+simulation's own latencies.
+
+A wrong guess: large boards first stalled 196 ms after the change, all at the same moment. I suspected the ensemble change.
+It was the simulation's journal files of 256 KiB: when the drained node's log was dropped, the survivors recycled dozens
+of them ahead of their appends. With files of the real size the stall is gone.
+
+## A restart in place
+
+| Restart of one node | Stalls of a board | Each, p50 / p99 ms | Needs |
+|---|---|---|---|
+| Drain, start, and move back | 2 | 40 / 202 | nothing |
+| The new process starts beside the old one, and receives its boards | 1 | the same move | a second data directory, a second heap, and sharing the ports |
+| Stop without a drain, and start | 1, and one more if boards move back | 186-414 / 362-572 in four runs of the failover | nothing |
+
+The second row is derived, not built: R7 lets no two processes share a directory, so the new process is a new node, and its
+boards reach it by the same move. It saves one stall of 40 ms, and the forwarding until the boards are back. It costs twice
+the memory on every machine during a deploy, and its sockets must still reconnect. An operator with spare machines gets the
+same effect by adding the new nodes first. The third row stalls every board of the node at once, for longer than two moves do.
+Keeping the boards for a process that is starting would add its start, over a second, to that.
+
+## Not built
+
+A move with no PUT in the stall would record the transfer in the owner's log, and write the head later. Recovery would then
+have to follow a board through several logs.
+
+## Three records for each write after a failover
+
+In a test with three kills and a pause within minutes, each HTTP write advanced the sequence by 3. The cause is the
+[probation](object-turns.md): a marker precedes each batch, and another follows it. `FalseQuarantineTest` shows 1 record for a
+write after the first takeover, 3 for 3 s after the second, and 3 for a minute after the third. In the simulation a sequential
+write takes 5.1 to 5.8 ms on probation, and 3.6 to 4.3 ms otherwise: one more commit, against a failover of 200 ms or more. The
+first marker must be durable before the handler runs, or a crash leaves no trace, so it stays.
