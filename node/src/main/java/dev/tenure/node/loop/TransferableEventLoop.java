@@ -79,7 +79,8 @@ final class TransferableEventLoop extends AbstractScheduledEventExecutor impleme
 
   /** Returns the time until the next timer, and at most {@code maxNanos}. */
   long getTimerDelayNanos(long maxNanos) {
-    return Math.min(maxNanos, delayNanos(ticker().nanoTime(), maxNanos));
+    // Unlike pollScheduledTask, delayNanos subtracts the ticker's origin itself.
+    return Math.min(maxNanos, delayNanos(System.nanoTime(), maxNanos));
   }
 
   /** Runs socket events, queued tasks and due timers, in that order. */
