@@ -47,6 +47,7 @@ public final class CoreLoop implements Scheduler, Executor, AutoCloseable {
   private final Queue<Runnable> deferredTasks = new ArrayDeque<>();
   private final Queue<Runnable> flushTasks = new ArrayDeque<>();
   private final PhaseTimer phaseTimer = new PhaseTimer();
+  private final ReadPacer readPacer = new ReadPacer();
 
   private final String name;
   private final Consumer<Throwable> onFatalError;
@@ -204,8 +205,13 @@ public final class CoreLoop implements Scheduler, Executor, AutoCloseable {
   /** Returns false if a turn has kept the thread. */
   private boolean runPhases(boolean readsSockets) {
     long startNanos = System.nanoTime();
-    eventLoop.runEvents(readsSockets);
+    boolean hasBacklog = turnRunner.hasTurns() || !flushTasks.isEmpty();
+    boolean isReading = readsSockets && readPacer.isReadDue(hasBacklog, startNanos);
+    eventLoop.runEvents(isReading);
     long inputEndNanos = System.nanoTime();
+    if (isReading) {
+      readPacer.recordRead(startNanos, inputEndNanos);
+    }
     // Deferred tasks submit the turns for the input that has just arrived.
     runTasks(deferredTasks, MAX_DEFERRED_TASKS_PER_ITERATION);
     if (turnRunner.hasTurns() && !turnRunner.runTurns()) {

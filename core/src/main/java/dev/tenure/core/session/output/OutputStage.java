@@ -1,6 +1,7 @@
 package dev.tenure.core.session.output;
 
 import dev.tenure.core.port.Scheduler;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.Map;
@@ -169,6 +170,7 @@ public final class OutputStage {
   private long delayWindowEndTick;
   private long windowMinDelayTicks;
   private long standingDelayTicks;
+  private long overloadFrameTicks;
 
   public OutputStage(Scheduler scheduler) {
     this.scheduler = scheduler;
@@ -199,12 +201,18 @@ public final class OutputStage {
     standingDelayTicks = Math.min(standingDelayTicks, windowMinDelayTicks);
   }
 
+  /** Makes frames at least this long, within their bounds. */
+  public void setMinFrame(Duration frame) {
+    overloadFrameTicks = TimingWheel.toTicks(frame.toNanos());
+  }
+
   private void delayRun(Handle handle) {
     long nowTick = getNowTick();
     long delayTicks = nowTick < delayWindowEndTick + DELAY_WINDOW_TICKS ? standingDelayTicks : 0;
     handle.dueTick =
         handle.lastTick
-            + Math.clamp(2 * delayTicks, MIN_FRAME_TICKS, MAX_FRAME_TICKS)
+            + Math.clamp(
+                Math.max(2 * delayTicks, overloadFrameTicks), MIN_FRAME_TICKS, MAX_FRAME_TICKS)
             + (handle.requested == Urgency.EPHEMERAL ? EPHEMERAL_EXTRA_TICKS : 0);
     if (handle.dueTick <= nowTick) {
       handle.requestRun(Urgency.BULK);

@@ -4,6 +4,7 @@ import dev.tenure.api.ObjectId;
 import dev.tenure.core.model.AdmissionWindow;
 import dev.tenure.core.port.EventRecorder;
 import dev.tenure.core.port.Scheduler;
+import dev.tenure.core.session.output.OutputStage;
 import java.time.Duration;
 import java.util.function.IntSupplier;
 import org.jspecify.annotations.Nullable;
@@ -40,6 +41,7 @@ final class OverloadDetector {
 
   private final Scheduler scheduler;
   private final EventRecorder events;
+  private final OutputStage stage;
   private final InputBudget inputBudget;
   private final Duration target;
   private final IntSupplier memberCount;
@@ -62,11 +64,13 @@ final class OverloadDetector {
   OverloadDetector(
       Scheduler scheduler,
       EventRecorder events,
+      OutputStage stage,
       InputBudget inputBudget,
       Duration target,
       IntSupplier memberCount) {
     this.scheduler = scheduler;
     this.events = events;
+    this.stage = stage;
     this.inputBudget = inputBudget;
     this.target = target;
     this.memberCount = memberCount;
@@ -161,5 +165,6 @@ final class OverloadDetector {
 
   private void setInterval(int millis) {
     intervalMillis = millis;
+    stage.setMinFrame(Duration.ofMillis(2L * millis));
   }
 }

@@ -72,6 +72,7 @@ final class RoutingContext {
         new OverloadDetector(
             scheduler,
             events,
+            stage,
             inputBudget,
             config.queueDelayTarget(),
             () -> cluster.getMembers().size());

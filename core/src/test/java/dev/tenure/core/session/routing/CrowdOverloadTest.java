@@ -85,6 +85,24 @@ final class CrowdOverloadTest {
   }
 
   @Test
+  void lengthensTheFramesOfViewers() {
+    setCapacity(TOTAL_RATE / 3);
+    startClients(CLIENT_COUNT);
+    FakeClient viewer = FakeClient.openFramed(gateway);
+    fleet.runFor(Duration.ofSeconds(2));
+
+    int packetCount = 0;
+    for (int count = 0; count < 100; count++) {
+      int frameCount = viewer.frames.size();
+      FakeObject.sendFrame(fleet.object.outputs.getLast(), new ServerFrame.Message(new byte[1]));
+      fleet.runFor(Duration.ofMillis(10));
+      packetCount += viewer.frames.size() > frameCount ? 1 : 0;
+    }
+
+    assertThat(packetCount).isBetween(4, 6);
+  }
+
+  @Test
   void pacesNobodyForThreeSlowObjects() {
     setCapacity(TOTAL_RATE / 3);
     List<PacedClient> clients = startClients(3);
