@@ -2,54 +2,91 @@ package dev.tenure.core.object.activation;
 
 import dev.tenure.api.ObjectId;
 import dev.tenure.core.model.InvariantViolationException;
-import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.List;
+import java.util.Iterator;
 import java.util.Map;
-import java.util.Objects;
+import java.util.NoSuchElementException;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The claimed objects of one incarnation, by id and in an array that is copied without touching
- * them.
+ * Values by object id, in a list that can be iterated while it changes, without a copy.
  *
- * <p>Invariant: {@code indexes} maps each object's id to its index in {@code objects}. Thread: the
- * shard.
+ * <p>Invariant: a removed node keeps its link to the older nodes, so an iterator that is at it
+ * continues. Thread: the shard.
  */
-final class ObjectTable<R extends ResidentObject> {
-  private final Map<ObjectId, Integer> indexes = new HashMap<>();
-  private final List<ClaimedObject<R>> objects = new ArrayList<>();
+final class ObjectTable<V> {
+  private static final class Node<V> {
+    final V value;
+    @Nullable Node<V> newer;
+    @Nullable Node<V> older;
 
-  @Nullable ClaimedObject<R> findObject(ObjectId objectId) {
-    Integer index = indexes.get(objectId);
-    return index == null ? null : objects.get(index);
+    Node(V value) {
+      this.value = value;
+    }
+  }
+
+  private final Map<ObjectId, Node<V>> nodes = new HashMap<>();
+  private @Nullable Node<V> newest;
+
+  @Nullable V findValue(ObjectId objectId) {
+    Node<V> node = nodes.get(objectId);
+    return node == null ? null : node.value;
   }
 
   int getCount() {
-    return objects.size();
+    return nodes.size();
   }
 
-  List<ClaimedObject<R>> copyObjects() {
-    return new ArrayList<>(objects);
+  /**
+   * Returns each value that the table has now and keeps, once. It may also return one that is
+   * removed meanwhile.
+   */
+  Iterator<V> iterateValues() {
+    return new Iterator<>() {
+      private @Nullable Node<V> nextNode = newest;
+
+      @Override
+      public boolean hasNext() {
+        return nextNode != null;
+      }
+
+      @Override
+      public V next() {
+        Node<V> node = nextNode;
+        if (node == null) {
+          throw new NoSuchElementException();
+        }
+        nextNode = node.older;
+        return node.value;
+      }
+    };
   }
 
-  void add(ClaimedObject<R> object) {
-    if (indexes.putIfAbsent(object.getId(), objects.size()) != null) {
-      throw new InvariantViolationException("object is claimed twice: id=" + object.getId());
+  void add(ObjectId objectId, V value) {
+    var node = new Node<>(value);
+    if (nodes.putIfAbsent(objectId, node) != null) {
+      throw new InvariantViolationException("object is claimed twice: id=" + objectId);
     }
-    objects.add(object);
+    node.older = newest;
+    if (newest != null) {
+      newest.newer = node;
+    }
+    newest = node;
   }
 
-  /** Does nothing if {@code object} has been removed already. */
-  void remove(ClaimedObject<R> object) {
-    if (!object.equals(findObject(object.getId()))) {
+  /** Does nothing if {@code objectId} has been removed already. */
+  void remove(ObjectId objectId) {
+    Node<V> node = nodes.remove(objectId);
+    if (node == null) {
       return;
     }
-    int index = Objects.requireNonNull(indexes.remove(object.getId()));
-    ClaimedObject<R> last = objects.removeLast();
-    if (index < objects.size()) {
-      objects.set(index, last);
-      indexes.put(last.getId(), index);
+    if (node.older != null) {
+      node.older.newer = node.newer;
+    }
+    if (node.newer == null) {
+      newest = node.older;
+    } else {
+      node.newer.older = node.older;
     }
   }
 }

@@ -39,7 +39,7 @@ final class Ownership<R extends ResidentObject> {
   private final StateLoader loader;
   private final MemoryBudget budget;
   private final ExpiringMap<ObjectId, IncomingMove> incomingMoves;
-  private final ObjectTable<R> objects = new ObjectTable<>();
+  private final ObjectTable<ClaimedObject<R>> objects = new ObjectTable<>();
   private final ObjectMemory.Totals memoryTotals = new ObjectMemory.Totals();
   private final TaskLimiter checkpointLimiter;
   private final PriorityQueue<CommitWaiter> commitWaiters =
@@ -91,7 +91,7 @@ final class Ownership<R extends ResidentObject> {
   }
 
   @Nullable ClaimedObject<R> findObject(ObjectId objectId) {
-    return objects.findObject(objectId);
+    return objects.findValue(objectId);
   }
 
   /**
@@ -102,7 +102,7 @@ final class Ownership<R extends ResidentObject> {
     SlicedVisit.start(
         host.scheduler(),
         SlicedVisit.Pace.SCAN,
-        objects.copyObjects().reversed().iterator(),
+        objects.iterateValues(),
         object -> {
           if (!isEnded && !object.hasEnded()) {
             visitor.accept(object);
@@ -120,11 +120,11 @@ final class Ownership<R extends ResidentObject> {
   }
 
   void addObject(ClaimedObject<R> object) {
-    objects.add(object);
+    objects.add(object.getId(), object);
   }
 
   void removeObject(ClaimedObject<R> object) {
-    objects.remove(object);
+    objects.remove(object.getId());
   }
 
   /** Returns the memory of the resident and loading objects of all shards. */
@@ -238,10 +238,12 @@ final class Ownership<R extends ResidentObject> {
     return SlicedVisit.start(
         host.scheduler(),
         SlicedVisit.Pace.ACTION,
-        objects.copyObjects().iterator(),
+        objects.iterateValues(),
         object -> {
-          object.abort();
-          objects.remove(object);
+          if (!object.hasEnded()) {
+            object.abort();
+          }
+          objects.remove(object.getId());
         },
         () -> {});
   }
