@@ -20,7 +20,12 @@ import org.jspecify.annotations.Nullable;
  */
 final class OverloadDetector {
   private static final int MAX_INTERVAL_MILLIS = 100;
-  private static final int MIN_INTERVAL_MILLIS = 25;
+
+  /**
+   * A slow period at least restores this interval. Shorter ones mainly keep clients from hedging.
+   */
+  private static final int RELAPSE_INTERVAL_MILLIS = 50;
+
   private static final long PERIOD_NANOS = Duration.ofMillis(200).toNanos();
 
   /** Samples that start together would finish together, and leave periods without any. */
@@ -138,7 +143,7 @@ final class OverloadDetector {
       delayRatio = slowRatioSum / slowCount;
       if (intervalMillis > 0) {
         isQueueStanding |= hasQueue && intervalMillis == MAX_INTERVAL_MILLIS;
-        setInterval(Math.min(2 * intervalMillis, MAX_INTERVAL_MILLIS));
+        setInterval(Math.clamp(2L * intervalMillis, RELAPSE_INTERVAL_MILLIS, MAX_INTERVAL_MILLIS));
       } else if (++slowPeriodCount == SLOW_PERIODS_TO_START) {
         events.recordEvent("shard_overloaded");
         setInterval(MAX_INTERVAL_MILLIS);
@@ -149,7 +154,7 @@ final class OverloadDetector {
       if (intervalMillis > 0 && ++fastPeriodCount == PERIODS_PER_HALVING) {
         fastPeriodCount = 0;
         isQueueStanding = false;
-        setInterval(intervalMillis > MIN_INTERVAL_MILLIS ? intervalMillis / 2 : 0);
+        setInterval(intervalMillis / 2);
       }
     }
     sampledHashes = 0;

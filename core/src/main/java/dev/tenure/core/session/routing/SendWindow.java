@@ -68,7 +68,8 @@ final class SendWindow {
     if (send.confirmedThrough() > nextEnforcedAfterNumber) {
       enforcedSize = nextEnforcedSize;
       nextEnforcedSize = announcedSize;
-      nextEnforcedAfterNumber = answeredThrough;
+      // The Sends before the held ones may have been answered before this window was created.
+      nextEnforcedAfterNumber = Math.max(answeredThrough, send.number() - heldCount - 1);
     }
     if (enforcedSize == AdmissionWindow.MAX_SIZE
         || heldCount < INCREMENT

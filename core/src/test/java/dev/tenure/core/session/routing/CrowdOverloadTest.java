@@ -62,9 +62,13 @@ final class CrowdOverloadTest {
     fleet.runFor(Duration.ofSeconds(1));
 
     for (PacedClient client : clients) {
+      assertThat(listIntervals(client.socket).getLast()).isLessThanOrEqualTo(6);
+      assertThat(client.measuredCount).isGreaterThanOrEqualTo(WRITES_PER_CLIENT_SECOND - 1);
+    }
+    fleet.runFor(Duration.ofSeconds(3));
+    for (PacedClient client : clients) {
       assertThat(client.socket.getFrames(ServerFrame.Window.class).getLast().intervalMillis())
           .isZero();
-      assertThat(client.measuredCount).isGreaterThanOrEqualTo(WRITES_PER_CLIENT_SECOND - 1);
     }
   }
 
@@ -82,6 +86,24 @@ final class CrowdOverloadTest {
 
     assertThat(listIntervals(viewer)).containsExactly(100L);
     assertThat(fleet.object.ephemeralCount).isBetween(5, 6);
+  }
+
+  @Test
+  void acceptsTheBacklogOfAClientThatReconnectsIntoTheOverload() {
+    setCapacity(TOTAL_RATE / 3);
+    FakeClient first = FakeClient.openFramed(gateway);
+    first.sendWrites(1, 1);
+    startClients(CLIENT_COUNT);
+    fleet.runFor(Duration.ofSeconds(2));
+    FakeClient second = FakeClient.openFramed(gateway);
+    fleet.runFor(Duration.ofMillis(10));
+
+    for (long number = 2; number <= 50; number++) {
+      second.session.handleFrame(new ClientFrame.Send(number, 1, new byte[100]));
+    }
+    fleet.runFor(Duration.ofSeconds(2));
+
+    assertThat(second.getConfirmedNumbers()).hasSize(49);
   }
 
   @Test
