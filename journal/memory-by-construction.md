@@ -3,8 +3,7 @@
 ## Problem
 
 The [budget](memory-budget.md) worked where a site remembered to reserve. New loads ended nodes in ten more ways, and two
-made no progress. Before this change, in 1 to 1.5 GiB: 600 sockets with 1 MB messages ended a node after 4 s, and 960 task
-results of 3 MB ended all three within 1 s. The log also shared the budget's lock with the shards.
+made no progress. Before this change, 960 task results of 3 MB ended three nodes of 1 GiB within 1 s. The log also shared the budget's lock with the shards.
 
 ## Design
 
@@ -27,7 +26,7 @@ One run each, three nodes, on a busy machine of 32 cores.
 
 | Load | Before | After |
 |---|---|---|
-| 600 sockets, 1 MB a second, 1.5 GiB | a node is killed | 24,206 messages in 40 s; 36 to 40 MiB of direct memory |
+| 600 sockets, 1 MB a second, 1.5 GiB | a node is killed in one run, perhaps by the class archive below; in another, 413 sockets are closed, with up to 108 MiB of direct memory | 12 are closed, with up to 40 MiB |
 | 300 readers at 250 kB/s, 4 MB | none finishes (reported) | 220 finish in 60 s, none is cut off, 897 get 503 |
 | 960 results of 3 MB, 1 GiB | all nodes exit | all applied |
 | A tail of 256 MiB into heaps of 512 MiB | both survivors exit (reported) | readable 5.7 s after the crash |
@@ -40,9 +39,9 @@ One run each, three nodes, on a busy machine of 32 cores.
   That node writes the class archive in the background, with a second JVM of 534 MiB in the same container.
 - **A node ran out of heap with 150 of 616 MiB in use.** The crash log had "Failed to commit memory (Bad file
   descriptor)". The thread that starts the address space holder closes its descriptors, ZGC's heap file among them. When one
-  of its allocations needed a new page, ZGC lowered the maximum heap for good. It was 2 of 4 starts without a class archive.
+  of its allocations needed a new page, ZGC lowered the maximum heap for good. It was 2 of 4 clusters that started without a class archive.
 - **Headroom was thought to protect small input.** A forwarded message is copied into its link after it was admitted, which
-  overfilled the pool, and uploads made "half full" common. The stress test got a refused stroke. Small input now has a pool.
+  overfilled the pool, and uploads made "half full" common. The stress test got a refused stroke; the two causes were not separated. Small input now has a pool.
 - **Half of the heap beyond the budget seemed enough tolerance.** ZGC's old generation showed up to 160 MiB more than the
   reservations under 1 MB writes, and 90 more in a round whose live objects were only 30 more. It is now three quarters.
 

@@ -26,7 +26,11 @@ import java.util.function.Consumer;
  * <p>Thread: the log's loop.
  */
 final class TailScanner {
-  private record TailId(IncarnationId incarnation, ObjectKey key, long epoch) {}
+  private record TailId(IncarnationId incarnation, ObjectKey key, long epoch) {
+    static TailId of(PageRequest request) {
+      return new TailId(request.incarnation(), request.key(), request.after().epoch());
+    }
+  }
 
   private final RecoveryContext context;
   private final ClusterContext cluster;
@@ -42,14 +46,13 @@ final class TailScanner {
   }
 
   /** Whether an earlier page of the tail was read here. */
-  boolean hasScanned(IncarnationId incarnation, ObjectKey key, Position after) {
-    return startsByTail.containsKey(new TailId(incarnation, key, after.epoch()));
+  boolean hasScanned(PageRequest request) {
+    return startsByTail.containsKey(TailId.of(request));
   }
 
-  void readPage(
-      Lease closed, ObjectKey key, Position after, long maxBytes, Consumer<TailPage> callback) {
+  void readPage(Lease closed, PageRequest request, Consumer<TailPage> callback) {
     cluster.events().recordEvent("tail_page_scanned");
-    cache.submitScan(new PageScan(closed, key, after, maxBytes, callback)::start);
+    cache.submitScan(new PageScan(closed, request, callback)::start);
   }
 
   void handleDrained(IncarnationId incarnation) {
@@ -58,26 +61,19 @@ final class TailScanner {
 
   private final class PageScan {
     private final Lease lease;
-    private final ObjectKey key;
-    private final Position after;
-    private final long maxBytes;
+    private final PageRequest request;
     private final Consumer<TailPage> callback;
     private final TreeMap<Long, LogPoint> starts;
     private final List<byte[]> records = new ArrayList<>();
     private long byteCount;
     private LogPoint next;
 
-    PageScan(
-        Lease lease, ObjectKey key, Position after, long maxBytes, Consumer<TailPage> callback) {
+    PageScan(Lease lease, PageRequest request, Consumer<TailPage> callback) {
       this.lease = lease;
-      this.key = key;
-      this.after = after;
-      this.maxBytes = maxBytes;
+      this.request = request;
       this.callback = callback;
-      starts =
-          startsByTail.computeIfAbsent(
-              new TailId(lease.incarnation(), key, after.epoch()), _ -> new TreeMap<>());
-      Map.Entry<Long, LogPoint> start = starts.floorEntry(after.sequence());
+      starts = startsByTail.computeIfAbsent(TailId.of(request), _ -> new TreeMap<>());
+      Map.Entry<Long, LogPoint> start = starts.floorEntry(request.after().sequence());
       next = start == null ? lease.floor() : start.getValue();
     }
 
@@ -98,7 +94,8 @@ final class TailScanner {
 
     private BooleanSupplier prepareSegment(Segment segment) {
       List<byte[]> found =
-          new RecordIndex(segment.run().entries()).getTail(key, after, maxBytes + 1);
+          new RecordIndex(segment.run().entries())
+              .getTail(request.key(), request.after(), request.maxBytes() + 1);
       LogPoint end = segment.getEndPoint();
       boolean isEmpty = segment.run().entries().isEmpty();
       return () -> !isEmpty && addRecords(found, end);
@@ -107,9 +104,9 @@ final class TailScanner {
     /** Returns whether the scan continues. */
     private boolean addRecords(List<byte[]> found, LogPoint end) {
       byteCount += TailPage.sumLengths(found);
-      if (byteCount > maxBytes) {
+      if (byteCount > request.maxBytes()) {
         Position last =
-            records.isEmpty() ? after : new ByteReader(records.getLast()).readPosition();
+            records.isEmpty() ? request.after() : new ByteReader(records.getLast()).readPosition();
         starts.put(last.sequence(), next);
       }
       records.addAll(found);
@@ -118,12 +115,12 @@ final class TailScanner {
     }
 
     private boolean isComplete() {
-      return byteCount > maxBytes || next.offset() >= lease.getClosure().endOffset();
+      return byteCount > request.maxBytes() || next.offset() >= lease.getClosure().endOffset();
     }
 
     private void finish(SegmentScan.End end) {
       if (isComplete()) {
-        callback.accept(TailPage.select(records, maxBytes, true));
+        callback.accept(TailPage.select(records, request.maxBytes(), true));
       } else {
         context.retryUnlessDrained(
             lease, end, () -> cache.submitScan(this::start), () -> callback.accept(TailPage.END));

@@ -75,7 +75,10 @@ final class TailService {
       long maxBytes,
       Consumer<TailPage> callback) {
     getClosedLease(
-        incarnation, lease -> new PageFetch(lease, key, after, maxBytes, callback).requestPage());
+        incarnation,
+        lease ->
+            new PageFetch(lease, new PageRequest(incarnation, key, after, maxBytes), callback)
+                .requestPage());
   }
 
   /** Loads the log, or its part with {@code hash}, on this node. A drained log has no records. */
@@ -92,13 +95,11 @@ final class TailService {
   /** Reads and converts a page off the loop. The page is empty if the tail is oversized. */
   private <T> void readPage(
       TailSource.Loaded loaded,
-      ObjectKey key,
-      Position after,
-      long maxBytes,
+      PageRequest request,
       long stopBytes,
       Function<Optional<TailPage>, T> convert,
       Consumer<T> callback) {
-    if (loaded.oversizedKeys().contains(key)) {
+    if (loaded.oversizedKeys().contains(request.key())) {
       callback.accept(convert.apply(Optional.empty()));
       return;
     }
@@ -106,11 +107,12 @@ final class TailService {
         .scheduler()
         .runUrgently(
             () -> {
-              List<byte[]> records = loaded.index().getTail(key, after, stopBytes);
+              List<byte[]> records =
+                  loaded.index().getTail(request.key(), request.after(), stopBytes);
               return convert.apply(
                   Optional.of(
                       TailPage.select(
-                          records, maxBytes, TailPage.sumLengths(records) < stopBytes)));
+                          records, request.maxBytes(), TailPage.sumLengths(records) < stopBytes)));
             },
             callback);
   }
@@ -193,12 +195,9 @@ final class TailService {
     }
   }
 
-  private void serve(ByteReader request, Consumer<ByteWriter> reply) {
-    var incarnation = new IncarnationId(request.readUuid());
-    ObjectKey key = ObjectKey.read(request);
-    Position after = request.readPosition();
-    long maxBytes = request.readVarint();
-    boolean mayLoad = request.readBoolean();
+  private void serve(ByteReader message, Consumer<ByteWriter> reply) {
+    PageRequest request = PageRequest.read(message);
+    boolean mayLoad = message.readBoolean();
     long deadlineNanos = cluster.getNowNanos() + LOADING_REPLY_NANOS;
     Cancellable loadingReply =
         cluster
@@ -212,21 +211,19 @@ final class TailService {
           }
         };
     getClosedLease(
-        incarnation,
+        request.incarnation(),
         lease -> {
           if (mayLoad || canServeQuickly(lease)) {
             loadIndex(
                 lease,
-                key.high(),
+                request.key().high(),
                 loaded ->
                     replyIfInTime.accept(
                         () ->
                             readPage(
                                 loaded,
-                                key,
-                                after,
-                                maxBytes,
-                                Math.min(maxBytes + 1, MAX_PAGE_BYTES),
+                                request,
+                                Math.min(request.maxBytes() + 1, MAX_PAGE_BYTES),
                                 TailService::encodePage,
                                 reply)));
           } else {
@@ -247,22 +244,17 @@ final class TailService {
 
   private final class PageFetch {
     private final Lease lease;
-    private final ObjectKey key;
-    private final Position after;
-    private final long maxBytes;
+    private final PageRequest request;
     private final Consumer<TailPage> callback;
 
-    PageFetch(
-        Lease lease, ObjectKey key, Position after, long maxBytes, Consumer<TailPage> callback) {
+    PageFetch(Lease lease, PageRequest request, Consumer<TailPage> callback) {
       this.lease = lease;
-      this.key = key;
-      this.after = after;
-      this.maxBytes = maxBytes;
+      this.request = request;
       this.callback = callback;
     }
 
     void requestPage() {
-      if (scanner.hasScanned(lease.incarnation(), key, after)) {
+      if (scanner.hasScanned(request)) {
         scanPage();
         return;
       }
@@ -270,30 +262,23 @@ final class TailService {
       if (server.isEmpty()) {
         loadIndex(
             lease,
-            key.high(),
+            request.key().high(),
             loaded ->
                 readPage(
                     loaded,
-                    key,
-                    after,
-                    maxBytes,
-                    maxBytes + 1,
+                    request,
+                    request.maxBytes() + 1,
                     Function.identity(),
                     page -> page.ifPresentOrElse(callback, this::scanPage)));
         return;
       }
-      var request = new ByteWriter().writeUuid(lease.incarnation().value());
-      key.write(request);
       cluster
           .messenger()
           .call(
               server.get(),
               Lane.BULK,
               Service.READ_TAIL,
-              request
-                  .writePosition(after)
-                  .writeVarint(maxBytes)
-                  .writeBoolean(isIncomplete(server.get())),
+              request.encode().writeBoolean(isIncomplete(server.get())),
               CALL_TIMEOUT_NANOS,
               page -> {
                 if (page.isPresent()) {
@@ -308,7 +293,7 @@ final class TailService {
     }
 
     private void scanPage() {
-      scanner.readPage(lease, key, after, maxBytes, callback);
+      scanner.readPage(lease, request, callback);
     }
 
     private void handlePage(Peer server, ByteReader page) {
@@ -343,7 +328,9 @@ final class TailService {
       return Stream.of(complete, followers, servers)
           .filter(candidates -> !candidates.isEmpty())
           .findFirst()
-          .map(candidates -> candidates.get(Math.floorMod(key.hashCode(), candidates.size())))
+          .map(
+              candidates ->
+                  candidates.get(Math.floorMod(request.key().hashCode(), candidates.size())))
           .filter(peer -> !peer.equals(cluster.localPeer()));
     }
 

@@ -85,7 +85,6 @@ class MemoryStressTest {
         System.out.printf(
             "seed %d, round %d: slowest stroke %d ms; %s%n",
             SEED, round, slowestStrokeMillis.getAndSet(0), client.getOutcomeCounts());
-        crowds.forEach(crowd -> System.out.println("  " + crowd));
         checkMemory();
         crowds.forEach(Crowd::close);
         if (round % 2 == 0) {
@@ -122,6 +121,8 @@ class MemoryStressTest {
             }
           });
     } finally {
+      System.out.printf("round %d: %s%n", round, mix);
+      crowds.forEach(crowd -> System.out.println("  " + crowd));
       checkNodesRun();
     }
   }
