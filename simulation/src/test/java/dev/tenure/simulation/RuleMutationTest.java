@@ -142,8 +142,8 @@ class RuleMutationTest {
                 "private final CopyStore copies; private final Membership members;"),
             new Patch(
                 "log.replication.OwnerLog",
-                "send(remote.getPeer(),",
-                "send(members.findCurrentProcess(remote.getPeer()),"),
+                "Address.ofLog(remote.getPeer())",
+                "Address.ofLog(members.findCurrentProcess(remote.getPeer()))"),
             new Patch(
                 "log.replication.OwnerLog",
                 "processId().equals(sender.processId())",
