@@ -102,7 +102,7 @@ public final class CoreLoop implements Scheduler, Executor, AutoCloseable {
 
   /** Starts a loop that reports an exception to {@code onFatalError} and then terminates. */
   public static CoreLoop start(String name, Consumer<Throwable> onFatalError) {
-    return startPool(name, 1, 1, onFatalError, SharedThreads.start()).getFirst();
+    return startPool(name, 1, 1, onFatalError, SharedThreads.start(onFatalError)).getFirst();
   }
 
   /**
@@ -127,7 +127,8 @@ public final class CoreLoop implements Scheduler, Executor, AutoCloseable {
             name,
             loops.stream().map(loop -> loop.iterations).toList(),
             maxThreadCount,
-            threads.watchdog()::wakeUp);
+            threads.watchdog()::wakeUp,
+            onFatalError);
 
     threads.watchdog().addPool(pool);
     pool.start();

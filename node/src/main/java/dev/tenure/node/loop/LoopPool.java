@@ -6,11 +6,11 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.ReentrantLock;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -43,13 +43,12 @@ final class LoopPool implements LoopWorker.Listener {
   private static final double MIN_LOAD = 0.001;
 
   private final List<? extends PooledLoop> loops;
-  private final int maxThreadCount;
-  private final ThreadFactory threadFactory;
-
   private final Runnable wakeWatchdog;
   private final AtomicInteger liveLoopCount;
   private final ReentrantLock lock = new ReentrantLock();
-  private final List<LoopWorker> workers = new CopyOnWriteArrayList<>();
+
+  /** All exist from the start, because a node may have no descriptor left when its load rises. */
+  private final List<LoopWorker> workers;
 
   /** The share of the time that each loop runs. */
   private final double[] loads;
@@ -64,15 +63,27 @@ final class LoopPool implements LoopWorker.Listener {
 
   /**
    * {@code wakeWatchdog} makes another thread call {@link #splitStalledWorkers} until {@link
-   * #isIdle}.
+   * #isIdle}. {@code onFatalError} gets an exception that ends a thread, and so stops its loops.
    */
   LoopPool(
-      String name, List<? extends PooledLoop> loops, int maxThreadCount, Runnable wakeWatchdog) {
+      String name,
+      List<? extends PooledLoop> loops,
+      int maxThreadCount,
+      Runnable wakeWatchdog,
+      Consumer<Throwable> onFatalError) {
     this.loops = loops;
-    this.maxThreadCount = Math.min(maxThreadCount, loops.size());
     this.wakeWatchdog = wakeWatchdog;
-    threadFactory = ThreadClass.LATENCY_CRITICAL.createFactory(name);
-
+    ThreadFactory namedFactory = ThreadClass.LATENCY_CRITICAL.createFactory(name);
+    ThreadFactory threadFactory =
+        task -> {
+          Thread thread = namedFactory.newThread(task);
+          thread.setUncaughtExceptionHandler((_, error) -> onFatalError.accept(error));
+          return thread;
+        };
+    workers =
+        Stream.generate(() -> new LoopWorker(this, threadFactory, loops.size()))
+            .limit(Math.min(maxThreadCount, loops.size()))
+            .toList();
     liveLoopCount = new AtomicInteger(loops.size());
     loads = new double[loops.size()];
     sampledBusyNanos = new long[loops.size()];
@@ -80,7 +91,7 @@ final class LoopPool implements LoopWorker.Listener {
   }
 
   void start() {
-    runLocked(() -> addWorker().assignLoops(List.copyOf(loops)));
+    runLocked(() -> workers.getFirst().assignLoops(List.copyOf(loops)));
   }
 
   /**
@@ -114,7 +125,7 @@ final class LoopPool implements LoopWorker.Listener {
   public void handleRoundEnded(LoopWorker worker, long durationNanos, long nowNanos) {
     if (durationNanos > LONG_ROUND_NANOS && canSplit(worker)) {
       runLocked(() -> splitByLoad(worker));
-    } else if (nowNanos - sampleNanos >= SAMPLE_NANOS && maxThreadCount > 1) {
+    } else if (nowNanos - sampleNanos >= SAMPLE_NANOS && workers.size() > 1) {
       runLocked(this::balanceLoads);
     }
   }
@@ -132,7 +143,7 @@ final class LoopPool implements LoopWorker.Listener {
   }
 
   private boolean canSplit(LoopWorker worker) {
-    return maxThreadCount > 1 && worker.getLoops().size() > 1;
+    return workers.size() > 1 && worker.getLoops().size() > 1;
   }
 
   private void runLocked(Runnable action) {
@@ -181,9 +192,6 @@ final class LoopPool implements LoopWorker.Listener {
         source.getLoops().stream().collect(Collectors.partitioningBy(stays));
     List<PooledLoop> moved = Objects.requireNonNull(parts.get(false));
     LoopWorker target = listByLoad().getFirst();
-    if (!target.getLoops().isEmpty() && workers.size() < maxThreadCount) {
-      target = addWorker();
-    }
     List<PooledLoop> combined = Stream.concat(target.getLoops().stream(), moved.stream()).toList();
     if (target.getLoops().isEmpty() || sumLoads(combined) < sumLoads(source.getLoops())) {
       source.assignLoops(Objects.requireNonNull(parts.get(true)));
@@ -237,12 +245,5 @@ final class LoopPool implements LoopWorker.Listener {
 
   private double getLoad(PooledLoop loop) {
     return Math.max(MIN_LOAD, loads[loops.indexOf(loop)]);
-  }
-
-  private LoopWorker addWorker() {
-    var worker = new LoopWorker(this, threadFactory, loops.size());
-    workers.add(worker);
-    worker.startThread();
-    return worker;
   }
 }

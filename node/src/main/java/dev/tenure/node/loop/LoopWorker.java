@@ -35,6 +35,7 @@ final class LoopWorker {
   private final int[] descriptors;
   private final AtomicBoolean isBlocked = new AtomicBoolean();
   private volatile List<PooledLoop> loops = List.of();
+  private boolean hasStarted;
 
   /** Incremented at the start and at the end of each round: odd during one. */
   private final AtomicLong roundState = new AtomicLong();
@@ -52,10 +53,14 @@ final class LoopWorker {
     threadFactory.newThread(this::runRounds).start();
   }
 
-  /** Any thread may call it. */
+  /** The first call starts the thread. The caller holds the pool's lock. */
   void assignLoops(List<PooledLoop> newLoops) {
     newLoops.forEach(loop -> loop.setWorker(this));
     loops = newLoops;
+    if (!hasStarted) {
+      hasStarted = true;
+      startThread();
+    }
     wakeUp();
   }
 

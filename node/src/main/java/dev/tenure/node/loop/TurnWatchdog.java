@@ -3,6 +3,7 @@ package dev.tenure.node.loop;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.Consumer;
 
 /**
  * The thread that samples the turns of all loops, and the progress of their threads. It parks when
@@ -18,7 +19,9 @@ final class TurnWatchdog {
   private volatile boolean isParked;
   private volatile boolean isStopped;
 
-  void start() {
+  /** {@code onFatalError} gets an exception, such as the failure to start a replacing thread. */
+  void start(Consumer<Throwable> onFatalError) {
+    thread.setUncaughtExceptionHandler((_, error) -> onFatalError.accept(error));
     thread.start();
   }
 

@@ -2,6 +2,7 @@ package dev.tenure.node.loop;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.time.Duration;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
@@ -99,6 +100,33 @@ class LoopPoolTest {
         first.<CoreLoop.Status>startOperation(reply -> reply.accept(first.getStatus())).join();
     assertThat(status.detachedTurnTotal()).isZero();
     release.complete(true);
+  }
+
+  @Test
+  void reportsAnExceptionOutsideAnIterationAsFatal() {
+    var error = new IllegalStateException("cannot poll");
+    var reported = new CompletableFuture<Throwable>();
+    var loop =
+        new PooledLoop() {
+          @Override
+          int getPollDescriptor() {
+            throw error;
+          }
+
+          @Override
+          long getIdleNanos(long nowNanos) {
+            return 0;
+          }
+
+          @Override
+          Result runIteration(boolean readsSockets) {
+            return Result.TERMINATED;
+          }
+        };
+
+    new LoopPool("test-failing", List.of(loop), 1, () -> {}, reported::complete).start();
+
+    assertThat(reported).succeedsWithin(Duration.ofSeconds(50)).isSameAs(error);
   }
 
   private void waitForThreadCount(int expectedCount) {
