@@ -181,19 +181,19 @@ final class Feed {
 
   /** The sender may stay behind its own frames, because it has at most one for each channel. */
   private void wakeForEphemeral(long senderId) {
-    Reader sender = null;
+    // While a connection moves, two readers have its id.
+    int senderCount = 0;
     for (int index = 0; index < awaitingEphemeral.size(); index++) {
       Reader reader = awaitingEphemeral.get(index);
       if (reader.consumer.getConnectionId() == senderId) {
-        sender = reader;
+        awaitingEphemeral.set(senderCount++, reader);
       } else {
         reader.awaitsEphemeral = false;
         reader.consumer.requestRun(Urgency.EPHEMERAL);
       }
     }
-    awaitingEphemeral.clear();
-    if (sender != null) {
-      awaitingEphemeral.add(sender);
+    while (awaitingEphemeral.size() > senderCount) {
+      awaitingEphemeral.removeLast();
     }
   }
 

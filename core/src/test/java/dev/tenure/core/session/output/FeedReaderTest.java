@@ -142,6 +142,19 @@ class FeedReaderTest {
     assertThat(getChargedBytes()).isBetween(9L << 20, 21L << 20);
   }
 
+  @Test
+  void wakesBothSocketsOfAConnectionOnlyForTheCursorsOfOthers() {
+    List<Client> sockets = List.of(new Client(), new Client());
+    long ownId = sockets.getFirst().getConnectionId();
+    var cursor = new ServerFrame.EphemeralFrom(ownId, "cursor", new byte[8]);
+
+    feeds.publishFrame(FEED_ID, EncodedFrame.encode(cursor), ownId);
+    assertThat(sockets).allMatch(socket -> socket.requested == Urgency.NONE);
+    publishCursor(ownId + 1, "cursor");
+
+    assertThat(sockets).allMatch(socket -> socket.requested == Urgency.EPHEMERAL);
+  }
+
   private void publishCursor(long senderId, String channel) {
     for (Client client : clients) {
       client.expected.removeIf(
