@@ -131,7 +131,9 @@ final class WebSocketReader {
           ErrorCode.TOO_LARGE,
           "the WebSocket message exceeds the limit of " + maxMessageBytes + " bytes");
     }
-    if (input.readableBytes() < headerBytes || !tryMakeRoom(length, isFinal, mode)) {
+    // After the connection's end, an incomplete frame must not take memory without credit.
+    long neededBytes = headerBytes + (mode == Mode.READ_WITHOUT_CREDIT ? length : 0);
+    if (input.readableBytes() < neededBytes || !tryMakeRoom(length, isFinal, mode)) {
       return false;
     }
     mask = input.skipBytes(2 + lengthBytes).readInt();

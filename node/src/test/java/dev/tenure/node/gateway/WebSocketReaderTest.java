@@ -105,6 +105,18 @@ class WebSocketReaderTest implements WebSocketReader.Listener {
     assertThat(budget.getUsedBytes(MemoryPurpose.UPLOAD)).isZero();
   }
 
+  @Test
+  void allocatesWithoutCreditOnlyForAFrameThatHasArrivedWhole() throws RequestRejectedException {
+    var payload = new byte[500_000];
+    ByteBuf frame = encodeFrames(new BinaryWebSocketFrame(Unpooled.wrappedBuffer(payload)));
+
+    assertThat(reader.readFrame(frame.slice(0, 100), Mode.READ_WITHOUT_CREDIT)).isFalse();
+    assertThat(buffer.getUnreservedBytes()).isZero();
+    assertThat(reader.readFrame(frame, Mode.READ_WITHOUT_CREDIT)).isTrue();
+
+    assertThat(events).containsExactly(describeBinary(payload));
+  }
+
   /** The mask is 0, so payloads stand as they are. */
   @ParameterizedTest
   @ValueSource(
