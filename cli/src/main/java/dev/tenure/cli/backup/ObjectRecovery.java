@@ -3,6 +3,7 @@ package dev.tenure.cli.backup;
 import static java.util.Objects.requireNonNull;
 
 import dev.tenure.cli.common.BucketSession;
+import dev.tenure.core.bucket.Json;
 import dev.tenure.core.cluster.ClusterIdentity;
 import dev.tenure.core.model.ObjectKey;
 import dev.tenure.core.storage.history.BlobId;
@@ -101,6 +102,9 @@ final class ObjectRecovery {
   private Manifest copyHistory(Head backedUp, ObjectState latest) {
     Manifest original = backedUp.manifest();
     var history = new History(key, original);
+    int enabledFormat =
+        Json.findFormatVersion(target.readKey(ClusterIdentity.KEY).orElseThrow().body())
+            .orElseThrow();
     SnapshotRef cut = original.cut();
     Manifest copy =
         Manifest.createStartingAt(
@@ -113,6 +117,7 @@ final class ObjectRecovery {
                   source
                       .getReader()
                       .readRuns(history, sequence, Long.MAX_VALUE, BATCH_BYTES, callback));
+      runs.forEach(run -> checkFormat(run, enabledFormat));
       copy = append(backedUp, copy, runs, null);
     }
     if (copy.isSnapshotDue(0, config)) {
@@ -126,6 +131,20 @@ final class ObjectRecovery {
         copy.inline(),
         original.epochs(),
         original.pinned().stream().map(pinned -> copySnapshot(backedUp, pinned)).toList());
+  }
+
+  /** The backup may be of another cluster, which has enabled a higher format. */
+  private static void checkFormat(RecordRun run, int enabledFormat) {
+    run.visitRecords(
+        item -> {
+          int format = item.record().getFormatVersion();
+          if (format > enabledFormat) {
+            throw new BucketSession.HistoryException(
+                "has a record of format %d, but the cluster has format %d; run 'tenure enable-format %d' first"
+                    .formatted(format, enabledFormat, format));
+          }
+          return true;
+        });
   }
 
   private SnapshotRef copySnapshot(Head backedUp, SnapshotRef snapshot) {

@@ -149,6 +149,24 @@ class ObjectRecoveryTest extends BackupFixtureTest {
     assertThat(listKeys(HistoryKeys.getBlobPrefix(LARGE_KEY))).isEmpty();
   }
 
+  @Test
+  void recoversARecordOfFormat3OnlyIntoAClusterThatHasEnabledIt() {
+    try (BucketSession session = openSession("test")) {
+      var erasure = new Operation.EraseReplies(1);
+      appendRecords(
+          session, LARGE, List.of(new WriteRecord(new Position(3, 3), 1, "", 1, List.of(erasure))));
+    }
+    checkSuccess(runBackup());
+    createClusterIdentity("other");
+
+    checkFailure(runRestore("other", "board/large"), "run 'tenure enable-format 3' first");
+    assertThat(listKeys("other", HEAD_KEY)).isEmpty();
+    checkSuccess(runOnPrefix("other", "enable-format", "3"));
+    checkSuccess(runRestore("other", "board/large"));
+
+    assertThat(readHistory("other", "board/large")).isEqualTo(readHistory("test", "board/large"));
+  }
+
   private void checkRecovered() {
     checkSuccess(run("collect"));
     assertThat(readHistory("test", "board/large")).isEqualTo(expectedHistory);

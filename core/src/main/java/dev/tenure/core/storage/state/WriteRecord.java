@@ -40,7 +40,8 @@ public record WriteRecord(
     }
   }
 
-  private int getFormatVersion() {
+  /** Returns the lowest stored format that can hold this record. */
+  public int getFormatVersion() {
     return operations.size() == 1 && operations.getFirst() instanceof Operation.EraseReplies
         ? FormatVersion.REPLY_ERASURE
         : FormatVersion.BASELINE;
