@@ -162,9 +162,13 @@ final class CrashGuard {
   }
 
   /** Stored fingerprints have the names that the classes of work had in this package. */
-  private static int computeFingerprint(Work work) {
-    return 31 * work.getClass().getName().replace(".turn.", ".actor.").hashCode()
-        + work.getFingerprint();
+  static int computeFingerprint(Work work) {
+    String storedName =
+        work.getClass()
+            .getName()
+            .replace(".turn.OpenWork", ".turn.SocketWork$Open")
+            .replace(".turn.", ".actor.");
+    return 31 * storedName.hashCode() + work.getFingerprint();
   }
 
   /** Returns the crashed attempts of the one of {@code fingerprints} that has the most. */
