@@ -29,7 +29,7 @@ class TransferFaultTest {
   /** Most moves end this long after their checkpoint. */
   private static final int MAX_FAULT_DELAY_MILLIS = 120;
 
-  private enum Fault {
+  enum Fault {
     KILL,
     WIPE_DISK,
     SUSPEND,
@@ -47,9 +47,7 @@ class TransferFaultTest {
         .flatMap(
             fault ->
                 LongStream.range(0, 2L * SEED_COUNT)
-                    .mapToObj(
-                        index ->
-                            Arguments.of(fault, index % 2 == 0, 10_000 * fault.ordinal() + index)));
+                    .mapToObj(seed -> Arguments.of(fault, seed % 2 == 0, seed)));
   }
 
   @ParameterizedTest
@@ -64,7 +62,9 @@ class TransferFaultTest {
             .filter(id -> cluster.activateObject(id).equals(owner))
             .toList();
     List<SocketClient> sockets =
-        Stream.concat(objectIds.stream(), objectIds.stream()).map(cluster::connectSocket).toList();
+        objectIds.stream()
+            .flatMap(id -> Stream.of(cluster.connectSocket(id), cluster.connectSocket(id)))
+            .toList();
     sockets.forEach(this::writeAndQueryRepeatedly);
     cluster.getNodes().forEach(node -> node.getBucketFaults().hasS3Latency = true);
     cluster.runFor(Duration.ofMillis(300));
