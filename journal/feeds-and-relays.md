@@ -1,5 +1,7 @@
 # Feeds and relays
 
+[One output stage](output-stage.md) has replaced this design.
+
 ## Problem
 
 One room could stall a node. Each joiner's state and each reconnect's missed changes were encoded again and crossed the link again. A paste was copied for every socket in one step, every join rebuilt the lists of all sessions, and a reader that was behind had an entry for each frame that it had missed.

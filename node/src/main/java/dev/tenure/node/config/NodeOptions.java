@@ -278,7 +278,7 @@ public final class NodeOptions {
       names = "--shards",
       paramLabel = "N",
       description =
-          "Threads for objects and their WebSockets, up to 16. Without it: 1 to 8, by cores.")
+          "Event loops for objects and WebSockets, up to 16. Without it: 1 to 8, by cores.")
   @Nullable Integer shardCount;
 
   @Option(
