@@ -45,6 +45,16 @@ One run each, three nodes, on a busy machine of 32 cores.
 - **Half of the heap beyond the budget seemed enough tolerance.** ZGC's old generation showed up to 160 MiB more than the
   reservations under 1 MB writes, and 90 more in a round whose live objects were only 30 more. It is now three quarters.
 
+## Long runs
+
+None has lasted an hour. The machine's load was 40 to 130 throughout.
+
+- Seed 21 in cgroups of 1,045 MiB ran seven rounds without a fault, and seed 22 with heaps of 512 MiB passed seven.
+- Seed 22 in cgroups ended with `OutOfMemoryError` in its ninth round, of writes, broadcasts and restores, 4 s after the node
+  had logged 156 MiB of untracked heap. Five more rounds of that mix did not repeat it, and there is no dump. Reading the
+  code showed that each restore held a batch of about 24 MiB and its read-ahead without a reservation. They are reserved now,
+  but that they were the cause is not established.
+
 ## Not covered
 
 - The kernel's socket buffers and TLS sessions are measured, with cgroup v2 and in the process's size, but not reserved.

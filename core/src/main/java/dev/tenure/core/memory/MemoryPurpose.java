@@ -8,7 +8,7 @@ public enum MemoryPurpose {
   LOG(MemoryPool.REPLICATION),
   /** Closed logs. */
   RECOVERY(MemoryPool.REPLICATION),
-  /** Long tails of objects, on their way from a closed log to the bucket. */
+  /** Records on their way to the bucket that no log of this node holds: tails, and restores. */
   TAIL(MemoryPool.REPLICATION),
   /** Records that wait for a checkpoint, and the blobs that are being uploaded. */
   CHECKPOINT(MemoryPool.REPLICATION),

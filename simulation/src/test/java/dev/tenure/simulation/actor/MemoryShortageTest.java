@@ -4,12 +4,15 @@ import static dev.tenure.simulation.actor.ObjectFleet.FIRST;
 import static dev.tenure.simulation.actor.ObjectFleet.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tenure.api.Position;
 import dev.tenure.api.TaskResult;
 import dev.tenure.core.memory.MemoryBudget;
 import dev.tenure.core.memory.MemoryPurpose;
 import dev.tenure.core.memory.Reservation;
+import dev.tenure.core.object.activation.ObjectCommand;
 import dev.tenure.core.object.model.ActorConfig;
 import dev.tenure.core.object.model.ObjectDefinition;
+import dev.tenure.core.storage.history.HistoryPoint;
 import dev.tenure.simulation.actor.ObjectFleet.Answer;
 import dev.tenure.simulation.fleet.SimulatedNode;
 import dev.tenure.wire.ClientFrame;
@@ -114,6 +117,21 @@ class MemoryShortageTest {
 
     assertThat(fleet.findOwner(FIRST)).isNotEqualTo(firstOwner);
     assertThat(fleet.getEventCount("activation_refused")).isZero();
+  }
+
+  @Test
+  void computesTheRecordsOfARestoreOnlyWithTheirMemory() {
+    Position earlier = fleet.post(FIRST, "put a 1").position();
+    fleet.post(FIRST, "put a 2");
+    SimulatedNode owner = fleet.findOwner(FIRST);
+    fillMemory(List.of(owner), MemoryPurpose.TAIL);
+    Reservation filled = reservations.getFirst();
+    owner.getLoop().schedule(Duration.ofSeconds(3).toNanos(), filled::release);
+
+    fleet.executeCommand(FIRST, new ObjectCommand.Restore(new HistoryPoint.AtPosition(earlier)));
+
+    assertThat(filled.getByteCount()).as("the restore has waited for the release").isZero();
+    assertThat(fleet.get(FIRST, "get").body()).isEqualTo("a=1");
   }
 
   @Test

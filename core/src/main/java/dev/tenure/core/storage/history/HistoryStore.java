@@ -202,6 +202,10 @@ public final class HistoryStore {
         callback);
   }
 
+  MemoryAccount getMemory() {
+    return memory;
+  }
+
   /** Encodes and uploads a blob of about {@code byteCount}, once earlier uploads leave room. */
   void createBlob(String key, int byteCount, Supplier<byte[]> encoder, Runnable onCreated) {
     memory.reserveEventually(
