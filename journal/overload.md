@@ -53,3 +53,63 @@ clearly apart. The first two attempts measured the generator instead: on the nod
 
 The connection limit was checked on the I/O threads, so sockets that waited for a busy thread were not counted. It is now checked
 where they are accepted, and follows from the open-file limit, as does the number of unauthenticated peer connections.
+
+## A crowd of quiet clients
+
+At 75,000 `whiteboard` writes/s on 32 cores the cluster collapsed: confirm p50 106 s, the shards at 2 cores, the HTTP threads busy.
+All runs below are single ones, with three nodes on two or three CPUs of a machine with a load average of 30 to 100.
+
+### Reads starved the answers
+
+The same picture appeared at 30,000/s on 3 CPUs, with **0.1 packets to clients for each write**. An iteration read every ready
+socket, but ran 1 ms of turns and 64 sends. Pongs waited in the queue of the Confirms, so every client hedged. A full node answers a
+hedge with 503, and a client of the third node of its rotation never reached a round's start, so it retried every 25 ms.
+The generator had the same fault: once behind, it read 16 sockets for each 1,024 writes.
+
+| 30,000/s offered, cold nodes | Confirmed/s | p50 | Disconnects | CPU a write |
+|---|---|---|---|---|
+| One thread for each shard | 9,350 | 15 s | 1,100 | 319 µs |
+| The pool of loop threads | 25,500 | 2.5 s | 55 | 117 µs |
+| The pool, and reads limited to a fifth (`ReadPacer`) | 29,400 | 1.5 s | 0 | 101 µs |
+
+I first credited the whole gain to the limit on reads; the second row corrected that. The last two rows are not clearly apart, and
+another run of the first kind confirmed all of 20,000/s.
+
+### The 17 violations
+
+Their text was lost, and they did not recur. Six runs of the old code, with confirm p50 from 1.4 to 141 s, up to 12,094 disconnects,
+nodes at their connection limit and in one run three revocations, had none. The likeliest cause is unproven: a subscriber that could
+not reconnect to full nodes was reported, after the timeout, as having seen different changes. That case now has its own text, and
+`bench-local` prints every text.
+
+### What limits a client with three writes in flight
+
+| Option | Result |
+|---|---|
+| An increment of 1 for every window | Not built. A commit that is merely slow would cut every user to one write a round trip. |
+| The shard's minimum delay as the signal, as in CoDel | Not built. A policer drops packets without a queue, so the minimum stays low. |
+| Clients send when their last write is answered | Not built, for the same reason. |
+| The share of slow objects sets an interval for all sockets of the shard; windows shrink only behind a real queue | Chosen (`OverloadDetector`). |
+
+What went wrong, the first two in `CrowdOverloadTest`:
+
+- **All samples began at the start of a period.** In a growing queue they finished together, 0.6 s apart, and detection took 2 s.
+  Spread over the period it takes 0.6 s.
+- **Windows halved once a round trip,** which was 3 s by then, so the delay settled after 12 s. A socket now starts from the shard's
+  delay, and it settles after 3 s, at 170 ms.
+- **A reconnected client got Retry for a window that it had not received,** because nothing had been answered on its socket yet.
+- **The interval ended after 3 s.** Under a packet limit the losses returned each time, and presumably caused that run's hedges. It
+  now fades out over 7 s; that change was not measured under a packet limit.
+
+| Run of 60 s, with `--shed` | Admitted/s | p50, ms | p99, ms | Disconnects | Recovery |
+|---|---|---|---|---|---|
+| 70,000 packets/s; 3,000 to 15,000 writes/s; before the last two fixes | 14,700 | 150 | 807 | 34 | 1 s |
+| 3 CPUs; 5,000 to 30,000; before the last two fixes | 25,200 | 104 | 4,358 | 236 | 0 s |
+| 3 CPUs; 5,000 to 40,000; before them | 18,800 | 465 | 33,423 | 759 | 1 s |
+| 3 CPUs; 5,000 to 30,000; final | 29,000 | 30 | 1,081 | 22, with the warm-up | none: p99 was 0.4 s before, 0.2 to 3 s after |
+| 3 CPUs; 5,000 to 45,000; final, journals on tmpfs | 41,900 | 46 | 4,653 | 416, with the set-up | p99 10 ms after 4 s, but not steadily: 5 ms before |
+
+The packet limit was an nftables `limit rate over` on all client and peer ports of a network namespace; 3,000 writes/s took about 47,000
+packets/s. In the last run two thirds of the seconds had a p99 below 240 ms, and two episodes had several seconds. In one of them a
+peer also found a node silent; other processes shared those CPUs, but the cause is not established. The earlier long tails fit the disconnected sockets, which shed nothing and then drain through a small window. 50,000/s without
+`--shed`, on 12 cold shards and 2 CPUs, still collapsed (p50 135 s, 18,996 disconnects, the generator 12 s behind), without a wrong answer.
