@@ -178,14 +178,32 @@ final class FaultContext implements AutoCloseable {
     expect(node.readLogExcerpt().contains(reason), node + " did not mention: " + reason);
   }
 
-  /** Runs {@code steps}, and expects that no board changes its owner or its epoch meanwhile. */
+  /**
+   * Runs {@code steps}, and expects that no node or board is fenced meanwhile, and that epochs
+   * change only if placement hands a board over.
+   */
   void expectNoEpochChange(Runnable steps) {
+    String[] fences = {"lease_revoked", "incarnation_fenced", "checkpoint_fenced"};
+    double fenceCountBefore = countEvents(fences);
+    double handoverCountBefore = countEvents("object_handed_over");
     waitForProgress();
     long countBefore = counters.epochChanges().sum();
     steps.run();
     waitForProgress();
     long count = counters.epochChanges().sum() - countBefore;
-    expect(count == 0, count + " epochs changed");
+    boolean hasHandover = countEvents("object_handed_over") > handoverCountBefore;
+    expect(count == 0 || hasHandover, count + " epochs changed without a handover");
+    expect(countEvents(fences) == fenceCountBefore, "a node or a board was fenced");
+  }
+
+  private double countEvents(String... eventNames) {
+    double count = 0;
+    for (LocalNode node : cluster.getNodes()) {
+      for (String name : eventNames) {
+        count += node.sumMetric("tenure_events_total{event=\"" + name + "\"");
+      }
+    }
+    return count;
   }
 
   /** Runs {@code steps}, and expects that no socket closes meanwhile. */
