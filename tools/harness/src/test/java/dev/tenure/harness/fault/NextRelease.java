@@ -3,6 +3,7 @@ package dev.tenure.harness.fault;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tenure.harness.cluster.Installation;
+import dev.tenure.wire.FormatVersion;
 import dev.tenure.wire.SupportedVersions;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -55,7 +56,8 @@ final class NextRelease {
           new Patch(
               CORE + "cluster/lease/OwnLease.java",
               "lease\\.encode\\(\\)",
-              "dev.tenure.core.bucket.Json.encode(lease, context.enabledFormat().getVersion())"));
+              "dev.tenure.core.bucket.Json.encode(lease, context.enabledFormat().getVersion() >= %d ? %d : %d)"
+                  .formatted(FORMAT, FORMAT, FormatVersion.BASELINE)));
 
   private NextRelease() {}
 

@@ -9,6 +9,7 @@ import dev.tenure.harness.cluster.LocalCluster;
 import dev.tenure.harness.cluster.LocalNode;
 import dev.tenure.harness.cluster.LoopbackHttp;
 import dev.tenure.harness.cluster.Polling;
+import dev.tenure.wire.FormatVersion;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -76,7 +77,7 @@ class RollingUpgradeCheck {
     assertThat(enableNextFormat(cluster).errorOutput()).contains("node-1 is down");
     cluster.setInstallation(currentRelease);
     startNode(context, first);
-    assertThat(hasOnlyLeasesOfFormat(cluster, CURRENT_FORMAT)).isTrue();
+    assertThat(hasOnlyLeasesOfFormat(cluster, FormatVersion.BASELINE)).isTrue();
 
     restartNode(context, first, nextRelease);
     enableNextFormat(cluster).requireSuccess();
