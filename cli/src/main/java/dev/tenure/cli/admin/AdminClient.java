@@ -19,6 +19,18 @@ public record AdminClient(URI url, AdminTokenOption token) {
   private static final Duration CONNECT_TIMEOUT = Duration.ofSeconds(5);
   private static final int MAX_EXCERPT_LENGTH = 200;
 
+  /** The admin port has answered with an error status. */
+  static final class RefusedException extends OperatorException {
+    private static final long serialVersionUID = 1L;
+
+    final int statusCode;
+
+    RefusedException(int statusCode, String message) {
+      super(message);
+      this.statusCode = statusCode;
+    }
+  }
+
   public AdminClient {
     if (!url.toString().matches("https?://.+") || url.getHost() == null) {
       throw new IllegalArgumentException(
@@ -45,7 +57,8 @@ public record AdminClient(URI url, AdminTokenOption token) {
               .get(timeout.toMillis(), TimeUnit.MILLISECONDS);
       if (response.statusCode() != 200) {
         String body = response.body().strip();
-        throw new OperatorException(
+        throw new RefusedException(
+            response.statusCode(),
             "%s answered %d: %s"
                 .formatted(
                     response.uri(),

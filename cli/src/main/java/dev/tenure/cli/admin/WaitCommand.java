@@ -61,6 +61,9 @@ public final class WaitCommand implements Callable<Integer> {
     try {
       node = client.sendRequest("GET", "/api/node", REQUEST_TIMEOUT, JsonNode.class);
     } catch (OperatorException e) {
+      if (e instanceof AdminClient.RefusedException refusal && refusal.statusCode < 500) {
+        throw e;
+      }
       // A node that is starting has no admin port yet.
       return new Result(false, String.valueOf(e.getMessage()));
     }

@@ -51,6 +51,7 @@ class ClientLibraryTest {
   private final List<String> violations = new ArrayList<>();
   private ObjectFleet fleet;
   private World world;
+  private boolean drainsNodes;
 
   private record MirrorView(String prefix, long sequence, Map<String, String> entries) {}
 
@@ -189,6 +190,17 @@ class ClientLibraryTest {
   @ParameterizedTest
   @MethodSource("listSeeds")
   void keepsExactMirrorsAndOneConnection(long seed) {
+    runSeed(seed);
+  }
+
+  @ParameterizedTest
+  @MethodSource("listSeeds")
+  void keepsThemWhileNodesDrain(long seed) {
+    drainsNodes = true;
+    runSeed(seed);
+  }
+
+  private void runSeed(long seed) {
     fleet =
         new ObjectFleet(seed, ActorConfig.createDefault(), ObjectDefinition.of("test", Room::new));
     world = fleet.world;
@@ -216,7 +228,10 @@ class ClientLibraryTest {
   private void runRandomStep(User user) {
     LibraryClient client = user.client;
     int choice = world.getRandom().nextInt(100);
-    if (choice < 35) {
+    if (drainsNodes && choice < 10 && fleet.fleet.getReadyNodes().size() == 3) {
+      SimulatedNode node = world.drawElement(fleet.fleet.getReadyNodes());
+      node.shutDown(() -> world.schedule(world.drawNanos(100, 5000), node::start));
+    } else if (choice < 35) {
       writeKeys();
     } else if (choice < 45) {
       fleet.post(FIRST, "put scope/%s %s".formatted(client.name, world.drawElement(SCOPES)));

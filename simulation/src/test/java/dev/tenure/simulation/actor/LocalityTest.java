@@ -81,6 +81,21 @@ class LocalityTest {
     assertThat(countMoves()).isZero();
   }
 
+  @Test
+  void activatesAnObjectWherePlainSocketsReconnectAfterADrain() {
+    List<SimulatedNode> nodes = objects.fleet.getNodes();
+    List<ObjectId> ids = IntStream.range(0, 20).mapToObj(LocalityTest::getId).toList();
+    ids.forEach(id -> sockets.add(new TestSocket(objects, nodes.get(0), id, null)));
+    objects.runFor(Duration.ofSeconds(2));
+
+    nodes.get(0).shutDown(() -> {});
+    objects.waitUntil("the node has stopped", () -> !nodes.get(0).isRunning());
+    ids.forEach(id -> sockets.add(new TestSocket(objects, nodes.get(1), id, null)));
+    objects.runFor(Duration.ofSeconds(2));
+
+    assertThat(ids).allMatch(id -> objects.findOwner(id).equals(nodes.get(1)));
+  }
+
   private void connectSockets(int objectCount, IntUnaryOperator selectNodeIndex) {
     for (int index = 0; index < objectCount; index++) {
       SimulatedNode gateway = objects.fleet.getNodes().get(selectNodeIndex.applyAsInt(index));

@@ -11,10 +11,13 @@ final class FillState {
   /** Intervals without an arrival that end filling, and with a shortage that restart it. */
   private static final int INTERVAL_COUNT = 5;
 
+  /** A congested interval counts this much, so that a slow node does not fill forever. */
+  private static final double CONGESTED_WEIGHT = 0.2;
+
   private final PlacementConfig config;
   private boolean isFilling = true;
   private long lastArrivedTotal;
-  private int quietCount;
+  private double quietCount;
   private int shortageCount;
 
   FillState(PlacementConfig config) {
@@ -30,7 +33,8 @@ final class FillState {
     double tolerance = config.getTolerance(meanGroupCount);
     boolean hasShortage = groupCount < meanGroupCount - tolerance;
     shortageCount = hasShortage ? shortageCount + 1 : 0;
-    quietCount = arrivedTotal > lastArrivedTotal ? 0 : quietCount + (isCongested ? 0 : 1);
+    quietCount =
+        arrivedTotal > lastArrivedTotal ? 0 : quietCount + (isCongested ? CONGESTED_WEIGHT : 1);
     lastArrivedTotal = arrivedTotal;
     if (isFilling) {
       // Behind a random balancer the arrivals never end by themselves.

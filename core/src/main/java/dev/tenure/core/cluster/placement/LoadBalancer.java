@@ -172,7 +172,9 @@ public final class LoadBalancer {
   private void runRound(
       IncarnationId local, List<Measurement> measurements, List<SocketMover.Status> sockets) {
     localLoad = measurements.stream().mapToDouble(Measurement::load).sum();
-    boolean isCongested = measurements.stream().anyMatch(Measurement::isCongested);
+    boolean isCongested =
+        measurements.stream().anyMatch(Measurement::isCongested)
+            || sockets.stream().anyMatch(SocketMover.Status::isOverloaded);
     int groupCount = sockets.stream().mapToInt(SocketMover.Status::groupCount).sum();
     long arrivedTotal = sockets.stream().mapToLong(SocketMover.Status::arrivedTotal).sum();
     long departedTotal = sockets.stream().mapToLong(SocketMover.Status::departedTotal).sum();

@@ -14,6 +14,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.UUID;
+import java.util.function.BooleanSupplier;
 
 /**
  * Asks the clients of one shard to move their sockets, and admits the sockets that move here.
@@ -38,8 +39,9 @@ public final class SocketMover {
    * @param groupCount the objects that have movable sockets here
    * @param arrivedTotal the moving sockets that were admitted
    * @param departedTotal the connections that have moved away
+   * @param isOverloaded whether the shard paces its clients
    */
-  record Status(int groupCount, long arrivedTotal, long departedTotal) {}
+  record Status(int groupCount, long arrivedTotal, long departedTotal, boolean isOverloaded) {}
 
   private static final long TICK_NANOS = Duration.ofMillis(20).toNanos();
   private static final int REQUESTS_PER_TICK = 16;
@@ -81,6 +83,7 @@ public final class SocketMover {
   private final TreeMap<Double, Group> sweepOrder = new TreeMap<>();
 
   private final ArrayDeque<Request> requests = new ArrayDeque<>();
+  private BooleanSupplier overloadSignal = () -> false;
   private long arrivedTotal;
   private long departedTotal;
   private long timeoutTotal;
@@ -92,6 +95,10 @@ public final class SocketMover {
     UUID processId = context.cluster().getLocalPeer().processId();
     long bits = processId.getMostSignificantBits() ^ processId.getLeastSignificantBits();
     ticket = 2 * (1 + Math.floorMod(bits, 1L << 50));
+  }
+
+  public void setOverloadSignal(BooleanSupplier overloadSignal) {
+    this.overloadSignal = overloadSignal;
   }
 
   /** Counts a socket that cannot move, such as a plain one, until the result is run. */
@@ -144,7 +151,15 @@ public final class SocketMover {
 
   /** Asks a client that has left a silent node to return, once that may have recovered. */
   public void scheduleReturn(Socket socket) {
-    context.scheduler().schedule(MOVE_TIMEOUT_NANOS, () -> socket.requestMove(createProbe()));
+    context
+        .scheduler()
+        .schedule(
+            MOVE_TIMEOUT_NANOS,
+            () -> {
+              if (!overloadSignal.getAsBoolean()) {
+                socket.requestMove(createProbe());
+              }
+            });
   }
 
   /** Admits no further socket. */
@@ -189,7 +204,7 @@ public final class SocketMover {
   }
 
   Status getStatus() {
-    return new Status(groups.size(), arrivedTotal, departedTotal);
+    return new Status(groups.size(), arrivedTotal, departedTotal, overloadSignal.getAsBoolean());
   }
 
   void setFilling(boolean isFilling) {

@@ -76,6 +76,7 @@ final class RoutingContext {
             inputBudget,
             config.queueDelayTarget(),
             () -> cluster.getMembers().size());
+    socketMover.setOverloadSignal(() -> overload.getIntervalMillis() > 0);
     output =
         new OutputContext(
             stage, memory, new DelaySampler(scheduler, events), config.maxBacklogBytes());

@@ -57,7 +57,9 @@ class OperationsTest {
 
   @Test
   void showsTheFleetAndDrainsANode() throws IOException {
+    runOnNode("wait", owner).requireSuccess();
     String report = runOnNode("status", others.getFirst()).requireSuccess().output();
+    assertThat(report).containsPattern(owner.getName() + " +carried");
     assertThat(report).contains("node-1", "node-2", "node-3", "ACTIVE", "No loss is declared");
     assertMonitoringFilesNameExistingMetrics();
     assertThat(cluster.runBucketCommand("give-up-disk", owner.getName()).errorOutput())
@@ -67,6 +69,12 @@ class OperationsTest {
 
     assertThat(result.get("diskSafeToDiscard").asBoolean()).isTrue();
     assertThat(owner.waitForExit()).isZero();
+    assertThat(
+            cluster
+                .runCommand(
+                    "wait", "--timeout", "0s", "--admin-url", owner.getAdminUrl().toString())
+                .exitCode())
+        .isEqualTo(1);
     JsonNode fleet = cluster.runBucketCommand("status", "--json").requireSuccess().parseJson();
     assertThat(fleet.get("neededDisks").findValuesAsString("nodeName"))
         .containsExactlyInAnyOrder(others.get(0).getName(), others.get(1).getName());
