@@ -12,6 +12,7 @@ import dev.tenure.client.protocol.CallResult;
 import dev.tenure.client.protocol.SessionListener;
 import dev.tenure.simulation.actor.LibraryClient.Entry;
 import dev.tenure.simulation.fleet.SimulatedNode;
+import dev.tenure.simulation.port.BucketFaults;
 import dev.tenure.wire.ClientFrame;
 import dev.tenure.wire.HostError;
 import dev.tenure.wire.ServerFrame;
@@ -193,6 +194,24 @@ class SocketMoveTest {
     assertThat(objects.getEventCount("socket_moved")).isZero();
     assertThat(users).allMatch(this::isAtOwner);
     assertThat(olderSockets).allMatch(socket -> socket.getFrames(ServerFrame.Move.class).isEmpty());
+  }
+
+  @Test
+  void movesASocketThatArrivesAtANodeAfterItsObjectsHaveLeft() {
+    SimulatedNode owner = objects.findOwner(getId(0));
+    SimulatedNode node = objects.fleet.getNodes().get((owner.getIndex() + 1) % 3);
+    var hello =
+        new ClientFrame.Hello("late", "", Position.START, 0, 0, List.of(), "", false, true, 0);
+    node.getBucketFaults().outage = BucketFaults.Outage.HANG;
+    node.shutDown(() -> {});
+    objects.runFor(Duration.ofMillis(500));
+
+    var socket = new TestSocket(objects, node, getId(0), hello);
+    objects.runFor(Duration.ofSeconds(2));
+
+    assertThat(socket.getFrames(ServerFrame.Move.class))
+        .singleElement()
+        .matches(ServerFrame.Move::isLeaving);
   }
 
   private void connectUsers(Entry entry) {

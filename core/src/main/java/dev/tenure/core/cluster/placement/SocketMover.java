@@ -111,7 +111,8 @@ public final class SocketMover {
     Group group = groups.computeIfAbsent(objectId, Group::new);
     sweepOrder.put(group.sweepKey, group);
     group.movableSockets.add(socket);
-    if (!group.evacuationCallbacks.isEmpty()) {
+    // The drain has passed this object, or is waiting for its sockets.
+    if (isLeaving && (group.movableSockets.size() == 1 || !group.evacuationCallbacks.isEmpty())) {
       requestMoves(group);
     }
   }
