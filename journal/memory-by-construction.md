@@ -54,6 +54,9 @@ None has lasted an hour. The machine's load was 40 to 130 throughout.
   had logged 156 MiB of untracked heap. Five more rounds of that mix did not repeat it, and there is no dump. Reading the
   code showed that each restore held a batch of about 24 MiB and its read-ahead without a reservation. They are reserved now,
   but that they were the cause is not established.
+- The next run of that seed failed the check of the live heap in its third round: 380 MiB against 253 reserved. The dump had two
+  states of about 96 MiB, one of them reachable only from the running continuation of a history read, and 101 MiB were
+  reserved for states. A turn probably keeps the state of an object that has left. It is not fixed.
 
 ## Not covered
 

@@ -45,6 +45,8 @@ public final class MemoryBudget {
   /** Whoever raises this from 0 serves the waiters, for the threads that raise it further too. */
   private final AtomicInteger grantRequestCount = new AtomicInteger();
 
+  private volatile EvictionRequest evictionRequest = new EvictionRequest(0, 0);
+  private final AtomicLong evictionRequestTotal = new AtomicLong();
   private final AtomicLong refusalTotal = new AtomicLong();
   private final AtomicBoolean isOvercommitActive = new AtomicBoolean();
 
@@ -59,6 +61,9 @@ public final class MemoryBudget {
       int waiterCount,
       long waitTotal,
       long refusalTotal) {}
+
+  /** Asks every shard for room for a state. Each request has another {@code number}. */
+  public record EvictionRequest(long number, long byteCount) {}
 
   /** A wait for memory. */
   public interface PendingReservation {
@@ -239,6 +244,14 @@ public final class MemoryBudget {
         .mapToLong(waiter -> waiter.getMissingBytes(current))
         .reduce(
             Math.max(0, stateBytes - current.getAttainableBytes(MemoryPurpose.STATE)), Math::max);
+  }
+
+  public void requestEviction(long byteCount) {
+    evictionRequest = new EvictionRequest(evictionRequestTotal.incrementAndGet(), byteCount);
+  }
+
+  public EvictionRequest getLastEvictionRequest() {
+    return evictionRequest;
   }
 
   public Status getStatus() {

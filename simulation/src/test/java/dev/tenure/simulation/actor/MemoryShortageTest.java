@@ -135,6 +135,20 @@ class MemoryShortageTest {
   }
 
   @Test
+  void evictsAnIdleObjectForTheRefusedActivationOfAnyShard() {
+    restartWithBudget(100_000_000);
+    fleet.post(FIRST, "fill a 8000000");
+    MemoryBudget budget = fleet.findOwner(FIRST).getCore().getContext().memory().getBudget();
+    fleet.runFor(Duration.ofSeconds(3));
+    assertThat(budget.getStateBytes()).isGreaterThan(5_000_000);
+
+    budget.requestEviction(budget.getMaxStateBytes());
+    fleet.runFor(Duration.ofSeconds(5));
+
+    assertThat(budget.getStateBytes()).isZero();
+  }
+
+  @Test
   void admitsSmallInputWhileLargeInputExceedsItsPool() {
     TestSocket socket = fleet.connect(FIRST, "client");
     fillMemory(fleet.fleet.getNodes(), MemoryPurpose.REQUEST);

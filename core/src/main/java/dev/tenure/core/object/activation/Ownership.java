@@ -46,6 +46,7 @@ final class Ownership<R extends ResidentObject> {
       new PriorityQueue<>(Comparator.comparingLong(CommitWaiter::offset));
 
   private long requestedBytes;
+  private long servedRequestNumber;
   private boolean isDraining;
   private boolean isEnded;
 
@@ -171,14 +172,24 @@ final class Ownership<R extends ResidentObject> {
         && (objects.getCount() == 0 || getMemoryBytes() < limitBytes);
   }
 
-  /** Asks the next maintenance pass to free {@code byteCount} for a refused activation. */
+  /**
+   * Asks the next maintenance pass of every shard to free {@code byteCount} for a refused
+   * activation.
+   */
   void requestMemory(long byteCount) {
     requestedBytes = Math.max(requestedBytes, byteCount);
+    budget.requestEviction(byteCount);
   }
 
-  /** Returns the largest {@link #requestMemory} since the previous call. */
+  /**
+   * Returns the largest {@link #requestMemory} since the previous call: of this shard, or the last
+   * of another.
+   */
   long takeRequestedBytes() {
-    long byteCount = requestedBytes;
+    MemoryBudget.EvictionRequest last = budget.getLastEvictionRequest();
+    long byteCount =
+        Math.max(requestedBytes, last.number() == servedRequestNumber ? 0 : last.byteCount());
+    servedRequestNumber = last.number();
     requestedBytes = 0;
     return byteCount;
   }
