@@ -49,6 +49,25 @@ the shard's time in user space, as a multiple of its time in `send` in the same 
 
 Each row is one run on a machine with a load average of 60 to 110.
 
+## Each setting by itself
+
+`whiteboard` at 30,000/s, 10 s after 20 s of warm-up, one run each in this order, at a high scheduling priority beside other work. That work grew, so
+the later rows' p99 says little.
+
+| Variant | Load average | p50, p99, ms | CPU a write, µs | Shards' wake-ups/s |
+|---|---|---|---|---|
+| Interval 350 µs | 19 | 2.14, 4.4 | 186 | 9,000 |
+| No inline sync | 26 | 2.36, 5.6 | 187 | 11,000 |
+| Interval 150 µs | 33 | 1.76, 6.2 | 188 | 14,000 |
+| 350 µs for shards, 100 for the log | 43 | 1.73, 5.6 | 179 | 10,000 |
+| Small pages | 54 | 2.56, 8.1 | 197 | 14,000 |
+| 200 µs, split at 60% | 64 | 2.07, 6.8 | 209 | 33,000 |
+| 200 µs | 84 | 2.05, 7.0 | 201 | 15,000 |
+| 200 µs, 8 sends an iteration instead of 16 | 90 | 2.06, 7.1 | 207 | 15,000 |
+
+The inline sync saves no CPU, because the loop then cycles faster. A shorter interval lowered p50 at no visible cost, since a thread that is 70% busy
+sleeps rarely anyway, so the interval is 200 µs.
+
 ## Wrong guesses and a bug
 
 - I expected the number of wake-ups to explain most of a write's cost. With a quarter of them, the shards still took 130 to 170 µs a write. A loopback send takes 11 µs there, half of it

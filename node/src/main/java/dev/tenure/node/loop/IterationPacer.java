@@ -14,7 +14,7 @@ import java.util.concurrent.TimeUnit;
  */
 final class IterationPacer {
 
-  static final long INTERVAL_NANOS = TimeUnit.MICROSECONDS.toNanos(350);
+  static final long INTERVAL_NANOS = TimeUnit.MICROSECONDS.toNanos(200);
 
   private static final int SMOOTHING_FACTOR = 32;
 
