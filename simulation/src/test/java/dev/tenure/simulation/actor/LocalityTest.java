@@ -96,6 +96,22 @@ class LocalityTest {
     assertThat(ids).allMatch(id -> objects.findOwner(id).equals(nodes.get(1)));
   }
 
+  @Test
+  void keepsTheNeighboursOfAHotObjectAtTheirSocketsWhileNobodyWaits() {
+    connectSockets(90, index -> index % 3);
+    TestSocket hot = sockets.getFirst();
+    for (int index = 0; index < 45_000; index++) {
+      hot.write(new ClientFrame.Query(index + 1, new byte[0]));
+      objects.runFor(Duration.ofMillis(index % 15 == 0 ? 10 : 0));
+    }
+    connectSockets(120, index -> index % 3);
+
+    assertThat(objects.fleet.getNodes().getFirst().getCore().getPlacementStatus().loadRatio())
+        .isGreaterThan(1.5);
+    assertThat(countMoves()).isZero();
+    assertThat(countLocalObjects()).isEqualTo(120);
+  }
+
   private void connectSockets(int objectCount, IntUnaryOperator selectNodeIndex) {
     for (int index = 0; index < objectCount; index++) {
       SimulatedNode gateway = objects.fleet.getNodes().get(selectNodeIndex.applyAsInt(index));

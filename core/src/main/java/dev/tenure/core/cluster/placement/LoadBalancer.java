@@ -33,6 +33,8 @@ public final class LoadBalancer {
 
   private static final double MIN_LOAD_PER_SECOND = 4;
   private static final double PACE_STEP = 0.25;
+  private static final double CONGESTION_INTERVAL_COUNT = 10;
+  private static final double MIN_SATURATED_SHARE = 0.5;
 
   private final ClusterContext context;
   private final PlacementConfig config;
@@ -54,6 +56,11 @@ public final class LoadBalancer {
   private PlacementStatus status = PlacementStatus.INITIAL;
   private long reportSequence;
   private double localLoad;
+  private double cappedLoad;
+
+  /** The share of the recent intervals in which this node was congested. */
+  private double congestedShare;
+
   private double pace = 1;
   private boolean isLeaving;
 
@@ -175,6 +182,8 @@ public final class LoadBalancer {
     boolean isCongested =
         measurements.stream().anyMatch(Measurement::isCongested)
             || sockets.stream().anyMatch(SocketMover.Status::isOverloaded);
+    cappedLoad = measurements.stream().mapToDouble(Measurement::cappedLoad).sum();
+    congestedShare += ((isCongested ? 1 : 0) - congestedShare) / CONGESTION_INTERVAL_COUNT;
     int groupCount = sockets.stream().mapToInt(SocketMover.Status::groupCount).sum();
     long arrivedTotal = sockets.stream().mapToLong(SocketMover.Status::arrivedTotal).sum();
     long departedTotal = sockets.stream().mapToLong(SocketMover.Status::departedTotal).sum();
@@ -221,6 +230,11 @@ public final class LoadBalancer {
       double localValue, List<Candidate> candidates, ToDoubleFunction<LoadReport> getValue) {
     double peerSum = candidates.stream().map(Candidate::report).mapToDouble(getValue).sum();
     return (localValue + peerSum) / (candidates.size() + 1);
+  }
+
+  private boolean hasExcessObjects() {
+    double mean = computeMean(cappedLoad, exchange.listCandidates(), LoadReport::cappedLoad);
+    return cappedLoad > mean + config.getTolerance(mean) / 2;
   }
 
   private int countFillingPeers() {
@@ -282,9 +296,11 @@ public final class LoadBalancer {
             reportSequence++,
             isAccepting && !isLeaving,
             isOverloaded,
+            isOverloaded && (congestedShare > MIN_SATURATED_SHARE || hasExcessObjects()),
             isCongested,
             fillState.isFilling() && !isLeaving,
             Math.round(localLoad),
+            Math.round(cappedLoad),
             groupCount,
             schemaVersions);
     exchange.publishReport(report);

@@ -14,6 +14,9 @@ import java.util.TreeMap;
  * @param isAccepting false while it drains, is isolated or is out of memory
  * @param isOverloaded whether its load has stayed above the bound. The node decides this itself, so
  *     that all peers agree.
+ * @param isSaturated whether it is overloaded, and either often congested or so by the number of
+ *     its objects. Only then are objects kept apart from its sockets.
+ * @param cappedLoad the load with a bound on each object's, so that hot objects do not show
  * @param isCongested see {@link CongestionProbe}
  * @param isFilling see {@link FillState}
  * @param groupCount the objects that have movable sockets on the node
@@ -23,9 +26,11 @@ record LoadReport(
     long sequence,
     boolean isAccepting,
     boolean isOverloaded,
+    boolean isSaturated,
     boolean isCongested,
     boolean isFilling,
     long load,
+    long cappedLoad,
     int groupCount,
     Map<String, Integer> schemaVersions) {
 
@@ -35,11 +40,12 @@ record LoadReport(
 
   ByteWriter encode() {
     var writer = new ByteWriter().writeUuid(incarnation.value()).writeVarint(sequence);
-    writer.writeBoolean(isAccepting).writeBoolean(isOverloaded);
+    writer.writeBoolean(isAccepting).writeBoolean(isOverloaded).writeBoolean(isSaturated);
     writer
         .writeBoolean(isCongested)
         .writeBoolean(isFilling)
         .writeVarint(load)
+        .writeVarint(cappedLoad)
         .writeVarint(groupCount);
     writer.writeVarint(schemaVersions.size());
     new TreeMap<>(schemaVersions)
@@ -55,6 +61,8 @@ record LoadReport(
         reader.readBoolean(),
         reader.readBoolean(),
         reader.readBoolean(),
+        reader.readBoolean(),
+        reader.readVarint(),
         reader.readVarint(),
         Fields.readCount(reader),
         readSchemaVersions(reader));

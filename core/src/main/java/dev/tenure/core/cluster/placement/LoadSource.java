@@ -15,6 +15,7 @@ public interface LoadSource {
   record Measurement(
       List<PlacedObject> objects,
       double load,
+      double cappedLoad,
       int socketCount,
       int forwardedSocketCount,
       boolean isAccepting,

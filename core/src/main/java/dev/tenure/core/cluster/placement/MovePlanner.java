@@ -79,7 +79,7 @@ public final class MovePlanner {
     if (moves.isEmpty()
         && !targets.isEmpty()
         && (isOverloaded || (local.hasIdlePeer() && !local.report().isCongested()))) {
-      listMovable(objects, isOverloaded).forEach(object -> balance(object, isOverloaded));
+      listMovable(objects, isOverloaded).forEach(this::balance);
     }
     return moves;
   }
@@ -124,12 +124,12 @@ public final class MovePlanner {
         .toList();
   }
 
-  /** Only an overloaded node separates an object from its sockets. */
-  private void balance(PlacedObject object, boolean isOverloaded) {
+  /** Only a saturated node separates an object from its sockets. */
+  private void balance(PlacedObject object) {
     // Half of the object's load suffices, or an excess below one object would stay on every node.
     if (moves.size() >= local.maxMoveCount()
         || object.getLoad() / 2 > localLoad - meanLoad
-        || (!isOverloaded && object.sockets().localCount() > 0)) {
+        || (!local.report().isSaturated() && object.sockets().localCount() > 0)) {
       return;
     }
     // Moving within a zone keeps the state transfer off the links between zones.
@@ -154,7 +154,7 @@ public final class MovePlanner {
   }
 
   private static boolean canHost(Target target, PlacedObject object) {
-    return !target.report.isOverloaded()
+    return !target.report.isSaturated()
         && target.report.canHost(object.object().id().type(), object.object().schemaVersion());
   }
 

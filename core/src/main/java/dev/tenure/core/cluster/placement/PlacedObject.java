@@ -9,6 +9,13 @@ public record PlacedObject(ObjectLoad object, SocketCensus.Spread sockets) {
   /** What forwarding adds at each of its ends, as a share of the forwarded work. */
   private static final double FORWARDING_SHARE = 0.2;
 
+  private static final double LOAD_CAP = 4;
+
+  /** Returns its part of {@link LoadReport#cappedLoad}. */
+  public double getCappedLoad() {
+    return Math.min(LOAD_CAP, getLoad());
+  }
+
   /** Returns what its owner reports for it. */
   public double getLoad() {
     return getLoadWithFanOut() + getForwardingLoad(sockets.getForwardedCount());

@@ -110,9 +110,11 @@ public final class Placement {
         : chooseTarget(objectKey, type, schemaVersion, isExcluded.or(this::isOnLocalDisk));
   }
 
-  public boolean isLocallyOverloaded() {
+  public boolean isLocallySaturated() {
     return context.cluster().getMembers().stream()
-        .anyMatch(member -> isOnLocalDisk(member) && isOverloaded(member));
+        .filter(this::isOnLocalDisk)
+        .map(balancer.getExchange()::findReport)
+        .anyMatch(report -> report != null && report.isSaturated());
   }
 
   /** Whether {@code member} runs on this node's disk: this incarnation, or an earlier one. */

@@ -49,6 +49,9 @@ public final class SocketMover {
   /** A move takes a client about six round trips. */
   private static final long MOVE_TIMEOUT_NANOS = Duration.ofSeconds(2).toNanos();
 
+  private static final long RETURN_INTERVAL_NANOS = Duration.ofMillis(1500).toNanos();
+  private static final int RETURN_REQUEST_COUNT = 3;
+
   /** After this many more timeouts than moves, the clients evidently know no other node. */
   private static final int MAX_EXCESS_TIMEOUT_COUNT = 32;
 
@@ -150,17 +153,19 @@ public final class SocketMover {
     return isAdmitted;
   }
 
-  /** Asks a client that has left a silent node to return, once that may have recovered. */
+  /** Asks a client that has left a silent node to return, before the object would follow it. */
   public void scheduleReturn(Socket socket) {
-    context
-        .scheduler()
-        .schedule(
-            MOVE_TIMEOUT_NANOS,
-            () -> {
-              if (!overloadSignal.getAsBoolean()) {
-                socket.requestMove(createProbe());
-              }
-            });
+    for (int count = 1; count <= RETURN_REQUEST_COUNT; count++) {
+      context
+          .scheduler()
+          .schedule(
+              count * RETURN_INTERVAL_NANOS,
+              () -> {
+                if (!overloadSignal.getAsBoolean()) {
+                  socket.requestMove(createProbe());
+                }
+              });
+    }
   }
 
   /** Admits no further socket. */

@@ -286,7 +286,7 @@ final class Locator<R extends ResidentObject> implements ObjectDirectory<R> {
         return Optional.empty();
       }
       Placement placement = host.placement();
-      if (canHost && hasNewSocket && !placement.isLocallyOverloaded()) {
+      if (canHost && hasNewSocket && !placement.isLocallySaturated()) {
         return Optional.empty();
       }
       Member target =

@@ -79,6 +79,7 @@ final class ObjectMover<R extends ResidentObject> {
     var measured = new ArrayList<PlacedObject>();
     var busiest = new PriorityQueue<>(Comparator.comparingDouble(ObjectLoad::requestsPerSecond));
     double[] totalLoad = {0};
+    double[] cappedLoad = {0};
     int[] socketCount = {0};
     int[] forwardedCount = {0};
     if (ownership.getLog().isPaused()) {
@@ -91,6 +92,7 @@ final class ObjectMover<R extends ResidentObject> {
           var placed = new PlacedObject(load, host.placement().getSockets(load.id()));
           measured.add(placed);
           totalLoad[0] += placed.getLoad();
+          cappedLoad[0] += placed.getCappedLoad();
           socketCount[0] += placed.sockets().totalCount();
           forwardedCount[0] += placed.sockets().getForwardedCount();
           if (load.requestsPerSecond() >= MIN_BUSY_REQUESTS_PER_SECOND) {
@@ -107,6 +109,7 @@ final class ObjectMover<R extends ResidentObject> {
               new LoadSource.Measurement(
                   measured,
                   localLoad,
+                  cappedLoad[0],
                   socketCount[0],
                   forwardedCount[0],
                   ownership.canAccept(0),

@@ -84,6 +84,16 @@ class MovePlannerTest {
 
   private static LoadReport createReport(long load, boolean isOverloaded, boolean isCongested) {
     return new LoadReport(
-        PEER.incarnation(), 0, true, isOverloaded, isCongested, false, load, 0, Map.of("board", 1));
+        PEER.incarnation(),
+        0,
+        true,
+        isOverloaded,
+        isOverloaded,
+        isCongested,
+        false,
+        load,
+        load,
+        0,
+        Map.of("board", 1));
   }
 }
