@@ -72,7 +72,8 @@ public final class MovePlanner {
     misplaced.forEach(this::followSockets);
     // A move stalls its object, which is not worth it while the node forwards little.
     if (!local.report().isCongested()
-        && misplaced.stream().mapToDouble(PlacedObject::getLoad).sum() >= config.loadSlack()) {
+        && misplaced.stream().mapToDouble(each -> each.object().getLoad()).sum()
+            >= config.loadSlack()) {
       misplaced.forEach(this::approachSockets);
     }
     boolean isOverloaded = local.report().isOverloaded();

@@ -28,6 +28,7 @@ class MovePlannerTest {
   private static final Spread AT_PEER = new Spread(3, 0, 0, PEER_ID, 3, SETTLED_NANOS, false);
   private static final Spread JUST_MOVED = new Spread(3, 0, 0, PEER_ID, 3, 0, true);
 
+  private int objectCount = 40;
   private boolean isOverloaded;
   private boolean isCongested;
   private boolean isPeerCongested;
@@ -66,13 +67,20 @@ class MovePlannerTest {
         .allSatisfy(sockets -> assertThat(countMoves(sockets, 1400, 100)).isZero());
   }
 
+  @Test
+  void leavesAFewObjectsApartFromTheirSockets() {
+    objectCount = 7;
+
+    assertThat(countMoves(AT_PEER, 1000, 1000)).isZero();
+  }
+
   private int countMoves(Spread sockets, long localLoad, long peerLoad) {
     var situation =
         new MovePlanner.Situation(
             createReport(localLoad, isOverloaded, isCongested), "zone", true, 16);
     var peer = new MovePlanner.Candidate(PEER, createReport(peerLoad, false, isPeerCongested));
     List<PlacedObject> objects =
-        IntStream.range(0, 40)
+        IntStream.range(0, objectCount)
             .mapToObj(index -> new ObjectId("board", "b" + index))
             .map(id -> new ObjectLoad(id, ObjectKey.of(id), 1, 20, 0, SETTLED_NANOS))
             .map(object -> new PlacedObject(object, sockets))
