@@ -179,8 +179,8 @@ final class FaultContext implements AutoCloseable {
   }
 
   /**
-   * Runs {@code steps}, and expects that no node or board is fenced meanwhile, and that epochs
-   * change only if placement hands a board over.
+   * Runs {@code steps}, and expects that no node or board is fenced meanwhile, and that an epoch
+   * changes only once for each board that placement hands over.
    */
   void expectNoEpochChange(Runnable steps) {
     String[] fences = {"lease_revoked", "incarnation_fenced", "checkpoint_fenced"};
@@ -191,8 +191,10 @@ final class FaultContext implements AutoCloseable {
     steps.run();
     waitForProgress();
     long count = counters.epochChanges().sum() - countBefore;
-    boolean hasHandover = countEvents("object_handed_over") > handoverCountBefore;
-    expect(count == 0 || hasHandover, count + " epochs changed without a handover");
+    long handoverCount = (long) (countEvents("object_handed_over") - handoverCountBefore);
+    expect(
+        count <= handoverCount,
+        "%d epochs changed in %d handovers".formatted(count, handoverCount));
     expect(countEvents(fences) == fenceCountBefore, "a node or a board was fenced");
   }
 
