@@ -1,8 +1,10 @@
 // Reads the bucket through the commands that need no node.
 import type { Cluster } from './cluster.js';
 import { computeDigest } from './digest.js';
-import { parsePosition } from './record.js';
-import type { BoardRecord, HistoryRecord, Operation, RunRecord } from './record.js';
+import { INITIAL_POSITION, parsePosition } from './record.js';
+import type { BoardRecord, Entries, HistoryRecord, Operation } from './record.js';
+import type { Position, RunRecord } from './record.js';
+import { runTasks } from './wait.js';
 
 interface JsonRecord {
   position: string;
@@ -17,6 +19,7 @@ interface JsonSalvage {
 
 interface JsonExport {
   name: string;
+  position: string;
   entries: { key: string; base64: string }[];
 }
 
@@ -25,24 +28,21 @@ export async function countLosses(cluster: Cluster): Promise<number> {
 }
 
 export async function readFinalState(cluster: Cluster, run: RunRecord): Promise<void> {
-  const [lossCount, verifyOutput] = await Promise.all([
+  const [lossCount, verifyOutput, states] = await Promise.all([
     countLosses(cluster),
     cluster.runBucketCommand('verify'),
-    readExport(cluster, run.boards),
+    readExport(cluster, run.boards, cluster.getBucketUrl(), []),
   ]);
+  for (const [board, { entries }] of states) board.exported = entries;
   run.finalLossCount = lossCount;
   if (!(JSON.parse(verifyOutput) as { ok: boolean }).ok) run.verifyErrors.push(verifyOutput);
 }
 
 export async function readHistories(cluster: Cluster, boards: BoardRecord[]): Promise<void> {
-  const tasks = [
+  await runTasks([
     () => readSalvage(cluster, boards),
     ...boards.map((board) => () => readHistory(cluster, board)),
-  ];
-  const runTasks = async () => {
-    for (let task = tasks.shift(); task; task = tasks.shift()) await task();
-  };
-  await Promise.all([runTasks(), runTasks(), runTasks()]);
+  ]);
 }
 
 async function readHistory(cluster: Cluster, board: BoardRecord): Promise<void> {
@@ -51,14 +51,25 @@ async function readHistory(cluster: Cluster, board: BoardRecord): Promise<void> 
   board.history = (JSON.parse(output) as JsonRecord[]).map(convertRecord);
 }
 
-async function readExport(cluster: Cluster, boards: BoardRecord[]): Promise<void> {
-  for (const line of (await cluster.runBucketCommand('export')).trimEnd().split('\n')) {
-    const { name, entries } = JSON.parse(line) as JsonExport;
-    findBoard(boards, name).exported = entries.map(({ key, base64 }) => [
-      key,
-      digestBase64(base64),
-    ]);
+/** Returns a state for each of the `boards`, which is empty if the export omits the board. */
+export async function readExport(
+  cluster: Cluster,
+  boards: BoardRecord[],
+  bucketUrl: string,
+  options: string[],
+): Promise<Map<BoardRecord, { position: Position; entries: Entries }>> {
+  const states = new Map(
+    boards.map((board) => [board, { position: INITIAL_POSITION, entries: [] as Entries }]),
+  );
+  const output = await cluster.runCommandOn(bucketUrl, ['export', ...options]);
+  for (const line of output.split('\n').filter((text) => text !== '')) {
+    const { name, position, entries } = JSON.parse(line) as JsonExport;
+    states.set(findBoard(boards, name), {
+      position: parsePosition(position),
+      entries: entries.map(({ key, base64 }) => [key, digestBase64(base64)]),
+    });
   }
+  return states;
 }
 
 async function readSalvage(cluster: Cluster, boards: BoardRecord[]): Promise<void> {

@@ -2,7 +2,7 @@
 import { isDeepStrictEqual } from 'node:util';
 import { computeDigest, EMPTY_DIGEST } from './digest.js';
 import { History } from './history.js';
-import { formatPosition, getLastPosition } from './record.js';
+import { findMovePeriod, formatPosition, getLastPosition } from './record.js';
 import type { Answer, BoardRecord, Entries, Operation, Position } from './record.js';
 import type { RunRecord, Write } from './record.js';
 import { COUNTER_PREFIX } from './requests.js';
@@ -37,6 +37,10 @@ export const CHECKS = {
   'P6 writes of a socket apply in order': checkClientOrder,
   'subscriptions have no gaps': checkSubscriptions,
   'a Change precedes its Confirm': checkChangeBeforeConfirm,
+  'a client has one connection': checkOneConnection,
+  'a move closes no socket on a running node': checkMoves,
+  'Activate keeps the connection while no node fails': checkMovedConnections,
+  'a backup has every write that was visible at its start': checkBackups,
   'frames and responses are as documented': checkProtocol,
   'the cluster recovers, and no node exits by itself': checkCluster,
 };
@@ -272,6 +276,59 @@ function* checkChangeBeforeConfirm({ board, history }: Subject): Violations {
     if (history.getRecord(position.sequence)?.operations.length) {
       yield `${describe(write, answer)} arrived with the mirror at ${liveMirrorSequence}`;
     }
+  }
+}
+
+function* checkOneConnection({ board }: Subject): Violations {
+  yield* board.duplicatePresences;
+  for (const replacement of board.replacements) {
+    const { mode, oldConnectionId, newConnectionId } = replacement;
+    const { oldAnsweredAt = Infinity, newQuerySentAt = 0 } = replacement;
+    if (oldAnsweredAt < newQuerySentAt) {
+      yield `both sockets are served: ${JSON.stringify(replacement)}`;
+    }
+    if (mode !== 'move' && newConnectionId === oldConnectionId) {
+      yield `a new connection has the old id: ${JSON.stringify(replacement)}`;
+    }
+  }
+}
+
+/** A late Hello of a socket that the client has abandoned may replace its current one at any time. */
+function* checkMoves({ run, board }: Subject): Violations {
+  for (const loss of board.socketLosses) {
+    const period = findMovePeriod(run, loss.time);
+    if (period && loss.nodeUrl !== period.drainedUrl && loss.code !== 'connection_replaced') {
+      yield `socket closed: ${JSON.stringify(loss)}`;
+    }
+  }
+}
+
+function* checkMovedConnections({ run, board }: Subject): Violations {
+  for (const replacement of board.replacements) {
+    const { mode, oldNodeUrl, oldConnectionId, newConnectionId } = replacement;
+    if (mode !== 'move' || newConnectionId === oldConnectionId) continue;
+    const period = findMovePeriod(run, replacement.openedAt, replacement.welcomedAt ?? Infinity);
+    if (period && oldNodeUrl !== period.drainedUrl) {
+      yield `the connection has a new id: ${JSON.stringify(replacement)}`;
+    }
+  }
+}
+
+function* checkBackups({ board, history }: Subject): Violations {
+  const observations = listObservations(board).filter(({ position }) =>
+    history.containsPosition(position),
+  );
+  for (const { name, startedAt, position, entries } of board.backups) {
+    const description = `${name} at ${formatPosition(position)}`;
+    if (!history.containsPosition(position)) yield `${description} is not in the history`;
+    else if (!haveSameEntries(entries, history.getEntries({ prefix: '' }, position.sequence))) {
+      yield `${description} differs from the replay of the history`;
+    }
+    const omitted = observations.find(
+      (observation) =>
+        observation.receivedAt < startedAt && observation.position.sequence > position.sequence,
+    );
+    if (omitted) yield `${description}, started at ${startedAt}, lacks ${JSON.stringify(omitted)}`;
   }
 }
 

@@ -12,6 +12,8 @@ export interface ClusterNode {
   name: string;
   /** Undefined while the node is stopped on purpose. */
   pid?: number;
+  /** True while an exit is expected. */
+  isStopping?: boolean;
   url: string;
   adminUrl: string;
   dataDir: string;
@@ -137,7 +139,7 @@ export class Cluster {
   signalNode(node: ClusterNode, signal: NodeJS.Signals): void {
     if (node.pid === undefined) return;
     if (isRunning(node.pid)) process.kill(node.pid, signal);
-    else this.reportExit(node);
+    else if (!node.isStopping) this.reportExit(node);
   }
 
   async killNodes(nodes: ClusterNode[]): Promise<void> {
@@ -211,13 +213,21 @@ export class Cluster {
     return node;
   }
 
-  /** Runs a command that needs only the bucket, and returns its output also if it exits with 1. */
+  getBucketUrl(): string {
+    return this.file.bucket.url;
+  }
+
   runBucketCommand(...commandArguments: string[]): Promise<string> {
+    return this.runCommandOn(this.getBucketUrl(), commandArguments);
+  }
+
+  /** Runs a command that needs only a bucket, and returns its output also if it exits with 1. */
+  runCommandOn(bucketUrl: string, commandArguments: string[]): Promise<string> {
     const { bucket, environment } = this.file;
     return new Promise((resolve, reject) => {
       execFile(
         this.nodes[0]?.command[0] ?? '',
-        [...commandArguments, '--bucket', bucket.url, '--endpoint', bucket.endpoint, '--json'],
+        [...commandArguments, '--bucket', bucketUrl, '--endpoint', bucket.endpoint, '--json'],
         { env: { ...process.env, ...environment }, maxBuffer: 2 ** 29 },
         (error, output) => {
           if (error && output === '') reject(new Error(error.message));
@@ -227,12 +237,14 @@ export class Cluster {
     });
   }
 
-  private async stopNode(node: ClusterNode, signal: NodeJS.Signals): Promise<void> {
+  async stopNode(node: ClusterNode, signal: NodeJS.Signals): Promise<void> {
     const pid = node.pid;
     if (pid === undefined) return;
     logStep(`${signal} ${node.name}`);
     this.signalNode(node, signal);
+    node.isStopping = true;
     await waitUntil(`${node.name} has exited`, () => !isRunning(pid));
+    node.isStopping = false;
     node.pid = undefined;
   }
 

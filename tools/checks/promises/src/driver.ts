@@ -1,9 +1,11 @@
 import { setTimeout as sleep } from 'node:timers/promises';
+import { Backups } from './backups.js';
 import { countLosses, readFinalState, readHistories } from './bucket.js';
 import type { Cluster } from './cluster.js';
 import { EPISODES, exceedBudget, UNRELIABLE_BUCKET, type Episode } from './faults.js';
 import { hasPrivateNetwork } from './firewall.js';
 import { Load } from './load.js';
+import { MOVE_EPISODES } from './moves.js';
 import { PARTITION_EPISODES } from './partitions.js';
 import { Random } from './random.js';
 import { createBoardRecord, type RunRecord } from './record.js';
@@ -20,6 +22,7 @@ export interface Plan {
 export async function recordRun(cluster: Cluster, plan: Plan): Promise<RunRecord> {
   const run: RunRecord = {
     boards: BOARD_NAMES.map(createBoardRecord),
+    movePeriods: [],
     lossCountWithinBudget: 0,
     finalLossCount: 0,
     verifyErrors: [],
@@ -27,10 +30,13 @@ export async function recordRun(cluster: Cluster, plan: Plan): Promise<RunRecord
   };
   const nodeUrls = cluster.nodes.map(({ url }) => url);
   const load = new Load(run.boards, nodeUrls, plan.seed);
+  const backups = new Backups(cluster);
   try {
-    await injectFaults(cluster, load, run, plan);
+    await injectFaults(cluster, load, backups, run, plan);
     await load.finishRequests(run.lossWindow);
     await load.readAllBoards();
+    await cluster.setBucketFaults({});
+    await backups.takeBackup();
     await cluster.waitUntilUploaded();
   } catch (error) {
     logStep(String(error));
@@ -44,6 +50,9 @@ export async function recordRun(cluster: Cluster, plan: Plan): Promise<RunRecord
   await cluster.killNodes(cluster.nodes);
   await cluster.setBucketFaults({ latencyProfile: 'none' });
   await readFinalState(cluster, run);
+  await backups.readGenerations(run).catch((error: unknown) => {
+    run.verifyErrors.push(String(error));
+  });
   if (run.clusterErrors.length === 0) {
     await serveFromEmptyDisks(cluster, load).catch((error: unknown) => {
       run.clusterErrors.push(String(error));
@@ -67,12 +76,14 @@ async function serveFromEmptyDisks(cluster: Cluster, load: Load): Promise<void> 
 async function injectFaults(
   cluster: Cluster,
   load: Load,
+  backups: Backups,
   run: RunRecord,
   { seed, durationMillis, episodePattern }: Plan,
 ): Promise<void> {
   const random = new Random(seed, 'faults');
   const episodes = Object.entries({
     ...EPISODES,
+    ...MOVE_EPISODES,
     ...(hasPrivateNetwork() && PARTITION_EPISODES),
   }).filter(([name]) => episodePattern.test(name));
   if (episodes.length === 0) throw new Error(`no episode matches ${String(episodePattern)}`);
@@ -83,15 +94,18 @@ async function injectFaults(
     const bucketFaults = random.drawBoolean(0.5) ? UNRELIABLE_BUCKET : {};
     await cluster.setBucketFaults(bucketFaults);
     await sleep(random.drawInteger(1500));
-    return { cluster, load, random, bucketFaults, victim: random.drawItem(cluster.nodes) };
+    const victim = random.drawItem(cluster.nodes);
+    return { cluster, load, random, bucketFaults, victim, movePeriods: run.movePeriods };
   };
 
   const deadline = performance.now() + durationMillis;
-  do {
-    for (const [name, runEpisode] of random.shuffleItems(episodes)) {
-      await runEpisode(await startEpisode(name));
-    }
-  } while (performance.now() < deadline);
+  await backups.runWithBackups(async () => {
+    do {
+      for (const [name, runEpisode] of random.shuffleItems(episodes)) {
+        await runEpisode(await startEpisode(name));
+      }
+    } while (performance.now() < deadline);
+  });
 
   load.phase.isWithinBudget = false;
   const episode = await startEpisode('loss beyond the budget');

@@ -5,6 +5,7 @@ import { LEASE_MILLIS, type Cluster, type ClusterNode } from './cluster.js';
 import { corruptLastJournalFrame } from './journal.js';
 import type { Load } from './load.js';
 import type { Random } from './random.js';
+import type { MovePeriod } from './record.js';
 import { CROWDED_BOARD_NAME } from './requests.js';
 import { logStep, waitUntil } from './wait.js';
 
@@ -15,6 +16,7 @@ export interface Episode {
   victim: ClusterNode;
   /** The bucket's faults outside an outage. */
   bucketFaults: object;
+  movePeriods: MovePeriod[];
 }
 
 const OUTAGES = ['error', 'hang', 'reset', 'writes'];

@@ -2,7 +2,7 @@
 import { computeDigest, EMPTY_DIGEST } from './digest.js';
 import type { Entries, Operation, Position, WriteKind } from './record.js';
 
-export const CLIENT_FRAME = { hello: 1, send: 2, query: 3, ping: 6 };
+export const CLIENT_FRAME = { hello: 1, send: 2, query: 3, ping: 6, activate: 7 };
 
 export const SERVER_FRAME = {
   welcome: 65,
@@ -14,9 +14,11 @@ export const SERVER_FRAME = {
   state: 71,
   change: 72,
   synced: 73,
+  presence: 76,
   diverged: 77,
   close: 79,
   window: 80,
+  ready: 81,
 };
 
 export const OPERATION_CODES: Record<WriteKind, number> = {

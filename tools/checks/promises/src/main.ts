@@ -6,7 +6,7 @@ import { CHECKS, findViolations, listAnswers, type Claim } from './checks.js';
 import { Cluster } from './cluster.js';
 import { recordRun } from './driver.js';
 import { countMutations, findUndetectedMutations } from './mutations.js';
-import type { BoardRecord, RunRecord } from './record.js';
+import { findMovePeriod, type BoardRecord, type RunRecord } from './record.js';
 import { logStep } from './wait.js';
 
 const USAGE = `Usage: bin/check-promises [OPTIONS]
@@ -65,6 +65,13 @@ function printSummary(run: RunRecord): void {
     answers: (board) => listAnswers(board).length,
     reads: ({ reads }) => reads.length,
     'mirror steps': ({ mirrorSteps }) => mirrorSteps.length,
+    'replaced sockets': ({ replacements }) =>
+      replacements.filter(({ oldCloseCode }) => oldCloseCode === 'connection_replaced').length,
+    'moved connections': ({ replacements }) =>
+      replacements.filter((item) => item.newConnectionId === item.oldConnectionId).length,
+    'sockets that followed a move': ({ ownerChangeTimes }) =>
+      ownerChangeTimes.filter((time) => findMovePeriod(run, time)).length,
+    'backed-up states': ({ backups }) => backups.length,
     epochs: ({ history }) => new Set(history.map(({ position }) => position.epoch)).size,
     'diverged clients': ({ sessions }) => sessions.filter((item) => item.survivingPosition).length,
     salvaged: ({ salvaged }) => salvaged.length,

@@ -1,6 +1,7 @@
 // Shows that no check is vacuous: each must fail on a copy of the real record with one defect.
 import { findViolations, listAnswers, type Claim } from './checks.js';
 import { EMPTY_DIGEST } from './digest.js';
+import { INITIAL_POSITION } from './record.js';
 import type { Answer, BoardRecord, RunRecord, Write } from './record.js';
 
 type Mutation = (board: BoardRecord, run: RunRecord) => unknown;
@@ -59,6 +60,32 @@ const MUTATIONS: Record<Claim, Mutation[]> = {
     (board) => (findItem(board.mirrorSteps, ({ to }) => to.sequence > 99).from.sequence = 0),
   ],
   'a Change precedes its Confirm': [(board) => (findPut(board, 5).answer.liveMirrorSequence = 0)],
+  'a client has one connection': [
+    (board) => board.duplicatePresences.push('two connections'),
+    (board) => (findItem(board.replacements, (item) => !!item.newQuerySentAt).oldAnsweredAt = 0),
+    (board) => {
+      const replacement = findItem(board.replacements, ({ mode }) => mode !== 'move');
+      replacement.newConnectionId = replacement.oldConnectionId;
+    },
+  ],
+  'a move closes no socket on a running node': [
+    (_, run) => run.movePeriods.push({ start: 0, end: Infinity }),
+  ],
+  'Activate keeps the connection while no node fails': [
+    (board, run) => {
+      const replacement = findItem(
+        board.replacements,
+        (item) => item.newConnectionId === item.oldConnectionId,
+      );
+      replacement.oldConnectionId++;
+      run.movePeriods = [{ start: replacement.openedAt, end: replacement.welcomedAt ?? 0 }];
+    },
+  ],
+  'a backup has every write that was visible at its start': [
+    (board) => Object.assign(findLatestBackup(board), { position: INITIAL_POSITION, entries: [] }),
+    (board) => findLatestBackup(board).entries.pop(),
+    (board) => findLatestBackup(board).position.epoch++,
+  ],
   'frames and responses are as documented': [(board) => board.protocolErrors.push('bad frame')],
   'the cluster recovers, and no node exits by itself': [(_, run) => run.clusterErrors.push('exit')],
 };
@@ -94,6 +121,13 @@ function findPut(board: BoardRecord, putIndex: number): { write: Write; answer: 
   puts.sort((first, second) => getSequence(first) - getSequence(second));
   const write = findItem(puts.slice(putIndex), () => true);
   return { write, answer: findItem(write.answers, () => true) };
+}
+
+function findLatestBackup({ backups }: BoardRecord) {
+  return findItem(
+    backups.toSorted((first, second) => second.startedAt - first.startedAt),
+    () => true,
+  );
 }
 
 function findDivergedSession(board: BoardRecord) {

@@ -96,6 +96,46 @@ export interface SalvagedRecord extends HistoryRecord {
   isApplied: boolean;
 }
 
+/** A board in a backup. One that the backup lacks has the initial position and no entries. */
+export interface BackupState {
+  name: string;
+  startedAt: number;
+  position: Position;
+  entries: Entries;
+}
+
+/** A second socket that a client opened while its first was still open. */
+export interface Replacement {
+  session: string;
+  /** `move` is a standby that is activated with `oldConnectionId`, and `standby` one with 0. */
+  mode: 'hello' | 'standby' | 'move';
+  oldNodeUrl: string;
+  oldConnectionId: number;
+  openedAt: number;
+  newConnectionId?: number;
+  welcomedAt?: number;
+  oldCloseCode?: string;
+  /** When the old socket got the answer to a Query that followed the new socket's Welcome. */
+  oldAnsweredAt?: number;
+  /** When the latest Query that the new socket got an answer to was sent. */
+  newQuerySentAt?: number;
+}
+
+/** A socket that had its Welcome, and that the node closed. */
+export interface SocketLoss {
+  session: string;
+  nodeUrl: string;
+  code?: string;
+  time: number;
+}
+
+/** A period in which objects moved and no node failed. */
+export interface MovePeriod {
+  start: number;
+  end: number;
+  drainedUrl?: string;
+}
+
 export type RefusalKind = 'window' | 'retry' | 'overloaded' | 'keyReused' | 'numberReused';
 
 export interface BoardRecord {
@@ -104,6 +144,12 @@ export interface BoardRecord {
   reads: Read[];
   mirrorSteps: MirrorStep[];
   sessions: Session[];
+  replacements: Replacement[];
+  socketLosses: SocketLoss[];
+  /** When a Welcome named another owner than the one before it on the same socket. */
+  ownerChangeTimes: number[];
+  /** Presence frames that announced a client which already had another connection. */
+  duplicatePresences: string[];
   /** Frames and responses that contradict the documentation by themselves. */
   protocolErrors: string[];
   /** How often each kind of throttling or refusal was received. */
@@ -112,12 +158,14 @@ export interface BoardRecord {
   history: HistoryRecord[];
   exported: Entries;
   salvaged: SalvagedRecord[];
+  backups: BackupState[];
 }
 
 export interface RunRecord {
   boards: BoardRecord[];
   /** The period in which faults exceeded the budget. Earlier writes were in the bucket by then. */
   lossWindow?: { start: number; end: number };
+  movePeriods: MovePeriod[];
   lossCountWithinBudget: number;
   finalLossCount: number;
   verifyErrors: string[];
@@ -132,12 +180,22 @@ export function createBoardRecord(name: string): BoardRecord {
     reads: [],
     mirrorSteps: [],
     sessions: [],
+    replacements: [],
+    socketLosses: [],
+    ownerChangeTimes: [],
+    duplicatePresences: [],
     protocolErrors: [],
     refusalCounts: { window: 0, retry: 0, overloaded: 0, keyReused: 0, numberReused: 0 },
     history: [],
     exported: [],
     salvaged: [],
+    backups: [],
   };
+}
+
+/** Returns the period that contains all of the interval from `start` to `end`. */
+export function findMovePeriod(run: RunRecord, start: number, end = start): MovePeriod | undefined {
+  return run.movePeriods.find((period) => period.start <= start && end <= period.end);
 }
 
 export function startSession(board: BoardRecord, clientName: string): Session {

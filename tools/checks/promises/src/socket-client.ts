@@ -6,7 +6,8 @@ import { CLIENT_FRAME, encodeBoardPayload, encodeFrame, FrameReader } from './fr
 import { OPERATION_CODES, SERVER_FRAME } from './frames.js';
 import { Mirrors } from './mirrors.js';
 import { getLastPosition, observePosition, startSession } from './record.js';
-import type { Entries, Position, Session } from './record.js';
+import type { Entries, Position, Replacement, Session } from './record.js';
+import { ReplacedSocket } from './replaced-socket.js';
 import { COUNTER_PREFIX, createCounterEntries, createWrite } from './requests.js';
 import { drawReadKey, drawWriteKind, getId, type PendingWrite } from './requests.js';
 
@@ -17,10 +18,17 @@ const PING_INTERVAL_MILLIS = 500;
 
 interface Connection {
   socket: WebSocket;
+  nodeUrl: string;
   createdAt: number;
   lastInputAt: number;
   lastPingAt: number;
   connectionId?: number;
+  ownerName?: string;
+  /** True until a standby socket has sent Activate. */
+  isStandby: boolean;
+  replacedSocket?: ReplacedSocket;
+  /** The connection id of each present client, by the `clientId` that it announces. */
+  presentIds: Map<string, number>;
   nextNumber: number;
   windowSize: number;
   /** An earlier socket or owner may have run the Sends up to this number, whatever a Retry says. */
@@ -30,7 +38,8 @@ interface Connection {
 }
 
 /**
- * A tenure.v1 client. It drops answers and sockets on purpose, so that applied writes are resent.
+ * A tenure.v1 client. It drops answers and sockets on purpose, so that applied writes are resent,
+ * and opens new sockets beside open ones.
  * Unless it `obeysWindow`, it sends beyond the announced window, and so provokes Retry frames.
  */
 export class SocketClient implements Client {
@@ -43,6 +52,7 @@ export class SocketClient implements Client {
   private readonly pendingQueries = new Map<number, { key: string; sentAt: number }>();
   private nextQueryId = 1;
   private connection?: Connection;
+  private replacedSockets: ReplacedSocket[] = [];
   private resumeAt = 0;
   private lastAnsweredSendTime = 0;
 
@@ -68,7 +78,7 @@ export class SocketClient implements Client {
       this.closeConnection();
       return;
     }
-    if (connection.socket.readyState !== WebSocket.OPEN) return;
+    if (connection.socket.readyState !== WebSocket.OPEN || connection.isStandby) return;
     if (now > Math.max(connection.lastInputAt, connection.lastPingAt) + PING_INTERVAL_MILLIS) {
       connection.lastPingAt = now;
       connection.socket.send(encodeFrame(CLIENT_FRAME.ping, [1]));
@@ -91,6 +101,9 @@ export class SocketClient implements Client {
       connection.disconnectAt ??= now + random.drawInteger(400);
     }
     if (now >= this.resumeAt) this.sendWrites(connection);
+    if (mayStartRequest && !this.isViewer && phase.isWithinBudget && random.drawBoolean(0.01)) {
+      this.replaceConnection(connection);
+    }
   }
 
   getLastAnsweredSendTime(): number {
@@ -98,24 +111,47 @@ export class SocketClient implements Client {
   }
 
   hasPendingRequests(): boolean {
-    return this.pendingWrites.length + this.pendingQueries.size > 0;
+    const isReplacing = this.replacedSockets.some((socket) => socket.isOpen());
+    return isReplacing || this.pendingWrites.length + this.pendingQueries.size > 0;
   }
 
   closeConnection(): void {
     this.connection?.socket.terminate();
+    this.connection?.replacedSocket?.handleNewSocketClose();
     this.connection = undefined;
     this.mirrors.suspendAll();
     this.resumeAt = performance.now() + this.options.random.drawInteger(400);
   }
 
-  private openConnection(): void {
+  private replaceConnection({ socket, nodeUrl, connectionId, disconnectAt }: Connection): void {
+    if (connectionId === undefined || disconnectAt !== undefined) return;
+    const replacement: Replacement = {
+      session: this.session.name,
+      mode: this.options.random.drawItem(['hello', 'standby', 'move'] as const),
+      oldNodeUrl: nodeUrl,
+      oldConnectionId: connectionId,
+      openedAt: performance.now(),
+    };
+    this.options.board.replacements.push(replacement);
+    const replacedSocket = new ReplacedSocket(socket, replacement);
+    this.replacedSockets = [...this.replacedSockets.filter((old) => old.isOpen()), replacedSocket];
+    this.mirrors.suspendAll();
+    this.openConnection(replacedSocket);
+  }
+
+  private openConnection(replacedSocket?: ReplacedSocket): void {
     const { board, nodeUrls, random } = this.options;
-    const query = this.isSubscribed ? '' : '?subscribe=false';
+    const query = `?displayName=${this.clientId}&subscribe=${String(this.isSubscribed)}`;
     const path = `/objects/board/${encodeURIComponent(board.name)}${query}`;
-    const socket = new WebSocket(random.drawItem(nodeUrls) + path, 'tenure.v1');
+    const nodeUrl = random.drawItem(nodeUrls);
+    const socket = new WebSocket(nodeUrl + path, 'tenure.v1');
     const now = performance.now();
     const connection: Connection = {
       socket,
+      nodeUrl,
+      isStandby: replacedSocket !== undefined && replacedSocket.replacement.mode !== 'hello',
+      replacedSocket,
+      presentIds: new Map(),
       createdAt: now,
       lastInputAt: now,
       lastPingAt: now,
@@ -125,11 +161,22 @@ export class SocketClient implements Client {
     };
     this.connection = connection;
     const handleClose = () => {
-      if (this.connection === connection) this.closeConnection();
+      if (this.connection === connection) this.handleSocketLoss(connection);
     };
     socket.on('error', handleClose).on('close', handleClose);
-    socket.on('open', () => this.sendHello(socket));
+    socket.on('open', () => this.sendHello(connection));
     socket.on('message', (message: Buffer) => this.handleMessage(connection, message));
+  }
+
+  private handleSocketLoss(
+    { connectionId, nodeUrl, disconnectAt }: Connection,
+    code?: string,
+  ): void {
+    if (connectionId !== undefined && disconnectAt === undefined) {
+      const session = this.session.name;
+      this.options.board.socketLosses.push({ session, nodeUrl, code, time: performance.now() });
+    }
+    this.closeConnection();
   }
 
   private getLastUncertainNumber(): number {
@@ -137,7 +184,7 @@ export class SocketClient implements Client {
     return this.confirmedThrough + lastIndex + 1;
   }
 
-  private sendHello(socket: WebSocket): void {
+  private sendHello({ socket, isStandby }: Connection): void {
     const oldest = this.pendingWrites[0]?.write;
     const resendAgeMillis = oldest?.mayBeApplied ? Math.ceil(performance.now() - oldest.sentAt) : 0;
     const mirrors = this.mirrors.listPositions();
@@ -150,8 +197,24 @@ export class SocketClient implements Client {
         resendAgeMillis,
         mirrors.length,
         ...mirrors.flat(),
+        '',
+        Number(isStandby),
       ]),
     );
+    if (!isStandby) this.resendQueries();
+  }
+
+  private activateStandby(connection: Connection): void {
+    const replacement = connection.replacedSocket?.replacement;
+    if (!replacement || replacement.mode === 'hello') throw new Error('Ready without isStandby');
+    if (!connection.isStandby) return;
+    connection.isStandby = false;
+    const connectionId = replacement.mode === 'move' ? replacement.oldConnectionId : 0;
+    connection.socket.send(encodeFrame(CLIENT_FRAME.activate, [connectionId]));
+    this.resendQueries();
+  }
+
+  private resendQueries(): void {
     for (const id of this.pendingQueries.keys()) this.sendQuery(id);
   }
 
@@ -223,16 +286,15 @@ export class SocketClient implements Client {
 
   private handleFrame(connection: Connection, type: number, body: FrameReader): void {
     switch (type) {
-      case SERVER_FRAME.welcome: {
-        const connectionId = body.readVarint();
-        if ((connection.connectionId ??= connectionId) !== connectionId) {
-          throw new Error(`connectionId went from ${connection.connectionId} to ${connectionId}`);
-        }
-        connection.inheritedThrough = this.getLastUncertainNumber();
-        this.readPosition(body);
-        this.mirrors.suspendAll();
+      case SERVER_FRAME.welcome:
+        this.handleWelcome(connection, body);
         break;
-      }
+      case SERVER_FRAME.ready:
+        this.activateStandby(connection);
+        break;
+      case SERVER_FRAME.presence:
+        this.handlePresence(connection, body);
+        break;
       case SERVER_FRAME.retry:
         this.handleRetry(connection, body.readVarint(), body.readVarint());
         break;
@@ -271,7 +333,7 @@ export class SocketClient implements Client {
         if (error.retryAfterMillis === 0 || error.code === 'internal_error') {
           throw new Error(`frame ${type} answers valid input with ${JSON.stringify(error)}`);
         }
-        if (queryId === undefined) this.closeConnection();
+        if (queryId === undefined) this.handleSocketLoss(connection, error.code);
         else {
           setTimeout(() => {
             if (this.connection === connection) this.sendQuery(queryId);
@@ -280,6 +342,41 @@ export class SocketClient implements Client {
         break;
       }
     }
+  }
+
+  private handleWelcome(connection: Connection, body: FrameReader): void {
+    if (connection.isStandby) throw new Error('Welcome on a standby socket before Activate');
+    const connectionId = body.readVarint();
+    if ((connection.connectionId ??= connectionId) !== connectionId) {
+      throw new Error(`connectionId went from ${connection.connectionId} to ${connectionId}`);
+    }
+    connection.inheritedThrough = this.getLastUncertainNumber();
+    this.readPosition(body);
+    const ownerName = body.readString();
+    if (ownerName !== (connection.ownerName ?? ownerName)) {
+      this.options.board.ownerChangeTimes.push(performance.now());
+    }
+    connection.ownerName = ownerName;
+    connection.presentIds.clear();
+    connection.replacedSocket?.handleNewWelcome(connectionId);
+    this.mirrors.suspendAll();
+  }
+
+  private handlePresence({ presentIds }: Connection, body: FrameReader): void {
+    const connectionId = body.readVarint();
+    if (!body.readBoolean()) {
+      for (const [clientId, id] of presentIds) if (id === connectionId) presentIds.delete(clientId);
+      return;
+    }
+    body.readString();
+    const clientId = body.readString();
+    const otherId = presentIds.get(clientId) ?? connectionId;
+    if (otherId !== connectionId) {
+      this.options.board.duplicatePresences.push(
+        `${this.session.name} at ${performance.now()} sees ${clientId} as ${otherId} and ${connectionId}`,
+      );
+    }
+    presentIds.set(clientId, connectionId);
   }
 
   /** A Send that was not run gets a new `sentAt`, so its position must follow its resend. */
@@ -300,6 +397,8 @@ export class SocketClient implements Client {
     if (!query) throw new Error(`Answer for id ${id}, which is not pending`);
     this.pendingQueries.delete(id);
     const { key, sentAt } = query;
+    const replacement = this.connection?.replacedSocket?.replacement;
+    if (replacement) replacement.newQuerySentAt = Math.max(replacement.newQuerySentAt ?? 0, sentAt);
     let entries: Entries = [];
     if (key.startsWith(COUNTER_PREFIX)) entries = createCounterEntries(key, reply);
     else if (reply[0] === 1) entries = [[key, computeDigest(reply.subarray(1))]];

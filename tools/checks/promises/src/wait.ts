@@ -16,6 +16,14 @@ export async function waitUntil(
   }
 }
 
+/** Runs three of the `tasks` at a time. */
+export async function runTasks(tasks: (() => Promise<void>)[]): Promise<void> {
+  const runWorker = async () => {
+    for (let task = tasks.shift(); task; task = tasks.shift()) await task();
+  };
+  await Promise.all([runWorker(), runWorker(), runWorker()]);
+}
+
 export function logStep(message: string): void {
   const time = new Date().toISOString().slice(11, 23);
   console.log(`${time} ${(performance.now() / 1000).toFixed(1).padStart(6)} s  ${message}`);
