@@ -26,6 +26,7 @@ export const CHECKS = {
   'P2 positions follow real time': checkRealTimeOrder,
   'P2 only durable writes are visible': checkVisibility,
   'P3 a position names one write': checkUniquePositions,
+  'P3 an earlier cluster cannot have used an epoch': checkEpochs,
   'P4 losses are declared, and only beyond the budget': checkLossRecords,
   'P4 exactly the clients that saw a lost write are told': checkDivergence,
   'P4 a loss shows as an epoch change': checkEpochChange,
@@ -117,6 +118,13 @@ function* checkUniquePositions({ board, history }: Subject): Violations {
   }
   for (const { position } of board.salvaged) {
     if (history.containsPosition(position)) yield `salvaged ${formatPosition(position)} is reused`;
+  }
+}
+
+function* checkEpochs({ run, board }: Subject): Violations {
+  const position = board.history[0]?.position;
+  if (position && position.epoch < run.startTimeMillis) {
+    yield `the epoch of ${formatPosition(position)} is below the start time ${run.startTimeMillis}`;
   }
 }
 

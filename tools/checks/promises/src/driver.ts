@@ -22,6 +22,7 @@ export interface Plan {
 export async function recordRun(cluster: Cluster, plan: Plan): Promise<RunRecord> {
   const run: RunRecord = {
     boards: BOARD_NAMES.map(createBoardRecord),
+    startTimeMillis: Date.now(),
     movePeriods: [],
     lossCountWithinBudget: 0,
     finalLossCount: 0,

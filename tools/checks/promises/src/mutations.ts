@@ -24,6 +24,9 @@ const MUTATIONS: Record<Claim, Mutation[]> = {
   'P3 a position names one write': [
     (board) => (findPut(board, 5).answer.position = findPut(board, 6).answer.position),
   ],
+  'P3 an earlier cluster cannot have used an epoch': [
+    (board) => (findItem(board.history, () => true).position.epoch = 1),
+  ],
   'P4 losses are declared, and only beyond the budget': [
     (_, run) => (run.finalLossCount = 0),
     (_, run) => (run.lossCountWithinBudget = 1),

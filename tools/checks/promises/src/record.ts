@@ -163,6 +163,8 @@ export interface BoardRecord {
 
 export interface RunRecord {
   boards: BoardRecord[];
+  /** Unix time before the first request, and so before the first activation. */
+  startTimeMillis: number;
   /** The period in which faults exceeded the budget. Earlier writes were in the bucket by then. */
   lossWindow?: { start: number; end: number };
   movePeriods: MovePeriod[];
