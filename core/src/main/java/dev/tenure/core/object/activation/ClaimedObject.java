@@ -128,7 +128,7 @@ final class ClaimedObject<R extends ResidentObject> implements OwnedObject {
 
   @Override
   public ObjectState getState() {
-    return requireNonNull(state, "the object hibernates");
+    return requireNonNull(state, "the object hibernates or has ended");
   }
 
   @Override
@@ -383,7 +383,7 @@ final class ClaimedObject<R extends ResidentObject> implements OwnedObject {
 
   /** Ends the claim with the incarnation. */
   void abort() {
-    memory.release();
+    releaseState();
     abortResident();
     ending.complete(new Ending(Optional.empty()));
   }
@@ -530,8 +530,14 @@ final class ClaimedObject<R extends ResidentObject> implements OwnedObject {
   /** Ends the claim once its last CAS is resolved. */
   void end(boolean isWritten) {
     hasEnded = true;
-    memory.release();
+    releaseState();
     ownership.removeObject(this);
     ending.complete(new Ending(Optional.of(checkpointer.getStoredHead()).filter(_ -> isWritten)));
+  }
+
+  /** Pending operations may refer to an ended claim, so the state goes with its reservation. */
+  private void releaseState() {
+    state = null;
+    memory.release();
   }
 }

@@ -193,6 +193,7 @@ final class TurnSequencer implements ObjectTurn.Listener {
     host.recordEvent("turn_abandoned");
     actor.getMeter().recordTurn(abandoned, host.getScheduler().getMonotonicNanos());
     mailbox.putBack(abandoned.createRepetition(refusal), 0);
+    abandoned.dropRuntime();
     runtime = null;
     turn = null;
     detachedTurnsLeft = FAST_TURNS_TO_RETURN;
@@ -236,11 +237,17 @@ final class TurnSequencer implements ObjectTurn.Listener {
   void dropRuntime(boolean runsOnDeactivate) {
     ObjectRuntime dropped = runtime;
     runtime = null;
-    if (dropped != null
-        && runsOnDeactivate
+    if (dropped == null) {
+      return;
+    }
+    if (turn != null) {
+      turn.dropRuntime();
+    } else if (runsOnDeactivate
         && host.isActive()
         && dropped.prepareDeactivation(host.getScheduler().getWallMillis())) {
       host.getScheduler().submitTurn(new DeactivationTurn(actor, dropped));
+    } else {
+      dropped.releaseState();
     }
   }
 
@@ -248,7 +255,7 @@ final class TurnSequencer implements ObjectTurn.Listener {
   void abort() {
     isAborted = true;
     betweenTurns = null;
-    runtime = null;
+    dropRuntime(false);
   }
 
   boolean isBusy() {

@@ -34,6 +34,7 @@ public final class DeactivationTurn implements Turn {
   public void complete() {
     timeout.cancel();
     runtime.getMemory().releaseAll();
+    runtime.releaseState();
   }
 
   @Override

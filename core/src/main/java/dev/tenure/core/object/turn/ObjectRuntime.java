@@ -31,7 +31,9 @@ import org.slf4j.LoggerFactory;
  * effects of the current turn.
  *
  * <p>Invariant: everything here can be rebuilt from the state and from the connections' committed
- * states, so a runtime is simply dropped for hibernation or when a handler does not return.
+ * states, so a runtime is simply dropped for hibernation or when a handler does not return. Pending
+ * operations and the application may refer to a dropped runtime for any time, so it ends with
+ * {@link #releaseState}.
  *
  * <p>Thread: the running turn, and the shard between turns. The two volatile fields are shared.
  */
@@ -253,6 +255,17 @@ public final class ObjectRuntime {
     failsOnShortage = true;
     startTurn(timeMillis);
     return instanceHolder.isActivated();
+  }
+
+  /**
+   * Makes the state, which no reservation covers any more, unreachable from this dropped runtime.
+   * Thread: the shard, once the last turn's thread has returned.
+   */
+  public void releaseState() {
+    state = new ObjectState();
+    transaction = null;
+    memory.startTurn(state, 0);
+    instanceHolder.discard();
   }
 
   /** Removes the pieces of a copy that did not commit, if there are any. */

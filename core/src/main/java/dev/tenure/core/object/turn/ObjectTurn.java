@@ -51,6 +51,7 @@ public final class ObjectTurn implements Turn {
   private @Nullable Runnable interruptThread;
   private Cancellable timer = Cancellable.NONE;
   private boolean isAbandoned;
+  private boolean isRuntimeDropped;
   private long runNanos;
   private long startNanos;
 
@@ -108,6 +109,14 @@ public final class ObjectTurn implements Turn {
       throw new IllegalStateException("host code failed in " + runtime.getObjectId(), hostFailure);
     }
     runtime.getMemory().releaseAll();
+    if (isRuntimeDropped) {
+      runtime.releaseState();
+    }
+  }
+
+  /** Makes this the last turn of its runtime, whose state is released when the turn completes. */
+  public void dropRuntime() {
+    isRuntimeDropped = true;
   }
 
   @Override
