@@ -3,11 +3,14 @@ package dev.tenure.node.gateway;
 import dev.tenure.core.memory.MemoryBudget;
 import dev.tenure.core.memory.MemoryPurpose;
 import dev.tenure.core.memory.Reservation;
+import dev.tenure.wire.ClientFrame.Mirror;
 import io.netty.channel.Channel;
+import java.util.List;
 
 /**
  * Reserves the request line and the headers of one request, from their first byte to the response,
- * or for as long as the WebSocket that they opened.
+ * or for as long as the WebSocket that they opened. Another instance reserves the mirrors of that
+ * WebSocket's Hello.
  *
  * <p>Thread: one at a time.
  */
@@ -21,6 +24,9 @@ final class HeadMemory {
   /** A browser's head with a few cookies. Larger ones leave half of the pool to others. */
   private static final int MAX_ORDINARY_BYTES = 8 << 10;
 
+  /** A mirror's objects beside the characters of its prefix. */
+  private static final int MIRROR_OVERHEAD_BYTES = 96;
+
   private final MemoryBudget budget;
   private final Reservation reservation;
   private long headBytes;
@@ -28,6 +34,18 @@ final class HeadMemory {
   HeadMemory(MemoryBudget budget) {
     this.budget = budget;
     reservation = new Reservation(budget, MemoryPurpose.CONNECTION);
+  }
+
+  /** Reserves {@code mirrors}, which a session may keep until {@code channel} closes. */
+  static void reserveMirrors(MemoryBudget budget, Channel channel, List<Mirror> mirrors)
+      throws RequestRejectedException {
+    long byteCount = 0;
+    for (Mirror mirror : mirrors) {
+      byteCount += MIRROR_OVERHEAD_BYTES + (long) Character.BYTES * mirror.prefix().length();
+    }
+    var memory = new HeadMemory(budget);
+    memory.growTo(byteCount);
+    memory.retainUntilClosed(channel);
   }
 
   void growTo(long newHeadBytes) throws RequestRejectedException {
@@ -43,7 +61,7 @@ final class HeadMemory {
             : budget.allowsLargeConnection() && !budget.isOverLimit();
     if (!isAllowed) {
       throw new RequestRejectedException(
-          budget.createRefusal("the request's head", MemoryPurpose.CONNECTION, byteCount));
+          budget.createRefusal("the request's head or Hello", MemoryPurpose.CONNECTION, byteCount));
     }
     reservation.resizeTo(byteCount);
   }

@@ -201,11 +201,21 @@ final class WebSocketHandler implements ClientConnection.Protocol, WebSocketRead
         bridge.forwardFrame(frame);
       }
     } else if (frame instanceof ClientFrame.Hello hello) {
-      isAuthorizing = true;
-      authorization.authorize(hello.token(), principal -> openSession(principal, hello));
+      handleHello(hello);
     } else {
       failProtocol("the first frame must be Hello, got " + frame.getClass().getSimpleName());
     }
+  }
+
+  private void handleHello(ClientFrame.Hello hello) {
+    try {
+      HeadMemory.reserveMirrors(connection.context.memory, connection.channel, hello.mirrors());
+    } catch (RequestRejectedException e) {
+      fail(e.getError());
+      return;
+    }
+    isAuthorizing = true;
+    authorization.authorize(hello.token(), principal -> openSession(principal, hello));
   }
 
   void openSession(Principal principal, ClientFrame.@Nullable Hello hello) {
