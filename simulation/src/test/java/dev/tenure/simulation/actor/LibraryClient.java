@@ -53,16 +53,17 @@ final class LibraryClient implements ClientEnvironment {
   enum Entry {
     URL_LIST,
     HASHING_BALANCER,
-    RANDOM_BALANCER
+    RANDOM_BALANCER,
+    FIRST_NODE
   }
 
   final String name;
+  Entry entry;
   final List<FaultyLink> links = new ArrayList<>();
 
   private final Fleet fleet;
   private final World world;
   private final ObjectId objectId;
-  private final Entry entry;
   private final SessionDriver driver;
   private long onlineAtNanos;
   private long clockOffsetMillis;
@@ -145,7 +146,7 @@ final class LibraryClient implements ClientEnvironment {
   private SimulatedNode selectNode(URI uri, String offers) {
     String key = objectId + offers.replaceAll(".*?(attempt-[0-9]+|$)", "$1");
     return switch (entry) {
-      case URL_LIST -> fleet.getNodes().get(uri.getPort() - 1);
+      case URL_LIST, FIRST_NODE -> fleet.getNodes().get(uri.getPort() - 1);
       case RANDOM_BALANCER -> world.drawElement(fleet.getReadyNodes());
       case HASHING_BALANCER ->
           fleet.getReadyNodes().stream()

@@ -214,6 +214,26 @@ class SocketMoveTest {
         .matches(ServerFrame.Move::isLeaving);
   }
 
+  @Test
+  void shedsTheExcessOfOneNodeAlthoughNoOtherLacksItsShare() {
+    objects.fleet.getNodes().forEach(node -> node.setCrowdedSocketShare(0));
+    objects.runFor(Duration.ofSeconds(10));
+    for (int index = 0; index < OBJECT_COUNT; index++) {
+      users.add(new User(getId(index), index < 54 ? Entry.FIRST_NODE : Entry.HASHING_BALANCER));
+    }
+    objects.runFor(Duration.ofSeconds(5));
+    SimulatedNode first = objects.fleet.getNodes().getFirst();
+    assertThat(users)
+        .filteredOn(user -> user.client.getNode().equals(first))
+        .hasSizeGreaterThan(66);
+
+    users.forEach(user -> user.client.entry = Entry.HASHING_BALANCER);
+    objects.runFor(Duration.ofSeconds(40));
+
+    assertThat(users).filteredOn(user -> user.client.getNode().equals(first)).hasSizeLessThan(50);
+    checkUndisrupted();
+  }
+
   private void connectUsers(Entry entry) {
     objects.fleet.getNodes().forEach(node -> node.getBucketFaults().hasS3Latency = true);
     for (int index = 0; index < USERS_PER_OBJECT * OBJECT_COUNT; index++) {

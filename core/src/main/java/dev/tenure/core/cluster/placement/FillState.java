@@ -16,6 +16,7 @@ final class FillState {
 
   private final PlacementConfig config;
   private boolean isFilling = true;
+  private boolean hasExcess;
   private long lastArrivedTotal;
   private double quietCount;
   private int shortageCount;
@@ -28,10 +29,16 @@ final class FillState {
     return isFilling;
   }
 
+  /** Whether the node has far more than its share, as when others have refused sockets. */
+  boolean hasExcess() {
+    return hasExcess;
+  }
+
   /** Takes one interval's counts. Peers send no sockets to a node that {@code isCongested}. */
   void addSample(int groupCount, double meanGroupCount, long arrivedTotal, boolean isCongested) {
     double tolerance = config.getTolerance(meanGroupCount);
     boolean hasShortage = groupCount < meanGroupCount - tolerance;
+    hasExcess = groupCount > meanGroupCount + (hasExcess ? tolerance / 4 : tolerance);
     shortageCount = hasShortage ? shortageCount + 1 : 0;
     quietCount =
         arrivedTotal > lastArrivedTotal ? 0 : quietCount + (isCongested ? CONGESTED_WEIGHT : 1);

@@ -16,6 +16,7 @@ import java.util.Optional;
 import java.util.function.Supplier;
 import java.util.function.ToDoubleFunction;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -253,9 +254,12 @@ public final class LoadBalancer {
         report.isCongested() || isTargetCongested
             ? Math.max(PACE_STEP / 2, pace / 2)
             : Math.min(1, pace + PACE_STEP);
+    boolean hasExcess = fillState.hasExcess() && !report.isCongested();
+    Stream<LoadReport> uneven =
+        Stream.concat(filling.stream(), Stream.of(report).filter(_ -> fillState.hasExcess()));
     SweepSchedule.Slice slice =
         sweeps.advance(
-            filling.stream().map(LoadReport::incarnation).collect(Collectors.toSet()),
+            uneven.map(LoadReport::incarnation).collect(Collectors.toSet()),
             report.groupCount(),
             departedTotal,
             isTargetCongested ? 0 : pace);
@@ -263,7 +267,7 @@ public final class LoadBalancer {
       socketMover.send(
           mover -> {
             mover.setFilling(report.isFilling());
-            mover.probeGroups(slice, config.reportInterval());
+            mover.probeGroups(slice, config.reportInterval(), hasExcess);
           });
     }
   }

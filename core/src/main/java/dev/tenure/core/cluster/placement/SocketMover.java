@@ -217,8 +217,12 @@ public final class SocketMover {
     this.isFilling = isFilling;
   }
 
-  /** Probes the groups in {@code slice}, spread over {@code interval}. */
-  void probeGroups(SweepSchedule.Slice slice, Duration interval) {
+  /**
+   * Probes the groups in {@code slice}, spread over {@code interval}. If this node {@code
+   * hasExcess}, any other admits them.
+   */
+  void probeGroups(SweepSchedule.Slice slice, Duration interval, boolean hasExcess) {
+    ServerFrame.Move probe = hasExcess ? new ServerFrame.Move(ticket, false) : createProbe();
     sweepOrder
         .subMap(slice.start(), slice.end())
         .forEach(
@@ -226,17 +230,17 @@ public final class SocketMover {
               double share = (key - slice.start()) / (slice.end() - slice.start());
               context
                   .scheduler()
-                  .schedule((long) (share * interval.toNanos()), () -> probeGroup(group));
+                  .schedule((long) (share * interval.toNanos()), () -> probeGroup(group, probe));
             });
   }
 
-  private void probeGroup(Group group) {
+  private void probeGroup(Group group, ServerFrame.Move probe) {
     if (!isLeaving && !group.movableSockets.isEmpty() && !fixedCounts.containsKey(group.objectId)) {
       group.isProbed = true;
       // In turn, because a client may be asleep.
       Socket socket = group.movableSockets.removeFirst();
       group.movableSockets.add(socket);
-      socket.requestMove(createProbe());
+      socket.requestMove(probe);
     }
   }
 

@@ -6,8 +6,8 @@ import java.util.Set;
 /**
  * Decides how many of a node's socket groups are probed in each interval. A sweep probes each once.
  *
- * <p>Invariant: a sweep starts only while another node is filling. Sweeps that move nothing become
- * rarer, as for a node that no load balancer lists yet.
+ * <p>Invariant: a sweep starts only while another node is filling, or this one has an excess.
+ * Sweeps that move nothing become rarer, as for a node that no load balancer lists yet.
  *
  * <p>Thread: the log's loop.
  */
@@ -24,7 +24,7 @@ final class SweepSchedule {
   /** The groups whose keys are from {@code start} to below {@code end}. Keys are below 1. */
   record Slice(double start, double end) {}
 
-  private Set<IncarnationId> knownFillingPeers = Set.of();
+  private Set<IncarnationId> knownUnevenNodes = Set.of();
   private double nextKey;
   private double remainingShare;
   private long departedTotalAtStart;
@@ -32,13 +32,13 @@ final class SweepSchedule {
   private int pausedCount;
 
   /** Returns the groups to probe in the next interval. {@code pace} is at most 1. */
-  Slice advance(Set<IncarnationId> fillingPeers, int groupCount, long departedTotal, double pace) {
-    boolean hasNewPeer = !knownFillingPeers.containsAll(fillingPeers);
-    knownFillingPeers = fillingPeers;
-    boolean isProductive = hasNewPeer || departedTotal > departedTotalAtStart;
-    if (hasNewPeer
+  Slice advance(Set<IncarnationId> unevenNodes, int groupCount, long departedTotal, double pace) {
+    boolean hasNewNode = !knownUnevenNodes.containsAll(unevenNodes);
+    knownUnevenNodes = unevenNodes;
+    boolean isProductive = hasNewNode || departedTotal > departedTotalAtStart;
+    if (hasNewNode
         || (remainingShare < ROUNDING_ERROR
-            && !fillingPeers.isEmpty()
+            && !unevenNodes.isEmpty()
             && (isProductive || ++pausedCount > pauseLength))) {
       remainingShare = 1;
       departedTotalAtStart = departedTotal;
