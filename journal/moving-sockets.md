@@ -70,3 +70,6 @@ a new node and a retirement.
 
 A scale-out from 14 to 15 nodes **missed**: 897 bytes a write, 91% at their owner, and 2,606 sockets on one node, which had held 3,057 before. Probably
 the others' slow start had refused them. No other node lacked enough to fill, so nothing asked them to move. A node with an excess now sweeps too.
+The repeat had 868 bytes, 94.8%, and 1,269 to 1,802 sockets, which still misses 800 bytes and 95%. It started with 5.4% forwarded, and a
+scale-out does not repair that: a probe is admitted only by a filling node or the owner, so sockets at the owner never go to their own node.
+A rolling restart does repair it. The next step is to probe every object that has forwarded sockets, and to admit a probe where the object has others.
