@@ -22,12 +22,14 @@ import dev.tenure.core.object.turn.HostEnvironment;
 import dev.tenure.core.storage.history.HistoryPoint;
 import dev.tenure.simulation.actor.ObjectFleet.Answer;
 import dev.tenure.simulation.fleet.SimulatedNode;
+import dev.tenure.simulation.port.BucketFaults;
 import dev.tenure.simulation.port.BucketStore;
 import dev.tenure.wire.ByteReader;
 import dev.tenure.wire.ServerFrame;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -246,6 +248,26 @@ class ErasureTest {
     assertThat(result).isInstanceOf(ObjectCommand.Done.class);
     assertThat(findCopies()).doesNotContain("heads", "history");
     assertThat(objects.post(FIRST, "unpin other").body()).isEqualTo("[]");
+  }
+
+  @Test
+  void readOfACollectedBlobWaitsUntilTheOwnerKnowsThatItsPurgeWasApplied() {
+    Position purged = objects.post(FIRST, "fill large 100000;put title old").position();
+    waitUntilReleased();
+    BucketStore bucket = objects.fleet.getBucket();
+    List<String> oldKeys = List.copyOf(bucket.listKeys("history/"));
+    objects.post(FIRST, "put title new");
+    BucketFaults faults = objects.findOwner(FIRST).getBucketFaults();
+    faults.appliedThenFailedRate = 1;
+    objects.post(FIRST, "erase");
+    objects.waitUntil("it is purged", () -> objects.readHead(FIRST).manifest().cut() != null);
+    faults.unavailablePrefix = "heads/";
+    var kept = new HashMap<>(bucket.copyKeys("history/"));
+    oldKeys.forEach(kept::remove);
+    bucket.replaceKeys("history/", kept);
+    objects.fleet.getWorld().schedule(Duration.ofSeconds(1).toNanos(), faults::clear);
+
+    assertThat(readTitleAt(purged)).startsWith("not_found");
   }
 
   @Test

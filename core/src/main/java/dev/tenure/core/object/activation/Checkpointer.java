@@ -74,6 +74,7 @@ final class Checkpointer {
   private long lastOffset = -1;
   private int schemaVersion;
   private long stateBytes;
+  private @Nullable Pending<Boolean> headWrite;
 
   Checkpointer(
       Ownership<?> ownership,
@@ -110,6 +111,15 @@ final class Checkpointer {
 
   StoredHead getStoredHead() {
     return stored;
+  }
+
+  /** Runs {@code onSettled} once the head write in progress, if any, has a known outcome. */
+  void awaitHeadWrite(Runnable onSettled) {
+    if (headWrite == null) {
+      onSettled.run();
+    } else {
+      headWrite.await(_ -> onSettled.run());
+    }
   }
 
   History getHistory() {
@@ -253,11 +263,15 @@ final class Checkpointer {
     if (ownership.isEnded()) {
       return;
     }
+    var outcome = new Pending<Boolean>();
+    headWrite = outcome;
+    outcome.await(callback);
     store.writeHead(
         objectKey,
         stored,
         head,
         result -> {
+          headWrite = null;
           if (result instanceof HistoryStore.Written(StoredHead written)) {
             Manifest before = stored.head().manifest();
             stored = written;
@@ -268,7 +282,7 @@ final class Checkpointer {
               instanceof HistoryStore.Replaced(Success<StoredHead>(StoredHead current))) {
             checkReplacement(current.head());
           }
-          callback.accept(result instanceof HistoryStore.Written);
+          outcome.complete(result instanceof HistoryStore.Written);
         });
   }
 

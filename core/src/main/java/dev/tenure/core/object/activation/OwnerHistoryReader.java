@@ -21,7 +21,8 @@ import java.util.function.Consumer;
 /**
  * Reads the history of an object on its owner, including the records that are not checkpointed. A
  * read that fails is repeated if the head has changed, because a checkpoint deletes the snapshot
- * that it supersedes.
+ * that it supersedes. A collector can do so as soon as the bucket has applied the head, which may
+ * be before the owner knows it.
  *
  * <p>Thread: the event loop.
  */
@@ -99,10 +100,19 @@ record OwnerHistoryReader(Ownership<?> ownership, Checkpointer checkpointer) {
     operation.accept(
         checkpointer.getHistory(),
         result -> {
-          if (result instanceof Failure<T> && revision != getHead().revision()) {
-            read(operation, callback);
+          Runnable finish =
+              () -> {
+                if (result instanceof Failure<T> && revision != getHead().revision()) {
+                  read(operation, callback);
+                } else {
+                  callback.accept(result);
+                }
+              };
+          if (result instanceof Failure<T> failure
+              && failure.cause() == HistoryResult.Cause.DAMAGED) {
+            checkpointer.awaitHeadWrite(finish);
           } else {
-            callback.accept(result);
+            finish.run();
           }
         });
   }
