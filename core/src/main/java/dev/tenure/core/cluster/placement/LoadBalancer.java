@@ -254,7 +254,12 @@ public final class LoadBalancer {
         report.isCongested() || isTargetCongested
             ? Math.max(PACE_STEP / 2, pace / 2)
             : Math.min(1, pace + PACE_STEP);
-    boolean hasExcess = fillState.hasExcess() && !report.isCongested();
+    // Any peer admits a shed socket. While one is filling, the excess belongs there.
+    boolean hasExcess =
+        fillState.hasExcess()
+            && !report.isCongested()
+            && filling.isEmpty()
+            && candidates.stream().noneMatch(candidate -> candidate.report().isCongested());
     Stream<LoadReport> uneven =
         Stream.concat(filling.stream(), Stream.of(report).filter(_ -> fillState.hasExcess()));
     SweepSchedule.Slice slice =
