@@ -398,8 +398,11 @@ public final class Actor implements ResidentObject, ObjectEndpoint, ActorHandle 
                     _ -> exchange.finish(new InvocationResult.Diverged(surviving)));
               }
             }
+            case HistoryResult.Failure<Position> _ when isStopping() -> admit(work, exchange);
+            // A stale owner may miss a blob that its successor has deleted.
             case HistoryResult.Failure<Position> failure ->
-                exchange.finish(new InvocationResult.Failed(failure.toError(), null));
+                submitOutput(
+                    _ -> exchange.finish(new InvocationResult.Failed(failure.toError(), null)));
           }
         });
   }

@@ -140,8 +140,10 @@ final class SessionOpener {
               switch (result) {
                 case HistoryResult.Success<Position>(Position surviving) ->
                     callback.accept(surviving);
+                // A stale owner may miss a blob that its successor has deleted.
                 case HistoryResult.Failure<Position> failure ->
-                    session.fail(failure.toError().withOutcome(Outcome.UNKNOWN));
+                    actor.submitOutput(
+                        _ -> session.fail(failure.toError().withOutcome(Outcome.UNKNOWN)));
               }
             });
   }
