@@ -7,6 +7,7 @@ import static dev.tenure.simulation.actor.ObjectFleet.toText;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tenure.api.Position;
+import dev.tenure.core.memory.MemoryPurpose;
 import dev.tenure.core.object.model.ActorConfig;
 import dev.tenure.core.object.model.ObjectDefinition;
 import dev.tenure.simulation.actor.ObjectFleet.Answer;
@@ -217,6 +218,25 @@ class TransactionTest {
     assertThat(socket.frames)
         .extracting(frame -> frame.getClass().getSimpleName())
         .containsExactly("Answer", "Change", "Message", "Confirm");
+  }
+
+  @Test
+  void countsRepliesAndTheirStoredCopiesWhileTheyCannotLeave() {
+    fleet.post(FIRST, "fill a 60000");
+    SimulatedNode owner = fleet.findOwner(FIRST);
+    var socket =
+        new TestSocket(
+            fleet, owner, FIRST, new ClientFrame.Hello("c", "", Position.START, 0, 0, List.of()));
+    socket.waitFor(ServerFrame.Welcome.class);
+    cutOffOwner(owner);
+
+    for (int number = 1; number <= 10; number++) {
+      socket.write(new ClientFrame.Send(number, 0, toBytes("get")));
+    }
+    fleet.runFor(Duration.ofMillis(500));
+
+    assertThat(owner.getCore().getContext().memory().getBudget().getUsedBytes(MemoryPurpose.OUTPUT))
+        .isGreaterThan(10 * 2 * 60_000);
   }
 
   @Test

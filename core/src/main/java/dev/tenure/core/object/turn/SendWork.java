@@ -80,12 +80,11 @@ public record SendWork(Session session, ClientFrame.Send send) implements Work {
               runtime.getMemory().checkStoredReply(message.reply.length);
             });
     connection.setChangeLogged(false);
+    byte[] outcome = encodeOutcome(connection, message.reply, refusal);
     transaction.applyUnchecked(
         new Operation.ClientMessage(
-            session.getClientId(),
-            send.number(),
-            send.confirmedThrough(),
-            encodeOutcome(connection, message.reply, refusal)));
+            session.getClientId(), send.number(), send.confirmedThrough(), outcome));
+    runtime.getOutput().addBytes(outcome.length);
     transaction.commit();
     answer(runtime, runtime.getPosition(), message.reply, refusal);
   }
@@ -167,6 +166,7 @@ public record SendWork(Session session, ClientFrame.Send send) implements Work {
             ? new ServerFrame.Confirm(send.number(), position, reply)
             : new ServerFrame.Reject(
                 send.number(), position, refusal.error().code(), refusal.error().message());
+    runtime.getOutput().addBytes(reply.length);
     runtime.emit(new Effect.Frame(session, frame, reply.length));
   }
 
