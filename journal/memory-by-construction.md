@@ -56,7 +56,23 @@ None has lasted an hour. The machine's load was 40 to 130 throughout.
   but that they were the cause is not established.
 - The next run of that seed failed the check of the live heap in its third round: 380 MiB against 253 reserved. The dump had two
   states of about 96 MiB, one of them reachable only from the running continuation of a history read, and 101 MiB were
-  reserved for states. A turn probably keeps the state of an object that has left. It is not fixed.
+  reserved for states. Clearing `PendingResult.runtime` would not have been enough: the continuation refers to the instance and
+  its context, and the read to the actor and its claim. The runtime and the claim now drop the state themselves (`DroppedStateTest`).
+
+## Loads invented from the user docs
+
+Single runs of 15 to 30 s on three nodes in cgroups of 1 GiB, with all clients on one node, and five busy cores for everything.
+
+| Load | Result |
+|---|---|
+| 9,000 Hellos with 64 mirrors of 1 KiB | `OutOfMemoryError` at 6,477 sockets. Mirrors are now reserved: 385 are admitted, and the rest get `overloaded`. |
+| 40 clients with 4,096 unconfirmed Sends each, and replies of 64 KiB | `OutOfMemoryError` within 13 s, because replies did not count toward a turn or the gate. With that fixed it took 29 s, and all three nodes ended. The dump has a `ByteWriter` of 68 MiB beside one client's outcomes of 68 MiB, so a `ClientWindow` is probably encoded in one piece. Not fixed. |
+| The same replies on 100 objects | `OutOfMemoryError` in 8 s. Probably every object starts a turn of 4 MiB after one check of the log's capacity. Not fixed. |
+| 12 concurrent transactions of 300,000 tiny writes | The kernel ends the node within 6 s. The collector's native memory peaked at 254 MiB. Reserving 96 bytes instead of 16 for each copy of an operation did not help, and was dropped. Not fixed. |
+| TLS: 600 sockets that send 1 MiB a second | `OutOfMemoryError` in one of two runs, as they disconnected. The cause is unknown. |
+| TLS: 3,000 first syncs that do not read, then 4,900 idle sockets, then 7,400 handshakes | 695 MiB of kernel buffers, which cgroup v1 keeps outside the limit, and 447 MiB of native memory. The kernel ended the node in the third step. 18,000 handshakes alone passed. |
+| 2,000 connections with pipelined requests that do not read | 422 MiB of kernel buffers beside a process of 858 MiB. |
+| Messages of 4 MiB of tiny frames; pings; chunks of one byte; answers of 8 MiB; large presence; ephemeral channels | No node ended. Other boards waited up to 3.8 s. |
 
 ## Not covered
 
