@@ -68,6 +68,15 @@ the later rows' p99 says little.
 The inline sync saves no CPU, because the loop then cycles faster. A shorter interval lowered p50 at no visible cost, since a thread that is 70% busy
 sleeps rarely anyway, so the interval is 200 µs.
 
+## Against `879ae66`
+
+[The performance page](../docs/performance.md#whiteboard-traffic) has three alternating pairs on the separate machine. They confirm less than the single runs above suggested.
+
+- At 30,000/s the CPU fell by a quarter, to 224 µs, and not to 186. Shards woke 12,000 times a second instead of 72,000, and waited 0.18 cores' worth instead of 1.63.
+- In the one undisturbed pair, p99 rose from 4.6 to 8.1 ms, and 6 of 80 seconds were slow instead of 2. I have not traced it. The inline sync and a late split are the first things to try without.
+- At 75,000/s the CPU did not change. All eight shards then have a thread, take 12 cores together, and wait 6 more, so the pool has nothing to merge. The output stage still sends 6.5 packets a write.
+- The goal was half the cost. What remains is the number of packets and the 16 objects that each touches.
+
 ## Wrong guesses and a bug
 
 - I expected the number of wake-ups to explain most of a write's cost. With a quarter of them, the shards still took 130 to 170 µs a write. A loopback send takes 11 µs there, half of it

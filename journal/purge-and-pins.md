@@ -65,3 +65,10 @@ It found none in the deletion log of images and snapshots, which starts at the c
 
 On MinIO this tells an unversioned bucket from a versioned one. With versioning suspended, MinIO reports no marker, so the
 older versions go unnoticed.
+
+## A head that the owner does not know yet
+
+Seed 1482 answered a purge with `corrupt_data`. An earlier purge's head write had timed out and was applied late. The collector read that head and
+deleted a dropped chunk, while the owner still read through its old manifest. Nothing was lost. The owner's rule, to repeat a failed read if the
+head has changed, now first waits for a head write in progress. A stale owner had the same false error for a client's position; that answer now passes the output gate.
+The second fix came from reading, and has no test of its own.
