@@ -40,7 +40,7 @@ export const CHECKS = {
   'a Change precedes its Confirm': checkChangeBeforeConfirm,
   'a client has one connection': checkOneConnection,
   'a move closes no socket on a running node': checkMoves,
-  'Activate keeps the connection while no node fails': checkMovedConnections,
+  'Activate keeps the connection, or is declined': checkMovedConnections,
   'a backup has every write that was visible at its start': checkBackups,
   'frames and responses are as documented': checkProtocol,
   'the cluster recovers, and no node exits by itself': checkCluster,
@@ -311,12 +311,10 @@ function* checkMoves({ run, board }: Subject): Violations {
   }
 }
 
-function* checkMovedConnections({ run, board }: Subject): Violations {
+function* checkMovedConnections({ board }: Subject): Violations {
   for (const replacement of board.replacements) {
-    const { mode, oldNodeUrl, oldConnectionId, newConnectionId } = replacement;
-    if (mode !== 'move' || newConnectionId === oldConnectionId) continue;
-    const period = findMovePeriod(run, replacement.openedAt, replacement.welcomedAt ?? Infinity);
-    if (period && oldNodeUrl !== period.drainedUrl) {
+    const { mode, oldConnectionId, newConnectionId = oldConnectionId } = replacement;
+    if (mode === 'move' && newConnectionId !== oldConnectionId) {
       yield `the connection has a new id: ${JSON.stringify(replacement)}`;
     }
   }

@@ -19,6 +19,7 @@ export const SERVER_FRAME = {
   close: 79,
   window: 80,
   ready: 81,
+  move: 82,
 };
 
 export const OPERATION_CODES: Record<WriteKind, number> = {

@@ -69,6 +69,8 @@ function printSummary(run: RunRecord): void {
       replacements.filter(({ oldCloseCode }) => oldCloseCode === 'connection_replaced').length,
     'moved connections': ({ replacements }) =>
       replacements.filter((item) => item.newConnectionId === item.oldConnectionId).length,
+    'of them after a Move frame': ({ replacements }) =>
+      replacements.filter((item) => item.moveTicket && item.newConnectionId).length,
     'sockets that followed a move': ({ ownerChangeTimes }) =>
       ownerChangeTimes.filter((time) => findMovePeriod(run, time)).length,
     'backed-up states': ({ backups }) => backups.length,

@@ -74,15 +74,10 @@ const MUTATIONS: Record<Claim, Mutation[]> = {
   'a move closes no socket on a running node': [
     (_, run) => run.movePeriods.push({ start: 0, end: Infinity }),
   ],
-  'Activate keeps the connection while no node fails': [
-    (board, run) => {
-      const replacement = findItem(
-        board.replacements,
-        (item) => item.newConnectionId === item.oldConnectionId,
-      );
-      replacement.oldConnectionId++;
-      run.movePeriods = [{ start: replacement.openedAt, end: replacement.welcomedAt ?? 0 }];
-    },
+  'Activate keeps the connection, or is declined': [
+    (board) =>
+      findItem(board.replacements, (item) => item.newConnectionId === item.oldConnectionId)
+        .oldConnectionId++,
   ],
   'a backup has every write that was visible at its start': [
     (board) => Object.assign(findLatestBackup(board), { position: INITIAL_POSITION, entries: [] }),

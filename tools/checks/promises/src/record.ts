@@ -109,11 +109,10 @@ export interface Replacement {
   session: string;
   /** `move` is a standby that is activated with `oldConnectionId`, and `standby` one with 0. */
   mode: 'hello' | 'standby' | 'move';
-  oldNodeUrl: string;
+  /** The ticket of the Move frame that asked for the socket. */
+  moveTicket?: number;
   oldConnectionId: number;
-  openedAt: number;
   newConnectionId?: number;
-  welcomedAt?: number;
   oldCloseCode?: string;
   /** When the old socket got the answer to a Query that followed the new socket's Welcome. */
   oldAnsweredAt?: number;
@@ -195,9 +194,8 @@ export function createBoardRecord(name: string): BoardRecord {
   };
 }
 
-/** Returns the period that contains all of the interval from `start` to `end`. */
-export function findMovePeriod(run: RunRecord, start: number, end = start): MovePeriod | undefined {
-  return run.movePeriods.find((period) => period.start <= start && end <= period.end);
+export function findMovePeriod(run: RunRecord, time: number): MovePeriod | undefined {
+  return run.movePeriods.find(({ start, end }) => start <= time && time <= end);
 }
 
 export function startSession(board: BoardRecord, clientName: string): Session {

@@ -27,7 +27,6 @@ export class ReplacedSocket {
 
   handleNewWelcome(connectionId: number): void {
     this.replacement.newConnectionId = connectionId;
-    this.replacement.welcomedAt ??= performance.now();
     if (!this.hasSentProbe) this.sendProbe();
   }
 

@@ -18,6 +18,9 @@ export const BOARD_NAMES = [
   ' \u0130\u0131"\\',
 ];
 
+/** The sockets of these boards follow a Move. One socket that does not keeps its object in place. */
+export const MOVABLE_BOARD_NAMES = BOARD_NAMES.slice(3);
+
 // The last two sort differently in UTF-8 and UTF-16.
 const IDS = [
   ...['a', 'A', 'Aa', '..', 'a/b', '%41+ ', '\0', '\ufeffx', '\u00e9', 'e\u0301', '__proto__'],

@@ -8,7 +8,12 @@ import { Mirrors } from './mirrors.js';
 import { getLastPosition, observePosition, startSession } from './record.js';
 import type { Entries, Position, Replacement, Session } from './record.js';
 import { ReplacedSocket } from './replaced-socket.js';
-import { COUNTER_PREFIX, createCounterEntries, createWrite } from './requests.js';
+import {
+  COUNTER_PREFIX,
+  createCounterEntries,
+  createWrite,
+  MOVABLE_BOARD_NAMES,
+} from './requests.js';
 import { drawReadKey, drawWriteKind, getId, type PendingWrite } from './requests.js';
 
 const MAX_PENDING_COUNT = 200;
@@ -71,7 +76,7 @@ export class SocketClient implements Client {
     const now = performance.now();
     const connection = this.connection;
     if (!connection) {
-      if (now >= this.resumeAt) this.openConnection();
+      if (now >= this.resumeAt) this.openConnection(this.options.nodeUrls);
       return;
     }
     if (now > (connection.disconnectAt ?? connection.lastInputAt + timeoutMillis)) {
@@ -101,7 +106,7 @@ export class SocketClient implements Client {
       connection.disconnectAt ??= now + random.drawInteger(400);
     }
     if (now >= this.resumeAt) this.sendWrites(connection);
-    if (mayStartRequest && !this.isViewer && phase.isWithinBudget && random.drawBoolean(0.01)) {
+    if (mayStartRequest && !this.isViewer && random.drawBoolean(0.01)) {
       this.replaceConnection(connection);
     }
   }
@@ -123,28 +128,34 @@ export class SocketClient implements Client {
     this.resumeAt = performance.now() + this.options.random.drawInteger(400);
   }
 
-  private replaceConnection({ socket, nodeUrl, connectionId, disconnectAt }: Connection): void {
-    if (connectionId === undefined || disconnectAt !== undefined) return;
+  private replaceConnection(connection: Connection, moveTicket?: number): void {
+    const { socket, nodeUrl, connectionId, disconnectAt } = connection;
+    const { nodeUrls, phase, random } = this.options;
+    if (connectionId === undefined || disconnectAt !== undefined || !phase.isWithinBudget) return;
+    const isMove = moveTicket !== undefined;
     const replacement: Replacement = {
       session: this.session.name,
-      mode: this.options.random.drawItem(['hello', 'standby', 'move'] as const),
-      oldNodeUrl: nodeUrl,
+      moveTicket,
+      mode: isMove ? 'move' : random.drawItem(['hello', 'standby', 'move'] as const),
       oldConnectionId: connectionId,
-      openedAt: performance.now(),
     };
     this.options.board.replacements.push(replacement);
     const replacedSocket = new ReplacedSocket(socket, replacement);
     this.replacedSockets = [...this.replacedSockets.filter((old) => old.isOpen()), replacedSocket];
     this.mirrors.suspendAll();
-    this.openConnection(replacedSocket);
+    this.openConnection(
+      nodeUrls.filter((url) => !isMove || url !== nodeUrl),
+      replacedSocket,
+    );
   }
 
-  private openConnection(replacedSocket?: ReplacedSocket): void {
-    const { board, nodeUrls, random } = this.options;
+  private openConnection(nodeUrls: string[], replacedSocket?: ReplacedSocket): void {
+    const { board, random } = this.options;
     const query = `?displayName=${this.clientId}&subscribe=${String(this.isSubscribed)}`;
     const path = `/objects/board/${encodeURIComponent(board.name)}${query}`;
     const nodeUrl = random.drawItem(nodeUrls);
-    const socket = new WebSocket(nodeUrl + path, 'tenure.v1');
+    const offers = replacedSocket?.replacement.moveTicket === undefined ? [] : ['tenure.move'];
+    const socket = new WebSocket(nodeUrl + path, ['tenure.v1', ...offers]);
     const now = performance.now();
     const connection: Connection = {
       socket,
@@ -184,7 +195,7 @@ export class SocketClient implements Client {
     return this.confirmedThrough + lastIndex + 1;
   }
 
-  private sendHello({ socket, isStandby }: Connection): void {
+  private sendHello({ socket, isStandby, replacedSocket }: Connection): void {
     const oldest = this.pendingWrites[0]?.write;
     const resendAgeMillis = oldest?.mayBeApplied ? Math.ceil(performance.now() - oldest.sentAt) : 0;
     const mirrors = this.mirrors.listPositions();
@@ -199,6 +210,8 @@ export class SocketClient implements Client {
         ...mirrors.flat(),
         '',
         Number(isStandby),
+        Number(MOVABLE_BOARD_NAMES.includes(this.options.board.name)),
+        replacedSocket?.replacement.moveTicket ?? 0,
       ]),
     );
     if (!isStandby) this.resendQueries();
@@ -291,6 +304,9 @@ export class SocketClient implements Client {
         break;
       case SERVER_FRAME.ready:
         this.activateStandby(connection);
+        break;
+      case SERVER_FRAME.move:
+        this.replaceConnection(connection, body.readVarint());
         break;
       case SERVER_FRAME.presence:
         this.handlePresence(connection, body);
