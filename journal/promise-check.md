@@ -167,3 +167,29 @@ budget is a range and not one number; and half of the fault runner's boards no l
 The scenario `large-tail` got a larger heap: its tail exceeded the log's limit, and it times out on 0.1.0 too.
 
 The fault runner's nodes see two cores, and so had one shard each. With two, the other 41 scenarios passed.
+
+## Fourth round: moves, single connections and backups
+
+Epochs from the clock, pulled output, moves with one head write and backup generations came after the runs above. The
+check first ran unchanged, and none of its assumptions had to be replaced. It now has 26 episodes and these additions:
+
+| Claim | Check |
+|---|---|
+| A client has one connection | Clients open a second socket beside the first. The two must not both answer Queries, the old one must close, and no client may be present twice. |
+| Activate moves a connection | A Welcome after an Activate with the old id has that id. The mirror checks span both sockets. |
+| A move closes no socket | No running node closes a socket during a drain or a rebalancing. A third episode kills the source or a target of a drain. |
+| A backup is a cut after its start | Backups run beside all faults within the budget. Each generation, and the restored latest one, equals the history at a position no lower than any that a client had received at its start. |
+| Epochs come from the clock | No board's first epoch is below the start time of the run. |
+
+| Seed | Product | Check | Nodes | Writes | Mirror steps | Replaced sockets | Backups published; refused | Planted defects | Result |
+|---|---|---|---|---|---|---|---|---|---|
+| 101 | `cdab178` | unchanged | 3 | 263,889 | 1,704,198 | | | 27 | passed |
+| 102 | `0921395` | 4 episodes, no Move frames | 3 | 113,377 | 743,725 | 365 | | 34 | passed |
+| 103 | `8ce1a96` | no Move frames | 4 | 377,898 | 2,421,819 | 1,173 | 33; 4 | 35 | passed |
+| 104 | `20def2c` | complete | 3 | 299,414 | 1,826,223 | 13,729 | 32; 2 | 36 | passed |
+
+No promise was violated. The new claims were shown to fail only on planted defects, not on a broken build.
+
+The client answers a Move with a random other node, not in its URL order, which is probably why seed 104 has 12,885 such
+moves. It also ignores the old socket once it opens the new one, so it does not check that Messages continue across a move.
+No node is started on the restored backup.
