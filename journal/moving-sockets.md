@@ -73,3 +73,9 @@ the others' slow start had refused them. No other node lacked enough to fill, so
 The repeat had 868 bytes, 94.8%, and 1,269 to 1,802 sockets, which still misses 800 bytes and 95%. It started with 5.4% forwarded, and a
 scale-out does not repair that: a probe is admitted only by a filling node or the owner, so sockets at the owner never go to their own node.
 A rolling restart does repair it. The next step is to probe every object that has forwarded sockets, and to admit a probe where the object has others.
+
+## A move that meets a bucket outage
+
+`short-outages` and `corrupt-journal` each failed once with one board stalled. In the second, the board's last write was at the outage's start, three seconds after the nodes'
+start. Sockets had moved, no object had yet, and the owner was retrying a head. New nodes are filling, so moves were frequent just when the scenarios began their
+outage. An owner cannot resume while its transfer may have been applied, so the stall stays. The scenarios now start once no node is filling.

@@ -80,6 +80,20 @@ final class FaultContext implements AutoCloseable {
     log("all logs have their full ensemble");
   }
 
+  /**
+   * Waits until the moves that follow the nodes' start have ended. A board whose move meets a
+   * bucket outage stalls until the outage ends, and scenarios wait for progress within one.
+   */
+  void waitUntilPlacementSettles() {
+    Polling.waitUntil(
+        "no node is filling",
+        Duration.ofSeconds(60),
+        () ->
+            getRunningNodes().stream()
+                .allMatch(node -> node.sumMetric("tenure_placement_filling") == 0));
+    log("no node is filling");
+  }
+
   /** Replaces the bucket's faults. It always has the latency of S3. */
   void setBucketFaults(String... rules) {
     log("bucket faults: " + List.of(rules));

@@ -71,6 +71,7 @@ record ScenarioRunner(
     try {
       context.clearBucketFaults();
       context.waitUntilHealthy();
+      context.waitUntilPlacementSettles();
       context.runLoad(1);
       scenario.steps().accept(context);
       context.healFaults();
