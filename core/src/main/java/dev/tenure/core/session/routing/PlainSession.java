@@ -90,6 +90,8 @@ final class PlainSession extends GatewaySession {
   @Override
   void handleEnded() {
     removeFromMover.run();
+    // Their reservation ends here, but the timer of handleClosed can still refer to this session.
+    unacknowledged.clear();
   }
 
   @Override
