@@ -27,6 +27,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -78,10 +79,14 @@ class ObjectCommandScenarioTest {
               }
             });
 
-    var done = (Done) notes.execute(ID, new Restore(new HistoryPoint.AtTime(timeMillis)));
+    var restore = new Restore(new HistoryPoint.AtTime(timeMillis));
+    var done = new AtomicReference<Done>();
+    Map<String, Long> requests =
+        notes.countRequests(() -> done.set((Done) notes.execute(ID, restore)));
 
     // The first write precedes the object's stop, and holds only its own 20 records.
-    assertThat(headSequences).containsExactly(20L, done.position().sequence());
+    assertThat(requests).containsEntry("PUT heads", 2L);
+    assertThat(headSequences).containsExactly(20L, done.get().position().sequence());
     assertThat(notes.access.verify(ID).values()).hasSize(10).containsOnly(value);
   }
 
