@@ -170,7 +170,7 @@ final class DiskFaults {
       boolean isFileCopy =
           world.drawChance(0.3) || (!unrevealed.isEmpty() && checker.getBudget().isLossAllowed());
       directory.getJournal().isFileCopy = isFileCopy || backup.isFileCopy();
-      if (!isFileCopy) {
+      if (!directory.getJournal().isFileCopy) {
         unrevealed.forEach(
             lease -> checker.getBudget().recordUndetectedRollback(lease.incarnation()));
       }
