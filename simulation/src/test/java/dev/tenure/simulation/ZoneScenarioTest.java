@@ -79,13 +79,13 @@ class ZoneScenarioTest {
     assertThat(writeFor(Duration.ofSeconds(15))).as("the answers during the outage").isNotEmpty();
   }
 
-  @Test
-  @ExpectedFailure(message = "the answers during the outage")
-  void confirmsInABucketOutageThatStartsAfterTheOtherZoneHasRejoined() {
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 4, 20})
+  void confirmsInABucketOutageThatStartsAfterTheOtherZoneHasRejoined(int pauseSeconds) {
     SimulatedNode otherZone = addNodes("zone-0", "zone-1").getLast();
     activateObjectOnOwner();
     Runnable resume = otherZone.suspend(true);
-    assertThat(writeFor(Duration.ofSeconds(4))).isNotEmpty();
+    assertThat(writeFor(Duration.ofSeconds(pauseSeconds))).isNotEmpty();
     resume.run();
     cluster.runFor(Duration.ofSeconds(1));
     cluster.waitUntil("the other zone is ready", otherZone::isReady);

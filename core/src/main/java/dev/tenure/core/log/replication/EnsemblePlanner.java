@@ -13,6 +13,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -26,6 +27,7 @@ import org.jspecify.annotations.Nullable;
 final class EnsemblePlanner {
   static final long LOCAL_COPY_ID = Lease.OWNER_COPY_ID;
   private static final int FOLLOWER_COUNT = Lease.MAX_COPY_COUNT - 1;
+  private static final long ZONE_RETRY_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
 
   private final ClusterContext context;
   private final Membership membership;
@@ -115,7 +117,36 @@ final class EnsemblePlanner {
     } else {
       // During a repair, recruits that fail slowly would otherwise take turns forever.
       removeExpired(excludedUntilNanos, nowNanos);
+      if (getRemotes(target).noneMatch(remote -> isInOtherZone(remote.getPeer()))) {
+        retryOtherZones(nowNanos);
+      }
     }
+  }
+
+  /**
+   * Without a follower in another zone, only the bucket confirms writes (R1), and none can be
+   * recruited during an outage. So a node that has recovered or rejoined must be found early.
+   */
+  private void retryOtherZones(long nowNanos) {
+    long latestEndNanos = nowNanos - ZONE_RETRY_NANOS + getExclusionNanos();
+    if (excludedUntilNanos
+        .entrySet()
+        .removeIf(
+            entry -> isInOtherZone(entry.getKey()) && latestEndNanos - entry.getValue() > 0)) {
+      ranking = null;
+    }
+    if (membership.mayHaveOtherZone()
+        && rankedMembers.stream().noneMatch(member -> isInOtherZone(member.peer()))) {
+      membership.refreshIfOlderThan(ZONE_RETRY_NANOS);
+    }
+  }
+
+  private boolean isInOtherZone(Peer peer) {
+    return !peer.zone().equals(context.localPeer().zone());
+  }
+
+  private long getExclusionNanos() {
+    return context.config().getLeaseNanos() / 4;
   }
 
   /** Returns the first offset that any follower of the lease holds, or 0 if there is none. */
@@ -171,7 +202,7 @@ final class EnsemblePlanner {
         slowUntilNanos.put(remote.getPeer(), nowNanos + 10 * leaseNanos);
       }
       if (health != Health.HEALTHY
-          && excludedUntilNanos.put(remote.getPeer(), nowNanos + leaseNanos / 4) == null) {
+          && excludedUntilNanos.put(remote.getPeer(), nowNanos + getExclusionNanos()) == null) {
         ranking = null;
       }
     }
