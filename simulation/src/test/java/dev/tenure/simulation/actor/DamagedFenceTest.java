@@ -7,6 +7,7 @@ import dev.tenure.core.log.segment.Segment;
 import dev.tenure.simulation.fleet.SimulatedNode;
 import dev.tenure.simulation.port.BucketStore;
 import java.time.Duration;
+import java.util.Map;
 import java.util.Optional;
 import org.junit.jupiter.api.Test;
 
@@ -17,6 +18,38 @@ class DamagedFenceTest {
 
   @Test
   void drainEmptiesADamagedFinalSegment() {
+    Segment original = fenceLog();
+    String key = Segment.getKey(original.incarnation(), original.slot());
+
+    bucket.corruptBody(key);
+    objects.runFor(Duration.ofMinutes(2));
+
+    assertThat(bucket.getBody(key)).isEqualTo(original.removeEntries().encode());
+    assertThat(objects.get(FIRST, "get").body()).isEqualTo("a=2");
+  }
+
+  @Test
+  void drainEmptiesAFenceThatIsRepairedBetweenItsReadAndWrite() {
+    Segment original = fenceLog();
+    String key = Segment.getKey(original.incarnation(), original.slot());
+    bucket.corruptBody(key);
+    setConflictingPrefix(key);
+    objects.runFor(Duration.ofMinutes(2));
+    assertThat(objects.getEventCount("log_drained")).isPositive();
+
+    bucket.replaceKeys(key, Map.of(key, original.encode()));
+    setConflictingPrefix(null);
+    objects.runFor(Duration.ofMinutes(2));
+
+    assertThat(bucket.getBody(key)).isEqualTo(original.removeEntries().encode());
+  }
+
+  private void setConflictingPrefix(String prefix) {
+    objects.fleet.getNodes().forEach(node -> node.getBucketFaults().conflictingPrefix = prefix);
+  }
+
+  /** Kills an owner with a write that is not uploaded, and returns its log's final segment. */
+  private Segment fenceLog() {
     objects.post(FIRST, "put a 1");
     objects.runFor(Duration.ofSeconds(5));
     SimulatedNode owner = objects.findOwner(FIRST);
@@ -28,13 +61,7 @@ class DamagedFenceTest {
     objects.waitUntil("the log is fenced", () -> findFinalSegment(prefix).isPresent());
     Segment original = findFinalSegment(prefix).orElseThrow();
     assertThat(original.run().entries()).isNotEmpty();
-    String key = Segment.getKey(original.incarnation(), original.slot());
-
-    bucket.corruptBody(key);
-    objects.runFor(Duration.ofMinutes(2));
-
-    assertThat(bucket.getBody(key)).isEqualTo(original.removeEntries().encode());
-    assertThat(objects.get(FIRST, "get").body()).isEqualTo("a=2");
+    return original;
   }
 
   private Optional<Segment> findFinalSegment(String prefix) {

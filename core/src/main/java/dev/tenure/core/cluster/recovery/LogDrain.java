@@ -145,8 +145,21 @@ final class LogDrain {
                 emptied.ifPresentOrElse(
                     body ->
                         new ConditionalWriter(cluster.cleanupBucket())
-                            .write(key, found.etag(), body, _ -> onEmptied.run()),
+                            .write(
+                                key,
+                                found.etag(),
+                                body,
+                                outcome -> handleFenceWrite(slot, outcome, onEmptied)),
                     onEmptied));
+  }
+
+  /** The other writer may be a late {@link SegmentRepair}, which stores the entries again. */
+  private void handleFenceWrite(long slot, ConditionalWriter.Outcome outcome, Runnable onEmptied) {
+    switch (outcome) {
+      case ConditionalWriter.Applied _ -> onEmptied.run();
+      case ConditionalWriter.Superseded(Bucket.Found current) ->
+          emptyFence(slot, current, onEmptied);
+    }
   }
 
   /**
