@@ -7,8 +7,8 @@
 **Cause.** The Refresh waits in the socket behind the Send, and the node closes the socket when the token expires.
 
 **Fix.** A node must close at the expiry, and a client cannot interrupt a WebSocket message. During an upload, both libraries therefore
-repeat the Refresh on a standby socket, and the node applies it to the active socket of the same object, principal and client id.
-The earlier Refreshes on that socket are skipped, because their tokens may have expired on the way. No frame has changed, and an
+repeat the Refresh on a standby socket, and the node applies it to the [socket that it names](standby-token-reaches-another-socket.md).
+The earlier Refreshes on that socket are skipped, because their tokens may have expired on the way. An
 earlier node only refreshes the standby.
 
 **Cost.** One short connection and three more calls of the access rule for each refresh during an upload, and a map entry for each

@@ -1,3 +1,4 @@
+import type { Refresh } from './client-frames.js';
 import { TenureError } from './errors.js';
 import type { ClientOptions } from './options.js';
 import { FrameSocket, type SocketListener, type SocketOptions } from './socket.js';
@@ -12,11 +13,17 @@ export interface AttemptListener extends Omit<SocketListener, 'onOpen'> {
   onOpen(socket: FrameSocket, token: string): void;
 }
 
+/** The id is random, because several pages may use the client id of a stored queue. */
+function createSocketId(): number {
+  return 1 + Math.floor(Math.random() * 2 ** 48);
+}
+
 /** One connection to one URL: it gets a token, opens a socket, and keeps the token fresh. */
 export class Attempt {
   readonly url: URL;
   /** The id in this attempt's Hello, once that is sent. */
   clientId = '';
+  readonly socketId = createSocketId();
   listener: AttemptListener;
   readonly #token: ClientOptions['token'];
   readonly #options: SocketOptions;
@@ -24,6 +31,7 @@ export class Attempt {
   #refreshStandby: FrameSocket | undefined;
   /** The timeout of the token provider, or the next refresh. */
   #timer: ReturnType<typeof setTimeout> | undefined;
+  #lastRefreshNumber = 0;
   #isActivated = false;
   #isClosed = false;
 
@@ -78,11 +86,12 @@ export class Attempt {
     }
     this.#timer = setTimeout(() => {
       this.#requestToken((token, nextExpiresInMillis) => {
+        const refresh: Refresh = { type: 'refresh', token, number: ++this.#lastRefreshNumber };
         this.#refreshStandby?.close();
         this.#refreshStandby = socket.isTransferring
-          ? openRefreshStandby(this.#options, this.clientId, token)
+          ? openRefreshStandby(this.#options, this, refresh)
           : undefined;
-        socket.writeFrame({ type: 'refresh', token });
+        socket.writeFrame(refresh);
         socket.flush();
         this.#scheduleRefresh(socket, nextExpiresInMillis);
       });

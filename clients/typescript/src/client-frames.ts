@@ -25,6 +25,8 @@ export type ClientFrame =
       moveTicket?: number;
       /** Whether the client reads `isReplyErased` of a Confirm. */
       acceptsErasedReplies?: boolean;
+      /** Identifies this socket, or the one whose Refresh this standby carries. */
+      socketId?: number;
     }
   | {
       type: 'send';
@@ -35,11 +37,12 @@ export type ClientFrame =
     }
   | { type: 'query'; id: number; payload: Uint8Array }
   | { type: 'ephemeral'; channel: string; payload: Uint8Array }
-  | { type: 'refresh'; token: string }
+  | { type: 'refresh'; token: string; number: number }
   | { type: 'ping'; id: number; hasWaitingCalls: boolean }
   | { type: 'activate'; connectionId: number };
 
 export type Hello = Extract<ClientFrame, { type: 'hello' }>;
+export type Refresh = Extract<ClientFrame, { type: 'refresh' }>;
 
 const TYPE_CODES = { hello: 1, send: 2, query: 3, ephemeral: 4, refresh: 5, ping: 6, activate: 7 };
 
@@ -69,8 +72,11 @@ export function writeClientFrame(writer: ByteWriter, frame: ClientFrame): void {
       }
       body.writeString(frame.previousClientId ?? '').writeByte(frame.isStandby ? 1 : 0);
       body.writeByte(frame.isMovable ? 1 : 0).writeVarint(frame.moveTicket ?? 0);
-      if (frame.acceptsErasedReplies) {
-        body.writeByte(1);
+      if (frame.acceptsErasedReplies || frame.socketId) {
+        body.writeByte(frame.acceptsErasedReplies ? 1 : 0);
+      }
+      if (frame.socketId) {
+        body.writeVarint(frame.socketId);
       }
       break;
     case 'activate':
@@ -83,7 +89,7 @@ export function writeClientFrame(writer: ByteWriter, frame: ClientFrame): void {
       body.writeString(frame.channel).writeBytes(frame.payload);
       break;
     case 'refresh':
-      body.writeString(frame.token);
+      body.writeString(frame.token).writeVarint(frame.number);
       break;
     case 'ping':
       body.writeVarint(frame.id).writeByte(frame.hasWaitingCalls ? 1 : 0);

@@ -199,6 +199,7 @@ export class Connector {
       isMovable: this.#options.moveToOwner !== true,
       moveTicket,
       acceptsErasedReplies: true,
+      socketId: attempt.socketId,
     });
     if (this.#listener.hasPendingRequests()) {
       socket.announceWaitingCalls();

@@ -32,6 +32,8 @@ public sealed interface ClientFrame {
    * @param isMovable whether the client follows a {@link ServerFrame.Move}
    * @param moveTicket that of the Move for which this standby socket is opened, or 0
    * @param acceptsErasedReplies whether the client reads {@link ServerFrame.Confirm#isReplyErased}
+   * @param socketId distinguishes the sockets of one client, or 0. A standby that carries another
+   *     socket's {@link Refresh} has that socket's id.
    */
   record Hello(
       String clientId,
@@ -44,8 +46,37 @@ public sealed interface ClientFrame {
       boolean isStandby,
       boolean isMovable,
       long moveTicket,
-      boolean acceptsErasedReplies)
+      boolean acceptsErasedReplies,
+      long socketId)
       implements ClientFrame {
+    /** Creates a Hello without a {@code socketId}. */
+    public Hello(
+        String clientId,
+        String token,
+        Position lastPosition,
+        long confirmedThrough,
+        long resendAgeMillis,
+        List<Mirror> mirrors,
+        String previousClientId,
+        boolean isStandby,
+        boolean isMovable,
+        long moveTicket,
+        boolean acceptsErasedReplies) {
+      this(
+          clientId,
+          token,
+          lastPosition,
+          confirmedThrough,
+          resendAgeMillis,
+          mirrors,
+          previousClientId,
+          isStandby,
+          isMovable,
+          moveTicket,
+          acceptsErasedReplies,
+          0);
+    }
+
     /** Creates a Hello of a client that does not accept erased replies. */
     public Hello(
         String clientId,
@@ -137,8 +168,16 @@ public sealed interface ClientFrame {
   /** Sent to other connections without the log; only the latest per channel matters. */
   record Ephemeral(String channel, byte[] payload) implements ClientFrame {}
 
-  /** Replaces the connection's token before it expires. */
-  record Refresh(String token) implements ClientFrame {}
+  /**
+   * Replaces the connection's token before it expires.
+   *
+   * @param number rises with each Refresh of a socket; 0 if the client does not number them
+   */
+  record Refresh(String token, long number) implements ClientFrame {
+    public Refresh(String token) {
+      this(token, 0);
+    }
+  }
 
   /**
    * Answered by the gateway with a Pong.

@@ -65,7 +65,7 @@ public final class ClientFrameCodec {
       case EPHEMERAL -> new Ephemeral(body.readString(), body.readBytes());
       case QUERY -> new Query(body.readVarint(), body.readBytes());
       case HELLO -> readHelloBody(body);
-      case REFRESH -> new Refresh(body.readString());
+      case REFRESH -> new Refresh(body.readString(), body.hasRemaining() ? body.readVarint() : 0);
       case PING -> new Ping(body.readVarint(), body.hasRemaining() && body.readBoolean());
       case ACTIVATE -> new Activate(body.readVarint());
       default -> throw new MalformedDataException("unknown client frame type " + type);
@@ -94,8 +94,11 @@ public final class ClientFrameCodec {
         writeHelloBody(writer, hello);
         yield HELLO;
       }
-      case Refresh(String token) -> {
+      case Refresh(String token, long number) -> {
         writer.writeString(token);
+        if (number != 0) {
+          writer.writeVarint(number);
+        }
         yield REFRESH;
       }
       case Ping(long id, boolean hasWaitingCalls) -> {
@@ -120,16 +123,19 @@ public final class ClientFrameCodec {
     for (Mirror mirror : hello.mirrors()) {
       writer.writeString(mirror.prefix()).writePosition(mirror.position());
     }
-    boolean hasMoveFields =
-        hello.isMovable() || hello.moveTicket() != 0 || hello.acceptsErasedReplies();
+    boolean hasErasureField = hello.acceptsErasedReplies() || hello.socketId() != 0;
+    boolean hasMoveFields = hello.isMovable() || hello.moveTicket() != 0 || hasErasureField;
     if (hello.isStandby() || !hello.previousClientId().isEmpty() || hasMoveFields) {
       writer.writeString(hello.previousClientId()).writeBoolean(hello.isStandby());
     }
     if (hasMoveFields) {
       writer.writeBoolean(hello.isMovable()).writeVarint(hello.moveTicket());
     }
-    if (hello.acceptsErasedReplies()) {
-      writer.writeBoolean(true);
+    if (hasErasureField) {
+      writer.writeBoolean(hello.acceptsErasedReplies());
+    }
+    if (hello.socketId() != 0) {
+      writer.writeVarint(hello.socketId());
     }
   }
 
@@ -163,6 +169,7 @@ public final class ClientFrameCodec {
         isStandby,
         isMovable,
         moveTicket,
-        body.hasRemaining() && body.readBoolean());
+        body.hasRemaining() && body.readBoolean(),
+        body.hasRemaining() ? body.readVarint() : 0);
   }
 }

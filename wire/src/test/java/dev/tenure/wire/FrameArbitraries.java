@@ -37,11 +37,13 @@ final class FrameArbitraries {
               random.nextBoolean() ? "" : drawText(),
               random.nextBoolean(),
               random.nextBoolean(),
+              random.nextBoolean() ? 0 : drawNumber(),
+              random.nextBoolean(),
               random.nextBoolean() ? 0 : drawNumber());
       case 1 -> new ClientFrame.Send(drawNumber(), drawNumber(), drawBytes());
       case 2 -> new ClientFrame.Query(drawNumber(), drawBytes());
       case 3 -> new ClientFrame.Ephemeral(drawText(), drawBytes());
-      case 4 -> new ClientFrame.Refresh(drawText());
+      case 4 -> new ClientFrame.Refresh(drawText(), random.nextBoolean() ? 0 : drawNumber());
       case 5 -> new ClientFrame.Activate(drawNumber());
       default -> new ClientFrame.Ping(drawNumber(), random.nextBoolean());
     };

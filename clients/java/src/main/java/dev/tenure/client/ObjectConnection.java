@@ -179,9 +179,8 @@ public final class ObjectConnection implements AutoCloseable {
 
   /** Extends the current socket's authorization. New sockets use the client's token supplier. */
   public void refreshToken(String token) {
-    var frame = new ClientFrame.Refresh(token);
-    requireValid(frame);
-    execute(() -> driver.sendRefresh(frame));
+    requireValid(new ClientFrame.Refresh(token));
+    execute(() -> driver.sendRefresh(token));
   }
 
   /**

@@ -15,10 +15,10 @@ import org.jspecify.annotations.Nullable;
  * <p>Thread: the fields are read on any, and their objects are used on the shard.
  */
 final class GatewayShard {
-  record ClientKey(ObjectId objectId, String principalName, String clientId) {}
+  record SocketKey(ObjectId objectId, String principalName, String clientId, long socketId) {}
 
-  /** Each client's latest {@code tenure.v1} socket that is not a standby. */
-  final Map<ClientKey, WebSocketHandler> activeSockets = new HashMap<>();
+  /** The {@code tenure.v1} sockets that have a {@code socketId} and are not standbys. */
+  final Map<SocketKey, WebSocketHandler> activeSockets = new HashMap<>();
 
   final CoreLoop loop;
   final IoWorker worker;

@@ -27,13 +27,7 @@ final class SocketAuthorization {
   private String principalName = "";
   private @Nullable Future<?> expiryTimer;
   private @Nullable String waitingToken;
-
-  /** The hash of the last token that the socket itself has delivered. */
-  private int lastTokenHash;
-
-  /** The hash of a token that a standby has delivered, until the socket delivers it too. */
-  private @Nullable Integer awaitedTokenHash;
-
+  private long lastRefreshNumber;
   private long reservedClaimBytes;
   private boolean isChecking;
 
@@ -75,19 +69,12 @@ final class SocketAuthorization {
     onReserved.accept(principal);
   }
 
-  /** Skips the tokens that precede one from a standby, because they may have expired in transit. */
-  void refreshInOrder(String token, Consumer<Principal> onRefreshed) {
-    lastTokenHash = token.hashCode();
-    if (awaitedTokenHash == null || awaitedTokenHash == lastTokenHash) {
-      awaitedTokenHash = null;
-      refresh(token, onRefreshed);
+  /** Ignores a Refresh that its own copy or a later one has overtaken on another socket. */
+  void handleRefresh(ClientFrame.Refresh frame, Consumer<Principal> onRefreshed) {
+    if (frame.number() == 0 || frame.number() > lastRefreshNumber) {
+      lastRefreshNumber = Math.max(lastRefreshNumber, frame.number());
+      refresh(frame.token(), onRefreshed);
     }
-  }
-
-  /** Applies a token from a standby, which the client has also written to this socket. */
-  void refreshOutOfOrder(String token, Consumer<Principal> onRefreshed) {
-    awaitedTokenHash = token.hashCode() == lastTokenHash ? null : token.hashCode();
-    refresh(token, onRefreshed);
   }
 
   private void refresh(String token, Consumer<Principal> onRefreshed) {

@@ -42,7 +42,9 @@ final class WebSocketHandler implements ClientConnection.Protocol, WebSocketRead
   /** The message that the session has not taken whole. */
   private MessageBuffer.@Nullable Message message;
 
-  private GatewayShard.@Nullable ClientKey clientKey;
+  /** Null unless the Hello has a {@code socketId}. */
+  private GatewayShard.@Nullable SocketKey socketKey;
+
   private boolean isStandby;
   private boolean isText;
   private @Nullable ClientFrame nextFrame;
@@ -193,8 +195,8 @@ final class WebSocketHandler implements ClientConnection.Protocol, WebSocketRead
 
   private void handleFrame(ClientFrame frame) {
     if (hasSession) {
-      if (frame instanceof ClientFrame.Refresh(String token)) {
-        handleRefresh(token);
+      if (frame instanceof ClientFrame.Refresh refresh) {
+        handleRefresh(refresh);
       } else {
         if (isStandby && frame instanceof ClientFrame.Activate) {
           markActive();
@@ -209,17 +211,20 @@ final class WebSocketHandler implements ClientConnection.Protocol, WebSocketRead
   }
 
   /** A standby carries the Refresh of a socket whose own copy waits behind an upload. */
-  private void handleRefresh(String token) {
-    authorization.refreshInOrder(token, bridge::forwardPrincipal);
-    WebSocketHandler active = isStandby ? shard.activeSockets.get(clientKey) : null;
+  private void handleRefresh(ClientFrame.Refresh refresh) {
+    authorization.handleRefresh(refresh, bridge::forwardPrincipal);
+    WebSocketHandler active =
+        isStandby && refresh.number() > 0 ? shard.activeSockets.get(socketKey) : null;
     if (active != null && !active.isEnding()) {
-      active.authorization.refreshOutOfOrder(token, active.bridge::forwardPrincipal);
+      active.handleRefresh(refresh);
     }
   }
 
   private void markActive() {
     isStandby = false;
-    shard.activeSockets.put(clientKey, this);
+    if (socketKey != null) {
+      shard.activeSockets.put(socketKey, this);
+    }
   }
 
   private void handleHello(ClientFrame.Hello hello) {
@@ -241,8 +246,11 @@ final class WebSocketHandler implements ClientConnection.Protocol, WebSocketRead
     isAuthorizing = false;
     SessionRequest request = authorization.createSessionRequest(principal, hello);
     if (hello != null) {
-      clientKey =
-          new GatewayShard.ClientKey(request.objectId(), principal.name(), hello.clientId());
+      if (hello.socketId() != 0) {
+        socketKey =
+            new GatewayShard.SocketKey(
+                request.objectId(), principal.name(), hello.clientId(), hello.socketId());
+      }
       isStandby = hello.isStandby();
       if (!isStandby) {
         markActive();
@@ -329,7 +337,7 @@ final class WebSocketHandler implements ClientConnection.Protocol, WebSocketRead
       }
       releaseMessage();
     } while (!isFramed && !hasFailed && readFrame(input, Mode.READ_WITHOUT_CREDIT));
-    shard.activeSockets.remove(clientKey, this);
+    shard.activeSockets.remove(socketKey, this);
     bridge.reportClosed();
   }
 }

@@ -149,12 +149,12 @@ public final class ClientSession {
   /** Reports that a socket has opened. */
   public void handleConnected(String token) {
     handleHelloSent();
-    pendingHello = createHello(token, false, false, 0);
+    pendingHello = createHello(token, false, false, 0, 0);
   }
 
   /** Returns the Hello for a new socket. It is valid until the next frame is handled. */
   public ClientFrame.Hello createHello(
-      String token, boolean isStandby, boolean isMovable, long moveTicket) {
+      String token, boolean isStandby, boolean isMovable, long moveTicket, long socketId) {
     return new ClientFrame.Hello(
         clientId,
         token,
@@ -166,7 +166,8 @@ public final class ClientSession {
         isStandby,
         isMovable,
         moveTicket,
-        true);
+        true,
+        socketId);
   }
 
   /** Like {@link #handleConnected}, for a socket on which the transport has sent the Hello. */

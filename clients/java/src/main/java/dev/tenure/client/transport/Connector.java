@@ -67,6 +67,8 @@ final class Connector implements FrameSocket.Listener, ConnectionMove.Host {
 
   private @Nullable String ownerName;
   private long connectionId;
+  private long lastSocketId;
+  private long lastRefreshNumber;
   private long lastWriteNanos;
   private int backoffDoublings;
   private int refusedHelloCount;
@@ -125,7 +127,8 @@ final class Connector implements FrameSocket.Listener, ConnectionMove.Host {
     scheduleAttempt(minimumDelayMillis);
   }
 
-  void sendRefresh(ClientFrame.Refresh refresh) {
+  void sendRefresh(String token) {
+    var refresh = new ClientFrame.Refresh(token, ++lastRefreshNumber);
     refreshAfterStandbyHello = refresh;
     session.sendControlFrame(refresh);
     repeatRefreshDuringUpload(refresh);
@@ -143,7 +146,8 @@ final class Connector implements FrameSocket.Listener, ConnectionMove.Host {
     closeRefreshStandby();
     if (primary != null && primary.isUploading()) {
       var listener =
-          new StandbyRefresh(session.createHello(refresh.token(), true, false, 0), refresh);
+          new StandbyRefresh(
+              session.createHello(refresh.token(), true, false, 0, primary.getSocketId()), refresh);
       refreshStandby =
           new FrameSocket(
               eventLoop,
@@ -295,7 +299,8 @@ final class Connector implements FrameSocket.Listener, ConnectionMove.Host {
       refreshAfterStandbyHello = null;
     }
     socket.sendHello(
-        session.createHello(token, !socket.equals(primary), !options.movesToOwner(), moveTicket));
+        session.createHello(
+            token, !socket.equals(primary), !options.movesToOwner(), moveTicket, ++lastSocketId));
   }
 
   @Override

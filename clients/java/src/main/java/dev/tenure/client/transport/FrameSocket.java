@@ -56,6 +56,7 @@ final class FrameSocket implements Link.Handler, SilenceDetector.Handler {
   private final long startNanos;
   private @Nullable Link link;
   private int attemptNumber;
+  private long socketId;
   private boolean isOpen;
   private boolean isActivated;
 
@@ -105,6 +106,11 @@ final class FrameSocket implements Link.Handler, SilenceDetector.Handler {
     return attemptNumber;
   }
 
+  /** Returns the id in this socket's Hello. */
+  long getSocketId() {
+    return socketId;
+  }
+
   boolean isUploading() {
     return uploadPingId > 0;
   }
@@ -136,6 +142,7 @@ final class FrameSocket implements Link.Handler, SilenceDetector.Handler {
 
   /** Sends {@code hello} with a Ping, which measures the first round trip. */
   void sendHello(ClientFrame.Hello hello) {
+    socketId = hello.socketId();
     var frames = new ByteWriter();
     ClientFrameCodec.writeFrame(frames, hello);
     sendWithPing(frames, getTimestampMillis());

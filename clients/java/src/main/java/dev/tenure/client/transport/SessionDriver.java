@@ -81,8 +81,8 @@ public final class SessionDriver {
   }
 
   /** Does nothing while disconnected. */
-  public void sendRefresh(ClientFrame.Refresh refresh) {
-    connector.sendRefresh(refresh);
+  public void sendRefresh(String token) {
+    connector.sendRefresh(token);
   }
 
   /** Closes the socket and fails the pending calls. */

@@ -21,7 +21,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 final class RefreshRepetitionTest {
   private static final ServerFrame WELCOME =
       new ServerFrame.Welcome(1, Position.START, "owner", "");
-  private static final ClientFrame.Refresh LATE_REFRESH = new ClientFrame.Refresh("late");
+  private static final ClientFrame.Refresh LATE_REFRESH = new ClientFrame.Refresh("late", 2);
 
   private final EmbeddedChannel loop = new EmbeddedChannel();
   private final List<FakeLink> openLinks = new ArrayList<>();
@@ -45,7 +45,7 @@ final class RefreshRepetitionTest {
     driver.start();
     loop.runPendingTasks();
     openLinks.getFirst().receiveFrame(WELCOME);
-    driver.sendRefresh(new ClientFrame.Refresh("early"));
+    driver.sendRefresh("early");
     loop.runPendingTasks();
   }
 
@@ -94,8 +94,12 @@ final class RefreshRepetitionTest {
     loop.runPendingTasks();
     assertThat(openLinks).hasSize(2);
     assertThat(openLinks.getLast().listSentFrames(ClientFrame.Hello.class)).hasSize(1);
+    assertThat(openLinks)
+        .flatMap(link -> link.listSentFrames(ClientFrame.Hello.class))
+        .map(ClientFrame.Hello::socketId)
+        .containsExactly(1L, 2L);
     if (hasLateRefresh) {
-      driver.sendRefresh(LATE_REFRESH);
+      driver.sendRefresh(LATE_REFRESH.token());
       loop.runPendingTasks();
     }
     return openLinks.getLast();

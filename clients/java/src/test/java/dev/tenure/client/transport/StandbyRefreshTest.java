@@ -29,22 +29,23 @@ final class StandbyRefreshTest {
     loop.runPendingTasks();
     FakeLink primary = openLinks.getFirst();
     primary.receiveFrame(new ServerFrame.Welcome(1, Position.START, "owner", ""));
-    var first = new ClientFrame.Refresh("first");
-    var second = new ClientFrame.Refresh("second");
-    driver.sendRefresh(first);
+    var first = new ClientFrame.Refresh("first", 1);
+    var second = new ClientFrame.Refresh("second", 2);
+    driver.sendRefresh(first.token());
     driver.getSession().send(new byte[1_000_000], _ -> {});
     loop.runPendingTasks();
     assertThat(openLinks).containsExactly(primary);
 
-    driver.sendRefresh(second);
+    driver.sendRefresh(second.token());
     loop.runPendingTasks();
 
     FakeLink standby = openLinks.get(1);
     ClientFrame.Hello hello = standby.listSentFrames(ClientFrame.Hello.class).getFirst();
     assertThat(hello.isStandby()).isTrue();
     assertThat(hello.token()).isEqualTo("second");
-    assertThat(hello.clientId())
-        .isEqualTo(primary.listSentFrames(ClientFrame.Hello.class).getFirst().clientId());
+    ClientFrame.Hello primaryHello = primary.listSentFrames(ClientFrame.Hello.class).getFirst();
+    assertThat(hello.clientId()).isEqualTo(primaryHello.clientId());
+    assertThat(hello.socketId()).isPositive().isEqualTo(primaryHello.socketId());
     assertThat(standby.listSentFrames(ClientFrame.Refresh.class)).containsExactly(second);
     assertThat(primary.listSentFrames(ClientFrame.Refresh.class)).containsExactly(first, second);
     standby.receiveFrame(new ServerFrame.Ready());

@@ -14,7 +14,6 @@ import dev.tenure.harness.cluster.LocalCluster;
 import dev.tenure.harness.cluster.LocalNode;
 import dev.tenure.harness.cluster.LoopbackCertificate;
 import dev.tenure.harness.cluster.Polling;
-import dev.tenure.testing.ExpectedFailure;
 import dev.tenure.wire.ClientFrame;
 import dev.tenure.wire.ServerFrame;
 import io.netty.handler.ssl.SslContextBuilder;
@@ -38,6 +37,7 @@ import org.junit.jupiter.api.io.TempDir;
 /** Access rules, token expiry and TLS on the client port. */
 final class AccessTest {
   private static final String TARGET = "/objects/guarded/a";
+  private static final long SOCKET_ID = 2;
 
   @TempDir private static Path directory;
   private static LocalCluster cluster;
@@ -147,63 +147,81 @@ final class AccessTest {
 
   @Test
   void appliesTheRefreshOfAStandbyToTheSocketOfTheSameClient() throws IOException {
-    try (RawConnection active = RawConnection.openWebSocket(node, TARGET, RawConnection.FRAMED)) {
-      active.writeFrames(createHello("uploader", "ada:600000", false));
-      active.readFrame(ServerFrame.Welcome.class);
-
-      refreshOnStandby("uploader", "ada:700000");
-      refreshOnStandby("uploader", "bob:800000");
-      refreshOnStandby("another", "ada:800000");
+    try (RawConnection active = openActiveSocket("uploader", "ada:600000")) {
+      refreshOnStandby("uploader", SOCKET_ID, "ada:700000", 2);
+      refreshOnStandby("uploader", SOCKET_ID, "bob:800000", 8);
+      refreshOnStandby("another", SOCKET_ID, "ada:800000", 9);
       waitUntilObjectSeesToken(active, "ada:700000");
 
       // The first token precedes that of the standby, and would close the socket.
       active.writeFrames(
-          new ClientFrame.Refresh("bob:600000"),
-          new ClientFrame.Refresh("ada:700000"),
-          new ClientFrame.Refresh("ada:900000"));
+          new ClientFrame.Refresh("bob:600000", 1),
+          new ClientFrame.Refresh("ada:700000", 2),
+          new ClientFrame.Refresh("ada:900000", 3));
       waitUntilObjectSeesToken(active, "ada:900000");
 
-      refreshOnStandby("uploader", "ada:900000");
-      active.writeFrames(new ClientFrame.Refresh("ada:950000"));
+      refreshOnStandby("uploader", SOCKET_ID, "ada:900000", 3);
+      active.writeFrames(new ClientFrame.Refresh("ada:950000", 4));
       waitUntilObjectSeesToken(active, "ada:950000");
     }
   }
 
   @Test
-  @ExpectedFailure(message = "the socket has skipped its Refresh")
   void ignoresAStandbyTokenThatTheSocketHasReplaced() throws IOException {
-    try (RawConnection active = RawConnection.openWebSocket(node, TARGET, RawConnection.FRAMED)) {
+    try (RawConnection active = openActiveSocket("overtaken", "ada:600000")) {
       active.writeFrames(
-          createHello("overtaken", "ada:600000", false),
-          new ClientFrame.Refresh("ada:700000"),
-          new ClientFrame.Refresh("ada:800000"));
+          new ClientFrame.Refresh("ada:700000", 1), new ClientFrame.Refresh("ada:800000", 2));
       waitUntilObjectSeesToken(active, "ada:800000");
 
-      refreshOnStandby("overtaken", "ada:700000");
+      refreshOnStandby("overtaken", SOCKET_ID, "ada:700000", 1);
 
-      assertNextRefreshIsChecked(active, "overtaken");
+      assertKeepsTokenAndChecksNextRefresh(active, "overtaken", "ada:800000");
     }
   }
 
   @Test
-  @ExpectedFailure(message = "the socket has skipped its Refresh")
+  void ignoresAStandbyTokenThatAnotherStandbyHasReplaced() throws IOException {
+    try (RawConnection active = openActiveSocket("reordered", "ada:600000")) {
+      refreshOnStandby("reordered", SOCKET_ID, "ada:800000", 2);
+      waitUntilObjectSeesToken(active, "ada:800000");
+
+      refreshOnStandby("reordered", SOCKET_ID, "ada:700000", 1);
+
+      assertKeepsTokenAndChecksNextRefresh(active, "reordered", "ada:800000");
+    }
+  }
+
+  @Test
+  void appliesAStandbyRefreshThatReturnsToAnEarlierToken() throws IOException {
+    try (RawConnection active = openActiveSocket("returning", "ada:600000")) {
+      active.writeFrames(
+          new ClientFrame.Refresh("ada:700000", 1), new ClientFrame.Refresh("ada:800000", 2));
+      waitUntilObjectSeesToken(active, "ada:800000");
+
+      refreshOnStandby("returning", SOCKET_ID, "ada:700000", 3);
+
+      waitUntilObjectSeesToken(active, "ada:700000");
+    }
+  }
+
+  @Test
   void checksARefreshAfterTheStandbyTokenOfAnEarlierSocket() throws IOException {
-    try (RawConnection active = RawConnection.openWebSocket(node, TARGET, RawConnection.FRAMED)) {
-      active.writeFrames(createHello("moved", "ada:800000", false));
-      active.readFrame(ServerFrame.Welcome.class);
+    try (RawConnection active = openActiveSocket("moved", "ada:800000")) {
+      refreshOnStandby("moved", SOCKET_ID - 1, "ada:700000", 9);
 
-      refreshOnStandby("moved", "ada:700000");
-
-      assertNextRefreshIsChecked(active, "moved");
+      assertKeepsTokenAndChecksNextRefresh(active, "moved", "ada:800000");
     }
   }
 
   /** Checks run in order, so a refused Refresh closes the socket before a later token applies. */
-  private void assertNextRefreshIsChecked(RawConnection active, String clientId)
-      throws IOException {
-    active.writeFrames(new ClientFrame.Refresh("bob:900000"), new ClientFrame.Ping(1, false));
+  private void assertKeepsTokenAndChecksNextRefresh(
+      RawConnection active, String clientId, String token) throws IOException {
+    active.writeFrames(new ClientFrame.Query(1, new byte[0]));
+    assertThat(active.readFrame(ServerFrame.Answer.class).reply()).asString().contains(token);
+
+    active.writeFrames(new ClientFrame.Refresh("bob:900000", 3), new ClientFrame.Ping(1, false));
     ServerFrame frame = readFrameOrClose(active, ServerFrame.Pong.class);
-    refreshOnStandby(clientId, "ada:950000");
+    refreshOnStandby(clientId, SOCKET_ID, "ada:950000", 10);
     while (!(frame instanceof ServerFrame.Close close)) {
       if (frame instanceof ServerFrame.Answer answer) {
         assertThat(new String(answer.reply(), StandardCharsets.UTF_8))
@@ -226,14 +244,24 @@ final class AccessTest {
     }
   }
 
-  private static ClientFrame.Hello createHello(String clientId, String token, boolean isStandby) {
+  private static ClientFrame.Hello createHello(
+      String clientId, long socketId, String token, boolean isStandby) {
     return new ClientFrame.Hello(
-        clientId, token, Position.START, 0, 0, List.of(), "", isStandby, false, 0, false);
+        clientId, token, Position.START, 0, 0, List.of(), "", isStandby, false, 0, false, socketId);
   }
 
-  private void refreshOnStandby(String clientId, String token) throws IOException {
+  private RawConnection openActiveSocket(String clientId, String token) throws IOException {
+    RawConnection socket = RawConnection.openWebSocket(node, TARGET, RawConnection.FRAMED);
+    socket.writeFrames(createHello(clientId, SOCKET_ID, token, false));
+    socket.readFrame(ServerFrame.Welcome.class);
+    return socket;
+  }
+
+  private void refreshOnStandby(String clientId, long socketId, String token, long number)
+      throws IOException {
     try (RawConnection standby = RawConnection.openWebSocket(node, TARGET, RawConnection.FRAMED)) {
-      standby.writeFrames(createHello(clientId, token, true), new ClientFrame.Refresh(token));
+      standby.writeFrames(
+          createHello(clientId, socketId, token, true), new ClientFrame.Refresh(token, number));
       standby.readFrame(ServerFrame.Ready.class);
     }
   }
