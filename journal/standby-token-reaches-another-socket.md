@@ -10,9 +10,9 @@ that narrows access is ignored too. The test needed no upload, because a [late P
 socket's Refreshes until the token arrived there. A later socket never carries it.
 
 **Fix.** A Hello has an optional `socketId`, and a standby's Refresh applies only to the socket with the same id. The Java library counts its
-sockets. The TypeScript one draws 48 random bits, because several pages may use one stored client id. For the same reason, the
+sockets. The TypeScript one takes the time, because a later page may continue a stored client id. For the same reason, the
 [numbers of Refreshes](late-standby-restores-older-token.md) alone would not do: each page starts them at 1.
 
-**Cost.** Up to 7 bytes in a Hello, which earlier nodes ignore.
+**Cost.** Up to 8 bytes in a Hello, which earlier nodes ignore.
 
 **Tests.** `AccessTest.checksARefreshAfterTheStandbyTokenOfAnEarlierSocket`, `StandbyRefreshTest` and `RefreshRepetitionTest`.

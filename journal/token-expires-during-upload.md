@@ -14,7 +14,7 @@ earlier node only refreshes the standby.
 **Cost.** One short connection and three more calls of the access rule for each refresh during an upload, and a map entry for each
 socket. A load balancer that does not hash may send the standby to another node, where it has no effect.
 
-The TypeScript library [does not detect a backlog of small writes](refresh-behind-small-writes.md).
+A [backlog of small writes](refresh-behind-small-writes.md) counts as an upload too.
 
 **Test.** `signed-tokens.test.ts`, "confirms a write whose upload outlasts its token"; `StandbyRefreshTest`;
 `AccessTest.appliesTheRefreshOfAStandbyToTheSocketOfTheSameClient`.

@@ -6,6 +6,7 @@ import { openRefreshStandby } from './standby-refresh.js';
 
 const TOKEN_TIMEOUT_MILLIS = 30_000;
 const MIN_REFRESH_DELAY_MILLIS = 100;
+const MAX_STANDBY_DELAY_MILLIS = 1000;
 const MAX_TIMER_MILLIS = 2 ** 31 - 1;
 
 export interface AttemptListener extends Omit<SocketListener, 'onOpen'> {
@@ -13,9 +14,12 @@ export interface AttemptListener extends Omit<SocketListener, 'onOpen'> {
   onOpen(socket: FrameSocket, token: string): void;
 }
 
-/** The id is random, because several pages may use the client id of a stored queue. */
+let lastSocketId = 0;
+
+/** Ids follow the clock, because a later page may continue a stored client id. */
 function createSocketId(): number {
-  return 1 + Math.floor(Math.random() * 2 ** 48);
+  lastSocketId = Math.max(lastSocketId + 1, Date.now() * 1000);
+  return lastSocketId;
 }
 
 /** One connection to one URL: it gets a token, opens a socket, and keeps the token fresh. */
@@ -29,6 +33,7 @@ export class Attempt {
   readonly #options: SocketOptions;
   #socket: FrameSocket | undefined;
   #refreshStandby: FrameSocket | undefined;
+  #standbyTimer: ReturnType<typeof setTimeout> | undefined;
   /** The timeout of the token provider, or the next refresh. */
   #timer: ReturnType<typeof setTimeout> | undefined;
   #lastRefreshNumber = 0;
@@ -76,7 +81,7 @@ export class Attempt {
     this.#isClosed = true;
     clearTimeout(this.#timer);
     this.#socket?.close();
-    this.#refreshStandby?.close();
+    this.#cancelRefreshStandby();
   }
 
   #scheduleRefresh(socket: FrameSocket, expiresInMillis: number): void {
@@ -84,18 +89,39 @@ export class Attempt {
     if (delayMillis > MAX_TIMER_MILLIS) {
       return;
     }
+    const expiresAtMillis = performance.now() + expiresInMillis;
     this.#timer = setTimeout(() => {
       this.#requestToken((token, nextExpiresInMillis) => {
-        const refresh: Refresh = { type: 'refresh', token, number: ++this.#lastRefreshNumber };
-        this.#refreshStandby?.close();
-        this.#refreshStandby = socket.isTransferring
-          ? openRefreshStandby(this.#options, this, refresh)
-          : undefined;
-        socket.writeFrame(refresh);
-        socket.flush();
+        this.#sendRefresh(socket, token, expiresAtMillis - performance.now());
         this.#scheduleRefresh(socket, nextExpiresInMillis);
       });
     }, delayMillis);
+  }
+
+  /** Repeats the Refresh on a standby if it waits behind a large message, or many small ones. */
+  #sendRefresh(socket: FrameSocket, token: string, remainingMillis: number): void {
+    const refresh: Refresh = { type: 'refresh', token, number: ++this.#lastRefreshNumber };
+    const openStandbyIfDelayed = () => {
+      if (socket.isTransferring) {
+        this.#refreshStandby = openRefreshStandby(this.#options, this, refresh);
+      }
+    };
+    this.#cancelRefreshStandby();
+    socket.writeFrame(refresh);
+    socket.flush();
+    openStandbyIfDelayed();
+    // Before its Welcome, a socket carries no writes.
+    if (this.#refreshStandby === undefined && socket.isWelcomed) {
+      socket.beginTransfer();
+      const delayMillis = Math.min(remainingMillis / 4, MAX_STANDBY_DELAY_MILLIS);
+      this.#standbyTimer = setTimeout(openStandbyIfDelayed, Math.max(0, delayMillis));
+    }
+  }
+
+  #cancelRefreshStandby(): void {
+    clearTimeout(this.#standbyTimer);
+    this.#refreshStandby?.close();
+    this.#refreshStandby = undefined;
   }
 
   /** Calls `onToken` unless the attempt ends first. A failure or a timeout ends the attempt. */

@@ -41,9 +41,10 @@ export class FrameSocket {
   readonly #silenceDetector: SilenceDetector;
   readonly #assembler = new FrameAssembler();
   #batch = new ByteWriter();
-  /** The id of the Ping behind the last large transfer, until its Pong; otherwise 0. */
+  /** The id of the Ping behind the last transfer, until its Pong; otherwise 0. */
   #transferPingId = 0;
   #hasAnnouncedCalls = false;
+  #isWelcomed = false;
   #mayBeRefused: boolean;
 
   constructor(options: SocketOptions, listener: SocketListener) {
@@ -96,7 +97,11 @@ export class FrameSocket {
     return this.#socket.readyState === this.#socket.OPEN;
   }
 
-  /** Whether a frame that is written now may wait behind a large message. */
+  get isWelcomed(): boolean {
+    return this.#isWelcomed;
+  }
+
+  /** Whether a frame that is written now may wait behind earlier messages. */
   get isTransferring(): boolean {
     return this.#transferPingId > 0;
   }
@@ -129,8 +134,14 @@ export class FrameSocket {
       // The upload counts as a transfer only once the node has answered, at the latest this Ping.
       this.#sendPing();
       this.#socket.send(message);
-      this.#beginTransfer();
+      this.beginTransfer();
     }
+  }
+
+  /** Makes `isTransferring` true until the node has read all messages that were sent so far. */
+  beginTransfer(): void {
+    this.#transferPingId = getTimestampMillis() + 1;
+    this.#sendPing(this.#transferPingId);
   }
 
   /** Tells the node that calls wait for the Welcome, so that a failover serves this object early. */
@@ -175,8 +186,9 @@ export class FrameSocket {
     let hasUnreadInput = false;
     for (const frame of frames) {
       if (frame.type === 'welcome') {
+        this.#isWelcomed = true;
         // The state follows, and its first message may take many round trips.
-        this.#beginTransfer();
+        this.beginTransfer();
       } else if (frame.type === 'window') {
         this.#silenceDetector.isNodeOverloaded = frame.intervalMillis > 0;
       } else if (frame.type === 'pong') {
@@ -191,11 +203,6 @@ export class FrameSocket {
     }
     this.#silenceDetector.isTransferring =
       hasUnreadInput || this.#transferPingId > 0 || this.#assembler.hasIncompleteFrame;
-  }
-
-  #beginTransfer(): void {
-    this.#transferPingId = getTimestampMillis() + 1;
-    this.#sendPing(this.#transferPingId);
   }
 
   #sendPing(id = getTimestampMillis(), hasWaitingCalls = false): void {

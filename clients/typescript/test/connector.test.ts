@@ -219,32 +219,64 @@ test('fails a write to a type that every node has refused for a day', async () =
   );
 });
 
-test('repeats a Refresh on a standby behind a backlog of small writes', async () => {
+/** Returns a client whose token provider has been asked for the second token. */
+async function startRefreshingClient(isWelcomed = true) {
   const pendingTokens: ((token: string) => void)[] = [];
-  const firstTokens = [{ token: 'first', expiresInMillis: 10 }];
+  const firstTokens = [{ token: 'first', expiresInMillis: 60_000 }];
   const { server, client } = await startClient({
     livenessTimeoutMillis: 3_600_000,
     token: () => firstTokens.pop() ?? new Promise((resolve) => pendingTokens.push(resolve)),
   });
-  const connection = await welcomeClient(server);
-  await waitUntil(() => client.status === 'connected' && pendingTokens.length === 1);
-  await connection.completeRoundTrip();
-  await connection.completeRoundTrip();
-  // The client gets no sign that the node has read the writes. Each is a message of its own.
-  connection.answersPings = false;
+  const connection = await (isWelcomed ? welcomeClient(server) : server.acceptConnection());
+  const advanceTime = async (millis: number) => {
+    // The steps are shorter than a silence that causes a hedge.
+    for (let elapsedMillis = 0; elapsedMillis < millis; elapsedMillis += 100) {
+      await connection.completeRoundTrip();
+      await connection.completeRoundTrip();
+      vi.advanceTimersByTime(100);
+    }
+  };
+  while (pendingTokens.length === 0) {
+    await advanceTime(100);
+  }
+  const openStandby = vi.spyOn(standbyRefresh, 'openRefreshStandby');
+  onTestFinished(() => openStandby.mockRestore());
+  /** Supplies the second token, and returns the tokens of the standbys of the next 2 s. */
+  const refreshToken = async () => {
+    pendingTokens[0]?.('second');
+    await waitUntil(() => connection.refreshedTokens.includes('second'));
+    await advanceTime(2000);
+    return openStandby.mock.calls.map(([, target, refresh]) => {
+      expect(target.socketId).toBe(connection.socketId);
+      expect(connection.refreshNumbers).toEqual([1]);
+      expect(refresh.number).toBe(1);
+      return refresh.token;
+    });
+  };
+  return { client, connection, refreshToken };
+}
+
+test.each([
+  ['repeats a Refresh on a standby behind a backlog of small writes', false, ['second']],
+  ['opens no standby for a Refresh that the node has read', true, []],
+])('%s', async (_, answersPings, expected) => {
+  const { client, connection, refreshToken } = await startRefreshingClient();
+  // Without Pongs, the client gets no sign that the node has read the writes.
+  connection.answersPings = answersPings;
+  // Each is a message of its own.
   for (let count = 1; count <= 16; count++) {
     client.send('x'.repeat(2000)).catch(() => undefined);
     await waitUntil(() => connection.sends.length === count);
   }
-  const openStandby = vi.spyOn(standbyRefresh, 'openRefreshStandby');
-  onTestFinished(() => openStandby.mockRestore());
 
-  pendingTokens[0]?.('second');
+  expect(await refreshToken()).toEqual(expected);
+});
 
-  await waitUntil(() => connection.refreshedTokens.includes('second'));
-  await expectFailure('standbys for the Refresh', () =>
-    expect(openStandby.mock.calls.length, 'standbys for the Refresh').toBe(1),
-  );
+test('opens no standby for the Refresh of a socket without a Welcome', async () => {
+  const { connection, refreshToken } = await startRefreshingClient(false);
+  connection.answersPings = false;
+
+  expect(await refreshToken()).toEqual([]);
 });
 
 test.each([1, 2, 3, 100, 301, 1000])('joins frames from messages of %i bytes', (messageBytes) => {

@@ -28,9 +28,11 @@ export class ScriptedConnection {
   readonly queries: { id: number; text: string }[] = [];
   readonly ephemerals: string[][] = [];
   readonly refreshedTokens: string[] = [];
+  readonly refreshNumbers: number[] = [];
   readonly pingIds: number[] = [];
   readonly activations: number[] = [];
   moveTicket = 0;
+  socketId = 0;
   sharedSendCount = 0;
   hasWaitingCalls = false;
   answersPings = true;
@@ -62,6 +64,8 @@ export class ScriptedConnection {
       this.hellos.push(readHello(body));
       body.readBoolean();
       this.moveTicket = body.readVarint();
+      body.readBoolean();
+      this.socketId = body.readVarint();
     } else if (typeCode === 2) {
       this.sends.push({
         number: body.readVarint(),
@@ -75,6 +79,7 @@ export class ScriptedConnection {
       this.ephemerals.push([body.readString(), body.readString()]);
     } else if (typeCode === 5) {
       this.refreshedTokens.push(body.readString());
+      this.refreshNumbers.push(body.readVarint());
     } else if (typeCode === 6) {
       const id = body.readVarint();
       this.pingIds.push(id);

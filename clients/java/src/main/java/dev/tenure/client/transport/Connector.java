@@ -28,6 +28,7 @@ final class Connector implements FrameSocket.Listener, ConnectionMove.Host {
   private static final long FIRST_BACKOFF_MILLIS = 25;
   private static final long MAX_BACKOFF_MILLIS = 2000;
   private static final long BUDGET_POLL_MILLIS = 100;
+  private static final long STANDBY_DELAY_MILLIS = 250;
   private static final long IDLE_NANOS = TimeUnit.SECONDS.toNanos(3);
   private static final long IDLE_POLL_MILLIS = 50;
   private static final long MIN_IDLE_DELAY_MILLIS = 300;
@@ -55,6 +56,7 @@ final class Connector implements FrameSocket.Listener, ConnectionMove.Host {
   private @Nullable FrameSocket refreshStandby;
   private @Nullable ConnectionMove move;
   private @Nullable Future<?> nextAttempt;
+  private @Nullable Future<?> standbyTimer;
 
   /** The last Refresh, unless the Hello of a hedge or of a move's standby has followed it. */
   private ClientFrame.@Nullable Refresh refreshAfterStandbyHello;
@@ -141,9 +143,22 @@ final class Connector implements FrameSocket.Listener, ConnectionMove.Host {
     }
   }
 
-  /** Sends {@code refresh} on a standby to the primary's node too, if an upload delays it. */
+  /**
+   * Sends {@code refresh} on a standby to the primary's node too, if a large message or a backlog
+   * of small ones delays it.
+   */
   private void repeatRefreshDuringUpload(ClientFrame.Refresh refresh) {
     closeRefreshStandby();
+    openStandbyIfUploading(refresh);
+    if (refreshStandby == null && primary != null && primary.isOpen() && session.isAttached()) {
+      primary.beginUpload();
+      standbyTimer =
+          eventLoop.schedule(
+              () -> openStandbyIfUploading(refresh), STANDBY_DELAY_MILLIS, TimeUnit.MILLISECONDS);
+    }
+  }
+
+  private void openStandbyIfUploading(ClientFrame.Refresh refresh) {
     if (primary != null && primary.isUploading()) {
       var listener =
           new StandbyRefresh(
@@ -161,6 +176,10 @@ final class Connector implements FrameSocket.Listener, ConnectionMove.Host {
   }
 
   private void closeRefreshStandby() {
+    if (standbyTimer != null) {
+      standbyTimer.cancel(false);
+      standbyTimer = null;
+    }
     if (refreshStandby != null) {
       refreshStandby.close();
       refreshStandby = null;

@@ -60,7 +60,7 @@ final class FrameSocket implements Link.Handler, SilenceDetector.Handler {
   private boolean isOpen;
   private boolean isActivated;
 
-  /** The id of the Ping behind the last large message, until its Pong; otherwise 0. */
+  /** The id of the Ping behind the last upload, until its Pong; otherwise 0. */
   private long uploadPingId;
 
   FrameSocket(
@@ -135,9 +135,14 @@ final class FrameSocket implements Link.Handler, SilenceDetector.Handler {
     }
     Objects.requireNonNull(link).writeMessage(frames.getBuffer(), frames.size());
     if (isLarge) {
-      uploadPingId = getTimestampMillis() + 1;
-      sendWithPing(new ByteWriter(), uploadPingId);
+      beginUpload();
     }
+  }
+
+  /** Makes {@link #isUploading} true until the node has read all messages written so far. */
+  void beginUpload() {
+    uploadPingId = getTimestampMillis() + 1;
+    sendWithPing(new ByteWriter(), uploadPingId);
   }
 
   /** Sends {@code hello} with a Ping, which measures the first round trip. */

@@ -47,6 +47,8 @@ final class RefreshRepetitionTest {
     openLinks.getFirst().receiveFrame(WELCOME);
     driver.sendRefresh("early");
     loop.runPendingTasks();
+    long pingId = openLinks.getFirst().listSentFrames(ClientFrame.Ping.class).getLast().id();
+    openLinks.getFirst().receiveFrame(new ServerFrame.Pong(pingId));
   }
 
   @ParameterizedTest

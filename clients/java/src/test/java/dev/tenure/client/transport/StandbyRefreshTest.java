@@ -9,7 +9,10 @@ import dev.tenure.wire.ServerFrame;
 import io.netty.channel.embedded.EmbeddedChannel;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 final class StandbyRefreshTest {
   private final EmbeddedChannel loop = new EmbeddedChannel();
@@ -17,18 +20,8 @@ final class StandbyRefreshTest {
 
   @Test
   void repeatsARefreshOnAStandbyOnlyDuringAnUpload() {
-    loop.freezeTime();
-    var driver =
-        new SessionDriver(
-            loop.eventLoop(),
-            FakeLink.createOptions(openLinks),
-            "/objects/board/a",
-            new SessionListener() {},
-            false);
-    driver.start();
-    loop.runPendingTasks();
+    SessionDriver driver = startAttachedDriver();
     FakeLink primary = openLinks.getFirst();
-    primary.receiveFrame(new ServerFrame.Welcome(1, Position.START, "owner", ""));
     var first = new ClientFrame.Refresh("first", 1);
     var second = new ClientFrame.Refresh("second", 2);
     driver.sendRefresh(first.token());
@@ -50,5 +43,46 @@ final class StandbyRefreshTest {
     assertThat(primary.listSentFrames(ClientFrame.Refresh.class)).containsExactly(first, second);
     standby.receiveFrame(new ServerFrame.Ready());
     assertThat(openLinks).containsExactly(primary);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void repeatsARefreshBehindSmallWritesUnlessTheNodeHasReadThem(boolean isRead) {
+    SessionDriver driver = startAttachedDriver();
+    FakeLink primary = openLinks.getFirst();
+    for (int count = 0; count < 16; count++) {
+      driver.getSession().send(new byte[2000], _ -> {});
+      loop.runPendingTasks();
+    }
+    var refresh = new ClientFrame.Refresh("second", 1);
+
+    driver.sendRefresh(refresh.token());
+    loop.runPendingTasks();
+    if (isRead) {
+      long pingId = primary.listSentFrames(ClientFrame.Ping.class).getLast().id();
+      primary.receiveFrame(new ServerFrame.Pong(pingId));
+    }
+    loop.advanceTimeBy(1, TimeUnit.SECONDS);
+    loop.runPendingTasks();
+    loop.runPendingTasks();
+
+    assertThat(openLinks)
+        .flatMap(link -> link.listSentFrames(ClientFrame.Refresh.class))
+        .isEqualTo(isRead ? List.of(refresh) : List.of(refresh, refresh));
+  }
+
+  private SessionDriver startAttachedDriver() {
+    loop.freezeTime();
+    var driver =
+        new SessionDriver(
+            loop.eventLoop(),
+            FakeLink.createOptions(openLinks),
+            "/objects/board/a",
+            new SessionListener() {},
+            false);
+    driver.start();
+    loop.runPendingTasks();
+    openLinks.getFirst().receiveFrame(new ServerFrame.Welcome(1, Position.START, "owner", ""));
+    return driver;
   }
 }
