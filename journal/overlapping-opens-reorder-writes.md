@@ -5,5 +5,5 @@
 - **Cause.** The closed client had taken the stored writes. The other store read them again only after its Welcome, beside the first Send.
 - **Fix.** If a client of the same page, object and principal closes between a store's `open` and its client's creation, that client sends no
   write until the closed one has saved, and its writes are adopted. They are reported by `adopted`, not in `resumedWrites`.
-- **Cost.** In that case the first write and the next save wait, for 500 ms if a running tab has stored writes.
+- **Cost.** In that case the first write waits, by [the general rule](connected-client-reorders-stored-writes.md).
 - **Test.** `offline-store.test.ts`, "sends stored writes first after the client of the first of two open stores has closed", and the second.

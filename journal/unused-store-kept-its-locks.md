@@ -5,5 +5,5 @@
   them, and `discardUnsentWrites` left them.
 - **Cause.** `open` locks the writes, and only the end of the store's client or of the page released them.
 - **Fix.** A store that gets a client, and `discardUnsentWrites`, take over those writes and their locks from the page's stores without one.
-  Other tabs still get them only when the page ends, like a running tab's. A timeout would let a client that is created late pass them.
+  Connected clients get them [after a timeout](unused-store-beside-connected-client.md).
 - **Tests.** Those of an "unused store" in both files named `offline-store.test.ts`.

@@ -346,9 +346,10 @@ export class TenureClient extends Emitter<ClientEvents> {
       return;
     }
     if (this.#pauseTimer === undefined) {
-      const sends = this.#store?.mustAdoptFirst
-        ? []
-        : queue.takeFrames(Date.now(), this.#store?.getSendLimits(queue));
+      const sends =
+        this.#store?.mustAdoptFirst && this.#writes.isOwnQueueCurrent
+          ? []
+          : queue.takeFrames(Date.now(), this.#store?.getSendLimits(queue));
       [...sends, ...queries].forEach((frame) => socket.writeFrame(frame));
       if (sends.length > 0) {
         this.#writePacer.recordBatch(this.#intervalMillis);

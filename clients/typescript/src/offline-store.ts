@@ -1,20 +1,18 @@
 import { Emitter } from './emitter.js';
+import { EndedQueues, listLockNames } from './ended-queues.js';
 import {
   Database,
   erasePartition,
   formatPartition,
-  readValues,
   type Partition,
   type Tables,
 } from './indexed-db.js';
 import type { Mirror, MirrorContent } from './mirror.js';
-import { QueueLocks } from './queue-locks.js';
+import { listHeldLocks, QueueLocks } from './queue-locks.js';
 import {
   deleteQueueRecord,
   listUnsentObjects,
-  readQueueRecord,
   writeCorrection,
-  type QueueHeader,
   type QueueRecord,
   type UnsentObject,
 } from './queue-records.js';
@@ -30,6 +28,9 @@ import type { QueueState, SendLimits, WriteQueue } from './write-queue.js';
 
 const MIRROR_SAVE_DELAY_MILLIS = 500;
 const ADOPTION_INTERVAL_MILLIS = 1000;
+const PREDECESSOR_INTERVAL_MILLIS = 250;
+/** How long a store without a client keeps its loaded writes from a connected client. */
+const UNUSED_STORE_TIMEOUT_MILLIS = 3000;
 const RETRY_DELAY_MILLIS = { min: 250, max: 10_000 };
 
 export interface OfflineStoreOptions extends Partition {
@@ -73,15 +74,13 @@ export type Erasure = 'mirrors' | 'object';
  *
  * Invariant: one task runs at a time. Unless the store is failing, a transaction saves the queues
  * and the mirrors together, so after a crash a saved edit is still pending or in the mirror. Writes
- * are adopted only from clients that have ended.
+ * are adopted only from clients that have ended, in the order that `ended-queues.ts` states.
  */
 export class OfflineStore extends Emitter<OfflineStoreEvents> {
   /** This page's stores whose client has closed, until their last save has succeeded. */
   static readonly #detachedStores = new Set<OfflineStore>();
   /** This page's stores that have loaded writes, and have no client yet. */
   static readonly #unusedStores = new Set<OfflineStore>();
-  /** How many of this page's clients have closed, by partition. */
-  static readonly #detachCounts = new Map<string, number>();
   /** This page's last task of {@link #runAfterEarlierLoads}, by partition, until it has ended. */
   static readonly #lastLoads = new Map<string, Promise<unknown>>();
 
@@ -89,21 +88,23 @@ export class OfflineStore extends Emitter<OfflineStoreEvents> {
   readonly #objectId: string;
   readonly #partition: string;
   readonly #adoptsWrites: boolean;
-  readonly #detachCountAtOpen: number;
   readonly #database = new Database((isDeleted) => this.#handleConnectionLost(isDeleted));
   readonly #locks = new QueueLocks();
   readonly #queues: StoredQueues;
+  readonly #endedQueues: EndedQueues;
+  /** Each connected client that adopts writes holds a lock with this prefix. */
+  readonly #adopterLockPrefix: string;
   readonly #mirrors: StoredMirror[] = [];
   #loadedRecords: QueueRecord[] = [];
-  /** The locks of the queues that were stored when this store last read them. */
-  #storedLockNames: string[] = [];
   #loadedMirrors: MirrorContent[] = [];
   #source: StoreSource | undefined;
   #state: 'open' | 'attached' | 'detached' = 'open';
   #lastTask = Promise.resolve();
+  /** The last saves of the clients that closed earlier, whose queues an adopter must see too. */
+  #earlierSaves: Promise<void>[] = [];
   #isSaveQueued = false;
-  /** Whether Sends wait for the writes of a client that closed between `open` and `attach`. */
-  #mustAdoptFirst = false;
+  /** The client's predecessors that may be pending, and that it has not adopted. */
+  #predecessorIds: string[] = [];
   #erasure: Erasure | undefined;
   /** The first that this store has read. After another sign-out, it saves no mirror. */
   #signOutId: number | undefined;
@@ -114,6 +115,7 @@ export class OfflineStore extends Emitter<OfflineStoreEvents> {
   #mirrorTimer: ReturnType<typeof setTimeout> | undefined;
   #retryTimer: ReturnType<typeof setTimeout> | undefined;
   #adoptionTimer: ReturnType<typeof setTimeout> | undefined;
+  #unusedTimer: ReturnType<typeof setTimeout> | undefined;
 
   private constructor(options: OfflineStoreOptions) {
     super();
@@ -125,7 +127,8 @@ export class OfflineStore extends Emitter<OfflineStoreEvents> {
     this.#partition = formatPartition(options);
     this.#adoptsWrites = options.adoptsWrites ?? true;
     this.#queues = new StoredQueues(this.#partition);
-    this.#detachCountAtOpen = this.#getDetachCount();
+    this.#endedQueues = new EndedQueues(this.#partition, this.#database, this.#locks);
+    this.#adopterLockPrefix = `tenure-client/adopter/${this.#partition}/`;
   }
 
   /**
@@ -168,7 +171,9 @@ export class OfflineStore extends Emitter<OfflineStoreEvents> {
     const store = new OfflineStore(options);
     await OfflineStore.#waitForLastSaves();
     try {
-      const records = await store.#takeRecordsAfterEarlierLoads();
+      const records = await store.#runAfterEarlierLoads(() =>
+        store.#endedQueues.takeRecords('acquireAfterReload', 'ignoreOrder'),
+      );
       const clientIds = store.#claimLoadedRecords(records).map(({ header }) => header.clientId);
       await store.#database.runTransaction('readwrite', (tables) =>
         clientIds.forEach((clientId) => deleteQueueRecord(tables, store.#partition, clientId)),
@@ -215,9 +220,11 @@ export class OfflineStore extends Emitter<OfflineStoreEvents> {
     }
     this.#state = 'attached';
     this.#source = source;
-    this.#mustAdoptFirst = this.#adoptsWrites && this.#getDetachCount() > this.#detachCountAtOpen;
     this.#loadedMirrors.splice(0).forEach((content) => source.restoreMirror(content));
-    this.#handOverRecords(source, this.#claimLoadedRecords(), true);
+    const records = this.#claimLoadedRecords();
+    this.#endedQueues.releaseMarkers(records);
+    this.#handOverRecords(source, records, true);
+    this.#setPredecessorIds(this.#endedQueues.listEndedIds());
     if (this.#failure !== undefined) {
       this.#retrySave();
     }
@@ -231,9 +238,9 @@ export class OfflineStore extends Emitter<OfflineStoreEvents> {
     this.#mirrors.push(new StoredMirror(mirror, this.#partition, scheduleSave));
   }
 
-  /** @internal While true, no write is sent or counts as sent. */
+  /** @internal While true, none of the client's own writes is sent or counts as sent. */
   get mustAdoptFirst(): boolean {
-    return this.#mustAdoptFirst;
+    return this.#adoptsWrites && this.#predecessorIds.length > 0;
   }
 
   /** @internal */
@@ -268,30 +275,40 @@ export class OfflineStore extends Emitter<OfflineStoreEvents> {
   startAdoption(): void {
     this.#enqueueTask(async (source) => {
       clearTimeout(this.#adoptionTimer);
-      if (this.#adoptsWrites && source.isConnected()) {
-        if (this.#mustAdoptFirst) {
-          await OfflineStore.#waitForLastSaves();
-        }
-        const load = this.#mustAdoptFirst
-          ? this.#takeRecordsAfterEarlierLoads()
-          : this.#takeRecords('acquireIfFree');
-        const takenRecords = await load.catch((error: unknown) => this.#recordFailure(error));
-        if (this.#state === 'attached') {
-          this.#adoptionTimer = setTimeout(() => this.startAdoption(), ADOPTION_INTERVAL_MILLIS);
-          // After a failed read, an unused store's records may be ones that were erased since.
-          // A later adoption leaves them to that store's client, which sends them before its own.
-          const records =
-            takenRecords && this.#mustAdoptFirst
-              ? this.#claimLoadedRecords(takenRecords)
-              : (takenRecords ?? []);
-          if (records.length > 0) {
-            this.#handOverRecords(source, records, this.#mustAdoptFirst);
-          }
-          if (this.#mustAdoptFirst) {
-            this.#mustAdoptFirst = false;
-            source.onSaved();
-          }
-        }
+      const adopterLockName = this.#adopterLockPrefix + this.#queues.lockName;
+      if (!this.#adoptsWrites || !source.isConnected()) {
+        this.#locks.releaseLocks([adopterLockName]);
+        return;
+      }
+      const isFirstAdoption = this.mustAdoptFirst;
+      if (isFirstAdoption) {
+        await OfflineStore.#waitForLastSaves();
+      }
+      const takenRecords = await this.#locks
+        .acquireIfFree(adopterLockName)
+        .then(() => this.#takeRecords('acquireIfFree'))
+        .catch((error: unknown) => this.#recordFailure(error));
+      if (this.#state !== 'attached') {
+        return;
+      }
+      // After a failed read, an unused store's records may be ones that were erased since.
+      const records =
+        takenRecords && isFirstAdoption
+          ? this.#claimLoadedRecords(takenRecords)
+          : (takenRecords ?? []);
+      this.#adoptionTimer = setTimeout(
+        () => this.startAdoption(),
+        isFirstAdoption ? PREDECESSOR_INTERVAL_MILLIS : ADOPTION_INTERVAL_MILLIS,
+      );
+      if (records.length > 0) {
+        this.#handOverRecords(source, records, isFirstAdoption);
+      }
+      if (isFirstAdoption) {
+        // A client whose database cannot be read keeps sending.
+        this.#setPredecessorIds(
+          takenRecords ? this.#predecessorIds.filter((id) => this.#endedQueues.isPending(id)) : [],
+        );
+        source.onSaved();
       }
     });
   }
@@ -299,13 +316,19 @@ export class OfflineStore extends Emitter<OfflineStoreEvents> {
   /** @internal Saves the client's last state, retrying if necessary, and then releases its queues. */
   detach(): void {
     this.#state = 'detached';
+    this.#earlierSaves = Array.from(OfflineStore.#detachedStores, (store) => store.#lastTask);
     OfflineStore.#detachedStores.add(this);
-    OfflineStore.#detachCounts.set(this.#partition, this.#getDetachCount() + 1);
+    this.#endedQueues.addEndedIds(this.#listOwnedIds());
     this.#retrySave();
   }
 
-  #getDetachCount(): number {
-    return OfflineStore.#detachCounts.get(this.#partition) ?? 0;
+  #listOwnedIds(): string[] {
+    return this.#queues.listClientIds(this.#source?.listQueues() ?? []);
+  }
+
+  #setPredecessorIds(clientIds: readonly string[]): void {
+    const ownedIds = this.#listOwnedIds();
+    this.#predecessorIds = clientIds.filter((id) => !ownedIds.includes(id));
   }
 
   #handleConnectionLost(isDeleted: boolean): void {
@@ -335,55 +358,48 @@ export class OfflineStore extends Emitter<OfflineStoreEvents> {
     }
   }
 
-  #takeRecordsAfterEarlierLoads(): Promise<QueueRecord[]> {
-    return this.#runAfterEarlierLoads(() => this.#takeRecords('acquireAfterReload'));
-  }
-
-  /** Locks and reads the queues of the clients that have ended, oldest first. */
   async #takeRecords(method: 'acquireIfFree' | 'acquireAfterReload'): Promise<QueueRecord[]> {
-    const readHeaders = (tables: Tables) => readValues<QueueHeader>(tables.queues, this.#partition);
-    const headers = await this.#database.runTransaction('readonly', readHeaders);
-    const lockNames = [...new Set(headers.map(({ lockName }) => lockName))];
-    this.#storedLockNames = lockNames;
-    const acquired = await Promise.all(lockNames.map((name) => this.#locks[method](name)));
-    const endedLockNames = lockNames.filter((_, index) => acquired[index]);
-    if (endedLockNames.length === 0) {
-      return [];
-    }
-    try {
-      return await this.#database.runTransaction('readonly', async (tables) =>
-        Promise.all(
-          (await readHeaders(tables))
-            .filter(({ lockName }) => endedLockNames.includes(lockName))
-            .sort((left, right) => left.createdAtMillis - right.createdAtMillis)
-            .map((header) => readQueueRecord(tables, this.#partition, header)),
-        ),
-      );
-    } catch (error) {
-      this.#locks.releaseLocks(endedLockNames);
-      throw error;
-    }
+    const savedIds = OfflineStore.#detachedStores.size > 0 ? [] : this.#endedQueues.listEndedIds();
+    const records = await this.#endedQueues.takeRecords(method, this.#listOwnedIds());
+    this.#endedQueues.pruneEndedIds(savedIds);
+    return records;
   }
 
   #setLoadedRecords(records: QueueRecord[]): void {
     this.#loadedRecords = records;
+    clearTimeout(this.#unusedTimer);
     if (records.length > 0) {
       OfflineStore.#unusedStores.add(this);
+      this.#unusedTimer = setTimeout(
+        () => void this.#offerLoadedRecords(),
+        UNUSED_STORE_TIMEOUT_MILLIS,
+      );
     } else {
       OfflineStore.#unusedStores.delete(this);
     }
   }
 
+  /** Releases them if a connected client of any page would adopt them. */
+  async #offerLoadedRecords(): Promise<void> {
+    const heldNames = await listHeldLocks().catch(() => []);
+    if (heldNames.some((name) => name.startsWith(this.#adopterLockPrefix))) {
+      this.#locks.releaseLocks(listLockNames(this.#loadedRecords.splice(0)));
+    }
+    this.#setLoadedRecords(this.#loadedRecords);
+  }
+
   /** Includes those that other stores of this page have locked, which may never get a client. */
   #claimLoadedRecords(records = this.#loadedRecords): QueueRecord[] {
     this.#setLoadedRecords([]);
-    const isStored = ({ header }: QueueRecord) => this.#storedLockNames.includes(header.lockName);
     for (const other of OfflineStore.#unusedStores) {
-      for (const record of other.#loadedRecords.filter(isStored)) {
-        other.#locks.transferLock(record.header.lockName, this.#locks);
-        records.push(record);
+      // A part of a store's records may lack its predecessors.
+      if (other.#loadedRecords.every(({ header }) => this.#endedQueues.isStored(header.clientId))) {
+        for (const name of listLockNames(other.#loadedRecords)) {
+          other.#locks.transferLock(name, this.#locks);
+        }
+        records.push(...other.#loadedRecords);
+        other.#setLoadedRecords([]);
       }
-      other.#setLoadedRecords(other.#loadedRecords.filter((record) => !isStored(record)));
     }
     return records.sort(
       (left, right) => left.header.createdAtMillis - right.header.createdAtMillis,
@@ -424,6 +440,7 @@ export class OfflineStore extends Emitter<OfflineStoreEvents> {
     const hasUnsavedState =
       !hasSavedQueues && (!this.#queues.isEmpty || this.#erasure !== undefined);
     if (isLastSave && !hasUnsavedState) {
+      await Promise.all(this.#earlierSaves);
       this.#releaseResources();
     }
     source.onSaved();
@@ -437,7 +454,7 @@ export class OfflineStore extends Emitter<OfflineStoreEvents> {
     this.#erasure = erasure === 'object' ? erasure : undefined;
     try {
       await this.#database.runTransaction('readwrite', async (tables) => {
-        await this.#queues.save(tables, source);
+        await this.#queues.save(tables, source, this.#predecessorIds);
         if (erasure !== undefined) {
           await eraseMirrors(tables, this.#partition, erasure === 'object');
         }

@@ -1,6 +1,12 @@
 /** A page that is being reloaded may release its lock a little after its successor has started. */
 const RELOAD_TIMEOUT_MILLIS = 500;
 
+/** Returns the names of the locks that any page of the origin holds. */
+export async function listHeldLocks(): Promise<string[]> {
+  const { held = [] } = await navigator.locks.query();
+  return held.map(({ name = '' }) => name);
+}
+
 /** The Web Locks of one store. The browser releases them when their tab ends. */
 export class QueueLocks {
   readonly #releases = new Map<string, () => void>();

@@ -26,6 +26,8 @@ export interface QueueHeader {
   readonly position: Position;
   readonly principal?: string | undefined;
   readonly holdCause?: HoldCause | undefined;
+  /** The client ids of the queues under other locks that must be answered or held first. */
+  readonly predecessorIds?: readonly string[];
 }
 
 /** What has happened to a queue since its header was saved. */

@@ -30,6 +30,9 @@ interface Copy {
   attempted?: QueueProgress;
 }
 
+/** Orders the queues that this page creates within one millisecond. */
+let lastCreatedAtMillis = 0;
+
 /**
  * The stored copies of one client's queues.
  *
@@ -60,6 +63,12 @@ export class StoredQueues {
     }
   }
 
+  /** Returns the client ids of the copies, including those that `queues` still need. */
+  listClientIds(queues: readonly WriteQueue[]): string[] {
+    this.#trackQueues(queues);
+    return [...this.#copies.keys()];
+  }
+
   needsSave(queues: readonly WriteQueue[]): boolean {
     this.#trackQueues(queues);
     return [...this.#copies.values()].some(
@@ -83,7 +92,11 @@ export class StoredQueues {
   }
 
   /** Brings all copies up to date. {@link finishSave} must follow the transaction. */
-  async save(tables: Tables, source: QueueSource): Promise<void> {
+  async save(
+    tables: Tables,
+    source: QueueSource,
+    predecessorIds: readonly string[],
+  ): Promise<void> {
     // An eviction or another tab may have erased a copy, which then needs all its payloads again.
     const storedKeys = await readKeys(tables.queues, this.#partition);
     const storedIds = new Set(storedKeys.map(([, clientId]) => clientId));
@@ -104,6 +117,7 @@ export class StoredQueues {
           createdAtMillis: copy.createdAtMillis,
           position: copy.queue.uncheckedPosition ?? source.getPosition(),
           principal: copy.queue.principal ?? source.getPrincipal(),
+          predecessorIds,
         };
         tables.queues.put(header, key);
         tables.writes.delete(IDBKeyRange.bound(key, [...key, confirmedThrough]));
@@ -156,8 +170,8 @@ export class StoredQueues {
     for (const queue of queues) {
       if (queue.size > 0 && !this.#copies.has(queue.clientId)) {
         const times = Array.from(this.#copies.values(), (copy) => copy.createdAtMillis + 1);
-        const createdAtMillis = Math.max(Date.now(), ...times);
-        this.#copies.set(queue.clientId, { queue, createdAtMillis });
+        lastCreatedAtMillis = Math.max(Date.now(), lastCreatedAtMillis + 1, ...times);
+        this.#copies.set(queue.clientId, { queue, createdAtMillis: lastCreatedAtMillis });
       }
     }
   }

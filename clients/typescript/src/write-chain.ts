@@ -38,6 +38,10 @@ export class WriteChain {
     return this.#probedQueue ?? this.#adoptedQueues[0] ?? this.#ownQueue;
   }
 
+  get isOwnQueueCurrent(): boolean {
+    return this.current === this.#ownQueue;
+  }
+
   get pendingQueues(): WriteQueue[] {
     return [...this.#adoptedQueues, this.#ownQueue];
   }

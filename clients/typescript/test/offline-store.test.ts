@@ -742,9 +742,7 @@ test("a running client adopts an ended tab's writes that an unused store has loc
   browser.network.setOnline(true);
 
   await browser.advanceTime(60_000);
-  await expectFailure('the write was not adopted', () =>
-    expect(listAppliedPayloads(), 'the write was not adopted').toEqual(['a/first=1', 'a/note=1']),
-  );
+  expect(listAppliedPayloads()).toEqual(['a/first=1', 'a/note=1']);
 });
 
 /** Closes a client with one pending write, beside a connected client of the same page. */
@@ -778,11 +776,34 @@ test("sends a closed client's writes first although a connected client has adopt
   await browser.waitFor(createClient(store).send('a/note=2'));
 
   await browser.waitUntil(() => listAppliedPayloads().length > 2);
-  await expectFailure('the writes were reordered', () =>
-    expect(listAppliedPayloads(), 'the writes were reordered').toEqual([
-      'a/first=1',
-      'a/note=1',
-      'a/note=2',
-    ]),
-  );
+  expect(listAppliedPayloads()).toEqual(['a/first=1', 'a/note=1', 'a/note=2']);
+});
+
+test("sends an ended tab's writes first although another tab's unused store has locked them", async () => {
+  await openPageWithUnusedStore();
+
+  await browser.waitFor((await browser.openTab()).client.send('a/note=edited'));
+
+  expect(listAppliedPayloads()).toEqual(['a/first=1', 'a/note=created', 'a/note=edited']);
+});
+
+test('an unused store keeps its writes for a late client while none is connected', async () => {
+  const { unusedStore, createClient } = await openPageWithUnusedStore();
+
+  await browser.advanceTime(60_000);
+
+  expect(createClient(unusedStore).resumedWrites).toHaveLength(1);
+});
+
+test('does not wait for the writes that a frozen tab has resumed', async () => {
+  const author = await openSyncedTab();
+  browser.network.setOnline(false);
+  await sendAndFlush(author, 'a/resumed=1');
+  author.crash();
+  (await browser.openTab()).freeze();
+  browser.network.setOnline(true);
+
+  await browser.waitFor((await browser.openTab()).client.send('a/own=1'));
+
+  expect(listAppliedPayloads()).toEqual(['a/first=1', 'a/own=1']);
 });

@@ -80,9 +80,15 @@ export class SimulatedStorage {
       await action({ name });
       return this.#lockHolders.get(name) === tab && this.#lockHolders.delete(name);
     };
+    const query = () =>
+      Promise.resolve({ held: Array.from(this.#lockHolders.keys(), (name) => ({ name })) });
     const storage = { persist: () => this.persistenceRequestCount++ };
     return {
-      globals: { indexedDB: { open }, localStorage, navigator: { locks: { request }, storage } },
+      globals: {
+        indexedDB: { open },
+        localStorage,
+        navigator: { locks: { request, query }, storage },
+      },
       freezeTab: (options) => {
         tab.blocksCommits = options?.blocksCommits ?? false;
         let resolveResumption: () => void;
