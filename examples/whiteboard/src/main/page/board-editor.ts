@@ -12,6 +12,7 @@ import { joinBounds, selectVisibleAreas, type Bounds, type HitArea } from './hit
 import { ShapeLayer } from './shape-layer.js';
 import {
   createShapeId,
+  decodePoints,
   encodePoints,
   encodeShape,
   getStackingLevel,
@@ -21,6 +22,8 @@ import {
 
 /** Sorts above the id of every shape that the page creates. */
 const PREVIEW_ID = '~preview';
+/** For the rest of a lost stroke that another page has started. */
+const DEFAULT_STROKE_STYLE = { color: '#1f2937', width: 5 };
 
 /** A shape as it will be when this tab's writes to it are applied. */
 interface Draft {
@@ -37,7 +40,7 @@ export class BoardEditor {
   onShapesChange: (() => void) | undefined;
   onWriteQueued: (() => void) | undefined;
   /** Receives the edits of a gesture that outlasts the client, which queues nothing then. */
-  onEditAfterClose: ((command: Uint8Array) => void) | undefined;
+  onEditAfterClose: ((commands: readonly Uint8Array[]) => void) | undefined;
   readonly #client: TenureClient;
   readonly #shapes: Mirror;
   readonly #counters: Mirror;
@@ -47,6 +50,9 @@ export class BoardEditor {
   readonly #drafts = new Map<string, Draft>();
   /** The shapes that this tab has added, without those whose writes were held or may be lost. */
   readonly #extendableIds = new Set<string>();
+  /** Those of the strokes that this tab has added, by id. */
+  readonly #strokeStyles = new Map<string, typeof DEFAULT_STROKE_STYLE>();
+  #divergenceCount = 0;
   #markedIds = new Set<string>();
   #topLevel = 0;
 
@@ -69,11 +75,19 @@ export class BoardEditor {
     client.on('adopted', (writes) =>
       writes.forEach(({ payload, answer }) => void this.#showWrite(payload, answer)),
     );
-    client.on('diverged', () => this.#extendableIds.clear());
+    client.on('diverged', () => {
+      this.#divergenceCount++;
+      this.#extendableIds.clear();
+    });
   }
 
   get isClosed(): boolean {
     return this.#client.status === 'closed';
+  }
+
+  /** Increases when shapes vanish that nobody has erased: at a divergence, and at the close. */
+  get clearCount(): number {
+    return this.#divergenceCount + (this.isClosed ? 1 : 0);
   }
 
   /** Returns undefined for an empty board. */
@@ -85,6 +99,9 @@ export class BoardEditor {
   addShape(shape: Shape): string {
     const id = createShapeId(this.#topLevel + 1);
     this.#extendableIds.add(id);
+    if (shape.kind === 'stroke') {
+      this.#strokeStyles.set(id, { color: shape.color, width: shape.width });
+    }
     this.#sendCommand(encodeCommand('putShape', id, encodeShape(shape)));
     return id;
   }
@@ -124,10 +141,13 @@ export class BoardEditor {
     }
   }
 
-  eraseShape(id: string): void {
-    if (this.#getDraft(id).bytes !== undefined) {
-      this.#sendCommand(encodeCommand('deleteShape', id));
-    }
+  /** Skips the shapes that are known to be erased, which only a synced mirror can show. */
+  eraseShapes(ids: Iterable<string>): void {
+    const isErased = (id: string) =>
+      this.#getDraft(id).bytes === undefined && (this.#drafts.has(id) || this.#shapes.isSynced);
+    this.#sendCommands(
+      [...ids].filter((id) => !isErased(id)).map((id) => encodeCommand('deleteShape', id)),
+    );
   }
 
   voteForNote(id: string): void {
@@ -137,15 +157,45 @@ export class BoardEditor {
   resendEdits(writes: readonly HeldWrite[]): void {
     const answers = this.#client.resendHeldWrites(writes);
     writes.forEach(({ payload }, index) => void this.#showWrite(payload, answers[index]));
+    void this.#addRejectedPoints(writes, answers);
+  }
+
+  /** Adds the resent points of a stroke whose start the board has lost as a new stroke. */
+  async #addRejectedPoints(
+    writes: readonly HeldWrite[],
+    answers: readonly Promise<unknown>[],
+  ): Promise<void> {
+    const results = await Promise.allSettled(answers);
+    const pointsById = new Map<string, Point[]>();
+    for (const [index, { payload, error }] of writes.entries()) {
+      const { operationCode, id, body } = decodeCommand(payload);
+      const result = results[index];
+      const isRejected = result?.status === 'rejected' && isNotFound(result.reason);
+      if (operationCode === OPERATIONS.deleteShape) {
+        pointsById.delete(id);
+      } else if (isRejected && error.code === 'history_diverged') {
+        pointsById.set(id, [...(pointsById.get(id) ?? []), ...decodePoints(body)]);
+      }
+    }
+    for (const [id, points] of pointsById) {
+      const style = this.#strokeStyles.get(id) ?? DEFAULT_STROKE_STYLE;
+      this.addShape({ kind: 'stroke', ...style, points });
+    }
   }
 
   #sendCommand(command: Uint8Array): void {
-    if (this.isClosed) {
-      this.onEditAfterClose?.(command);
-      return;
+    this.#sendCommands([command]);
+  }
+
+  #sendCommands(commands: readonly Uint8Array[]): void {
+    if (!this.isClosed) {
+      for (const command of commands) {
+        void this.#showWrite(command, this.#client.send(command));
+        this.onWriteQueued?.();
+      }
+    } else if (commands.length > 0) {
+      this.onEditAfterClose?.(commands);
     }
-    void this.#showWrite(command, this.#client.send(command));
-    this.onWriteQueued?.();
   }
 
   /** Shows the effect of `command` until it has its answer. */
@@ -164,7 +214,7 @@ export class BoardEditor {
       await answer;
       this.#onWriteEvent(performance.now() - startMillis);
     } catch (error) {
-      if (error instanceof RejectedError && error.code === 'not_found') {
+      if (isNotFound(error)) {
         draft.bytes = undefined;
       } else if (!isKeptByClient(error)) {
         showNotice(`An edit was not confirmed: ${describeError(error)}`);
@@ -211,6 +261,10 @@ export class BoardEditor {
       layer.getElement(id)?.classList.toggle('erasing', isFaded);
     }
   }
+}
+
+function isNotFound(error: unknown): boolean {
+  return error instanceof RejectedError && error.code === 'not_found';
 }
 
 /** Whether a write that failed with `error` is held or stored, which the page shows elsewhere. */

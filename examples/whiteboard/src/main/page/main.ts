@@ -124,9 +124,9 @@ async function startPage(): Promise<void> {
 
   const viewport = new Viewport();
   const editor = new BoardEditor(client, renderStatus);
-  editor.onEditAfterClose = (command) => {
+  editor.onEditAfterClose = (commands) => {
     if (closeError?.code !== 'object_deleted') {
-      storeEdit(storedClient, options, storeName, command).then(
+      storeEdit(storedClient, options, storeName, commands).then(
         () => showRefusal('. The rest of the edit is saved on this device.'),
         () => showRefusal('. The rest of the edit could not be saved.'),
       );

@@ -2,6 +2,7 @@ import {
   OfflineStore,
   TenureClient,
   type ClientOptions,
+  type HeldWrite,
   type OfflineStoreOptions,
 } from '@tenure/client';
 
@@ -36,11 +37,11 @@ export async function storeEdit(
   storedClient: StoredClient,
   options: ClientOptions,
   principal: string,
-  command: Uint8Array,
+  commands: readonly Uint8Array[],
 ): Promise<void> {
   if (storedClient.store === undefined) {
     suspendClient(storedClient.client, options);
-    suspendClient(createClosedClient(options, command), options);
+    suspendClient(createClosedClient(options, commands), options);
     return;
   }
   const store = await OfflineStore.open({
@@ -49,18 +50,26 @@ export async function storeEdit(
     loadsMirrors: false,
     adoptsWrites: false,
   });
-  createClosedClient({ ...options, store }, command);
+  createClosedClient({ ...options, store }, commands);
   if (!(await store.flush())) {
     throw store.error;
   }
 }
 
-/** The client leaves `command` in its store, or holds it if it has none. */
-function createClosedClient(options: ClientOptions, command: Uint8Array): TenureClient {
+/** The client leaves `commands` in its store, or holds them if it has none. */
+function createClosedClient(options: ClientOptions, commands: readonly Uint8Array[]): TenureClient {
   const client = new TenureClient(options);
-  client.send(command).catch(() => undefined);
+  void Promise.allSettled(commands.map((command) => client.send(command)));
   client.close();
   return client;
+}
+
+/** Throws if the client has passed `writes` to the board's next page. */
+export function discardEdits(client: TenureClient, writes: readonly HeldWrite[]): void {
+  if (suspendedClients.has(client)) {
+    throw new Error('the client is suspended, and its writes are in localStorage');
+  }
+  client.discardHeldWrites(writes);
 }
 
 function hasUnsentEdits(client: TenureClient): boolean {

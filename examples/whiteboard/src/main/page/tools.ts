@@ -113,11 +113,16 @@ function startStroke(editor: BoardEditor, viewport: Viewport, start: PointerEven
 
 /**
  * Marks shapes during the drag, and erases them at its release. A stroke on a note cannot be
- * touched without the note, so a drag that touches a stroke erases no note.
+ * touched without the note, so a drag that touches a stroke erases no note. Neither does one
+ * during which the board is cleared, because it may have missed a stroke.
  */
 function startErasing(editor: BoardEditor, viewport: Viewport, start: PointerEvent): void {
   const touchedIds = { stroke: new Set<string>(), note: new Set<string>() };
-  const selectIds = () => (touchedIds.stroke.size > 0 ? touchedIds.stroke : touchedIds.note);
+  const { clearCount } = editor;
+  const selectIds = () =>
+    touchedIds.stroke.size > 0 || editor.clearCount > clearCount
+      ? touchedIds.stroke
+      : touchedIds.note;
   let previous = viewport.toBoardPoint(start);
   // A fast pointer jumps over thin strokes, so the segment between two events is sampled.
   const markAlongSegment = (event: PointerEvent) => {
@@ -138,7 +143,7 @@ function startErasing(editor: BoardEditor, viewport: Viewport, start: PointerEve
   trackDrag(start, markAlongSegment, (isReleased) => {
     editor.markShapes([]);
     if (isReleased) {
-      selectIds().forEach((id) => editor.eraseShape(id));
+      editor.eraseShapes(selectIds());
     }
   });
 }

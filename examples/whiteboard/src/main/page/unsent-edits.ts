@@ -3,7 +3,7 @@
 import { OfflineStore, type TenureClient, type UnsentObject } from '@tenure/client';
 import type { BoardEditor } from './board-editor.js';
 import { describeError, getElement, setText, showNotice } from './dom.js';
-import type { StoredClient } from './stored-client.js';
+import { discardEdits, type StoredClient } from './stored-client.js';
 
 const LIST_INTERVAL_MILLIS = 2000;
 /** A connected tab's edits are in the store too, but only until their confirmation. */
@@ -36,7 +36,7 @@ export function showHeldEdits(client: TenureClient, editor: BoardEditor): void {
     resendButton.onclick = () => editor.resendEdits(writes);
     getElement('#discard-held', HTMLButtonElement).onclick = () => {
       try {
-        client.discardHeldWrites(writes);
+        discardEdits(client, writes);
       } catch {
         showNotice('This tab is disconnected. Open the board again to discard its edits.', true);
       }

@@ -4,13 +4,15 @@ import { join } from 'node:path';
 import { decodeText, TenureClient, type ClientOptions } from '@tenure/client';
 import type { WebSocketRoute } from 'playwright-core';
 import { afterAll, beforeAll, expect, onTestFinished, test } from 'vitest';
-import { expectFailure } from '../../../../testing/src/main/typescript/expect-failure.js';
+import { ByteReader } from '../../../../../clients/typescript/src/bytes.js';
+import { readHello } from '../../../../../clients/typescript/test/scripted-server.js';
 import { encodeCommand } from '../../../../../examples/whiteboard/src/main/page/commands.js';
 import { BoardTab, findChromium, INSECURE_HOST, launchChromium } from './board-tab.js';
 import { DevCluster, ROOT_DIRECTORY } from './dev-cluster.js';
 import { ThrottlingProxy } from './throttling-proxy.js';
 
 const KEY = 'a-signing-key-for-this-test-only-0123456789';
+const HELLO = 1;
 const INCREMENT = encodeCommand('incrementCounter', 'votes');
 const cluster = new DevCluster();
 
@@ -248,30 +250,54 @@ test.skipIf(findChromium() === undefined).for(['127.0.0.1', INSECURE_HOST])(
   },
 );
 
+/** Opens a connected tab whose token the test can make invalid. */
+async function openRefusableTab(hostname: string, board: string) {
+  const browser = await launchChromium();
+  onTestFinished(() => browser.close());
+  const origin = (cluster.urls[0] ?? '').replace('127.0.0.1', hostname);
+  const tab = await BoardTab.open(
+    browser,
+    `${origin}/?board=${board}#token=${signToken(board, 'editor')}`,
+  );
+  const { page } = tab;
+  const routes: WebSocketRoute[] = [];
+  /** Those of the Hellos since the last reload. */
+  const clientIds = new Set<string>();
+  let isTokenValid = true;
+  await page.routeWebSocket(/objects/, (route) => {
+    const server = route.connectToServer();
+    routes.push(route);
+    route.onMessage((message) => {
+      const reader = new ByteReader(Buffer.from(message));
+      if (reader.readByte() === HELLO) {
+        clientIds.add(readHello(new ByteReader(reader.readBytes())).clientId);
+      }
+      const text = Buffer.from(message).toString('latin1');
+      server.send(Buffer.from(isTokenValid ? text : text.replace('eyJ', 'xxx'), 'latin1'));
+    });
+  });
+  const reloadWithValidToken = async () => {
+    isTokenValid = true;
+    clientIds.clear();
+    await page.reload();
+  };
+  const refuseToken = async () => {
+    isTokenValid = false;
+    await Promise.all(routes.map((route) => route.close()));
+    await expect.poll(() => page.textContent('#status')).toContain('Disconnected');
+  };
+  await reloadWithValidToken();
+  await tab.waitUntilConfirmed();
+  return { tab, page, clientIds, refuseToken, reloadWithValidToken };
+}
+
 test.skipIf(findChromium() === undefined).for(['127.0.0.1', INSECURE_HOST])(
   'the page keeps an eraser drag during which its token is refused, on %s',
   async (hostname) => {
-    const browser = await launchChromium();
-    onTestFinished(() => browser.close());
-    const origin = (cluster.urls[0] ?? '').replace('127.0.0.1', hostname);
-    const board = `eraser-${hostname}`;
-    const tab = await BoardTab.open(
-      browser,
-      `${origin}/?board=${board}#token=${signToken(board, 'editor')}`,
+    const { tab, page, clientIds, refuseToken, reloadWithValidToken } = await openRefusableTab(
+      hostname,
+      `eraser-${hostname}`,
     );
-    const { page } = tab;
-    const routes: WebSocketRoute[] = [];
-    let isTokenValid = true;
-    await page.routeWebSocket(/objects/, (route) => {
-      const server = route.connectToServer();
-      routes.push(route);
-      route.onMessage((message) => {
-        const text = Buffer.from(message).toString('latin1');
-        server.send(Buffer.from(isTokenValid ? text : text.replace('eyJ', 'xxx'), 'latin1'));
-      });
-    });
-    await page.reload();
-    await tab.waitUntilConfirmed();
     for (const y of [300, 350, 500]) {
       await tab.drag('Pen', [300, y], [600, y]);
     }
@@ -281,26 +307,79 @@ test.skipIf(findChromium() === undefined).for(['127.0.0.1', INSECURE_HOST])(
     await page.mouse.move(450, 270);
     await page.mouse.down();
     await page.mouse.move(450, 380);
-    isTokenValid = false;
-    await Promise.all(routes.map((route) => route.close()));
-    await expect.poll(() => page.textContent('#status')).toContain('Disconnected');
+    await refuseToken();
 
     await page.mouse.up();
 
-    await expectFailure('the drag was not saved', async () => {
-      await expect
-        .poll(() => page.textContent('#notice'), {
-          message: 'the drag was not saved',
-          timeout: 3000,
-        })
-        .toContain('The rest of the edit is saved');
-      isTokenValid = true;
-      await page.reload();
-      if (hostname === INSECURE_HOST) {
-        await page.click('#resend-held');
-      }
-      await expect.poll(() => tab.readStrokes('confirmed')).toHaveLength(1);
-    });
+    await expect.poll(() => page.textContent('#notice')).toContain('The rest of the edit is saved');
+    await reloadWithValidToken();
+    if (hostname === INSECURE_HOST) {
+      await page.click('#resend-held');
+    }
+    await expect.poll(() => tab.readStrokes('confirmed')).toHaveLength(1);
+    await tab.waitUntilConfirmed();
+    // One for the whole drag, and the page's own.
+    expect(clientIds.size).toBeLessThanOrEqual(2);
+  },
+);
+
+test.skipIf(findChromium() === undefined)(
+  'the page keeps the note under a stroke that a refusal hides from the eraser',
+  async () => {
+    const { tab, page, refuseToken, reloadWithValidToken } = await openRefusableTab(
+      INSECURE_HOST,
+      'hidden-stroke',
+    );
+    await tab.addNote([400, 300], 'note');
+    await tab.drag('Pen', [480, 330]);
+    await tab.waitUntilConfirmed();
+    // The eraser would still find the stroke where it has just left the pending layer.
+    await reloadWithValidToken();
+    await expect.poll(() => tab.readStrokes('confirmed')).toHaveLength(1);
+    await tab.waitUntilConfirmed();
+    await page.getByText('Eraser', { exact: true }).click();
+    await page.mouse.move(420, 330);
+    await page.mouse.down();
+    await page.waitForSelector('.note.erasing');
+    await refuseToken();
+
+    await page.mouse.move(480, 330);
+    await page.mouse.up();
+
+    await reloadWithValidToken();
+    await expect.poll(() => page.locator('#confirmed-shapes [data-id]').count()).toBe(2);
+    // Without a store, the release would have stored a held deletion synchronously.
+    expect(await page.isHidden('#held-edits')).toBe(true);
+  },
+);
+
+test.skipIf(findChromium() === undefined)(
+  'the page refuses to discard the edits that it has passed to the next page on plain HTTP',
+  async () => {
+    const { tab, page, refuseToken, reloadWithValidToken } = await openRefusableTab(
+      INSECURE_HOST,
+      'discard',
+    );
+    await page.evaluate((helloType) => {
+      const send = Reflect.get(WebSocket.prototype, 'send');
+      WebSocket.prototype.send = function (data) {
+        if ((data as Uint8Array)[0] === helloType) send.call(this, data);
+      };
+    }, HELLO);
+    await page.mouse.move(300, 300);
+    await page.mouse.down();
+    await refuseToken();
+    await page.mouse.move(400, 300);
+    await page.mouse.up();
+
+    await page.click('#discard-held');
+
+    expect(await page.textContent('#notice')).toContain('Open the board again to discard');
+    await reloadWithValidToken();
+    await page.click('#discard-held');
+    await reloadWithValidToken();
+    await tab.waitUntilConfirmed();
+    expect(await tab.readStrokes('confirmed')).toEqual([]);
   },
 );
 

@@ -1,5 +1,6 @@
-import type { Browser, BrowserContext } from 'playwright-core';
+import type { Browser, BrowserContext, WebSocketRoute } from 'playwright-core';
 import { afterAll, beforeAll, beforeEach, describe, expect, test } from 'vitest';
+import { DIVERGED, encodeFrame } from '../../../../../clients/typescript/test/scripted-server.js';
 import { expectFailure } from '../../../../testing/src/main/typescript/expect-failure.js';
 import { BoardTab, findChromium, INSECURE_HOST, launchChromium } from './board-tab.js';
 import { DevCluster } from './dev-cluster.js';
@@ -90,6 +91,57 @@ describe.skipIf(findChromium() === undefined)("the whiteboard's unsent edits in 
     await expect.poll(async () => (await stroke.boundingBox())?.width).toBeCloseTo(300, -2);
     await page.click('#resend-held');
     await expect.poll(() => tab.readStrokes('confirmed')).toHaveLength(3);
+    expect(tab.scriptErrors).toEqual([]);
+  });
+
+  test('resends the held points of a stroke whose start the board has lost', async () => {
+    const routes: WebSocketRoute[] = [];
+    let dropsMessages = false;
+    await context.routeWebSocket(/objects/, (route) => {
+      const [PING, server] = [6, route.connectToServer()];
+      route.onMessage((message) => {
+        if (!dropsMessages || message[0] === PING) {
+          server.send(message);
+        } else {
+          routes.push(route);
+        }
+      });
+    });
+    const tab = await openTab('lost-start');
+    const { page } = tab;
+    const stroke = page.locator('#confirmed-shapes .stroke');
+    await tab.waitUntilConfirmed();
+    await page.getByLabel('Blue').click();
+    await page.mouse.move(300, 400);
+    await page.mouse.down();
+    const id = await stroke.getAttribute('data-id');
+    await tab.waitUntilConfirmed();
+    dropsMessages = true;
+    await page.mouse.move(600, 400, { steps: 3 });
+    await page.mouse.up();
+    await fetch(`${cluster.urls[0] ?? ''}/objects/board/lost-start/shapes/${id ?? ''}`, {
+      method: 'DELETE',
+    });
+    await expect
+      .poll(() => {
+        routes
+          .splice(0)
+          .forEach((route) =>
+            route.send(Buffer.from(encodeFrame(DIVERGED, { epoch: 0, sequence: 0 }))),
+          );
+        return page.isVisible('#held-edits');
+      })
+      .toBe(true);
+    dropsMessages = false;
+    await page.waitForSelector('#status[data-state=held]');
+
+    await page.click('#resend-held');
+
+    await tab.waitUntilConfirmed();
+    await expect.poll(() => stroke.count()).toBe(1);
+    // From the first held point to the release, within 50 pixels.
+    expect((await stroke.boundingBox())?.width).toBeCloseTo(200, -2);
+    expect(await stroke.getAttribute('stroke')).toBe('#2563eb');
     expect(tab.scriptErrors).toEqual([]);
   });
 
