@@ -24,6 +24,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /** Harmless work of the same class does not hide the work that crashes an object's nodes. */
@@ -38,6 +39,7 @@ class CrashOriginTest {
           ActorConfig.createDefault(),
           new ObjectDefinition("test", 1, Crashing::new, null, CrashOriginTest::runTask));
   private int crashCount;
+  private String interruptedPrincipalName = "";
 
   private final class Crashing extends ScriptedObject {
     Crashing(ObjectContext context) {
@@ -46,8 +48,18 @@ class CrashOriginTest {
 
     @Override
     public Response onRequest(Request request) {
-      crashIfFaulty(context.getPrincipal().name());
+      String principalName = context.getPrincipal().name();
       String command = toText(request.body());
+      if (command.equals("defer")) {
+        return context
+            .call(SECOND, toBytes("harmless"))
+            .respondWith(
+                _ -> {
+                  crashIfFaulty(principalName);
+                  return Response.noContent();
+                });
+      }
+      crashIfFaulty(principalName);
       if (command.equals("continue")) {
         return context
             .call(SECOND, toBytes("harmless " + crashCount))
@@ -81,6 +93,9 @@ class CrashOriginTest {
     @Override
     public void onOpen(Connection connection) {
       crashIfFaulty(connection.getPrincipal().name());
+      if (connection.getPrincipal().name().equals(interruptedPrincipalName)) {
+        killOwner();
+      }
     }
 
     @Override
@@ -111,7 +126,6 @@ class CrashOriginTest {
   }
 
   @Test
-  @ExpectedFailure(message = "the number of crashes")
   void quarantinesAnOpenBesideHarmlessOnes() {
     runRounds(() -> openSocket("harmless"), () -> openSocket(FAULTY));
 
@@ -119,7 +133,30 @@ class CrashOriginTest {
   }
 
   @Test
-  @ExpectedFailure(message = "the number of crashes")
+  void quarantinesAnOpenInABatchOfHarmlessOnes() {
+    runRounds(
+        () -> openSocket("harmless"),
+        () -> List.of("first", "second", "third", FAULTY, "last").forEach(this::openSocket));
+
+    checkQuarantined();
+  }
+
+  /** Each kill interrupts another socket's open, in a batch with those that follow it. */
+  @Test
+  void doesNotQuarantineAnObjectWhoseReconnectionsAreInterrupted() {
+    var roundCount = new AtomicInteger();
+    runRounds(
+        () -> openSocket("harmless"),
+        () -> {
+          interruptedPrincipalName = "user-" + (1 + roundCount.incrementAndGet());
+          IntStream.range(0, 2 * ROUND_COUNT).forEach(index -> openSocket("user-" + index));
+        });
+
+    assertThat(fleet.getEventCount("probation_started")).isGreaterThan(MAX_CRASH_COUNT);
+    assertThat(fleet.getEventCount("object_quarantined")).isZero();
+  }
+
+  @Test
   void quarantinesARequestThatIsHarmlessForOtherPrincipals() {
     runRounds(() -> submitRead("harmless"), () -> submitRead(FAULTY));
 
@@ -139,6 +176,15 @@ class CrashOriginTest {
   void quarantinesAVaryingCallBesideHarmlessOnesOfItsCaller() {
     runRounds(() -> submitCall(SECOND, "harmless"), this::submitFaultyCall);
 
+    checkQuarantined();
+  }
+
+  @Test
+  @ExpectedFailure(message = "the number of crashes")
+  void quarantinesAContinuationThatIsHarmlessForOtherPrincipals() {
+    runRounds(() -> submitRead("harmless", "defer"), () -> submitRead(FAULTY, "defer"));
+
+    assertThat(crashCount).isPositive();
     checkQuarantined();
   }
 
@@ -218,9 +264,13 @@ class CrashOriginTest {
   }
 
   private void submitRead(String principalName) {
+    submitRead(principalName, "get");
+  }
+
+  private void submitRead(String principalName, String command) {
     var http =
         new Invocation.Http(
-            Principal.named(principalName), "GET", "/", "", List.of(), toBytes("get"), null, null);
+            Principal.named(principalName), "GET", "/", "", List.of(), toBytes(command), null, null);
     fleet.findOwner(FIRST).submitRequest(FIRST, http, _ -> {});
   }
 

@@ -20,6 +20,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.UUID;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -305,10 +306,9 @@ final class CrashGuard {
 
   private boolean bracketBatch(Mailbox mailbox, CrashMarker marker) {
 
-    Work[] batch = mailbox.take(Work.MAX_COUNT_PER_TURN, Long.MAX_VALUE);
+    Work[] batch = SenderSuspicion.takeBatch(mailbox, marker);
     List<Integer> handlerFingerprints =
-        computeFingerprints(
-            Arrays.stream(batch).filter(work -> !(work instanceof HostWork.TaskStart)));
+        computeFingerprints(batch, work -> !(work instanceof HostWork.TaskStart));
     List<CrashMarker.Attempt> handlerCrashes = findMostCrashes(marker, handlerFingerprints);
     if (handlerCrashes.size() >= MAX_ATTEMPT_COUNT) {
       mailbox.putBack(batch, 0);
@@ -316,7 +316,7 @@ final class CrashGuard {
       mailbox.addFirst(new HostWork.CrashMarkerUpdate(quarantine, _ -> {}));
       return true;
     }
-    List<Integer> fingerprints = computeFingerprints(Arrays.stream(batch));
+    var fingerprints = new ArrayList<>(computeFingerprints(batch, _ -> true));
     List<CrashMarker.Attempt> crashes = findMostCrashes(marker, fingerprints);
     if (!crashes.isEmpty() && phase == Phase.IDLE) {
       mailbox.putBack(batch, 0);
@@ -334,6 +334,7 @@ final class CrashGuard {
     phase = Phase.RUNNING;
     markerBeforeBatch = marker;
     endedTaskFingerprints.clear();
+    fingerprints.addAll(SenderSuspicion.computeMarks(batch));
     var attempt =
         new CrashMarker.Attempt(
             context.cluster().getLocalPeer().processId(),
@@ -346,10 +347,10 @@ final class CrashGuard {
     return true;
   }
 
-  private static List<Integer> computeFingerprints(Stream<Work> batch) {
-    return batch
-        .filter(CrashGuard::isSuspect)
-        .flatMap(CrashGuard::computeItemFingerprints)
+  private static List<Integer> computeFingerprints(Work[] batch, Predicate<Work> isIncluded) {
+    return Stream.concat(Arrays.stream(batch)
+        .filter(isIncluded.and(CrashGuard::isSuspect))
+        .flatMap(CrashGuard::computeItemFingerprints), SenderSuspicion.computeCountedFingerprints(batch))
         .distinct()
         .toList();
   }
@@ -377,7 +378,7 @@ final class CrashGuard {
   }
 
   /** Stored fingerprints have the names that the classes of work had in this package. */
-  private static int computeFingerprint(Work work, int itemHash) {
+  static int computeFingerprint(Work work, int itemHash) {
     String storedName =
         work.getClass()
             .getName()

@@ -142,6 +142,11 @@ public record DeliveryWork(
   }
 
   @Override
+  public int getSenderFingerprint() {
+    return 31 * sender.toString().hashCode() + getFingerprint();
+  }
+
+  @Override
   public byte[] getPayload() {
     return items.get(index).payload();
   }

@@ -188,6 +188,11 @@ public record HttpWork(
   }
 
   @Override
+  public int getSenderFingerprint() {
+    return 31 * http.principal().name().hashCode() + getFingerprint();
+  }
+
+  @Override
   public byte[] getPayload() {
     return http.body();
   }

@@ -60,6 +60,11 @@ public record MemoryWait(Work work, MemoryPurpose purpose, long byteCount, int w
     }
 
     @Override
+    default int getSenderFingerprint() {
+      return work().getSenderFingerprint();
+    }
+
+    @Override
     default int getChainFingerprint() {
       return work().getChainFingerprint();
     }

@@ -60,6 +60,11 @@ public record OpenWork(
   }
 
   @Override
+  public int getSenderFingerprint() {
+    return SocketWork.hashClient(session);
+  }
+
+  @Override
   public void refuse(ObjectRuntime runtime, Refusal refusal) {
     boolean mayHaveApplied = savedState != null || resendAgeMillis > 0;
     HostError cause = (mayHaveApplied ? refusal.withUnknownOutcome() : refusal).error();

@@ -74,6 +74,11 @@ public record SendWork(Session session, ClientFrame.Send send) implements Work {
   }
 
   @Override
+  public int getSenderFingerprint() {
+    return 31 * SocketWork.hashClient(session) + getFingerprint();
+  }
+
+  @Override
   public byte[] getPayload() {
     return send.payload();
   }

@@ -1,12 +1,14 @@
 package dev.tenure.core.object.turn;
 
 import dev.tenure.api.Message;
+import dev.tenure.api.Request;
 import dev.tenure.core.session.Session;
 import dev.tenure.core.session.SessionEnd;
 import dev.tenure.core.session.endpoint.PlainMessage;
 import dev.tenure.wire.ClientFrame;
 import dev.tenure.wire.Limits;
 import dev.tenure.wire.ServerFrame;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** The events of a socket that are not logged for deduplication. */
@@ -40,6 +42,11 @@ public final class SocketWork {
     @Override
     public void refuse(ObjectRuntime runtime, Refusal refusal) {
       removeConnection(runtime);
+    }
+
+    @Override
+    public int getSenderFingerprint() {
+      return hashClient(session);
     }
 
     private @Nullable HostedConnection removeConnection(ObjectRuntime runtime) {
@@ -130,6 +137,11 @@ public final class SocketWork {
     }
 
     @Override
+    public int getSenderFingerprint() {
+      return 31 * hashClient(session) + getFingerprint();
+    }
+
+    @Override
     public byte[] getPayload() {
       return query.payload();
     }
@@ -166,9 +178,20 @@ public final class SocketWork {
     }
 
     @Override
+    public int getSenderFingerprint() {
+      return 31 * hashClient(session) + getFingerprint();
+    }
+
+    @Override
     public byte[] getPayload() {
       return message.payload();
     }
+  }
+
+  /** Returns a hash of {@code session} that is the same when its client connects again. */
+  static int hashClient(Session session) {
+    Request request = session.createRequest();
+    return Objects.hash(session.getPrincipal().name(), request.path(), request.query());
   }
 
   static void failConnection(ObjectRuntime runtime, Session session, Refusal refusal) {

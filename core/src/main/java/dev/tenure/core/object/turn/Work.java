@@ -91,11 +91,16 @@ public interface Work {
   }
 
   /**
-   * Like {@link #getFingerprint}, but identifies the task of a task result. A client or a caller is
-   * no suitable origin: crashes that only interrupt its healthy work would quarantine the object.
+   * Like {@link #getFingerprint}, but identifies the task of a task result. A caller is no
+   * suitable origin: crashes that only interrupt its healthy calls would quarantine the object.
    */
   default int getOriginFingerprint() {
     return getFingerprint();
+  }
+
+  /** Like {@link #getFingerprint}, but includes the client or sender. It is 0 without one. */
+  default int getSenderFingerprint() {
+    return 0;
   }
 
   /**
