@@ -348,9 +348,11 @@ final class CrashGuard {
   }
 
   private static List<Integer> computeFingerprints(Work[] batch, Predicate<Work> isIncluded) {
-    return Stream.concat(Arrays.stream(batch)
-        .filter(isIncluded.and(CrashGuard::isSuspect))
-        .flatMap(CrashGuard::computeItemFingerprints), SenderSuspicion.computeCountedFingerprints(batch))
+    return Stream.concat(
+            Arrays.stream(batch)
+                .filter(isIncluded.and(CrashGuard::isSuspect))
+                .flatMap(CrashGuard::computeItemFingerprints),
+            SenderSuspicion.computeCountedFingerprints(batch))
         .distinct()
         .toList();
   }

@@ -194,6 +194,10 @@ public final class ObjectRuntime {
             work.getClass().getName(), work.getFingerprint(), work.getChainFingerprint());
   }
 
+  int getSenderFingerprint() {
+    return runningWork == null ? 0 : runningWork.getSenderFingerprint();
+  }
+
   HandlerCalls getCalls() {
     return calls;
   }

@@ -41,6 +41,7 @@ final class PendingResult<T> implements Pending<T> {
   private @Nullable Function<Failure, Response> onFailure;
   private @Nullable HttpWork request;
   private int chainFingerprint;
+  private int senderFingerprint;
 
   /** Whether the application's code has run, and so may have changed its captured variables. */
   private boolean hasStarted;
@@ -162,6 +163,7 @@ final class PendingResult<T> implements Pending<T> {
     onSuccess = Objects.requireNonNull(successHandler);
     onFailure = failureHandler;
     chainFingerprint = runtime.getTransaction().recordContinuation();
+    senderFingerprint = runtime.getSenderFingerprint();
   }
 
   private void resume(
@@ -263,6 +265,13 @@ final class PendingResult<T> implements Pending<T> {
     @Override
     public int getChainFingerprint() {
       return result.chainFingerprint;
+    }
+
+    @Override
+    public int getSenderFingerprint() {
+      return result.senderFingerprint == 0
+          ? 0
+          : 31 * result.senderFingerprint + result.chainFingerprint;
     }
 
     @Override

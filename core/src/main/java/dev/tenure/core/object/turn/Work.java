@@ -91,8 +91,8 @@ public interface Work {
   }
 
   /**
-   * Like {@link #getFingerprint}, but identifies the task of a task result. A caller is no
-   * suitable origin: crashes that only interrupt its healthy calls would quarantine the object.
+   * Like {@link #getFingerprint}, but identifies the task of a task result. A caller is no suitable
+   * origin: crashes that only interrupt its healthy calls would quarantine the object.
    */
   default int getOriginFingerprint() {
     return getFingerprint();
