@@ -35,10 +35,14 @@ runs. It had passed 6 of 6 without them, so that count proves little.
 
 | After | The test stopped because |
 |---|---|
-| 4 minutes | A stroke needed a new connection to a node that the crowds had filled to its documented limit. The test now accepts that refusal only if the node holds over 1,000 connections, and the crowds have that many clients. |
+| 4 minutes | A stroke needed a new connection to a node that the crowds had filled to its documented limit. [Fixed](full-node-refused-small-requests.md). |
 | 12 minutes | An object needed 264 MB to load, and the node had at most 221 MB. It had probably grown on the node with four times the heap, which the test then restarted. |
-| 6 minutes | During a failover, a stroke got `overloaded`: its object needed 1 MB to load, and the node had none available. The machine's load was over 100. Not traced. |
+| 6 minutes | During a failover, a stroke got `overloaded`: its object needed 1 MB to load, and the node had none available. [Fixed](small-object-did-not-load-on-a-full-node.md). |
 | 12 minutes | This run only printed refused strokes, and had none. An object needed 287 MB to load on a node with at most 221 MB. Not traced. |
 
 In the last two runs, the test emptied its objects before the last large heap was removed. That did not prevent the second failure, and an
 independent review by a model found it less strict, so it was undone.
+
+The two refusals of large objects are documented: one object can have about 55% of a node's budget. The test was wrong to expect an answer after it had
+removed the only larger heap. It now restarts that node with the larger heap, but only if its own model shows that the object has exceeded the 55%.
+The object must then serve the model's data within the same timeout, so no refusal is accepted.

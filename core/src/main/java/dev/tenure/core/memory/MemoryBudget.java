@@ -363,15 +363,16 @@ public final class MemoryBudget {
 
   boolean tryReserve(MemoryPurpose purpose, long byteCount, boolean isSmall) {
     return tryAddBytes(
-        purpose,
-        byteCount,
-        current ->
-            isSmall
-                ? fitsSmall(current, purpose, byteCount)
-                : waiters.fitsInOrder(current, purpose, byteCount, Long.MAX_VALUE));
+        purpose, byteCount, current -> fitsWithoutWait(current, purpose, byteCount, isSmall));
   }
 
-  boolean isSmall(MemoryPurpose purpose, long byteCount) {
+  /** Whether {@link #tryReserve(MemoryPurpose, long)} would succeed. */
+  public boolean canReserve(MemoryPurpose purpose, long byteCount) {
+    return fitsWithoutWait(getLedger(), purpose, byteCount, isSmall(purpose, byteCount));
+  }
+
+  /** Whether a reservation of {@code byteCount} may overtake the waiting ones. */
+  public boolean isSmall(MemoryPurpose purpose, long byteCount) {
     return byteCount <= (purpose.pool == MemoryPool.STATE ? headroomBytes / 4 : smallBytes);
   }
 
@@ -399,6 +400,13 @@ public final class MemoryBudget {
   private boolean hasRoomForSmallState(MemoryLedger current, long addedBytes) {
     return addedBytes
         <= current.getAvailableStateBytes() + (addedBytes <= smallBytes ? 4 * headroomBytes : 0);
+  }
+
+  private boolean fitsWithoutWait(
+      MemoryLedger current, MemoryPurpose purpose, long byteCount, boolean isSmall) {
+    return isSmall
+        ? fitsSmall(current, purpose, byteCount)
+        : waiters.fitsInOrder(current, purpose, byteCount, Long.MAX_VALUE);
   }
 
   private boolean fitsSmall(MemoryLedger current, MemoryPurpose purpose, long byteCount) {

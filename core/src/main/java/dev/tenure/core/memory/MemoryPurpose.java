@@ -51,7 +51,9 @@ public enum MemoryPurpose {
   /** The messages that hibernating objects have yet to deliver. */
   OUTBOX(MemoryPool.STATE),
   /** Outbox deliveries in progress. They do not wait behind tasks, which may take minutes. */
-  DELIVERY(MemoryPool.WORK);
+  DELIVERY(MemoryPool.WORK),
+  /** The buffers of a small state's load for which the share of states has no room. */
+  SMALL_LOAD(MemoryPool.WORK);
 
   private static final int MAX_SMALL_INPUT_BYTES = 4 << 10;
 
@@ -70,7 +72,12 @@ public enum MemoryPurpose {
 
   /** Whether a client, a task, another object or the bucket decides how long it is held. */
   boolean isLongLived() {
-    return this == UPLOAD || this == RESPONSE || this == TASK || this == DELIVERY || this == TAIL;
+    return this == UPLOAD
+        || this == RESPONSE
+        || this == TASK
+        || this == DELIVERY
+        || this == TAIL
+        || this == SMALL_LOAD;
   }
 
   public String getLabel() {

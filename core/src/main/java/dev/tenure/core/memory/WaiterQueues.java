@@ -87,6 +87,12 @@ final class WaiterQueues {
 
   /** Whether a large reservation fits behind the waiters that precede {@code number}. */
   boolean fitsInOrder(MemoryLedger ledger, MemoryPurpose purpose, long byteCount, long number) {
+    if (purpose == MemoryPurpose.SMALL_LOAD
+        && ledger.getUsedBytes(purpose) <= ledger.getHeadroomBytes()) {
+      // Small objects serve however full the node is, so one of their loads always runs.
+      Waiter first = findFirst(ledger, purpose);
+      return first == null || first.number() >= number;
+    }
     boolean mayUseCommon = true;
     for (int index = 0; index < PURPOSES.size() && waiterCount.get() > 0; index++) {
       MemoryPurpose other = PURPOSES.get(index);

@@ -155,8 +155,8 @@ final class HttpHandler implements ClientConnection.Protocol {
     connection.context.requestTotal.increment();
     state = State.READING_BODY;
     request = head;
-    isKeepAlive &= HttpUtil.isKeepAlive(head);
-    HostError refusal = SocketLimiter.findRefusal(connection.channel);
+    isKeepAlive &= HttpUtil.isKeepAlive(head) && SocketLimiter.isAdmitted(connection.channel);
+    HostError refusal = SocketLimiter.findRefusal(connection.channel, head);
     if (refusal != null) {
       throw new RequestRejectedException(refusal);
     }

@@ -7,19 +7,26 @@ import dev.tenure.wire.HostError;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpRequest;
+import io.netty.handler.codec.http.HttpUtil;
 import io.netty.util.AttributeKey;
 import java.util.concurrent.Semaphore;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Admits accepted sockets within the connection limit and the budget. A bounded number of further
- * ones is kept to be told the reason, and the rest are closed. It runs on the listener, because
- * sockets that wait for a busy I/O thread hold descriptors too.
+ * ones is kept to be told the reason, or for one small request if only memory is short, and the
+ * rest are closed. It runs on the listener, because sockets that wait for a busy I/O thread hold
+ * descriptors too.
  *
  * <p>Thread: the listener's; permits return on any.
  */
 final class SocketLimiter extends ChannelInboundHandlerAdapter {
-  private static final AttributeKey<HostError> REFUSAL = AttributeKey.valueOf("tenure.refusal");
+  private static final AttributeKey<Refusal> REFUSAL = AttributeKey.valueOf("tenure.refusal");
+
+  /** A body of this size is read without a wait for memory. */
+  private static final int MAX_SMALL_BODY_BYTES = 2 << 10;
 
   /** The heap of an idle WebSocket and its session. */
   private static final int PLAIN_CONNECTION_BYTES = 6 << 10;
@@ -33,6 +40,8 @@ final class SocketLimiter extends ChannelInboundHandlerAdapter {
   private final Semaphore permits;
   private final Semaphore excessPermits;
 
+  private record Refusal(String message, boolean allowsSmallRequest) {}
+
   SocketLimiter(GatewayConfig config, MemoryBudget budget) {
     this.budget = budget;
     maxConnections = config.maxConnections();
@@ -41,19 +50,36 @@ final class SocketLimiter extends ChannelInboundHandlerAdapter {
     excessPermits = new Semaphore(config.getMaxExcessConnections());
   }
 
-  /** Returns the answer to every request of {@code socket}, or null if it was admitted. */
-  static @Nullable HostError findRefusal(Channel socket) {
-    return socket.hasAttr(REFUSAL) ? socket.attr(REFUSAL).get() : null;
+  /** Whether {@code socket} may stay open after its first request. */
+  static boolean isAdmitted(Channel socket) {
+    return !socket.hasAttr(REFUSAL);
+  }
+
+  /** Returns the answer to {@code head}, or null if {@code socket} may serve that request. */
+  static @Nullable HostError findRefusal(Channel socket, HttpRequest head) {
+    if (isAdmitted(socket)) {
+      return null;
+    }
+    Refusal refusal = socket.attr(REFUSAL).get();
+    return refusal.allowsSmallRequest() && isSmallRequest(head)
+        ? null
+        : HostError.of(ErrorCode.OVERLOADED, refusal.message());
+  }
+
+  private static boolean isSmallRequest(HttpRequest head) {
+    return !head.headers().contains(HttpHeaderNames.UPGRADE)
+        && !HttpUtil.isTransferEncodingChunked(head)
+        && HttpUtil.getContentLength(head, 0L) <= MAX_SMALL_BODY_BYTES;
   }
 
   @Override
   public void channelRead(ChannelHandlerContext handlerContext, Object message) {
     Channel socket = (Channel) message;
-    String refusal = admitConnection();
+    Refusal refusal = admitConnection();
     if (refusal == null) {
       var _ = socket.closeFuture().addListener(_ -> releaseConnection());
     } else if (excessPermits.tryAcquire()) {
-      socket.attr(REFUSAL).set(HostError.of(ErrorCode.OVERLOADED, refusal));
+      socket.attr(REFUSAL).set(refusal);
       var _ = socket.closeFuture().addListener(_ -> excessPermits.release());
     } else {
       // A socket that is not registered with a thread can be closed in no other way.
@@ -64,16 +90,19 @@ final class SocketLimiter extends ChannelInboundHandlerAdapter {
   }
 
   /** Returns null, or the reason for a refusal. */
-  private @Nullable String admitConnection() {
+  private @Nullable Refusal admitConnection() {
     if (!permits.tryAcquire()) {
-      return "the node has reached its limit of %d connections".formatted(maxConnections);
+      return new Refusal(
+          "the node has reached its limit of %d connections".formatted(maxConnections), false);
     }
     if (budget.tryReserve(MemoryPurpose.CONNECTION, connectionBytes)) {
       return null;
     }
     permits.release();
-    return "the node has no memory for more than %d connections"
-        .formatted(maxConnections - permits.availablePermits());
+    return new Refusal(
+        "the node has no memory for more than %d connections"
+            .formatted(maxConnections - permits.availablePermits()),
+        true);
   }
 
   private void releaseConnection() {

@@ -6,6 +6,10 @@ import dev.tenure.core.memory.MemoryBudget;
 import dev.tenure.core.memory.MemoryPurpose;
 import io.netty.channel.Channel;
 import io.netty.channel.embedded.EmbeddedChannel;
+import io.netty.handler.codec.http.DefaultHttpRequest;
+import io.netty.handler.codec.http.HttpMethod;
+import io.netty.handler.codec.http.HttpRequest;
+import io.netty.handler.codec.http.HttpVersion;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -36,10 +40,26 @@ class SocketLimiterTest {
 
     List<Channel> kept = listener.inboundMessages().stream().map(Channel.class::cast).toList();
     assertThat(kept).hasSize(admittedCount + 256);
-    assertThat(SocketLimiter.findRefusal(kept.get(admittedCount - 1))).isNull();
-    assertThat(SocketLimiter.findRefusal(kept.get(admittedCount)).message())
-        .isEqualTo("the node has no memory for more than %d connections", admittedCount);
+    Channel admitted = kept.get(admittedCount - 1);
+    Channel excess = kept.get(admittedCount);
+    for (HttpRequest head :
+        List.of(
+            createHead("Upgrade", "websocket"),
+            createHead("Content-Length", "2049"),
+            createHead("Transfer-Encoding", "chunked"))) {
+      assertThat(SocketLimiter.findRefusal(admitted, head)).isNull();
+      assertThat(SocketLimiter.findRefusal(excess, head).message())
+          .isEqualTo("the node has no memory for more than %d connections", admittedCount);
+    }
+    assertThat(SocketLimiter.findRefusal(excess, createHead("Content-Length", "2048"))).isNull();
+    assertThat(SocketLimiter.isAdmitted(excess)).isFalse();
     kept.forEach(socket -> socket.close().syncUninterruptibly());
     assertThat(budget.getUsedBytes(MemoryPurpose.CONNECTION)).isZero();
+  }
+
+  private static HttpRequest createHead(String headerName, String value) {
+    var head = new DefaultHttpRequest(HttpVersion.HTTP_1_1, HttpMethod.POST, "/");
+    head.headers().set(headerName, value);
+    return head;
   }
 }

@@ -310,6 +310,32 @@ class MemoryShortageTest {
     assertThat(fleet.getEventCount("activation_refused")).isZero();
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void loadsASmallObjectWithALongHistoryOnAFullNode(boolean isOverBudget) {
+    restartWithBudget(100_000_000);
+    for (int index = 0; index < 10; index++) {
+      fleet.post(FIRST, "fill a 2000;".repeat(20) + "put a 1");
+    }
+    // The next owner's claim adds those records to the history, without a snapshot.
+    fleet.restartOwner(FIRST);
+    SimulatedNode owner = fleet.findOwner(FIRST);
+    if (isOverBudget) {
+      reserveWholeBudget(MemoryPurpose.OUTPUT);
+    } else {
+      fillMemory(fleet.fleet.getNodes(), MemoryPurpose.STATE);
+    }
+
+    owner.kill();
+    fleet.runFor(Duration.ofMillis(100));
+    List<Answer> answers = fleet.submit(FIRST, "POST", "put b 2;get", "key", null);
+    fleet.waitUntil("the write is answered", () -> !answers.isEmpty());
+
+    assertThat(answers.getFirst().body()).isEqualTo("a=1 b=2");
+    MemoryBudget budget = fleet.findOwner(FIRST).getCore().getContext().memory().getBudget();
+    assertThat(budget.getUsedBytes(MemoryPurpose.SMALL_LOAD)).isZero();
+  }
+
   @Test
   void passesOnAnObjectWhoseStateFitsButWhoseLoadDoesNot() {
     restartWithBudget(400_000_000);

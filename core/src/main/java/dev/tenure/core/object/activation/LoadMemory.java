@@ -11,6 +11,7 @@ import dev.tenure.core.storage.history.HistoryResult;
 import dev.tenure.core.storage.history.HistoryStore;
 import dev.tenure.core.storage.history.LoadLimit;
 import dev.tenure.core.storage.state.ObjectState;
+import dev.tenure.wire.HostError;
 import java.util.function.Consumer;
 import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
@@ -28,6 +29,7 @@ final class LoadMemory {
   private final ObjectId objectId;
   private final MemoryPurpose purpose;
   private Reservation reservation;
+  private @Nullable Reservation smallLoadBuffers;
   private @Nullable Takeover takeover;
   private long exceededBytes;
   private boolean isClosed;
@@ -65,6 +67,9 @@ final class LoadMemory {
   void close() {
     isClosed = true;
     reservation.release();
+    if (smallLoadBuffers != null) {
+      smallLoadBuffers.release();
+    }
     replaceTakeover(null);
   }
 
@@ -123,6 +128,18 @@ final class LoadMemory {
             buildState(nextMinBytes, nextMaxBytes, builder, callback);
           }
         };
+    Consumer<HostError> onRefused =
+        error ->
+            callback.accept(
+                new HistoryResult.Failure<>(HistoryResult.Cause.NO_MEMORY, error.message()));
+    if (purpose == MemoryPurpose.LOAD
+        && exceededBytes == 0
+        && bufferBytes > 0
+        && budget.isSmall(purpose, minBytes)
+        && !budget.canReserve(purpose, requestedBytes)) {
+      buildSmallState(bufferBytes, builder, onResult, onRefused);
+      return;
+    }
     host.node()
         .memory()
         .reserve(
@@ -133,9 +150,39 @@ final class LoadMemory {
               reservation = granted;
               runBuilder(builder, heapBytes -> tryGrow(granted, heapBytes, bufferBytes), onResult);
             },
-            error ->
-                callback.accept(
-                    new HistoryResult.Failure<>(HistoryResult.Cause.NO_MEMORY, error.message())));
+            onRefused);
+  }
+
+  /**
+   * Builds a state only while it stays small. Its history may be much larger, so the buffers are
+   * reserved apart from the states, whose share busy objects can hold for any time.
+   */
+  private void buildSmallState(
+      long bufferBytes,
+      Builder builder,
+      Consumer<HistoryResult<ObjectState>> callback,
+      Consumer<HostError> onRefused) {
+    host.node()
+        .memory()
+        .reserve(
+            objectId,
+            MemoryPurpose.SMALL_LOAD,
+            bufferBytes,
+            buffers -> {
+              smallLoadBuffers = buffers;
+              if (isClosed) {
+                buffers.release();
+              }
+              runBuilder(
+                  builder,
+                  heapBytes ->
+                      budget.isSmall(purpose, heapBytes) && reservation.tryGrowTo(heapBytes),
+                  result -> {
+                    buffers.release();
+                    callback.accept(result);
+                  });
+            },
+            onRefused);
   }
 
   private boolean isLoadable(long stateBytes) {

@@ -155,10 +155,6 @@ final class Crowd implements AutoCloseable {
         });
   }
 
-  int getClientCount() {
-    return clientCount;
-  }
-
   /** Returns the number of steady readers that got a 200 but not its whole body. */
   int getTruncatedCount() {
     return truncatedCount.get();

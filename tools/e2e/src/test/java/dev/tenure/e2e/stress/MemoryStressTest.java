@@ -23,6 +23,7 @@ import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Stream;
 import javax.net.SocketFactory;
@@ -58,6 +59,11 @@ class MemoryStressTest {
   private final List<StoreUser> users = new ArrayList<>();
   private final AtomicLong slowestStrokeMillis = new AtomicLong();
   private final Map<LocalNode, Long> heapMibByNode = new ConcurrentHashMap<>();
+
+  /** The crowds and the kill of the current round that have not ended. */
+  private final AtomicInteger activeFaultCount = new AtomicInteger();
+
+  private volatile LocalNode lastLargeNode;
   private LocalCluster cluster;
   private NodeLimits limits;
   private SocketFactory sockets = SocketFactory.getDefault();
@@ -90,7 +96,9 @@ class MemoryStressTest {
         var client = new StoreClient(started, tls)) {
       cluster = started;
       for (int index = 0; index < LARGE_OBJECT_COUNT + SMALL_OBJECT_COUNT; index++) {
-        users.add(new StoreUser(client, "user" + index, random.split(), HEAP_MIB << 20));
+        users.add(
+            new StoreUser(
+                client, "user" + index, random.split(), HEAP_MIB << 20, this::restoreLargeHeap));
       }
       long endNanos = System.nanoTime() + TimeUnit.SECONDS.toNanos(DURATION_SECONDS);
       for (int round = 0; round < 3 || System.nanoTime() - endNanos < 0; round++) {
@@ -117,27 +125,20 @@ class MemoryStressTest {
     long endNanos = System.nanoTime() + ROUND_DURATION.toNanos();
     LocalNode killedNode = cluster.getNodes().get(random.nextInt(cluster.getNodes().size()));
     long restartHeapMib = HEAP_MIB * (round > 1 && random.nextInt(3) == 0 ? LARGE_HEAP_FACTOR : 1);
+    activeFaultCount.set(crowds.size() + round % 2);
     try {
       StoreUser.runConcurrently(
           users.size() + crowds.size() + round % 2,
           index -> {
             if (index == users.size() + crowds.size()) {
               Polling.sleep(ROUND_DURATION.dividedBy(2));
-              checkNodesRun();
-              killedNode.kill();
-              limits.setHeapMib(restartHeapMib);
-              heapMibByNode.put(killedNode, restartHeapMib);
-              killedNode.start();
-              killedNode.waitUntilReady();
+              restartNode(killedNode, restartHeapMib);
+              activeFaultCount.decrementAndGet();
             } else if (index >= users.size()) {
               crowds.get(index - users.size()).runUntil(endNanos);
+              activeFaultCount.decrementAndGet();
             } else {
-              runUser(
-                  index,
-                  mix,
-                  new SplittableRandom(Objects.hash(SEED, round, index)),
-                  endNanos,
-                  crowds.stream().mapToInt(Crowd::getClientCount).sum());
+              runUser(index, mix, new SplittableRandom(Objects.hash(SEED, round, index)), endNanos);
             }
           });
     } finally {
@@ -147,19 +148,38 @@ class MemoryStressTest {
     }
   }
 
-  private void runUser(
-      int index,
-      List<Operation> mix,
-      SplittableRandom choices,
-      long endNanos,
-      int crowdClientCount) {
+  private void restartNode(LocalNode node, long heapMib) {
+    checkNodesRun();
+    node.kill();
+    limits.setHeapMib(heapMib);
+    heapMibByNode.put(node, heapMib);
+    if (heapMib > HEAP_MIB) {
+      lastLargeNode = node;
+    }
+    node.start();
+    node.waitUntilReady();
+  }
+
+  /**
+   * An object that has grown on a large heap needs one to load, and must then serve within the
+   * usual timeout. The restart follows the round's crowds, whose downloads it would truncate.
+   */
+  private synchronized void restoreLargeHeap() {
+    assertThat(lastLargeNode).as("the node on which an object outgrew the others").isNotNull();
+    if (activeFaultCount.get() == 0 && Collections.max(heapMibByNode.values()) == HEAP_MIB) {
+      System.out.println("an object needs a large heap: restarting " + lastLargeNode);
+      restartNode(lastLargeNode, HEAP_MIB * LARGE_HEAP_FACTOR);
+    }
+  }
+
+  private void runUser(int index, List<Operation> mix, SplittableRandom choices, long endNanos) {
     for (long startNanos = System.nanoTime();
         startNanos - endNanos < 0;
         startNanos = System.nanoTime()) {
       if (index < LARGE_OBJECT_COUNT) {
         users.get(index).runOperation(mix.get(choices.nextInt(mix.size())));
       } else {
-        users.get(index).drawStroke(crowdClientCount);
+        users.get(index).drawStroke();
         slowestStrokeMillis.accumulateAndGet(
             TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos), Math::max);
       }

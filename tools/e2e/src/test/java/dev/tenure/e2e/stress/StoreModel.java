@@ -14,21 +14,29 @@ import java.util.zip.CRC32C;
  * What a {@link Store} must hold. It keeps the commands that generate each value, not its bytes.
  */
 final class StoreModel {
+  /** The heap of a key and its entry at a node. */
+  private static final long ENTRY_BYTES = 200;
+
   private record Part(Command command, int index) {}
 
   private record Value(List<Part> parts, long checksum) {}
 
   private final TreeMap<String, Value> values = new TreeMap<>();
+  private long byteCount;
 
   StoreModel createCopy() {
     var copy = new StoreModel();
     copy.values.putAll(values);
+    copy.byteCount = byteCount;
     return copy;
   }
 
   void applyWrite(Command command) {
     switch (command.operation()) {
-      case "clear" -> values.clear();
+      case "clear" -> {
+        values.clear();
+        byteCount = 0;
+      }
       case "put", "upload", "append" ->
           IntStream.range(0, command.count()).forEach(index -> addPart(new Part(command, index)));
       default -> {}
@@ -45,7 +53,11 @@ final class StoreModel {
   }
 
   long getByteCount() {
-    return values.keySet().stream().mapToLong(this::getValueLength).sum();
+    return byteCount;
+  }
+
+  long estimateHeapBytes() {
+    return byteCount + ENTRY_BYTES * values.size();
   }
 
   long getDigest() {
@@ -80,7 +92,9 @@ final class StoreModel {
       parts.addAll(values.get(key).parts());
     }
     parts.add(part);
+    byteCount -= getValueLength(key);
     values.put(key, new Value(parts, Store.computeChecksum(key, generateParts(parts))));
+    byteCount += getValueLength(key);
   }
 
   private static List<byte[]> generateParts(List<Part> parts) {

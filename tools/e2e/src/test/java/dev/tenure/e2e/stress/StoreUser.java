@@ -25,16 +25,17 @@ import java.util.stream.IntStream;
  * The only writer of one object. It runs random operations, and checks each answer against a model.
  */
 final class StoreUser {
-  /** A full node has an eighth of a budget of 69% of its heap for TLS connections of 40 KiB. */
-  private static final long HEAP_BYTES_PER_CONNECTION = 512 << 10;
-
-  private static final Pattern CONNECTION_LIMIT =
-      Pattern.compile("no memory for more than (\\d+) connections");
   private static final String SINK = "sink";
   private static final int MAX_WRITE_BYTES = Limits.MAX_TRANSACTION_BYTES - 1024;
   private static final int ITEM_OVERHEAD_BYTES = 96;
   private static final int MAX_KEY_COUNT = 100_000;
   private static final byte[] NO_BODY = {};
+  private static final Pattern LOAD_REFUSAL =
+      Pattern.compile(
+          "needs (\\d+) bytes of memory \\(load\\).* at most (\\d+), of a budget of (\\d+)");
+
+  /** The part of a node's budget that one object can have, from docs/placement.md. */
+  private static final int MAX_OBJECT_PERCENT = 55;
 
   enum Operation {
     PUT,
@@ -59,14 +60,27 @@ final class StoreUser {
   private final String name;
   private final SplittableRandom random;
   private final long heapBytes;
+  private final Runnable onHeapTooSmall;
+  private long peakStateBytes;
   private StoreModel model = new StoreModel();
   private StoreModel earlierModel = new StoreModel();
   private Position earlierPosition = Position.START;
   private long version;
   private long expectedSinkBytes;
 
-  /** A burst of readers or copies asks for up to twice {@code heapBytes}. */
-  StoreUser(StoreClient client, String name, SplittableRandom random, long heapBytes) {
+  /**
+   * A burst of readers or copies asks for up to twice {@code heapBytes}.
+   *
+   * @param onHeapTooSmall runs when a node refuses to load the object, and the model confirms that
+   *     the object has exceeded that node's documented limit
+   */
+  StoreUser(
+      StoreClient client,
+      String name,
+      SplittableRandom random,
+      long heapBytes,
+      Runnable onHeapTooSmall) {
+    this.onHeapTooSmall = onHeapTooSmall;
     this.client = client;
     this.name = name;
     this.random = random;
@@ -147,34 +161,20 @@ final class StoreUser {
     }
   }
 
-  /**
-   * Writes and reads a small value. A lack of memory must refuse neither, but a node that {@code
-   * crowdClientCount} clients have filled may refuse a new connection.
-   */
-  void drawStroke(int crowdClientCount) {
+  /** Writes and reads a small value. A lack of memory must refuse neither. */
+  void drawStroke() {
     Answer written = sendWrite("upload", 1, 200, "key" + random.nextInt(50));
     Answer read = client.sendRead(name, createRead("digest", "-"), Duration.ZERO);
     checkNumber(read, model.getDigest());
     assertThat(List.of(written, read))
         .as(name)
-        .filteredOn(
-            answer ->
-                !isConnectionLimitBetween(
-                    answer, heapBytes / HEAP_BYTES_PER_CONNECTION, crowdClientCount))
         .noneMatch(answer -> answer.code().matches("overloaded|limit_exceeded"));
-  }
-
-  private static boolean isConnectionLimitBetween(
-      Answer answer, long minOpenCount, int connectionCount) {
-    Matcher limit = CONNECTION_LIMIT.matcher(answer.text());
-    int openCount = limit.find() ? Integer.parseInt(limit.group(1)) : 0;
-    return openCount >= minOpenCount && openCount <= connectionCount;
   }
 
   /** Checks the state, empties it, and waits until every message and task has applied once. */
   void checkAndClear() {
     checkNumber(readUntilSuccess(name, createRead("digest", "-")), model.getDigest());
-    StoreClient.repeatUntilSuccess("clearing " + name, () -> sendWrite("clear", 1, 0, "-"));
+    repeatUntilSuccess("clearing " + name, () -> sendWrite("clear", 1, 0, "-"));
     Polling.waitUntil(
         "the outbox of " + name + " is empty",
         StoreClient.TIMEOUT,
@@ -267,6 +267,7 @@ final class StoreUser {
           .as("%s was applied to %s after %s", command, name, answer)
           .isFalse();
       model.applyWrite(command);
+      peakStateBytes = Math.max(peakStateBytes, model.estimateHeapBytes());
       expectedSinkBytes +=
           switch (command.operation()) {
             case "send" -> (long) command.count() * command.size();
@@ -277,14 +278,29 @@ final class StoreUser {
   }
 
   private Answer settleVersion() {
-    return StoreClient.repeatUntilSuccess(
+    return repeatUntilSuccess(
         "settling " + name,
         () -> client.sendWrite(name, new Command(version, "settle", 0, 0, "-"), NO_BODY));
   }
 
   private Answer readUntilSuccess(String objectName, Command command) {
-    return StoreClient.repeatUntilSuccess(
+    return repeatUntilSuccess(
         "reading " + objectName, () -> client.sendRead(objectName, command, Duration.ZERO));
+  }
+
+  private Answer repeatUntilSuccess(String description, Supplier<Answer> attempt) {
+    return StoreClient.repeatUntilSuccess(
+        description,
+        () -> {
+          Answer answer = attempt.get();
+          Matcher refusal = LOAD_REFUSAL.matcher(answer.text());
+          if (refusal.find()
+              && Long.parseLong(refusal.group(1)) > Long.parseLong(refusal.group(2))
+              && peakStateBytes > Long.parseLong(refusal.group(3)) / 100 * MAX_OBJECT_PERCENT) {
+            onHeapTooSmall.run();
+          }
+          return answer;
+        });
   }
 
   private void checkReads(Command command, long responseBytes, long expectedChecksum) {
