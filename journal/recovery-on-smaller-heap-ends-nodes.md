@@ -1,7 +1,12 @@
-# A recovery of large logs ends nodes that restart with a smaller heap
+# A recovery of large logs ended nodes that restarted with a smaller heap (partly fixed)
 
 - **Found by** an independent test of the segment repair, by a model. Commit `b233c640` has it too.
 - **Symptom.** Three nodes with heaps of 1 GiB confirmed 70 writes of 1.06 MB while the bucket refused segments. They were killed, and restarted with 256 MiB.
   One or two exited with `OutOfMemoryError` during the recovery, in 2 of 2 runs.
-- **Cause.** Not located. A log's limit follows the owner's earlier heap, and each such entry takes 2 MiB on the smaller one.
-- **Open,** with no test. No fix was tried.
+- **Cause.** In heap dumps, the copies took 120 to 136 MiB, because each entry takes 2 MiB on that heap. Each node fenced three logs at once,
+  and each `SlotFence` read a segment of 16 MB while it uploaded one of 7 MB.
+- **Fix.** Fences with more entries than this node allows for a log run one at a time, and hold one segment at a time. One that waits for a damaged segment lets the others run.
+- **Cost.** Such logs close later, and one whose keys the store does not serve delays the others.
+- **Open.** A node holds all of its copies in memory, so it still ends if they exceed its heap. Dropping entries could lose confirmed writes.
+  A fix has to serve seals and tails from the journal's files, which was not tried.
+- **Tests.** `SmallerHeapRecoveryTest` (long), whose `recoversLogsThatExceedTheNewHeap` is expected to fail, and `DamagedLastSegmentTest.blockedOversizedLogDelaysNoOtherRecovery`.

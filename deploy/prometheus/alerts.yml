@@ -31,7 +31,7 @@ groups:
         expr: tenure_recovery_waiting_seconds > 30
         labels: { severity: page }
         annotations:
-          summary: A recovery waits for disks, and will declare a loss after the grace period.
+          summary: A recovery waits for a damaged segment, or for disks until it declares a loss.
           runbook: Stuck recovery
       - alert: TenureNodePaused
         expr: tenure_paused == 1

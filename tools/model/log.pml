@@ -38,6 +38,7 @@
 #define TRIM_BEFORE_PUBLISHING 13    /* R9: deletes segments above the floor in the lease */
 #define DELETE_FINAL_SEGMENT 14      /* R9 */
 #define TAIL_FROM_SHORT_COPY 15      /* any sealed copy serves tails */
+#define REPAIR_REMOVES_FENCE 16      /* R10: a truncated segment is stored again as the owner's */
 #define MUTATED(name) (MUTATION == name)
 #ifndef MUTATION
 #define MUTATION 0
@@ -50,13 +51,13 @@
 #define COUNT(set) (((set) & 1) + ((set) >> 1 & 1) + ((set) >> 2 & 1) + ((set) >> 3 & 1))
 #define HIGHER(first, second) ((first) > (second) -> (first) : (second))
 
-mtype = { ACTIVE, REVOKED, CLOSED, EMPTY, RECORDS, FINAL, STABLE, RECRUITING, PROPOSED, SWITCHED };
+mtype = { ACTIVE, REVOKED, CLOSED, EMPTY, RECORDS, RECOVERED, FINAL, STABLE, RECRUITING, PROPOSED, SWITCHED };
 
 typedef Segment { mtype kind = EMPTY; byte endOffset; bool possibleLoss }
 
 typedef Lease {
   mtype state = ACTIVE; byte ensemble = OLD_ENSEMBLE; byte floorOffset; byte floorSlot;
-  byte finalSlot; byte endOffset; bool possibleLoss
+  byte fenceSlot; byte endOffset; bool possibleLoss
 }
 
 /* The bucket. */
@@ -135,11 +136,32 @@ proctype Collector(byte slot) {
   do
   :: d_step {
        segments[slot].kind != EMPTY && (slot < trimSlot ||
-         (lease.state == CLOSED && slot < lease.finalSlot + MUTATED(DELETE_FINAL_SEGMENT))) ->
+         (lease.state == CLOSED && slot < lease.fenceSlot + MUTATED(DELETE_FINAL_SEGMENT))) ->
        segments[slot].kind = EMPTY; segments[slot].endOffset = 0; segments[slot].possibleLoss = false
      }
   od
 }
+
+#ifdef TRUNCATION
+/* A segment has lost its kind, and a recovery stores its entries again. */
+active proctype Repairer() {
+  byte slot;
+  atomic {
+    lease.state != ACTIVE ->
+    select (slot : 0 .. WRITE_COUNT);
+    if
+    :: segments[slot].kind != EMPTY ->
+       segments[slot].kind = (MUTATED(REPAIR_REMOVES_FENCE) -> RECORDS : RECOVERED);
+       segments[slot].possibleLoss = false
+    :: else
+    fi;
+    slot = 0
+  }
+}
+#define IS_FINAL(kind) ((kind) != EMPTY)
+#else
+#define IS_FINAL(kind) ((kind) == FINAL)
+#endif
 
 active proctype EnsembleChanger() {
   byte recruitTarget;
@@ -169,7 +191,7 @@ inline sealMember(member) {
 }
 
 active [RECOVERER_COUNT] proctype Recoverer() {
-  byte voters, endOffset, slot;
+  byte voters, endOffset, slot, slotsAfterFence;
   bool possibleLoss;
 
   /* Step 1. From here on the lease's ensemble and floor do not change. */
@@ -202,7 +224,9 @@ active [RECOVERER_COUNT] proctype Recoverer() {
   /* Step 3. */
   do
   :: d_step {
-       segments[slot].kind == RECORDS || (segments[slot].kind == FINAL && MUTATED(SKIP_OTHER_FINAL)) ->
+       segments[slot].kind == RECORDS || segments[slot].kind == RECOVERED ||
+         (segments[slot].kind == FINAL && MUTATED(SKIP_OTHER_FINAL)) ->
+       slotsAfterFence = slotsAfterFence + (slotsAfterFence > 0 || segments[slot].kind == RECOVERED);
        endOffset = HIGHER(endOffset, segments[slot].endOffset); slot++
      }
   :: atomic {
@@ -223,11 +247,12 @@ active [RECOVERER_COUNT] proctype Recoverer() {
     if
     :: lease.state == REVOKED ->
        /* P5: the segment that the lease names holds the log up to its end. */
-       assert(segments[slot].kind == FINAL && segments[slot].endOffset == endOffset);
-       lease.state = CLOSED; lease.finalSlot = slot; lease.endOffset = endOffset; lease.possibleLoss = possibleLoss
+       assert(IS_FINAL(segments[slot].kind) && segments[slot].endOffset == endOffset);
+       lease.state = CLOSED; lease.fenceSlot = slot - slotsAfterFence;
+       lease.endOffset = endOffset; lease.possibleLoss = possibleLoss
     :: else
     fi;
-    endOffset = 0; slot = 0; possibleLoss = false
+    endOffset = 0; slot = 0; slotsAfterFence = 0; possibleLoss = false
   }
 }
 

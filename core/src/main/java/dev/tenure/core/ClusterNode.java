@@ -30,6 +30,7 @@ import dev.tenure.core.model.ObjectKey;
 import dev.tenure.core.model.Peer;
 import dev.tenure.core.model.Pending;
 import dev.tenure.core.model.RandomIds;
+import dev.tenure.core.model.TaskLimiter;
 import dev.tenure.core.port.Disk;
 import dev.tenure.core.port.PeerNetwork;
 import dev.tenure.core.shard.ShardSet;
@@ -124,6 +125,7 @@ final class ClusterNode implements ClusterServices, PeerNetwork.Listener, OwnerL
             detector,
             copies,
             new DamagedLogs(),
+            new TaskLimiter(1),
             () -> log == null ? 0 : log.getLease().getBucketWorkingNanos());
     roles =
         new Roles(

@@ -47,6 +47,22 @@ class SegmentSweepScenarioTest {
     assertThat(bucket.listKeys(Segment.getPrefix(incarnation))).hasSize(1).isEqualTo(fenceKeys);
   }
 
+  /** A recoverer that has repaired a truncated final segment continues after it. */
+  @Test
+  void deletesASegmentAfterTheFinalSlotOfADrainedLog() {
+    Segment first = Segment.decode(key, writeFirstSegment());
+    owner.kill();
+    cluster.checkFinalState();
+    String finalKey = bucket.listKeys(Segment.getPrefix(incarnation)).getLast();
+    long slot = Segment.decode(finalKey, bucket.getBody(finalKey)).slot() + 1;
+    var late = new Segment(incarnation, slot, Segment.Kind.FINAL_COMPLETE, first.run());
+
+    bucket.put(Segment.getKey(incarnation, slot), null, late.encode());
+    cluster.runFor(SimulatedCluster.TIMEOUT);
+
+    assertThat(bucket.listKeys(Segment.getPrefix(incarnation))).containsExactly(finalKey);
+  }
+
   private byte[] writeFirstSegment() {
     Observation write = cluster.writeAndWaitForAck(OBJECT_ID);
     cluster.waitUntil("the write is in the bucket", () -> cluster.isInBucket(write));

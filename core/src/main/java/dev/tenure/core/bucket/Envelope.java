@@ -108,6 +108,12 @@ public record Envelope(String formatName, String magic, int maxContentBytes) {
         && Arrays.equals(intact, size - Integer.BYTES, size, stored, size - Integer.BYTES, size);
   }
 
+  /** Whether {@code stored} equals {@code intact} up to its own end or the checksum field. */
+  public static boolean hasSamePrefix(byte[] intact, byte[] stored) {
+    int size = Math.min(stored.length, intact.length - Integer.BYTES);
+    return Arrays.equals(intact, 0, size, stored, 0, size);
+  }
+
   /** Checks the checksum of an envelope of any format, and returns the bytes that it covers. */
   public static ByteReader checkIntegrity(byte[] stored) {
     var trailer = new ByteReader(stored);

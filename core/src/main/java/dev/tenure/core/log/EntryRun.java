@@ -23,6 +23,16 @@ public record EntryRun(long startOffset, List<LogEntry> entries) {
     return weight;
   }
 
+  /** Returns the number of bytes that {@link #write} adds, which is the same on every heap. */
+  public long getEncodedSize() {
+    long size = ByteWriter.getVarintSize(startOffset);
+    size += ByteWriter.getVarintSize(entries.size());
+    for (LogEntry entry : entries) {
+      size += ByteWriter.getVarintSize(entry.length()) + entry.length();
+    }
+    return size;
+  }
+
   /** Returns a run that does not retain the buffer from which this one was read. */
   public EntryRun copyEntries() {
     return new EntryRun(

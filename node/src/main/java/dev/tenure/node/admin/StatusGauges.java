@@ -2,6 +2,7 @@ package dev.tenure.node.admin;
 
 import dev.tenure.core.ClusterStatus;
 import dev.tenure.core.cluster.placement.PlacementStatus;
+import dev.tenure.core.cluster.recovery.RecoveryStatus;
 import dev.tenure.core.log.replication.LogStatus;
 import dev.tenure.core.memory.MemoryBudget;
 import dev.tenure.core.memory.MemoryPurpose;
@@ -122,10 +123,10 @@ final class StatusGauges {
     cluster.addGauge("recoveries", "Running recoveries", state -> state.recoveries().size());
     cluster.addGauge(
         "recovery.waiting.seconds",
-        "The longest wait of a recovery for missing disks",
+        "The longest wait of a recovery for missing disks or a damaged segment",
         state ->
             state.recoveries().stream()
-                .filter(recovery -> !recovery.missingDisks().isEmpty())
+                .filter(RecoveryStatus::waitsForRepair)
                 .mapToDouble(recovery -> recovery.waitedMillis() / MILLIS_PER_SECOND)
                 .max()
                 .orElse(0));

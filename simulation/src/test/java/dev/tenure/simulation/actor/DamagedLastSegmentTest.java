@@ -3,6 +3,11 @@ package dev.tenure.simulation.actor;
 import static dev.tenure.simulation.actor.ObjectFleet.FIRST;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tenure.api.ObjectId;
+import dev.tenure.core.CoreConfig;
+import dev.tenure.core.cluster.ClusterConfig;
+import dev.tenure.core.cluster.lease.Lease;
+import dev.tenure.core.cluster.recovery.RecoveryStatus;
 import dev.tenure.core.log.segment.Segment;
 import dev.tenure.core.object.activation.ObjectCommand;
 import dev.tenure.simulation.fleet.SimulatedNode;
@@ -10,7 +15,9 @@ import dev.tenure.simulation.port.BucketStore;
 import dev.tenure.testing.ExpectedFailure;
 import java.time.Duration;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -46,21 +53,71 @@ class DamagedLastSegmentTest {
   }
 
   @Test
-  @ExpectedFailure(message = "the state after the restart")
   void recoversATruncatedSegmentFromIntactDisks() {
-    bucket.replaceKeys(lastKey, Map.of(lastKey, Arrays.copyOf(bucket.getBody(lastKey), 10)));
+    truncateSegmentAndCheckState(10);
 
-    restartNodes(Duration.ofMinutes(12));
+    assertThat(objects.getEventCount("loss_declared")).isZero();
+    assertThat(Segment.decode(lastKey, bucket.getBody(lastKey)).run().entries()).isEmpty();
+  }
 
-    assertThat(objects.get(FIRST, "get").body()).as("the state after the restart").isEqualTo("a=2");
+  @Test
+  @ExpectedFailure(message = "the state after the restart")
+  void recoversASegmentWithoutAHeaderFromIntactDisks() {
+    truncateSegmentAndCheckState(0);
+  }
+
+  /** A smaller heap lowers the number of entries that fit in a segment. */
+  @Test
+  void repairsASegmentThatExceedsTheLimitsOfTheRecoverer() {
+    restartNodes(Duration.ofMinutes(1));
+    String key = killNodesAfterABatchUpload();
+    bucket.corruptBody(key);
+    setMinimalLimits();
+
+    restartNodes(Duration.ofMinutes(1));
+
+    assertThat(objects.getEventCount("segment_repaired")).isPositive();
+    assertThat(listRecoveries()).isEmpty();
+  }
+
+  @Test
+  void blockedOversizedLogDelaysNoOtherRecovery() {
+    restartNodes(Duration.ofMinutes(1));
+    String key = killNodesAfterABatchUpload();
+    bucket.replaceKeys(key, Map.of(key, new byte[0]));
+    setMinimalLimits();
+    long closedCount = objects.getEventCount("log_closed");
+
+    restartNodes(Duration.ofMinutes(1));
+
+    assertThat(objects.getEventCount("log_closed")).isEqualTo(closedCount + 2);
+    assertThat(listRecoveries())
+        .isNotEmpty()
+        .allSatisfy(recovery -> assertThat(recovery.damage()).contains(key));
+  }
+
+  /** After a clean shutdown the disk may be discarded, but the recovery still needs its vote. */
+  @Test
+  void shutdownEndsOnlyAfterTheSegmentIsPutBack() {
+    byte[] original = bucket.getBody(lastKey);
+    bucket.replaceKeys(lastKey, Map.of(lastKey, new byte[0]));
+    restartNodes(Duration.ofMinutes(1));
+    SimulatedNode node = objects.fleet.getNodes().getFirst();
+
+    node.shutDown(() -> {});
+    objects.runFor(Duration.ofMinutes(2));
+
+    assertThat(node.isRunning()).isTrue();
+    assertThat(listRecoveries()).isNotEmpty().allMatch(RecoveryStatus::waitsForRepair);
+    bucket.replaceKeys(lastKey, Map.of(lastKey, original));
+    objects.waitUntil("the node has shut down", () -> !node.isRunning());
   }
 
   @Test
   void statusNamesASegmentThatNoDiskHas() {
     damageSegmentAndReplaceDisks();
 
-    assertThat(objects.fleet.getReadyNodes())
-        .flatMap(node -> node.getCore().getClusterStatus().recoveries())
+    assertThat(listRecoveries())
         .isNotEmpty()
         .allSatisfy(recovery -> assertThat(recovery.damage()).contains(lastKey));
   }
@@ -77,6 +134,57 @@ class DamagedLastSegmentTest {
         .as("the forced deletion")
         .isInstanceOf(ObjectCommand.Done.class);
     assertThat(objects.post(FIRST, "put b 2;get").body()).isEqualTo("b=2");
+  }
+
+  private void truncateSegmentAndCheckState(int length) {
+    bucket.replaceKeys(lastKey, Map.of(lastKey, Arrays.copyOf(bucket.getBody(lastKey), length)));
+
+    restartNodes(Duration.ofMinutes(12));
+
+    assertThat(objects.get(FIRST, "get").body()).as("the state after the restart").isEqualTo("a=2");
+  }
+
+  /** Leaves entries that are not uploaded in every log, and returns a segment with several. */
+  private String killNodesAfterABatchUpload() {
+    List<ObjectId> ids = IntStream.range(0, 20).mapToObj(i -> new ObjectId("test", "" + i)).toList();
+    ids.forEach(id -> objects.post(id, "put a 1"));
+    objects.runFor(Duration.ofSeconds(5));
+    SimulatedNode owner = objects.findOwner(ids.getFirst());
+    String prefix = Segment.getPrefix(owner.getLogStatus().incarnation());
+    int segmentCount = bucket.listKeys(prefix).size();
+    objects.setUnavailablePrefix(Segment.PREFIX);
+    ids.forEach(id -> objects.post(id, "put a 2"));
+    owner.getBucketFaults().unavailablePrefix = Lease.PREFIX;
+    objects.waitUntil("the batch is added", () -> bucket.listKeys(prefix).size() > segmentCount + 1);
+    objects.fleet.getNodes().forEach(SimulatedNode::kill);
+    objects.setUnavailablePrefix(null);
+    String key = bucket.listKeys(prefix).getLast();
+    assertThat(Segment.decode(key, bucket.getBody(key)).run().entries()).hasSizeGreaterThan(1);
+    return key;
+  }
+
+  private void setMinimalLimits() {
+    CoreConfig config = objects.fleet.getConfig();
+    ClusterConfig cluster = config.cluster();
+    var minimal =
+        new ClusterConfig(
+            cluster.applicationVersion(),
+            cluster.leaseDuration(),
+            cluster.recoveryGrace(),
+            cluster.suspicionTimeout(),
+            cluster.segmentInterval(),
+            /* maxSegmentBytes= */ 1,
+            /* targetLogBytes= */ 1,
+            cluster.targetLogAge(),
+            /* maxLogBytes= */ 100,
+            cluster.journalFileBytes());
+    objects.fleet.setConfig(new CoreConfig(minimal, config.activation(), config.actor(), config.routing()));
+  }
+
+  private List<RecoveryStatus> listRecoveries() {
+    return objects.fleet.getReadyNodes().stream()
+        .flatMap(node -> node.getCore().getClusterStatus().recoveries().stream())
+        .toList();
   }
 
   private void damageSegmentAndReplaceDisks() {

@@ -134,6 +134,7 @@ final class LogRecovery implements Cancellable {
             collector.getUploaded(),
             collector.getEntries(),
             verdict,
+            context.oversizedFenceLimiter(),
             this::handleFenced);
     fence.start();
   }

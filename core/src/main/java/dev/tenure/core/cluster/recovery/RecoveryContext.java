@@ -11,6 +11,7 @@ import dev.tenure.core.log.segment.Segment;
 import dev.tenure.core.log.segment.SegmentScan;
 import dev.tenure.core.model.Member;
 import dev.tenure.core.model.Peer;
+import dev.tenure.core.model.TaskLimiter;
 import java.util.List;
 import java.util.function.LongSupplier;
 import java.util.stream.Stream;
@@ -29,6 +30,7 @@ public record RecoveryContext(
     FailureDetector detector,
     CopyStore copies,
     DamagedLogs damagedLogs,
+    TaskLimiter oversizedFenceLimiter,
     LongSupplier bucketWorkingNanos) {
   private static final Logger LOGGER = LoggerFactory.getLogger(RecoveryContext.class);
 

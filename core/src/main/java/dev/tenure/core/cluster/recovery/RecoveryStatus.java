@@ -15,4 +15,9 @@ public record RecoveryStatus(
     String ownerName,
     long waitedMillis,
     List<Peer> missingDisks,
-    @Nullable String damage) {}
+    @Nullable String damage) {
+  /** Whether the recovery cannot end until a disk or a segment returns, or a disk is given up. */
+  public boolean waitsForRepair() {
+    return !missingDisks.isEmpty() || damage != null;
+  }
+}

@@ -14,8 +14,8 @@ import org.slf4j.LoggerFactory;
 /**
  * One attempt to store a damaged segment again, from the entries of disks.
  *
- * <p>Invariant: it writes only the slot's original bytes, so its write equals a late attempt of the
- * original writer (R4). Thread: the log's loop.
+ * <p>Invariant: it writes only the slot's original entries, and never turns a fence into an owner's
+ * segment (R10). Thread: the log's loop.
  */
 final class SegmentRepair implements Cancellable {
   private static final Logger LOGGER = LoggerFactory.getLogger(SegmentRepair.class);

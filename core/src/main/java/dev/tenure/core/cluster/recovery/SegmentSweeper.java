@@ -15,6 +15,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Predicate;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -24,7 +25,8 @@ import org.slf4j.LoggerFactory;
  * however large the fleet is.
  *
  * <p>Invariant: it deletes only slots below a published floor, or below the fence of a drained log,
- * which the owner or the drain deletes too (R9). Thread: the log's loop.
+ * which the owner or the drain deletes too (R9), and those above a drained log's final slot.
+ * Only a recoverer that has repaired a truncated final segment fills these (R10). Thread: the log's loop.
  */
 public final class SegmentSweeper {
   private static final Logger LOGGER = LoggerFactory.getLogger(SegmentSweeper.class);
@@ -104,25 +106,27 @@ public final class SegmentSweeper {
         .cleanupBucket()
         .get(
             Lease.getKey(incarnation),
-            found -> {
-              String firstKeptKey =
-                  Segment.getKey(incarnation, getFirstKeptSlot(incarnation, found));
+            found ->
               Countdown.runAll(
-                  keys.stream().filter(key -> key.compareTo(firstKeptKey) < 0).toList(),
+                  keys.stream().filter(createGarbageFilter(incarnation, found)).toList(),
                   context.cleanupBucket()::delete,
-                  onSwept);
-            });
+                  onSwept));
   }
 
-  private static long getFirstKeptSlot(IncarnationId incarnation, Optional<Bucket.Found> found) {
+  private static Predicate<String> createGarbageFilter(
+      IncarnationId incarnation, Optional<Bucket.Found> found) {
     try {
       Lease lease = Lease.decode(incarnation, found);
-      return lease.state() == Lease.State.DRAINED
-          ? lease.getClosure().fenceSlot()
-          : lease.floor().slot();
+      if (lease.state() != Lease.State.DRAINED) {
+        String floorKey = Segment.getKey(incarnation, lease.floor().slot());
+        return key -> key.compareTo(floorKey) < 0;
+      }
+      String fenceKey = Segment.getKey(incarnation, lease.getClosure().fenceSlot());
+      String finalKey = Segment.getKey(incarnation, lease.getClosure().finalSlot());
+      return key -> key.compareTo(fenceKey) < 0 || key.compareTo(finalKey) > 0;
     } catch (MalformedDataException e) {
       LOGGER.error("the segments of a log with a damaged lease are kept: {}", e.getMessage());
-      return 0;
+      return _ -> false;
     }
   }
 }

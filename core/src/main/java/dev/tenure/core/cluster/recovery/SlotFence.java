@@ -9,6 +9,7 @@ import dev.tenure.core.log.LogPoint;
 import dev.tenure.core.log.segment.Segment;
 import dev.tenure.core.log.segment.SegmentScan;
 import dev.tenure.core.model.IncarnationId;
+import dev.tenure.core.model.TaskLimiter;
 import dev.tenure.core.model.Verdict;
 import dev.tenure.core.port.Cancellable;
 import java.util.Optional;
@@ -22,7 +23,8 @@ import org.slf4j.LoggerFactory;
  * the last as a final segment (R9). If it meets another recoverer's final segment, it adopts that
  * one's end and verdict.
  *
- * <p>Thread: the log's loop.
+ * <p>A log from a larger heap can exceed this node's limit for a log. Such fences run one at a time,
+ * and hold one segment at a time. Thread: the log's loop.
  */
 final class SlotFence implements Cancellable {
   private static final Logger LOGGER = LoggerFactory.getLogger(SlotFence.class);
@@ -33,6 +35,10 @@ final class SlotFence implements Cancellable {
   private final EntryWindow entries;
   private final Verdict verdict;
   private final Consumer<Lease.Closure> onFenced;
+  private final boolean isOversized;
+  private final TaskLimiter limiter;
+  private Runnable permitRelease = () -> {};
+  private boolean isCancelled;
   private LogPoint next;
   private long fenceSlot = Long.MAX_VALUE;
   private Cancellable upload = Cancellable.NONE;
@@ -49,6 +55,7 @@ final class SlotFence implements Cancellable {
       LogPoint uploaded,
       EntryWindow entries,
       Verdict verdict,
+      TaskLimiter oversizedLimiter,
       Consumer<Lease.Closure> onFenced) {
     this.context = context;
     this.incarnation = incarnation;
@@ -56,6 +63,8 @@ final class SlotFence implements Cancellable {
     this.entries = entries;
     this.verdict = verdict;
     this.onFenced = onFenced;
+    this.isOversized = entries.getWeight() > context.config().maxLogBytes();
+    this.limiter = isOversized ? oversizedLimiter : new TaskLimiter(1);
   }
 
   /**
@@ -64,14 +73,20 @@ final class SlotFence implements Cancellable {
    * upload.
    */
   void start() {
-    createSegment();
-    scanSlots();
+    runWithPermit(
+        () -> {
+          if (!isOversized) {
+            createSegment();
+          }
+          scanSlots();
+        });
   }
 
   @Override
   public void cancel() {
-    stopUpload();
-    scan.cancel();
+    isCancelled = true;
+    stopTransfers();
+    releasePermit();
   }
 
   /** Returns the error of the damaged segment that the fence waits for, or null. */
@@ -79,8 +94,31 @@ final class SlotFence implements Cancellable {
     return damage;
   }
 
+  private void runWithPermit(Runnable step) {
+    limiter.submit(
+        onEnded -> {
+          if (isCancelled) {
+            onEnded.run();
+          } else {
+            permitRelease = onEnded;
+            step.run();
+          }
+        });
+  }
+
+  private void releasePermit() {
+    Runnable release = permitRelease;
+    permitRelease = () -> {};
+    release.run();
+  }
+
+  private void stopTransfers() {
+    stopUpload();
+    scan.cancel();
+  }
+
   private void createSegment() {
-    EntryRun run = getNextRun();
+    EntryRun run = entries.getRun(next.offset(), context.config().maxSegmentBytes());
     boolean isLast = entries.findGap(run.getEndOffset()) == run.getEndOffset();
     Segment.Kind kind = isLast ? Segment.Kind.getFinalKind(verdict) : Segment.Kind.RECOVERED;
     var segment = new Segment(incarnation, next.slot(), kind, run);
@@ -99,7 +137,7 @@ final class SlotFence implements Cancellable {
                 null,
                 body,
                 outcome -> {
-                  cancel();
+                  stopTransfers();
                   if (outcome instanceof ConditionalWriter.Superseded) {
                     context.events().recordEvent("recovery_slot_taken");
                     scanSlots();
@@ -116,13 +154,15 @@ final class SlotFence implements Cancellable {
 
   private void scanSlots() {
     scan =
-        SegmentScan.start(
-            context.recoveryBucket(),
-            context.scheduler(),
-            incarnation,
-            next,
-            this::handleScannedSegment,
-            this::handleScanEnd);
+        new SegmentScan(
+                context.recoveryBucket(),
+                context.scheduler(),
+                incarnation,
+                next,
+                isOversized ? 1 : SegmentScan.MAX_WINDOW,
+                segment -> () -> handleScannedSegment(segment),
+                this::handleScanEnd)
+            .start();
   }
 
   private boolean handleScannedSegment(Segment segment) {
@@ -146,9 +186,9 @@ final class SlotFence implements Cancellable {
         LOGGER.error("recovery waits for a damaged segment: {}", reason);
         context.events().recordEvent("segment_damaged");
         damage = reason;
-        scan =
-            SegmentRepair.start(
-                context, incarnation, next.slot(), getNextRun(), this::handleRepairEnd);
+        // The limit of this node's segments depends on its heap, so it may be below the writer's.
+        EntryRun available = entries.getRun(next.offset(), Integer.MAX_VALUE);
+        scan = SegmentRepair.start(context, incarnation, next.slot(), available, this::handleRepairEnd);
       }
       case SegmentScan.Stopped _ -> {}
     }
@@ -156,14 +196,11 @@ final class SlotFence implements Cancellable {
 
   private void handleRepairEnd(Optional<Segment> repaired) {
     if (repaired.isEmpty()) {
-      scan = context.scheduler().schedule(context.config().getLeaseNanos(), this::scanSlots);
+      scan = context.scheduler().schedule(context.config().getLeaseNanos(), () -> runWithPermit(this::scanSlots));
+      releasePermit();
     } else if (passSegment(repaired.get())) {
       scanSlots();
     }
-  }
-
-  private EntryRun getNextRun() {
-    return entries.getRun(next.offset(), context.config().maxSegmentBytes());
   }
 
   /** Moves past a segment that is in the bucket, and returns whether the log continues. */
@@ -181,6 +218,7 @@ final class SlotFence implements Cancellable {
     }
     Verdict stored =
         segment.kind() == Segment.Kind.FINAL_COMPLETE ? Verdict.COMPLETE : Verdict.POSSIBLE_LOSS;
+    releasePermit();
     onFenced.accept(new Lease.Closure(fenceSlot, segment.slot(), next.offset(), stored));
     return false;
   }

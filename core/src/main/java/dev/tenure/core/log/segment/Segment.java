@@ -12,9 +12,9 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
 import java.util.UUID;
+import java.util.function.Function;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import java.util.stream.Stream;
 
 /** A run of one log in the bucket. It starts at the offset where the previous slot ends. */
 public record Segment(IncarnationId incarnation, long slot, Kind kind, EntryRun run) {
@@ -23,6 +23,7 @@ public record Segment(IncarnationId incarnation, long slot, Kind kind, EntryRun 
   private static final Pattern KEY_PATTERN =
       Pattern.compile(PREFIX + "([0-9a-f]{8}(?:-[0-9a-f]{4}){3}-[0-9a-f]{12})/[0-9]{12}");
   private static final Envelope ENVELOPE = new Envelope("segment", "TNSG", 64 << 20);
+  private static final int INCARNATION_AND_KIND_BYTES = 17;
 
   /** Every kind but {@link #DATA} fences the owner, so its key is never deleted (R9). */
   public enum Kind {
@@ -72,29 +73,50 @@ public record Segment(IncarnationId incarnation, long slot, Kind kind, EntryRun 
   }
 
   /**
-   * Returns the segment that {@code damaged} was, if its entries are a prefix of {@code available}.
-   * The content length in the header selects the prefix, and the checksum verifies it and the kind.
+   * Returns a segment with the entries that {@code damaged} had, if they are a prefix of {@code
+   * available}. The content length in the header selects the prefix. The checksum, or else all
+   * bytes before it that remain, verify it and the kind. If they fit several kinds, the result is
+   * {@link Kind#RECOVERED}, which neither removes a fence nor ends the log.
    */
   public static Optional<Segment> rebuild(
       IncarnationId incarnation, long slot, EntryRun available, byte[] damaged) {
-    long contentSize = Envelope.readDeclaredContentSize(damaged);
+    return findRun(slot, available, Envelope.readDeclaredContentSize(damaged))
+        .flatMap(run -> selectKind(kind -> new Segment(incarnation, slot, kind, run), damaged));
+  }
+
+  private static Optional<EntryRun> findRun(long slot, EntryRun available, long contentSize) {
     int minCount = 0;
     int maxCount = available.entries().size();
     while (minCount < maxCount) {
       int entryCount = (minCount + maxCount) >>> 1;
-      var candidate =
-          new Segment(incarnation, slot, Kind.DATA, getPrefixRun(available, entryCount));
-      if (candidate.writeContent().size() < contentSize) {
+      if (getContentSize(slot, getPrefixRun(available, entryCount)) < contentSize) {
         minCount = entryCount + 1;
       } else {
         maxCount = entryCount;
       }
     }
     EntryRun run = getPrefixRun(available, minCount);
-    return Stream.of(Kind.values())
-        .map(kind -> new Segment(incarnation, slot, kind, run))
-        .filter(candidate -> Envelope.hasSameChecksum(candidate.encode(), damaged))
-        .findFirst();
+    return getContentSize(slot, run) == contentSize && contentSize <= ENVELOPE.maxContentBytes()
+        ? Optional.of(run)
+        : Optional.empty();
+  }
+
+  private static Optional<Segment> selectKind(Function<Kind, Segment> factory, byte[] damaged) {
+    Optional<Kind> selected = Optional.empty();
+    for (Kind kind : Kind.values()) {
+      byte[] encoded = factory.apply(kind).encode();
+      if (Envelope.hasSameChecksum(encoded, damaged)) {
+        return Optional.of(factory.apply(kind));
+      }
+      if (Envelope.hasSamePrefix(encoded, damaged)) {
+        selected = Optional.of(selected.isEmpty() ? kind : Kind.RECOVERED);
+      }
+    }
+    return selected.map(factory);
+  }
+
+  private static long getContentSize(long slot, EntryRun run) {
+    return run.getEncodedSize() + ByteWriter.getVarintSize(slot) + INCARNATION_AND_KIND_BYTES;
   }
 
   private static EntryRun getPrefixRun(EntryRun run, int entryCount) {
@@ -102,7 +124,7 @@ public record Segment(IncarnationId incarnation, long slot, Kind kind, EntryRun 
   }
 
   private ByteWriter writeContent() {
-    var writer = new ByteWriter(run.getWeight() + 32);
+    var writer = new ByteWriter(Math.toIntExact(getContentSize(slot, run)) + 32);
     run.write(writer.writeUuid(incarnation.value()).writeVarint(slot).writeEnum(kind));
     return writer;
   }

@@ -110,7 +110,8 @@ public final class SegmentReader {
           segment -> {
             entries.addAll(segment.run().entries());
             next = segment.getEndPoint();
-            return true;
+            // A repaired final segment may have lost its kind (R10).
+            return !lease.isClosed() || segment.slot() < lease.getClosure().finalSlot();
           },
           end ->
               readLease(

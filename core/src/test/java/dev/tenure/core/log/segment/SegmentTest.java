@@ -3,6 +3,7 @@ package dev.tenure.core.log.segment;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.sun.management.ThreadMXBean;
 import dev.tenure.api.Position;
 import dev.tenure.core.log.EntryRun;
 import dev.tenure.core.log.LogEntry;
@@ -12,8 +13,10 @@ import dev.tenure.core.model.ObjectKey;
 import dev.tenure.wire.ByteReader;
 import dev.tenure.wire.ByteWriter;
 import dev.tenure.wire.MalformedDataException;
+import java.lang.management.ManagementFactory;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import java.util.UUID;
 import net.jqwik.api.Example;
@@ -25,6 +28,7 @@ import net.jqwik.api.constraints.Size;
 class SegmentTest {
   private static final IncarnationId INCARNATION = new IncarnationId(new UUID(1, 2));
   private static final String KEY = Segment.getKey(INCARNATION, 7);
+  private static final int HEADER_BYTES = 6;
   private static final ObjectKey FIRST_OBJECT = new ObjectKey(1, 1);
   private static final ObjectKey SECOND_OBJECT = new ObjectKey(2, 2);
 
@@ -71,16 +75,55 @@ class SegmentTest {
   }
 
   @Example
-  void rebuildsNothingFromOtherEntriesOrWithoutAChecksum() {
+  void rebuildsNothingFromOtherEntriesOrWithoutTheContentLength() {
     Segment segment = createSegment(Segment.Kind.DATA, List.of(new byte[] {1}));
     EntryRun otherRun = createSegment(Segment.Kind.DATA, List.of(new byte[] {2})).run();
     byte[] stored = segment.encode();
 
     assertThat(Segment.rebuild(INCARNATION, 7, otherRun, stored)).isEmpty();
-    for (int length = 0; length < stored.length; length++) {
+    for (int length = 0; length < HEADER_BYTES; length++) {
       assertThat(Segment.rebuild(INCARNATION, 7, segment.run(), Arrays.copyOf(stored, length)))
           .isEmpty();
     }
+  }
+
+  @Property
+  void rebuildsATruncatedSegmentOnlyFromAllOfItsEntries(@ForAll Segment.Kind kind) {
+    List<byte[]> payloads = List.of(new byte[] {1}, new byte[] {2}, new byte[] {3});
+    EntryRun available = createSegment(kind, payloads).run();
+    EntryRun tooShort = createSegment(kind, payloads.subList(0, 1)).run();
+    Segment original = createSegment(kind, payloads.subList(0, 2));
+    byte[] stored = original.encode();
+    var kinds = new ArrayList<Segment.Kind>();
+
+    for (int length = HEADER_BYTES; length < stored.length; length++) {
+      byte[] truncated = Arrays.copyOf(stored, length);
+      Segment rebuilt = Segment.rebuild(INCARNATION, 7, available, truncated).orElseThrow();
+      assertThat(rebuilt.run()).isEqualTo(original.run());
+      assertThat(Segment.rebuild(INCARNATION, 7, tooShort, truncated)).isEmpty();
+      kinds.add(rebuilt.kind());
+    }
+
+    assertThat(kinds)
+        .startsWith(Segment.Kind.RECOVERED)
+        .endsWith(kind)
+        .containsOnly(Segment.Kind.RECOVERED, kind);
+  }
+
+  /** Every heap pads an entry of this length to 4 MiB, which must not size the buffers. */
+  @Example
+  void rebuildAllocatesOnlyTheBuffersOfOneEncoding() {
+    List<byte[]> payloads = Collections.nCopies(100, new byte[2_200_000]);
+    byte[] damaged = createSegment(Segment.Kind.DATA, payloads.subList(0, 5)).encode();
+    damaged[damaged.length / 2] ^= 1;
+    EntryRun available = createSegment(Segment.Kind.DATA, payloads).run();
+    var threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
+    long startBytes = threads.getCurrentThreadAllocatedBytes();
+
+    Segment rebuilt = Segment.rebuild(INCARNATION, 7, available, damaged).orElseThrow();
+
+    assertThat(threads.getCurrentThreadAllocatedBytes() - startBytes).isLessThan(27_000_000);
+    assertThat(rebuilt.run().entries()).hasSize(5);
   }
 
   @Example
