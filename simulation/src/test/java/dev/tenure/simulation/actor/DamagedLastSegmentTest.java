@@ -136,6 +136,17 @@ class DamagedLastSegmentTest {
     assertThat(objects.post(FIRST, "put b 2;get").body()).isEqualTo("b=2");
   }
 
+  @Test
+  @ExpectedFailure(message = "the recoveries after the deletion")
+  void drainsTheLogAfterItsObjectsAreDeleted() {
+    damageSegmentAndReplaceDisks();
+    objects.executeCommand(FIRST, new ObjectCommand.Delete());
+
+    objects.runFor(Duration.ofMinutes(15));
+
+    assertThat(listRecoveries()).as("the recoveries after the deletion").isEmpty();
+  }
+
   private void truncateSegmentAndCheckState(int length) {
     bucket.replaceKeys(lastKey, Map.of(lastKey, Arrays.copyOf(bucket.getBody(lastKey), length)));
 
@@ -146,7 +157,8 @@ class DamagedLastSegmentTest {
 
   /** Leaves entries that are not uploaded in every log, and returns a segment with several. */
   private String killNodesAfterABatchUpload() {
-    List<ObjectId> ids = IntStream.range(0, 20).mapToObj(i -> new ObjectId("test", "" + i)).toList();
+    List<ObjectId> ids =
+        IntStream.range(0, 20).mapToObj(i -> new ObjectId("test", "" + i)).toList();
     ids.forEach(id -> objects.post(id, "put a 1"));
     objects.runFor(Duration.ofSeconds(5));
     SimulatedNode owner = objects.findOwner(ids.getFirst());
@@ -155,7 +167,8 @@ class DamagedLastSegmentTest {
     objects.setUnavailablePrefix(Segment.PREFIX);
     ids.forEach(id -> objects.post(id, "put a 2"));
     owner.getBucketFaults().unavailablePrefix = Lease.PREFIX;
-    objects.waitUntil("the batch is added", () -> bucket.listKeys(prefix).size() > segmentCount + 1);
+    objects.waitUntil(
+        "the batch is added", () -> bucket.listKeys(prefix).size() > segmentCount + 1);
     objects.fleet.getNodes().forEach(SimulatedNode::kill);
     objects.setUnavailablePrefix(null);
     String key = bucket.listKeys(prefix).getLast();
@@ -178,7 +191,8 @@ class DamagedLastSegmentTest {
             cluster.targetLogAge(),
             /* maxLogBytes= */ 100,
             cluster.journalFileBytes());
-    objects.fleet.setConfig(new CoreConfig(minimal, config.activation(), config.actor(), config.routing()));
+    objects.fleet.setConfig(
+        new CoreConfig(minimal, config.activation(), config.actor(), config.routing()));
   }
 
   private List<RecoveryStatus> listRecoveries() {

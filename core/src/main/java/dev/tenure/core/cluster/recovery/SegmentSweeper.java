@@ -25,8 +25,8 @@ import org.slf4j.LoggerFactory;
  * however large the fleet is.
  *
  * <p>Invariant: it deletes only slots below a published floor, or below the fence of a drained log,
- * which the owner or the drain deletes too (R9), and those above a drained log's final slot.
- * Only a recoverer that has repaired a truncated final segment fills these (R10). Thread: the log's loop.
+ * which the owner or the drain deletes too (R9), and those above a drained log's final slot. Only a
+ * recoverer that has repaired a truncated final segment fills these (R10). Thread: the log's loop.
  */
 public final class SegmentSweeper {
   private static final Logger LOGGER = LoggerFactory.getLogger(SegmentSweeper.class);
@@ -107,10 +107,10 @@ public final class SegmentSweeper {
         .get(
             Lease.getKey(incarnation),
             found ->
-              Countdown.runAll(
-                  keys.stream().filter(createGarbageFilter(incarnation, found)).toList(),
-                  context.cleanupBucket()::delete,
-                  onSwept));
+                Countdown.runAll(
+                    keys.stream().filter(createGarbageFilter(incarnation, found)).toList(),
+                    context.cleanupBucket()::delete,
+                    onSwept));
   }
 
   private static Predicate<String> createGarbageFilter(

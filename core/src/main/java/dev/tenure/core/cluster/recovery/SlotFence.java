@@ -23,8 +23,8 @@ import org.slf4j.LoggerFactory;
  * the last as a final segment (R9). If it meets another recoverer's final segment, it adopts that
  * one's end and verdict.
  *
- * <p>A log from a larger heap can exceed this node's limit for a log. Such fences run one at a time,
- * and hold one segment at a time. Thread: the log's loop.
+ * <p>A log from a larger heap can exceed this node's limit for a log. Such fences run one at a
+ * time, and hold one segment at a time. Thread: the log's loop.
  */
 final class SlotFence implements Cancellable {
   private static final Logger LOGGER = LoggerFactory.getLogger(SlotFence.class);
@@ -188,7 +188,9 @@ final class SlotFence implements Cancellable {
         damage = reason;
         // The limit of this node's segments depends on its heap, so it may be below the writer's.
         EntryRun available = entries.getRun(next.offset(), Integer.MAX_VALUE);
-        scan = SegmentRepair.start(context, incarnation, next.slot(), available, this::handleRepairEnd);
+        scan =
+            SegmentRepair.start(
+                context, incarnation, next.slot(), available, this::handleRepairEnd);
       }
       case SegmentScan.Stopped _ -> {}
     }
@@ -196,7 +198,10 @@ final class SlotFence implements Cancellable {
 
   private void handleRepairEnd(Optional<Segment> repaired) {
     if (repaired.isEmpty()) {
-      scan = context.scheduler().schedule(context.config().getLeaseNanos(), () -> runWithPermit(this::scanSlots));
+      scan =
+          context
+              .scheduler()
+              .schedule(context.config().getLeaseNanos(), () -> runWithPermit(this::scanSlots));
       releasePermit();
     } else if (passSegment(repaired.get())) {
       scanSlots();

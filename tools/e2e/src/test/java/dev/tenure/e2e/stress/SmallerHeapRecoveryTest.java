@@ -75,7 +75,11 @@ class SmallerHeapRecoveryTest {
     try (LocalCluster cluster = LocalCluster.start(options)) {
       cluster.waitUntilHealthy();
       ids.forEach(id -> sendUntilSuccess(cluster, "GET", id));
-      URI members = cluster.getEmulator().getEndpoint().resolve("/tenure?list-type=2&prefix=" + LocalCluster.KEY_PREFIX + "members/");
+      URI members =
+          cluster
+              .getEmulator()
+              .getEndpoint()
+              .resolve("/tenure?list-type=2&prefix=" + LocalCluster.KEY_PREFIX + "members/");
       List<String> memberKeys = listKeys(members);
       assertThat(memberKeys).hasSize(3);
       cluster.getEmulator().setFaults("{\"outage\": \"writes\"}");
