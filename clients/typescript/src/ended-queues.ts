@@ -1,9 +1,14 @@
 // The order of stored writes. A client's predecessors are the queues that its page knew to be ended
 // when the client was created. Its own queue is neither sent nor adopted while a predecessor is
 // pending in another client. An adopted queue never waits, so clients cannot wait for each other.
-import { readValues, type Database, type Tables } from './indexed-db.js';
+import type { Database, Tables } from './indexed-db.js';
 import { listHeldLocks, type QueueLocks } from './queue-locks.js';
-import { readQueueRecord, type QueueHeader, type QueueRecord } from './queue-records.js';
+import {
+  readQueueHeaders,
+  readQueueRecord,
+  type QueueHeader,
+  type QueueRecord,
+} from './queue-records.js';
 
 /** The client ids of the queues that this page knows to be ended, by partition. */
 const endedIdsByPartition = new Map<string, Set<string>>();
@@ -96,7 +101,7 @@ export class EndedQueues {
   }
 
   async #readHeaders(tables: Tables): Promise<QueueHeader[]> {
-    return (this.#headers = await readValues<QueueHeader>(tables.queues, this.#partition));
+    return (this.#headers = await readQueueHeaders(tables, this.#partition));
   }
 
   async #readMarkers(): Promise<void> {

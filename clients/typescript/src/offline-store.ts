@@ -31,6 +31,7 @@ const ADOPTION_INTERVAL_MILLIS = 1000;
 const PREDECESSOR_INTERVAL_MILLIS = 250;
 /** How long a store without a client keeps its loaded writes from a connected client. */
 const UNUSED_STORE_TIMEOUT_MILLIS = 3000;
+const PAGE_EVENT_TYPES = typeof addEventListener === 'function' ? ['pagehide', 'pageshow'] : [];
 const RETRY_DELAY_MILLIS = { min: 250, max: 10_000 };
 
 export interface OfflineStoreOptions extends Partition {
@@ -112,6 +113,13 @@ export class OfflineStore extends Emitter<OfflineStoreEvents> {
   #retryDelayMillis = RETRY_DELAY_MILLIS.min;
   #isRetryDue = false;
   #hasRequestedPersistence = false;
+  /** From `pagehide` on, no transaction may complete, unless the back-forward cache restores the page. */
+  #isUnloading = false;
+  readonly #handlePageTransition = ({ type }: Event) => {
+    this.#isUnloading = type === 'pagehide';
+    this.#queues.deleteUnsavedHeaders();
+    this.#recordUnsavedWrites();
+  };
   #mirrorTimer: ReturnType<typeof setTimeout> | undefined;
   #retryTimer: ReturnType<typeof setTimeout> | undefined;
   #adoptionTimer: ReturnType<typeof setTimeout> | undefined;
@@ -220,6 +228,7 @@ export class OfflineStore extends Emitter<OfflineStoreEvents> {
     }
     this.#state = 'attached';
     this.#source = source;
+    PAGE_EVENT_TYPES.forEach((type) => addEventListener(type, this.#handlePageTransition));
     this.#loadedMirrors.splice(0).forEach((content) => source.restoreMirror(content));
     const records = this.#claimLoadedRecords();
     this.#endedQueues.releaseMarkers(records);
@@ -250,6 +259,7 @@ export class OfflineStore extends Emitter<OfflineStoreEvents> {
 
   /** @internal */
   saveChangedQueues(): void {
+    this.#recordUnsavedWrites();
     if (!this.#isSaveQueued && this.#queues.needsSave(this.#source?.listQueues() ?? [])) {
       this.requestSave();
     }
@@ -320,6 +330,12 @@ export class OfflineStore extends Emitter<OfflineStoreEvents> {
     OfflineStore.#detachedStores.add(this);
     this.#endedQueues.addEndedIds(this.#listOwnedIds());
     this.#retrySave();
+  }
+
+  #recordUnsavedWrites(): void {
+    if (this.#isUnloading && this.#source !== undefined) {
+      this.#queues.recordUnsavedWrites(this.#source, this.#predecessorIds);
+    }
   }
 
   #listOwnedIds(): string[] {
@@ -505,6 +521,7 @@ export class OfflineStore extends Emitter<OfflineStoreEvents> {
 
   #releaseResources(): void {
     this.#source = undefined;
+    PAGE_EVENT_TYPES.forEach((type) => removeEventListener(type, this.#handlePageTransition));
     OfflineStore.#detachedStores.delete(this);
     [this.#mirrorTimer, this.#retryTimer, this.#adoptionTimer].forEach(clearTimeout);
     this.#database.close();

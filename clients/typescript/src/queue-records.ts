@@ -1,5 +1,5 @@
 // The stored form of a write queue: a header and its payloads in IndexedDB, and while IndexedDB
-// fails, a correction of the header in localStorage.
+// fails or after its page was unloaded during a save, a correction in localStorage.
 import {
   awaitRequest,
   createPrefixRange,
@@ -8,6 +8,8 @@ import {
   readValues,
   type Tables,
 } from './indexed-db.js';
+import { listKeySuffixes, readItem, writeItem } from './local-storage.js';
+import { parseWithPayloads, stringifyWithPayloads } from './payload-json.js';
 import type { Position } from './position.js';
 import type { HoldCause, QueueProgress, QueueState } from './write-queue.js';
 
@@ -33,7 +35,19 @@ export interface QueueHeader {
 /** What has happened to a queue since its header was saved. */
 export type Correction = Omit<QueueProgress, 'lastNumber' | 'decisionCount'>;
 
-type StoredCorrection = Correction & { readonly position: Position };
+/** The writes that IndexedDB may have lacked when their page was unloaded. */
+interface UnsavedWrites {
+  readonly partition: string;
+  /** Set if IndexedDB may lack the header too. Otherwise the writes are void without a stored one. */
+  readonly header: QueueHeader | undefined;
+  readonly afterNumber: number;
+  readonly writes: readonly { payload: Uint8Array }[];
+}
+
+type StoredCorrection = Correction & {
+  readonly position: Position;
+  readonly unsaved?: UnsavedWrites | undefined;
+};
 
 export interface QueueRecord {
   readonly header: QueueHeader;
@@ -54,6 +68,24 @@ export interface UnsentObject {
   readonly sinceMillis: number;
 }
 
+/** Includes the headers that only a correction has, and deletes the corrections that are void. */
+export async function readQueueHeaders(tables: Tables, partition: string): Promise<QueueHeader[]> {
+  const headers = await readValues<QueueHeader>(tables.queues, partition);
+  for (const { clientId, ...unsaved } of listUnsavedWrites()) {
+    if (
+      unsaved.partition === partition &&
+      !headers.some((header) => header.clientId === clientId)
+    ) {
+      if (unsaved.header === undefined) {
+        writeCorrection(clientId, undefined);
+      } else {
+        headers.push(unsaved.header);
+      }
+    }
+  }
+  return headers;
+}
+
 export async function readQueueRecord(
   tables: Tables,
   partition: string,
@@ -72,16 +104,25 @@ export async function readQueueRecord(
     decisionCount: 0,
   };
   const correction = readCorrection(clientId);
-  const corrected = applyCorrection(committed, correction);
+  let corrected = applyCorrection(committed, correction);
   const { position } = correction ?? header;
-  const writes = payloads
+  let pendingWrites = payloads
     .slice(corrected.confirmedThrough - confirmedThrough)
-    .map((payload, index) => {
-      const isSent = corrected.confirmedThrough + index < corrected.sentThrough;
-      return { payload, firstSentAtMillis: isSent ? corrected.firstSentAtMillis : undefined };
-    });
-  // The author of a version 1 header may have continued the queue without updating it.
-  const isShared = header.sentThrough === undefined;
+    .map((payload) => ({ payload }));
+  // A held header was saved later, and its writes may be renumbered.
+  const unsaved = holdCause === undefined ? correction?.unsaved : undefined;
+  const storedThrough = Math.max(lastNumber, corrected.confirmedThrough);
+  if (unsaved !== undefined && unsaved.afterNumber <= storedThrough) {
+    pendingWrites = pendingWrites.concat(unsaved.writes.slice(storedThrough - unsaved.afterNumber));
+    corrected = { ...corrected, lastNumber: corrected.confirmedThrough + pendingWrites.length };
+  }
+  const writes = pendingWrites.map(({ payload }, index) => {
+    const isSent = corrected.confirmedThrough + index < corrected.sentThrough;
+    return { payload, firstSentAtMillis: isSent ? corrected.firstSentAtMillis : undefined };
+  });
+  // The author of a version 1 header may have continued the queue without updating it. An adopter
+  // may have completed it without seeing the header in the correction.
+  const isShared = header.sentThrough === undefined || unsaved?.header !== undefined;
   const state = { ...corrected, clientId, principal, position, writes, isShared };
   return { header, committed, corrected, state };
 }
@@ -102,31 +143,31 @@ export function applyCorrection(
       };
 }
 
-/** Stores `correction`, or deletes the queue's if it is undefined. Returns false on a failure. */
+/**
+ * Updates the queue's correction, or deletes it if `correction` is undefined. Returns false on a
+ * failure.
+ */
 export function writeCorrection(
   clientId: string,
   correction: StoredCorrection | undefined,
 ): boolean {
-  try {
-    if (correction === undefined) {
-      localStorage.removeItem(CORRECTION_KEY_PREFIX + clientId);
-    } else {
-      localStorage.setItem(CORRECTION_KEY_PREFIX + clientId, JSON.stringify(correction));
-    }
-    return true;
-  } catch {
-    return false;
-  }
+  return writeItem(
+    CORRECTION_KEY_PREFIX + clientId,
+    correction &&
+      stringifyWithPayloads({ unsaved: readCorrection(clientId)?.unsaved, ...correction }),
+  );
 }
 
 function readCorrection(clientId: string): StoredCorrection | undefined {
-  try {
-    const text = localStorage.getItem(CORRECTION_KEY_PREFIX + clientId);
-    return text === null ? undefined : (JSON.parse(text) as StoredCorrection);
-  } catch {
-    // A worker has no localStorage.
-    return undefined;
-  }
+  const text = readItem(CORRECTION_KEY_PREFIX + clientId);
+  return text === undefined ? undefined : (parseWithPayloads(text) as StoredCorrection);
+}
+
+function listUnsavedWrites(): (UnsavedWrites & { clientId: string })[] {
+  return listKeySuffixes(CORRECTION_KEY_PREFIX).flatMap((clientId) => {
+    const unsaved = readCorrection(clientId)?.unsaved;
+    return unsaved === undefined ? [] : { ...unsaved, clientId };
+  });
 }
 
 export function deleteQueueRecord(tables: Tables, partition: string, clientId: string): void {
@@ -139,13 +180,18 @@ export async function listUnsentObjects(
   principal: string,
 ): Promise<UnsentObject[]> {
   const partitions = new Set((await readKeys(tables.queues)).map(([partition = '']) => partition));
+  const unsaved = listUnsavedWrites().filter(({ header }) => header !== undefined);
+  unsaved.forEach(({ partition }) => partitions.add(partition));
   const objects: UnsentObject[] = [];
   for (const partition of partitions) {
     const { type, name, principal: author } = parsePartition(partition);
     if (author === principal) {
-      const headers = await readValues<QueueHeader>(tables.queues, partition);
-      const writeCount = await awaitRequest(tables.writes.count(createPrefixRange(partition)));
-      const sinceMillis = Math.min(...headers.map(({ createdAtMillis }) => createdAtMillis));
+      const headers = await readQueueHeaders(tables, partition);
+      const writeCount = Math.max(
+        await awaitRequest(tables.writes.count(createPrefixRange(partition))),
+        unsaved.flatMap((item) => (item.partition === partition ? item.writes : [])).length,
+      );
+      const sinceMillis = Math.min(Date.now(), ...headers.map(({ createdAtMillis }) => createdAtMillis));
       objects.push({ type, name, writeCount, sinceMillis });
     }
   }

@@ -9,6 +9,9 @@ import {
 } from './queue-records.js';
 import type { QueueProgress, SendLimits, WriteQueue } from './write-queue.js';
 
+/** localStorage takes about 5 million characters, which the application shares. */
+const MAX_UNSAVED_BYTES = 1024 * 1024;
+
 /** What a save reads from the client. */
 export interface QueueSource {
   listQueues(): readonly WriteQueue[];
@@ -28,6 +31,8 @@ interface Copy {
   saving?: QueueProgress;
   /** In the last save, even if that failed. */
   attempted?: QueueProgress;
+  /** Whether this client has put payloads into the correction. */
+  hasUnsavedWrites?: boolean;
 }
 
 /** Orders the queues that this page creates within one millisecond. */
@@ -109,17 +114,9 @@ export class StoredQueues {
         deleteQueueRecord(tables, this.#partition, clientId);
       }
       if (copy.queue !== undefined && !isEmpty(progress)) {
-        const { confirmedThrough, sentThrough, firstSentAtMillis, holdCause } = progress;
+        const { confirmedThrough } = progress;
         const key = [this.#partition, clientId];
-        const header: QueueHeader = {
-          ...{ clientId, confirmedThrough, sentThrough, firstSentAtMillis, holdCause },
-          lockName: this.lockName,
-          createdAtMillis: copy.createdAtMillis,
-          position: copy.queue.uncheckedPosition ?? source.getPosition(),
-          principal: copy.queue.principal ?? source.getPrincipal(),
-          predecessorIds,
-        };
-        tables.queues.put(header, key);
+        tables.queues.put(this.#createHeader(copy.queue, copy, source, predecessorIds), key);
         tables.writes.delete(IDBKeyRange.bound(key, [...key, confirmedThrough]));
         let number = Math.max(confirmedThrough, (isIncremental && copy.committed?.lastNumber) || 0);
         for (const payload of copy.queue.listPayloads(number)) {
@@ -134,12 +131,15 @@ export class StoredQueues {
       const progress = copy.saving;
       copy.saving = undefined;
       if (hasCommitted && progress !== undefined) {
-        if (copy.corrected !== copy.committed) {
-          writeCorrection(clientId, undefined);
+        if (copy.corrected !== copy.committed || copy.hasUnsavedWrites) {
+          deleteCorrection(clientId, copy);
         }
         copy.committed = copy.corrected = isEmpty(progress) ? undefined : progress;
       }
       if (copy.committed === undefined && isEmpty(getProgress(copy.queue))) {
+        if (copy.hasUnsavedWrites) {
+          deleteCorrection(clientId, copy);
+        }
         this.#copies.delete(clientId);
       }
     }
@@ -155,7 +155,7 @@ export class StoredQueues {
         const corrected = applyCorrection(
           { ...copy.corrected, decisionCount: progress.decisionCount },
           isRenumbered
-            ? { ...progress, sentThrough: copy.committed.lastNumber, firstSentAtMillis: Date.now() }
+            ? { ...progress, sentThrough: copy.corrected.lastNumber, firstSentAtMillis: Date.now() }
             : progress,
         );
         const position = copy.queue?.uncheckedPosition ?? source.getPosition();
@@ -164,6 +164,66 @@ export class StoredQueues {
         }
       }
     }
+  }
+
+  /** Puts the writes that IndexedDB lacks into corrections, synchronously, as an unload requires. */
+  recordUnsavedWrites(source: QueueSource, predecessorIds: readonly string[]): void {
+    this.deleteUnsavedHeaders();
+    this.#trackQueues(source.listQueues());
+    for (const [clientId, copy] of this.#copies) {
+      const { queue, committed = EMPTY_PROGRESS, saving = committed } = copy;
+      const progress = getProgress(queue);
+      const afterNumber = Math.max(progress.confirmedThrough, committed.lastNumber);
+      const writes = queue?.listPayloads(afterNumber).map((payload) => ({ payload })) ?? [];
+      const byteCount = writes.reduce((sum, { payload }) => sum + payload.length, 0);
+      if (!queue || progress.holdCause || writes.length === 0 || byteCount > MAX_UNSAVED_BYTES) {
+        continue;
+      }
+      // No stored header can show that an adopter has sent these writes, so they count as sent.
+      const needsHeader = isEmpty(committed) || isEmpty(saving);
+      const firstSentAtMillis = progress.firstSentAtMillis ?? Date.now();
+      const corrected = needsHeader
+        ? { ...progress, sentThrough: progress.lastNumber, firstSentAtMillis }
+        : progress;
+      const header = this.#createHeader(queue, copy, source, predecessorIds);
+      const unsaved = {
+        partition: this.#partition,
+        header: needsHeader ? header : undefined,
+        afterNumber,
+        writes,
+      };
+      if (writeCorrection(clientId, { ...corrected, position: header.position, unsaved })) {
+        copy.hasUnsavedWrites = true;
+        copy.corrected &&= corrected;
+      }
+    }
+  }
+
+  /** For a page that continues: {@link correctCopies} updates only what IndexedDB has. */
+  deleteUnsavedHeaders(): void {
+    for (const [clientId, copy] of this.#copies) {
+      if (copy.hasUnsavedWrites && copy.committed === undefined) {
+        deleteCorrection(clientId, copy);
+      }
+    }
+  }
+
+  #createHeader(
+    queue: WriteQueue,
+    { createdAtMillis }: Copy,
+    source: QueueSource,
+    predecessorIds: readonly string[],
+  ): QueueHeader {
+    const { confirmedThrough, sentThrough, firstSentAtMillis, holdCause } = queue.getProgress();
+    return {
+      ...{ confirmedThrough, sentThrough, firstSentAtMillis, holdCause },
+      clientId: queue.clientId,
+      lockName: this.lockName,
+      createdAtMillis,
+      position: queue.uncheckedPosition ?? source.getPosition(),
+      principal: queue.principal ?? source.getPrincipal(),
+      predecessorIds,
+    };
   }
 
   #trackQueues(queues: readonly WriteQueue[]): void {
@@ -185,6 +245,11 @@ const EMPTY_PROGRESS: QueueProgress = {
   holdCause: undefined,
   decisionCount: 0,
 };
+
+function deleteCorrection(clientId: string, copy: Copy): void {
+  writeCorrection(clientId, undefined);
+  copy.hasUnsavedWrites = false;
+}
 
 function getProgress(queue: WriteQueue | undefined): QueueProgress {
   return queue?.getProgress() ?? EMPTY_PROGRESS;

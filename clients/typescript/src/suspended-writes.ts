@@ -1,3 +1,4 @@
+import { parseWithPayloads, stringifyWithPayloads } from './payload-json.js';
 import type { Position } from './position.js';
 import type { QueueState } from './write-queue.js';
 
@@ -13,18 +14,15 @@ export interface SuspendedWrites {
 }
 
 export function encodeSuspendedWrites(state: SuspendedWrites): string {
-  return JSON.stringify({ version: FORMAT_VERSION, state }, (_, value: unknown) =>
-    value instanceof Uint8Array
-      ? btoa(Array.from(value, (byte) => String.fromCharCode(byte)).join(''))
-      : value,
-  );
+  return stringifyWithPayloads({ version: FORMAT_VERSION, state });
 }
 
 /** Throws if `text` is not the result of `suspend()` on a client of the object `objectId`. */
 export function decodeSuspendedWrites(text: string, objectId: string): SuspendedWrites {
-  const { version, state } = JSON.parse(text, (key, value: unknown) =>
-    key === 'payload' ? Uint8Array.from(atob(String(value)), (char) => char.charCodeAt(0)) : value,
-  ) as { version?: number; state: SuspendedWrites };
+  const { version, state } = parseWithPayloads(text) as {
+    version?: number;
+    state: SuspendedWrites;
+  };
 
   if (version !== 1 && version !== 2 && version !== FORMAT_VERSION) {
     throw new TypeError(`resume has format version ${version}, expected 1 to ${FORMAT_VERSION}`);

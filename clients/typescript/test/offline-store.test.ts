@@ -491,6 +491,38 @@ test.each([0, 2, 5, 10, 20])(
   },
 );
 
+test.each([0, 2, 5, 10, 20].flatMap((delayMillis) => [0, 2].map((count) => [delayMillis, count])))(
+  'keeps the writes of a page that is unloaded %i ms into a save, after %i saved ones',
+  async (delayMillis, savedCount) => {
+    const tab = await openSyncedTab();
+    const saved = Array.from({ length: savedCount }, (_, index) => `a/saved=${index}`);
+    browser.network.setOnline(false);
+    await sendAndFlush(tab, ...saved);
+    void tab.client.send('a/before=1');
+    await browser.advanceTime(delayMillis);
+
+    tab.dispatchEvent('pagehide');
+    // As in a later listener of that event.
+    void tab.client.send('a/during=1');
+    await Promise.resolve();
+    tab.crash();
+
+    expect(await listUnsentObjects()).toHaveLength(1);
+    browser.network.setOnline(true);
+    const { client, store } = await browser.openTab();
+    await browser.waitFor(client.send('a/after=1'));
+    await browser.waitFor(store.flush());
+    expect(listAppliedPayloads()).toEqual([
+      'a/first=1',
+      ...saved,
+      'a/before=1',
+      'a/during=1',
+      'a/after=1',
+    ]);
+    expect(await listUnsentObjects()).toEqual([]);
+  },
+);
+
 test('a store that was failing at a sign-out does not save its mirror again', async () => {
   const tab = await openSyncedTab();
   browser.network.setOnline(false);

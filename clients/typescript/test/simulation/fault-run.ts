@@ -113,6 +113,7 @@ class FaultRun {
       decide: [4, (tab) => this.#decideHeldWrites(tab)],
       openTab: [3, () => this.#tabs.size < MAX_TAB_COUNT && this.#openTab()],
       crashTab: [3, (tab) => this.#crashTab(tab)],
+      hidePage: [2, (tab) => this.#hidePage(tab)],
       quitBrowser: [2, () => this.#quitBrowser()],
       closeClient: [1, (tab) => tab.client.close()],
       goOnline: [4, () => network.setOnline(true)],
@@ -169,6 +170,19 @@ class FaultRun {
     this.#ledger.forfeitUnsavedEdits(listPayloads(tab));
     this.#tabs.delete(tab);
     tab.crash();
+  }
+
+  /** Unloads the page during a save, or restores it from the back-forward cache. */
+  async #hidePage(tab: Tab): Promise<void> {
+    this.#makeEdits(tab);
+    await this.#browser.advanceTime(this.#draw([0, 5]));
+    tab.dispatchEvent('pagehide');
+    await this.#browser.advanceTime(this.#draw([0, 0, 20]));
+    if (this.#draw([true, false])) {
+      this.#crashTab(tab);
+    } else {
+      tab.dispatchEvent('pageshow');
+    }
   }
 
   async #quitBrowser(): Promise<void> {

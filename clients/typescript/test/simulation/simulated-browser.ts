@@ -1,3 +1,4 @@
+import { setMaxListeners } from 'node:events';
 import { join } from 'node:path';
 import { compileFunction } from 'node:vm';
 import { buildSync } from 'esbuild';
@@ -10,7 +11,15 @@ import { SimulatedNetwork, SimulatedSocket } from './simulated-network.js';
 import { SimulatedStorage, type TabStorage } from './simulated-storage.js';
 
 export const OBJECT = { type: 'board', name: 'a' };
-const TAB_GLOBAL_NAMES = ['setTimeout', 'WebSocket', 'indexedDB', 'localStorage', 'navigator'];
+const TAB_GLOBAL_NAMES = [
+  'setTimeout',
+  'WebSocket',
+  'indexedDB',
+  'localStorage',
+  'navigator',
+  'addEventListener',
+  'removeEventListener',
+];
 
 /** The browser bundle of the library. Each tab evaluates it with its own globals. */
 export const LIBRARY_CODE =
@@ -25,6 +34,7 @@ export interface Page {
   readonly library: typeof Library;
   /** Stops the page at once: it runs no more timers, and loses its sockets and transactions. */
   readonly crash: () => void;
+  readonly dispatchEvent: (type: 'pagehide' | 'pageshow') => void;
   /** Suspends the page's use of IndexedDB, and returns the function that resumes it. */
   readonly freeze: TabStorage['freezeTab'];
 }
@@ -108,9 +118,13 @@ export class SimulatedBrowser {
     const { network } = this;
     const storage = this.storage.connectTab();
     const sockets: SimulatedSocket[] = [];
+    const events = new EventTarget();
     let hasCrashed = false;
+    setMaxListeners(0, events);
     const globals: Record<string, unknown> = {
       ...storage.globals,
+      addEventListener: events.addEventListener.bind(events),
+      removeEventListener: events.removeEventListener.bind(events),
       setTimeout: (task: () => void, millis: number) =>
         setTimeout(() => hasCrashed || task(), millis),
       WebSocket: class extends SimulatedSocket {
@@ -126,6 +140,7 @@ export class SimulatedBrowser {
     return {
       library: this.#loadLibrary(...TAB_GLOBAL_NAMES.map((name) => globals[name])),
       freeze: storage.freezeTab,
+      dispatchEvent: (type) => events.dispatchEvent(new Event(type)),
       crash: () => {
         hasCrashed = true;
         sockets.forEach((socket) => socket.close());

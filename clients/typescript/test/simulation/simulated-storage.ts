@@ -50,7 +50,12 @@ export class SimulatedStorage {
 
   connectTab(): TabStorage {
     const tab: TabState = { hasEnded: false };
+    const items = this.#items;
     const localStorage = {
+      get length() {
+        return items.size;
+      },
+      key: (index: number) => [...items.keys()][index] ?? null,
       getItem: (key: string) => this.#items.get(key) ?? null,
       removeItem: (key: string) => tab.hasEnded || this.#items.delete(key),
       setItem: (key: string, value: string) => {

@@ -126,22 +126,32 @@ describe.skipIf(findChromium() === undefined)('the whiteboard page in Chromium',
     expect(tab.scriptErrors).toEqual([]);
   });
 
-  test('sends the edits that were pending when the page was reloaded', async () => {
-    const tab = await openTab(cluster.urls[0], 'reload', 'author');
-    await tab.page.evaluate(() => {
-      WebSocket.prototype.send = () => undefined;
-    });
-    await tab.drag('Pen', [300, 300], [500, 300]);
-    const pending = await tab.readStrokes('pending');
-    expect(pending).toHaveLength(1);
-    await tab.waitUntilSaved();
+  test.for(['idle', 'busy'])(
+    'sends the edits that were pending when the page was reloaded, with an IndexedDB that is %s',
+    async (state) => {
+      const tab = await openTab(cluster.urls[0], `reload-${state}`, 'author');
+      await tab.page.evaluate(async (isBusy) => {
+        WebSocket.prototype.send = () => undefined;
+        if (isBusy) {
+          // This transaction delays every save until the page ends.
+          const request = indexedDB.open('tenure-client');
+          await new Promise((resolve) => (request.onsuccess = resolve));
+          const table = request.result.transaction('queues', 'readwrite').objectStore('queues');
+          const repeatRequest = () => (table.count().onsuccess = repeatRequest);
+          repeatRequest();
+        }
+      }, state === 'busy');
+      await tab.drag('Pen', [300, 300], [500, 300]);
+      const pending = await tab.readStrokes('pending');
+      expect(pending).toHaveLength(1);
 
-    await tab.page.reload();
+      await tab.page.reload();
 
-    await expect.poll(() => tab.readStrokes('confirmed')).toEqual(pending);
-    await tab.waitUntilConfirmed();
-    expect(tab.scriptErrors).toEqual([]);
-  });
+      await expect.poll(() => tab.readStrokes('confirmed')).toEqual(pending);
+      await tab.waitUntilConfirmed();
+      expect(tab.scriptErrors).toEqual([]);
+    },
+  );
 
   test('shows a stroke from the edge of a phone to everyone, and pans and zooms', async () => {
     const desktop = await openTab(cluster.urls[0], 'view', 'desktop');
@@ -256,48 +266,6 @@ describe.skipIf(findChromium() === undefined)('the whiteboard page in Chromium',
     expect(await author.page.isHidden('#notice')).toBe(true);
   });
 
-  test('keeps every stroke when the owner and its disk are lost in a bucket outage', async () => {
-    const { owner } = await cluster.locateObject('board/crash/shapes');
-    const survivorUrl = cluster.urls.find((url) => url !== owner.url);
-    const onOwner = await openTab(owner.url, 'crash', 'first');
-    const onSurvivor = await openTab(survivorUrl, 'crash', 'second');
-    const tabs = [onOwner, onSurvivor];
-    const drawInBothTabs = (y: number) =>
-      Promise.all(
-        tabs.map((tab, index) => tab.drag('Pen', [200, y + 20 * index], [500, y], [700, y + 50])),
-      );
-
-    await cluster.setBucketFaults({ outage: 'error' });
-    await drawInBothTabs(200);
-    await Promise.all(tabs.map((tab) => tab.waitUntilConfirmed()));
-    await expect.poll(() => onOwner.readStrokes('confirmed')).toHaveLength(2);
-
-    const openedInOutage = await BoardTab.open(browser, `${owner.url}/?board=inactive`);
-    await openedInOutage.drag('Pen', [200, 200], [300, 300]);
-    expect(await openedInOutage.readStrokes('pending')).toHaveLength(1);
-
-    cluster.crashNodeAndWipeDisk(owner);
-    await drawInBothTabs(400);
-    const pending = (await Promise.all(tabs.map((tab) => tab.readStrokes('pending')))).flat();
-    const expected = [...(await onOwner.readStrokes('confirmed')), ...pending].sort();
-    expect(pending).toHaveLength(2);
-    await cluster.setBucketFaults({});
-
-    for (const tab of [...tabs, await openTab(survivorUrl, 'crash', 'third')]) {
-      await tab.waitUntilConfirmed();
-      await expect.poll(() => tab.readStrokes('confirmed')).toEqual(expected);
-      expect(await tab.readStrokes('pending')).toEqual([]);
-      expect(cluster.getNode(await tab.page.textContent('#owner')).name).not.toBe(owner.name);
-      expect(await tab.page.isHidden('#notice')).toBe(true);
-      expect(tab.scriptErrors).toEqual([]);
-    }
-    await expect.poll(() => openedInOutage.readStrokes('confirmed')).toHaveLength(1);
-    // The tab's own node is dead, so this is a cross-origin request.
-    await onOwner.page.fill('#history', '1');
-    await expect.poll(() => onOwner.readStrokes('past')).toHaveLength(1);
-  });
-
-  // It runs last, because its load could make the balancer move a board as the outage above starts.
   test('erases the strokes that it crosses among 10,000, and no others', async () => {
     const client = new TenureClient({ urls: cluster.urls, type: 'board', name: 'large' });
     onTestFinished(() => client.close());
@@ -308,11 +276,9 @@ describe.skipIf(findChromium() === undefined)('the whiteboard page in Chromium',
       return client.send(encodeCommand('putShape', `stroke-${index}`, stroke));
     });
     await Promise.all(writes);
-    const tab = await openTab(
-      (await cluster.locateObject('board/large')).owner.url,
-      'large',
-      'author',
-    );
+    const { owner } = await cluster.locateObject('board/large');
+    const forwarderUrl = cluster.urls.find((url) => url !== owner.url);
+    const tab = await openTab(forwarderUrl, 'large', 'author');
     const strokes = tab.page.locator('#confirmed-shapes .stroke');
     await expect.poll(() => strokes.count()).toBe(10_000);
     const ends = await tab.page
@@ -328,5 +294,64 @@ describe.skipIf(findChromium() === undefined)('the whiteboard page in Chromium',
 
     await tab.waitUntilConfirmed();
     await expect.poll(() => strokes.count()).toBe(9900);
+  });
+
+  /**
+   * Starts an outage with one tab on a board's owner and one on another node. The load of the large
+   * board can start a move, which an outage stalls, so this board must be too new to be moved.
+   */
+  async function startOutageWithTabs() {
+    const MIN_RESIDENCE_MILLIS = 15_000;
+    for (let attempt = 0; ; attempt++) {
+      const [board, startMillis] = [`crash-${attempt}`, performance.now()];
+      const { owner } = await cluster.locateObject(`board/${board}/shapes`);
+      const survivorUrl = cluster.urls.find((url) => url !== owner.url);
+      const tabs = await Promise.all([
+        openTab(owner.url, board, 'first'),
+        openTab(survivorUrl, board, 'second'),
+      ]);
+      await cluster.setBucketFaults({ outage: 'error' });
+      if (performance.now() - startMillis < MIN_RESIDENCE_MILLIS) {
+        return { board, owner, survivorUrl, tabs };
+      }
+      await cluster.setBucketFaults({});
+    }
+  }
+
+  test('keeps every stroke when the owner and its disk are lost in a bucket outage', async () => {
+    const { board, owner, survivorUrl, tabs } = await startOutageWithTabs();
+    const [onOwner] = tabs;
+    const drawInBothTabs = (y: number) =>
+      Promise.all(
+        tabs.map((tab, index) => tab.drag('Pen', [200, y + 20 * index], [500, y], [700, y + 50])),
+      );
+
+    await drawInBothTabs(200);
+    await Promise.all(tabs.map((tab) => tab.waitUntilConfirmed()));
+    await expect.poll(() => onOwner.readStrokes('confirmed')).toHaveLength(2);
+
+    const openedInOutage = await BoardTab.open(browser, `${owner.url}/?board=inactive`);
+    await openedInOutage.drag('Pen', [200, 200], [300, 300]);
+    expect(await openedInOutage.readStrokes('pending')).toHaveLength(1);
+
+    cluster.crashNodeAndWipeDisk(owner);
+    await drawInBothTabs(400);
+    const pending = (await Promise.all(tabs.map((tab) => tab.readStrokes('pending')))).flat();
+    const expected = [...(await onOwner.readStrokes('confirmed')), ...pending].sort();
+    expect(pending).toHaveLength(2);
+    await cluster.setBucketFaults({});
+
+    for (const tab of [...tabs, await openTab(survivorUrl, board, 'third')]) {
+      await tab.waitUntilConfirmed();
+      await expect.poll(() => tab.readStrokes('confirmed')).toEqual(expected);
+      expect(await tab.readStrokes('pending')).toEqual([]);
+      expect(cluster.getNode(await tab.page.textContent('#owner')).name).not.toBe(owner.name);
+      expect(await tab.page.isHidden('#notice')).toBe(true);
+      expect(tab.scriptErrors).toEqual([]);
+    }
+    await expect.poll(() => openedInOutage.readStrokes('confirmed')).toHaveLength(1);
+    // The tab's own node is dead, so this is a cross-origin request.
+    await onOwner.page.fill('#history', '1');
+    await expect.poll(() => onOwner.readStrokes('past')).toHaveLength(1);
   });
 });
