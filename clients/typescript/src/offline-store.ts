@@ -17,10 +17,13 @@ import {
   type UnsentObject,
 } from './queue-records.js';
 import {
+  completeSignOuts,
   eraseMirrors,
   erasePrincipalMirrors,
+  listPendingSignOuts,
   readMirrors,
   readSignOutId,
+  recordPendingSignOut,
   StoredMirror,
 } from './stored-mirror.js';
 import { StoredQueues, type QueueSource } from './stored-queues.js';
@@ -147,6 +150,7 @@ export class OfflineStore extends Emitter<OfflineStoreEvents> {
     const store = new OfflineStore(options);
     await store.#locks.acquireIfFree(store.#queues.lockName);
     await OfflineStore.#waitForLastSaves();
+    await completeSignOuts(store.#database);
     try {
       await store.#database.runTransaction('readonly', (tables) => store.#hasSignedOut(tables));
       if (store.#adoptsWrites) {
@@ -154,7 +158,7 @@ export class OfflineStore extends Emitter<OfflineStoreEvents> {
           store.#setLoadedRecords(await store.#takeRecords('acquireAfterReload')),
         );
       }
-      if (options.loadsMirrors ?? true) {
+      if ((options.loadsMirrors ?? true) && !listPendingSignOuts().includes(store.principal)) {
         store.#loadedMirrors = await store.#database.runTransaction('readonly', (tables) =>
           readMirrors(tables, store.#partition),
         );
@@ -194,11 +198,10 @@ export class OfflineStore extends Emitter<OfflineStoreEvents> {
 
   /** Deletes the mirrors of `principal`, whose clients must be closed, and keeps all writes. */
   static async eraseMirrors(principal: string): Promise<void> {
+    recordPendingSignOut(principal);
     await OfflineStore.#waitForLastSaves();
     const database = new Database();
-    await database
-      .runTransaction('readwrite', (tables) => erasePrincipalMirrors(tables, principal))
-      .finally(() => database.close());
+    await erasePrincipalMirrors(database, principal).finally(() => database.close());
   }
 
   /** The database lacks the last writes of a closed client until its last save has run. */
@@ -453,6 +456,7 @@ export class OfflineStore extends Emitter<OfflineStoreEvents> {
       this.#retryDelayMillis = RETRY_DELAY_MILLIS.min;
       this.emit('recovered', undefined);
     }
+    await completeSignOuts(this.#database);
     const hasUnsavedState =
       !hasSavedQueues && (!this.#queues.isEmpty || this.#erasure !== undefined);
     if (isLastSave && !hasUnsavedState) {

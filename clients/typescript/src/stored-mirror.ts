@@ -5,10 +5,15 @@ import {
   parsePartition,
   readKeys,
   readValues,
+  type Database,
   type Tables,
 } from './indexed-db.js';
+import { listKeySuffixes, readItem, writeItem } from './local-storage.js';
 import type { Mirror, MirrorContent } from './mirror.js';
 import type { Position } from './position.js';
+
+/** localStorage has an item for each principal whose mirrors are not erased yet. */
+const PENDING_SIGN_OUT_PREFIX = 'tenure-client/sign-out/';
 
 type MirrorHeader = Omit<MirrorContent, 'entries'>;
 
@@ -51,13 +56,38 @@ export async function readSignOutId(tables: Tables, principal: string): Promise<
   return (await awaitRequest(request)) ?? 0;
 }
 
-export async function erasePrincipalMirrors(tables: Tables, principal: string): Promise<void> {
-  tables.mirrors.put(1 + Math.random(), formatSignOutKey(principal));
-  for (const [partition = ''] of await readKeys(tables.mirrors)) {
-    if (parsePartition(partition).principal === principal) {
-      erasePartition(tables, partition, ['mirrors', 'entries']);
-    }
+/** Lets any page complete the sign-out, which another tab's transaction can delay. */
+export function recordPendingSignOut(principal: string): void {
+  writeItem(PENDING_SIGN_OUT_PREFIX + principal, String(createSignOutId()));
+}
+
+export function listPendingSignOuts(): string[] {
+  return listKeySuffixes(PENDING_SIGN_OUT_PREFIX);
+}
+
+/** A sign-out whose erasure fails stays pending. */
+export async function completeSignOuts(database: Database): Promise<void> {
+  for (const principal of listPendingSignOuts()) {
+    await erasePrincipalMirrors(database, principal).catch(() => undefined);
   }
+}
+
+export async function erasePrincipalMirrors(database: Database, principal: string): Promise<void> {
+  // Pages that complete the same sign-out store the same id, so none stops a later store's saves.
+  const signOutId = Number(readItem(PENDING_SIGN_OUT_PREFIX + principal) ?? createSignOutId());
+  await database.runTransaction('readwrite', async (tables) => {
+    tables.mirrors.put(signOutId, formatSignOutKey(principal));
+    for (const [partition = ''] of await readKeys(tables.mirrors)) {
+      if (parsePartition(partition).principal === principal) {
+        erasePartition(tables, partition, ['mirrors', 'entries']);
+      }
+    }
+  });
+  writeItem(PENDING_SIGN_OUT_PREFIX + principal, undefined);
+}
+
+function createSignOutId(): number {
+  return 1 + Math.random();
 }
 
 /**

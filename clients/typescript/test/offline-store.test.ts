@@ -611,6 +611,34 @@ test('a sign-out does not wait for the transaction of a frozen tab', async () =>
   expect(await countStoredEntries()).toBe(0);
 });
 
+test.each(['resumes', 'ends'])(
+  'completes the sign-out of a closed tab after a frozen tab %s',
+  async (event) => {
+    const tab = await openSyncedTab();
+    const resumeTab = tab.freeze({ blocksCommits: true });
+    tab.client.close();
+    await browser.advanceTime(100);
+    const page = browser.openPage();
+    page.library.OfflineStore.eraseMirrors('first').catch(() => undefined);
+    await browser.advanceTime(100);
+    page.crash();
+
+    if (event === 'resumes') {
+      resumeTab();
+      await browser.waitFor(tab.store.flush());
+      // The next tab cannot complete the erasure in its place.
+      browser.storage.clearLocalStorage();
+    } else {
+      tab.crash();
+    }
+
+    expect(await countStoredEntries()).toBe(0);
+    browser.network.setOnline(true);
+    await openSyncedTab();
+    expect(await countStoredEntries()).toBe(1);
+  },
+);
+
 test('stores the mirror again after the next sign-in', async () => {
   await browser.waitFor(browser.openPage().library.OfflineStore.eraseMirrors('first'));
 

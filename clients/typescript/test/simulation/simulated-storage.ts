@@ -48,6 +48,10 @@ export class SimulatedStorage {
     this.factory.deleteDatabase('tenure-client').onsuccess = onDeleted;
   }
 
+  clearLocalStorage(): void {
+    this.#items.clear();
+  }
+
   connectTab(): TabStorage {
     const tab: TabState = { hasEnded: false };
     const items = this.#items;
