@@ -191,7 +191,10 @@ export async function listUnsentObjects(
         await awaitRequest(tables.writes.count(createPrefixRange(partition))),
         unsaved.flatMap((item) => (item.partition === partition ? item.writes : [])).length,
       );
-      const sinceMillis = Math.min(Date.now(), ...headers.map(({ createdAtMillis }) => createdAtMillis));
+      const sinceMillis = Math.min(
+        Date.now(),
+        ...headers.map(({ createdAtMillis }) => createdAtMillis),
+      );
       objects.push({ type, name, writeCount, sinceMillis });
     }
   }

@@ -89,7 +89,7 @@ export class StoredQueues {
         sendableThrough = Math.min(sendableThrough, progress.sentThrough);
       }
     }
-    if ([...this.#copies.values()].some(hasUnsavedHoldChange)) {
+    if (this.#hasUnsavedHoldChange()) {
       sendableThrough = 0;
     }
     const releasedThrough = (corrected ?? saving ?? queue.getProgress()).confirmedThrough;
@@ -169,6 +169,9 @@ export class StoredQueues {
   /** Puts the writes that IndexedDB lacks into corrections, synchronously, as an unload requires. */
   recordUnsavedWrites(source: QueueSource, predecessorIds: readonly string[]): void {
     this.deleteUnsavedHeaders();
+    if (this.#hasUnsavedHoldChange()) {
+      return;
+    }
     this.#trackQueues(source.listQueues());
     for (const [clientId, copy] of this.#copies) {
       const { queue, committed = EMPTY_PROGRESS, saving = committed } = copy;
@@ -206,6 +209,10 @@ export class StoredQueues {
         deleteCorrection(clientId, copy);
       }
     }
+  }
+
+  #hasUnsavedHoldChange(): boolean {
+    return [...this.#copies.values()].some(hasUnsavedHoldChange);
   }
 
   #createHeader(

@@ -32,7 +32,12 @@ test.each([
     'number',
     /duplicate|false refusal/,
   ],
-  ['ignores corrections', '= readCorrection(clientId)', '= undefined', /duplicate|false refusal/],
+  [
+    'ignores corrections',
+    'applyCorrection(committed, correction)',
+    'applyCorrection(committed, correction?.unsaved && correction)',
+    /duplicate|false refusal/,
+  ],
   ['adopts only when it opens', 'this.#store?.startAdoption()', '', /stuck/],
   ['saves changes onto any mirror', '!this.#hasPassed(stored, position)', 'false', /wrong mirror/],
 ])('fails for a library that %s', async (_, correctCode, brokenCode, expected) => {

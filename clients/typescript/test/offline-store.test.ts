@@ -523,6 +523,21 @@ test.each([0, 2, 5, 10, 20].flatMap((delayMillis) => [0, 2].map((count) => [dela
   },
 );
 
+test('a write that is resent just before an unload is not both held and pending', async () => {
+  await leaveExpiredWrites();
+  browser.network.setOnline(true);
+  const tab = await browser.openTab();
+  await browser.waitUntil(() => tab.client.pendingWriteCount === 0);
+  await browser.waitFor(tab.store.flush());
+
+  void Promise.allSettled(tab.client.resendHeldWrites(tab.client.listHeldWrites()));
+  tab.dispatchEvent('pagehide');
+  tab.crash();
+
+  const { client } = await browser.openTab();
+  expect([describeHeldWrites(client), client.pendingWriteCount]).toEqual([EXPIRED_WRITES, 0]);
+});
+
 test('a store that was failing at a sign-out does not save its mirror again', async () => {
   const tab = await openSyncedTab();
   browser.network.setOnline(false);
