@@ -74,8 +74,16 @@ public sealed interface ServerFrame {
    */
   record Window(long size, long intervalMillis) implements ServerFrame {}
 
-  /** A standby socket has reached the object's owner, and waits for its Activate. */
-  record Ready() implements ServerFrame {}
+  /**
+   * A standby socket has reached the object's owner, and waits for its Activate.
+   *
+   * @param isDiverged whether the Hello's {@code lastPosition} is not in the history
+   */
+  record Ready(boolean isDiverged) implements ServerFrame {
+    public Ready() {
+      this(false);
+    }
+  }
 
   /**
    * Asks the client to move its connection to a standby socket at the node that it prefers.

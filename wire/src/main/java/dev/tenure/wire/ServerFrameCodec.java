@@ -129,7 +129,7 @@ public final class ServerFrameCodec {
       case DIVERGED -> new Diverged(body.readPosition());
       case PONG -> new Pong(body.readVarint());
       case WINDOW -> new Window(body.readVarint(), body.hasRemaining() ? body.readVarint() : 0);
-      case READY -> new ServerFrame.Ready();
+      case READY -> new ServerFrame.Ready(body.hasRemaining() && body.readBoolean());
       case MOVE -> new ServerFrame.Move(body.readVarint(), body.readBoolean());
       case CLOSE -> new Close(HostError.readFrom(body));
       default -> null;
@@ -212,7 +212,12 @@ public final class ServerFrameCodec {
         writer.writeVarint(size).writeVarint(intervalMillis);
         yield WINDOW;
       }
-      case ServerFrame.Ready _ -> READY;
+      case ServerFrame.Ready(boolean isDiverged) -> {
+        if (isDiverged) {
+          writer.writeBoolean(true);
+        }
+        yield READY;
+      }
       case ServerFrame.Move(long ticket, boolean isLeaving) -> {
         writer.writeVarint(ticket).writeBoolean(isLeaving);
         yield MOVE;

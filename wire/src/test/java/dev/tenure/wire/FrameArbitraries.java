@@ -75,7 +75,7 @@ final class FrameArbitraries {
       case 13 -> new ServerFrame.Pong(drawNumber());
       case 14 -> new ServerFrame.Window(drawNumber(), drawNumber());
       case 16 -> new ServerFrame.Move(drawNumber(), random.nextBoolean());
-      case 15 -> new ServerFrame.Ready();
+      case 15 -> new ServerFrame.Ready(random.nextBoolean());
       default -> new ServerFrame.Close(drawError());
     };
   }

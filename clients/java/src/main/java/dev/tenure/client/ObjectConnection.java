@@ -3,7 +3,6 @@ package dev.tenure.client;
 import dev.tenure.api.Position;
 import dev.tenure.client.protocol.CallResult;
 import dev.tenure.client.protocol.ClientSession;
-import dev.tenure.client.protocol.Mirror;
 import dev.tenure.client.transport.SessionDriver;
 import dev.tenure.client.transport.TransportOptions;
 import dev.tenure.wire.ClientFrame;
@@ -20,7 +19,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.RejectedExecutionException;
@@ -47,9 +45,6 @@ public final class ObjectConnection implements AutoCloseable {
   private static final HostError THROTTLED =
       HostError.of(ErrorCode.OVERLOADED, "the node accepts no more writes on this connection now");
 
-  private record MirrorRead(
-      String prefix, Position minimumPosition, CompletableFuture<MirrorSnapshot> result) {}
-
   private final EventLoop eventLoop;
   private final ListenerAdapter adapter;
   private final SessionDriver driver;
@@ -58,7 +53,7 @@ public final class ObjectConnection implements AutoCloseable {
   private final Consumer<ObjectConnection> onClosed;
   private final AtomicLong pendingBytes = new AtomicLong();
   private final Map<String, byte[]> latestEphemerals = new ConcurrentHashMap<>();
-  private final List<MirrorRead> mirrorReads = new ArrayList<>();
+  private final MirrorReads mirrorReads;
   private final HeldWrites heldWrites = new HeldWrites();
   private final Promise<Boolean> closePromise;
   private volatile boolean isCloseRequested;
@@ -79,6 +74,7 @@ public final class ObjectConnection implements AutoCloseable {
     this.adapter = new ListenerAdapter(listener, this::handleProgress, eventLoop);
     this.driver = new SessionDriver(eventLoop, options, requestTarget, adapter, true);
     this.session = driver.getSession();
+    this.mirrorReads = new MirrorReads(driver);
   }
 
   /**
@@ -199,19 +195,16 @@ public final class ObjectConnection implements AutoCloseable {
   /**
    * Returns a copy of the local mirror once it includes {@code minimumPosition}, which must be that
    * of a write to a subscribed key. The value arrays are shared, and must not be modified. Fails
-   * with {@code history_diverged} if this connection has diverged, and that write is lost.
+   * with {@code history_diverged} if that write is lost or deleted. For a position that this
+   * connection cannot verify from those it has seen, the read asks the object, and so waits while
+   * offline.
    */
   public CompletableFuture<MirrorSnapshot> readMirror(String prefix, Position minimumPosition) {
-    var read = new MirrorRead(prefix, minimumPosition, new CompletableFuture<>());
-    Runnable task =
-        () -> {
-          mirrorReads.add(read);
-          completeMirrorReads();
-        };
-    if (!execute(task)) {
-      read.result().completeExceptionally(createClosedException());
+    var result = new CompletableFuture<MirrorSnapshot>();
+    if (!execute(() -> mirrorReads.addRead(prefix, minimumPosition, result))) {
+      result.completeExceptionally(createClosedException());
     }
-    return read.result();
+    return result;
   }
 
   /** Closes the socket. Pending writes fail and are held, the sent ones with an unknown outcome. */
@@ -224,7 +217,7 @@ public final class ObjectConnection implements AutoCloseable {
         () -> {
           driver.close();
           closePromise.trySuccess(true);
-          completeMirrorReads();
+          mirrorReads.completeReads();
         };
     if (!execute(task)) {
       closePromise.trySuccess(true);
@@ -317,33 +310,7 @@ public final class ObjectConnection implements AutoCloseable {
     if (session.getTerminalError() != null) {
       isEnded = true;
     }
-    completeMirrorReads();
-  }
-
-  private void completeMirrorReads() {
-    if (!mirrorReads.isEmpty()) {
-      mirrorReads.removeIf(this::tryCompleteMirrorRead);
-    }
-  }
-
-  private boolean tryCompleteMirrorRead(MirrorRead read) {
-    Mirror mirror = session.findMirror(read.prefix());
-    HostError error = session.getTerminalError();
-    if (session.isLost(read.minimumPosition())) {
-      String message =
-          "minimumPosition=%s is not in the object's history".formatted(read.minimumPosition());
-      read.result()
-          .completeExceptionally(
-              TenureException.fromFailure(HostError.of(ErrorCode.HISTORY_DIVERGED, message)));
-    } else if (mirror != null
-        && mirror.getPosition().sequence() >= read.minimumPosition().sequence()) {
-      read.result()
-          .complete(new MirrorSnapshot(mirror.getPosition(), new TreeMap<>(mirror.getEntries())));
-    } else if (error != null) {
-      read.result()
-          .completeExceptionally(TenureException.fromFailure(error.withOutcome(Outcome.REFUSED)));
-    }
-    return read.result().isDone();
+    mirrorReads.completeReads();
   }
 
   /** Returns false if the client's threads have stopped. */

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tenure.api.Position;
 import dev.tenure.client.transport.FakeLink;
 import dev.tenure.client.transport.TransportOptions;
-import dev.tenure.testing.ExpectedFailure;
 import dev.tenure.wire.ClientFrame;
 import dev.tenure.wire.ServerFrame;
 import io.netty.channel.embedded.EmbeddedChannel;
@@ -13,7 +12,6 @@ import java.net.URI;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Supplier;
@@ -126,15 +124,63 @@ final class ObjectConnectionTest {
   }
 
   @Test
-  @ExpectedFailure(message = "read at a lost position")
   void failsAMirrorReadAtAPositionThatOnlyAnotherConnectionHasLost() {
     var client = new ScriptedClient(() -> URLS);
     client.loadMirror(new Position(2, 7));
 
-    // The history is 1.1, then 2.2 to 2.7. A fix has to ask the object, and this script to answer.
-    assertThat(client.readMirror(new Position(1, 2)))
-        .as("read at a lost position")
-        .matches(read -> read.state() != Future.State.SUCCESS);
+    // The history is 1.1, then 2.2 to 2.7.
+    var lostRead = client.readMirror(new Position(1, 2));
+    var survivingRead = client.readMirror(new Position(1, 1));
+    assertThat(lostRead).isNotDone();
+    client.answerPositionCheck(new Position(1, 2), new ServerFrame.Ready(true));
+    assertThat(survivingRead).isNotDone();
+    client.answerPositionCheck(new Position(1, 1), new ServerFrame.Ready(false));
+
+    assertThat(lostRead.exceptionNow()).hasMessageStartingWith("history_diverged");
+    assertThat(survivingRead).isCompleted();
+    assertThat(client.readMirror(new Position(1, 1))).isCompleted();
+    assertThat(client.links).hasSize(1);
+  }
+
+  @Test
+  void readsNoMirrorOfALostHistoryAtAPositionOfItsSuccessor() {
+    var client = new ScriptedClient(() -> URLS);
+    client.loadMirror(new Position(1, 7));
+
+    var read = client.readMirror(new Position(2, 2));
+    client.answerPositionCheck(new Position(2, 2), new ServerFrame.Ready(false));
+    assertThat(read).isNotDone();
+    client.links.getFirst().receiveFrame(new ServerFrame.Diverged(new Position(1, 1)));
+    client.loadMirror(new Position(2, 2));
+
+    assertThat(read.resultNow().position()).isEqualTo(new Position(2, 2));
+  }
+
+  @Test
+  void readsTheMirrorOfflineAtAPositionOfAnEpochThatItHasSeen() {
+    var client = new ScriptedClient(() -> URLS);
+    client.loadMirror(new Position(1, 3));
+    client.loadMirror(new Position(2, 7));
+
+    client.links.getFirst().fail();
+
+    assertThat(client.readMirror(new Position(1, 2))).isCompleted();
+  }
+
+  @Test
+  void repeatsAPositionCheckUntilTheConnectionCloses() {
+    var client = new ScriptedClient(() -> URLS);
+    client.loadMirror(new Position(2, 7));
+    var read = client.readMirror(new Position(1, 2));
+
+    client.links.getLast().fail();
+    client.advanceTime(1000);
+    assertThat(client.links).hasSize(2);
+    client.connection.close();
+    client.advanceTime(0);
+
+    assertThat(read).isCompletedExceptionally();
+    assertThat(client.links).isEmpty();
   }
 
   /**
@@ -204,6 +250,14 @@ final class ObjectConnectionTest {
       var read = connection.readMirror("", minimumPosition);
       loop.runPendingTasks();
       return read;
+    }
+
+    void answerPositionCheck(Position expectedPosition, ServerFrame answer) {
+      loop.runPendingTasks();
+      assertThat(links.getLast().listSentFrames(ClientFrame.Hello.class))
+          .singleElement()
+          .matches(hello -> hello.isStandby() && hello.lastPosition().equals(expectedPosition));
+      links.getLast().receiveFrame(answer);
     }
 
     void advanceTime(long millis) {

@@ -140,6 +140,10 @@ public final class Session implements SessionInput {
     activationCallback = callback;
   }
 
+  public boolean isAwaitingActivation() {
+    return activationCallback != null;
+  }
+
   /** Queues the open with {@code offerOpen}, and then the frames that were held. */
   public void open(BooleanSupplier offerOpen, List<ClientFrame.Mirror> validMirrors) {
     List<ClientFrame> held = heldInput;

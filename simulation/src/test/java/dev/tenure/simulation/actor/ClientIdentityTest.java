@@ -178,6 +178,21 @@ class ClientIdentityTest {
   }
 
   @Test
+  void tellsAStandbyWhetherItsPositionIsInTheHistory() {
+    Position written = ((ServerFrame.Confirm) first.send("put a 2")).position();
+    fleet.restartOwner(FIRST);
+    first.send("put a 3");
+    var unwritten = new Position(written.epoch(), written.sequence() + 1);
+
+    for (Position position : List.of(written, unwritten)) {
+      var hello = new ClientFrame.Hello("check", "", position, 0, 0, List.of(), "", true);
+      assertThat(fleet.connect(FIRST, hello).waitFor(ServerFrame.Ready.class).isDiverged())
+          .isEqualTo(position.equals(unwritten));
+    }
+    assertThat(calls).isEmpty();
+  }
+
+  @Test
   void opensAStandbySocketThatIsActivatedDuringAFailover() {
     TestSocket second = openStandby();
     fleet.findOwner(FIRST).kill();

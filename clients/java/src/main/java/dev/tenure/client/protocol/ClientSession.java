@@ -52,6 +52,7 @@ public final class ClientSession {
   private final SessionListener listener;
   private final MirrorSet mirrors;
   private final LostPositions lostPositions = new LostPositions();
+  private final VerifiedPositions verifiedPositions = new VerifiedPositions();
   private final Map<Long, PendingQuery> queries = new LinkedHashMap<>(4);
   private final Map<String, ClientFrame> latestEphemerals = new LinkedHashMap<>(4);
   private final ArrayDeque<ClientFrame> controlFrames = new ArrayDeque<>(4);
@@ -337,6 +338,16 @@ public final class ClientSession {
     return lostPositions.contains(position);
   }
 
+  /** Returns whether the object has shown {@code position} to be in its history. */
+  public boolean isVerified(Position position) {
+    return verifiedPositions.contains(position);
+  }
+
+  /** Records that the object has confirmed {@code position} on another socket. */
+  public void markVerified(Position position) {
+    verifiedPositions.add(position);
+  }
+
   /** Returns why the session has ended, or null if it has not. */
   public @Nullable HostError getTerminalError() {
     return terminalError;
@@ -444,6 +455,8 @@ public final class ClientSession {
         "position %s is not in the object's history, which continues from %s"
             .formatted(lastPosition, survivingPosition);
     lostPositions.recordDivergence(lastPosition, survivingPosition);
+    verifiedPositions.clear();
+    verifiedPositions.add(survivingPosition);
     lastPosition = Position.START;
     mirrors.clear();
     replaceClientId(HostError.of(ErrorCode.HISTORY_DIVERGED, message));
@@ -505,6 +518,7 @@ public final class ClientSession {
 
   private void observePosition(Position position) {
     lostPositions.recordPositionInHistory(position);
+    verifiedPositions.add(position);
     if (position.sequence() > lastPosition.sequence()) {
       lastPosition = position;
     }

@@ -163,16 +163,25 @@ final class Connector implements FrameSocket.Listener, ConnectionMove.Host {
       var listener =
           new StandbyRefresh(
               session.createHello(refresh.token(), true, false, 0, primary.getSocketId()), refresh);
-      refreshStandby =
-          new FrameSocket(
-              eventLoop,
-              options,
-              primary.getNodeUrl(),
-              requestTarget,
-              new RoundTripEstimate(),
-              listener);
-      refreshStandby.connect(primary.getAttemptNumber(), false);
+      refreshStandby = openSocketBesidePrimary(listener);
     }
+  }
+
+  /** Opens a further socket to the primary's node, or returns null if there is no primary. */
+  @Nullable FrameSocket openSocketBesidePrimary(FrameSocket.Listener listener) {
+    if (primary == null) {
+      return null;
+    }
+    var socket =
+        new FrameSocket(
+            eventLoop,
+            options,
+            primary.getNodeUrl(),
+            requestTarget,
+            new RoundTripEstimate(),
+            listener);
+    socket.connect(primary.getAttemptNumber(), false);
+    return socket;
   }
 
   private void closeRefreshStandby() {

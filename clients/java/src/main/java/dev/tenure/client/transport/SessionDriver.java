@@ -1,5 +1,6 @@
 package dev.tenure.client.transport;
 
+import dev.tenure.api.Position;
 import dev.tenure.client.protocol.ClientSession;
 import dev.tenure.client.protocol.SessionListener;
 import dev.tenure.client.protocol.SessionTransport;
@@ -11,6 +12,7 @@ import dev.tenure.wire.HostError;
 import io.netty.channel.EventLoop;
 import java.net.URI;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,10 +33,12 @@ public final class SessionDriver {
       ThreadLocal.withInitial(ByteWriter::new);
 
   private final EventLoop eventLoop;
+  private final TransportOptions options;
   private final ClientEnvironment environment;
   private final ClientSession session;
   private final Connector connector;
   private final Runnable flushTask = this::flush;
+  private @Nullable PositionChecker positionChecker;
   private boolean flushRequested;
   private boolean stopped;
 
@@ -51,6 +55,7 @@ public final class SessionDriver {
       SessionListener listener,
       boolean retainsValues) {
     this.eventLoop = eventLoop;
+    this.options = options;
     this.environment = options.environment();
     this.session = new ClientSession(new Transport(), listener, retainsValues);
     this.connector = new Connector(eventLoop, options, requestTarget, session, this::requestFlush);
@@ -83,6 +88,26 @@ public final class SessionDriver {
   /** Does nothing while disconnected. */
   public void sendRefresh(String token) {
     connector.sendRefresh(token);
+  }
+
+  /**
+   * Asks the object whether {@code position} is in its history, and passes null or the reason why
+   * not to {@code onChecked}. Does nothing during another check, or once the session has ended.
+   */
+  public void checkPositionIfIdle(Position position, Consumer<@Nullable HostError> onChecked) {
+    if (positionChecker == null && !stopped) {
+      positionChecker =
+          new PositionChecker(
+              eventLoop,
+              options,
+              connector,
+              position,
+              error -> {
+                positionChecker = null;
+                onChecked.accept(error);
+              });
+      positionChecker.startAttempt();
+    }
   }
 
   /** Closes the socket and fails the pending calls. */
@@ -159,6 +184,9 @@ public final class SessionDriver {
     public void disconnect() {
       stopped = true;
       connector.closeSockets();
+      if (positionChecker != null) {
+        positionChecker.cancel();
+      }
     }
   }
 }

@@ -23,7 +23,8 @@ import java.util.function.LongConsumer;
 
 /**
  * Checks the positions that a client presents (R15), and then opens its session. For a standby
- * socket both wait for its Activate, so a hedge that the client discards has had no effect.
+ * socket both wait for its Activate, so a hedge that the client discards has had no effect. Its
+ * Ready only reports the outcome for its last position.
  *
  * <p>Thread: the shard.
  */
@@ -69,14 +70,15 @@ final class SessionOpener {
           new SessionOpener(actor, session, work).checkLastPosition(hello);
         };
     if (hello.isStandby()) {
-      awaitActivation(actor, session, start);
+      awaitActivation(actor, session, hello.lastPosition(), start);
     } else {
       start.accept(SessionTable.NO_CONNECTION);
     }
   }
 
   /** Ready passes the gate, so that an owner that cannot commit attracts no client. */
-  private static void awaitActivation(Actor actor, Session session, LongConsumer start) {
+  private static void awaitActivation(
+      Actor actor, Session session, Position lastPosition, LongConsumer start) {
     String message =
         "no Activate followed the standby Hello within %d s".formatted(STANDBY_TIMEOUT.toSeconds());
     Cancellable timeout =
@@ -92,11 +94,22 @@ final class SessionOpener {
             start.accept(movedConnectionId);
           }
         });
-    actor.submitOutput(new Effect.Frame(session, new ServerFrame.Ready(), 0));
+    findSurvivingPosition(
+        actor,
+        session,
+        lastPosition,
+        surviving -> {
+          if (session.isAwaitingActivation()) {
+            var ready = new ServerFrame.Ready(!surviving.equals(lastPosition));
+            actor.submitOutput(new Effect.Frame(session, ready, 0));
+          }
+        });
   }
 
   private void checkLastPosition(ClientFrame.Hello hello) {
     findSurvivingPosition(
+        actor,
+        session,
         hello.lastPosition(),
         surviving -> {
           if (surviving.equals(hello.lastPosition()) && wasSavedBeforeDeletion()) {
@@ -125,6 +138,8 @@ final class SessionOpener {
     }
     ClientFrame.Mirror mirror = mirrors.get(index);
     findSurvivingPosition(
+        actor,
+        session,
         mirror.position(),
         surviving -> {
           if (surviving.equals(mirror.position())) {
@@ -134,7 +149,8 @@ final class SessionOpener {
         });
   }
 
-  private void findSurvivingPosition(Position position, Consumer<Position> callback) {
+  private static void findSurvivingPosition(
+      Actor actor, Session session, Position position, Consumer<Position> callback) {
     if (position.sequence() == 0) {
       callback.accept(position);
       return;
