@@ -9,7 +9,6 @@ import dev.tenure.api.Connection;
 import dev.tenure.api.ObjectContext;
 import dev.tenure.api.Position;
 import dev.tenure.simulation.fleet.SimulatedNode;
-import dev.tenure.testing.ExpectedFailure;
 import dev.tenure.wire.ClientFrame;
 import dev.tenure.wire.ServerFrame;
 import java.time.Duration;
@@ -131,7 +130,6 @@ class ClientIdentityTest {
   }
 
   @Test
-  @ExpectedFailure(message = "the observer's Close frames")
   void resumesACrowdAfterALostLinkAndALookup() {
     for (int count = 0; count < 127; count++) {
       fleet.connect(FIRST, "member-" + count).waitFor(ServerFrame.Welcome.class);

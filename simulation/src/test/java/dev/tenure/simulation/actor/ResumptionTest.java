@@ -104,6 +104,36 @@ class ResumptionTest {
   }
 
   @Test
+  void resumesOnlyTheListedSocketIfTheOutputOfALookupIsLost() {
+    socket.send("attach 1");
+    var detached = new DirectAttachment(fleet, "other", null);
+    detached.dropLink();
+
+    sendAndKillOwner("count-connections");
+
+    assertThat(socket.getFrames(ServerFrame.Close.class)).isEmpty();
+    assertThat(describe(socket)).isEqualTo("[]1");
+    assertThat(new DirectAttachment(fleet, "other", detached.getSavedState()).hasFailed()).isTrue();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void doesNotResumeAListedSocketThatALaterLookupHasMissed(boolean isAtNextOwner) {
+    new DirectAttachment(fleet, "detached", null).dropLink();
+    var listed = new DirectAttachment(fleet, "other", null);
+    socket.send("count-connections");
+    if (isAtNextOwner) {
+      fleet.restartOwner(FIRST);
+    } else {
+      listed.dropLink();
+    }
+
+    socket.send("count-connections");
+
+    assertThat(new DirectAttachment(fleet, "other", listed.getSavedState()).hasFailed()).isTrue();
+  }
+
+  @Test
   void doesNotResumeASocketThatItsOwnMessageChangedAndClosed() {
     sendAndKillOwner("attach a;close");
 

@@ -8,6 +8,7 @@ import dev.tenure.core.storage.state.Operation;
 import dev.tenure.core.storage.state.StateView;
 import dev.tenure.wire.ByteReader;
 import dev.tenure.wire.ByteWriter;
+import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -27,7 +28,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Invariant: a fence is a position in the record of the handler's transaction, and a state that
  * was saved before it does not resume. The table is bounded, so an old fence comes to apply to its
- * whole {@link FencePartition}; the attached connections are saved again before that.
+ * whole {@link FencePartition}; the attached connections are saved again before that. A lookup's
+ * fence does not apply to its {@link FenceExemptions}.
  *
  * <p>Thread: a turn.
  */
@@ -64,6 +66,9 @@ final class ConnectionFences {
   private @Nullable Map<String, FencePartition> changedPartitions;
   private Detachments detachments = Detachments.NONE;
   private long requestedSaveSequence;
+
+  /** The fence that a lookup of the running handler has added. */
+  private @Nullable Position lookupFence;
 
   ConnectionFences(
       long epoch,
@@ -119,8 +124,11 @@ final class ConnectionFences {
     long sequence = detachments.sequence();
     boolean mayMissConnections = !isFirstClaim || sequence != Detachments.NONE.sequence();
     if (mayMissConnections) {
-      addFence(tag == null ? ALL_CONNECTIONS : Target.ofTag(tag), sequence + 1);
-      requestSave(new Position(epoch, sequence + 1));
+      var fence = new Position(epoch, sequence + 1);
+      if (addFence(tag == null ? ALL_CONNECTIONS : Target.ofTag(tag), fence.sequence())) {
+        lookupFence = fence;
+      }
+      requestSave(fence);
     }
   }
 
@@ -146,9 +154,8 @@ final class ConnectionFences {
   }
 
   private boolean hasFenceAfterEnd(Detachments.Ended ended) {
-    Target target = Target.ofConnection(ended.connectionId());
-    return isBefore(
-        new Position(epoch, ended.sequence()), readPartition(target).getFence(target.id));
+    return hasFenceAfter(
+        Target.ofConnection(ended.connectionId()), new Position(epoch, ended.sequence()));
   }
 
   /** Notes that the handler has closed or changed the connection {@code connectionId}. */
@@ -168,26 +175,45 @@ final class ConnectionFences {
   List<Operation> takeOperations() {
     Map<String, FencePartition> changed = changedPartitions;
     long saveSequence = requestedSaveSequence;
+    Position exemptedFence = lookupFence;
     changedPartitions = null;
+    lookupFence = null;
     requestedSaveSequence = 0;
     if (changed == null) {
       return List.of();
     } else if (saveSequence > 0) {
       onSaveNeeded.accept(saveSequence);
     }
-    return changed.entrySet().stream()
-        .<Operation>map(entry -> new Operation.SystemPut(entry.getKey(), entry.getValue().encode()))
-        .toList();
+    var operations = new ArrayList<Operation>();
+    changed.forEach(
+        (key, partition) -> operations.add(new Operation.SystemPut(key, partition.encode())));
+    if (exemptedFence != null) {
+      operations.addAll(
+          FenceExemptions.createOperations(state.get(), exemptedFence, attachedIds.get()));
+    }
+    return operations;
   }
 
   boolean isFenced(Session session, SavedConnection saved) {
-    return Stream.concat(
-            Stream.of(
-                ALL_CONNECTIONS,
-                Target.ofConnection(saved.connectionId()),
-                Target.ofClient(session, session.isPlain() ? "" : session.getClientId())),
-            saved.state().tags().stream().map(Target::ofTag))
-        .anyMatch(target -> isBefore(saved.position(), readPartition(target).getFence(target.id)));
+    Target client = Target.ofClient(session, session.isPlain() ? "" : session.getClientId());
+    return hasFenceAfter(Target.ofConnection(saved.connectionId()), saved.position())
+        || hasFenceAfter(client, saved.position())
+        || Stream.concat(
+                Stream.of(ALL_CONNECTIONS), saved.state().tags().stream().map(Target::ofTag))
+            .anyMatch(
+                target ->
+                    hasFenceAfter(target, saved.position())
+                        && !isExempt(saved.connectionId(), target));
+  }
+
+  /** An exemption of a later epoch was imported, like such a fence. */
+  private boolean isExempt(long connectionId, Target lookupTarget) {
+    Position exemption = FenceExemptions.findExemption(state.get(), connectionId);
+    return exemption.epoch() <= epoch && !hasFenceAfter(lookupTarget, exemption);
+  }
+
+  private boolean hasFenceAfter(Target target, Position position) {
+    return isBefore(position, readPartition(target).getFence(target.id));
   }
 
   /** Whether a handler is known to have closed or changed the connection {@code connectionId}. */
@@ -195,17 +221,20 @@ final class ConnectionFences {
     return readPartition(Target.ofConnection(connectionId)).findOwnFence(connectionId).isPresent();
   }
 
-  private void addFence(Target target, long sequence) {
+  /** Returns false if {@code target} already has that fence or a later one. */
+  private boolean addFence(Target target, long sequence) {
     var fence = new Position(epoch, sequence);
     FencePartition partition = readPartition(target);
-    if (isBefore(partition.getFence(target.id), fence)) {
-      if (changedPartitions == null) {
-        changedPartitions = new TreeMap<>();
-      }
-      FencePartition updated = partition.addFence(target.id, fence);
-      changedPartitions.put(target.key, updated);
-      requestSave(updated.getUpcomingFloor());
+    if (!isBefore(partition.getFence(target.id), fence)) {
+      return false;
     }
+    if (changedPartitions == null) {
+      changedPartitions = new TreeMap<>();
+    }
+    FencePartition updated = partition.addFence(target.id, fence);
+    changedPartitions.put(target.key, updated);
+    requestSave(updated.getUpcomingFloor());
+    return true;
   }
 
   /** Every attached connection was saved in this epoch, so an earlier fence does not concern it. */
