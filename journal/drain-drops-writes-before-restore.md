@@ -3,6 +3,9 @@
 - **Found by** an independent test of the operator's tools, by a model.
 - **Symptom.** Two writes are confirmed, `restore` undoes the second, and a third follows. After the loss of the head and the owner, only the third is salvaged.
 - **Cause.** The drain [leaves out the epochs before a break in the sequence](drain-salvaged-deleted-object.md). A restore's records go only into the head, so they make one.
-- **Open.** No fix was tried. Without the head, the log cannot tell a restore from a deletion and an import. Keeping the earlier epochs offers undone or erased
-  writes, and let `salvage --apply` delete a live object, which is worse. A fix needs the log to record both commands.
-- **Test.** `DrainSalvageTest.keepsTheWritesFromBeforeARestore`, expected to fail.
+- **Fix.** The witness has the head's deleted epoch. A drain keeps the epochs before a gap if the witness excludes a deletion. `restore-backup` stores the
+  witness of the tombstone that it replaces. `salvage --apply` names the gap and needs `--force`, because the missing writes may have undone kept ones.
+- **Cost.** Up to 6 bytes in a witness, and one read of it for a lost head with several epochs in the log. Writes that a purge in the gap covered are
+  salvaged too, until a state from after that purge is recovered.
+- **Open.** If the witness is lost too, or lags, the earlier epochs are still left out. Keeping them would offer the values of a deleted object.
+- **Tests.** `DrainSalvageTest`, the two that start with `keepsTheWritesFromBeforeARestore`. The one without a witness is expected to fail.

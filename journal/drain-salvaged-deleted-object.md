@@ -4,6 +4,6 @@
 - **Symptom.** An object deleted itself, and its name was imported at a higher sequence. After a lost head and a crash, `salvage --apply` applied the old
   deletion to the new object.
 - **Cause.** The drain took every epoch with a lower sequence for a part of the same history.
-- **Fix.** It keeps an earlier epoch only if the next one continues its sequence exactly.
-- **Cost.** If the object was written on another node in between, this log's epochs from before that are not salvaged.
-- **Test.** `LogIndexTest.leavesOutTheEpochsBeforeABreakInTheSequence`.
+- **Fix.** It keeps an earlier epoch only if the next one continues its sequence exactly, or [the witness excludes a deletion](drain-drops-writes-before-restore.md).
+- **Cost.** Without a witness, this log's epochs from before a write on another node are not salvaged.
+- **Test.** `DrainSalvageTest.keepsNothingFromBeforeADeletionAndAnImportAtAHigherSequence`.

@@ -237,6 +237,10 @@ final class ObjectRecovery {
     long blobRevision =
         target.await(callback -> target.getStore().findLastBlobRevision(key, callback));
     baseRevision = Math.max(blobRevision, Math.max(head.revision(), backedUp.revision()));
+    if (head.claim().deletedEpoch() > backedUp.claim().deletedEpoch()) {
+      // Only the witness will show this deletion to a drain.
+      target.runOperation(onDone -> HeadWitness.of(head).store(target.getBucketClient(), key, onDone));
+    }
     HeadWitness witness = target.readWitness(key);
     long lastEpoch = Math.max(head.epoch(), witness.epoch());
     long firstEpoch =

@@ -50,8 +50,8 @@ public final class LogIndex {
 
   /**
    * Returns the last position of each epoch of each object, in the order of their first records. An
-   * epoch that does not continue the sequence may belong to another history, as after a deletion or
-   * an import, so the epochs before it are left out.
+   * epoch that repeats a sequence belongs to another history, as after a deletion, so the epochs
+   * before it are left out. One that skips sequences may or may not.
    */
   public Map<ObjectKey, List<Position>> getEpochEnds() {
     var endsByKey = new LinkedHashMap<ObjectKey, List<Position>>();
@@ -67,7 +67,7 @@ public final class LogIndex {
   static void addPosition(List<Position> epochEnds, Position position) {
     if (!epochEnds.isEmpty() && epochEnds.getLast().epoch() == position.epoch()) {
       epochEnds.removeLast();
-    } else if (!epochEnds.isEmpty() && epochEnds.getLast().sequence() + 1 != position.sequence()) {
+    } else if (!epochEnds.isEmpty() && epochEnds.getLast().sequence() >= position.sequence()) {
       epochEnds.clear();
     }
     epochEnds.add(position);

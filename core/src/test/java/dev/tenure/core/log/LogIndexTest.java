@@ -59,8 +59,8 @@ class LogIndexTest {
   }
 
   @ParameterizedTest
-  @ValueSource(longs = {1, 5, 7})
-  void leavesOutTheEpochsBeforeABreakInTheSequence(long sequence) {
+  @ValueSource(longs = {1, 5})
+  void leavesOutTheEpochsBeforeARepeatedSequence(long sequence) {
     var epochEnds = new ArrayList<>(List.of(new Position(1, 5)));
 
     LogIndex.addPosition(epochEnds, new Position(2, sequence));

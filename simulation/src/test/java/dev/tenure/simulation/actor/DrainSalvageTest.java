@@ -1,5 +1,12 @@
 package dev.tenure.simulation.actor;
 
+import dev.tenure.core.storage.state.AppliedWork;
+import dev.tenure.core.storage.state.Operation;
+import dev.tenure.core.storage.state.OperationBatch;
+import dev.tenure.core.storage.history.ObjectImporter;
+import dev.tenure.simulation.objects.BucketAccess;
+import dev.tenure.core.storage.history.HistoryResult;
+import dev.tenure.core.storage.history.HeadWitness;
 import static dev.tenure.simulation.actor.ObjectFleet.FIRST;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -108,20 +115,97 @@ class DrainSalvageTest {
   }
 
   @Test
+  void keepsTheWritesFromBeforeARestoreAndAppliesThemOnlyIfForced() {
+    Position first = writeAroundRestore();
+
+    killOwnerAndDrain(Map.of());
+
+    assertThat(listSalvagedPositions()).hasSize(3).contains(first);
+    assertThat(objects.get(FIRST, "get").body()).isEmpty();
+    assertThat(objects.executeCommand(FIRST, new ObjectCommand.ApplySalvage(false)))
+        .isInstanceOfSatisfying(
+            ObjectCommand.Failed.class,
+            failed -> assertThat(failed.error().message()).contains("followed by missing writes"));
+    assertThat(objects.executeCommand(FIRST, new ObjectCommand.ApplySalvage(true)))
+        .isInstanceOf(ObjectCommand.Done.class);
+    assertThat(objects.get(FIRST, "get").body()).isEqualTo("a=123");
+  }
+
+  @Test
   @ExpectedFailure(message = "the salvage after a restore")
-  void keepsTheWritesFromBeforeARestore() {
+  void keepsTheWritesFromBeforeARestoreWithoutAWitness() {
+    Position first = writeAroundRestore();
+
+    killOwnerAndDrainWithoutWitness();
+
+    assertThat(listSalvagedPositions()).as("the salvage after a restore").contains(first);
+  }
+
+  @Test
+  void keepsConsecutiveEpochsWithoutAWitness() {
+    Position first = writeInNewEpoch("append a 1");
+    Position second = writeInNewEpoch("append a 2");
+
+    killOwnerAndDrainWithoutWitness();
+
+    assertThat(listSalvagedPositions()).containsExactlyInAnyOrder(first, second);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void keepsNothingFromBeforeADeletionAndAnImportAtAHigherSequence(boolean hasWitness) {
+    writeInNewEpoch("put secret 1");
+    Position deletion = writeInNewEpoch("delete-object");
+    objects.waitUntil("the object is deleted", () -> objects.readHead(FIRST).id() == null);
+    var batch =
+        new OperationBatch(ObjectImporter.PRINCIPAL, List.of(new Operation.Put("b", new byte[1])));
+    objects.importObject(
+        new ObjectImporter.Source(
+            FIRST, 1, new Position(deletion.epoch(), 50), List.of(batch), AppliedWork.NONE));
+    Position later = writeInNewEpoch("put a 1");
+    waitForWitness(later);
+
+    if (hasWitness) {
+      killOwnerAndDrain(Map.of());
+    } else {
+      killOwnerAndDrainWithoutWitness();
+    }
+
+    assertThat(listSalvagedPositions()).containsExactly(later);
+  }
+
+  /** Returns the position of the first of three writes, of which a restore undoes the second. */
+  private Position writeAroundRestore() {
     Position first = objects.post(FIRST, "append a 1").position();
     objects.post(FIRST, "append a 2");
     assertThat(
             objects.executeCommand(
                 FIRST, new ObjectCommand.Restore(new HistoryPoint.AtPosition(first))))
         .isInstanceOf(ObjectCommand.Done.class);
-    Position last = writeInNewEpoch("append a 3");
+    waitForWitness(writeInNewEpoch("append a 3"));
+    return first;
+  }
 
-    killOwnerAndDrain(Map.of());
+  private void waitForWitness(Position written) {
+    var access = new BucketAccess(bucket);
+    objects.waitUntil(
+        "the witness has the epoch",
+        () ->
+            access.<HeadWitness>read(
+                        callback ->
+                            HeadWitness.read(
+                                access.store,
+                                KEY,
+                                witness -> callback.accept(new HistoryResult.Success<>(witness))))
+                    .epoch()
+                >= written.epoch());
+  }
 
-    assertThat(listSalvagedPositions()).contains(last);
-    assertThat(listSalvagedPositions()).as("the salvage after a restore").contains(first);
+  private void killOwnerAndDrainWithoutWitness() {
+    objects.findOwner(FIRST).kill();
+    bucket.replaceKeys(HEAD_KEY, Map.of());
+    bucket.replaceKeys(HeadWitness.PREFIX, Map.of());
+    waitForDrain();
   }
 
   @Test

@@ -1,5 +1,10 @@
 package dev.tenure.simulation.actor;
 
+import java.util.UUID;
+import dev.tenure.core.cluster.ClusterIdentity;
+import dev.tenure.core.storage.history.HistoryConfig;
+import dev.tenure.core.storage.history.ObjectImporter;
+import dev.tenure.simulation.objects.BucketAccess;
 import dev.tenure.api.Codec;
 import dev.tenure.api.DurableObject;
 import dev.tenure.api.ObjectContext;
@@ -194,6 +199,15 @@ final class ObjectFleet {
                     .execute(objectId, command, results::add));
     waitUntil("the command has ended", () -> !results.isEmpty());
     return results.getFirst();
+  }
+
+  /** Creates an object straight in the bucket. */
+  void importObject(ObjectImporter.Source source) {
+    var access = new BucketAccess(fleet.getBucket());
+    var importer =
+        new ObjectImporter(
+            access.store, HistoryConfig.createDefault(), new ClusterIdentity(new UUID(0, 0), 1));
+    access.<ObjectImporter.Outcome>read(callback -> importer.importObject(source, callback));
   }
 
   List<LossReport> readLossReports() {

@@ -309,11 +309,7 @@ class OldSalvageTest {
     var source =
         new ObjectImporter.Source(FIRST, 1, exported, List.of(batch), AppliedWork.NONE)
             .withSalvageFrom(salvagedEpoch);
-    var access = new BucketAccess(objects.fleet.getBucket());
-    var importer =
-        new ObjectImporter(
-            access.store, HistoryConfig.createDefault(), new ClusterIdentity(new UUID(0, 0), 1));
-    access.<ObjectImporter.Outcome>read(callback -> importer.importObject(source, callback));
+    objects.importObject(source);
   }
 
   private static void waitForRelease(ObjectFleet objects) {

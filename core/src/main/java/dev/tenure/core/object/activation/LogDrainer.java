@@ -1,5 +1,6 @@
 package dev.tenure.core.object.activation;
 
+import java.util.function.Consumer;
 import dev.tenure.api.Position;
 import dev.tenure.core.bucket.ConditionalWriter;
 import dev.tenure.core.cluster.Cluster;
@@ -230,25 +231,28 @@ final class LogDrainer {
     private void salvageAfter(Position surviving, Runnable onSalvaged) {
       isSalvaged = true;
       var reporter = new LossReporter(host, objectKey);
-      // A later epoch has no write in the history, but may repeat the sequences of earlier ones.
-      List<Position> tailStarts =
+      List<Position> lostEnds =
           epochEnds.stream()
               .filter(end -> SalvageStore.WRITE_ORDER.compare(end, surviving) > 0)
-              .map(
-                  end ->
-                      end.epoch() == surviving.epoch() ? surviving : new Position(end.epoch(), 0))
               .toList();
+      // A later epoch has no write in the history, but may repeat the sequences of earlier ones.
+      Consumer<List<Position>> salvageEpochs =
+          ends ->
+              Countdown.runAll(
+                  ends,
+                  1,
+                  (end, onEpochSalvaged) ->
+                      salvagePage(
+                          reporter,
+                          end.epoch() == surviving.epoch() ? surviving : new Position(end.epoch(), 0),
+                          SALVAGE_PAGE_BYTES,
+                          onEpochSalvaged),
+                  onSalvaged);
       reporter.reportLostWrites(
           lastPosition,
           surviving,
           "log " + incarnation,
-          () ->
-              Countdown.runAll(
-                  tailStarts,
-                  1,
-                  (after, onEpochSalvaged) ->
-                      salvagePage(reporter, after, SALVAGE_PAGE_BYTES, onEpochSalvaged),
-                  onSalvaged));
+          () -> new LoggedEpochs(host, incarnation, objectKey, lostEnds).selectUndeleted(salvageEpochs));
     }
 
     private void salvagePage(

@@ -119,6 +119,10 @@ final class SalvageEdit implements StateEdit {
             current.getSchemaVersion(),
             OperationBatch.split(PRINCIPAL, StateEdit.listRollback(current)));
     var written = new ArrayList<>(rollback);
+    refusal = isForced ? Optional.empty() : findGap(current);
+    if (refusal.isPresent()) {
+      return rollback.iterator();
+    }
     for (WriteRecord record : records) {
       if (!isKept(state, record)) {
         continue;
@@ -196,6 +200,30 @@ final class SalvageEdit implements StateEdit {
         .forEachRemaining(batches::add);
     batches.addAll(OperationBatch.split(write.principal(), otherOperations));
     return batches;
+  }
+
+  /**
+   * Reports the first writes between two kept epochs that neither the salvage nor the history has.
+   * The records of a restore are in no log, so they leave such a gap after the writes that it undid.
+   */
+  private Optional<HostError> findGap(StateView state) {
+    for (int index = 1; index < records.size(); index++) {
+      WriteRecord before = records.get(index - 1);
+      Position previous = before.position();
+      Position next = records.get(index).position();
+      if (next.epoch() != previous.epoch()
+          && next.sequence() > Math.max(previous.sequence(), findSurvivingSequence(next)) + 1
+          && isKept(state, before)
+          && isKept(state, records.get(index))) {
+        return Optional.of(
+            createRefusal(
+                before,
+                ("is followed by missing writes up to %s, which may have undone it and earlier ones, as a"
+                        + " restore does; --force applies it anyway")
+                    .formatted(next)));
+      }
+    }
+    return Optional.empty();
   }
 
   private Optional<String> findConflict(StateView state, WriteRecord record) {

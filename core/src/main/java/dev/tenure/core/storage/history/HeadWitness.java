@@ -19,8 +19,10 @@ import org.jspecify.annotations.Nullable;
  * so a head that is missing or behind it was lost or rolled back. It may lag, or be missing.
  *
  * @param owner that of the head, so that a command finds it without the head
+ * @param deletedEpoch the highest {@link Claim#deletedEpoch} of the heads so far; negative if the
+ *     stored witness has none
  */
-public record HeadWitness(long epoch, Position lastPosition, @Nullable IncarnationId owner) {
+public record HeadWitness(long epoch, Position lastPosition, @Nullable IncarnationId owner, long deletedEpoch) {
   public static final String PREFIX = "witnesses/";
   public static final HeadWitness ABSENT = of(Head.ABSENT);
 
@@ -29,8 +31,15 @@ public record HeadWitness(long epoch, Position lastPosition, @Nullable Incarnati
 
   private static final Envelope ENVELOPE = new Envelope("witness", "TNHW", 64);
 
+  private static final long UNKNOWN_EPOCH = -1;
+  private static final int OWNER_BYTES = 16;
+
+  public HeadWitness(long epoch, Position lastPosition, @Nullable IncarnationId owner) {
+    this(epoch, lastPosition, owner, UNKNOWN_EPOCH);
+  }
+
   public static HeadWitness of(Head head) {
-    return new HeadWitness(head.epoch(), head.getLastPosition(), head.owner());
+    return new HeadWitness(head.epoch(), head.getLastPosition(), head.owner(), head.claim().deletedEpoch());
   }
 
   /** Returns the object of a witness's key; empty for a key that Tenure did not write. */
@@ -55,6 +64,11 @@ public record HeadWitness(long epoch, Position lastPosition, @Nullable Incarnati
   /** Whether the key is missing or damaged, so that {@link #owner} says nothing. */
   public boolean isUnknown() {
     return equals(ABSENT) || equals(DAMAGED);
+  }
+
+  /** Whether no deletion or import lies between {@code earlierEpoch} and {@code laterEpoch}. */
+  public boolean excludesDeletion(long earlierEpoch, long laterEpoch) {
+    return deletedEpoch != UNKNOWN_EPOCH && deletedEpoch < earlierEpoch && laterEpoch <= epoch;
   }
 
   /** Stores this witness, unless the bucket has one that is as far. */
@@ -93,19 +107,30 @@ public record HeadWitness(long epoch, Position lastPosition, @Nullable Incarnati
   /** Within an epoch, the sequence only rises and a release is final. */
   private HeadWitness mergeWith(HeadWitness stored) {
     if (epoch != stored.epoch) {
-      return epoch > stored.epoch ? this : stored;
+      return epoch > stored.epoch ? withDeletionsOf(stored) : stored.withDeletionsOf(this);
     }
     return new HeadWitness(
         epoch,
         lastPosition.sequence() > stored.lastPosition.sequence()
             ? lastPosition
             : stored.lastPosition,
-        stored.owner == null ? null : owner);
+        stored.owner == null ? null : owner,
+        Math.max(deletedEpoch, stored.deletedEpoch));
+  }
+
+  /** A head that is recovered from a backup does not have the deletions since that backup. */
+  private HeadWitness withDeletionsOf(HeadWitness earlier) {
+    return deletedEpoch == UNKNOWN_EPOCH
+        ? this
+        : new HeadWitness(epoch, lastPosition, owner, Math.max(deletedEpoch, earlier.deletedEpoch));
   }
 
   private byte[] encode() {
     var writer = new ByteWriter().writeVarint(epoch).writePosition(lastPosition);
-    return ENVELOPE.wrap(owner == null ? writer : writer.writeUuid(owner.value()));
+    if (owner != null) {
+      writer.writeUuid(owner.value());
+    }
+    return ENVELOPE.wrap(deletedEpoch == UNKNOWN_EPOCH ? writer : writer.writeVarint(deletedEpoch));
   }
 
   private static HeadWitness decode(Optional<Bucket.Found> found) {
@@ -117,7 +142,8 @@ public record HeadWitness(long epoch, Position lastPosition, @Nullable Incarnati
       return new HeadWitness(
           reader.readVarint(),
           reader.readPosition(),
-          reader.hasRemaining() ? new IncarnationId(reader.readUuid()) : null);
+          reader.getRemaining() >= OWNER_BYTES ? new IncarnationId(reader.readUuid()) : null,
+          reader.hasRemaining() ? reader.readVarint() : UNKNOWN_EPOCH);
     } catch (MalformedDataException _) {
       return DAMAGED;
     }
