@@ -5,9 +5,9 @@
   erased the writes that were kept for `salvage`.
 - **Cause.** The command treated an owner without writes like an object with writes.
 - **Fix.** It waits up to 90 s for the release of such an object, accepts an owner whose log is drained, and does not ask for a deletion.
-- **What cannot be fixed.** An object that has been written again still has to be deleted first, with its salvaged writes. A recovery
-  promises never to replace an object with writes, which are confirmed ones, and a deletion promises to erase salvaged writes. Either
-  change would break a promise, so this needs a new command. The message names the erasure, and `salvage --json` saves the writes first.
-  The refusal itself changes nothing, which `refusesAnObjectWithNewWritesAndKeepsThoseAndItsSalvage` shows.
-- **Cost.** The wait.
-- **Tests.** `RecoveryWithSalvageTest`, whose `recoversAnObjectWithNewWritesWithoutErasingItsSalvage` is an expected failure.
+- **Second fix.** An object that has been written again has to be deleted first: a recovery promises never to replace an object with writes,
+  and a deletion promises to erase salvaged writes. A backup held them, but the recovery of one object ignored them. It now copies them from
+  the latest generation of the same object, and the refusal asks for a backup before the deletion.
+- **Cost.** The wait. If any generation has keys of `losses/`, a recovery reads the catalogs of later generations, and one generation's salvage.
+  A deletion without that backup still erases the salvaged writes for good.
+- **Tests.** `RecoveryWithSalvageTest`.

@@ -1,5 +1,8 @@
 package dev.tenure.cli.backup;
 
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.stream.Collectors;
+import dev.tenure.core.storage.state.WriteRecord;
 import static java.util.Objects.requireNonNull;
 
 import dev.tenure.api.Position;
@@ -138,15 +141,37 @@ final class ObjectRecovery {
    * has purged.
    */
   void eraseObsoleteSalvage(SalvageStore salvage) {
+    Predicate<Position> isObsolete = readObsoleteFilter();
+    target.<List<Boolean>>read(callback -> salvage.eraseWrites(key, isObsolete, callback));
+  }
+
+  /** Returns a test for the salvaged writes that are not obsolete, and not in {@code salvage}. */
+  Predicate<Position> readMissingFilter(SalvageStore salvage) {
+    List<WriteRecord> stored = target.read(callback -> salvage.readObjectWrites(key, callback));
+    Set<Position> positions = stored.stream().map(WriteRecord::position).collect(Collectors.toSet());
+    return readObsoleteFilter().or(positions::contains).negate();
+  }
+
+  /** Whether {@code other} is the recovered generation, or a later one with no deletion between. */
+  boolean isContinuedBy(StoredGeneration other) {
+    long distance = other.getGeneration().number() - generation.getGeneration().number();
+    if (distance <= 0 || !other.getItems().containsKey(key)) {
+      return distance == 0;
+    }
+    long lastEpoch = requireNonNull(generation.getItems().get(key)).position().epoch();
+    // The successor of a lost head counts the epochs of earlier clusters as deleted.
+    return other.readObject(key).head().claim().deletedEpoch() < Math.max(lastEpoch, cluster.firstEpoch());
+  }
+
+  private Predicate<Position> readObsoleteFilter() {
+    var filter = new AtomicReference<Predicate<Position>>();
     visitBackedUpHead(
         backedUp -> {
           var history = new History(key, backedUp.manifest());
-          StateSnapshot state = source.readLatestState(history).snapshot();
-          Predicate<Position> isObsolete =
-              position ->
-                  history.isKnownToContain(position) || PurgeMarks.isPurged(state, position);
-          target.<List<Boolean>>read(callback -> salvage.eraseWrites(key, isObsolete, callback));
+          Predicate<Position> isPurged = PurgeMarks.createPurgeFilter(source.readLatestState(history));
+          filter.set(isPurged.or(history::isKnownToContain));
         });
+    return requireNonNull(filter.get());
   }
 
   ObjectKey getKey() {

@@ -71,7 +71,7 @@ final class RecoveryBatch {
   }
 
   /** Returns the recovered objects, and reports the others to the scan. */
-  List<RecoveredObject> recoverObjects() {
+  List<RecoveredObject> recoverObjects(BucketSession backup, BackupDescriptor descriptor) {
     var owners = new LostHeadOwners(target);
     var loggedWrites = new LoggedWrites(target, ConsistentCut.LOG_TIMEOUT_MILLIS);
     if (!runPhase(recovery -> recovery.checkRecovery(loggedWrites, owners))
@@ -89,19 +89,27 @@ final class RecoveryBatch {
                   created.add(entry.getKey());
                 }));
     writeWakeUps(created);
-    eraseObsoleteSalvage(created);
+    recoverSalvage(backup, descriptor, created);
     return recoveries.keySet().stream().filter(created::contains).toList();
   }
 
-  private void eraseObsoleteSalvage(Set<RecoveredObject> created) {
-    var salvage = new SalvageStore(target.getStore());
-    Predicate<ObjectKey> hasSalvage = target.await(salvage::readObjectFilter);
+  private void recoverSalvage(BucketSession backup, BackupDescriptor descriptor, Set<RecoveredObject> created) {
+    var recoveriesByName = new LinkedHashMap<String, ObjectRecovery>();
     recoveries.forEach(
         (object, recovery) -> {
-          if (created.contains(object) && hasSalvage.test(recovery.getKey())) {
-            scan.runChecked(object.object(), () -> recovery.eraseObsoleteSalvage(salvage));
+          if (created.contains(object)) {
+            recoveriesByName.put(object.object(), recovery);
           }
         });
+    var salvage = new SalvageStore(target.getStore());
+    Predicate<ObjectKey> hasSalvage = target.await(salvage::readObjectFilter);
+    recoveriesByName.forEach(
+        (name, recovery) -> {
+          if (hasSalvage.test(recovery.getKey())) {
+            scan.runChecked(name, () -> recovery.eraseObsoleteSalvage(salvage));
+          }
+        });
+    new SalvageRecovery(backup, target, salvage, scan).recoverWrites(descriptor.generations(), recoveriesByName);
   }
 
   /** Returns whether {@code phase} succeeded for every object. */

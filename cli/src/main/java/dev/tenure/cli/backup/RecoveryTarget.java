@@ -65,7 +65,8 @@ final class RecoveryTarget {
     if (head.getLastPosition().sequence() > 0) {
       throw new BucketSession.HistoryException(
           "exists in the cluster; export what it holds now if you need that, and delete it first."
-              + " That also erases any writes that 'tenure salvage' lists for it");
+              + " That also erases any writes that 'tenure salvage' lists for it. To keep those, run"
+              + " 'tenure backup' before the deletion, and then recover the earlier --generation");
     }
     if (hasOwner(head)) {
       throw new BucketSession.HistoryException(

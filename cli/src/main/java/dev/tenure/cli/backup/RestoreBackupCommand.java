@@ -111,7 +111,7 @@ public final class RestoreBackupCommand implements Callable<Integer> {
     BackupDescriptor descriptor = BackupDescriptor.readCompletedOrCopy(backup, generation);
     var batch = new RecoveryBatch(target, cluster, scan);
     batch.selectSources(backup, descriptor, generation, ids);
-    List<RecoveredObject> recovered = batch.recoverObjects();
+    List<RecoveredObject> recovered = batch.recoverObjects(backup, descriptor);
     recovered.stream()
         .map(RecoveredObject::generation)
         .distinct()

@@ -1,5 +1,9 @@
 package dev.tenure.core.cluster.recovery;
 
+import java.util.List;
+import dev.tenure.core.log.EntryRun;
+import dev.tenure.core.log.LogEntry;
+import dev.tenure.core.model.IncarnationId;
 import dev.tenure.core.bucket.BucketClient;
 import dev.tenure.core.bucket.ConditionalWriter;
 import dev.tenure.core.bucket.Envelope;
@@ -32,6 +36,14 @@ public final class SalvageIndex {
     public Upload(Segment segment) {
       segmentBody = segment.encode();
       hashes = listHashes(segment);
+    }
+
+    /** Returns a segment with the encoded {@code records} of one object. */
+    public static Upload create(IncarnationId incarnation, ObjectKey objectKey, List<byte[]> records) {
+      var batch = new ByteWriter();
+      records.forEach(record -> LogEntry.writeRecord(batch, objectKey, record));
+      var run = new EntryRun(0, List.of(new LogEntry(batch.getBuffer(), 0, batch.size())));
+      return new Upload(new Segment(incarnation, 0, Segment.Kind.DATA, run));
     }
 
     public void store(BucketClient bucket, String segmentKey, Runnable onStored) {

@@ -1,5 +1,6 @@
 package dev.tenure.core.object.activation;
 
+import dev.tenure.core.storage.history.SalvageStore;
 import dev.tenure.api.Position;
 import dev.tenure.core.cluster.recovery.LossRecord;
 import dev.tenure.core.cluster.recovery.SalvageIndex;
@@ -89,21 +90,13 @@ final class LossReporter {
    */
   void salvageRecords(IncarnationId incarnation, List<byte[]> records, Runnable onStored) {
     String key =
-        "%s%s/salvage-%s-%s-%s"
-            .formatted(
-                LossRecord.PREFIX,
-                incarnation,
-                objectKey,
-                WriteRecord.peekPosition(records.getFirst()),
-                WriteRecord.peekPosition(records.getLast()));
+        SalvageStore.getKeyPrefix(incarnation, objectKey)
+            + WriteRecord.peekPosition(records.getFirst())
+            + "-"
+            + WriteRecord.peekPosition(records.getLast());
     host.scheduler()
         .runInBackground(
-            () -> {
-              var batch = new ByteWriter();
-              records.forEach(record -> LogEntry.writeRecord(batch, objectKey, record));
-              var run = new EntryRun(0, List.of(new LogEntry(batch.getBuffer(), 0, batch.size())));
-              return new SalvageIndex.Upload(new Segment(incarnation, 0, Segment.Kind.DATA, run));
-            },
+            () -> SalvageIndex.Upload.create(incarnation, objectKey, records),
             upload -> upload.store(host.node().backgroundBucket(), key, onStored));
   }
 

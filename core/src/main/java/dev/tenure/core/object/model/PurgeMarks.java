@@ -41,8 +41,13 @@ public final class PurgeMarks {
 
   /** Whether a purge covers the write at {@code position}, which may have been lost. */
   public static boolean isPurged(StateView state, Position position) {
+    return createPurgeFilter(state).test(position);
+  }
+
+  /** Returns {@link #isPurged}, without a reference to {@code state}. */
+  public static Predicate<Position> createPurgeFilter(StateView state) {
     byte[] limit = state.getSystemValue(LIMIT_KEY);
-    return limit != null && isCovered(position, limit);
+    return position -> limit != null && isCovered(position, limit);
   }
 
   /** Returns {@link #isPurged} for the state that the {@code batches} of an export build. */

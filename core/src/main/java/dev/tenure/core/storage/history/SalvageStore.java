@@ -1,5 +1,6 @@
 package dev.tenure.core.storage.history;
 
+import dev.tenure.core.model.IncarnationId;
 import static dev.tenure.core.storage.history.HistoryResult.chain;
 
 import dev.tenure.api.Position;
@@ -69,6 +70,11 @@ public final class SalvageStore {
 
   public SalvageStore(HistoryStore store) {
     this.store = store;
+  }
+
+  /** Returns the start of the keys of a log's salvage segments that hold only one object. */
+  public static String getKeyPrefix(IncarnationId incarnation, ObjectKey objectKey) {
+    return LossRecord.PREFIX + incarnation + "/salvage-" + objectKey + "-";
   }
 
   /** Reads all loss records, oldest first. */

@@ -1,0 +1,96 @@
+package dev.tenure.cli.backup;
+
+import dev.tenure.core.model.IncarnationId;
+import dev.tenure.cli.scan.ObjectScan;
+import dev.tenure.core.storage.history.SalvageStore;
+import dev.tenure.api.Position;
+import dev.tenure.cli.common.BucketSession;
+import dev.tenure.core.cluster.recovery.LossRecord;
+import dev.tenure.core.cluster.recovery.SalvageIndex;
+import dev.tenure.core.log.RecordIndex;
+import dev.tenure.core.log.segment.Segment;
+import dev.tenure.core.model.ObjectKey;
+import dev.tenure.core.storage.state.WriteRecord;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.UUID;
+import java.util.function.Predicate;
+
+/**
+ * Copies the salvaged writes of recovered objects from the backup, because the deletion that
+ * precedes the recovery of an object with writes erases them in the cluster.
+ *
+ * <p>Thread: one at a time.
+ */
+record SalvageRecovery(BucketSession backup, BucketSession target, SalvageStore salvage, ObjectScan scan) {
+  /**
+   * Takes each object's writes from the latest of {@code generations} that {@link
+   * ObjectRecovery#isContinuedBy} accepts, which has no salvage that a purge erased before it.
+   */
+  void recoverWrites(List<Generation> generations, Map<String, ObjectRecovery> recoveriesByName) {
+    if (generations.stream().allMatch(each -> !each.hasFirstLayout() && each.lossKeys().isEmpty())) {
+      return;
+    }
+    var pending = new LinkedHashMap<>(recoveriesByName);
+    for (Generation generation : generations.reversed()) {
+      if (!pending.isEmpty()) {
+        scan.runChecked(
+            "generation " + generation.number(),
+            () -> recoverFrom(new StoredGeneration(backup, generation), pending));
+      }
+    }
+  }
+
+  /** Removes the objects for which {@code stored} is the source from {@code pending}. */
+  private void recoverFrom(StoredGeneration stored, Map<String, ObjectRecovery> pending) {
+    var selected = new HashMap<ObjectKey, ObjectRecovery>();
+    new LinkedHashMap<>(pending)
+        .forEach(
+            (name, recovery) ->
+                scan.runChecked(
+                    name,
+                    () -> {
+                      if (recovery.isContinuedBy(stored)) {
+                        pending.remove(name);
+                        selected.put(recovery.getKey(), recovery);
+                      }
+                    }));
+    if (selected.isEmpty()) {
+      return;
+    }
+    var filters = new HashMap<ObjectKey, Predicate<Position>>();
+    stored.visitLosses(
+        scan,
+        (key, body) -> {
+          if (key.endsWith(LossRecord.KEY_SUFFIX)) {
+            return;
+          }
+          Segment segment = BucketSession.decodeBody(body, bytes -> Segment.decode(key, bytes));
+          var index = new RecordIndex(segment.run().entries());
+          for (ObjectKey objectKey : index.getObjectKeys()) {
+            ObjectRecovery recovery = selected.get(objectKey);
+            if (recovery != null) {
+              Predicate<Position> isMissing =
+                  filters.computeIfAbsent(objectKey, _ -> recovery.readMissingFilter(salvage));
+              storeRecords(
+                  segment.incarnation(),
+                  objectKey,
+                  index.getRecords(objectKey).stream()
+                      .filter(record -> isMissing.test(WriteRecord.peekPosition(record)))
+                      .toList());
+            }
+          }
+        });
+  }
+
+  /** The key is new, because a salvage segment only loses records (R4). */
+  private void storeRecords(IncarnationId incarnation, ObjectKey objectKey, List<byte[]> records) {
+    if (!records.isEmpty()) {
+      String key = SalvageStore.getKeyPrefix(incarnation, objectKey) + UUID.randomUUID();
+      var upload = SalvageIndex.Upload.create(incarnation, objectKey, records);
+      target.runOperation(onStored -> upload.store(target.getBucketClient(), key, onStored));
+    }
+  }
+}
