@@ -6,8 +6,9 @@
 - **Cause.** A drain salvages all records of a damaged head, and afterwards erased only those of a deleted object.
 - **Fix.** It also erases those that the repaired head has in its history, purged or not.
   `restore-backup` and `import` erase the salvaged writes that a purge before the backup or the export has covered.
-- **What remains.** That salvage stays until the next purge if the draining node restarts before a damaged head is put back
-  (`DrainSalvageTest.erasesPurgedWritesIfTheDrainingNodeRestartsBeforeTheHeadIsPutBack`, expected to fail), or, by reading, if no state
-  from after the purge is recovered. In the second case it can be the only copy of the state that the purge kept.
-- **Cost.** `restore-backup` of single objects lists `losses/`, and reads each salvage segment.
-- **Tests.** `DrainSalvageTest.erasesPurgedWritesOnceADamagedHeadIsPutBack`, `ObsoleteSalvageTest.aRecoveryErasesPurgedWritesAndCanBeRepeated`.
+  A drain lists its log's salvage first, so it also erases what an attempt before a restart has stored.
+- **Open.** If no state from after the purge is recovered, the salvage stays until `salvage --apply` or the next purge
+  (`DrainSalvageTest.keepsNoPurgedWriteOfALostHead`, expected to fail). It can be the only copy of the state that the purge kept, so erasing it loses data.
+- **Cost.** `restore-backup` of single objects lists `losses/`, and reads each salvage segment. A drain makes one listing for each shard with objects.
+- **Tests.** `DrainSalvageTest.erasesPurgedWritesOnceADamagedHeadIsPutBack` and `erasesPurgedWritesIfTheDrainingNodeRestartsBeforeTheHeadIsPutBack`,
+  `ObsoleteSalvageTest.aRecoveryErasesPurgedWritesAndCanBeRepeated`.

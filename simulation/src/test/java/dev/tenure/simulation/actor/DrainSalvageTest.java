@@ -225,7 +225,6 @@ class DrainSalvageTest {
   }
 
   @Test
-  @ExpectedFailure(message = "the salvage after the repair")
   void erasesPurgedWritesIfTheDrainingNodeRestartsBeforeTheHeadIsPutBack() {
     checkErasureAfterHeadRepair(
         () -> {
@@ -233,6 +232,18 @@ class DrainSalvageTest {
           nodes.forEach(SimulatedNode::kill);
           nodes.forEach(SimulatedNode::start);
         });
+  }
+
+  @Test
+  @ExpectedFailure(message = "the salvage of a lost head")
+  void keepsNoPurgedWriteOfALostHead() {
+    Position purged = writeInNewEpoch("put secret 1");
+    writeInNewEpoch("clear;put a 1;purge");
+    writeInNewEpoch("put b 2");
+
+    killOwnerAndDrain(Map.of());
+
+    assertThat(listSalvagedPositions()).as("the salvage of a lost head").doesNotContain(purged);
   }
 
   private void checkErasureAfterHeadRepair(Runnable beforeRepair) {

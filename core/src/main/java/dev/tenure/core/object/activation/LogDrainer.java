@@ -1,5 +1,8 @@
 package dev.tenure.core.object.activation;
 
+import java.util.TreeSet;
+import dev.tenure.core.port.Bucket;
+import dev.tenure.core.cluster.recovery.LossRecord;
 import java.util.function.Consumer;
 import dev.tenure.api.Position;
 import dev.tenure.core.bucket.ConditionalWriter;
@@ -57,13 +60,25 @@ final class LogDrainer {
     host.scheduler()
         .schedule(
             delayNanos,
-            () ->
-                Countdown.runAll(
-                    objects,
-                    host.node().getShardShare(MAX_CONCURRENT_OBJECTS),
-                    (object, onDrained) ->
-                        new ObjectDrain(incarnation, object, onDrained).readHead(),
-                    onDone));
+            objects.isEmpty() ? onDone : () -> listSalvageAndDrain(incarnation, objects, onDone));
+  }
+
+  /** An earlier attempt, on any node, may have salvaged records whose head is back now. */
+  private void listSalvageAndDrain(IncarnationId incarnation, List<LoggedObject> objects, Runnable onDone) {
+    host.node().backgroundBucket().listAll(
+            LossRecord.PREFIX + incarnation + "/",
+            entries -> {
+              var keys = new TreeSet<>(entries.stream().map(Bucket.Entry::key).toList());
+              Countdown.runAll(
+                  objects,
+                  host.node().getShardShare(MAX_CONCURRENT_OBJECTS),
+                  (object, onDrained) -> {
+                    String prefix = SalvageStore.getKeyPrefix(incarnation, object.key());
+                    boolean hasSalvage = Objects.requireNonNullElse(keys.ceiling(prefix), "").startsWith(prefix);
+                    new ObjectDrain(incarnation, object, hasSalvage, onDrained).readHead();
+                  },
+                  onDone);
+            });
   }
 
   private final class ObjectDrain {
@@ -72,10 +87,12 @@ final class LogDrainer {
     private final List<Position> epochEnds;
     private final Position lastPosition;
     private final Runnable onDone;
+    private final boolean hasEarlierSalvage;
     private int damagedReadCount;
     private boolean isSalvaged;
 
-    ObjectDrain(IncarnationId incarnation, LoggedObject object, Runnable onDone) {
+    ObjectDrain(IncarnationId incarnation, LoggedObject object, boolean hasEarlierSalvage, Runnable onDone) {
+      this.hasEarlierSalvage = hasEarlierSalvage;
       this.incarnation = incarnation;
       this.objectKey = object.key();
       this.epochEnds = object.epochEnds();
@@ -202,7 +219,7 @@ final class LogDrainer {
      * writes itself, or has purged them.
      */
     private void eraseObsoleteSalvage(Runnable next) {
-      if (!isSalvaged) {
+      if (!isSalvaged && !hasEarlierSalvage) {
         next.run();
         return;
       }
@@ -212,7 +229,7 @@ final class LogDrainer {
             switch (result) {
               case Failure<StoredHead> failure -> retryLater(failure.message());
               case Success<StoredHead>(StoredHead stored)
-                  when damagedReadCount < MIN_DAMAGED_READ_COUNT
+                  when !hasEarlierSalvage && damagedReadCount < MIN_DAMAGED_READ_COUNT
                       && stored.head().claim().deletedEpoch() < epochEnds.getFirst().epoch() ->
                   next.run();
               case Success<StoredHead>(StoredHead stored) ->
