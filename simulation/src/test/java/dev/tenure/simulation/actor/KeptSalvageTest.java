@@ -99,7 +99,6 @@ class KeptSalvageTest {
   }
 
   @Test
-  @ExpectedFailure(message = "the start of the history")
   void aSalvagedPurgeErasesTheWritesThatWereAppliedBeforeIt() {
     objects.post(FIRST, "put a 0");
     DataDirectory disk =
@@ -107,19 +106,24 @@ class KeptSalvageTest {
             FIRST,
             () -> {
               objects.post(FIRST, "put secret 1");
-              objects.post(FIRST, "clear");
+              objects.post(FIRST, "put secret 0");
               objects.post(FIRST, "purge-before-now");
             });
     objects.post(FIRST, "put b 1");
     Position newer = objects.post(FIRST, "put b 2").position();
     objects.returnDisk(disk);
 
+    assertThat(applySalvage(false))
+        .isInstanceOfSatisfying(
+            ObjectCommand.Failed.class,
+            failed -> assertThat(failed.error().message()).contains("would purge the history"));
     assertThat(applySalvage(true)).isInstanceOf(ObjectCommand.Done.class);
     objects.runFor(Duration.ofSeconds(5));
 
+    // One record marks the writes as kept, and two apply those before the purge.
     assertThat(objects.readHead(FIRST).manifest().getStart().sequence())
         .as("the start of the history")
-        .isGreaterThan(newer.sequence() + 1);
+        .isEqualTo(newer.sequence() + 3);
   }
 
   @Test

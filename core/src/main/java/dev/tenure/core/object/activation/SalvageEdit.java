@@ -154,6 +154,7 @@ final class SalvageEdit implements StateEdit {
           splitIfOversized(new OperationBatch(record.principal(), operations), first, state);
       trial.rollBack();
       written.addAll(applyBatches(state, epoch, timeMillis, schemaVersion, batches));
+      conflicts.getChanges().addReplay(record.position(), state.getPosition().sequence());
     }
     return written.iterator();
   }
@@ -244,6 +245,9 @@ final class SalvageEdit implements StateEdit {
       return Optional.of(
           "has schema version %d, and would not be migrated to the object's version %d"
               .formatted(record.schemaVersion(), state.getSchemaVersion()));
+    }
+    if (conflicts.getChanges().purgesNewerWrite(record)) {
+      return Optional.of("would purge the history of the writes since the loss");
     }
     return SalvageReplay.hasForgottenMessage(state, beforeDeletion, record)
         ? Optional.of("applies a message that is too old to be told from a repeat")

@@ -1,5 +1,8 @@
 package dev.tenure.core.object.model;
 
+import dev.tenure.wire.ByteReader;
+import java.util.Optional;
+import java.util.TreeMap;
 import dev.tenure.api.Position;
 import dev.tenure.api.Principal;
 import dev.tenure.core.storage.history.LifecycleMarks;
@@ -15,7 +18,8 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
- * What the history since a loss has done to the alarms and pins that the lost records change.
+ * What the history since a loss has done to the alarms and pins that the lost records change, and
+ * where it has the writes that their purges cover.
  *
  * <p>Thread: the search of the history and the replay use it in turns.
  */
@@ -25,8 +29,20 @@ public final class NewerChanges {
   private final boolean tracksPins;
   private Position pinChange = Position.START;
 
+  /** The position of the first lost purge of earlier writes, or null. */
+  private final @Nullable Position firstPurge;
+
+  private final TreeMap<Position, Long> sequencesByOrigin = new TreeMap<>(SalvageStore.WRITE_ORDER);
+  private long firstNewerKeyWriteSequence = Long.MAX_VALUE;
+
   public NewerChanges(List<WriteRecord> lostRecords) {
     tracksPins = lostRecords.stream().anyMatch(NewerChanges::replacesPins);
+    firstPurge =
+        lostRecords.stream()
+            .filter(record -> findPurgedSequence(record) > 0)
+            .map(WriteRecord::position)
+            .findFirst()
+            .orElse(null);
     for (WriteRecord record : lostRecords) {
       for (Operation operation : record.operations()) {
         String name = findAlarmName(operation);
@@ -57,6 +73,51 @@ public final class NewerChanges {
       }
       isFiring = false;
     }
+    long sequence = record.position().sequence();
+    List<SalvageOrigin> origins = SalvageOrigin.listOrigins(record);
+    origins.stream()
+        .filter(SalvageOrigin::isApplied)
+        .forEach(origin -> addReplay(new Position(origin.epoch(), origin.lastSequence()), sequence));
+    if (firstPurge != null
+        && origins.isEmpty()
+        && SalvageStore.WRITE_ORDER.compare(position, firstPurge) > 0
+        && record.operations().stream().anyMatch(Operation.KeyOperation.class::isInstance)) {
+      firstNewerKeyWriteSequence = Math.min(firstNewerKeyWriteSequence, sequence);
+    }
+  }
+
+  /** Records that the history has the lost write at {@code origin} from {@code sequence} on. */
+  public void addReplay(Position origin, long sequence) {
+    if (firstPurge != null) {
+      sequencesByOrigin.put(origin, sequence);
+    }
+  }
+
+  /** Whether a purge of earlier writes by {@code lost} would also erase a write since the loss. */
+  public boolean purgesNewerWrite(WriteRecord lost) {
+    return findReplayedPurgeSequence(lost).orElse(0L) >= firstNewerKeyWriteSequence;
+  }
+
+  /** Returns where salvage has applied the last earlier write that {@code lost} purges. */
+  Optional<Long> findReplayedPurgeSequence(WriteRecord lost) {
+    long purged = findPurgedSequence(lost);
+    // The write may be of an earlier epoch than the purge.
+    var entry = sequencesByOrigin.floorEntry(new Position(lost.position().epoch(), purged));
+    while (entry != null && entry.getKey().sequence() > purged) {
+      entry = sequencesByOrigin.floorEntry(new Position(entry.getKey().epoch(), purged));
+    }
+    return Optional.ofNullable(entry).map(Map.Entry::getValue);
+  }
+
+  /** Returns the earlier sequence through which {@code record} requests a purge, or 0. */
+  private static long findPurgedSequence(WriteRecord record) {
+    long sequence = 0;
+    for (Operation operation : record.operations()) {
+      if (operation instanceof Operation.SystemPut put && put.key().equals(LifecycleMarks.PURGE)) {
+        sequence = new ByteReader(put.value()).readVarint();
+      }
+    }
+    return sequence < record.position().sequence() ? sequence : 0;
   }
 
   /** Whether {@code lost} would remove a pin that was set after it, or bring back a removed one. */

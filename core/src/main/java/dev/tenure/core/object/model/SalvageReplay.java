@@ -165,7 +165,7 @@ public record SalvageReplay(
         long requested = new ByteReader(put.value()).readVarint();
         long sequence =
             requested < record.position().sequence()
-                ? Math.min(requested, state.getPosition().sequence())
+                ? Math.min(changes.findReplayedPurgeSequence(record).orElse(requested), state.getPosition().sequence())
                 : state.getPosition().sequence() + 1;
         PurgeMarks.createHistoryRequest(state, sequence).forEach(transaction);
       }

@@ -252,6 +252,7 @@ public record SalvageWork(
               operation -> applyOperation(transaction, operation))
           .writeOperations(survivingSequence);
       transaction.commit();
+      changes.addReplay(record.position(), state.getPosition().sequence());
       runtime.getOutput().addBytes(record.encode().length);
       // The instance may cache keys that have just changed under it.
       runtime.getInstanceHolder().discard();
