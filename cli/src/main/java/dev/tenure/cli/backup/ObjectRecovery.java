@@ -141,15 +141,15 @@ final class ObjectRecovery {
    * has purged.
    */
   void eraseObsoleteSalvage(SalvageStore salvage) {
-    Predicate<Position> isObsolete = readObsoleteFilter();
+    Predicate<WriteRecord.Stamp> isObsolete = readObsoleteFilter();
     target.<List<Boolean>>read(callback -> salvage.eraseWrites(key, isObsolete, callback));
   }
 
   /** Returns a test for the salvaged writes that are not obsolete, and not in {@code salvage}. */
-  Predicate<Position> readMissingFilter(SalvageStore salvage) {
+  Predicate<WriteRecord.Stamp> readMissingFilter(SalvageStore salvage) {
     List<WriteRecord> stored = target.read(callback -> salvage.readObjectWrites(key, callback));
     Set<Position> positions = stored.stream().map(WriteRecord::position).collect(Collectors.toSet());
-    return readObsoleteFilter().or(positions::contains).negate();
+    return readObsoleteFilter().or(write -> positions.contains(write.position())).negate();
   }
 
   /** Whether {@code other} is the recovered generation, or a later one with no deletion between. */
@@ -163,13 +163,13 @@ final class ObjectRecovery {
     return other.readObject(key).head().claim().deletedEpoch() < Math.max(lastEpoch, cluster.firstEpoch());
   }
 
-  private Predicate<Position> readObsoleteFilter() {
-    var filter = new AtomicReference<Predicate<Position>>();
+  private Predicate<WriteRecord.Stamp> readObsoleteFilter() {
+    var filter = new AtomicReference<Predicate<WriteRecord.Stamp>>();
     visitBackedUpHead(
         backedUp -> {
           var history = new History(key, backedUp.manifest());
-          Predicate<Position> isPurged = PurgeMarks.createPurgeFilter(source.readLatestState(history));
-          filter.set(isPurged.or(history::isKnownToContain));
+          Predicate<WriteRecord.Stamp> isPurged = PurgeMarks.createPurgeFilter(source.readLatestState(history));
+          filter.set(isPurged.or(write -> history.isKnownToContain(write.position())));
         });
     return requireNonNull(filter.get());
   }

@@ -60,7 +60,7 @@ record SalvageRecovery(BucketSession backup, BucketSession target, SalvageStore 
     if (selected.isEmpty()) {
       return;
     }
-    var filters = new HashMap<ObjectKey, Predicate<Position>>();
+    var filters = new HashMap<ObjectKey, Predicate<WriteRecord.Stamp>>();
     stored.visitLosses(
         scan,
         (key, body) -> {
@@ -72,13 +72,13 @@ record SalvageRecovery(BucketSession backup, BucketSession target, SalvageStore 
           for (ObjectKey objectKey : index.getObjectKeys()) {
             ObjectRecovery recovery = selected.get(objectKey);
             if (recovery != null) {
-              Predicate<Position> isMissing =
+              Predicate<WriteRecord.Stamp> isMissing =
                   filters.computeIfAbsent(objectKey, _ -> recovery.readMissingFilter(salvage));
               storeRecords(
                   segment.incarnation(),
                   objectKey,
                   index.getRecords(objectKey).stream()
-                      .filter(record -> isMissing.test(WriteRecord.peekPosition(record)))
+                      .filter(record -> isMissing.test(WriteRecord.peekStamp(record)))
                       .toList());
             }
           }

@@ -165,13 +165,14 @@ public final class ImportCommand implements Callable<Integer> {
   private static HistoryResult<Outcome> importWithSalvage(
       BucketSession session, ObjectImporter importer, SalvageStore salvage, Source source) {
     ObjectKey key = ObjectKey.of(source.id());
-    Predicate<Position> isPurged = PurgeMarks.createPurgeFilter(source.batches());
+    Predicate<WriteRecord.Stamp> isPurged = PurgeMarks.createPurgeFilter(source.batches());
     List<WriteRecord> writes = session.read(callback -> salvage.readObjectWrites(key, callback));
     long deletedEpoch = session.readHead(key).head().claim().deletedEpoch();
     Source imported =
         writes.stream()
+            .filter(write -> !isPurged.test(write.toStamp()))
             .map(WriteRecord::position)
-            .filter(position -> position.epoch() > deletedEpoch && !isPurged.test(position))
+            .filter(position -> position.epoch() > deletedEpoch)
             .findFirst()
             .map(position -> source.withSalvageFrom(position.epoch()))
             .orElse(source);

@@ -138,7 +138,7 @@ public final class SalvageCommand implements Callable<Integer> {
     for (WriteRecord record : records) {
       Position position = record.position();
       if (position.epoch() > object.head().claim().deletedEpoch()
-          && !PurgeMarks.isPurged(state, position)) {
+          && !PurgeMarks.isPurged(state, record)) {
         boolean isApplied =
             !lostPositions.contains(position) || SalvageMarks.isApplied(state, record);
         items.add(

@@ -227,16 +227,15 @@ class KeptSalvageTest {
     assertThat(objects.get(FIRST, "get").body()).isEqualTo("a=0 later=1 newer=1");
   }
 
-  @Test
-  @ExpectedFailure(message = "the salvaged writes after the purge")
-  void purgeByTimeErasesAKeptWriteThatPrecedesTheHistory() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void purgeByTimeErasesAKeptWriteThatPrecedesTheHistory(boolean isDiskLate) {
     objects.get(FIRST, "get");
 
-    purgeBetweenTwoLostWrites(false);
+    purgeBetweenTwoLostWrites(isDiskLate);
   }
 
   @Test
-  @ExpectedFailure(message = "the salvaged writes after the purge")
   void purgeByTimeErasesAnEarlierWriteThatADiskReturnsLater() {
     objects.post(FIRST, "put a 0");
 

@@ -236,10 +236,10 @@ final class LogDrainer {
                   host.salvageStore()
                       .eraseWrites(
                           objectKey,
-                          position ->
-                              position.epoch() <= stored.head().claim().deletedEpoch()
+                          write ->
+                              write.position().epoch() <= stored.head().claim().deletedEpoch()
                                   || new History(objectKey, stored.head().manifest())
-                                      .isKnownToContain(position),
+                                      .isKnownToContain(write.position()),
                           _ -> next.run());
             }
           });

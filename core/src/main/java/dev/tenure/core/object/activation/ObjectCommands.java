@@ -1,5 +1,6 @@
 package dev.tenure.core.object.activation;
 
+import dev.tenure.core.object.model.PurgeRequest;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
@@ -548,7 +549,7 @@ final class ObjectCommands<R extends ResidentObject> {
     Runnable onDone = () -> outcome.complete(new Done(object.getLastPosition()));
     Runnable onDelivered =
         () -> {
-          if (records.isEmpty() || object.getHistory().manifest().getStart().sequence() == 0) {
+          if (records.isEmpty() || !mayBePurged(object.getHistory(), records.getFirst().position())) {
             onDone.run();
           } else {
             ObjectEraser.erasePurgedSalvage(
@@ -563,6 +564,12 @@ final class ObjectCommands<R extends ResidentObject> {
     } else {
       outcome.complete(createMoved(object.getId()));
     }
+  }
+
+  /** A purge that leaves the start of the history can cover only writes from before its first. */
+  private static boolean mayBePurged(History history, Position lost) {
+    return history.manifest().getStart().sequence() > 0
+        || requireNonNullElse(history.findSurvivingPosition(lost), Position.START).sequence() == 0;
   }
 
   /** A purge of the whole history also covers the lost writes that follow its last record. */
@@ -581,17 +588,17 @@ final class ObjectCommands<R extends ResidentObject> {
                 object,
                 point,
                 position,
-                (historySequence, salvageLimit) -> {
-                  if (historySequence == 0) {
+                request -> {
+                  if (request.isEmpty()) {
                     callback.accept(new Done(object.getLastPosition()));
                   } else if (object.isRunning()) {
-                    purge(object, historySequence, salvageLimit, deadlineNanos, callback);
+                    purge(object, request.get(), deadlineNanos, callback);
                   } else {
                     callback.accept(createMoved(object.getId()));
                   }
                 });
     if (sequence > 0 && isWhole) {
-      purge(object, sequence, limit, deadlineNanos, callback);
+      purge(object, PurgeRequest.createThrough(limit), deadlineNanos, callback);
     } else if (sequence > 0 && sequence < object.getHistory().manifest().getStart().sequence()) {
       // The record is gone, and an unknown epoch must not cover later writes.
       purgeBeforePoint.accept(
@@ -604,19 +611,17 @@ final class ObjectCommands<R extends ResidentObject> {
       long nextSequence = object.getLastPosition().sequence() + 1;
       purge(
           object,
-          nextSequence,
-          new Position(object.getEpoch(), nextSequence),
+          PurgeRequest.createThrough(new Position(object.getEpoch(), nextSequence)),
           deadlineNanos,
           callback);
     } else {
-      callback.accept(new Done(object.getLastPosition()));
+      purgeBeforePoint.accept(Position.START);
     }
   }
 
   private void purge(
       ClaimedObject<R> object,
-      long sequence,
-      Position salvageLimit,
+      PurgeRequest request,
       long deadlineNanos,
       Consumer<Result> callback) {
     if (isExpired(deadlineNanos)) {
@@ -627,16 +632,22 @@ final class ObjectCommands<R extends ResidentObject> {
     var outcome = new Pending<Result>();
     outcome.await(callback);
     object.awaitEnding(_ -> outcome.complete(createUnknown(object.getId())));
+    Runnable onPurged = () -> outcome.complete(new Done(object.getLastPosition()));
+    Runnable eraseSalvage =
+        () -> ObjectEraser.erasePurgedSalvage(host, object, Position.START, withValue(outcome::complete, _ -> onPurged.run()));
     object
         .getResident()
         .requestPurge(
-            sequence,
-            salvageLimit,
-            error ->
-                outcome.complete(
-                    error
-                        .<Result>map(Failed::new)
-                        .orElseGet(() -> new Done(object.getLastPosition()))));
+            request,
+            error -> {
+              if (error.isPresent()) {
+                outcome.complete(new Failed(error.get()));
+              } else if (request.sequence() > 0) {
+                onPurged.run();
+              } else {
+                object.checkpoint(ResidentObject.NO_WAKE_UP, eraseSalvage);
+              }
+            });
   }
 
   private void reportDeletion(ClaimedObject<R> object, Consumer<Result> callback) {

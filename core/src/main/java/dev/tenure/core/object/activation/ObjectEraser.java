@@ -117,10 +117,9 @@ final class ObjectEraser {
           StateSnapshot state = restored.state().snapshot();
           salvage.eraseWrites(
               object.getKey(),
-              position ->
-                  PurgeMarks.isPurged(state, position)
-                      || (SalvageStore.WRITE_ORDER.compare(position, minLimit) <= 0
-                          && !isKeptAfterLimit(state, position)),
+              PurgeMarks.createPurgeFilter(state)
+                  .or(write -> SalvageStore.WRITE_ORDER.compare(write.position(), minLimit) <= 0
+                          && !isKeptAfterLimit(state, write.position())),
               result -> {
                 restored.reservation().release();
                 callback.accept(result);
@@ -146,8 +145,7 @@ final class ObjectEraser {
    * earlier release has no limit.
    */
   private static boolean isKeptAfterLimit(StateSnapshot state, Position position) {
-    boolean hasLimit = PurgeMarks.isPurged(state, Position.START);
-    return hasLimit
+    return PurgeMarks.hasLimit(state)
         && !new SalvageMarks(state, position.epoch())
             .isRangeApplied(position.sequence(), position.sequence());
   }
@@ -187,8 +185,8 @@ final class ObjectEraser {
                         host.salvageStore()
                             .eraseWrites(
                                 objectKey,
-                                position ->
-                                    position.epoch() <= stored.head().claim().deletedEpoch(),
+                                write ->
+                                    write.position().epoch() <= stored.head().claim().deletedEpoch(),
                                 next),
                     onResult,
                     (_, _) -> onResult.accept(new Success<>(stored.head())))));

@@ -1,5 +1,9 @@
 package dev.tenure.core.object.activation;
 
+import dev.tenure.core.object.model.PurgeRequest;
+import java.util.function.Consumer;
+import java.util.Optional;
+import dev.tenure.core.object.model.PurgeTime;
 import dev.tenure.api.Position;
 import dev.tenure.core.storage.history.HistoryPoint;
 import dev.tenure.core.storage.history.HistoryResult;
@@ -20,8 +24,8 @@ final class PurgeLimits {
   private PurgeLimits() {}
 
   /**
-   * Passes on the sequence through which the history is purged, and the position through which the
-   * salvage is. If the salvage is unreadable, the purge's erasure reports that.
+   * Passes on the request, or nothing if no write can precede {@code point}. If the salvage is
+   * unreadable, the purge's erasure reports that.
    *
    * @param limit the position in the history that was found for {@code point}
    */
@@ -30,12 +34,14 @@ final class PurgeLimits {
       ClaimedObject<?> object,
       HistoryPoint point,
       Position limit,
-      BiConsumer<Long, Position> callback) {
+      Consumer<Optional<PurgeRequest>> callback) {
     if (!(point instanceof HistoryPoint.AtTime(long timeMillis))) {
-      callback.accept(limit.sequence(), limit);
+      callback.accept(limit.sequence() == 0 ? Optional.empty() : Optional.of(PurgeRequest.createThrough(limit)));
       return;
     }
     boolean isExpired = !point.includes(object.getHistory().manifest().getStart());
+    var time = new PurgeTime(object.getEpoch(), Math.max(0, timeMillis));
+    boolean mayHaveLateWrites = !object.getClaim().losses().isEmpty() || object.getClaim().takeovers().count() > 0;
     host.salvageStore()
         .readObjectWrites(
             object.getKey(),
@@ -46,20 +52,10 @@ final class PurgeLimits {
                       : List.of();
               Position lowered = isExpired ? lowerLimit(limit, timeMillis, writes) : limit;
               callback.accept(
-                  limit.sequence(), raiseLimit(lowered, timeMillis, object.getEpoch(), writes));
+                  limit.sequence() == 0 && writes.isEmpty() && !mayHaveLateWrites
+                      ? Optional.empty()
+                      : Optional.of(new PurgeRequest(limit.sequence(), lowered, time)));
             });
-  }
-
-  /**
-   * A limit covers all lower positions, so it stops at the first write after {@code timeMillis},
-   * and below {@code ownEpoch}, whose future writes can be lost too.
-   */
-  private static Position raiseLimit(
-      Position limit, long timeMillis, long ownEpoch, List<WriteRecord> writes) {
-    return writes.stream()
-        .takeWhile(write -> write.timeMillis() <= timeMillis && write.position().epoch() < ownEpoch)
-        .map(WriteRecord::position)
-        .reduce(limit, BinaryOperator.maxBy(SalvageStore.WRITE_ORDER));
   }
 
   private static Position lowerLimit(Position limit, long timeMillis, List<WriteRecord> writes) {

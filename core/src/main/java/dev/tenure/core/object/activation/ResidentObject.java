@@ -1,5 +1,6 @@
 package dev.tenure.core.object.activation;
 
+import dev.tenure.core.object.model.PurgeRequest;
 import dev.tenure.api.Position;
 import dev.tenure.core.storage.state.StateSnapshot;
 import dev.tenure.core.storage.state.WriteRecord;
@@ -75,10 +76,9 @@ public interface ResidentObject {
   void deliverSalvage(List<WriteRecord> records, Runnable onDone);
 
   /**
-   * Purges the history through {@code sequence}, which is positive, and the salvaged writes through
-   * {@code salvageLimit}. Nothing is reported if the object stops first.
+   * Commits {@code request}, and carries it out if its sequence is positive. Nothing is reported if the object stops first.
    */
-  void requestPurge(long sequence, Position salvageLimit, Consumer<Optional<HostError>> callback);
+  void requestPurge(PurgeRequest request, Consumer<Optional<HostError>> callback);
 
   /** Lets the application delete the object, or refuse to. */
   void requestDeletion(Consumer<HostError> onRefused);

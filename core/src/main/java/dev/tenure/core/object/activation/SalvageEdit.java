@@ -271,7 +271,7 @@ final class SalvageEdit implements StateEdit {
   }
 
   private static boolean isKept(StateView state, WriteRecord record) {
-    return !SalvageMarks.isApplied(state, record) && !PurgeMarks.isPurged(state, record.position());
+    return !SalvageMarks.isApplied(state, record) && !PurgeMarks.isPurged(state, record);
   }
 
   private static List<WriteRecord> applyBatches(

@@ -1,5 +1,6 @@
 package dev.tenure.core.object.actor;
 
+import dev.tenure.core.object.model.PurgeRequest;
 import dev.tenure.api.ObjectId;
 import dev.tenure.api.Position;
 import dev.tenure.core.memory.MemoryAccount;
@@ -220,8 +221,8 @@ public final class Actor implements ResidentObject, ObjectEndpoint, ActorHandle 
 
   @Override
   public void requestPurge(
-      long sequence, Position salvageLimit, Consumer<Optional<HostError>> callback) {
-    wakeUpTimer.getPurge().requestPurge(sequence, salvageLimit, callback);
+      PurgeRequest request, Consumer<Optional<HostError>> callback) {
+    wakeUpTimer.getPurge().requestPurge(request, callback);
   }
 
   @Override

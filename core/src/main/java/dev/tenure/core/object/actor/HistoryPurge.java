@@ -1,5 +1,6 @@
 package dev.tenure.core.object.actor;
 
+import dev.tenure.core.object.model.PurgeRequest;
 import dev.tenure.api.Position;
 import dev.tenure.core.object.turn.ActorHandle;
 import dev.tenure.core.object.turn.PurgeWork;
@@ -40,9 +41,10 @@ final class HistoryPurge {
   }
 
   /** Commits an operator's request, and reports the error of its first attempt, if any. */
-  void requestPurge(long sequence, Position salvageLimit, Consumer<Optional<HostError>> callback) {
-    waiters.add(new Waiter(sequence, callback));
-    actor.enqueue(new PurgeWork.Request(sequence, salvageLimit));
+  void requestPurge(PurgeRequest request, Consumer<Optional<HostError>> callback) {
+    waiters.add(new Waiter(request.sequence(), callback));
+    // A request for sequence 0 ends with its commit.
+    actor.enqueue(new PurgeWork.Request(request, _ -> notifyWaiters(0, Optional.empty())));
   }
 
   /** Takes the request of the last completed turn. */

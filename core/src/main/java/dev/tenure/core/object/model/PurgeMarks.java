@@ -1,5 +1,8 @@
 package dev.tenure.core.object.model;
 
+import org.jspecify.annotations.Nullable;
+import java.util.Arrays;
+import dev.tenure.core.storage.state.WriteRecord;
 import dev.tenure.api.Position;
 import dev.tenure.core.storage.history.LifecycleMarks;
 import dev.tenure.core.storage.history.Pins;
@@ -39,44 +42,64 @@ public final class PurgeMarks {
     return SystemKeys.getNumber(state, LifecycleMarks.PURGE, 0);
   }
 
-  /** Whether a purge covers the write at {@code position}, which may have been lost. */
-  public static boolean isPurged(StateView state, Position position) {
-    return createPurgeFilter(state).test(position);
+  /** Whether a purge covers {@code record}, which may have been lost. */
+  public static boolean isPurged(StateView state, WriteRecord record) {
+    return createPurgeFilter(state).test(record.toStamp());
+  }
+
+  /** Whether a purge has stored the position through which it covers salvaged writes. */
+  public static boolean hasLimit(StateView state) {
+    return state.getSystemValue(LIMIT_KEY) != null;
   }
 
   /** Returns {@link #isPurged}, without a reference to {@code state}. */
-  public static Predicate<Position> createPurgeFilter(StateView state) {
-    byte[] limit = state.getSystemValue(LIMIT_KEY);
-    return position -> limit != null && isCovered(position, limit);
+  public static Predicate<WriteRecord.Stamp> createPurgeFilter(StateView state) {
+    return createFilter(state.getSystemValue(LIMIT_KEY), state.getSystemValue(PurgeTime.KEY));
   }
 
   /** Returns {@link #isPurged} for the state that the {@code batches} of an export build. */
-  public static Predicate<Position> createPurgeFilter(List<OperationBatch> batches) {
+  public static Predicate<WriteRecord.Stamp> createPurgeFilter(List<OperationBatch> batches) {
+    return createFilter(findValue(batches, LIMIT_KEY), findValue(batches, PurgeTime.KEY));
+  }
+
+  private static Predicate<WriteRecord.Stamp> createFilter(byte @Nullable [] limit, byte @Nullable [] encodedTimes) {
+    List<PurgeTime> times = PurgeTime.decodeAll(encodedTimes);
+    return write -> isCovered(write.position(), limit) || times.stream().anyMatch(time -> time.coversWrite(write));
+  }
+
+  private static byte @Nullable [] findValue(List<OperationBatch> batches, String key) {
     for (OperationBatch batch : batches) {
       for (Operation operation : batch.operations()) {
-        if (operation instanceof Operation.SystemPut put && put.key().equals(LIMIT_KEY)) {
-          return position -> isCovered(position, put.value());
+        if (operation instanceof Operation.SystemPut put && put.key().equals(key)) {
+          return put.value();
         }
       }
     }
-    return _ -> false;
+    return null;
   }
 
-  private static boolean isCovered(Position position, byte[] limit) {
-    return SalvageStore.WRITE_ORDER.compare(position, new ByteReader(limit).readPosition()) <= 0;
+  private static boolean isCovered(Position position, byte @Nullable [] limit) {
+    return limit != null && SalvageStore.WRITE_ORDER.compare(position, new ByteReader(limit).readPosition()) <= 0;
   }
 
   /** Returns the operations that request a purge through {@code position}. */
   public static List<Operation.SystemPut> createRequest(StateView state, Position position) {
-    return createRequest(state, position.sequence(), position);
+    return createRequest(state, PurgeRequest.createThrough(position));
   }
 
-  /** Purges the history through {@code sequence}, and the salvage through {@code salvageLimit}. */
-  public static List<Operation.SystemPut> createRequest(
-      StateView state, long sequence, Position salvageLimit) {
+  /** Returns the operations that store {@code request}; none for what {@code state} has. */
+  public static List<Operation.SystemPut> createRequest(StateView state, PurgeRequest request) {
     var operations = new ArrayList<Operation.SystemPut>();
-    createLimit(state, salvageLimit).ifPresent(operations::add);
-    operations.addAll(createHistoryRequest(state, sequence));
+    if (request.time() != null) {
+      Operation.SystemPut times = PurgeTime.createOperation(state, List.of(request.time()));
+      if (!Arrays.equals(times.value(), state.getSystemValue(PurgeTime.KEY))) {
+        operations.add(times);
+      }
+    }
+    if (request.sequence() > 0) {
+      createLimit(state, request.salvageLimit()).ifPresent(operations::add);
+      operations.addAll(createHistoryRequest(state, request.sequence()));
+    }
     return operations;
   }
 
@@ -97,7 +120,7 @@ public final class PurgeMarks {
 
   /** The result is empty if the limit has reached {@code position}. */
   static Optional<Operation.SystemPut> createLimit(StateView state, Position position) {
-    return isPurged(state, position)
+    return isCovered(position, state.getSystemValue(LIMIT_KEY))
         ? Optional.empty()
         : Optional.of(
             new Operation.SystemPut(

@@ -172,6 +172,8 @@ public record SalvageReplay(
       case Operation.SystemPut put when put.key().equals(PurgeMarks.LIMIT_KEY) ->
           PurgeMarks.createLimit(state, new ByteReader(put.value()).readPosition())
               .ifPresent(transaction);
+      case Operation.SystemPut put when put.key().equals(PurgeTime.KEY) ->
+          transaction.accept(PurgeTime.createOperation(state, PurgeTime.decodeAll(put.value())));
       case Operation.SystemPut put
           when put.key().equals(Pins.KEY) || LifecycleMarks.isDeletion(put) ->
           transaction.accept(put);

@@ -1,5 +1,6 @@
 package dev.tenure.core.object.turn;
 
+import dev.tenure.core.object.model.PurgeRequest;
 import dev.tenure.api.Position;
 import dev.tenure.core.object.model.PurgeMarks;
 import dev.tenure.core.object.model.SystemKeys;
@@ -12,12 +13,12 @@ import java.util.function.Consumer;
 public final class PurgeWork {
   private PurgeWork() {}
 
-  public record Request(long sequence, Position salvageLimit) implements Work.WithoutHandler {
+  public record Request(PurgeRequest request, Effect effect) implements Work.WithoutHandler {
     @Override
     public void run(ObjectRuntime runtime) {
       runtime.commitOperations(
-          PurgeMarks.createRequest(runtime.getState(), sequence, salvageLimit)
-              .toArray(Operation[]::new));
+          PurgeMarks.createRequest(runtime.getState(), request).toArray(Operation[]::new));
+      runtime.emit(effect);
     }
   }
 

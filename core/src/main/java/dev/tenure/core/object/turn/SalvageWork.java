@@ -62,7 +62,7 @@ public record SalvageWork(
         records.stream()
             .filter(record -> record.position().sequence() > survivingSequence)
             .filter(record -> !marks.isDelivered(record.position().sequence()))
-            .filter(record -> !PurgeMarks.isPurged(state, record.position()))
+            .filter(record -> !PurgeMarks.isPurged(state, record))
             .toList();
     if (fresh.isEmpty()) {
       runtime.emit(_ -> onDone.run());

@@ -138,11 +138,11 @@ public final class SalvageStore {
   }
 
   /**
-   * Rewrites every salvage segment that holds writes of the object whose position {@code isErased}.
+   * Rewrites every salvage segment that holds writes of the object whose stamp {@code isErased}.
    */
   public void eraseWrites(
       ObjectKey objectKey,
-      Predicate<Position> isErased,
+      Predicate<WriteRecord.Stamp> isErased,
       Consumer<HistoryResult<List<Boolean>>> callback) {
     visitSegments(
         objectKey,
@@ -321,7 +321,7 @@ public final class SalvageStore {
   private void eraseFrom(
       StoredBlob blob,
       ObjectKey objectKey,
-      Predicate<Position> isErased,
+      Predicate<WriteRecord.Stamp> isErased,
       Consumer<HistoryResult<Boolean>> callback) {
     Consumer<ConditionalWriter.Outcome> onOutcome =
         outcome -> {
@@ -385,7 +385,7 @@ public final class SalvageStore {
 
   /** Returns the encoded segment without the records; empty if it has none of them. */
   private static Optional<byte[]> removeRecords(
-      Segment segment, ObjectKey objectKey, Predicate<Position> isErased) {
+      Segment segment, ObjectKey objectKey, Predicate<WriteRecord.Stamp> isErased) {
     var entries = new ArrayList<LogEntry>();
     boolean isChanged = false;
     for (LogEntry entry : segment.run().entries()) {
@@ -393,7 +393,7 @@ public final class SalvageStore {
       for (ByteReader reader = entry.createReader(); reader.hasRemaining(); ) {
         ObjectKey key = ObjectKey.read(reader);
         byte[] record = reader.readBytes();
-        if (key.equals(objectKey) && isErased.test(WriteRecord.peekPosition(record))) {
+        if (key.equals(objectKey) && isErased.test(WriteRecord.peekStamp(record))) {
           isChanged = true;
         } else {
           LogEntry.writeRecord(batch, key, record);

@@ -82,6 +82,21 @@ public record WriteRecord(
     return new ByteReader(encoded).readPosition();
   }
 
+  /** Reads only the position and the time of an encoded record. */
+  public static Stamp peekStamp(byte[] encoded) {
+    var reader = new ByteReader(encoded);
+    Position position = reader.readPosition();
+    reader.skip(1);
+    return new Stamp(position, reader.readVarint());
+  }
+
+  public Stamp toStamp() {
+    return new Stamp(position, timeMillis);
+  }
+
+  /** What decides whether an erasure covers a write. */
+  public record Stamp(Position position, long timeMillis) {}
+
   static int readSchemaVersion(ByteReader reader) {
     long schemaVersion = reader.readVarint();
     if (schemaVersion > Integer.MAX_VALUE) {
