@@ -7,7 +7,7 @@
 - **Fix.** It waits up to 90 s for the release of such an object, accepts an owner whose log is drained, and does not ask for a deletion.
 - **Second fix.** An object that has been written again has to be deleted first: a recovery promises never to replace an object with writes,
   and a deletion promises to erase salvaged writes. A backup held them, but the recovery of one object ignored them. It now copies them from
-  the latest generation of the same object, and the refusal asks for a backup before the deletion.
-- **Cost.** The wait. If any generation has keys of `losses/`, a recovery reads the catalogs of later generations, and one generation's salvage.
+  its generation, and the refusal asks for `backup --allow-incomplete` before the deletion.
+- **Cost.** The wait. A recovery reads all salvage of its generation.
   A deletion without that backup still erases the salvaged writes for good.
 - **Tests.** `RecoveryWithSalvageTest`.

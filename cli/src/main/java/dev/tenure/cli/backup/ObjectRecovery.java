@@ -152,15 +152,8 @@ final class ObjectRecovery {
     return readObsoleteFilter().or(write -> positions.contains(write.position())).negate();
   }
 
-  /** Whether {@code other} is the recovered generation, or a later one with no deletion between. */
-  boolean isContinuedBy(StoredGeneration other) {
-    long distance = other.getGeneration().number() - generation.getGeneration().number();
-    if (distance <= 0 || !other.getItems().containsKey(key)) {
-      return distance == 0;
-    }
-    long lastEpoch = requireNonNull(generation.getItems().get(key)).position().epoch();
-    // The successor of a lost head counts the epochs of earlier clusters as deleted.
-    return other.readObject(key).head().claim().deletedEpoch() < Math.max(lastEpoch, cluster.firstEpoch());
+  StoredGeneration getGeneration() {
+    return generation;
   }
 
   private Predicate<WriteRecord.Stamp> readObsoleteFilter() {

@@ -1,5 +1,6 @@
 package dev.tenure.cli.backup;
 
+import java.util.stream.Collectors;
 import dev.tenure.api.ObjectId;
 import dev.tenure.cli.common.BucketSession;
 import dev.tenure.cli.common.Output;
@@ -71,7 +72,7 @@ final class RecoveryBatch {
   }
 
   /** Returns the recovered objects, and reports the others to the scan. */
-  List<RecoveredObject> recoverObjects(BucketSession backup, BackupDescriptor descriptor) {
+  List<RecoveredObject> recoverObjects() {
     var owners = new LostHeadOwners(target);
     var loggedWrites = new LoggedWrites(target, ConsistentCut.LOG_TIMEOUT_MILLIS);
     if (!runPhase(recovery -> recovery.checkRecovery(loggedWrites, owners))
@@ -89,27 +90,24 @@ final class RecoveryBatch {
                   created.add(entry.getKey());
                 }));
     writeWakeUps(created);
-    recoverSalvage(backup, descriptor, created);
+    recoverSalvage(created);
     return recoveries.keySet().stream().filter(created::contains).toList();
   }
 
-  private void recoverSalvage(BucketSession backup, BackupDescriptor descriptor, Set<RecoveredObject> created) {
-    var recoveriesByName = new LinkedHashMap<String, ObjectRecovery>();
-    recoveries.forEach(
-        (object, recovery) -> {
-          if (created.contains(object)) {
-            recoveriesByName.put(object.object(), recovery);
-          }
-        });
+  private void recoverSalvage(Set<RecoveredObject> created) {
     var salvage = new SalvageStore(target.getStore());
     Predicate<ObjectKey> hasSalvage = target.await(salvage::readObjectFilter);
-    recoveriesByName.forEach(
-        (name, recovery) -> {
-          if (hasSalvage.test(recovery.getKey())) {
-            scan.runChecked(name, () -> recovery.eraseObsoleteSalvage(salvage));
+    recoveries.forEach(
+        (object, recovery) -> {
+          if (created.contains(object) && hasSalvage.test(recovery.getKey())) {
+            scan.runChecked(object.object(), () -> recovery.eraseObsoleteSalvage(salvage));
           }
         });
-    new SalvageRecovery(backup, target, salvage, scan).recoverWrites(descriptor.generations(), recoveriesByName);
+    recoveries.entrySet().stream()
+        .filter(entry -> created.contains(entry.getKey()))
+        .map(Map.Entry::getValue)
+        .collect(Collectors.groupingBy(ObjectRecovery::getGeneration))
+        .forEach(new SalvageRecovery(target, salvage, scan)::recoverWrites);
   }
 
   /** Returns whether {@code phase} succeeded for every object. */

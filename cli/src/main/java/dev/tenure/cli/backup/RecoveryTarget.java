@@ -66,7 +66,7 @@ final class RecoveryTarget {
       throw new BucketSession.HistoryException(
           "exists in the cluster; export what it holds now if you need that, and delete it first."
               + " That also erases any writes that 'tenure salvage' lists for it. To keep those, run"
-              + " 'tenure backup' before the deletion, and then recover the earlier --generation");
+              + " 'tenure backup --allow-incomplete' before the deletion");
     }
     if (hasOwner(head)) {
       throw new BucketSession.HistoryException(

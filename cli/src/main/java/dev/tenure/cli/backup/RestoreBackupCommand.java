@@ -111,7 +111,7 @@ public final class RestoreBackupCommand implements Callable<Integer> {
     BackupDescriptor descriptor = BackupDescriptor.readCompletedOrCopy(backup, generation);
     var batch = new RecoveryBatch(target, cluster, scan);
     batch.selectSources(backup, descriptor, generation, ids);
-    List<RecoveredObject> recovered = batch.recoverObjects(backup, descriptor);
+    List<RecoveredObject> recovered = batch.recoverObjects();
     recovered.stream()
         .map(RecoveredObject::generation)
         .distinct()

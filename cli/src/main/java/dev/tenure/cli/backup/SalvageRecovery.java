@@ -24,42 +24,11 @@ import java.util.function.Predicate;
  *
  * <p>Thread: one at a time.
  */
-record SalvageRecovery(BucketSession backup, BucketSession target, SalvageStore salvage, ObjectScan scan) {
-  /**
-   * Takes each object's writes from the latest of {@code generations} that {@link
-   * ObjectRecovery#isContinuedBy} accepts, which has no salvage that a purge erased before it.
-   */
-  void recoverWrites(List<Generation> generations, Map<String, ObjectRecovery> recoveriesByName) {
-    if (generations.stream().allMatch(each -> !each.hasFirstLayout() && each.lossKeys().isEmpty())) {
-      return;
-    }
-    var pending = new LinkedHashMap<>(recoveriesByName);
-    for (Generation generation : generations.reversed()) {
-      if (!pending.isEmpty()) {
-        scan.runChecked(
-            "generation " + generation.number(),
-            () -> recoverFrom(new StoredGeneration(backup, generation), pending));
-      }
-    }
-  }
-
-  /** Removes the objects for which {@code stored} is the source from {@code pending}. */
-  private void recoverFrom(StoredGeneration stored, Map<String, ObjectRecovery> pending) {
+record SalvageRecovery(BucketSession target, SalvageStore salvage, ObjectScan scan) {
+  /** Copies the writes that the cluster lacks for the {@code recoveries} from {@code stored}. */
+  void recoverWrites(StoredGeneration stored, List<ObjectRecovery> recoveries) {
     var selected = new HashMap<ObjectKey, ObjectRecovery>();
-    new LinkedHashMap<>(pending)
-        .forEach(
-            (name, recovery) ->
-                scan.runChecked(
-                    name,
-                    () -> {
-                      if (recovery.isContinuedBy(stored)) {
-                        pending.remove(name);
-                        selected.put(recovery.getKey(), recovery);
-                      }
-                    }));
-    if (selected.isEmpty()) {
-      return;
-    }
+    recoveries.forEach(recovery -> selected.put(recovery.getKey(), recovery));
     var filters = new HashMap<ObjectKey, Predicate<WriteRecord.Stamp>>();
     stored.visitLosses(
         scan,

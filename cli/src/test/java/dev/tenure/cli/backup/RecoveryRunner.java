@@ -16,9 +16,8 @@ public final class RecoveryRunner {
       BucketSession backup, BucketSession target, List<ObjectId> ids) {
     var scan = new ObjectScan(backup, new PrintWriter(Writer.nullWriter()));
     var batch = new RecoveryBatch(target, target.readClusterIdentity().orElseThrow(), scan);
-    BackupDescriptor descriptor = BackupDescriptor.readCompleted(backup);
-    batch.selectSources(backup, descriptor, null, ids);
-    batch.recoverObjects(backup, descriptor);
+    batch.selectSources(backup, BackupDescriptor.readCompleted(backup), null, ids);
+    batch.recoverObjects();
     return scan.getErrors().stream().map(ObjectScan.ObjectError::object).toList();
   }
 }

@@ -160,48 +160,18 @@ class RecoveryWithSalvageTest extends BackupFixtureTest {
   void recoversTheSalvageThatTheDeletionOfAnObjectWithNewWritesHasErased() {
     String history = readHistory("test", "board/large");
     writeAfterLossOfHead();
-    backUpAndEraseSalvage();
+    listKeys("leases/").forEach(key -> deleteKey("test", key));
+    checkSuccess(runBackup("--allow-incomplete"));
+    listKeys("losses/").forEach(key -> deleteKey("test", key));
     deleteObject(LARGE_KEY);
 
-    checkSuccess(runRestore("test", "board/large", "--generation", "1"));
+    checkSuccess(runRestore("test", "board/large"));
 
     assertThat(readHistory("test", "board/large")).isEqualTo(history);
     checkWriteIsKept();
-    checkSuccess(runRestore("test", "board/large", "--generation", "1"));
+    checkSuccess(runRestore("test", "board/large"));
     assertThat(listKeys("losses/")).hasSize(1);
     checkSuccess(run("verify"));
-  }
-
-  @Test
-  void recoversNoSalvageThatWasErasedBeforeTheLatestGeneration() {
-    writeAfterLossOfHead();
-    backUpAndEraseSalvage();
-    checkSuccess(runBackup());
-    deleteObject(LARGE_KEY);
-
-    checkSuccess(runRestore("test", "board/large", "--generation", "1"));
-
-    assertThat(listKeys("losses/")).isEmpty();
-  }
-
-  @Test
-  void recoversNoSalvageOfALaterObjectOfTheSameName() {
-    deleteObject(LARGE_KEY);
-    appendValue("new");
-    writeSalvagedLog();
-    listKeys("members/").forEach(key -> deleteKey("test", key));
-    backUpAndEraseSalvage();
-    deleteObject(LARGE_KEY);
-
-    checkSuccess(runRestore("test", "board/large", "--generation", "1"));
-
-    assertThat(listKeys("losses/")).isEmpty();
-  }
-
-  private void backUpAndEraseSalvage() {
-    listKeys("leases/").forEach(key -> deleteKey("test", key));
-    checkSuccess(runBackup());
-    listKeys("losses/").forEach(key -> deleteKey("test", key));
   }
 
   private void writeAfterLossOfHead() {
