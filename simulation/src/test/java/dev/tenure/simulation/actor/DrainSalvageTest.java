@@ -221,12 +221,12 @@ class DrainSalvageTest {
 
   @Test
   void erasesPurgedWritesOnceADamagedHeadIsPutBack() {
-    checkErasureAfterHeadRepair(() -> {});
+    checkErasureAfterHeadRepair(1, () -> {});
   }
 
   @Test
   void erasesPurgedWritesIfTheDrainingNodeRestartsBeforeTheHeadIsPutBack() {
-    checkErasureAfterHeadRepair(
+    checkErasureAfterHeadRepair(3,
         () -> {
           List<SimulatedNode> nodes = objects.fleet.getReadyNodes();
           nodes.forEach(SimulatedNode::kill);
@@ -246,7 +246,19 @@ class DrainSalvageTest {
     assertThat(listSalvagedPositions()).as("the salvage of a lost head").doesNotContain(purged);
   }
 
-  private void checkErasureAfterHeadRepair(Runnable beforeRepair) {
+  @Test
+  void purgesTheSalvageOfAnObjectWithoutWrites() {
+    writeInNewEpoch("put secret 1");
+    killOwnerAndDrain(Map.of());
+    assertThat(objects.get(FIRST, "get").body()).isEmpty();
+
+    var purge = new ObjectCommand.Purge(new HistoryPoint.AtSequence(Long.MAX_VALUE));
+    assertThat(objects.executeCommand(FIRST, purge)).isInstanceOf(ObjectCommand.Done.class);
+
+    assertThat(listSalvagedPositions()).isEmpty();
+  }
+
+  private void checkErasureAfterHeadRepair(int closedLogCount, Runnable beforeRepair) {
     Position purged = writeInNewEpoch("put secret 1");
     writeInNewEpoch("clear;put a 1;purge");
     writeInNewEpoch("put b 2");
@@ -257,7 +269,7 @@ class DrainSalvageTest {
 
     beforeRepair.run();
     bucket.replaceKeys(HEAD_KEY, intactHead);
-    waitForDrain();
+    objects.waitUntil("the logs are drained", () -> objects.getEventCount("log_drained") >= closedLogCount);
 
     assertThat(listSalvagedPositions()).as("the salvage after the repair").isEmpty();
     assertThat(objects.get(FIRST, "get").body()).isEqualTo("a=1 b=2");

@@ -1,5 +1,10 @@
 package dev.tenure.simulation.actor;
 
+import dev.tenure.core.storage.history.LifecycleMarks;
+import dev.tenure.core.storage.history.HistoryReader;
+import dev.tenure.core.storage.state.WriteRecord;
+import dev.tenure.simulation.objects.BucketAccess;
+import dev.tenure.core.storage.history.History;
 import static dev.tenure.simulation.actor.ObjectFleet.FIRST;
 import static dev.tenure.simulation.actor.ObjectFleet.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -120,10 +125,13 @@ class KeptSalvageTest {
     assertThat(applySalvage(true)).isInstanceOf(ObjectCommand.Done.class);
     objects.runFor(Duration.ofSeconds(5));
 
-    // One record marks the writes as kept, and two apply those before the purge.
-    assertThat(objects.readHead(FIRST).manifest().getStart().sequence())
-        .as("the start of the history")
-        .isEqualTo(newer.sequence() + 3);
+    var history = new History(ObjectKey.of(FIRST), objects.readHead(FIRST).manifest());
+    long startSequence = history.manifest().getStart().sequence();
+    assertThat(startSequence).as("the start of the history").isGreaterThan(newer.sequence() + 1);
+    var access = new BucketAccess(objects.fleet.getBucket());
+    List<WriteRecord> retained =
+        access.read(callback -> new HistoryReader(access.store).readRecords(history, startSequence, 1 << 20, callback));
+    assertThat(retained.getFirst().operations()).anyMatch(LifecycleMarks::isErasureRequest);
   }
 
   @Test

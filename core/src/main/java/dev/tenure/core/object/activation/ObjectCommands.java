@@ -586,7 +586,7 @@ final class ObjectCommands<R extends ResidentObject> {
             PurgeLimits.findLimits(
                 host,
                 object,
-                point,
+                isWhole ? new HistoryPoint.AtTime(Long.MAX_VALUE) : point,
                 position,
                 request -> {
                   if (request.isEmpty()) {
