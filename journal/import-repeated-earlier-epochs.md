@@ -5,5 +5,7 @@
 - **Cause.** An export has no epoch table, so the import marks only the exported position's epoch as applied.
 - **Attempt.** The import also marked each earlier epoch through the salvaged write whose sequence precedes the next epoch's first one.
   That [hid kept writes](second-import-hid-kept-writes.md), and was undone.
-- **Open.** Positions cannot tell an exported write from a lost one. A fix needs the epoch table in the export.
-- **Tests.** `OldSalvageTest`, with two expected failures.
+- **Fix.** An export has its epoch table (`ExportedEpochs`), from which the import marks each salvaged epoch. A write from before that table,
+  or before the last epoch of an export without one, is listed as `UNKNOWN` and needs `--force`.
+- **Cost.** An exported object grows by about 70 bytes, and 10 for each of up to 128 epochs, by its layout.
+- **Tests.** `OldSalvageTest.doesNotRepeatAnEarlierEpochOfAnExport` and `refusesAnEarlierEpochIfTheExportHasNoEpochTable`.

@@ -6,5 +6,5 @@
 - **Cause.** The import took a salvaged write for the predecessor of the next epoch if its sequence was one lower. A recovery reuses the
   sequences of kept writes, so a long enough run of them always has such a write.
 - **Fix.** That inference is undone. The marks in an export show the fork after an import, but not after `restore-backup`, so no guard is complete.
-- **Cost.** [Salvage repeats earlier epochs of an export](import-repeated-earlier-epochs.md) again.
+- **Cost.** An export needs [its epoch table](import-repeated-earlier-epochs.md).
 - **Test.** `OldSalvageTest.appliesWritesThatWereKeptThroughTwoImports`.

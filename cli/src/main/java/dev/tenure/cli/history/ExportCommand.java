@@ -1,5 +1,6 @@
 package dev.tenure.cli.history;
 
+import dev.tenure.core.storage.history.ExportedEpochs;
 import static java.util.Objects.requireNonNull;
 
 import dev.tenure.api.Position;
@@ -220,7 +221,7 @@ public final class ExportCommand implements Callable<Integer> {
           }
           buffer.removeObject(object.history().objectKey());
           buffer.addObject(
-              new ExportedObject(requireNonNull(head.id()), state, appliedWork, omittedOutboxIds));
+              new ExportedObject(requireNonNull(head.id()), state, appliedWork, omittedOutboxIds, ExportedEpochs.create(object.history(), state.getPosition())));
           return true;
         });
   }

@@ -1,5 +1,6 @@
 package dev.tenure.cli.history;
 
+import dev.tenure.core.storage.history.ExportedEpochs;
 import dev.tenure.api.ObjectId;
 import dev.tenure.core.storage.state.AppliedWork;
 import dev.tenure.core.storage.state.StateView;
@@ -12,4 +13,4 @@ import java.util.Set;
  * @param omittedOutboxIds the outbox entries of {@code state} that the line does not have
  */
 record ExportedObject(
-    ObjectId id, StateView state, AppliedWork beforeDeletion, Set<Long> omittedOutboxIds) {}
+    ObjectId id, StateView state, AppliedWork beforeDeletion, Set<Long> omittedOutboxIds, ExportedEpochs epochs) {}

@@ -168,14 +168,14 @@ public final class ImportCommand implements Callable<Integer> {
     Predicate<WriteRecord.Stamp> isPurged = PurgeMarks.createPurgeFilter(source.batches());
     List<WriteRecord> writes = session.read(callback -> salvage.readObjectWrites(key, callback));
     long deletedEpoch = session.readHead(key).head().claim().deletedEpoch();
-    Source imported =
+    List<Long> epochs =
         writes.stream()
             .filter(write -> !isPurged.test(write.toStamp()))
-            .map(WriteRecord::position)
-            .filter(position -> position.epoch() > deletedEpoch)
-            .findFirst()
-            .map(position -> source.withSalvageFrom(position.epoch()))
-            .orElse(source);
+            .map(write -> write.position().epoch())
+            .filter(epoch -> epoch > deletedEpoch)
+            .distinct()
+            .toList();
+    Source imported = epochs.isEmpty() ? source : source.withSalvage(epochs);
     HistoryResult<Outcome> result =
         session.await(callback -> importer.importObject(imported, callback));
     if (result instanceof HistoryResult.Success<Outcome>(Outcome outcome)

@@ -1,5 +1,6 @@
 package dev.tenure.cli.history;
 
+import java.util.stream.Stream;
 import dev.tenure.api.ObjectId;
 import dev.tenure.cli.common.Output;
 import dev.tenure.core.object.model.AlarmRetry;
@@ -68,8 +69,8 @@ final class ObjectEncoder implements Closeable {
         this::writeOutboxEntry);
     writeUnlessEmpty(
         "hostState",
-        HostStateExport.createBatches(state, ObjectImporter.PRINCIPAL).stream()
-            .map(ObjectEncoder::removePins)
+        Stream.concat(HostStateExport.createBatches(state, ObjectImporter.PRINCIPAL).stream()
+            .map(ObjectEncoder::removePins), object.epochs().createBatch().stream())
             .iterator(),
         batch -> generator.writeBinary(ObjectParser.HOST_STATE_ENVELOPE.wrap(batch.encode())));
     if (!beforeDeletion.isEmpty()) {

@@ -1,5 +1,6 @@
 package dev.tenure.cli.history;
 
+import dev.tenure.core.storage.history.ExportedEpochs;
 import dev.tenure.api.ObjectId;
 import dev.tenure.api.Position;
 import dev.tenure.core.bucket.Envelope;
@@ -90,13 +91,16 @@ final class ObjectParser {
       batches.add(OperationBatch.decode(HOST_STATE_ENVELOPE.unwrap("\"hostState\"", stored)));
     }
     HostStateValidator.checkBatches(batches);
+    Position position = parsePosition(fields);
+    var epochs = ExportedEpochs.find(batches, position);
+    batches.removeIf(batch -> batch.operations().size() == 1 && ExportedEpochs.isTable(batch.operations().getFirst()));
     batches.addAll(OperationBatch.split(ObjectImporter.PRINCIPAL, operations));
     return new Source(
         id,
         fields.getInteger("schemaVersion", 1),
-        parsePosition(fields),
+        position,
         batches,
-        parseAppliedWork(node));
+        parseAppliedWork(node), epochs, Long.MAX_VALUE);
   }
 
   private static AppliedWork parseAppliedWork(JsonNode object) {

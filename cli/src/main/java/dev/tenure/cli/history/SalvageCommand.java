@@ -41,7 +41,7 @@ public final class SalvageCommand implements Callable<Integer> {
     /** It is in the history, or has been applied as a new write. */
     APPLIED,
     KEPT,
-    /** The object cannot be read. */
+    /** The object cannot be read, or an import may have applied the write. */
     UNKNOWN
   }
 
@@ -114,14 +114,14 @@ public final class SalvageCommand implements Callable<Integer> {
       return session.readObjectOrTombstone(key, object -> createItems(session, object, records));
     } catch (BucketSession.HistoryException e) {
       String name = id == null ? session.readObjectName(key) : id.toString();
-      Objects.requireNonNull(command).commandLine().getErr().println(name + ": " + e.getMessage());
+      printError(name + ": " + e.getMessage());
       return records.stream()
           .map(record -> new Item(name, Status.UNKNOWN, WriteView.create(record)))
           .toList();
     }
   }
 
-  private static List<Item> createItems(
+  private List<Item> createItems(
       BucketSession session, StoredObject object, List<WriteRecord> records) {
     if (object.head().equals(Head.ABSENT)) {
       throw new BucketSession.HistoryException(
@@ -141,13 +141,21 @@ public final class SalvageCommand implements Callable<Integer> {
           && !PurgeMarks.isPurged(state, record)) {
         boolean isApplied =
             !lostPositions.contains(position) || SalvageMarks.isApplied(state, record);
+        Status unapplied = SalvageMarks.isPossiblyImported(state, record) ? Status.UNKNOWN : Status.KEPT;
         items.add(
             new Item(
                 String.valueOf(object.head().id()),
-                isApplied ? Status.APPLIED : Status.KEPT,
+                isApplied ? Status.APPLIED : unapplied,
                 WriteView.create(record)));
       }
     }
+    if (items.stream().anyMatch(item -> item.status == Status.UNKNOWN)) {
+      printError(object.head().id() + ": the imported export does not say whether it has the UNKNOWN writes");
+    }
     return items;
+  }
+
+  private void printError(String message) {
+    Objects.requireNonNull(command).commandLine().getErr().println(message);
   }
 }

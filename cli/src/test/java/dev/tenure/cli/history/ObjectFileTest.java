@@ -1,5 +1,6 @@
 package dev.tenure.cli.history;
 
+import dev.tenure.core.storage.history.ExportedEpochs;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -218,6 +219,6 @@ class ObjectFileTest {
   }
 
   static ExportedObject createLine(ObjectId id, ObjectState state) {
-    return new ExportedObject(id, state, AppliedWork.NONE, Set.of());
+    return new ExportedObject(id, state, AppliedWork.NONE, Set.of(), ExportedEpochs.NONE);
   }
 }

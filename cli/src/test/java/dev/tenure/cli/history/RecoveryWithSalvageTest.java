@@ -104,6 +104,20 @@ class RecoveryWithSalvageTest extends BackupFixtureTest {
   }
 
   @Test
+  void listsAWriteAsUnknownIfAnExportWithoutEpochsMayHaveIt() throws IOException {
+    writeSalvagedLog();
+    listKeys("members/").forEach(key -> deleteKey("test", key));
+    deleteKey("test", HEAD_KEY);
+    String line = "{\"position\":\"2.3\"," + createLine("large", "new").substring(1);
+    checkSuccess(run("import", Files.writeString(directory.resolve("large.jsonl"), line).toString()));
+
+    Result result = run("salvage");
+
+    assertThat(result.output()).startsWith("UNKNOWN board/large  " + SALVAGED);
+    checkFailure(result, "does not say whether it has");
+  }
+
+  @Test
   void listsTheLossOfADamagedHead() throws IOException, InterruptedException {
     putObject(HEAD_KEY, new byte[20]);
     var report = new LossReport(LARGE_KEY.toString(), new Position(1, 0), Position.START, 1);

@@ -1,5 +1,7 @@
 package dev.tenure.simulation.actor;
 
+import dev.tenure.core.storage.history.History;
+import dev.tenure.core.storage.history.ExportedEpochs;
 import static dev.tenure.simulation.actor.ObjectFleet.FIRST;
 import static dev.tenure.simulation.actor.SalvageSegments.createRecord;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -184,15 +186,17 @@ class OldSalvageTest {
   }
 
   @Test
-  @ExpectedFailure(message = "a=112")
   void doesNotRepeatAnEarlierEpochOfAnExport() {
     ObjectFleet objects = startFleet(Duration.ofMillis(300), null);
     Position first = objects.request(FIRST, "POST", "append a 1", null, null).position();
     waitForRelease(objects);
     Position exported = objects.request(FIRST, "POST", "put b 1", null, null).position();
     objects.request(FIRST, "POST", "append a 2", null, null);
+    var history = new History(ObjectKey.of(FIRST), objects.readHead(FIRST).manifest());
     loseHead(objects);
-    importValue(objects, exported, first.epoch());
+    objects.importObject(
+        createSource(exported, ExportedEpochs.create(history, exported), new Operation.Put("a", ObjectFleet.toBytes("1")))
+            .withSalvage(List.of(first.epoch(), exported.epoch())));
 
     assertThat(applySalvage(objects, false)).isInstanceOf(ObjectCommand.Done.class);
 
@@ -200,15 +204,17 @@ class OldSalvageTest {
   }
 
   @Test
-  @ExpectedFailure(message = "a=11")
-  void doesNotRepeatAnEarlierEpochIfTheExportedEpochIsNotSalvaged() {
+  void refusesAnEarlierEpochIfTheExportHasNoEpochTable() {
     ObjectFleet objects = startFleet(Duration.ofMillis(300), null);
     Position first = objects.request(FIRST, "POST", "append a 1", null, null).position();
     Position exported = new Position(first.epoch() + 1, first.sequence() + 1);
     loseHead(objects);
     importValue(objects, exported, first.epoch());
 
-    applySalvage(objects, false);
+    assertThat(applySalvage(objects, false))
+        .isInstanceOfSatisfying(
+            ObjectCommand.Failed.class,
+            failed -> assertThat(failed.error().message()).contains("may be in the imported state"));
 
     assertThat(objects.get(FIRST, "get").body()).isEqualTo("a=1");
   }
@@ -305,11 +311,12 @@ class OldSalvageTest {
 
   private static void importOperation(
       ObjectFleet objects, Position exported, long salvagedEpoch, Operation operation) {
+    objects.importObject(createSource(exported, ExportedEpochs.NONE, operation).withSalvage(List.of(salvagedEpoch)));
+  }
+
+  private static ObjectImporter.Source createSource(Position exported, ExportedEpochs epochs, Operation operation) {
     var batch = new OperationBatch(ObjectImporter.PRINCIPAL, List.of(operation));
-    var source =
-        new ObjectImporter.Source(FIRST, 1, exported, List.of(batch), AppliedWork.NONE)
-            .withSalvageFrom(salvagedEpoch);
-    objects.importObject(source);
+    return new ObjectImporter.Source(FIRST, 1, exported, List.of(batch), AppliedWork.NONE, epochs, Long.MAX_VALUE);
   }
 
   private static void waitForRelease(ObjectFleet objects) {

@@ -240,6 +240,9 @@ final class SalvageEdit implements StateEdit {
   }
 
   private Optional<String> findForcibleConflict(StateView state, WriteRecord record) {
+    if (SalvageMarks.isPossiblyImported(state, record)) {
+      return Optional.of("may be in the imported state, whose export does not list its epoch");
+    }
     if (record.schemaVersion() != selectSchemaVersion(state, record)
         && record.operations().stream().anyMatch(Operation.KeyOperation.class::isInstance)) {
       return Optional.of(

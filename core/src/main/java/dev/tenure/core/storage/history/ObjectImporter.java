@@ -9,8 +9,10 @@ import dev.tenure.core.model.ObjectKey;
 import dev.tenure.core.storage.history.HistoryResult.Success;
 import dev.tenure.core.storage.state.AppliedWork;
 import dev.tenure.core.storage.state.ObjectState;
+import dev.tenure.core.storage.state.Operation;
 import dev.tenure.core.storage.state.OperationBatch;
 import dev.tenure.core.storage.state.WriteRecord;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
@@ -42,6 +44,7 @@ public final class ObjectImporter {
       Position exportedPosition,
       List<OperationBatch> batches,
       AppliedWork appliedWork,
+      ExportedEpochs epochs,
       long firstSalvagedEpoch) {
     public Source(
         ObjectId id,
@@ -49,25 +52,47 @@ public final class ObjectImporter {
         Position exportedPosition,
         List<OperationBatch> batches,
         AppliedWork appliedWork) {
-      this(id, schemaVersion, exportedPosition, batches, appliedWork, Long.MAX_VALUE);
+      this(
+          id,
+          schemaVersion,
+          exportedPosition,
+          batches,
+          appliedWork,
+          ExportedEpochs.NONE,
+          Long.MAX_VALUE);
     }
 
     /**
-     * Keeps the salvaged writes from {@code epoch} on. Those that the export has in its last epoch
-     * count as applied.
+     * Keeps the salvaged writes of {@code salvagedEpochs}, which ascend. Those that the export has
+     * count as applied, and those that it may have as unknown.
      */
-    public Source withSalvageFrom(long epoch) {
+    public Source withSalvage(List<Long> salvagedEpochs) {
       var state = new ObjectState();
       createRecords(this, new Position(1, 1), 0).forEach(state::apply);
-      var marks =
-          new OperationBatch(PRINCIPAL, SalvageMarks.createAppliedMarks(state, exportedPosition));
+      var operations = new ArrayList<Operation>();
+      Position firstKnown = epochs.getFirstKnownPosition(exportedPosition);
+      for (long epoch : salvagedEpochs) {
+        if (epoch < firstKnown.epoch() && firstKnown.sequence() > 1) {
+          operations.addAll(
+              SalvageMarks.createUnknownMarks(
+                  state, new Position(epoch, firstKnown.sequence() - 1)));
+        } else if (epoch < exportedPosition.epoch()) {
+          operations.addAll(
+              SalvageMarks.createAppliedMarks(
+                  state, new Position(epoch, epochs.findLastSequence(epoch, exportedPosition))));
+        }
+      }
+      // The last operation makes the exported position the origin of the import.
+      operations.addAll(SalvageMarks.createAppliedMarks(state, exportedPosition));
+      var marks = new OperationBatch(PRINCIPAL, operations);
       return new Source(
           id,
           schemaVersion,
           exportedPosition,
           Stream.concat(batches.stream(), Stream.of(marks)).toList(),
           appliedWork,
-          epoch);
+          epochs,
+          salvagedEpochs.getFirst());
     }
 
     public long getByteCount() {

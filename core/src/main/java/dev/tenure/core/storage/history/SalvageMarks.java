@@ -21,6 +21,7 @@ public final class SalvageMarks {
   static final String KEPT_SUFFIX = "/kept";
   private static final String UNDELIVERED_SUFFIX = "/undelivered";
   private static final String UNAPPLIED_SUFFIX = "/unapplied";
+  private static final String UNKNOWN_SUFFIX = "/unknown";
 
   private final String deliveredKey;
   private final SequenceRanges delivered;
@@ -50,6 +51,13 @@ public final class SalvageMarks {
     return new SalvageMarks(state, position.epoch())
             .applied.containsRange(position.sequence(), position.sequence())
         || isRepeat(state, record);
+  }
+
+  /** Whether an import may have applied {@code record}, and its export did not say so. */
+  public static boolean isPossiblyImported(StateView state, WriteRecord record) {
+    Position position = record.position();
+    return position.sequence() <= getSequence(state, PREFIX + position.epoch() + UNKNOWN_SUFFIX, 0)
+        && !isApplied(state, record);
   }
 
   /** Whether salvage wrote the lost {@code record}, and has handled its origin again since. */
@@ -95,6 +103,17 @@ public final class SalvageMarks {
       marks.store(state, operations::add);
     }
     return operations;
+  }
+
+  /**
+   * Returns the operations that mark the writes of its epoch through {@code last} as possibly
+   * imported; none if the exported {@code state} has marks of that epoch.
+   */
+  static List<Operation> createUnknownMarks(StateView state, Position last) {
+    String key = PREFIX + last.epoch();
+    return state.getSystemValue(key) != null || state.getSystemValue(key + UNKNOWN_SUFFIX) != null
+        ? List.of()
+        : List.of(new Operation.SystemPut(key + UNKNOWN_SUFFIX, encodeSequence(last.sequence())));
   }
 
   public boolean isDelivered(long sequence) {
