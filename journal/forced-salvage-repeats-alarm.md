@@ -6,5 +6,7 @@
 - **Cause.** `--force` makes `SalvageConflicts` skip the expired history, so `NewerChanges.isFiredAgain` misses the second run.
 - **Attempt.** If history was skipped, an alarm that was no longer due counted as fired again. But the state looks the same if a request
   deleted or moved the overdue alarm before its second run. The only run was then skipped and listed as applied. That is lost data, so the change was undone.
-- **Open.** Telling the two apart needs a record of each alarm's runs that outlives the retention.
-- **Tests.** `OldSalvageTest`, with three expected failures. `appliesTheLostRunOfAnAlarmWhoseDeletionHasExpired` fails with the attempt.
+- **Fix.** Such a run is neither applied nor marked. It stays `KEPT`, and the command names it and exits with 1. A run whose alarm was set by a write
+  that the same command applies cannot have been repeated, and is applied.
+- **Cost.** If the alarm was deleted before a second run, no command applies the only run. `salvage --json` prints its operations.
+- **Tests.** `OldSalvageTest`. `keepsTheLostRunOfAnAlarmWhoseDeletionHasExpired` fails with the attempt.

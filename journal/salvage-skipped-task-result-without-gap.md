@@ -7,8 +7,9 @@
   sequence, and `restore-backup` writes no salvage marks, so every write seemed to follow a gap.
 - **Fix.** `SalvageEdit` takes the surviving sequence from the epoch table, and from the history itself if the loss is older than that table.
 - **Cost.** One more search of the history for each such epoch.
-- **Open.** A result is still skipped if its epoch follows another with lost writes. Consecutive sequences do not show that the later epoch
+- **Second fix.** A result was still skipped and listed as applied if its epoch follows another with lost writes. Consecutive sequences do not show that the later epoch
   continued those writes: it may have started without them, and its own first writes may be missing. The result names only an outbox id,
   so applying it could remove an unrelated message. Skipping it only runs the task again. By reading, the same holds for a result in a
   later epoch than an imported export's, and for an undeclared loss that is older than both the table and the retention.
-- **Tests.** `SalvageEditTest`; `SalvagedTaskResultTest`, with an expected failure.
+  `salvage --apply` now refuses such a result. With `--force` it applies the other writes, keeps the result, and exits with 1.
+- **Tests.** `SalvageEditTest`; `SalvagedTaskResultTest`.

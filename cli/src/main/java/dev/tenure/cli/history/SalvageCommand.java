@@ -86,7 +86,7 @@ public final class SalvageCommand implements Callable<Integer> {
     }
   }
 
-  /** Returns the exit code, which is 1 if an object cannot be read. */
+  /** Returns the exit code, which is 1 if a write is unknown, or is still kept after --apply. */
   private int listWrites(BucketSession session) {
     int exitCode = 0;
     try (Output.Listing listing = output.startListing()) {
@@ -101,6 +101,11 @@ public final class SalvageCommand implements Callable<Integer> {
           listing.add(
               item, "%-7s %s  %s".formatted(item.status, item.object, item.write.describe()));
           if (item.status == Status.UNKNOWN) {
+            exitCode = 1;
+          } else if (appliesWrites && item.status == Status.KEPT) {
+            printError(
+                "%s: the write %s is not applied, because its alarm or task may have run again"
+                    .formatted(item.object, item.write.position()));
             exitCode = 1;
           }
         }

@@ -73,7 +73,6 @@ class OldSalvageTest {
   }
 
   @Test
-  @ExpectedFailure(message = "f=xx")
   void skipsTheLostRunOfAnAlarmWhoseSecondRunHasExpired() {
     ObjectFleet objects = startFleet(Duration.ofSeconds(20), Duration.ofSeconds(30));
     objects.post(FIRST, "alarm charge 4");
@@ -86,7 +85,6 @@ class OldSalvageTest {
   }
 
   @Test
-  @ExpectedFailure(message = "f=xx")
   void keepsAnAlarmThatWasSetAfterAnExpiredSecondRun() {
     ObjectFleet objects = startFleet(Duration.ofSeconds(20), Duration.ofSeconds(30));
     objects.post(FIRST, "alarm charge 4");
@@ -115,20 +113,23 @@ class OldSalvageTest {
     assertThat(objects.get(FIRST, "get").body()).isEqualTo("b=2 f=x");
   }
 
+  /** The state is the same as after an expired second run. */
   @Test
-  void appliesTheLostRunOfAnAlarmWhoseDeletionHasExpired() {
+  void keepsTheLostRunOfAnAlarmWhoseDeletionHasExpired() {
     ObjectFleet objects = importDueAlarm(Duration.ofSeconds(20));
     assertThat(objects.post(FIRST, "cancel charge;get").body()).isEmpty();
     expireHistory(objects);
 
     assertThat(applySalvage(objects, true)).isInstanceOf(ObjectCommand.Done.class);
 
-    assertThat(objects.get(FIRST, "get").body()).isEqualTo("a=1 b=2 f=x");
+    assertThat(objects.get(FIRST, "get").body()).isEqualTo("a=1 b=2");
+    assertThat(SalvageSegments.listKeptRecords(objects))
+        .singleElement()
+        .satisfies(run -> assertThat(run.operations()).startsWith(new Operation.DeleteAlarm("charge")));
   }
 
   /** The alarm fires in a new epoch, which no marks link to the export. */
   @Test
-  @ExpectedFailure(message = "f=xx")
   void skipsTheLostRunAfterAGapIfTheSecondRunHasExpired() {
     ObjectFleet objects = importDueAlarm(Duration.ofMillis(300));
     expireHistory(objects);

@@ -1,5 +1,11 @@
 package dev.tenure.simulation.actor;
 
+import dev.tenure.core.storage.history.SalvageMarks;
+import dev.tenure.core.storage.history.SalvageStore;
+import dev.tenure.core.storage.history.HistoryReader;
+import dev.tenure.core.storage.state.ObjectState;
+import dev.tenure.core.storage.history.History;
+import dev.tenure.simulation.objects.BucketAccess;
 import static dev.tenure.simulation.actor.ObjectFleet.FIRST;
 
 import dev.tenure.api.Position;
@@ -15,7 +21,7 @@ import dev.tenure.wire.ByteWriter;
 import java.util.List;
 import java.util.UUID;
 
-/** Stores salvaged records of {@link ObjectFleet#FIRST} that were never delivered to it. */
+/** Stores and reads the salvaged records of {@link ObjectFleet#FIRST} in the bucket. */
 final class SalvageSegments {
   private SalvageSegments() {}
 
@@ -28,6 +34,16 @@ final class SalvageSegments {
     var log = new IncarnationId(new UUID(1, 1));
     byte[] segment = new Segment(log, 0, Segment.Kind.DATA, entries).encode();
     objects.fleet.getBucket().put("losses/" + log + "/salvage-0-1", null, segment);
+  }
+
+  /** Returns the salvaged records that the state in the head does not mark as applied. */
+  static List<WriteRecord> listKeptRecords(ObjectFleet objects) {
+    ObjectKey key = ObjectKey.of(FIRST);
+    var access = new BucketAccess(objects.fleet.getBucket());
+    var history = new History(key, objects.readHead(FIRST).manifest());
+    ObjectState state = access.read(callback -> new HistoryReader(access.store).readLatestState(history, callback));
+    List<WriteRecord> records = access.read(callback -> new SalvageStore(access.store).readObjectWrites(key, callback));
+    return records.stream().filter(record -> !SalvageMarks.isApplied(state, record)).toList();
   }
 
   static WriteRecord createRecord(Position position, Operation... operations) {

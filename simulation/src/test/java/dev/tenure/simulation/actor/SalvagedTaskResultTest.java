@@ -54,20 +54,30 @@ class SalvagedTaskResultTest {
   }
 
   @Test
-  @ExpectedFailure(message = "result=1")
-  void appliesTheResultOfATaskFromAnEarlierLostEpoch() {
+  void keepsTheResultOfATaskFromAnEarlierLostEpoch() {
     Position surviving = objects.post(FIRST, "put b 0").position();
     objects.restartOwner(FIRST);
     objects.post(FIRST, "put b 1");
     var task = new OutboxEntry.OutsideTask(TASK_ENTRY_ID, new UUID(0, 1), "job", new byte[0]);
 
-    applySalvage(
+    var resultPosition = new Position(surviving.epoch() + 1, surviving.sequence() + 2);
+    SalvageSegments.storeRecords(
+        objects,
         createRecord(
             new Position(surviving.epoch(), surviving.sequence() + 1),
             new Operation.AddOutboxEntry(TASK_ENTRY_ID, task.encode())),
-        createResult(new Position(surviving.epoch() + 1, surviving.sequence() + 2)));
+        createResult(resultPosition));
 
-    assertThat(objects.get(FIRST, "get").body()).isEqualTo("b=1 result=1");
+    assertThat(objects.executeCommand(FIRST, new ObjectCommand.ApplySalvage(false)))
+        .isInstanceOfSatisfying(
+            ObjectCommand.Failed.class,
+            failed -> assertThat(failed.error().message()).contains("cannot be identified"));
+    assertThat(SalvageSegments.listKeptRecords(objects)).hasSize(2);
+    assertThat(objects.executeCommand(FIRST, new ObjectCommand.ApplySalvage(true)))
+        .isInstanceOf(ObjectCommand.Done.class);
+
+    assertThat(objects.get(FIRST, "get").body()).isEqualTo("b=1");
+    assertThat(SalvageSegments.listKeptRecords(objects)).map(WriteRecord::position).containsExactly(resultPosition);
   }
 
   private void applySalvage(WriteRecord... records) {

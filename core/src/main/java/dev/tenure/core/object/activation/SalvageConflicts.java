@@ -56,6 +56,7 @@ final class SalvageConflicts {
   private final Position firstPosition;
   private final boolean skipsExpiredHistory;
   private long scannedSequence = Long.MAX_VALUE;
+  private boolean hasSkippedHistory;
 
   /** The last record of an import that has followed the loss, or null. */
   private @Nullable WriteRecord importEnd;
@@ -92,6 +93,7 @@ final class SalvageConflicts {
                 }
               }));
     } else if (scannedSequence < object.getLastPosition().sequence()) {
+      hasSkippedHistory |= skipsExpiredHistory && object.getStartSequence() > scannedSequence;
       object.readRecords(
           Math.max(scannedSequence, skipsExpiredHistory ? object.getStartSequence() : 0),
           PAGE_BYTES,
@@ -115,6 +117,11 @@ final class SalvageConflicts {
     return changes.hasPinConflict(lost)
         ? Optional.of("the pins")
         : Optional.ofNullable(conflictsByPosition.get(lost.position()));
+  }
+
+  /** Whether a part of the history since the loss had expired, so that it was not searched. */
+  boolean hasSkippedHistory() {
+    return hasSkippedHistory;
   }
 
   NewerChanges getChanges() {

@@ -1,5 +1,8 @@
 package dev.tenure.core.object.activation;
 
+import dev.tenure.core.object.model.NewerChanges;
+import java.util.Set;
+import java.util.HashSet;
 import dev.tenure.api.Position;
 import dev.tenure.core.object.model.PurgeMarks;
 import dev.tenure.core.object.model.SalvageReplay;
@@ -123,8 +126,9 @@ final class SalvageEdit implements StateEdit {
     if (refusal.isPresent()) {
       return rollback.iterator();
     }
+    var lostAlarmNames = new HashSet<String>();
     for (WriteRecord record : records) {
-      if (!isKept(state, record)) {
+      if (!isKept(state, record) || mayRepeatExpiredRun(state, record, lostAlarmNames)) {
         continue;
       }
       refusal =
@@ -227,7 +231,35 @@ final class SalvageEdit implements StateEdit {
     return Optional.empty();
   }
 
+  /**
+   * Whether {@code record} is the run of an alarm that may have fired again in the expired history.
+   * It then stays kept.
+   *
+   * @param lostAlarmNames the alarms that only earlier records of this edit have set; this adds
+   *     those of {@code record}
+   */
+  private boolean mayRepeatExpiredRun(StateView state, WriteRecord record, Set<String> lostAlarmNames) {
+    if (!conflicts.hasSkippedHistory() || SalvageReplay.isRepeated(state, beforeDeletion, conflicts.getChanges(), record)) {
+      return false;
+    }
+    String firedName = NewerChanges.findFiredAlarm(record);
+    if (firedName != null && !lostAlarmNames.remove(firedName)) {
+      return true;
+    }
+    for (Operation operation : record.operations()) {
+      if (operation instanceof Operation.SetAlarm alarm && !NewerChanges.isRetry(alarm)) {
+        lostAlarmNames.add(alarm.name());
+      }
+    }
+    return false;
+  }
+
   private Optional<String> findConflict(StateView state, WriteRecord record) {
+    if (SalvageReplay.isUnmatchedResult(state, record, findSurvivingSequence(record.position()))) {
+      return isForced
+          ? Optional.empty()
+          : Optional.of("is the result of a task that cannot be identified; --force keeps it and applies the others");
+    }
     if (SalvageReplay.isRepeated(state, beforeDeletion, conflicts.getChanges(), record)) {
       return Optional.empty();
     }

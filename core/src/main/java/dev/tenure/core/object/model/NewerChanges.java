@@ -146,7 +146,8 @@ public final class NewerChanges {
         && SalvageStore.WRITE_ORDER.compare(change, SalvageOrigin.getOriginalPosition(record)) > 0;
   }
 
-  private static @Nullable String findFiredAlarm(WriteRecord record) {
+  /** Returns the name of the alarm whose run wrote {@code record}, or null. */
+  public static @Nullable String findFiredAlarm(WriteRecord record) {
     return record.principal().equals(Principal.SYSTEM.name())
             && !record.operations().isEmpty()
             && record.operations().getFirst() instanceof Operation.DeleteAlarm(String name)
@@ -163,7 +164,7 @@ public final class NewerChanges {
   }
 
   /** Only an alarm whose handler has failed has a payload. */
-  private static boolean isRetry(Operation operation) {
+  public static boolean isRetry(Operation operation) {
     return operation instanceof Operation.SetAlarm alarm && alarm.payload().length > 0;
   }
 

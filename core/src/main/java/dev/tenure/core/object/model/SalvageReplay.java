@@ -88,14 +88,43 @@ public record SalvageReplay(
         && (range.endKey() == null || key.compareTo(range.endKey()) < 0);
   }
 
-  /** Writes the operations, unless the record {@link #isRepeated}, and then the marks. */
-  public void writeOperations(long survivingSequence) {
+  /**
+   * Whether {@code record} applied the result of a task that a gap keeps from being identified. The
+   * task may have run again, may be pending under any id, or may be lost.
+   */
+  public static boolean isUnmatchedResult(StateView state, WriteRecord record, long survivingSequence) {
+    return followsGap(state, record, survivingSequence)
+        && removesUnmappedOutboxEntry(state, record)
+        && record.operations().stream().anyMatch(SalvageReplay::isHandlerEffect)
+        && !SalvageMarks.isApplied(state, record);
+  }
+
+  private static boolean isHandlerEffect(Operation operation) {
+    return switch (operation) {
+      case Operation.RemoveOutboxEntry _, Operation.SystemDelete _ -> false;
+      case Operation.SystemPut put -> put.key().equals(Pins.KEY) || LifecycleMarks.isErasureRequest(put);
+      default -> true;
+    };
+  }
+
+  private static boolean followsGap(StateView state, WriteRecord record, long survivingSequence) {
     Position position = record.position();
-    boolean followsGap =
-        !new SalvageMarks(state, position.epoch())
-            .isRangeApplied(survivingSequence + 1, position.sequence() - 1);
+    return !new SalvageMarks(state, position.epoch())
+        .isRangeApplied(survivingSequence + 1, position.sequence() - 1);
+  }
+
+  /**
+   * Writes the operations, unless the record {@link #isRepeated}, and then the marks. One that {@link
+   * #isUnmatchedResult} is marked as kept.
+   */
+  public void writeOperations(long survivingSequence) {
+    if (isUnmatchedResult(state, record, survivingSequence)) {
+      SalvageMarks.writeMarks(state, List.of(SalvageOrigin.create(List.of(record), false)), survivingSequence, transaction);
+      return;
+    }
+    boolean followsGap = followsGap(state, record, survivingSequence);
     if (isRepeated(state, beforeDeletion, changes, record)
-        || (followsGap && removesUnmappedOutboxEntry())) {
+        || (followsGap && removesUnmappedOutboxEntry(state, record))) {
       if (CopyMarks.hasPartialCopy(state)) {
         CopyMarks.ROLLBACK.forEach(transaction);
       }
@@ -118,7 +147,7 @@ public record SalvageReplay(
    * After a gap, such an id may be of an addition in the gap, and now of an unrelated entry. If it
    * is the right entry, it stays pending, and its delivery or task runs again.
    */
-  private boolean removesUnmappedOutboxEntry() {
+  private static boolean removesUnmappedOutboxEntry(StateView state, WriteRecord record) {
     return record.operations().stream()
         .anyMatch(
             operation ->
