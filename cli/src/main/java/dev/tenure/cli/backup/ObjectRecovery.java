@@ -1,8 +1,5 @@
 package dev.tenure.cli.backup;
 
-import java.util.concurrent.atomic.AtomicReference;
-import java.util.stream.Collectors;
-import dev.tenure.core.storage.state.WriteRecord;
 import static java.util.Objects.requireNonNull;
 
 import dev.tenure.api.Position;
@@ -32,14 +29,17 @@ import dev.tenure.core.storage.history.StoredHead;
 import dev.tenure.core.storage.history.WakeUpEntry;
 import dev.tenure.core.storage.state.ObjectState;
 import dev.tenure.core.storage.state.StateSnapshot;
+import dev.tenure.core.storage.state.WriteRecord;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -148,7 +148,8 @@ final class ObjectRecovery {
   /** Returns a test for the salvaged writes that are not obsolete, and not in {@code salvage}. */
   Predicate<WriteRecord.Stamp> readMissingFilter(SalvageStore salvage) {
     List<WriteRecord> stored = target.read(callback -> salvage.readObjectWrites(key, callback));
-    Set<Position> positions = stored.stream().map(WriteRecord::position).collect(Collectors.toSet());
+    Set<Position> positions =
+        stored.stream().map(WriteRecord::position).collect(Collectors.toSet());
     return readObsoleteFilter().or(write -> positions.contains(write.position())).negate();
   }
 
@@ -161,7 +162,8 @@ final class ObjectRecovery {
     visitBackedUpHead(
         backedUp -> {
           var history = new History(key, backedUp.manifest());
-          Predicate<WriteRecord.Stamp> isPurged = PurgeMarks.createPurgeFilter(source.readLatestState(history));
+          Predicate<WriteRecord.Stamp> isPurged =
+              PurgeMarks.createPurgeFilter(source.readLatestState(history));
           filter.set(isPurged.or(write -> history.isKnownToContain(write.position())));
         });
     return requireNonNull(filter.get());
@@ -257,7 +259,8 @@ final class ObjectRecovery {
     baseRevision = Math.max(blobRevision, Math.max(head.revision(), backedUp.revision()));
     if (head.claim().deletedEpoch() > backedUp.claim().deletedEpoch()) {
       // Only the witness will show this deletion to a drain.
-      target.runOperation(onDone -> HeadWitness.of(head).store(target.getBucketClient(), key, onDone));
+      target.runOperation(
+          onDone -> HeadWitness.of(head).store(target.getBucketClient(), key, onDone));
     }
     HeadWitness witness = target.readWitness(key);
     long lastEpoch = Math.max(head.epoch(), witness.epoch());

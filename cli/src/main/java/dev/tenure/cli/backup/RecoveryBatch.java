@@ -1,6 +1,5 @@
 package dev.tenure.cli.backup;
 
-import java.util.stream.Collectors;
 import dev.tenure.api.ObjectId;
 import dev.tenure.cli.common.BucketSession;
 import dev.tenure.cli.common.Output;
@@ -22,6 +21,7 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**

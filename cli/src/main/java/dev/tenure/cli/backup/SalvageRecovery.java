@@ -1,20 +1,17 @@
 package dev.tenure.cli.backup;
 
-import dev.tenure.core.model.IncarnationId;
-import dev.tenure.cli.scan.ObjectScan;
-import dev.tenure.core.storage.history.SalvageStore;
-import dev.tenure.api.Position;
 import dev.tenure.cli.common.BucketSession;
+import dev.tenure.cli.scan.ObjectScan;
 import dev.tenure.core.cluster.recovery.LossRecord;
 import dev.tenure.core.cluster.recovery.SalvageIndex;
 import dev.tenure.core.log.RecordIndex;
 import dev.tenure.core.log.segment.Segment;
+import dev.tenure.core.model.IncarnationId;
 import dev.tenure.core.model.ObjectKey;
+import dev.tenure.core.storage.history.SalvageStore;
 import dev.tenure.core.storage.state.WriteRecord;
 import java.util.HashMap;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.UUID;
 import java.util.function.Predicate;
 

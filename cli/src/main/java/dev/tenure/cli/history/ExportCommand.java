@@ -1,6 +1,5 @@
 package dev.tenure.cli.history;
 
-import dev.tenure.core.storage.history.ExportedEpochs;
 import static java.util.Objects.requireNonNull;
 
 import dev.tenure.api.Position;
@@ -12,6 +11,7 @@ import dev.tenure.cli.scan.MemoryBudget;
 import dev.tenure.cli.scan.ObjectScan;
 import dev.tenure.core.log.segment.SegmentReader;
 import dev.tenure.core.storage.history.BucketHistories.StoredObject;
+import dev.tenure.core.storage.history.ExportedEpochs;
 import dev.tenure.core.storage.history.Head;
 import dev.tenure.core.storage.history.HistoryPoint;
 import dev.tenure.core.storage.state.AppliedWork;
@@ -221,7 +221,12 @@ public final class ExportCommand implements Callable<Integer> {
           }
           buffer.removeObject(object.history().objectKey());
           buffer.addObject(
-              new ExportedObject(requireNonNull(head.id()), state, appliedWork, omittedOutboxIds, ExportedEpochs.create(object.history(), state.getPosition())));
+              new ExportedObject(
+                  requireNonNull(head.id()),
+                  state,
+                  appliedWork,
+                  omittedOutboxIds,
+                  ExportedEpochs.create(object.history(), state.getPosition())));
           return true;
         });
   }

@@ -1,7 +1,7 @@
 package dev.tenure.cli.history;
 
-import dev.tenure.core.storage.history.ExportedEpochs;
 import dev.tenure.api.ObjectId;
+import dev.tenure.core.storage.history.ExportedEpochs;
 import dev.tenure.core.storage.state.AppliedWork;
 import dev.tenure.core.storage.state.StateView;
 import java.util.Set;
@@ -13,4 +13,8 @@ import java.util.Set;
  * @param omittedOutboxIds the outbox entries of {@code state} that the line does not have
  */
 record ExportedObject(
-    ObjectId id, StateView state, AppliedWork beforeDeletion, Set<Long> omittedOutboxIds, ExportedEpochs epochs) {}
+    ObjectId id,
+    StateView state,
+    AppliedWork beforeDeletion,
+    Set<Long> omittedOutboxIds,
+    ExportedEpochs epochs) {}

@@ -2,7 +2,6 @@ package dev.tenure.cli.history;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.tenure.api.Position;
 import dev.tenure.cli.common.BucketSession;
 import dev.tenure.cli.common.Output;
 import dev.tenure.cli.scan.ConsistentCut;

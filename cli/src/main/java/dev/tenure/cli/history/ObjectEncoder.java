@@ -1,6 +1,5 @@
 package dev.tenure.cli.history;
 
-import java.util.stream.Stream;
 import dev.tenure.api.ObjectId;
 import dev.tenure.cli.common.Output;
 import dev.tenure.core.object.model.AlarmRetry;
@@ -22,6 +21,7 @@ import java.util.Iterator;
 import java.util.Spliterator;
 import java.util.Spliterators;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import java.util.stream.StreamSupport;
 import tools.jackson.core.JsonGenerator;
 import tools.jackson.core.StreamWriteFeature;
@@ -69,8 +69,10 @@ final class ObjectEncoder implements Closeable {
         this::writeOutboxEntry);
     writeUnlessEmpty(
         "hostState",
-        Stream.concat(HostStateExport.createBatches(state, ObjectImporter.PRINCIPAL).stream()
-            .map(ObjectEncoder::removePins), object.epochs().createBatch().stream())
+        Stream.concat(
+                HostStateExport.createBatches(state, ObjectImporter.PRINCIPAL).stream()
+                    .map(ObjectEncoder::removePins),
+                object.epochs().createBatch().stream())
             .iterator(),
         batch -> generator.writeBinary(ObjectParser.HOST_STATE_ENVELOPE.wrap(batch.encode())));
     if (!beforeDeletion.isEmpty()) {

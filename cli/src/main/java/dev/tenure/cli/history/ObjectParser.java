@@ -1,11 +1,11 @@
 package dev.tenure.cli.history;
 
-import dev.tenure.core.storage.history.ExportedEpochs;
 import dev.tenure.api.ObjectId;
 import dev.tenure.api.Position;
 import dev.tenure.core.bucket.Envelope;
 import dev.tenure.core.object.model.AlarmRetry;
 import dev.tenure.core.object.model.OutboxEntry;
+import dev.tenure.core.storage.history.ExportedEpochs;
 import dev.tenure.core.storage.history.ObjectImporter;
 import dev.tenure.core.storage.history.ObjectImporter.Source;
 import dev.tenure.core.storage.history.WakeUpEntry;
@@ -93,14 +93,19 @@ final class ObjectParser {
     HostStateValidator.checkBatches(batches);
     Position position = parsePosition(fields);
     var epochs = ExportedEpochs.find(batches, position);
-    batches.removeIf(batch -> batch.operations().size() == 1 && ExportedEpochs.isTable(batch.operations().getFirst()));
+    batches.removeIf(
+        batch ->
+            batch.operations().size() == 1
+                && ExportedEpochs.isTable(batch.operations().getFirst()));
     batches.addAll(OperationBatch.split(ObjectImporter.PRINCIPAL, operations));
     return new Source(
         id,
         fields.getInteger("schemaVersion", 1),
         position,
         batches,
-        parseAppliedWork(node), epochs, Long.MAX_VALUE);
+        parseAppliedWork(node),
+        epochs,
+        Long.MAX_VALUE);
   }
 
   private static AppliedWork parseAppliedWork(JsonNode object) {

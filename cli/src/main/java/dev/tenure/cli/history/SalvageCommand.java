@@ -146,7 +146,8 @@ public final class SalvageCommand implements Callable<Integer> {
           && !PurgeMarks.isPurged(state, record)) {
         boolean isApplied =
             !lostPositions.contains(position) || SalvageMarks.isApplied(state, record);
-        Status unapplied = SalvageMarks.isPossiblyImported(state, record) ? Status.UNKNOWN : Status.KEPT;
+        Status unapplied =
+            SalvageMarks.isPossiblyImported(state, record) ? Status.UNKNOWN : Status.KEPT;
         items.add(
             new Item(
                 String.valueOf(object.head().id()),
@@ -155,7 +156,9 @@ public final class SalvageCommand implements Callable<Integer> {
       }
     }
     if (items.stream().anyMatch(item -> item.status == Status.UNKNOWN)) {
-      printError(object.head().id() + ": the imported export does not say whether it has the UNKNOWN writes");
+      printError(
+          object.head().id()
+              + ": the imported export does not say whether it has the UNKNOWN writes");
     }
     return items;
   }

@@ -1,6 +1,5 @@
 package dev.tenure.cli.history;
 
-import dev.tenure.core.storage.history.ExportedEpochs;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -9,6 +8,7 @@ import dev.tenure.api.ObjectId;
 import dev.tenure.api.Position;
 import dev.tenure.core.object.model.AlarmRetry;
 import dev.tenure.core.object.model.OutboxEntry;
+import dev.tenure.core.storage.history.ExportedEpochs;
 import dev.tenure.core.storage.history.HostWrites;
 import dev.tenure.core.storage.history.ObjectImporter.Source;
 import dev.tenure.core.storage.history.WakeUpEntry;

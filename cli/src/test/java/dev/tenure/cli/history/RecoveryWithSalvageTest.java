@@ -14,7 +14,6 @@ import dev.tenure.core.storage.history.Head;
 import dev.tenure.core.storage.history.HeadWitness;
 import dev.tenure.core.storage.history.HistoryKeys;
 import dev.tenure.core.storage.history.LossReport;
-import dev.tenure.testing.ExpectedFailure;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.util.UUID;
@@ -109,7 +108,8 @@ class RecoveryWithSalvageTest extends BackupFixtureTest {
     listKeys("members/").forEach(key -> deleteKey("test", key));
     deleteKey("test", HEAD_KEY);
     String line = "{\"position\":\"2.3\"," + createLine("large", "new").substring(1);
-    checkSuccess(run("import", Files.writeString(directory.resolve("large.jsonl"), line).toString()));
+    checkSuccess(
+        run("import", Files.writeString(directory.resolve("large.jsonl"), line).toString()));
 
     Result result = run("salvage");
 

@@ -1,12 +1,5 @@
 package dev.tenure.simulation.actor;
 
-import dev.tenure.core.storage.state.AppliedWork;
-import dev.tenure.core.storage.state.Operation;
-import dev.tenure.core.storage.state.OperationBatch;
-import dev.tenure.core.storage.history.ObjectImporter;
-import dev.tenure.simulation.objects.BucketAccess;
-import dev.tenure.core.storage.history.HistoryResult;
-import dev.tenure.core.storage.history.HeadWitness;
 import static dev.tenure.simulation.actor.ObjectFleet.FIRST;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -19,10 +12,17 @@ import dev.tenure.core.object.activation.ActivationConfig;
 import dev.tenure.core.object.activation.ObjectCommand;
 import dev.tenure.core.object.model.ActorConfig;
 import dev.tenure.core.object.model.ObjectDefinition;
+import dev.tenure.core.storage.history.HeadWitness;
 import dev.tenure.core.storage.history.HistoryKeys;
 import dev.tenure.core.storage.history.HistoryPoint;
+import dev.tenure.core.storage.history.HistoryResult;
+import dev.tenure.core.storage.history.ObjectImporter;
+import dev.tenure.core.storage.state.AppliedWork;
+import dev.tenure.core.storage.state.Operation;
+import dev.tenure.core.storage.state.OperationBatch;
 import dev.tenure.core.storage.state.WriteRecord;
 import dev.tenure.simulation.fleet.SimulatedNode;
+import dev.tenure.simulation.objects.BucketAccess;
 import dev.tenure.simulation.port.BucketStore;
 import dev.tenure.testing.ExpectedFailure;
 import java.time.Duration;
@@ -191,7 +191,8 @@ class DrainSalvageTest {
     objects.waitUntil(
         "the witness has the epoch",
         () ->
-            access.<HeadWitness>read(
+            access
+                    .<HeadWitness>read(
                         callback ->
                             HeadWitness.read(
                                 access.store,
@@ -226,7 +227,8 @@ class DrainSalvageTest {
 
   @Test
   void erasesPurgedWritesIfTheDrainingNodeRestartsBeforeTheHeadIsPutBack() {
-    checkErasureAfterHeadRepair(3,
+    checkErasureAfterHeadRepair(
+        3,
         () -> {
           List<SimulatedNode> nodes = objects.fleet.getReadyNodes();
           nodes.forEach(SimulatedNode::kill);
@@ -269,7 +271,8 @@ class DrainSalvageTest {
 
     beforeRepair.run();
     bucket.replaceKeys(HEAD_KEY, intactHead);
-    objects.waitUntil("the logs are drained", () -> objects.getEventCount("log_drained") >= closedLogCount);
+    objects.waitUntil(
+        "the logs are drained", () -> objects.getEventCount("log_drained") >= closedLogCount);
 
     assertThat(listSalvagedPositions()).as("the salvage after the repair").isEmpty();
     assertThat(objects.get(FIRST, "get").body()).isEqualTo("a=1 b=2");

@@ -1,10 +1,5 @@
 package dev.tenure.simulation.actor;
 
-import dev.tenure.core.storage.history.LifecycleMarks;
-import dev.tenure.core.storage.history.HistoryReader;
-import dev.tenure.core.storage.state.WriteRecord;
-import dev.tenure.simulation.objects.BucketAccess;
-import dev.tenure.core.storage.history.History;
 import static dev.tenure.simulation.actor.ObjectFleet.FIRST;
 import static dev.tenure.simulation.actor.ObjectFleet.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -19,9 +14,14 @@ import dev.tenure.core.model.ObjectKey;
 import dev.tenure.core.object.activation.ObjectCommand;
 import dev.tenure.core.object.actor.Application;
 import dev.tenure.core.object.model.ObjectDefinition;
+import dev.tenure.core.storage.history.History;
 import dev.tenure.core.storage.history.HistoryPoint;
+import dev.tenure.core.storage.history.HistoryReader;
+import dev.tenure.core.storage.history.LifecycleMarks;
+import dev.tenure.core.storage.state.WriteRecord;
 import dev.tenure.simulation.fleet.DataDirectory;
 import dev.tenure.simulation.fleet.SimulatedNode;
+import dev.tenure.simulation.objects.BucketAccess;
 import dev.tenure.testing.ExpectedFailure;
 import dev.tenure.wire.Limits;
 import java.time.Duration;
@@ -130,7 +130,10 @@ class KeptSalvageTest {
     assertThat(startSequence).as("the start of the history").isGreaterThan(newer.sequence() + 1);
     var access = new BucketAccess(objects.fleet.getBucket());
     List<WriteRecord> retained =
-        access.read(callback -> new HistoryReader(access.store).readRecords(history, startSequence, 1 << 20, callback));
+        access.read(
+            callback ->
+                new HistoryReader(access.store)
+                    .readRecords(history, startSequence, 1 << 20, callback));
     assertThat(retained.getFirst().operations()).anyMatch(LifecycleMarks::isErasureRequest);
   }
 

@@ -1,20 +1,19 @@
 package dev.tenure.simulation.actor;
 
-import dev.tenure.core.storage.history.History;
-import dev.tenure.core.storage.history.ExportedEpochs;
 import static dev.tenure.simulation.actor.ObjectFleet.FIRST;
 import static dev.tenure.simulation.actor.SalvageSegments.createRecord;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tenure.api.Alarm;
 import dev.tenure.api.Position;
-import dev.tenure.core.cluster.ClusterIdentity;
 import dev.tenure.core.model.ObjectKey;
 import dev.tenure.core.object.activation.ActivationConfig;
 import dev.tenure.core.object.activation.ObjectCommand;
 import dev.tenure.core.object.model.ActorConfig;
 import dev.tenure.core.object.model.ObjectDefinition;
 import dev.tenure.core.storage.history.CopyMarks;
+import dev.tenure.core.storage.history.ExportedEpochs;
+import dev.tenure.core.storage.history.History;
 import dev.tenure.core.storage.history.HistoryConfig;
 import dev.tenure.core.storage.history.HistoryKeys;
 import dev.tenure.core.storage.history.ObjectImporter;
@@ -23,13 +22,10 @@ import dev.tenure.core.storage.state.Operation;
 import dev.tenure.core.storage.state.OperationBatch;
 import dev.tenure.simulation.fleet.DataDirectory;
 import dev.tenure.simulation.fleet.SimulatedNode;
-import dev.tenure.simulation.objects.BucketAccess;
 import dev.tenure.simulation.port.BucketStore;
-import dev.tenure.testing.ExpectedFailure;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
-import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 
@@ -125,7 +121,8 @@ class OldSalvageTest {
     assertThat(objects.get(FIRST, "get").body()).isEqualTo("a=1 b=2");
     assertThat(SalvageSegments.listKeptRecords(objects))
         .singleElement()
-        .satisfies(run -> assertThat(run.operations()).startsWith(new Operation.DeleteAlarm("charge")));
+        .satisfies(
+            run -> assertThat(run.operations()).startsWith(new Operation.DeleteAlarm("charge")));
   }
 
   /** The alarm fires in a new epoch, which no marks link to the export. */
@@ -196,7 +193,10 @@ class OldSalvageTest {
     var history = new History(ObjectKey.of(FIRST), objects.readHead(FIRST).manifest());
     loseHead(objects);
     objects.importObject(
-        createSource(exported, ExportedEpochs.create(history, exported), new Operation.Put("a", ObjectFleet.toBytes("1")))
+        createSource(
+                exported,
+                ExportedEpochs.create(history, exported),
+                new Operation.Put("a", ObjectFleet.toBytes("1")))
             .withSalvage(List.of(first.epoch(), exported.epoch())));
 
     assertThat(applySalvage(objects, false)).isInstanceOf(ObjectCommand.Done.class);
@@ -215,7 +215,8 @@ class OldSalvageTest {
     assertThat(applySalvage(objects, false))
         .isInstanceOfSatisfying(
             ObjectCommand.Failed.class,
-            failed -> assertThat(failed.error().message()).contains("may be in the imported state"));
+            failed ->
+                assertThat(failed.error().message()).contains("may be in the imported state"));
 
     assertThat(objects.get(FIRST, "get").body()).isEqualTo("a=1");
   }
@@ -312,12 +313,15 @@ class OldSalvageTest {
 
   private static void importOperation(
       ObjectFleet objects, Position exported, long salvagedEpoch, Operation operation) {
-    objects.importObject(createSource(exported, ExportedEpochs.NONE, operation).withSalvage(List.of(salvagedEpoch)));
+    objects.importObject(
+        createSource(exported, ExportedEpochs.NONE, operation).withSalvage(List.of(salvagedEpoch)));
   }
 
-  private static ObjectImporter.Source createSource(Position exported, ExportedEpochs epochs, Operation operation) {
+  private static ObjectImporter.Source createSource(
+      Position exported, ExportedEpochs epochs, Operation operation) {
     var batch = new OperationBatch(ObjectImporter.PRINCIPAL, List.of(operation));
-    return new ObjectImporter.Source(FIRST, 1, exported, List.of(batch), AppliedWork.NONE, epochs, Long.MAX_VALUE);
+    return new ObjectImporter.Source(
+        FIRST, 1, exported, List.of(batch), AppliedWork.NONE, epochs, Long.MAX_VALUE);
   }
 
   private static void waitForRelease(ObjectFleet objects) {

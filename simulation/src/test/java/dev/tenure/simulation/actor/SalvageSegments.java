@@ -1,11 +1,5 @@
 package dev.tenure.simulation.actor;
 
-import dev.tenure.core.storage.history.SalvageMarks;
-import dev.tenure.core.storage.history.SalvageStore;
-import dev.tenure.core.storage.history.HistoryReader;
-import dev.tenure.core.storage.state.ObjectState;
-import dev.tenure.core.storage.history.History;
-import dev.tenure.simulation.objects.BucketAccess;
 import static dev.tenure.simulation.actor.ObjectFleet.FIRST;
 
 import dev.tenure.api.Position;
@@ -15,8 +9,14 @@ import dev.tenure.core.log.LogEntry;
 import dev.tenure.core.log.segment.Segment;
 import dev.tenure.core.model.IncarnationId;
 import dev.tenure.core.model.ObjectKey;
+import dev.tenure.core.storage.history.History;
+import dev.tenure.core.storage.history.HistoryReader;
+import dev.tenure.core.storage.history.SalvageMarks;
+import dev.tenure.core.storage.history.SalvageStore;
+import dev.tenure.core.storage.state.ObjectState;
 import dev.tenure.core.storage.state.Operation;
 import dev.tenure.core.storage.state.WriteRecord;
+import dev.tenure.simulation.objects.BucketAccess;
 import dev.tenure.wire.ByteWriter;
 import java.util.List;
 import java.util.UUID;
@@ -41,8 +41,10 @@ final class SalvageSegments {
     ObjectKey key = ObjectKey.of(FIRST);
     var access = new BucketAccess(objects.fleet.getBucket());
     var history = new History(key, objects.readHead(FIRST).manifest());
-    ObjectState state = access.read(callback -> new HistoryReader(access.store).readLatestState(history, callback));
-    List<WriteRecord> records = access.read(callback -> new SalvageStore(access.store).readObjectWrites(key, callback));
+    ObjectState state =
+        access.read(callback -> new HistoryReader(access.store).readLatestState(history, callback));
+    List<WriteRecord> records =
+        access.read(callback -> new SalvageStore(access.store).readObjectWrites(key, callback));
     return records.stream().filter(record -> !SalvageMarks.isApplied(state, record)).toList();
   }
 

@@ -13,7 +13,6 @@ import dev.tenure.core.object.model.OutboxEntry;
 import dev.tenure.core.storage.history.HistoryConfig;
 import dev.tenure.core.storage.state.Operation;
 import dev.tenure.core.storage.state.WriteRecord;
-import dev.tenure.testing.ExpectedFailure;
 import java.util.UUID;
 import org.junit.jupiter.api.Test;
 
@@ -77,7 +76,9 @@ class SalvagedTaskResultTest {
         .isInstanceOf(ObjectCommand.Done.class);
 
     assertThat(objects.get(FIRST, "get").body()).isEqualTo("b=1");
-    assertThat(SalvageSegments.listKeptRecords(objects)).map(WriteRecord::position).containsExactly(resultPosition);
+    assertThat(SalvageSegments.listKeptRecords(objects))
+        .map(WriteRecord::position)
+        .containsExactly(resultPosition);
   }
 
   private void applySalvage(WriteRecord... records) {

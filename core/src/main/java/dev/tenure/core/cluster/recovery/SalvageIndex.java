@@ -1,18 +1,18 @@
 package dev.tenure.core.cluster.recovery;
 
-import java.util.List;
-import dev.tenure.core.log.EntryRun;
-import dev.tenure.core.log.LogEntry;
-import dev.tenure.core.model.IncarnationId;
 import dev.tenure.core.bucket.BucketClient;
 import dev.tenure.core.bucket.ConditionalWriter;
 import dev.tenure.core.bucket.Envelope;
+import dev.tenure.core.log.EntryRun;
+import dev.tenure.core.log.LogEntry;
 import dev.tenure.core.log.RecordIndex;
 import dev.tenure.core.log.segment.Segment;
+import dev.tenure.core.model.IncarnationId;
 import dev.tenure.core.model.ObjectKey;
 import dev.tenure.wire.ByteReader;
 import dev.tenure.wire.ByteWriter;
 import dev.tenure.wire.MalformedDataException;
+import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.stream.LongStream;
@@ -39,7 +39,8 @@ public final class SalvageIndex {
     }
 
     /** Returns a segment with the encoded {@code records} of one object. */
-    public static Upload create(IncarnationId incarnation, ObjectKey objectKey, List<byte[]> records) {
+    public static Upload create(
+        IncarnationId incarnation, ObjectKey objectKey, List<byte[]> records) {
       var batch = new ByteWriter();
       records.forEach(record -> LogEntry.writeRecord(batch, objectKey, record));
       var run = new EntryRun(0, List.of(new LogEntry(batch.getBuffer(), 0, batch.size())));

@@ -1,17 +1,15 @@
 package dev.tenure.core.object.activation;
 
-import java.util.TreeSet;
-import dev.tenure.core.port.Bucket;
-import dev.tenure.core.cluster.recovery.LossRecord;
-import java.util.function.Consumer;
 import dev.tenure.api.Position;
 import dev.tenure.core.bucket.ConditionalWriter;
 import dev.tenure.core.cluster.Cluster;
 import dev.tenure.core.cluster.LogConsumer.LoggedObject;
+import dev.tenure.core.cluster.recovery.LossRecord;
 import dev.tenure.core.model.Countdown;
 import dev.tenure.core.model.IncarnationId;
 import dev.tenure.core.model.ObjectKey;
 import dev.tenure.core.model.Verdict;
+import dev.tenure.core.port.Bucket;
 import dev.tenure.core.storage.history.Head;
 import dev.tenure.core.storage.history.History;
 import dev.tenure.core.storage.history.HistoryKeys;
@@ -24,7 +22,9 @@ import dev.tenure.core.storage.history.StoredHead;
 import dev.tenure.core.storage.state.WriteRecord;
 import java.util.List;
 import java.util.Objects;
+import java.util.TreeSet;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -64,8 +64,11 @@ final class LogDrainer {
   }
 
   /** An earlier attempt, on any node, may have salvaged records whose head is back now. */
-  private void listSalvageAndDrain(IncarnationId incarnation, List<LoggedObject> objects, Runnable onDone) {
-    host.node().backgroundBucket().listAll(
+  private void listSalvageAndDrain(
+      IncarnationId incarnation, List<LoggedObject> objects, Runnable onDone) {
+    host.node()
+        .backgroundBucket()
+        .listAll(
             LossRecord.PREFIX + incarnation + "/",
             entries -> {
               var keys = new TreeSet<>(entries.stream().map(Bucket.Entry::key).toList());
@@ -74,7 +77,8 @@ final class LogDrainer {
                   host.node().getShardShare(MAX_CONCURRENT_OBJECTS),
                   (object, onDrained) -> {
                     String prefix = SalvageStore.getKeyPrefix(incarnation, object.key());
-                    boolean hasSalvage = Objects.requireNonNullElse(keys.ceiling(prefix), "").startsWith(prefix);
+                    boolean hasSalvage =
+                        Objects.requireNonNullElse(keys.ceiling(prefix), "").startsWith(prefix);
                     new ObjectDrain(incarnation, object, hasSalvage, onDrained).readHead();
                   },
                   onDone);
@@ -91,7 +95,11 @@ final class LogDrainer {
     private int damagedReadCount;
     private boolean isSalvaged;
 
-    ObjectDrain(IncarnationId incarnation, LoggedObject object, boolean hasEarlierSalvage, Runnable onDone) {
+    ObjectDrain(
+        IncarnationId incarnation,
+        LoggedObject object,
+        boolean hasEarlierSalvage,
+        Runnable onDone) {
       this.hasEarlierSalvage = hasEarlierSalvage;
       this.incarnation = incarnation;
       this.objectKey = object.key();
@@ -229,7 +237,8 @@ final class LogDrainer {
             switch (result) {
               case Failure<StoredHead> failure -> retryLater(failure.message());
               case Success<StoredHead>(StoredHead stored)
-                  when !hasEarlierSalvage && damagedReadCount < MIN_DAMAGED_READ_COUNT
+                  when !hasEarlierSalvage
+                      && damagedReadCount < MIN_DAMAGED_READ_COUNT
                       && stored.head().claim().deletedEpoch() < epochEnds.getFirst().epoch() ->
                   next.run();
               case Success<StoredHead>(StoredHead stored) ->
@@ -261,7 +270,9 @@ final class LogDrainer {
                   (end, onEpochSalvaged) ->
                       salvagePage(
                           reporter,
-                          end.epoch() == surviving.epoch() ? surviving : new Position(end.epoch(), 0),
+                          end.epoch() == surviving.epoch()
+                              ? surviving
+                              : new Position(end.epoch(), 0),
                           SALVAGE_PAGE_BYTES,
                           onEpochSalvaged),
                   onSalvaged);
@@ -269,7 +280,9 @@ final class LogDrainer {
           lastPosition,
           surviving,
           "log " + incarnation,
-          () -> new LoggedEpochs(host, incarnation, objectKey, lostEnds).selectUndeleted(salvageEpochs));
+          () ->
+              new LoggedEpochs(host, incarnation, objectKey, lostEnds)
+                  .selectUndeleted(salvageEpochs));
     }
 
     private void salvagePage(

@@ -10,8 +10,9 @@ import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 
 /**
- * Finds, without the head, which epochs of an object in a closed log follow its last deletion. A gap
- * in the sequence may hold a restore or writes on another node, but also a deletion and an import.
+ * Finds, without the head, which epochs of an object in a closed log follow its last deletion. A
+ * gap in the sequence may hold a restore or writes on another node, but also a deletion and an
+ * import.
  *
  * <p>Thread: the event loop.
  *
@@ -35,7 +36,8 @@ record LoggedEpochs(
       HeadWitness witness, int selectedIndex, Consumer<List<Position>> callback) {
     int index = selectedIndex;
     while (index > 0
-        && witness.excludesDeletion(epochEnds.get(index - 1).epoch(), epochEnds.get(index).epoch())) {
+        && witness.excludesDeletion(
+            epochEnds.get(index - 1).epoch(), epochEnds.get(index).epoch())) {
       index--;
     }
     List<Position> selected = epochEnds.subList(index, epochEnds.size());

@@ -1,19 +1,14 @@
 package dev.tenure.core.object.activation;
 
-import dev.tenure.core.storage.history.SalvageStore;
 import dev.tenure.api.Position;
-import dev.tenure.core.cluster.recovery.LossRecord;
 import dev.tenure.core.cluster.recovery.SalvageIndex;
-import dev.tenure.core.log.EntryRun;
-import dev.tenure.core.log.LogEntry;
-import dev.tenure.core.log.segment.Segment;
 import dev.tenure.core.model.IncarnationId;
 import dev.tenure.core.model.ObjectKey;
 import dev.tenure.core.model.Pending;
 import dev.tenure.core.storage.history.Head;
 import dev.tenure.core.storage.history.LossReport;
+import dev.tenure.core.storage.history.SalvageStore;
 import dev.tenure.core.storage.state.WriteRecord;
-import dev.tenure.wire.ByteWriter;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;

@@ -1,6 +1,5 @@
 package dev.tenure.core.object.activation;
 
-import dev.tenure.core.object.model.PurgeRequest;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
@@ -17,6 +16,7 @@ import dev.tenure.core.object.activation.ObjectCommand.Done;
 import dev.tenure.core.object.activation.ObjectCommand.Failed;
 import dev.tenure.core.object.activation.ObjectCommand.Result;
 import dev.tenure.core.object.activation.ObjectDirectory.Hints;
+import dev.tenure.core.object.model.PurgeRequest;
 import dev.tenure.core.peer.IndirectCaller;
 import dev.tenure.core.peer.Service;
 import dev.tenure.core.port.Cancellable;
@@ -549,7 +549,8 @@ final class ObjectCommands<R extends ResidentObject> {
     Runnable onDone = () -> outcome.complete(new Done(object.getLastPosition()));
     Runnable onDelivered =
         () -> {
-          if (records.isEmpty() || !mayBePurged(object.getHistory(), records.getFirst().position())) {
+          if (records.isEmpty()
+              || !mayBePurged(object.getHistory(), records.getFirst().position())) {
             onDone.run();
           } else {
             ObjectEraser.erasePurgedSalvage(
@@ -634,7 +635,9 @@ final class ObjectCommands<R extends ResidentObject> {
     object.awaitEnding(_ -> outcome.complete(createUnknown(object.getId())));
     Runnable onPurged = () -> outcome.complete(new Done(object.getLastPosition()));
     Runnable eraseSalvage =
-        () -> ObjectEraser.erasePurgedSalvage(host, object, Position.START, withValue(outcome::complete, _ -> onPurged.run()));
+        () ->
+            ObjectEraser.erasePurgedSalvage(
+                host, object, Position.START, withValue(outcome::complete, _ -> onPurged.run()));
     object
         .getResident()
         .requestPurge(

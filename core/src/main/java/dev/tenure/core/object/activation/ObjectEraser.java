@@ -118,8 +118,10 @@ final class ObjectEraser {
           salvage.eraseWrites(
               object.getKey(),
               PurgeMarks.createPurgeFilter(state)
-                  .or(write -> SalvageStore.WRITE_ORDER.compare(write.position(), minLimit) <= 0
-                          && !isKeptAfterLimit(state, write.position())),
+                  .or(
+                      write ->
+                          SalvageStore.WRITE_ORDER.compare(write.position(), minLimit) <= 0
+                              && !isKeptAfterLimit(state, write.position())),
               result -> {
                 restored.reservation().release();
                 callback.accept(result);
@@ -186,7 +188,8 @@ final class ObjectEraser {
                             .eraseWrites(
                                 objectKey,
                                 write ->
-                                    write.position().epoch() <= stored.head().claim().deletedEpoch(),
+                                    write.position().epoch()
+                                        <= stored.head().claim().deletedEpoch(),
                                 next),
                     onResult,
                     (_, _) -> onResult.accept(new Success<>(stored.head())))));

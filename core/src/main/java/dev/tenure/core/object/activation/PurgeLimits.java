@@ -1,17 +1,15 @@
 package dev.tenure.core.object.activation;
 
-import dev.tenure.core.object.model.PurgeRequest;
-import java.util.function.Consumer;
-import java.util.Optional;
-import dev.tenure.core.object.model.PurgeTime;
 import dev.tenure.api.Position;
+import dev.tenure.core.object.model.PurgeRequest;
+import dev.tenure.core.object.model.PurgeTime;
 import dev.tenure.core.storage.history.HistoryPoint;
 import dev.tenure.core.storage.history.HistoryResult;
 import dev.tenure.core.storage.history.SalvageStore;
 import dev.tenure.core.storage.state.WriteRecord;
 import java.util.List;
-import java.util.function.BiConsumer;
-import java.util.function.BinaryOperator;
+import java.util.Optional;
+import java.util.function.Consumer;
 
 /**
  * Makes a purge before a time cover the salvaged writes from before that time, and no later ones.
@@ -36,12 +34,16 @@ final class PurgeLimits {
       Position limit,
       Consumer<Optional<PurgeRequest>> callback) {
     if (!(point instanceof HistoryPoint.AtTime(long timeMillis))) {
-      callback.accept(limit.sequence() == 0 ? Optional.empty() : Optional.of(PurgeRequest.createThrough(limit)));
+      callback.accept(
+          limit.sequence() == 0
+              ? Optional.empty()
+              : Optional.of(PurgeRequest.createThrough(limit)));
       return;
     }
     boolean isExpired = !point.includes(object.getHistory().manifest().getStart());
     var time = new PurgeTime(object.getEpoch(), Math.max(0, timeMillis));
-    boolean mayHaveLateWrites = !object.getClaim().losses().isEmpty() || object.getClaim().takeovers().count() > 0;
+    boolean mayHaveLateWrites =
+        !object.getClaim().losses().isEmpty() || object.getClaim().takeovers().count() > 0;
     host.salvageStore()
         .readObjectWrites(
             object.getKey(),

@@ -1,7 +1,6 @@
 package dev.tenure.core.object.activation;
 
 import dev.tenure.core.object.model.PurgeRequest;
-import dev.tenure.api.Position;
 import dev.tenure.core.storage.state.StateSnapshot;
 import dev.tenure.core.storage.state.WriteRecord;
 import dev.tenure.wire.HostError;
@@ -76,7 +75,8 @@ public interface ResidentObject {
   void deliverSalvage(List<WriteRecord> records, Runnable onDone);
 
   /**
-   * Commits {@code request}, and carries it out if its sequence is positive. Nothing is reported if the object stops first.
+   * Commits {@code request}, and carries it out if its sequence is positive. Nothing is reported if
+   * the object stops first.
    */
   void requestPurge(PurgeRequest request, Consumer<Optional<HostError>> callback);
 

@@ -1,9 +1,7 @@
 package dev.tenure.core.object.activation;
 
-import dev.tenure.core.object.model.NewerChanges;
-import java.util.Set;
-import java.util.HashSet;
 import dev.tenure.api.Position;
+import dev.tenure.core.object.model.NewerChanges;
 import dev.tenure.core.object.model.PurgeMarks;
 import dev.tenure.core.object.model.SalvageReplay;
 import dev.tenure.core.storage.history.History;
@@ -24,11 +22,13 @@ import dev.tenure.wire.Limits;
 import dev.tenure.wire.Outcome;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Iterator;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -209,7 +209,8 @@ final class SalvageEdit implements StateEdit {
 
   /**
    * Reports the first writes between two kept epochs that neither the salvage nor the history has.
-   * The records of a restore are in no log, so they leave such a gap after the writes that it undid.
+   * The records of a restore are in no log, so they leave such a gap after the writes that it
+   * undid.
    */
   private Optional<HostError> findGap(StateView state) {
     for (int index = 1; index < records.size(); index++) {
@@ -238,8 +239,10 @@ final class SalvageEdit implements StateEdit {
    * @param lostAlarmNames the alarms that only earlier records of this edit have set; this adds
    *     those of {@code record}
    */
-  private boolean mayRepeatExpiredRun(StateView state, WriteRecord record, Set<String> lostAlarmNames) {
-    if (!conflicts.hasSkippedHistory() || SalvageReplay.isRepeated(state, beforeDeletion, conflicts.getChanges(), record)) {
+  private boolean mayRepeatExpiredRun(
+      StateView state, WriteRecord record, Set<String> lostAlarmNames) {
+    if (!conflicts.hasSkippedHistory()
+        || SalvageReplay.isRepeated(state, beforeDeletion, conflicts.getChanges(), record)) {
       return false;
     }
     String firedName = NewerChanges.findFiredAlarm(record);
@@ -258,7 +261,8 @@ final class SalvageEdit implements StateEdit {
     if (SalvageReplay.isUnmatchedResult(state, record, findSurvivingSequence(record.position()))) {
       return isForced
           ? Optional.empty()
-          : Optional.of("is the result of a task that cannot be identified; --force keeps it and applies the others");
+          : Optional.of(
+              "is the result of a task that cannot be identified; --force keeps it and applies the others");
     }
     if (SalvageReplay.isRepeated(state, beforeDeletion, conflicts.getChanges(), record)) {
       return Optional.empty();

@@ -1,6 +1,5 @@
 package dev.tenure.core.object.actor;
 
-import dev.tenure.core.object.model.PurgeRequest;
 import dev.tenure.api.ObjectId;
 import dev.tenure.api.Position;
 import dev.tenure.core.memory.MemoryAccount;
@@ -10,6 +9,7 @@ import dev.tenure.core.object.activation.OwnedObject;
 import dev.tenure.core.object.activation.ResidentObject;
 import dev.tenure.core.object.model.ActorConfig;
 import dev.tenure.core.object.model.ObjectDefinition;
+import dev.tenure.core.object.model.PurgeRequest;
 import dev.tenure.core.object.turn.ActorHandle;
 import dev.tenure.core.object.turn.CallHandler;
 import dev.tenure.core.object.turn.CommittedConnections;
@@ -220,8 +220,7 @@ public final class Actor implements ResidentObject, ObjectEndpoint, ActorHandle 
   }
 
   @Override
-  public void requestPurge(
-      PurgeRequest request, Consumer<Optional<HostError>> callback) {
+  public void requestPurge(PurgeRequest request, Consumer<Optional<HostError>> callback) {
     wakeUpTimer.getPurge().requestPurge(request, callback);
   }
 

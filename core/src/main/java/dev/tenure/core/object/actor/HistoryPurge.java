@@ -1,7 +1,6 @@
 package dev.tenure.core.object.actor;
 
 import dev.tenure.core.object.model.PurgeRequest;
-import dev.tenure.api.Position;
 import dev.tenure.core.object.turn.ActorHandle;
 import dev.tenure.core.object.turn.PurgeWork;
 import dev.tenure.wire.FormatVersion;

@@ -1,8 +1,5 @@
 package dev.tenure.core.object.model;
 
-import dev.tenure.wire.ByteReader;
-import java.util.Optional;
-import java.util.TreeMap;
 import dev.tenure.api.Position;
 import dev.tenure.api.Principal;
 import dev.tenure.core.storage.history.LifecycleMarks;
@@ -12,9 +9,12 @@ import dev.tenure.core.storage.history.SalvageStore;
 import dev.tenure.core.storage.state.Operation;
 import dev.tenure.core.storage.state.StateView;
 import dev.tenure.core.storage.state.WriteRecord;
+import dev.tenure.wire.ByteReader;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -77,7 +77,8 @@ public final class NewerChanges {
     List<SalvageOrigin> origins = SalvageOrigin.listOrigins(record);
     origins.stream()
         .filter(SalvageOrigin::isApplied)
-        .forEach(origin -> addReplay(new Position(origin.epoch(), origin.lastSequence()), sequence));
+        .forEach(
+            origin -> addReplay(new Position(origin.epoch(), origin.lastSequence()), sequence));
     if (firstPurge != null
         && origins.isEmpty()
         && SalvageStore.WRITE_ORDER.compare(position, firstPurge) > 0

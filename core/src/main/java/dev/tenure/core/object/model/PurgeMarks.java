@@ -1,8 +1,5 @@
 package dev.tenure.core.object.model;
 
-import org.jspecify.annotations.Nullable;
-import java.util.Arrays;
-import dev.tenure.core.storage.state.WriteRecord;
 import dev.tenure.api.Position;
 import dev.tenure.core.storage.history.LifecycleMarks;
 import dev.tenure.core.storage.history.Pins;
@@ -10,12 +7,15 @@ import dev.tenure.core.storage.history.SalvageStore;
 import dev.tenure.core.storage.state.Operation;
 import dev.tenure.core.storage.state.OperationBatch;
 import dev.tenure.core.storage.state.StateView;
+import dev.tenure.core.storage.state.WriteRecord;
 import dev.tenure.wire.ByteReader;
 import dev.tenure.wire.ByteWriter;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /** The system keys of a purge: its request, and its limit, which outlasts the request. */
 public final class PurgeMarks {
@@ -62,9 +62,12 @@ public final class PurgeMarks {
     return createFilter(findValue(batches, LIMIT_KEY), findValue(batches, PurgeTime.KEY));
   }
 
-  private static Predicate<WriteRecord.Stamp> createFilter(byte @Nullable [] limit, byte @Nullable [] encodedTimes) {
+  private static Predicate<WriteRecord.Stamp> createFilter(
+      byte @Nullable [] limit, byte @Nullable [] encodedTimes) {
     List<PurgeTime> times = PurgeTime.decodeAll(encodedTimes);
-    return write -> isCovered(write.position(), limit) || times.stream().anyMatch(time -> time.coversWrite(write));
+    return write ->
+        isCovered(write.position(), limit)
+            || times.stream().anyMatch(time -> time.coversWrite(write));
   }
 
   private static byte @Nullable [] findValue(List<OperationBatch> batches, String key) {
@@ -79,7 +82,8 @@ public final class PurgeMarks {
   }
 
   private static boolean isCovered(Position position, byte @Nullable [] limit) {
-    return limit != null && SalvageStore.WRITE_ORDER.compare(position, new ByteReader(limit).readPosition()) <= 0;
+    return limit != null
+        && SalvageStore.WRITE_ORDER.compare(position, new ByteReader(limit).readPosition()) <= 0;
   }
 
   /** Returns the operations that request a purge through {@code position}. */

@@ -29,14 +29,19 @@ public record PurgeTime(long epoch, long timeMillis) {
       }
     }
     var writer = new ByteWriter();
-    Fields.writeList(writer, times, (time, target) -> target.writeVarint(time.epoch).writeVarint(time.timeMillis));
+    Fields.writeList(
+        writer,
+        times,
+        (time, target) -> target.writeVarint(time.epoch).writeVarint(time.timeMillis));
     return new Operation.SystemPut(KEY, writer.toByteArray());
   }
 
   static List<PurgeTime> decodeAll(byte @Nullable [] value) {
     return value == null
         ? List.of()
-        : Fields.readList(new ByteReader(value), reader -> new PurgeTime(reader.readVarint(), reader.readVarint()));
+        : Fields.readList(
+            new ByteReader(value),
+            reader -> new PurgeTime(reader.readVarint(), reader.readVarint()));
   }
 
   boolean coversWrite(WriteRecord.Stamp write) {

@@ -92,7 +92,8 @@ public record SalvageReplay(
    * Whether {@code record} applied the result of a task that a gap keeps from being identified. The
    * task may have run again, may be pending under any id, or may be lost.
    */
-  public static boolean isUnmatchedResult(StateView state, WriteRecord record, long survivingSequence) {
+  public static boolean isUnmatchedResult(
+      StateView state, WriteRecord record, long survivingSequence) {
     return followsGap(state, record, survivingSequence)
         && removesUnmappedOutboxEntry(state, record)
         && record.operations().stream().anyMatch(SalvageReplay::isHandlerEffect)
@@ -102,7 +103,8 @@ public record SalvageReplay(
   private static boolean isHandlerEffect(Operation operation) {
     return switch (operation) {
       case Operation.RemoveOutboxEntry _, Operation.SystemDelete _ -> false;
-      case Operation.SystemPut put -> put.key().equals(Pins.KEY) || LifecycleMarks.isErasureRequest(put);
+      case Operation.SystemPut put ->
+          put.key().equals(Pins.KEY) || LifecycleMarks.isErasureRequest(put);
       default -> true;
     };
   }
@@ -114,12 +116,16 @@ public record SalvageReplay(
   }
 
   /**
-   * Writes the operations, unless the record {@link #isRepeated}, and then the marks. One that {@link
-   * #isUnmatchedResult} is marked as kept.
+   * Writes the operations, unless the record {@link #isRepeated}, and then the marks. One that
+   * {@link #isUnmatchedResult} is marked as kept.
    */
   public void writeOperations(long survivingSequence) {
     if (isUnmatchedResult(state, record, survivingSequence)) {
-      SalvageMarks.writeMarks(state, List.of(SalvageOrigin.create(List.of(record), false)), survivingSequence, transaction);
+      SalvageMarks.writeMarks(
+          state,
+          List.of(SalvageOrigin.create(List.of(record), false)),
+          survivingSequence,
+          transaction);
       return;
     }
     boolean followsGap = followsGap(state, record, survivingSequence);
@@ -194,7 +200,9 @@ public record SalvageReplay(
         long requested = new ByteReader(put.value()).readVarint();
         long sequence =
             requested < record.position().sequence()
-                ? Math.min(changes.findReplayedPurgeSequence(record).orElse(requested), state.getPosition().sequence())
+                ? Math.min(
+                    changes.findReplayedPurgeSequence(record).orElse(requested),
+                    state.getPosition().sequence())
                 : state.getPosition().sequence() + 1;
         PurgeMarks.createHistoryRequest(state, sequence).forEach(transaction);
       }

@@ -1,8 +1,7 @@
 package dev.tenure.core.object.turn;
 
-import dev.tenure.core.object.model.PurgeRequest;
-import dev.tenure.api.Position;
 import dev.tenure.core.object.model.PurgeMarks;
+import dev.tenure.core.object.model.PurgeRequest;
 import dev.tenure.core.object.model.SystemKeys;
 import dev.tenure.core.storage.history.LifecycleMarks;
 import dev.tenure.core.storage.state.Operation;

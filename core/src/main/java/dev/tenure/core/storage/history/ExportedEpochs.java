@@ -9,8 +9,8 @@ import java.util.List;
 import java.util.Optional;
 
 /**
- * The epoch table of an export, which tells an import the salvaged writes that the export has. It is
- * a system key in the host state, because the previous release refuses unknown fields.
+ * The epoch table of an export, which tells an import the salvaged writes that the export has. It
+ * is a system key in the host state, because the previous release refuses unknown fields.
  *
  * @param table its last epoch is that of the exported position
  */
@@ -36,7 +36,10 @@ public record ExportedEpochs(EpochTable table) {
         .flatMap(batch -> batch.operations().stream())
         .filter(ExportedEpochs::isTable)
         .map(put -> EpochTable.read(new ByteReader(((Operation.SystemPut) put).value())))
-        .filter(table -> table.firstPositions().stream().anyMatch(first -> first.epoch() == exported.epoch()))
+        .filter(
+            table ->
+                table.firstPositions().stream()
+                    .anyMatch(first -> first.epoch() == exported.epoch()))
         .map(ExportedEpochs::new)
         .findFirst()
         .orElse(NONE);
@@ -54,7 +57,8 @@ public record ExportedEpochs(EpochTable table) {
     var writer = new ByteWriter();
     table.write(writer);
     return Optional.of(
-        new OperationBatch(ObjectImporter.PRINCIPAL, List.of(new Operation.SystemPut(KEY, writer.toByteArray()))));
+        new OperationBatch(
+            ObjectImporter.PRINCIPAL, List.of(new Operation.SystemPut(KEY, writer.toByteArray()))));
   }
 
   /** Returns the position before which the export does not say which writes it has. */
@@ -64,7 +68,8 @@ public record ExportedEpochs(EpochTable table) {
 
   /** Returns the last sequence that the table shows for {@code epoch}, or 0. */
   long findLastSequence(long epoch, Position exported) {
-    Position last = table.findSurvivingPosition(new Position(epoch, exported.sequence()), exported.sequence());
+    Position last =
+        table.findSurvivingPosition(new Position(epoch, exported.sequence()), exported.sequence());
     return last != null && last.epoch() == epoch ? last.sequence() : 0;
   }
 }

@@ -22,7 +22,8 @@ import org.jspecify.annotations.Nullable;
  * @param deletedEpoch the highest {@link Claim#deletedEpoch} of the heads so far; negative if the
  *     stored witness has none
  */
-public record HeadWitness(long epoch, Position lastPosition, @Nullable IncarnationId owner, long deletedEpoch) {
+public record HeadWitness(
+    long epoch, Position lastPosition, @Nullable IncarnationId owner, long deletedEpoch) {
   public static final String PREFIX = "witnesses/";
   public static final HeadWitness ABSENT = of(Head.ABSENT);
 
@@ -39,7 +40,8 @@ public record HeadWitness(long epoch, Position lastPosition, @Nullable Incarnati
   }
 
   public static HeadWitness of(Head head) {
-    return new HeadWitness(head.epoch(), head.getLastPosition(), head.owner(), head.claim().deletedEpoch());
+    return new HeadWitness(
+        head.epoch(), head.getLastPosition(), head.owner(), head.claim().deletedEpoch());
   }
 
   /** Returns the object of a witness's key; empty for a key that Tenure did not write. */

@@ -1,6 +1,5 @@
 package dev.tenure.core.storage.history;
 
-import dev.tenure.core.model.IncarnationId;
 import static dev.tenure.core.storage.history.HistoryResult.chain;
 
 import dev.tenure.api.Position;
@@ -13,6 +12,7 @@ import dev.tenure.core.log.LogEntry;
 import dev.tenure.core.log.RecordIndex;
 import dev.tenure.core.log.segment.Segment;
 import dev.tenure.core.model.Countdown;
+import dev.tenure.core.model.IncarnationId;
 import dev.tenure.core.model.ObjectKey;
 import dev.tenure.core.model.TaskLimiter;
 import dev.tenure.core.port.Bucket;
