@@ -188,6 +188,21 @@ class RecoveryWithSalvageTest extends BackupFixtureTest {
     checkSuccess(run("verify"));
   }
 
+  @Test
+  void keepsTheDeletionBeforeARecoveryInTheWitness() {
+    deleteObject(LARGE_KEY);
+    checkSuccess(runRestore("test", "board/large"));
+
+    try (BucketSession session = openSession("test")) {
+      Head recovered = session.readHead(LARGE_KEY).head();
+      storeWitness(HeadWitness.of(recovered));
+
+      assertThat(
+              session.readWitness(LARGE_KEY).excludesDeletion(SALVAGED.epoch(), recovered.epoch()))
+          .isFalse();
+    }
+  }
+
   private void writeAfterLossOfHead() {
     writeSalvagedLog();
     listKeys("members/").forEach(key -> deleteKey("test", key));

@@ -258,6 +258,7 @@ class DrainSalvageTest {
     assertThat(objects.executeCommand(FIRST, purge)).isInstanceOf(ObjectCommand.Done.class);
 
     assertThat(listSalvagedPositions()).isEmpty();
+    assertThat(objects.executeCommand(FIRST, purge)).isInstanceOf(ObjectCommand.Done.class);
   }
 
   private void checkErasureAfterHeadRepair(int closedLogCount, Runnable beforeRepair) {

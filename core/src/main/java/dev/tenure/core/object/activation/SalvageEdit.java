@@ -224,9 +224,7 @@ final class SalvageEdit implements StateEdit {
         return Optional.of(
             createRefusal(
                 before,
-                ("is followed by missing writes up to %s, which may have undone it and earlier ones, as a"
-                        + " restore does; --force applies it anyway")
-                    .formatted(next)));
+                "is followed by missing writes, which may be a restore that undid it; --force applies it anyway"));
       }
     }
     return Optional.empty();
