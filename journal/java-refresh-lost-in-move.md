@@ -12,4 +12,9 @@ after a Move or a hedge. By reading, the TypeScript library is not affected: it 
 
 **Cost.** One more call of the access rule in that case. The Hello's token is in force until that call returns.
 
+**Behind HAProxy.** An independent test, by a model, once lost a last Refresh there too. Its case was repeated with 90 clients and 45 shutdowns
+of a node. With only this fix, 11 sockets kept an older token. With [numbered Refreshes](late-standby-restores-older-token.md) and
+[socket ids](standby-token-reaches-another-socket.md), none did. Nine of the 11 also ignored the next Refresh, as in those two bugs.
+The other two were not traced; a further Move, whose Hello has the newer token, would explain them.
+
 **Test.** `RefreshRepetitionTest`.

@@ -5,6 +5,7 @@ import static dev.tenure.simulation.actor.ObjectFleet.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tenure.api.Codec;
+import dev.tenure.api.Connection;
 import dev.tenure.api.History;
 import dev.tenure.api.ObjectContext;
 import dev.tenure.api.ObjectId;
@@ -97,9 +98,33 @@ class ErasureTest {
     }
 
     @Override
+    public void onOpen(Connection connection) {
+      super.onOpen(connection);
+      if (storage.containsKey("attaches-secret")) {
+        connection.setAttachment(ObjectFleet.toBytes(SECRET));
+      }
+    }
+
+    @Override
+    public void onClose(Connection connection) {
+      storage.delete("online");
+    }
+
+    @Override
     public void onDelete() {
       storage.get("on-delete").ifPresent(script -> runScript(script, null));
     }
+  }
+
+  @Test
+  void storesNoAttachmentThatOnOpenHasSet() {
+    objects.post(FIRST, "put attaches-secret 1");
+
+    var answer = (ServerFrame.Confirm) objects.connect(FIRST, "client").send("put online 1;get");
+    objects.runFor(Duration.ofSeconds(5));
+
+    assertThat(answer.reply()).asString().contains("online=1");
+    assertThat(findCopies()).isEmpty();
   }
 
   @Test
