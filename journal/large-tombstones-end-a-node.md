@@ -5,5 +5,7 @@
 - **Cause.** A head is read, decoded, claimed and encoded again before anything reserves memory for it.
 - **Failed attempt.** Decoding and encoding each waited for a reservation. The node still ended with two names; the decoded heads of activations in progress had none.
 - **Rejected.** Refusing new senders, as [new keys are](deletion-exhausted-heap.md): senders never expire, so a name that works today would never take their messages. Dropping senders would apply their messages again.
-- **Not tried.** A read of a head that fails for lack of memory, with a reservation that lasts as long as the decoded head.
+- **Second failed attempt.** A read of a head over a quarter of the budget failed with `overloaded`, before decoding. The node survived two names, but it would also refuse
+  the single name that it serves today. Eight names still ended it: their stored heads have 29 MB each.
+- **Not tried.** A reservation in the S3 client before it buffers a response, which lasts as long as the decoded head.
 - **Test.** `LargeTombstoneTest` (long) is expected to fail.

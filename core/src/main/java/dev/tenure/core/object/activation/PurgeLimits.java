@@ -6,8 +6,8 @@ import dev.tenure.core.object.model.PurgeTime;
 import dev.tenure.core.storage.history.HistoryPoint;
 import dev.tenure.core.storage.history.HistoryResult;
 import dev.tenure.core.storage.history.SalvageStore;
-import dev.tenure.core.storage.state.WriteRecord;
-import java.util.List;
+import dev.tenure.core.storage.state.WriteRecord.Stamp;
+import java.util.Comparator;
 import java.util.Optional;
 import java.util.function.Consumer;
 
@@ -44,28 +44,31 @@ final class PurgeLimits {
     var time = new PurgeTime(object.getEpoch(), Math.max(0, timeMillis));
     boolean mayHaveLateWrites =
         !object.getClaim().losses().isEmpty() || object.getClaim().takeovers().count() > 0;
+    Comparator<Stamp> laterTimesFirst =
+        Comparator.comparing((Stamp stamp) -> stamp.timeMillis() <= timeMillis)
+            .thenComparing(Stamp::position, SalvageStore.WRITE_ORDER);
     host.salvageStore()
-        .readObjectWrites(
+        .findFirstStamp(
             object.getKey(),
+            laterTimesFirst,
             result -> {
-              List<WriteRecord> writes =
-                  result instanceof HistoryResult.Success<List<WriteRecord>>(var value)
+              Optional<Stamp> firstWrite =
+                  result instanceof HistoryResult.Success<Optional<Stamp>>(var value)
                       ? value
-                      : List.of();
-              Position lowered = isExpired ? lowerLimit(limit, timeMillis, writes) : limit;
+                      : Optional.empty();
+              Position lowered = isExpired ? lowerLimit(limit, timeMillis, firstWrite) : limit;
               callback.accept(
-                  limit.sequence() == 0 && writes.isEmpty() && !mayHaveLateWrites
+                  limit.sequence() == 0 && firstWrite.isEmpty() && !mayHaveLateWrites
                       ? Optional.empty()
                       : Optional.of(new PurgeRequest(limit.sequence(), lowered, time)));
             });
   }
 
-  private static Position lowerLimit(Position limit, long timeMillis, List<WriteRecord> writes) {
-    return writes.stream()
+  private static Position lowerLimit(Position limit, long timeMillis, Optional<Stamp> firstWrite) {
+    return firstWrite
         .filter(write -> write.timeMillis() > timeMillis)
-        .map(WriteRecord::position)
+        .map(Stamp::position)
         .filter(position -> SalvageStore.WRITE_ORDER.compare(position, limit) <= 0)
-        .findFirst()
         .map(first -> new Position(first.epoch(), Math.min(first.sequence() - 1, limit.sequence())))
         .orElse(limit);
   }

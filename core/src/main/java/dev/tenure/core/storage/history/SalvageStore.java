@@ -37,6 +37,7 @@ import java.util.TreeSet;
 import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 
@@ -122,19 +123,44 @@ public final class SalvageStore {
   public void readObjectWrites(
       ObjectKey objectKey, Consumer<HistoryResult<List<WriteRecord>>> callback) {
     var writes = new TreeSet<>(Comparator.comparing(WriteRecord::position, WRITE_ORDER));
+    visitObjectRecords(
+        objectKey,
+        records -> records.stream().map(WriteRecord::decode).toList(),
+        writes::addAll,
+        chain(callback, _ -> callback.accept(new Success<>(List.copyOf(writes)))));
+  }
+
+  /** Finds the least stamp by {@code order} of an object's salvaged writes, and keeps no value. */
+  public void findFirstStamp(
+      ObjectKey objectKey,
+      Comparator<WriteRecord.Stamp> order,
+      Consumer<HistoryResult<Optional<WriteRecord.Stamp>>> callback) {
+    var stamps = new ArrayList<WriteRecord.Stamp>();
+    visitObjectRecords(
+        objectKey,
+        records -> records.stream().map(WriteRecord::peekStamp).min(order),
+        first -> first.ifPresent(stamps::add),
+        chain(callback, _ -> callback.accept(new Success<>(stamps.stream().min(order)))));
+  }
+
+  /** Applies {@code mapper} to the object's records of each segment, off the loop. */
+  private <T> void visitObjectRecords(
+      ObjectKey objectKey,
+      Function<List<byte[]>, T> mapper,
+      Consumer<T> visitor,
+      Consumer<HistoryResult<List<Boolean>>> callback) {
     visitSegments(
         objectKey,
         (blob, onDone) ->
             store.compute(
-                () ->
-                    indexRecords(blob).getRecords(objectKey).stream()
-                        .map(WriteRecord::decode)
-                        .toList(),
+                () -> mapper.apply(indexRecords(blob).getRecords(objectKey)),
                 chain(
                     onDone,
-                    (List<WriteRecord> records) ->
-                        onDone.accept(new Success<>(writes.addAll(records))))),
-        chain(callback, _ -> callback.accept(new Success<>(List.copyOf(writes)))));
+                    (T mapped) -> {
+                      visitor.accept(mapped);
+                      onDone.accept(new Success<>(true));
+                    })),
+        callback);
   }
 
   /**
