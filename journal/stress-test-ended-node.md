@@ -46,3 +46,10 @@ independent review by a model found it less strict, so it was undone.
 The two refusals of large objects are documented: one object can have about 55% of a node's budget. The test was wrong to expect an answer after it had
 removed the only larger heap. It now restarts that node with the larger heap, but only if its own model shows that the object has exceeded the 55%.
 The object must then serve the model's data within the same timeout, so no refusal is accepted.
+
+Two runs followed these changes, on four CPUs that other tests shared, at a load of 130 to 250. Neither ended a node, refused a stroke or needed that restart.
+
+| Seed | Result |
+|---|---|
+| 22 | It failed after 3 minutes, because steady downloads were truncated. Not traced. |
+| 23 | It had passed 15 rounds when it was stopped after 17 minutes. |

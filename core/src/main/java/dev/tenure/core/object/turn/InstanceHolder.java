@@ -24,7 +24,10 @@ final class InstanceHolder {
   private Generation generation = new Generation();
 
   /** Stands for one instance. */
-  static final class Generation {}
+  static final class Generation {
+    /** The committed continuations that have neither started nor been refused. */
+    int waitingContinuationCount;
+  }
 
   InstanceHolder(ObjectRuntime runtime, ObjectContext context) {
     this.runtime = runtime;

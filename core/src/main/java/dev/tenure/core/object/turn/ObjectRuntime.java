@@ -107,7 +107,8 @@ public final class ObjectRuntime {
             objectId,
             actor.getMemory().getBudget(),
             actor.getScheduler()::getMonotonicNanos,
-            state);
+            state,
+            () -> transaction != null && transaction.hasWaitingContinuations());
     this.hostTableLimit =
         new HostTableLimit(
             actor.getMemory().getBudget().getLimitBytes(),

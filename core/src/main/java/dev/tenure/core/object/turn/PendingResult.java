@@ -46,6 +46,8 @@ final class PendingResult<T> implements Pending<T> {
   /** Whether the application's code has run, and so may have changed its captured variables. */
   private boolean hasStarted;
 
+  private boolean hasEndedWait;
+
   private PendingResult(ObjectRuntime runtime) {
     this.runtime = runtime;
     HandlerTransaction origin = runtime.getTransaction();
@@ -151,6 +153,15 @@ final class PendingResult<T> implements Pending<T> {
         && !hasStarted
         && !isOrphaned(current)) {
       current.getOutput().setFollowUp(createFailure(failure));
+      return;
+    }
+    endWait();
+  }
+
+  private void endWait() {
+    if (onSuccess != null && !hasEndedWait) {
+      hasEndedWait = true;
+      generation.waitingContinuationCount--;
     }
   }
 
@@ -184,6 +195,7 @@ final class PendingResult<T> implements Pending<T> {
         throw shortage;
       }
     }
+    endWait();
   }
 
   private void runContinuation(
@@ -217,7 +229,7 @@ final class PendingResult<T> implements Pending<T> {
     }
   }
 
-  /** A shortage discards the instance with its continuations, except in the responder of a read. */
+  /** Only the responder of a read is repeated after a shortage, by a restart of its request. */
   private Response applyHandler(Function<DurableObject, Response> handler, DurableObject object) {
     if (!isReadOnly || request == null) {
       runtime.getMemory().allowExceedingPool();
@@ -241,6 +253,7 @@ final class PendingResult<T> implements Pending<T> {
 
   private <V> Response startHandler(Function<V, Response> handler, V input) {
     hasStarted = true;
+    endWait();
     return handler.apply(input);
   }
 
