@@ -24,6 +24,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -39,7 +40,7 @@ class CrashOriginTest {
           ActorConfig.createDefault(),
           new ObjectDefinition("test", 1, Crashing::new, null, CrashOriginTest::runTask));
   private int crashCount;
-  private String interruptedPrincipalName = "";
+  private String interruptedName = "";
 
   private final class Crashing extends ScriptedObject {
     Crashing(ObjectContext context) {
@@ -93,14 +94,17 @@ class CrashOriginTest {
     @Override
     public void onOpen(Connection connection) {
       crashIfFaulty(connection.getPrincipal().name());
-      if (connection.getPrincipal().name().equals(interruptedPrincipalName)) {
-        killOwner();
-      }
     }
 
     @Override
     public void onTaskResult(TaskResult result) {
-      crashIfFaulty(result.task().name());
+      String name = result.task().name();
+      crashIfFaulty(name);
+      if (name.startsWith("deferred-")) {
+        context
+            .call(SECOND, toBytes("harmless"))
+            .whenDone(_ -> crashIfFaulty(name.replace("deferred-", "")), _ -> {});
+      }
     }
   }
 
@@ -126,6 +130,40 @@ class CrashOriginTest {
   }
 
   @Test
+  void quarantinesContinuationsOfAlarmsWithDifferentNames() {
+    runRounds(() -> submitRead("harmless", "defer"), () -> submitAlarm(FAULTY + crashCount));
+
+    checkQuarantined();
+  }
+
+  @Test
+  void quarantinesAContinuationOfATaskResultBesideThatOfAnother() {
+    runRounds(
+        () -> submitCommand("task deferred-harmless"),
+        () -> submitCommand("task deferred-" + FAULTY));
+
+    checkQuarantined();
+  }
+
+  /** Each kill interrupts another alarm's continuation, in a batch with those that follow it. */
+  @Test
+  void doesNotQuarantineAnObjectWhoseContinuationsOfAlarmsAreInterrupted() {
+    var roundCount = new AtomicInteger();
+    runRounds(
+        () -> submitAlarm("harmless"),
+        () -> {
+          interruptedName = "alarm-" + (ROUND_COUNT + roundCount.incrementAndGet());
+          submitCommand(
+              IntStream.range(ROUND_COUNT, 3 * ROUND_COUNT)
+                  .mapToObj("alarm alarm-%d 1"::formatted)
+                  .collect(Collectors.joining(";")));
+        });
+
+    assertThat(fleet.getEventCount("object_quarantined")).isZero();
+    assertThat(fleet.getEventCount("probation_started")).isGreaterThan(MAX_CRASH_COUNT);
+  }
+
+  @Test
   void quarantinesAnOpenBesideHarmlessOnes() {
     runRounds(() -> openSocket("harmless"), () -> openSocket(FAULTY));
 
@@ -148,7 +186,7 @@ class CrashOriginTest {
     runRounds(
         () -> openSocket("harmless"),
         () -> {
-          interruptedPrincipalName = "user-" + (1 + roundCount.incrementAndGet());
+          interruptedName = "user-" + (1 + roundCount.incrementAndGet());
           IntStream.range(0, 2 * ROUND_COUNT).forEach(index -> openSocket("user-" + index));
         });
 
@@ -254,7 +292,11 @@ class CrashOriginTest {
   }
 
   private void submitAlarm(String name) {
-    fleet.submit(fleet.findOwner(FIRST), FIRST, "POST", "alarm " + name + " 1", null, null);
+    submitCommand("alarm " + name + " 1");
+  }
+
+  private void submitCommand(String command) {
+    fleet.submit(fleet.findOwner(FIRST), FIRST, "POST", command, null, null);
   }
 
   private void openSocket(String principalName) {
@@ -290,6 +332,8 @@ class CrashOriginTest {
   private void crashIfFaulty(String name) {
     if (name.startsWith(FAULTY)) {
       crashCount++;
+      killOwner();
+    } else if (name.equals(interruptedName)) {
       killOwner();
     }
   }

@@ -307,6 +307,10 @@ final class CrashGuard {
   private boolean bracketBatch(Mailbox mailbox, CrashMarker marker) {
 
     Work[] batch = SenderSuspicion.takeBatch(mailbox, marker);
+    if (batch.length < Work.MAX_COUNT_PER_TURN && !mailbox.isEmpty()) {
+      // The marked item that has split the batch may be in the next one.
+      extendProbation();
+    }
     List<Integer> handlerFingerprints =
         computeFingerprints(batch, work -> !(work instanceof HostWork.TaskStart));
     List<CrashMarker.Attempt> handlerCrashes = findMostCrashes(marker, handlerFingerprints);

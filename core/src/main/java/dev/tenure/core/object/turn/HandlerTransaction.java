@@ -312,10 +312,15 @@ final class HandlerTransaction {
     alarmNameHash = name.hashCode();
   }
 
+  /** Returns the sender that continuations inherit. Each alarm counts as a sender. */
+  int getSenderFingerprint() {
+    return runtime.getSenderFingerprint() + alarmNameHash;
+  }
+
   /** Returns the continuation's {@link Work#getChainFingerprint}. */
   int recordContinuation() {
     if (continuationCount++ == 0) {
-      workFingerprint = runtime.computeWorkFingerprint() + alarmNameHash;
+      workFingerprint = runtime.computeWorkFingerprint();
     }
     return 31 * workFingerprint + continuationCount;
   }

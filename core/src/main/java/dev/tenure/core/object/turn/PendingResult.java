@@ -174,7 +174,7 @@ final class PendingResult<T> implements Pending<T> {
     onSuccess = Objects.requireNonNull(successHandler);
     onFailure = failureHandler;
     chainFingerprint = runtime.getTransaction().recordContinuation();
-    senderFingerprint = runtime.getSenderFingerprint();
+    senderFingerprint = runtime.getTransaction().getSenderFingerprint();
   }
 
   private void resume(

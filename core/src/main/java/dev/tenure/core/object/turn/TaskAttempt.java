@@ -150,6 +150,11 @@ public final class TaskAttempt implements Turn {
     }
 
     @Override
+    public int getSenderFingerprint() {
+      return result.task().name().hashCode();
+    }
+
+    @Override
     public void refuse(ObjectRuntime runtime, Refusal refusal) {
       if (refusal.error().hasCode(ErrorCode.OBJECT_DELETED)) {
         removeTask(runtime, runtime.begin(Principal.SYSTEM, false));
