@@ -5,8 +5,10 @@ import dev.tenure.cli.common.BucketSession;
 import dev.tenure.cli.common.Output;
 import dev.tenure.cli.scan.MemoryBudget;
 import dev.tenure.cli.scan.ObjectScan;
+import dev.tenure.cli.scan.WakeUps;
 import dev.tenure.core.bucket.Json;
 import dev.tenure.core.cluster.ClusterIdentity;
+import dev.tenure.core.cluster.lease.Lease;
 import dev.tenure.core.model.ObjectKey;
 import dev.tenure.core.storage.history.BucketHistories.StoredObject;
 import dev.tenure.core.storage.history.Head;
@@ -71,6 +73,11 @@ final class ClusterRestore {
       throw e;
     }
     Marker marker = readMarker(target);
+    if (!target.listKeys(Lease.PREFIX).isEmpty()) {
+      throw new OperatorException(
+          "--bucket: the restore of the backup of %s into %s is complete, and nodes have run on it; to restore again, use a new prefix"
+              .formatted(Output.formatTime(marker.backup.timeMillis()), target));
+    }
     if (!marker.backup.equals(expected)) {
       throw new OperatorException(
           "--bucket: %s holds an unfinished restore of the backup of %s; restore into a new prefix"
@@ -98,7 +105,8 @@ final class ClusterRestore {
 
   void createCluster() {
     if (!target.writeKey(
-        ClusterIdentity.KEY, null, Json.encode(cluster, SupportedVersions.LOCAL.maxFormat()))) {
+            ClusterIdentity.KEY, null, Json.encode(cluster, SupportedVersions.LOCAL.maxFormat()))
+        && target.readClusterIdentity().filter(cluster::equals).isEmpty()) {
       throw new OperatorException(
           "another cluster was created in " + target + " during the restore");
     }
@@ -141,7 +149,7 @@ final class ClusterRestore {
         .readKey(
             BucketMarkers.RESTORE_KEY,
             stored -> Json.decode(BucketMarkers.RESTORE_KEY, stored, Marker.class))
-        .filter(_ -> target.readClusterIdentity().isEmpty())
+        .filter(marker -> target.readClusterIdentity().map(marker.cluster::equals).orElse(true))
         .orElseThrow(
             () ->
                 new OperatorException(

@@ -2,16 +2,19 @@ package dev.tenure.cli.backup;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.tenure.api.ObjectId;
 import dev.tenure.api.Position;
 import dev.tenure.cli.common.BucketSession;
 import dev.tenure.cli.scan.LoggedWrites;
 import dev.tenure.cli.scan.LostHeadOwners;
+import dev.tenure.cli.scan.PendingWakeUps;
+import dev.tenure.cli.scan.WakeUps;
 import dev.tenure.core.bucket.Json;
 import dev.tenure.core.cluster.ClusterIdentity;
 import dev.tenure.core.model.ObjectKey;
-import dev.tenure.core.object.model.OutboxEntry;
 import dev.tenure.core.object.model.PurgeMarks;
 import dev.tenure.core.storage.history.BlobId;
+import dev.tenure.core.storage.history.CreationMark;
 import dev.tenure.core.storage.history.Head;
 import dev.tenure.core.storage.history.HeadWitness;
 import dev.tenure.core.storage.history.History;
@@ -30,7 +33,6 @@ import dev.tenure.core.storage.history.WakeUpEntry;
 import dev.tenure.core.storage.state.ObjectState;
 import dev.tenure.core.storage.state.StateSnapshot;
 import dev.tenure.core.storage.state.WriteRecord;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -59,23 +61,30 @@ final class ObjectRecovery {
   private final BucketSession source;
   private final BucketSession target;
   private final ClusterIdentity cluster;
+  private final CreationMark mark;
   private final ObjectKey key;
   private final RecoveryTarget recoveryTarget;
   private final HistoryConfig config = HistoryConfig.createDefault();
   private long baseRevision;
   private boolean isAlreadyRecovered;
-  private final Set<ObjectKey> messageTargets = new HashSet<>();
+  private boolean isDeletedSince;
+  private Set<ObjectId> messageTargets = Set.of();
   private StoredHead existing = StoredHead.ABSENT;
   private @Nullable Head newHead;
   private Optional<WakeUpEntry> wakeUp = Optional.empty();
 
   ObjectRecovery(
-      StoredGeneration generation, BucketSession target, ClusterIdentity cluster, ObjectKey key) {
+      StoredGeneration generation,
+      BucketSession target,
+      ClusterIdentity cluster,
+      CreationMark mark,
+      ObjectKey key) {
     this.generation = generation;
     this.staging = new HistoryStaging(generation.getSession());
     this.source = staging.getSession();
     this.target = target;
     this.cluster = cluster;
+    this.mark = mark;
     this.key = key;
     this.recoveryTarget = new RecoveryTarget(target, key);
   }
@@ -116,9 +125,9 @@ final class ObjectRecovery {
     }
   }
 
-  /** Whether the recovered outbox has a message for the object of {@code other}. */
-  boolean hasMessageFor(ObjectRecovery other) {
-    return messageTargets.contains(other.key);
+  /** Whether an earlier run has recovered the object, and it was deleted afterwards. */
+  boolean isDeletedSince() {
+    return isDeletedSince;
   }
 
   /** Creates the object, unless an earlier run has. */
@@ -132,8 +141,8 @@ final class ObjectRecovery {
   }
 
   /** Follows {@link #writeHead}, because a cluster deletes an entry whose object does not exist. */
-  void writeWakeUp() {
-    wakeUp.ifPresent(entry -> WakeUps.writeEntry(target, entry));
+  void addWakeUp(ObjectId id, PendingWakeUps wakeUps) {
+    wakeUp.ifPresent(entry -> wakeUps.addObject(id, entry, messageTargets));
   }
 
   /**
@@ -189,19 +198,21 @@ final class ObjectRecovery {
   private void readPendingWork(Head backedUp) {
     ObjectState state = source.readLatestState(new History(key, backedUp.manifest()));
     wakeUp = WakeUps.findEntry(key, state);
-    state
-        .scanOutbox(0)
-        .forEachRemaining(
-            entry -> {
-              if (OutboxEntry.decode(entry) instanceof OutboxEntry.Delivery delivery) {
-                messageTargets.add(ObjectKey.of(delivery.target()));
-              }
-            });
+    messageTargets = WakeUps.findMessageTargets(state.scanOutbox(0));
   }
 
   private void checkTarget(Head backedUp, LoggedWrites loggedWrites, LostHeadOwners owners) {
     existing = recoveryTarget.readHead(loggedWrites);
     Head head = existing.head();
+    if (mark.isMarked(head)) {
+      isDeletedSince = head.claim().deletedEpoch() > backedUp.claim().deletedEpoch();
+      isAlreadyRecovered =
+          isDeletedSince
+              || new History(key, head.manifest()).isKnownToContain(backedUp.getLastPosition());
+      if (isAlreadyRecovered && !wasRecovered(head, backedUp)) {
+        return;
+      }
+    }
     if (existing.etag() != null && head.equals(Head.ABSENT)) {
       owners.checkDamagedHead(target.readWitness(key));
     } else {
@@ -267,10 +278,11 @@ final class ObjectRecovery {
     long firstEpoch =
         Math.max(
             generation.computeUnusedEpoch(target), Math.max(lastEpoch + 1, cluster.firstEpoch()));
-    newHead =
+    Head recovered =
         createBase(backedUp, Manifest.EMPTY)
             .advance(copyHistory(backedUp, state), state.getSchemaVersion())
             .forkInto(cluster.clusterId(), firstEpoch);
+    newHead = mark.markHead(recovered, System.currentTimeMillis());
   }
 
   /** A restore of the whole cluster leaves the same head as a recovery, however long ago. */

@@ -1,5 +1,7 @@
 package dev.tenure.cli.backup;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.tenure.api.ObjectId;
 import dev.tenure.cli.common.BucketSession;
 import dev.tenure.cli.common.Output;
@@ -7,11 +9,12 @@ import dev.tenure.cli.scan.ConsistentCut;
 import dev.tenure.cli.scan.LoggedWrites;
 import dev.tenure.cli.scan.LostHeadOwners;
 import dev.tenure.cli.scan.ObjectScan;
+import dev.tenure.cli.scan.PendingWakeUps;
+import dev.tenure.cli.scan.ResumeMarker;
 import dev.tenure.cli.scan.Workers;
 import dev.tenure.core.cluster.ClusterIdentity;
 import dev.tenure.core.model.ObjectKey;
 import dev.tenure.core.storage.history.SalvageStore;
-import java.util.ArrayDeque;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -41,6 +44,7 @@ final class RecoveryBatch {
   private final ClusterIdentity cluster;
   private final ObjectScan scan;
   private final Map<RecoveredObject, ObjectRecovery> recoveries = new LinkedHashMap<>();
+  private @Nullable ResumeMarker marker;
 
   RecoveryBatch(BucketSession target, ClusterIdentity cluster, ObjectScan scan) {
     this.target = target;
@@ -55,6 +59,11 @@ final class RecoveryBatch {
       @Nullable Long number,
       List<ObjectId> ids) {
     var pendingIds = new LinkedHashSet<>(ids);
+    List<String> keys =
+        pendingIds.stream().map(id -> ObjectKey.of(id).toString()).sorted().toList();
+    marker =
+        new ResumeMarker(
+            target, "restore-backup %s %s %s".formatted(descriptor.clusterId(), number, keys));
     Iterator<Generation> candidates =
         (number == null
                 ? descriptor.generations().reversed()
@@ -79,6 +88,10 @@ final class RecoveryBatch {
         || !runPhase(ObjectRecovery::uploadHistory)) {
       return List.of();
     }
+    removeDeletedObjects();
+    if (!recoveries.isEmpty()) {
+      requireNonNull(marker).createKey();
+    }
     Set<RecoveredObject> created = ConcurrentHashMap.newKeySet();
     Workers.runAll(
         recoveries.entrySet(),
@@ -91,7 +104,20 @@ final class RecoveryBatch {
                 }));
     writeWakeUps(created);
     recoverSalvage(created);
+    if (scan.getErrorCount() == 0) {
+      requireNonNull(marker).deleteKey();
+    }
     return recoveries.keySet().stream().filter(created::contains).toList();
+  }
+
+  private void removeDeletedObjects() {
+    recoveries.forEach(
+        (object, recovery) -> {
+          if (recovery.isDeletedSince()) {
+            scan.printWarning(object.object(), ResumeMarker.DELETION_WARNING);
+          }
+        });
+    recoveries.values().removeIf(ObjectRecovery::isDeletedSince);
   }
 
   private void recoverSalvage(Set<RecoveredObject> created) {
@@ -118,26 +144,18 @@ final class RecoveryBatch {
     return scan.getErrorCount() == errorCount;
   }
 
-  /** Omits and reports each object whose outbox leads to an object that was not created. */
   private void writeWakeUps(Set<RecoveredObject> created) {
-    var startable = new LinkedHashMap<>(recoveries);
-    startable.keySet().retainAll(created);
-    var blocked = new ArrayDeque<>(recoveries.entrySet());
-    blocked.removeIf(entry -> created.contains(entry.getKey()));
-    while (!blocked.isEmpty()) {
-      var receiver = blocked.remove();
-      for (var sender : recoveries.entrySet()) {
-        if (sender.getValue().hasMessageFor(receiver.getValue())
-            && startable.remove(sender.getKey()) != null) {
-          blocked.add(sender);
-          scan.addError(
-              sender.getKey().object(),
-              "has a message for %s, so its outbox and alarms are not started; name it again when you repeat this command"
-                  .formatted(receiver.getKey().object()));
-        }
-      }
-    }
-    Workers.runAll(startable.values(), ObjectRecovery::writeWakeUp);
+    var wakeUps = new PendingWakeUps();
+    recoveries.forEach(
+        (object, recovery) -> {
+          ObjectId id = ObjectId.parse(object.object());
+          if (created.contains(object)) {
+            recovery.addWakeUp(id, wakeUps);
+          } else {
+            wakeUps.addFailedObject(id);
+          }
+        });
+    wakeUps.writeEntries(target, scan);
   }
 
   private boolean selectSource(StoredGeneration stored, ObjectId id) {
@@ -145,7 +163,9 @@ final class RecoveryBatch {
     if (item == null || item.position().sequence() == 0) {
       return false;
     }
-    var recovery = new ObjectRecovery(stored, target, cluster, ObjectKey.of(id));
+    var recovery =
+        new ObjectRecovery(
+            stored, target, cluster, requireNonNull(marker).getMark(), ObjectKey.of(id));
     if (recovery.hasPendingDeletion()) {
       return false;
     }

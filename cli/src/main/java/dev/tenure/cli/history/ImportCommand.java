@@ -9,16 +9,19 @@ import dev.tenure.cli.scan.LoggedWrites;
 import dev.tenure.cli.scan.LostHeadOwners;
 import dev.tenure.cli.scan.MemoryBudget;
 import dev.tenure.cli.scan.ObjectScan;
+import dev.tenure.cli.scan.PendingWakeUps;
 import dev.tenure.cli.scan.Progress;
+import dev.tenure.cli.scan.ResumeMarker;
+import dev.tenure.cli.scan.WakeUps;
 import dev.tenure.cli.scan.Workers;
 import dev.tenure.core.bucket.Json;
 import dev.tenure.core.cluster.ClusterIdentity;
 import dev.tenure.core.model.ObjectKey;
 import dev.tenure.core.object.model.PurgeMarks;
+import dev.tenure.core.storage.history.CreationMark;
 import dev.tenure.core.storage.history.Head;
 import dev.tenure.core.storage.history.HeadWitness;
 import dev.tenure.core.storage.history.HistoryConfig;
-import dev.tenure.core.storage.history.HistoryResult;
 import dev.tenure.core.storage.history.ObjectImporter;
 import dev.tenure.core.storage.history.ObjectImporter.Outcome;
 import dev.tenure.core.storage.history.ObjectImporter.Source;
@@ -29,27 +32,35 @@ import dev.tenure.node.s3.BucketOptions;
 import dev.tenure.wire.FormatVersion;
 import dev.tenure.wire.SupportedVersions;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.Callable;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.zip.CRC32C;
+import java.util.zip.CheckedInputStream;
 import org.agrona.collections.LongHashSet;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Parameters;
 
-/** Creates objects from a file. It reads the file twice, so that a bad file changes nothing. */
+/** Creates objects from a file. It checks the file first, so that a bad file changes nothing. */
 @Command(
     name = "import",
     description =
         "Create objects from a JSON Lines file, straight in the bucket. Run it again to resume.")
 public final class ImportCommand implements Callable<Integer> {
   private record Report(
-      long created, long alreadyImported, long failed, List<ObjectScan.ObjectError> errors) {}
+      long created,
+      long alreadyImported,
+      long deletedSince,
+      long failed,
+      List<ObjectScan.ObjectError> errors) {}
 
   @Mixin private BucketOptions bucket = new BucketOptions();
   @Mixin private Output output = new Output();
@@ -60,6 +71,7 @@ public final class ImportCommand implements Callable<Integer> {
   private final PendingWakeUps wakeUps = new PendingWakeUps();
   private final AtomicLong createdCount = new AtomicLong();
   private final AtomicLong skippedCount = new AtomicLong();
+  private final AtomicLong deletedCount = new AtomicLong();
 
   @Override
   public Integer call() throws IOException {
@@ -71,14 +83,36 @@ public final class ImportCommand implements Callable<Integer> {
       session.checkWritable();
       long objectCount = checkFile(path, readEnabledFormat(session));
       var scan = new ObjectScan(session, output.getErr());
-      importFile(path, objectCount, session, scan);
-      wakeUps.writeEntries(session);
+      var marker = new ResumeMarker(session, "import " + computeFingerprint(path));
+      marker.createKey();
+      importFile(path, objectCount, session, marker.getMark(), scan);
+      wakeUps.writeEntries(session, scan);
       output.print(
           new Report(
-              createdCount.get(), skippedCount.get(), scan.getErrorCount(), scan.getErrors()),
-          "%s objects created, %s already imported, %d failed"
-              .formatted(createdCount, skippedCount, scan.getErrorCount()));
+              createdCount.get(),
+              skippedCount.get(),
+              deletedCount.get(),
+              scan.getErrorCount(),
+              scan.getErrors()),
+          "%s objects created, %s already imported, %d failed%s"
+              .formatted(
+                  createdCount,
+                  skippedCount,
+                  scan.getErrorCount(),
+                  deletedCount.get() == 0
+                      ? ""
+                      : ", " + deletedCount + " deleted since an earlier run"));
+      if (scan.getErrorCount() == 0) {
+        marker.deleteKey();
+      }
       return scan.getExitCode();
+    }
+  }
+
+  private static String computeFingerprint(Path path) throws IOException {
+    try (var input = new CheckedInputStream(Files.newInputStream(path), new CRC32C())) {
+      long byteCount = input.transferTo(OutputStream.nullOutputStream());
+      return byteCount + " " + input.getChecksum().getValue();
     }
   }
 
@@ -113,16 +147,31 @@ public final class ImportCommand implements Callable<Integer> {
     return keyHashes.size();
   }
 
-  private void importFile(Path path, long objectCount, BucketSession session, ObjectScan scan)
+  private void importFile(
+      Path path, long objectCount, BucketSession session, CreationMark mark, ObjectScan scan)
       throws IOException {
     // Before the first node has started, the prefix has no identity.
     ClusterIdentity cluster =
         session.readClusterIdentity().orElseGet(() -> new ClusterIdentity(new UUID(0, 0), 1));
-    var importer = new ObjectImporter(session.getStore(), HistoryConfig.createDefault(), cluster);
+    var importer =
+        new ObjectImporter(session.getStore(), HistoryConfig.createDefault(), cluster, mark);
     var owners = new LostHeadOwners(session);
     var loggedWrites = new LoggedWrites(session, ConsistentCut.LOG_TIMEOUT_MILLIS);
     var salvage = new SalvageStore(session.getStore());
     Predicate<ObjectKey> hasSalvage = session.await(salvage::readObjectFilter);
+    Function<Source, Outcome> importObject =
+        source -> {
+          ObjectKey key = ObjectKey.of(source.id());
+          HeadWitness witness = session.readWitness(key);
+          if (witness.owner() != null || loggedWrites.getObjectKeys().contains(key)) {
+            Head head = session.readHead(key).head();
+            loggedWrites.checkHead(key, head);
+            owners.checkHead(head, witness);
+          }
+          return hasSalvage.test(key)
+              ? importWithSalvage(session, importer, salvage, source)
+              : session.read(callback -> importer.importObject(source, callback));
+        };
     var memory = new MemoryBudget();
     var doneCount = new AtomicLong();
     try (var reader = openFile(path);
@@ -134,34 +183,20 @@ public final class ImportCommand implements Callable<Integer> {
         workers.submit(
             () -> {
               try {
-                scan.runChecked(
-                    source.id().toString(),
-                    () -> {
-                      ObjectKey key = ObjectKey.of(source.id());
-                      HeadWitness witness = session.readWitness(key);
-                      if (witness.owner() != null || loggedWrites.getObjectKeys().contains(key)) {
-                        Head head = session.readHead(key).head();
-                        loggedWrites.checkHead(key, head);
-                        owners.checkHead(head, witness);
-                      }
-                      countResult(
-                          source,
-                          hasSalvage.test(key)
-                              ? importWithSalvage(session, importer, salvage, source)
-                              : session.await(callback -> importer.importObject(source, callback)),
-                          scan);
-                    });
-                progress.countObject(doneCount.incrementAndGet() / (double) objectCount);
+                countOutcome(source, importObject.apply(source), scan);
+              } catch (BucketSession.HistoryException e) {
+                reportFailure(source, String.valueOf(e.getMessage()), scan);
               } finally {
                 freeMemory.run();
               }
+              progress.countObject(doneCount.incrementAndGet() / (double) objectCount);
             });
       }
     }
   }
 
   /** Keeps the salvaged writes, but for those that a purge before the export has covered. */
-  private static HistoryResult<Outcome> importWithSalvage(
+  private static Outcome importWithSalvage(
       BucketSession session, ObjectImporter importer, SalvageStore salvage, Source source) {
     ObjectKey key = ObjectKey.of(source.id());
     Predicate<WriteRecord.Stamp> isPurged = PurgeMarks.createPurgeFilter(source.batches());
@@ -175,31 +210,33 @@ public final class ImportCommand implements Callable<Integer> {
             .distinct()
             .toList();
     Source imported = epochs.isEmpty() ? source : source.withSalvage(epochs);
-    HistoryResult<Outcome> result =
-        session.await(callback -> importer.importObject(imported, callback));
-    if (result instanceof HistoryResult.Success<Outcome>(Outcome outcome)
-        && outcome != Outcome.CONFLICT) {
+    Outcome outcome = session.read(callback -> importer.importObject(imported, callback));
+    if (outcome == Outcome.CREATED || outcome == Outcome.ALREADY_IMPORTED) {
       session.<List<Boolean>>read(callback -> salvage.eraseWrites(key, isPurged, callback));
     }
-    return result;
+    return outcome;
   }
 
-  private void countResult(Source source, HistoryResult<Outcome> result, ObjectScan scan) {
-    String object = source.id().toString();
-    switch (result) {
-      case HistoryResult.Failure<Outcome> failure -> scan.addError(object, failure.message());
-      case HistoryResult.Success<Outcome>(Outcome outcome) -> {
-        if (outcome != Outcome.CONFLICT) {
-          wakeUps.addObject(source);
-        }
-        switch (outcome) {
-          case CREATED -> createdCount.incrementAndGet();
-          case ALREADY_IMPORTED -> skippedCount.incrementAndGet();
-          case CONFLICT ->
-              scan.addError(object, "exists with other content; delete it first to replace it");
-        }
+  private void countOutcome(Source source, Outcome outcome, ObjectScan scan) {
+    switch (outcome) {
+      case CREATED, ALREADY_IMPORTED -> {
+        (outcome == Outcome.CREATED ? createdCount : skippedCount).incrementAndGet();
+        WakeUps.findEntry(source)
+            .ifPresent(
+                entry -> wakeUps.addObject(source.id(), entry, WakeUps.findMessageTargets(source)));
       }
+      case DELETED -> {
+        deletedCount.incrementAndGet();
+        scan.printWarning(source.id().toString(), ResumeMarker.DELETION_WARNING);
+      }
+      case CONFLICT ->
+          reportFailure(source, "exists with other content; delete it first to replace it", scan);
     }
+  }
+
+  private void reportFailure(Source source, String message, ObjectScan scan) {
+    scan.addError(source.id().toString(), message);
+    wakeUps.addFailedObject(source.id());
   }
 
   private static ObjectFileReader openFile(Path path) throws IOException {

@@ -57,6 +57,7 @@ final class MessageCheck {
   private final Map<ObjectKey, Set<Dependency>> dependenciesByCounterpart =
       new ConcurrentHashMap<>();
   private final Map<ObjectKey, Selection> loweredSelections = new ConcurrentHashMap<>();
+  private final Map<ObjectKey, Optional<MessageState>> senderStates = new ConcurrentHashMap<>();
   private final Set<ObjectKey> uncheckedKeys = ConcurrentHashMap.newKeySet();
   private final Set<ObjectKey> undecidedKeys = ConcurrentHashMap.newKeySet();
   private final Set<ObjectKey> damagedKeys = ConcurrentHashMap.newKeySet();
@@ -281,8 +282,26 @@ final class MessageCheck {
         && content
             .findState(senderKey)
             .or(() -> earlier.findState(senderKey))
+            .or(() -> readSenderState(senderKey))
             .filter(sender -> !sender.isRemoved(order))
             .isEmpty();
+  }
+
+  /** The records of an import are no events, so a visit keeps no state for them. */
+  private Optional<MessageState> readSenderState(ObjectKey key) {
+    Selection selected = getSelection(key);
+    if (selected.position().sequence() == 0) {
+      return Optional.empty();
+    }
+    return senderStates.computeIfAbsent(
+        key,
+        _ ->
+            session.readObjectOrTombstone(
+                key,
+                sender ->
+                    selected.isErasedIn(sender)
+                        ? Optional.empty()
+                        : Optional.of(reader.readState(sender, selected.position()))));
   }
 
   private List<Dependency> findViolations(StoredObject counterpart) {

@@ -103,8 +103,10 @@ public final class ObjectImporter {
 
   public enum Outcome {
     CREATED,
-    /** The object's history starts with an import of the same content. */
+    /** The object's history starts with an import of the same content, or did before a purge. */
     ALREADY_IMPORTED,
+    /** An earlier run has created the object, and it was deleted since. */
+    DELETED,
     /** The object has an owner or other writes, and was left alone. */
     CONFLICT
   }
@@ -112,6 +114,7 @@ public final class ObjectImporter {
   private final HistoryStore store;
   private final HistoryConfig config;
   private final ClusterIdentity cluster;
+  private final CreationMark mark;
 
   /**
    * A new object costs one PUT if its head is not read first, and an existing one costs one GET if
@@ -120,9 +123,15 @@ public final class ObjectImporter {
   private boolean expectsExistingObject;
 
   public ObjectImporter(HistoryStore store, HistoryConfig config, ClusterIdentity cluster) {
+    this(store, config, cluster, CreationMark.NONE);
+  }
+
+  public ObjectImporter(
+      HistoryStore store, HistoryConfig config, ClusterIdentity cluster, CreationMark mark) {
     this.store = store;
     this.config = config;
     this.cluster = cluster;
+    this.mark = mark;
   }
 
   public void importObject(Source source, Consumer<HistoryResult<Outcome>> callback) {
@@ -139,7 +148,9 @@ public final class ObjectImporter {
     Head head = stored.head();
     expectsExistingObject = stored.etag() != null;
     if (head.getLastPosition().sequence() > 0) {
-      compareFirstRecords(source, new History(key, head.manifest()), callback);
+      compareFirstRecords(source, new History(key, head.manifest()), mark.isMarked(head), callback);
+    } else if (mark.isMarked(head)) {
+      callback.accept(new Success<>(Outcome.DELETED));
     } else if (head.owner() != null) {
       callback.accept(new Success<>(Outcome.CONFLICT));
     } else {
@@ -171,11 +182,8 @@ public final class ObjectImporter {
         };
     Consumer<Manifest> writeHead =
         manifest -> {
-          // The time exceeds the revisions of a head that the bucket has lost, without a listing,
-          // so that a deletion erases the blobs of that head too (R18).
           Head next =
-              head.advance(manifest, source.schemaVersion())
-                  .advancePast(nowMillis)
+              mark.markHead(head.advance(manifest, source.schemaVersion()), nowMillis)
                   .withNewEpoch(source.id(), null, first.epoch());
           store.writeHead(key, stored, next, onResult);
         };
@@ -214,9 +222,9 @@ public final class ObjectImporter {
   }
 
   private void compareFirstRecords(
-      Source source, History history, Consumer<HistoryResult<Outcome>> callback) {
+      Source source, History history, boolean isMarked, Consumer<HistoryResult<Outcome>> callback) {
     if (history.manifest().cut() != null && !history.manifest().startsAtImport()) {
-      callback.accept(new Success<>(Outcome.CONFLICT));
+      callback.accept(new Success<>(isMarked ? Outcome.ALREADY_IMPORTED : Outcome.CONFLICT));
       return;
     }
     long maxBytes = 3 * source.getByteCount() + 1024L * source.batches().size();
@@ -225,10 +233,12 @@ public final class ObjectImporter {
             history,
             history.manifest().getStart().sequence(),
             maxBytes,
-            chain(callback, records -> store.compute(() -> compare(source, records), callback)));
+            chain(
+                callback,
+                records -> store.compute(() -> compare(source, records, isMarked), callback)));
   }
 
-  private static Outcome compare(Source source, List<WriteRecord> records) {
+  private static Outcome compare(Source source, List<WriteRecord> records, boolean isMarked) {
     WriteRecord first = records.getFirst();
     List<WriteRecord> expected = createRecords(source, first.position(), first.timeMillis());
     long importedCount =
@@ -241,7 +251,12 @@ public final class ObjectImporter {
                 .allMatch(
                     index ->
                         Arrays.equals(expected.get(index).encode(), records.get(index).encode()));
-    return isEqual ? Outcome.ALREADY_IMPORTED : Outcome.CONFLICT;
+    if (isEqual) {
+      return Outcome.ALREADY_IMPORTED;
+    }
+    boolean isOtherImport =
+        records.stream().anyMatch(record -> record.principal().equals(PRINCIPAL));
+    return isMarked && !isOtherImport ? Outcome.DELETED : Outcome.CONFLICT;
   }
 
   private static List<WriteRecord> createRecords(Source source, Position first, long timeMillis) {

@@ -1,0 +1,77 @@
+package dev.tenure.cli.scan;
+
+import dev.tenure.api.ObjectId;
+import dev.tenure.cli.common.BucketSession;
+import dev.tenure.core.model.ObjectKey;
+import dev.tenure.core.object.model.OutboxEntry;
+import dev.tenure.core.storage.history.LifecycleMarks;
+import dev.tenure.core.storage.history.ObjectImporter.Source;
+import dev.tenure.core.storage.history.WakeUpEntry;
+import dev.tenure.core.storage.state.Operation;
+import dev.tenure.core.storage.state.StateView;
+import java.security.SecureRandom;
+import java.util.HashSet;
+import java.util.Iterator;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Stream;
+
+/** Makes a cluster do a restored or imported object's pending work without a client. */
+public final class WakeUps {
+  private static final long NO_WAKE_UP = Long.MAX_VALUE;
+  private static final SecureRandom RANDOM = new SecureRandom();
+
+  private WakeUps() {}
+
+  /** Returns an entry if {@code state} has an outbox entry, an erasure or an alarm. */
+  public static Optional<WakeUpEntry> findEntry(ObjectKey key, StateView state) {
+    boolean isDue = state.scanOutbox(0).hasNext() || LifecycleMarks.hasPendingErasure(state);
+    var alarms = state.scanAlarms();
+    return isDue || alarms.hasNext()
+        ? Optional.of(
+            new WakeUpEntry(key, isDue ? WakeUpEntry.AT_ONCE : alarms.next().timeMillis()))
+        : Optional.empty();
+  }
+
+  /** Like {@link #findEntry(ObjectKey, StateView)}, without building the state. */
+  public static Optional<WakeUpEntry> findEntry(Source source) {
+    return streamOperations(source)
+        .map(WakeUps::getWakeUpMillis)
+        .filter(timeMillis -> timeMillis != NO_WAKE_UP)
+        .min(Long::compare)
+        .map(timeMillis -> new WakeUpEntry(ObjectKey.of(source.id()), timeMillis));
+  }
+
+  public static Set<ObjectId> findMessageTargets(Source source) {
+    return findMessageTargets(streamOperations(source).iterator());
+  }
+
+  public static Set<ObjectId> findMessageTargets(Iterator<? extends Operation> operations) {
+    var targets = new HashSet<ObjectId>();
+    while (operations.hasNext()) {
+      if (operations.next() instanceof Operation.AddOutboxEntry entry
+          && entry.payload().length > 0) {
+        Optional.ofNullable(OutboxEntry.decodeTarget(entry)).ifPresent(targets::add);
+      }
+    }
+    return targets;
+  }
+
+  public static void writeEntry(BucketSession cluster, WakeUpEntry entry) {
+    cluster.runOperation(onDone -> entry.write(cluster.getBucketClient(), RANDOM, onDone));
+  }
+
+  private static Stream<Operation> streamOperations(Source source) {
+    return source.batches().stream().flatMap(batch -> batch.operations().stream());
+  }
+
+  /** An outbox entry without a payload only sets the counter of ids. */
+  private static long getWakeUpMillis(Operation operation) {
+    return switch (operation) {
+      case Operation.SetAlarm alarm -> alarm.timeMillis();
+      case Operation.AddOutboxEntry entry when entry.payload().length > 0 -> WakeUpEntry.AT_ONCE;
+      case Operation.SystemPut _ when LifecycleMarks.isDeletion(operation) -> WakeUpEntry.AT_ONCE;
+      default -> NO_WAKE_UP;
+    };
+  }
+}

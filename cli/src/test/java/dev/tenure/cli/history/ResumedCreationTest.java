@@ -1,0 +1,176 @@
+package dev.tenure.cli.history;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tenure.api.ObjectId;
+import dev.tenure.api.Position;
+import dev.tenure.cli.common.BucketSession;
+import dev.tenure.core.cluster.ClusterIdentity;
+import dev.tenure.core.model.ObjectKey;
+import dev.tenure.core.object.model.OutboxEntry;
+import dev.tenure.core.storage.history.Head;
+import dev.tenure.core.storage.history.WakeUpEntry;
+import dev.tenure.core.storage.state.Operation;
+import dev.tenure.node.probe.BucketMarkers;
+import java.time.Instant;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** An import or a restore ends early, its objects run, and the command is repeated. */
+class ResumedCreationTest extends MessageFixtureTest {
+  private static final ObjectId ORIGIN = new ObjectId("board", "origin");
+  private static final ObjectId SENDER = new ObjectId("board", "sender");
+  private static final ObjectId TARGET = new ObjectId("board", "target");
+  private static final ObjectId JOB = new ObjectId("board", "job");
+
+  private OutboxEntry.Delivery message;
+
+  @BeforeEach
+  void createObjects() {
+    createClusterWithFormat(4);
+    sendMessage(ORIGIN, SENDER, 1);
+    message = sendMessage(SENDER, TARGET, 1);
+    appendRecord(TARGET, 1, WRITE);
+    appendRecord(JOB, 1, new Operation.SetAlarm("alarm", 1, new byte[0]));
+  }
+
+  @Test
+  void importStartsNoOutboxThatLeadsToARefusedObject() {
+    String file = exportAndDelete(ORIGIN, SENDER, JOB);
+
+    checkFailure(run("import", file), "board/sender: has a message for board/target");
+
+    assertThat(listWokenKeys()).containsExactly(ObjectKey.of(JOB));
+    eraseObject(TARGET, "delete");
+    checkSuccess(run("import", file));
+    assertThat(listWokenKeys()).contains(ObjectKey.of(ORIGIN), ObjectKey.of(SENDER));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"purge", "delete", "reuse"})
+  void resumedImportKeepsTheErasureOfAnImportedObject(String change) {
+    String file = exportAndDelete(ORIGIN, SENDER, JOB);
+    checkFailure(run("import", file), "board/target: exists with other content");
+    Head expected = changeJob(change);
+    eraseObject(TARGET, "delete");
+
+    Result resumed = run("import", "--json", file);
+
+    checkSuccess(resumed);
+    assertThat(resumed.parseJson().path("created").asInt()).isEqualTo(1);
+    checkJob(resumed, expected, change);
+  }
+
+  @Test
+  void importCreatesADeletedObjectAgainAfterARunHasSucceeded() {
+    String file = exportAndDelete(ORIGIN, SENDER, TARGET, JOB);
+    checkSuccess(run("import", file));
+    changeJob("delete");
+
+    assertThat(run("import", file).output()).contains("1 objects created, 3 already imported");
+  }
+
+  @Test
+  void resumedImportCreatesARefusedObjectAfterItsForcedDeletion() {
+    String file = exportAndDelete(ORIGIN, SENDER, JOB);
+    checkFailure(run("import", file), "board/target: exists with other content");
+    updateHead(
+        ObjectKey.of(TARGET),
+        _ -> Head.ABSENT.skipEpochsBelow(LATER_MILLIS + 1).advancePast(LATER_MILLIS));
+
+    assertThat(run("import", file).output()).contains("1 objects created, 3 already imported");
+  }
+
+  @Test
+  void exportsAnImportedSenderAtTheTimeOfItsImport() {
+    checkSuccess(run("import", exportAndDelete(ORIGIN, SENDER, TARGET, JOB)));
+    long importMillis = readHead(SENDER).manifest().getLast().timeMillis();
+    applyMessage(SENDER, message, LATER_MILLIS);
+
+    Result result = run("export", "--at", Instant.ofEpochMilli(importMillis).toString());
+
+    checkSuccess(result);
+    assertThat(result.output()).contains("\"target\":\"board/target\"");
+  }
+
+  /** The first run fails for an object that only the second generation has. */
+  @ParameterizedTest
+  @ValueSource(strings = {"none", "purge", "delete", "reuse"})
+  void resumedRecoveryStartsTheOthersAfterOneObjectHasRun(String change) {
+    String[] names = {"board/job", "board/sender", "board/large"};
+    checkSuccess(runBackup());
+    List.of(JOB, SENDER).forEach(id -> eraseObject(id, "delete"));
+    checkFailure(runRestore("test", names), "board/large: has no writes");
+    listKeys(WakeUpEntry.PREFIX).forEach(key -> deleteKey("test", key));
+    appendRecord(LARGE, 1, WRITE);
+    checkSuccess(runBackup());
+    eraseObject(LARGE, "delete");
+    Head expected = changeJob(change);
+
+    Result resumed = runRestore("test", names);
+
+    checkSuccess(resumed);
+    assertThat(listWokenKeys()).contains(ObjectKey.of(SENDER));
+    checkJob(resumed, expected, change);
+  }
+
+  @Test
+  void resumesARestoreThatHasWrittenTheClusterIdentityUnlessANodeHasRun() {
+    appendValue("first");
+    checkSuccess(runBackup());
+    deleteKey("backup", listKeys("backup", "blobs/").getFirst());
+    assertThat(runRestore("restored").exitCode()).isEqualTo(1);
+    try (BucketSession session = openSession("restored")) {
+      byte[] marker = session.readKey(BucketMarkers.RESTORE_KEY).orElseThrow().body();
+      checkSuccess(runRestore("restored", "--allow-incomplete"));
+      ClusterIdentity expected = session.readClusterIdentity().orElseThrow();
+      session.writeKey(BucketMarkers.RESTORE_KEY, null, marker);
+
+      checkSuccess(runRestore("restored", "--allow-incomplete"));
+
+      assertThat(session.readClusterIdentity()).contains(expected);
+      assertThat(session.readKey(BucketMarkers.RESTORE_KEY)).isEmpty();
+      session.writeKey(BucketMarkers.RESTORE_KEY, null, marker);
+      writeLog(session, ObjectKey.of(JOB), new Position(1, 1));
+      checkFailure(runRestore("restored", "--allow-incomplete"), "nodes have run on it");
+    }
+  }
+
+  private String exportAndDelete(ObjectId... ids) {
+    String file = directory.resolve("export.jsonl").toString();
+    checkSuccess(run("export", "--output", file));
+    List.of(ids).forEach(id -> eraseObject(id, "delete"));
+    return file;
+  }
+
+  /** {@code change} is an erasure, or "reuse" for a deletion and a write. */
+  private Head changeJob(String change) {
+    appendRecord(JOB, LATER_MILLIS, WRITE);
+    eraseObject(JOB, change.equals("reuse") ? "delete" : change);
+    if (change.equals("reuse")) {
+      appendRecord(JOB, LATER_MILLIS, WRITE);
+    }
+    return readHead(JOB);
+  }
+
+  private void checkJob(Result resumed, Head expected, String change) {
+    assertThat(readHead(JOB).revision()).isEqualTo(expected.revision());
+    assertThat(resumed.errorOutput().contains("warning: board/job was deleted"))
+        .isEqualTo(change.equals("delete") || change.equals("reuse"));
+  }
+
+  private Head readHead(ObjectId id) {
+    try (BucketSession session = openSession("test")) {
+      return session.readHead(ObjectKey.of(id)).head();
+    }
+  }
+
+  private List<ObjectKey> listWokenKeys() {
+    return listKeys(WakeUpEntry.PREFIX)
+        .map(key -> WakeUpEntry.parseKey(key).orElseThrow().objectKey())
+        .toList();
+  }
+}
