@@ -186,6 +186,20 @@ class RepeatAfterDeletionTest {
   }
 
   @Test
+  void keepsTheInboxInATombstoneBeforeTheNodesHavePolledTheEnabledFormat() {
+    BucketStore bucket = fleet.fleet.getBucket();
+    byte[] enabled = bucket.getBody(ClusterIdentity.KEY);
+    restartWithoutAppliedWork();
+    fleet.post(SECOND, "send first put a 1");
+    fleet.runFor(Duration.ofSeconds(1));
+
+    bucket.put(ClusterIdentity.KEY, bucket.getEtag(ClusterIdentity.KEY), enabled);
+    fleet.executeCommand(FIRST, new ObjectCommand.Delete());
+
+    assertThat(fleet.readHead(FIRST).claim().appliedWork().getInboxEntries()).hasSize(1);
+  }
+
+  @Test
   @ExpectedFailure(message = "the state after the repeat")
   void refusesAnIdempotencyKeyOfADeletedObjectBeforeTheFormatIsEnabled() {
     restartWithoutAppliedWork();

@@ -1,5 +1,7 @@
 package dev.tenure.core.object.activation;
 
+import dev.tenure.core.bucket.Json;
+import dev.tenure.core.cluster.ClusterIdentity;
 import dev.tenure.core.memory.MemoryAccount;
 import dev.tenure.core.memory.MemoryPurpose;
 import dev.tenure.core.model.ObjectKey;
@@ -36,10 +38,32 @@ final class Tombstones {
       Head head,
       @Nullable StateSnapshot last,
       Consumer<Head> callback) {
-    if (!keepsAppliedWork(host, head)) {
-      callback.accept(head.createTombstone());
+    if (keepsAppliedWork(host, head)) {
+      buildWithAppliedWork(host, objectKey, head, last, callback);
       return;
     }
+    // A backup relies on the format from its enabling on, which precedes this node's next poll.
+    host.node()
+        .objectBucket()
+        .get(
+            ClusterIdentity.KEY,
+            found -> {
+              int version =
+                  found.map(stored -> Json.findFormatVersion(stored.body()).orElse(0)).orElse(0);
+              if (version >= FormatVersion.APPLIED_WORK) {
+                buildWithAppliedWork(host, objectKey, head, last, callback);
+              } else {
+                callback.accept(head.createTombstone());
+              }
+            });
+  }
+
+  private static void buildWithAppliedWork(
+      HostContext<?> host,
+      ObjectKey objectKey,
+      Head head,
+      @Nullable StateSnapshot last,
+      Consumer<Head> callback) {
     long nowMillis = host.scheduler().getWallMillis();
     Supplier<AppliedWorkBuilder> createBuilder =
         () -> SystemKeys.createAppliedWorkBuilder(head.claim().appliedWork(), nowMillis);

@@ -19,7 +19,7 @@ public record EpochWork() implements Work.WithoutHandler {
   }
 
   /** Returns the last epoch that a declared loss has ended, or 0. */
-  private static long getLastLostEpoch(OwnedObject owned) {
+  static long getLastLostEpoch(OwnedObject owned) {
     List<LossEntry> losses = owned.getClaim().losses();
     return losses.isEmpty() ? 0 : losses.getLast().epoch();
   }
