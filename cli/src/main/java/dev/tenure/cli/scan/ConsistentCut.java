@@ -112,6 +112,9 @@ public final class ConsistentCut {
           bounds::getEarlier,
           object -> {
             logs.noteLag(object);
+            if (bounds.getEarlier(object).isErasedIn(object)) {
+              inboxes.addSender(object);
+            }
             return selectPosition(object, point, bounds.getRequired(object));
           });
       defects.addAll(
