@@ -1,6 +1,7 @@
 // The order of stored writes. A client's predecessors are the queues that its page knew to be ended
 // when the client was created. Its own queue is neither sent nor adopted while a predecessor is
 // pending in another client. An adopted queue never waits, so clients cannot wait for each other.
+// A page forgets a queue when it sees that another page has resumed it, unless it has had it itself.
 import type { Database, Tables } from './indexed-db.js';
 import { listHeldLocks, type QueueLocks } from './queue-locks.js';
 import {
@@ -10,15 +11,20 @@ import {
   type QueueRecord,
 } from './queue-records.js';
 
+const MARKER_POLL = { count: 10, intervalMillis: 50 };
+
+/** `local`: a client of this page has resumed the queue, or was closed with it. */
+type QueueOrigin = 'local' | 'foreign';
+
 /** The client ids of the queues that this page knows to be ended, by partition. */
-const endedIdsByPartition = new Map<string, Set<string>>();
+const endedIdsByPartition = new Map<string, Map<string, QueueOrigin>>();
 
 /** Finds, locks and reads the queues of ended clients for one store. */
 export class EndedQueues {
   readonly #partition: string;
   readonly #database: Database;
   readonly #locks: QueueLocks;
-  readonly #endedIds: Set<string>;
+  readonly #endedIds: Map<string, QueueOrigin>;
   /** As of the last {@link takeRecords}. */
   #headers: QueueHeader[] = [];
 
@@ -26,16 +32,18 @@ export class EndedQueues {
     this.#partition = partition;
     this.#database = database;
     this.#locks = locks;
-    this.#endedIds = endedIdsByPartition.get(partition) ?? new Set();
+    this.#endedIds = endedIdsByPartition.get(partition) ?? new Map<string, QueueOrigin>();
     endedIdsByPartition.set(partition, this.#endedIds);
   }
 
   listEndedIds(): string[] {
-    return [...this.#endedIds];
+    return [...this.#endedIds.keys()];
   }
 
-  addEndedIds(clientIds: readonly string[]): void {
-    clientIds.forEach((clientId) => this.#endedIds.add(clientId));
+  addEndedIds(clientIds: readonly string[], origin: QueueOrigin = 'foreign'): void {
+    clientIds
+      .filter((id) => this.#endedIds.get(id) !== 'local')
+      .forEach((id) => this.#endedIds.set(id, origin));
   }
 
   /** Forgets those of `clientIds` that are not stored. Their last saves must precede the last read. */
@@ -76,7 +84,11 @@ export class EndedQueues {
       // Another page may take or release a queue during the wait for its lock.
       await this.#readMarkers();
       await Promise.all(lockNames.map(acquireLock));
-      await this.#readMarkers();
+      // A page that is opened at the same time is about to resume the queues that it has marked.
+      let pollCount = method === 'acquireAfterReload' ? MARKER_POLL.count : 0;
+      while (!(await this.#readMarkers()).every(isEnded) && pollCount-- > 0) {
+        await new Promise((resolve) => setTimeout(resolve, MARKER_POLL.intervalMillis));
+      }
       if (acquiredNames.length > 0) {
         records = await this.#database.runTransaction('readonly', async (tables) => {
           const ended = (await this.#readHeaders(tables)).filter(isEnded);
@@ -96,20 +108,28 @@ export class EndedQueues {
   }
 
   /** Makes `records` writes of a running tab, for which the clients of other tabs do not wait. */
-  releaseMarkers(records: readonly QueueRecord[]): void {
-    this.#locks.releaseLocks(records.map(({ header }) => formatMarkerName(header)));
+  markResumed(records: readonly QueueRecord[]): void {
+    for (const { header } of records) {
+      this.addEndedIds([header.clientId], 'local');
+      this.#locks.replaceLock(formatMarkerName(header), formatResumedLockName(header.clientId));
+    }
   }
 
   async #readHeaders(tables: Tables): Promise<QueueHeader[]> {
     return (this.#headers = await readQueueHeaders(tables, this.#partition));
   }
 
-  async #readMarkers(): Promise<void> {
-    if (this.#headers.length > 0) {
-      const heldNames = await listHeldLocks();
-      const marked = this.#headers.filter((header) => heldNames.includes(formatMarkerName(header)));
-      this.addEndedIds(marked.map(({ clientId }) => clientId));
+  /** Returns the queues that have a marker. */
+  async #readMarkers(): Promise<QueueHeader[]> {
+    const heldNames = this.#headers.length > 0 ? await listHeldLocks() : [];
+    const marked = this.#headers.filter((header) => heldNames.includes(formatMarkerName(header)));
+    this.addEndedIds(marked.map(({ clientId }) => clientId));
+    for (const [clientId, origin] of this.#endedIds) {
+      if (origin === 'foreign' && heldNames.includes(formatResumedLockName(clientId))) {
+        this.#endedIds.delete(clientId);
+      }
     }
+    return marked;
   }
 
   /** The queues of one lock are adopted together, or not at all. */
@@ -126,6 +146,11 @@ export class EndedQueues {
 /** Returns the locks that the holder of `records` has. */
 export function listLockNames(records: readonly QueueRecord[]): string[] {
   return records.flatMap(({ header }) => [formatMarkerName(header), header.lockName]);
+}
+
+/** This lock shows other pages that the queue is among a running client's `resumedWrites`. */
+function formatResumedLockName(clientId: string): string {
+  return `tenure-client/resumed/${clientId}`;
 }
 
 /** This lock shows other pages that the queue's own lock is not held by its author. */

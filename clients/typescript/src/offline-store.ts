@@ -11,8 +11,9 @@ import type { Mirror, MirrorContent } from './mirror.js';
 import { listHeldLocks, QueueLocks } from './queue-locks.js';
 import {
   deleteQueueRecord,
+  discardCorrections,
   listUnsentObjects,
-  writeCorrection,
+  readQueueHeaders,
   type QueueRecord,
   type UnsentObject,
 } from './queue-records.js';
@@ -26,7 +27,7 @@ import {
   recordPendingSignOut,
   StoredMirror,
 } from './stored-mirror.js';
-import { StoredQueues, type QueueSource } from './stored-queues.js';
+import { StoredQueues, type AdoptedRecord, type QueueSource } from './stored-queues.js';
 import type { QueueState, SendLimits, WriteQueue } from './write-queue.js';
 
 const MIRROR_SAVE_DELAY_MILLIS = 500;
@@ -120,7 +121,9 @@ export class OfflineStore extends Emitter<OfflineStoreEvents> {
   #isUnloading = false;
   readonly #handlePageTransition = ({ type }: Event) => {
     this.#isUnloading = type === 'pagehide';
-    this.#queues.deleteUnsavedHeaders();
+    if (!this.#isUnloading) {
+      this.#queues.deleteUnsavedHeaders();
+    }
     this.#recordUnsavedWrites();
   };
   #mirrorTimer: ReturnType<typeof setTimeout> | undefined;
@@ -190,7 +193,7 @@ export class OfflineStore extends Emitter<OfflineStoreEvents> {
       await store.#database.runTransaction('readwrite', (tables) =>
         clientIds.forEach((clientId) => deleteQueueRecord(tables, store.#partition, clientId)),
       );
-      clientIds.forEach((clientId) => writeCorrection(clientId, undefined));
+      await discardCorrections(store.#database, clientIds);
     } finally {
       store.#releaseResources();
     }
@@ -234,7 +237,7 @@ export class OfflineStore extends Emitter<OfflineStoreEvents> {
     PAGE_EVENT_TYPES.forEach((type) => addEventListener(type, this.#handlePageTransition));
     this.#loadedMirrors.splice(0).forEach((content) => source.restoreMirror(content));
     const records = this.#claimLoadedRecords();
-    this.#endedQueues.releaseMarkers(records);
+    this.#endedQueues.markResumed(records);
     this.#handOverRecords(source, records, true);
     this.#setPredecessorIds(this.#endedQueues.listEndedIds());
     if (this.#failure !== undefined) {
@@ -317,6 +320,9 @@ export class OfflineStore extends Emitter<OfflineStoreEvents> {
         this.#handOverRecords(source, records, isFirstAdoption);
       }
       if (isFirstAdoption) {
+        if (takenRecords) {
+          this.#adoptUnsavedPredecessors(source);
+        }
         // A client whose database cannot be read keeps sending.
         this.#setPredecessorIds(
           takenRecords ? this.#predecessorIds.filter((id) => this.#endedQueues.isPending(id)) : [],
@@ -331,7 +337,7 @@ export class OfflineStore extends Emitter<OfflineStoreEvents> {
     this.#state = 'detached';
     this.#earlierSaves = Array.from(OfflineStore.#detachedStores, (store) => store.#lastTask);
     OfflineStore.#detachedStores.add(this);
-    this.#endedQueues.addEndedIds(this.#listOwnedIds());
+    this.#endedQueues.addEndedIds(this.#listOwnedIds(), 'local');
     this.#retrySave();
   }
 
@@ -425,9 +431,31 @@ export class OfflineStore extends Emitter<OfflineStoreEvents> {
     );
   }
 
+  /** Takes the queues that this page's closed clients cannot save: only sending frees a full quota. */
+  #adoptUnsavedPredecessors(source: StoreSource): void {
+    for (const other of OfflineStore.#detachedStores) {
+      const ownedIds = this.#listOwnedIds();
+      const blockingIds = other.#predecessorIds.filter((id) => this.#endedQueues.isPending(id));
+      const isAdoptable =
+        other.#failure !== undefined &&
+        other.#erasure !== 'object' &&
+        !other.#isUnloading &&
+        other.#listOwnedIds().some((id) => this.#predecessorIds.includes(id)) &&
+        blockingIds.every((id) => ownedIds.includes(id));
+      if (isAdoptable && other.#source !== undefined && this.#state === 'attached') {
+        const records = other.#queues.transferQueues(other.#source);
+        if (records.length > 0) {
+          other.#locks.releaseLocks([other.#adopterLockPrefix + other.#queues.lockName]);
+          other.#locks.transferAllLocks(this.#locks);
+          this.#handOverRecords(source, records, true);
+        }
+      }
+    }
+  }
+
   #handOverRecords(
     source: StoreSource,
-    records: readonly QueueRecord[],
+    records: readonly AdoptedRecord[],
     isFirstAdoption: boolean,
   ): void {
     source.adoptQueues(
@@ -473,18 +501,22 @@ export class OfflineStore extends Emitter<OfflineStoreEvents> {
     // No later save may store a deleted object's writes again.
     this.#erasure = erasure === 'object' ? erasure : undefined;
     try {
+      let erasedIds: string[] = [];
       await this.#database.runTransaction('readwrite', async (tables) => {
         await this.#queues.save(tables, source, this.#predecessorIds);
         if (erasure !== undefined) {
           await eraseMirrors(tables, this.#partition, erasure === 'object');
         }
         if (erasure === 'object') {
+          const headers = await readQueueHeaders(tables, this.#partition);
+          erasedIds = headers.map(({ clientId }) => clientId);
           erasePartition(tables, this.#partition);
         }
         if (mirrors.length > 0 && !(await this.#hasSignedOut(tables))) {
           await Promise.all(mirrors.map((mirror) => mirror.save(tables)));
         }
       });
+      await discardCorrections(this.#database, erasedIds);
     } catch (error) {
       this.#erasure ??= erasure;
       this.#queues.finishSave(false);
@@ -492,7 +524,7 @@ export class OfflineStore extends Emitter<OfflineStoreEvents> {
       this.#recordFailure(error);
       return false;
     }
-    this.#queues.finishSave(true);
+    this.#queues.finishSave(true, this.#isUnloading);
     return true;
   }
 

@@ -26,6 +26,17 @@ export class QueueLocks {
     return this.#requestLock(name, { signal }).catch(() => this.acquireIfFree(name));
   }
 
+  /** Acquires `newName` if it is free, then releases `oldName`. Both can be released meanwhile. */
+  replaceLock(oldName: string, newName: string): void {
+    const released = new Promise<void>((release) => this.#releases.set(newName, release));
+    navigator.locks
+      .request(newName, { ifAvailable: true }, () => {
+        this.releaseLocks([oldName]);
+        return released;
+      })
+      .catch(() => this.releaseLocks([oldName]));
+  }
+
   releaseLocks(names: Iterable<string> = this.#releases.keys()): void {
     for (const name of names) {
       this.#releases.get(name)?.();
@@ -40,6 +51,10 @@ export class QueueLocks {
       this.#releases.delete(name);
       target.#releases.set(name, release);
     }
+  }
+
+  transferAllLocks(target: QueueLocks): void {
+    this.#releases.forEach((_, name) => this.transferLock(name, target));
   }
 
   #requestLock(name: string, options: LockOptions): Promise<boolean> {

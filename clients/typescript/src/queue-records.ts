@@ -6,6 +6,7 @@ import {
   parsePartition,
   readKeys,
   readValues,
+  type Database,
   type Tables,
 } from './indexed-db.js';
 import { listKeySuffixes, readItem, writeItem } from './local-storage.js';
@@ -36,12 +37,12 @@ export interface QueueHeader {
 export type Correction = Omit<QueueProgress, 'lastNumber' | 'decisionCount'>;
 
 /** The writes that IndexedDB may have lacked when their page was unloaded. */
-interface UnsavedWrites {
+interface UnsavedWrites<Payload = Uint8Array> {
   readonly partition: string;
   /** Set if IndexedDB may lack the header too. Otherwise the writes are void without a stored one. */
   readonly header: QueueHeader | undefined;
   readonly afterNumber: number;
-  readonly writes: readonly { payload: Uint8Array }[];
+  readonly writes: readonly { payload: Payload }[];
 }
 
 type StoredCorrection = Correction & {
@@ -76,7 +77,7 @@ export async function readQueueHeaders(tables: Tables, partition: string): Promi
       unsaved.partition === partition &&
       !headers.some((header) => header.clientId === clientId)
     ) {
-      if (unsaved.header === undefined) {
+      if (unsaved.header === undefined || (await hasTombstone(tables, clientId))) {
         writeCorrection(clientId, undefined);
       } else {
         headers.push(unsaved.header);
@@ -154,7 +155,10 @@ export function writeCorrection(
   return writeItem(
     CORRECTION_KEY_PREFIX + clientId,
     correction &&
-      stringifyWithPayloads({ unsaved: readCorrection(clientId)?.unsaved, ...correction }),
+      stringifyWithPayloads({
+        ...correction,
+        unsaved: correction.unsaved ?? readCorrection(clientId)?.unsaved,
+      }),
   );
 }
 
@@ -163,9 +167,11 @@ function readCorrection(clientId: string): StoredCorrection | undefined {
   return text === undefined ? undefined : (parseWithPayloads(text) as StoredCorrection);
 }
 
-function listUnsavedWrites(): (UnsavedWrites & { clientId: string })[] {
+/** Leaves the payloads encoded, because each periodic adoption calls this. */
+function listUnsavedWrites(): (UnsavedWrites<string> & { clientId: string })[] {
   return listKeySuffixes(CORRECTION_KEY_PREFIX).flatMap((clientId) => {
-    const unsaved = readCorrection(clientId)?.unsaved;
+    const text = readItem(CORRECTION_KEY_PREFIX + clientId) ?? '{}';
+    const { unsaved } = JSON.parse(text) as { unsaved?: UnsavedWrites<string> };
     return unsaved === undefined ? [] : { ...unsaved, clientId };
   });
 }
@@ -173,6 +179,40 @@ function listUnsavedWrites(): (UnsavedWrites & { clientId: string })[] {
 export function deleteQueueRecord(tables: Tables, partition: string, clientId: string): void {
   tables.queues.delete([partition, clientId]);
   tables.writes.delete(createPrefixRange(partition, clientId));
+}
+
+/**
+ * Deletes the corrections of discarded queues. A browser crash can undo a removal from
+ * localStorage, so each gets a tombstone. Delete the records first, which a full quota permits.
+ */
+export async function discardCorrections(
+  database: Database,
+  clientIds: readonly string[],
+): Promise<void> {
+  if (clientIds.length === 0) {
+    return;
+  }
+  try {
+    await database.runTransaction('readwrite', (tables) =>
+      clientIds.forEach((clientId) => tables.queues.put(true, formatTombstoneKey(clientId))),
+    );
+  } catch (error) {
+    if (
+      listUnsavedWrites().some(({ clientId, header }) => header && clientIds.includes(clientId))
+    ) {
+      throw error;
+    }
+  }
+  clientIds.forEach((clientId) => writeCorrection(clientId, undefined));
+}
+
+async function hasTombstone(tables: Tables, clientId: string): Promise<boolean> {
+  return (await awaitRequest(tables.queues.count(formatTombstoneKey(clientId)))) > 0;
+}
+
+/** The key is a string, so no range of array keys includes it. */
+function formatTombstoneKey(clientId: string): string {
+  return `discarded/${clientId}`;
 }
 
 export async function listUnsentObjects(
@@ -187,9 +227,13 @@ export async function listUnsentObjects(
     const { type, name, principal: author } = parsePartition(partition);
     if (author === principal) {
       const headers = await readQueueHeaders(tables, partition);
+      const clientIds = headers.map(({ clientId }) => clientId);
+      if (clientIds.length === 0) {
+        continue;
+      }
       const writeCount = Math.max(
         await awaitRequest(tables.writes.count(createPrefixRange(partition))),
-        unsaved.flatMap((item) => (item.partition === partition ? item.writes : [])).length,
+        unsaved.flatMap((item) => (clientIds.includes(item.clientId) ? item.writes : [])).length,
       );
       const sinceMillis = Math.min(
         Date.now(),

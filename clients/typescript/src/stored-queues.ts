@@ -5,9 +5,8 @@ import {
   deleteQueueRecord,
   writeCorrection,
   type QueueHeader,
-  type QueueRecord,
 } from './queue-records.js';
-import type { QueueProgress, SendLimits, WriteQueue } from './write-queue.js';
+import type { QueueProgress, QueueState, SendLimits, WriteQueue } from './write-queue.js';
 
 /** localStorage takes about 5 million characters, which the application shares. */
 const MAX_UNSAVED_BYTES = 1024 * 1024;
@@ -35,6 +34,12 @@ interface Copy {
   hasUnsavedWrites?: boolean;
 }
 
+/** A stored record, or a closed client's queue, which may have no stored copy. */
+export interface AdoptedRecord extends Pick<Copy, 'committed' | 'corrected'> {
+  readonly header: Pick<QueueHeader, 'clientId' | 'createdAtMillis'>;
+  readonly state: QueueState;
+}
+
 /** Orders the queues that this page creates within one millisecond. */
 let lastCreatedAtMillis = 0;
 
@@ -50,6 +55,7 @@ export class StoredQueues {
   readonly #partition: string;
   /** By client id. A queue stays here until the deletion of its copy has committed. */
   readonly #copies = new Map<string, Copy>();
+  #hasTransferredQueues = false;
 
   constructor(partition: string) {
     this.#partition = partition;
@@ -60,12 +66,39 @@ export class StoredQueues {
   }
 
   /** Takes over `records`, which the client continues among `queues`. */
-  addRecords(records: readonly QueueRecord[], queues: readonly WriteQueue[]): void {
+  addRecords(records: readonly AdoptedRecord[], queues: readonly WriteQueue[]): void {
     for (const { header, committed, corrected } of records) {
       const { clientId, createdAtMillis } = header;
       const queue = queues.find((candidate) => candidate.clientId === clientId);
       this.#copies.set(clientId, { queue, createdAtMillis, committed, corrected });
     }
+  }
+
+  /**
+   * Removes and returns the queues of a closed client, which another store must then save. Returns
+   * none during a save, or if a copy has other numbers than its queue.
+   */
+  transferQueues(source: QueueSource): AdoptedRecord[] {
+    const copies = [...this.#copies];
+    if (this.#hasUnsavedHoldChange() || copies.some(([, { saving }]) => saving)) {
+      return [];
+    }
+    this.#hasTransferredQueues = true;
+    this.#copies.clear();
+    const queues: readonly (WriteQueue | undefined)[] = source.listQueues();
+    return copies
+      .sort(([, left], [, right]) => queues.indexOf(left.queue) - queues.indexOf(right.queue))
+      .map(([clientId, { queue, createdAtMillis, committed, corrected }]) => ({
+        header: { clientId, createdAtMillis },
+        committed: committed && { ...committed, decisionCount: 0 },
+        corrected: corrected && { ...corrected, decisionCount: 0 },
+        state: {
+          ...(queue?.suspend() ?? { clientId, confirmedThrough: 0, writes: [] }),
+          position: queue?.uncheckedPosition ?? source.getPosition(),
+          principal: queue?.principal ?? source.getPrincipal(),
+          isShared: queue?.isShared ?? false,
+        },
+      }));
   }
 
   /** Returns the client ids of the copies, including those that `queues` still need. */
@@ -126,12 +159,17 @@ export class StoredQueues {
     }
   }
 
-  finishSave(hasCommitted: boolean): void {
+  finishSave(hasCommitted: boolean, isUnloading = false): void {
     for (const [clientId, copy] of this.#copies) {
       const progress = copy.saving;
       copy.saving = undefined;
       if (hasCommitted && progress !== undefined) {
-        if (copy.corrected !== copy.committed || copy.hasUnsavedWrites) {
+        // An unloading page can end before it has recorded the later writes again.
+        const keepsCorrection =
+          isUnloading &&
+          copy.hasUnsavedWrites &&
+          getProgress(copy.queue).lastNumber > progress.lastNumber;
+        if (!keepsCorrection && (copy.corrected !== copy.committed || copy.hasUnsavedWrites)) {
           deleteCorrection(clientId, copy);
         }
         copy.committed = copy.corrected = isEmpty(progress) ? undefined : progress;
@@ -168,10 +206,11 @@ export class StoredQueues {
 
   /** Puts the writes that IndexedDB lacks into corrections, synchronously, as an unload requires. */
   recordUnsavedWrites(source: QueueSource, predecessorIds: readonly string[]): void {
-    this.deleteUnsavedHeaders();
     if (this.#hasUnsavedHoldChange()) {
+      this.deleteUnsavedHeaders();
       return;
     }
+    const recordedIds: string[] = [];
     this.#trackQueues(source.listQueues());
     for (const [clientId, copy] of this.#copies) {
       const { queue, committed = EMPTY_PROGRESS, saving = committed } = copy;
@@ -198,14 +237,17 @@ export class StoredQueues {
       if (writeCorrection(clientId, { ...corrected, position: header.position, unsaved })) {
         copy.hasUnsavedWrites = true;
         copy.corrected &&= corrected;
+        recordedIds.push(clientId);
       }
     }
+    // The process can end between two calls of localStorage, so no deletion precedes an update.
+    this.deleteUnsavedHeaders(recordedIds);
   }
 
   /** For a page that continues: {@link correctCopies} updates only what IndexedDB has. */
-  deleteUnsavedHeaders(): void {
+  deleteUnsavedHeaders(keptIds: readonly string[] = []): void {
     for (const [clientId, copy] of this.#copies) {
-      if (copy.hasUnsavedWrites && copy.committed === undefined) {
+      if (copy.hasUnsavedWrites && copy.committed === undefined && !keptIds.includes(clientId)) {
         deleteCorrection(clientId, copy);
       }
     }
@@ -235,7 +277,7 @@ export class StoredQueues {
 
   #trackQueues(queues: readonly WriteQueue[]): void {
     for (const queue of queues) {
-      if (queue.size > 0 && !this.#copies.has(queue.clientId)) {
+      if (!this.#hasTransferredQueues && queue.size > 0 && !this.#copies.has(queue.clientId)) {
         const times = Array.from(this.#copies.values(), (copy) => copy.createdAtMillis + 1);
         lastCreatedAtMillis = Math.max(Date.now(), lastCreatedAtMillis + 1, ...times);
         this.#copies.set(queue.clientId, { queue, createdAtMillis: lastCreatedAtMillis });

@@ -141,6 +141,10 @@ export class WriteQueue {
     return this.#confirmedThrough + this.size - this.#writtenThrough;
   }
 
+  get isShared(): boolean {
+    return this.#sharedAfter !== undefined;
+  }
+
   get isWindowFull(): boolean {
     return this.size >= this.#windowSize;
   }

@@ -6,6 +6,8 @@ import { LIBRARY_CODE } from './simulation/simulated-browser.js';
 const FIRST_SEED = Number(process.env.FIRST_SEED ?? 1);
 const SEED_COUNT = Number(process.env.SEED_COUNT ?? 40);
 const MAX_SEEDS_FOR_DEFECT = 200;
+/** Only the count of seeds bounds the search for a defect, whose duration depends on the machine. */
+const NO_TIMEOUT = { timeout: 0 };
 
 test.each(Array.from({ length: SEED_COUNT }, (_, index) => FIRST_SEED + index))(
   'keeps every edit and mirror right under the faults of seed %i',
@@ -40,7 +42,7 @@ test.each([
   ],
   ['adopts only when it opens', 'this.#store?.startAdoption()', '', /stuck/],
   ['saves changes onto any mirror', '!this.#hasPassed(stored, position)', 'false', /wrong mirror/],
-])('fails for a library that %s', async (_, correctCode, brokenCode, expected) => {
+])('fails for a library that %s', NO_TIMEOUT, async (_, correctCode, brokenCode, expected) => {
   expect(LIBRARY_CODE).toContain(correctCode);
   const runSeeds = async () => {
     for (let seed = 1; seed <= MAX_SEEDS_FOR_DEFECT; seed++) {

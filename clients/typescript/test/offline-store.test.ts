@@ -1,8 +1,11 @@
-import { beforeEach, expect, test } from 'vitest';
+import { beforeEach, expect, test, vi } from 'vitest';
 import { expectFailure } from '../../../tools/testing/src/main/typescript/expect-failure.js';
 import { decodeText, type TenureClient } from '../src/index.js';
 import { HOUR_MILLIS } from './simulation/model-object.js';
 import { OBJECT, SimulatedBrowser, type Page, type Tab } from './simulation/simulated-browser.js';
+
+const PARTITION = { ...OBJECT, principal: 'first' };
+const CLIENT_OPTIONS = { urls: ['http://127.0.0.1:1'], ...OBJECT, token: 'first' };
 
 let browser: SimulatedBrowser;
 
@@ -882,3 +885,154 @@ test('does not wait for the writes that a frozen tab has resumed', async () => {
 
   expect(listAppliedPayloads()).toEqual(['a/first=1', 'a/own=1']);
 });
+
+/** Opens two tabs together. The first resumes a write `delayMillis` after its `open`, and freezes. */
+async function sendBesideFrozenTab(delayMillis: number): Promise<void> {
+  const author = await openSyncedTab();
+  browser.network.setOnline(false);
+  await sendAndFlush(author, 'a/resumed=1');
+  author.crash();
+  const { library, freeze } = browser.openPage();
+  const store = await browser.waitFor(library.OfflineStore.open(PARTITION));
+  const second = browser.openPage().library;
+  const secondStore = second.OfflineStore.open(PARTITION);
+  await browser.advanceTime(delayMillis);
+  expect(new library.TenureClient({ ...CLIENT_OPTIONS, store }).resumedWrites).toHaveLength(1);
+  freeze();
+  const client = new second.TenureClient({
+    ...CLIENT_OPTIONS,
+    store: await browser.waitFor(secondStore),
+  });
+  browser.network.setOnline(true);
+  await browser.waitFor(client.send('a/own=1'));
+}
+
+test.each([200, 700])(
+  'does not wait for a write that a frozen tab has resumed %i ms into the open',
+  async (delayMillis) => {
+    await sendBesideFrozenTab(delayMillis);
+
+    expect(listAppliedPayloads()).toEqual(['a/first=1', 'a/own=1']);
+  },
+);
+
+test('does not wait for a write that a frozen tab has resumed after the open', () =>
+  expectFailure('not true after 120 simulated seconds', () => sendBesideFrozenTab(2000)));
+
+/** Leaves a write that only localStorage has, and the network offline. */
+async function leaveUnsavedWrite(): Promise<void> {
+  const tab = await openSyncedTab();
+  browser.network.setOnline(false);
+  void tab.client.send('a/unsaved=1');
+  tab.dispatchEvent('pagehide');
+  tab.crash();
+  expect(await listUnsentObjects()).toHaveLength(1);
+}
+
+function discardUnsentWrites(): Promise<void> {
+  return browser.waitFor(browser.openPage().library.OfflineStore.discardUnsentWrites(PARTITION));
+}
+
+test('does not send a discarded write that a browser crash restores in localStorage', async () => {
+  await leaveUnsavedWrite();
+  const restoreItems = browser.storage.snapshotLocalStorage();
+  await discardUnsentWrites();
+
+  restoreItems();
+
+  browser.network.setOnline(true);
+  expect(await listUnsentObjects()).toEqual([]);
+  restoreItems();
+  await browser.waitFor((await browser.openTab()).client.send('a/last=1'));
+  expect(listAppliedPayloads()).toEqual(['a/first=1', 'a/last=1']);
+});
+
+test('discards saved writes although the quota has no room for a tombstone', async () => {
+  const tab = await openSyncedTab();
+  browser.network.setOnline(false);
+  await sendAndFlush(tab, 'a/saved=1');
+  tab.crash();
+  browser.storage.fault = 'quota';
+
+  await discardUnsentWrites();
+
+  expect(await listUnsentObjects()).toEqual([]);
+});
+
+test('erases the writes in localStorage when the object is deleted', async () => {
+  const { client, store } = await browser.openTab({ adoptsWrites: false });
+  await leaveUnsavedWrite();
+
+  store.requestErasure('object');
+  client.close();
+
+  expect(await browser.waitFor(store.flush())).toBe(true);
+  expect(await listUnsentObjects()).toEqual([]);
+});
+
+test("does not decode another principal's unsaved writes", async () => {
+  await leaveUnsavedWrite();
+  const decodeBase64 = vi.fn(atob);
+  vi.stubGlobal('atob', decodeBase64);
+  browser.signedInUser = 'second';
+  browser.network.setOnline(true);
+
+  await openSyncedTab();
+  await browser.advanceTime(3000);
+
+  expect(decodeBase64).not.toHaveBeenCalled();
+});
+
+test.each([0, 2, 5, 10])(
+  'keeps the writes of a page that is unloaded %i ms into a save, and ends at a removal from localStorage',
+  async (delayMillis) => {
+    const tab = await openSyncedTab();
+    browser.network.setOnline(false);
+    void tab.client.send('a/note=1');
+    await browser.advanceTime(delayMillis);
+    void tab.client.send('a/note=2');
+    browser.storage.onItemRemoved = tab.crash;
+
+    tab.dispatchEvent('pagehide');
+    await browser.advanceTime(1000);
+    tab.crash();
+
+    browser.network.setOnline(true);
+    await browser.waitFor((await browser.openTab()).client.send('a/note=3'));
+    expect(listAppliedPayloads()).toEqual(['a/first=1', 'a/note=1', 'a/note=2', 'a/note=3']);
+  },
+);
+
+test.each([0, 1])(
+  'sends the writes of closed clients that exceed the quota, after %i saved ones',
+  async (savedCount) => {
+    const tab = await openSyncedTab();
+    const saved = Array.from({ length: savedCount }, () => 'a/note=saved');
+    const openClient = async () => {
+      const store = await browser.waitFor(tab.library.OfflineStore.open(PARTITION));
+      return { ...tab, store, client: new tab.library.TenureClient({ ...CLIENT_OPTIONS, store }) };
+    };
+    browser.network.setOnline(false);
+    await sendAndFlush(tab, ...saved);
+    browser.storage.fault = 'quota';
+    await sendAndFlush(tab, 'a/note=1');
+    tab.client.close();
+    const second = await openClient();
+    await sendAndFlush(second, 'a/note=2');
+    second.client.close();
+    browser.network.setOnline(true);
+
+    const { client, store } = await openClient();
+    await browser.waitFor(client.send('a/note=3'));
+
+    expect(listAppliedPayloads()).toEqual([
+      'a/first=1',
+      ...saved,
+      'a/note=1',
+      'a/note=2',
+      'a/note=3',
+    ]);
+    await browser.waitFor(store.flush());
+    expect(await listUnsentObjects()).toEqual([]);
+  },
+);

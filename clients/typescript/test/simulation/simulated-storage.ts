@@ -34,6 +34,8 @@ export class SimulatedStorage {
   persistenceRequestCount = 0;
   fault: StorageFault = 'none';
   isLocalStorageFull = false;
+  /** Runs after a tab has removed an item from localStorage. */
+  onItemRemoved: (() => void) | undefined;
   readonly #items = new Map<string, string>();
   /** The tab of each lock, connection and running transaction. */
   readonly #lockHolders = new Map<string, object>();
@@ -52,6 +54,12 @@ export class SimulatedStorage {
     this.#items.clear();
   }
 
+  /** Returns a function that restores the current items, as a crash before their removal commits. */
+  snapshotLocalStorage(): () => void {
+    const items = new Map(this.#items);
+    return () => items.forEach((value, key) => this.#items.set(key, value));
+  }
+
   connectTab(): TabStorage {
     const tab: TabState = { hasEnded: false };
     const items = this.#items;
@@ -61,7 +69,11 @@ export class SimulatedStorage {
       },
       key: (index: number) => [...items.keys()][index] ?? null,
       getItem: (key: string) => this.#items.get(key) ?? null,
-      removeItem: (key: string) => tab.hasEnded || this.#items.delete(key),
+      removeItem: (key: string) => {
+        if (!tab.hasEnded && this.#items.delete(key)) {
+          this.onItemRemoved?.();
+        }
+      },
       setItem: (key: string, value: string) => {
         throwIf(tab.hasEnded || this.isLocalStorageFull, 'QuotaExceededError');
         this.#items.set(key, value);

@@ -94,20 +94,24 @@ describe.skipIf(findChromium() === undefined)("the whiteboard's unsent edits in 
     expect(tab.scriptErrors).toEqual([]);
   });
 
-  test('resends the held points of a stroke whose start the board has lost', async () => {
+  /** Returns a tab that holds the points of a blue stroke whose start the board has lost. */
+  async function holdPointsOfLostStroke(board: string) {
     const routes: WebSocketRoute[] = [];
     let dropsMessages = false;
+    const sendFilter = { isDropping: false, droppedCount: 0 };
     await context.routeWebSocket(/objects/, (route) => {
-      const [PING, server] = [6, route.connectToServer()];
+      const [SEND, PING, server] = [2, 6, route.connectToServer()];
       route.onMessage((message) => {
-        if (!dropsMessages || message[0] === PING) {
+        if (sendFilter.isDropping && message[0] === SEND) {
+          sendFilter.droppedCount++;
+        } else if (!dropsMessages || message[0] === PING) {
           server.send(message);
         } else {
           routes.push(route);
         }
       });
     });
-    const tab = await openTab('lost-start');
+    const tab = await openTab(board);
     const { page } = tab;
     const stroke = page.locator('#confirmed-shapes .stroke');
     await tab.waitUntilConfirmed();
@@ -119,7 +123,7 @@ describe.skipIf(findChromium() === undefined)("the whiteboard's unsent edits in 
     dropsMessages = true;
     await page.mouse.move(600, 400, { steps: 3 });
     await page.mouse.up();
-    await fetch(`${cluster.urls[0] ?? ''}/objects/board/lost-start/shapes/${id ?? ''}`, {
+    await fetch(`${cluster.urls[0] ?? ''}/objects/board/${board}/shapes/${id ?? ''}`, {
       method: 'DELETE',
     });
     await expect
@@ -134,8 +138,29 @@ describe.skipIf(findChromium() === undefined)("the whiteboard's unsent edits in 
       .toBe(true);
     dropsMessages = false;
     await page.waitForSelector('#status[data-state=held]');
+    return { tab, stroke, sendFilter };
+  }
 
-    await page.click('#resend-held');
+  test('keeps the resent points of a lost stroke if the page ends before the answers', async () => {
+    const { tab, sendFilter } = await holdPointsOfLostStroke('lost-start-closed');
+    sendFilter.isDropping = true;
+    await tab.page.click('#resend-held');
+    // A resent write is saved before its Send.
+    await expect.poll(() => sendFilter.droppedCount).toBeGreaterThan(0);
+    await tab.page.close();
+    sendFilter.isDropping = false;
+
+    const next = await openTab('lost-start-closed');
+    await next.waitUntilConfirmed();
+
+    const strokes = await next.readStrokes('confirmed');
+    await expectFailure('to have a length of 1 but got +0', () => expect(strokes).toHaveLength(1));
+  });
+
+  test('resends the held points of a stroke whose start the board has lost', async () => {
+    const { tab, stroke } = await holdPointsOfLostStroke('lost-start');
+
+    await tab.page.click('#resend-held');
 
     await tab.waitUntilConfirmed();
     await expect.poll(() => stroke.count()).toBe(1);
