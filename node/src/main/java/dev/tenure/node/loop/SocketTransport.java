@@ -46,10 +46,13 @@ public final class SocketTransport {
 
   /** Creates a group of daemon threads, which start on first use. */
   public static EventLoopGroup createEventLoopGroup(String threadName, int threadCount) {
+    IoHandlerFactory factory = createIoHandlerFactory();
     return new MultiThreadIoEventLoopGroup(
         threadCount,
         ThreadClass.LATENCY_CRITICAL.createFactory(threadName),
-        createIoHandlerFactory());
+        Epoll.isAvailable()
+            ? executor -> new PersistentEpollHandler(factory.newHandler(executor))
+            : factory);
   }
 
   public static Class<? extends SocketChannel> getChannelClass() {

@@ -70,6 +70,31 @@ final class PendingOutputTest {
     }
   }
 
+  @Test
+  void answersPipelinedRequestsOfAClientThatHasEndedItsInput() throws IOException {
+    try (RawConnection connection = connect()) {
+      String head = "POST " + TARGET + " HTTP/1.1\r\nHost: localhost\r\nContent-Length: 1\r\n\r\n";
+      connection.writeText(head + "0" + head + "1" + head + "2");
+      socket.shutdownOutput();
+
+      for (int index = 0; index < 3; index++) {
+        assertThat(connection.readReply().body()).isEqualTo("" + index);
+      }
+      connection.readUntilClosed();
+    }
+  }
+
+  @Test
+  void sendsALargeResponseToAClientThatHasEndedItsInput() throws IOException {
+    try (RawConnection connection = connect()) {
+      connection.writeRequest("POST " + TARGET, "x".repeat(MESSAGE_BYTES));
+      socket.shutdownOutput();
+
+      assertThat(connection.readReply().body().length()).isEqualTo(MESSAGE_BYTES);
+      connection.readUntilClosed();
+    }
+  }
+
   private RawConnection connect() throws IOException {
     LocalNode node = cluster.getNodes().getFirst();
     socket.setReceiveBufferSize(64 << 10);
