@@ -30,8 +30,8 @@ final class ListenerAdapter implements SessionListener {
   public void onFrame(ServerFrame frame) {
     if (!(frame instanceof ServerFrame.Confirm)) {
       runGuarded(() -> dispatchFrame(frame));
-      onProgress.run();
     }
+    onProgress.run();
   }
 
   @Override

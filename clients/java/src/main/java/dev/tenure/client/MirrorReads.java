@@ -56,13 +56,16 @@ final class MirrorReads {
     if (session.isLost(position)) {
       String message = "minimumPosition=%s is not in the object's history".formatted(position);
       read.fail(HostError.of(ErrorCode.HISTORY_DIVERGED, message));
-    } else if (mirror != null && mirror.getPosition().sequence() >= position.sequence()) {
+    } else if (mirror != null && mirror.getIncludedPosition().sequence() >= position.sequence()) {
       if (!session.isVerified(position)) {
         driver.checkPositionIfIdle(position, failure -> handleCheckResult(position, failure));
-      } else if (position.sequence() == 0 || mirror.getPosition().epoch() >= position.epoch()) {
+      } else if (position.sequence() == 0
+          || mirror.getIncludedPosition().epoch() >= position.epoch()) {
         // A mirror of an earlier epoch has lost writes, and the session is about to diverge.
         read.result()
-            .complete(new MirrorSnapshot(mirror.getPosition(), new TreeMap<>(mirror.getEntries())));
+            .complete(
+                new MirrorSnapshot(
+                    mirror.getIncludedPosition(), new TreeMap<>(mirror.getEntries())));
       }
     }
     if (error != null) {

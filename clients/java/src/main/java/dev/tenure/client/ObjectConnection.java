@@ -194,10 +194,10 @@ public final class ObjectConnection implements AutoCloseable {
 
   /**
    * Returns a copy of the local mirror once it includes {@code minimumPosition}, which must be that
-   * of a write to a subscribed key. The value arrays are shared, and must not be modified. Fails
-   * with {@code history_diverged} if that write is lost or deleted. For a position that this
-   * connection cannot verify from those it has seen, the read asks the object, and so waits while
-   * offline.
+   * of a write that this connection sent, or that changed a subscribed key. The value arrays are
+   * shared, and must not be modified. Fails with {@code history_diverged} if that write is lost or
+   * deleted. For a position that this connection cannot verify from those it has seen, the read
+   * asks the object, and so waits while offline.
    */
   public CompletableFuture<MirrorSnapshot> readMirror(String prefix, Position minimumPosition) {
     var result = new CompletableFuture<MirrorSnapshot>();

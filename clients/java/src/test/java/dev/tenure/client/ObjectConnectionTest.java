@@ -168,6 +168,30 @@ final class ObjectConnectionTest {
   }
 
   @Test
+  void readsALiveMirrorAtAConfirmedWriteThatChangedNoKey() {
+    var client = new ScriptedClient(() -> URLS);
+    client.loadMirror(new Position(1, 2));
+    client.links.getFirst().receiveFrame(new ServerFrame.Synced("", new Position(1, 2)));
+    var position = new Position(1, 3);
+    var earlyRead = client.readMirror(position);
+
+    client.confirmFirstWrite(position);
+
+    assertThat(earlyRead).isCompleted();
+    assertThat(client.readMirror(position).resultNow().position()).isEqualTo(position);
+  }
+
+  @Test
+  void readsNoMirrorThatCatchesUpAtAConfirmedWrite() {
+    var client = new ScriptedClient(() -> URLS);
+    client.loadMirror(new Position(1, 2));
+
+    client.confirmFirstWrite(new Position(1, 3));
+
+    assertThat(client.readMirror(new Position(1, 3))).isNotDone();
+  }
+
+  @Test
   void repeatsAPositionCheckUntilTheConnectionCloses() {
     var client = new ScriptedClient(() -> URLS);
     client.loadMirror(new Position(2, 7));
@@ -250,6 +274,13 @@ final class ObjectConnectionTest {
       var read = connection.readMirror("", minimumPosition);
       loop.runPendingTasks();
       return read;
+    }
+
+    void confirmFirstWrite(Position position) {
+      var reply = connection.send(new byte[1]);
+      advanceTime(0);
+      links.getFirst().receiveFrame(new ServerFrame.Confirm(1, position, new byte[0]));
+      assertThat(reply).isCompleted();
     }
 
     void answerPositionCheck(Position expectedPosition, ServerFrame answer) {

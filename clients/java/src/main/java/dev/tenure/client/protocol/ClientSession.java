@@ -415,6 +415,9 @@ public final class ClientSession {
       return;
     }
     observePosition(position);
+    if (result instanceof CallResult.Success) {
+      mirrors.markConfirmed(position);
+    }
     writes.completeNext(result);
     if (writes.getWaitingCount() > 0) {
       requestFlush();

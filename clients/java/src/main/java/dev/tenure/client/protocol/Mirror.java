@@ -22,6 +22,7 @@ public final class Mirror {
   private final boolean retainsValues;
   private final NavigableMap<String, byte[]> entries = new TreeMap<>();
   private Position position;
+  private Position confirmedPosition = Position.START;
   private boolean live;
   private boolean superseded;
 
@@ -39,6 +40,11 @@ public final class Mirror {
     return position;
   }
 
+  /** Returns {@link #getPosition}, or that of a later confirmed write that sent no Change. */
+  public Position getIncludedPosition() {
+    return confirmedPosition.sequence() > position.sequence() ? confirmedPosition : position;
+  }
+
   /** Returns a read-only view, which is empty if the session does not retain values. */
   public NavigableMap<String, byte[]> getEntries() {
     return Collections.unmodifiableNavigableMap(entries);
@@ -54,6 +60,13 @@ public final class Mirror {
     live = true;
     if (syncedPosition.sequence() > position.sequence()) {
       position = syncedPosition;
+    }
+  }
+
+  /** On a live subscription, the Changes through a write precede its Confirm. */
+  void markConfirmed(Position writePosition) {
+    if (live && writePosition.sequence() > confirmedPosition.sequence()) {
+      confirmedPosition = writePosition;
     }
   }
 

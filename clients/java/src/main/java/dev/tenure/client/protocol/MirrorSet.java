@@ -1,5 +1,6 @@
 package dev.tenure.client.protocol;
 
+import dev.tenure.api.Position;
 import dev.tenure.wire.ClientFrame;
 import dev.tenure.wire.Limits;
 import dev.tenure.wire.Prefixes;
@@ -71,6 +72,12 @@ final class MirrorSet {
     }
     mirror.markSynced(synced.position());
     return true;
+  }
+
+  void markConfirmed(Position writePosition) {
+    for (Mirror mirror : complete.values()) {
+      mirror.markConfirmed(writePosition);
+    }
   }
 
   /** Called for each attachment to an owner, which starts every subscription again. */
