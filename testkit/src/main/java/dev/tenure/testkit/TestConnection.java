@@ -29,6 +29,7 @@ public final class TestConnection implements AutoCloseable {
   private final ClientSession session;
   private final List<byte[]> messages = new ArrayList<>();
   private final Map<Long, byte[]> presenceByConnection = new LinkedHashMap<>();
+  private boolean wasAttached;
 
   TestConnection(
       TestCluster cluster,
@@ -39,6 +40,7 @@ public final class TestConnection implements AutoCloseable {
     SimulatedNode owner = cluster.findOwner(objectId);
     var client =
         new SimulatedClient(cluster.getFleet(), objectId, requestFactory, new FrameRecorder());
+    client.enableMoves();
     client.setNodeFilter(node -> !node.equals(owner));
     session = client.getSession();
     cluster.waitUntil(
@@ -110,7 +112,12 @@ public final class TestConnection implements AutoCloseable {
     public void onFrame(ServerFrame frame) {
       switch (frame) {
         case ServerFrame.Message message -> messages.add(message.payload());
-        case ServerFrame.Welcome _ -> presenceByConnection.clear();
+        case ServerFrame.Welcome _ -> {
+          wasAttached = true;
+          presenceByConnection.clear();
+        }
+        // A client would report a temporary refusal and retry, but the test is blocked meanwhile.
+        case ServerFrame.Close(HostError error) when !wasAttached -> session.close(error);
         case ServerFrame.Presence presence ->
             presenceByConnection.compute(
                 presence.connectionId(), (_, _) -> presence.joined() ? presence.info() : null);

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 
 import dev.tenure.api.AccessRequest;
 import dev.tenure.api.AccessRule;
+import dev.tenure.api.Connection;
 import dev.tenure.api.DurableObject;
 import dev.tenure.api.ObjectType;
 import dev.tenure.api.Principal;
@@ -19,6 +20,12 @@ import org.junit.jupiter.api.Test;
 class CallFailureTest {
   @ObjectType(value = "refusing", access = Rule.class)
   static final class Refusing implements DurableObject {
+    @Override
+    public void onOpen(Connection connection) {
+      int status = Integer.parseInt(connection.getRequest().query());
+      throw new RefusedException(status, "room_full", "try again later");
+    }
+
     @Override
     public Response onRequest(Request request) {
       if (request.path().equals("/refuse")) {
@@ -43,6 +50,13 @@ class CallFailureTest {
   @Test
   void throwsARefusalWithAStatusOfItsOwn() {
     checkCode("title_taken", () -> object.sendRequest("POST", "/refuse"));
+  }
+
+  @Test
+  void throwsFinalAndTemporaryRefusalsOfOnOpen() {
+    for (int status : new int[] {409, 429, 503}) {
+      checkCode("room_full", () -> object.connect("/?" + status));
+    }
   }
 
   @Test

@@ -9,8 +9,11 @@ import dev.tenure.core.session.endpoint.PlainMessage;
 import dev.tenure.core.session.routing.SessionRequest;
 import dev.tenure.simulation.port.World;
 import dev.tenure.wire.ClientFrame;
+import dev.tenure.wire.ErrorCode;
 import dev.tenure.wire.ServerFrame;
+import java.util.ArrayList;
 import java.util.HexFormat;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Function;
@@ -27,6 +30,9 @@ public final class SimulatedClient implements SessionTransport {
   private Predicate<SimulatedNode> nodeFilter = _ -> true;
   private String clientId = "";
   private @Nullable SimulatedSocket socket;
+  private @Nullable Standby standby;
+  private boolean isMovable;
+  private long connectionId;
   private Cancellable connectTimer = Cancellable.NONE;
 
   /** Connects shortly. {@code requestFactory} stands for the gateway's authorization. */
@@ -54,6 +60,11 @@ public final class SimulatedClient implements SessionTransport {
   /** Restricts the nodes that later sockets connect to. */
   public void setNodeFilter(Predicate<SimulatedNode> filter) {
     nodeFilter = filter;
+  }
+
+  /** Makes later sockets move their connection away from a node that shuts down. */
+  public void enableMoves() {
+    isMovable = true;
   }
 
   /** Breaks the socket, with whatever is in flight on it, and connects again after the delay. */
@@ -93,9 +104,26 @@ public final class SimulatedClient implements SessionTransport {
   @Override
   public void disconnect() {
     connectTimer.cancel();
+    closeStandby();
     if (socket != null) {
       socket.closeFromClient();
       socket = null;
+    }
+  }
+
+  private void closeStandby() {
+    if (standby != null) {
+      standby.standbySocket.closeFromClient();
+      standby = null;
+    }
+  }
+
+  private void openStandby(Iterator<SimulatedNode> destinations, long moveTicket) {
+    while (standby == null && destinations.hasNext()) {
+      SimulatedNode node = destinations.next();
+      if (fleet.getReadyNodes().contains(node)) {
+        standby = new Standby(node, moveTicket, () -> openStandby(destinations, moveTicket));
+      }
     }
   }
 
@@ -108,7 +136,12 @@ public final class SimulatedClient implements SessionTransport {
     SimulatedNode node = world.drawElement(nodes);
     world.trace(clientId, () -> "connects to " + node);
     socket = new SimulatedSocket(world, node, objectId, new SocketListener());
-    session.handleConnected("");
+    if (isMovable) {
+      sendFrame(socket, session.createHello("", false, true, 0, 0));
+      session.handleHelloSent();
+    } else {
+      session.handleConnected("");
+    }
   }
 
   private void flush() {
@@ -125,11 +158,22 @@ public final class SimulatedClient implements SessionTransport {
     }
   }
 
-  private final class SocketListener implements SimulatedSocket.Listener {
+  private class SocketListener implements SimulatedSocket.Listener {
     @Override
     public void handleFrame(ServerFrame frame) {
       world.trace(clientId, () -> "receives " + frame);
-      session.handleFrame(frame);
+      if (frame instanceof ServerFrame.Welcome welcome) {
+        connectionId = welcome.connectionId();
+      }
+      if (standby == null && frame instanceof ServerFrame.Move move && move.isLeaving()) {
+        openStandby(List.copyOf(fleet.getNodes()).iterator(), move.ticket());
+      } else if (standby != null
+          && frame instanceof ServerFrame.Close close
+          && close.error().hasCode(ErrorCode.CONNECTION_REPLACED)) {
+        standby.replacePrimary();
+      } else {
+        session.handleFrame(frame);
+      }
     }
 
     @Override
@@ -140,6 +184,56 @@ public final class SimulatedClient implements SessionTransport {
     @Override
     public void handleClosed() {
       breakSocket(0);
+    }
+  }
+
+  /** The destination of a move. Its frames are held until the primary has delivered its Close. */
+  private final class Standby extends SocketListener {
+    private final SimulatedSocket standbySocket;
+    private final Runnable onDeclined;
+    private final List<ServerFrame> heldFrames = new ArrayList<>();
+    private boolean isActivated;
+
+    Standby(SimulatedNode node, long moveTicket, Runnable onDeclined) {
+      this.onDeclined = onDeclined;
+      standbySocket = new SimulatedSocket(world, node, objectId, this);
+      sendFrame(standbySocket, session.createHello("", true, true, moveTicket, 0));
+    }
+
+    void replacePrimary() {
+      standby = null;
+      disconnect();
+      socket = standbySocket;
+      session.handleMoved();
+      for (int index = 0; index < heldFrames.size() && isPrimary(); index++) {
+        super.handleFrame(heldFrames.get(index));
+      }
+    }
+
+    @Override
+    public void handleFrame(ServerFrame frame) {
+      if (isPrimary()) {
+        super.handleFrame(frame);
+      } else if (!(frame instanceof ServerFrame.Ready)) {
+        heldFrames.add(frame);
+      } else if (!isActivated) {
+        isActivated = true;
+        sendFrame(standbySocket, new ClientFrame.Activate(connectionId));
+      }
+    }
+
+    @Override
+    public void handleClosed() {
+      if (isPrimary()) {
+        super.handleClosed();
+      } else {
+        closeStandby();
+        onDeclined.run();
+      }
+    }
+
+    private boolean isPrimary() {
+      return standbySocket.equals(socket);
     }
   }
 }
