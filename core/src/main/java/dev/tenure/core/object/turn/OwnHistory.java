@@ -31,9 +31,10 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** An object's access to its own history. Reads start on the shard, after the transaction. */
-record OwnHistory(ObjectRuntime runtime, VisibleRecords visibleRecords) implements History {
+record OwnHistory(ObjectRuntime runtime) implements History {
   private static final int MAX_PAGE_BYTES = 4 << 20;
   private static final int MAX_PIN_COUNT = 256;
   private static final int TYPICAL_RECORD_BYTES = 512;
@@ -46,19 +47,24 @@ record OwnHistory(ObjectRuntime runtime, VisibleRecords visibleRecords) implemen
               .formatted(afterSequence, maxCount));
     }
     long maxBytes = Math.min(MAX_PAGE_BYTES, (long) maxCount * TYPICAL_RECORD_BYTES);
-    return OwnHistory.<List<WriteRecord>, List<Write>>read(
+    return OwnHistory.<VisibleRecords.Page, List<Write>>read(
         runtime,
         (actor, callback) -> {
           OwnedObject owned = actor.getOwned();
           if (afterSequence >= owned.getLastPosition().sequence()) {
-            callback.accept(new HistoryResult.Success<>(List.of()));
+            callback.accept(new HistoryResult.Success<>(new VisibleRecords.Page(List.of(), null)));
           } else {
-            visibleRecords.readPage(
-                actor, Math.max(afterSequence, owned.getImportedSequence()), maxBytes, callback);
+            VisibleRecords.readPage(
+                owned, Math.max(afterSequence, owned.getImportedSequence()), maxBytes, callback);
           }
         },
-        records ->
-            Optional.of(() -> records.stream().limit(maxCount).map(this::copyWrite).toList()));
+        page ->
+            Optional.of(
+                () ->
+                    page.records().stream()
+                        .limit(maxCount)
+                        .map(record -> copyWrite(record, page.pieces()))
+                        .toList()));
   }
 
   @Override
@@ -134,9 +140,15 @@ record OwnHistory(ObjectRuntime runtime, VisibleRecords visibleRecords) implemen
     return new Write(record.position(), time, record.principal(), record.schemaVersion(), changes);
   }
 
-  private Write copyWrite(WriteRecord record) {
+  private Write copyWrite(WriteRecord record, @Nullable RestoredState pieces) {
     runtime.getMemory().addInput(new OperationBatch("", record.operations()).estimateBytes());
-    return toWrite(record);
+    Write write = toWrite(record);
+    if (pieces == null) {
+      return write;
+    }
+    var changes = new CopyChanges(pieces.state(), write.changes(), runtime.getMemory());
+    return new Write(
+        write.position(), write.time(), write.principal(), write.schemaVersion(), changes);
   }
 
   private Position checkNotFuture(Position position) {
@@ -206,7 +218,7 @@ record OwnHistory(ObjectRuntime runtime, VisibleRecords visibleRecords) implemen
         Reservation reservation =
             value instanceof RestoredState restored
                 ? restored.reservation()
-                : reservePage(actor, (List<?>) value);
+                : reservePage(actor, (VisibleRecords.Page) value);
         converter
             .apply(value)
             .ifPresentOrElse(
@@ -220,13 +232,17 @@ record OwnHistory(ObjectRuntime runtime, VisibleRecords visibleRecords) implemen
     }
   }
 
-  private static Reservation reservePage(ActorHandle actor, List<?> records) {
-    var reservation = new Reservation(actor.getMemory().getBudget(), MemoryPurpose.HISTORY);
+  private static Reservation reservePage(ActorHandle actor, VisibleRecords.Page page) {
+    RestoredState pieces = page.pieces();
+    Reservation reservation =
+        pieces == null
+            ? new Reservation(actor.getMemory().getBudget(), MemoryPurpose.HISTORY)
+            : pieces.reservation();
     reservation.resizeTo(
-        records.stream()
-            .map(WriteRecord.class::cast)
-            .mapToLong(record -> new OperationBatch("", record.operations()).estimateBytes())
-            .sum());
+        reservation.getByteCount()
+            + page.records().stream()
+                .mapToLong(record -> new OperationBatch("", record.operations()).estimateBytes())
+                .sum());
     return reservation;
   }
 }
