@@ -18,5 +18,5 @@ A reader can still delete [a marker that was redundant](yjs-redundant-marker-era
 
 **Cost.** While any client syncs, authors receive their own updates. [Slow links](yjs-slow-first-sync.md) remain open.
 
-**Test.** `yjs.test.ts`, "keeps a link when a newcomer loads 200 kB", "keeps formatting when a newcomer loads 600 kB" and "a reader of
+**Test.** `yjs.test.ts`, "keeps a link when a newcomer loads 200 kB", "keeps formatting when a newcomer loads 4000000 bytes" and "a reader of
 random formatting deletes nothing".

@@ -1,4 +1,4 @@
-# A Yjs sync erases a marker that was redundant in an earlier version (open)
+# A Yjs sync erases a marker that was redundant in an earlier version (open above 4 MB)
 
 **Found by** a model that read [the division of a sync](yjs-partial-sync-erases-formatting.md).
 
@@ -9,12 +9,16 @@ removed the bold again. The first word stayed bold until a newcomer opened the d
 uploads the deletion. On Yjs alone, a reader that applies these updates one by one, as a connected editor does, erases the same marker.
 In 80,000 random histories of one author, half of them with undo, no boundary changed the formatting.
 
-**Not fixed.** `y-websocket` cleans up after each message, and a message has at most 4 MiB, so a large document needs boundaries.
+**Fix up to 4 MB.** A document with a format marker is divided only where a message would merge over 4 MB of stored updates.
+
+**Cost.** [A first sync](yjs-slow-first-sync.md) of such a document must receive up to 4 MB in 30 s, which is 1.1 Mbit/s in place of 140 kbit/s.
+
+**Not fixed above that.** `y-websocket` cleans up after each message, and a message has at most 4 MiB, so a large document needs boundaries.
 
 - [Withholding markers](yjs-local-copy-erased-formatting.md), and sending deletions ahead of later structs, were tried and erased more.
 - The object cannot drop the cleanup: it looks like any deletion, and the client repeats all its deletions at each connect.
-- Messages of 4 MB would only move the threshold, and [a first sync](yjs-slow-first-sync.md) would then need 1.1 Mbit/s in place of 140 kbit/s.
+- By reading, replacing a marker that a loading client deletes would also undo a user's own removal, and other clients' concurrent removals would miss the replacement.
 - Choosing safe boundaries needs the order of the items, which is Yjs's whole algorithm, and a safe one need not exist.
 
-**Test.** `yjs.test.ts`, "keeps a format marker that was redundant in an earlier version", is expected to fail with 600,000 bytes of padding,
-and passes without.
+**Test.** `yjs.test.ts`, "keeps a format marker that was redundant in an earlier version", is expected to fail with 4,000,000 bytes of padding,
+and passes with up to 3,900,000.

@@ -192,25 +192,25 @@ test('keeps a link when a newcomer loads 200 kB', async () => {
   });
 });
 
-test('keeps formatting when a newcomer loads 600 kB', async () => {
-  const author = await connect(cluster.urls[0], 'formatting');
-  const reader = await connect(cluster.urls[1], 'formatting');
+test.each([600_000, 4_000_000])('keeps formatting when a newcomer loads %i bytes', async (size) => {
+  const author = await connect(cluster.urls[0], `formatting-${size}`);
+  const reader = await connect(cluster.urls[1], author.roomname);
   const text = author.doc.getText('text');
   text.insert(0, 'title and body');
   text.format(0, 5, { link: '/old' });
   text.format(0, 5, { link: '/new' });
-  appendText(author, 'x'.repeat(600_000));
+  appendText(author, 'x'.repeat(size));
   appendText(author, '.');
   await waitUntilEqual(author, reader);
   const expected = { insert: 'title', attributes: { link: '/new' } };
   expect(findFormattedSpan(reader)).toEqual(expected);
 
-  const newcomer = await connect(cluster.urls[2], 'formatting', undefined, createDocument(3));
+  const newcomer = await connect(cluster.urls[2], author.roomname, undefined, createDocument(3));
 
   expect(findFormattedSpan(newcomer)).toEqual(expected);
 });
 
-test.each([0, 600_000])(
+test.each([0, 600_000, 4_000_000])(
   'keeps formatting when a local copy loads during a sync with %i bytes of padding',
   async (paddingBytes) => {
     const author = await connect(cluster.urls[0], `local-copy-${paddingBytes}`);
@@ -235,7 +235,7 @@ test.each([0, 600_000])(
   },
 );
 
-test.each([0, 600_000])(
+test.each([0, 600_000, 3_900_000, 4_000_000])(
   'keeps a format marker that was redundant in an earlier version with %i bytes of padding',
   async (paddingBytes) => {
     const room = `redundant-${paddingBytes}`;
@@ -264,7 +264,7 @@ test.each([0, 600_000])(
     await waitUntilEqual(newcomer, first);
     const checkFormatting = () =>
       expect(findFormattedSpan(first), 'formatting after the sync').toEqual(expected);
-    if (paddingBytes === 0) checkFormatting();
+    if (paddingBytes < 4_000_000) checkFormatting();
     else await expectFailure('formatting after the sync', checkFormatting);
   },
 );
@@ -274,7 +274,7 @@ test('leaves no structs pending between the messages of a sync', async () => {
   const observer = await connect(cluster.urls[1], 'pending');
   author.doc.getText('text').insert(0, 'Title', { bold: true });
   for (let index = 0; index < 3; index++) {
-    author.doc.getMap('files').set(`file-${index}`, new Uint8Array(600_000));
+    author.doc.getMap('files').set(`file-${index}`, new Uint8Array(2_100_000));
   }
   await waitUntilEqual(author, observer);
   const document = createDocument(3);

@@ -15,6 +15,7 @@ final class DocumentIndex {
 
   private final Map<Long, ClientIndex> clients = new TreeMap<>();
   private final List<Update> updates = new ArrayList<>();
+  private boolean hasFormatMarker;
 
   /** Adds {@code update}, and returns whether it inserts or deletes anything new. */
   boolean add(Update update) {
@@ -22,6 +23,7 @@ final class DocumentIndex {
     for (Run run : update.runs()) {
       if (getClient(run.client()).inserted().add(run.startClock(), run.endClock())) {
         runs.add(run);
+        hasFormatMarker = hasFormatMarker || Structs.containsFormatMarker(run);
       }
     }
     var deletions = new ArrayList<Deletion>();
@@ -36,6 +38,10 @@ final class DocumentIndex {
     }
     updates.add(added);
     return true;
+  }
+
+  boolean hasFormatMarker() {
+    return hasFormatMarker;
   }
 
   byte[] encodeStateVector() {

@@ -27,6 +27,18 @@ final class Structs {
 
   private Structs() {}
 
+  static boolean containsFormatMarker(Run run) {
+    var decoder = new Decoder(run.structs());
+    for (long index = 0; index < run.structCount(); index++) {
+      int info = decoder.readByte();
+      if ((info & CONTENT_MASK) == FORMAT) {
+        return true;
+      }
+      skipStruct(decoder, info);
+    }
+    return false;
+  }
+
   /** Consumes the struct that follows its {@code info} byte, and returns its clock length. */
   static long skipStruct(Decoder decoder, int info) {
     if ((info & CONTENT_MASK) == GARBAGE_COLLECTED) {

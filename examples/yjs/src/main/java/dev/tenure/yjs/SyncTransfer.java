@@ -12,7 +12,8 @@ import java.util.Map;
  * <p>After each message, Yjs deletes the format markers that look redundant, and in a state that no
  * author had, live markers do. So a message merges whole stored updates, with their deletions and
  * in the stored order. The peer then only passes through earlier versions of the document, also if
- * it loads a local copy meanwhile.
+ * it loads a local copy meanwhile. Even there a concurrent edit can cover a marker that is live
+ * later, so a document with markers is divided only where the message limit requires it.
  */
 final class SyncTransfer {
   private static final int TARGET_STRUCT_BYTES = 512 * 1024;
@@ -34,20 +35,21 @@ final class SyncTransfer {
   /** Returns about {@code maxBytes} more of {@code index}, which may grow between calls. */
   Page takePage(DocumentIndex index, long maxBytes) {
     List<Update> storedUpdates = index.getUpdates();
+    int targetBytes = index.hasFormatMarker() ? MAX_MERGED_BYTES : TARGET_STRUCT_BYTES;
     var updates = new ArrayList<byte[]>();
     long pageBytes = 0;
     do {
-      updates.add(takeMergedUpdate(storedUpdates).encode());
+      updates.add(takeMergedUpdate(storedUpdates, targetBytes).encode());
       pageBytes += updates.getLast().length;
     } while (nextUpdateIndex < storedUpdates.size() && pageBytes < maxBytes);
     return new Page(updates, nextUpdateIndex == storedUpdates.size());
   }
 
-  private Update takeMergedUpdate(List<Update> storedUpdates) {
+  private Update takeMergedUpdate(List<Update> storedUpdates, int targetBytes) {
     var merger = new UpdateMerger();
     long structBytes = 0;
     long unmergedBytes = 0;
-    while (nextUpdateIndex < storedUpdates.size() && structBytes < TARGET_STRUCT_BYTES) {
+    while (nextUpdateIndex < storedUpdates.size() && structBytes < targetBytes) {
       Update missing = omitCoveredStructs(storedUpdates.get(nextUpdateIndex));
       int updateBytes = missing.isEmpty() ? 0 : missing.encode().length;
       if (unmergedBytes > 0 && unmergedBytes + updateBytes > MAX_MERGED_BYTES) {
