@@ -1,13 +1,13 @@
-# A log with a damaged segment was never drained (partly fixed)
+# A log with a damaged segment is never drained (open)
 
 - **Found by** an independent test of the operator's tools, by a model.
 - **Symptom.** A segment had a flipped bit, and the log's disks were gone. `delete --force` of every object exited with 0, but the log's intact
   segments kept their values, and `status` kept the problem and listed the lost disk under "Disks to keep".
 - **Cause.** `LogDrain` needs the index of the whole log, and `SlotFence` the damaged slot. Only a drain deletes a dead owner's segments.
-- **Fix.** While a closed log cannot be read, `LogReferenceScan` passes over all heads, all witnesses and the log's intact segments. It waits at a head that
-  names the log or is unreadable, and at a witness of the log or a record that is ahead of its head. After the pass the lease becomes `DRAINED`.
-  A drain of only the readable part would discard confirmed writes that putting the segment back recovers.
-- **Cost.** Each node that drains such a log reads every head and witness once, four at a time, so the erasure can take hours with millions of objects.
-  The values stay while any object of the log is not deleted. If an object has lost its head and has continued without it, its writes in the damaged segment can no longer be salvaged by putting that back.
-- **Open.** If the damaged segment follows the lease's last renewal, the log is never closed. A fix needs a closure without a known end, which was not tried.
-- **Tests.** `DamagedSegmentTest`. `DamagedLastSegmentTest.drainsTheLogAfterItsObjectsAreDeleted` is expected to fail.
+- **Why it is open.** The log is the only list of its objects, so a node cannot tell which have writes in the damaged
+  segment. A drain of the readable part would discard confirmed writes that putting the segment back recovers. A safe fix needs evidence that
+  no head depends on the log, from a scan of all heads, or an operator's command that gives up the segment with a loss record.
+- **Tried and undone.** A scan of all heads, witnesses and intact segments removed a closed log on which none depended. An independent test then
+  lost a confirmed write without a record in two ways: a lost head was put back after the scan had passed it, or a client's read replaced the witness of a lost head.
+  In both, the log's intact disk returned afterwards. A scan is therefore no lasting evidence.
+- **Tests.** `drainsTheLogAfterItsObjectsAreDeleted` in `DamagedSegmentTest` and `DamagedLastSegmentTest` is expected to fail.

@@ -34,9 +34,6 @@ import dev.tenure.core.model.TaskLimiter;
 import dev.tenure.core.port.Disk;
 import dev.tenure.core.port.PeerNetwork;
 import dev.tenure.core.shard.ShardSet;
-import dev.tenure.core.storage.history.HistoryStore;
-import dev.tenure.core.storage.history.LoadLimit;
-import dev.tenure.core.storage.history.LogReferenceScan;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -120,14 +117,6 @@ final class ClusterNode implements ClusterServices, PeerNetwork.Listener, OwnerL
 
   private void startRoles(
       CopyStore copies, DuplicateDiskGuard guard, FormatGate formatGate, IncarnationId first) {
-    var cleanupStore =
-        new HistoryStore(
-            context.cleanupBucket(),
-            context.scheduler(),
-            context.random(),
-            context.events(),
-            context.memory(),
-            LoadLimit.DEFAULT);
     var recoveryContext =
         new RecoveryContext(
             context,
@@ -136,7 +125,6 @@ final class ClusterNode implements ClusterServices, PeerNetwork.Listener, OwnerL
             detector,
             copies,
             new DamagedLogs(),
-            (incarnation, onDone) -> new LogReferenceScan(cleanupStore, incarnation).start(onDone),
             new TaskLimiter(1),
             () -> log == null ? 0 : log.getLease().getBucketWorkingNanos());
     roles =

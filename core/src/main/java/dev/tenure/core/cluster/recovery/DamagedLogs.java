@@ -27,11 +27,6 @@ public final class DamagedLogs {
     failuresByReader.remove(reader);
   }
 
-  boolean containsLog(IncarnationId incarnation) {
-    return failuresByReader.values().stream()
-        .anyMatch(failure -> failure.lease().incarnation().equals(incarnation));
-  }
-
   void handleDrained(IncarnationId incarnation) {
     failuresByReader
         .values()

@@ -13,7 +13,6 @@ import dev.tenure.core.model.Countdown;
 import dev.tenure.core.model.IncarnationId;
 import dev.tenure.core.model.ObjectKey;
 import dev.tenure.core.port.Bucket;
-import dev.tenure.core.port.Cancellable;
 import dev.tenure.wire.MalformedDataException;
 import java.util.List;
 import java.util.Map;
@@ -37,8 +36,6 @@ final class LogDrain {
   private final StoredLease closed;
   private final Lease lease;
   private final Runnable onDone;
-  private Cancellable damageWatch = Cancellable.NONE;
-  private boolean isMarkingDrained;
 
   LogDrain(RecoveryContext context, StoredLease closed, Runnable onDone) {
     this.context = context;
@@ -54,18 +51,6 @@ final class LogDrain {
       return;
     }
     drainObjects(tails, consumer, Long.MIN_VALUE);
-    watchForDamage();
-  }
-
-  /** A log that cannot be read needs no drain of its objects once they are all deleted. */
-  private void watchForDamage() {
-    if (isMarkingDrained) {
-      return;
-    }
-    damageWatch =
-        context.damagedLogs().containsLog(lease.incarnation())
-            ? context.logReferences().waitUntilUnreferenced(lease.incarnation(), this::markDrained)
-            : cluster.scheduler().schedule(cluster.config().getLeaseNanos(), this::watchForDamage);
   }
 
   /** Drains the objects from {@code firstHash} on, one loaded part of the log at a time. */
@@ -104,11 +89,6 @@ final class LogDrain {
   }
 
   private void markDrained() {
-    if (isMarkingDrained) {
-      return;
-    }
-    isMarkingDrained = true;
-    damageWatch.cancel();
     Lease drained =
         lease.transitionTo(Lease.State.DRAINED, cluster.localPeer().processId(), lease.closure());
     context

@@ -30,7 +30,6 @@ public record RecoveryContext(
     FailureDetector detector,
     CopyStore copies,
     DamagedLogs damagedLogs,
-    LogReferences logReferences,
     TaskLimiter oversizedFenceLimiter,
     LongSupplier bucketWorkingNanos) {
   private static final Logger LOGGER = LoggerFactory.getLogger(RecoveryContext.class);
