@@ -50,6 +50,12 @@ final class WebSocketUpgrade {
           "a WebSocket upgrade needs GET, Connection: Upgrade, Sec-WebSocket-Key"
               + " and Sec-WebSocket-Version: 13");
     }
+    if (objectRequest.lastPosition() != null) {
+      throw new RequestRejectedException(
+          ErrorCode.BAD_REQUEST,
+          "Tenure-Last-Position cannot be checked in a WebSocket upgrade; send it in an HTTP"
+              + " request, or as the lastPosition of a tenure.v1 Hello");
+    }
     offers =
         headers.getAll(HttpHeaderNames.SEC_WEBSOCKET_PROTOCOL).stream()
             .flatMap(value -> Arrays.stream(value.split(",", -1)))

@@ -178,6 +178,14 @@ final class BadInputTest {
   }
 
   @Test
+  void refusesAnUpgradeWithALastPosition() throws IOException {
+    try (RawConnection connection = RawConnection.connect(node)) {
+      assertThat(connection.requestUpgrade(TARGET, "Tenure-Last-Position: 1.7").status())
+          .isEqualTo(400);
+    }
+  }
+
+  @Test
   void closesAPlainSocketAfterInvalidText() throws IOException {
     try (RawConnection socket = RawConnection.openWebSocket(node, TARGET)) {
       socket.writeMessage(TEXT, new byte[] {-1});
