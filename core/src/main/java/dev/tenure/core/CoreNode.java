@@ -24,6 +24,7 @@ import dev.tenure.core.session.routing.Router;
 import dev.tenure.core.shard.NodeServices;
 import dev.tenure.core.shard.Shard;
 import dev.tenure.core.shard.ShardSet;
+import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
@@ -126,12 +127,15 @@ public final class CoreNode {
   /**
    * Hands over the objects, leaves every ensemble, and closes and drains the log. When {@code
    * onDone} runs, the disk may be discarded. It waits for as long as the bucket is unavailable.
+   *
+   * @param timeout how long the caller waits. Sockets' moves are repeated only in its first half.
    */
-  public void shutDown(Runnable onDone) {
-
+  public void shutDown(Duration timeout, Runnable onDone) {
     cluster.beginLeaving();
     cluster.getBalancer().beginLeaving();
-    shardSet.runOnAll(Shard::releaseObjects, () -> cluster.completeLeaving(onDone));
+    shardSet.runOnAll(
+        (shard, onReleased) -> shard.releaseObjects(timeout.dividedBy(2), onReleased),
+        () -> cluster.completeLeaving(onDone));
   }
 
   /** Whether the node should get traffic. A bucket outage alone does not change this. */

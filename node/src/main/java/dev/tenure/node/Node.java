@@ -232,13 +232,16 @@ public final class Node implements AdminBackend {
         .addKeyValue("cause", cause)
         .log("Shutting down: handing over objects and closing the log");
     gateway.markNotReady().join();
+    gateway.beginDrain();
     boolean isClean =
         adapters
             .loops()
             .log()
             .<Boolean>startOperation(
                 onDone ->
-                    core.shutDown(() -> onDone.accept(core.getClusterStatus().diskDiscardable())))
+                    core.shutDown(
+                        config.getShutdownTimeout(),
+                        () -> onDone.accept(core.getClusterStatus().diskDiscardable())))
             .completeOnTimeout(false, config.getShutdownTimeout().toMillis(), TimeUnit.MILLISECONDS)
             .join();
     gateway.close();

@@ -102,7 +102,7 @@ class ShardScenarioTest {
 
     owner
         .getLoop(firstId)
-        .runTask(() -> owner.getCore().getShard(firstId).releaseObjects(() -> {}));
+        .runTask(() -> owner.getCore().getShard(firstId).releaseObjects(Duration.ZERO, () -> {}));
     cluster.runFor(Duration.ofSeconds(8));
     assertThat(cluster.getChecker().readHead(firstId).owner())
         .as("owner before the commit")

@@ -18,6 +18,7 @@ import dev.tenure.core.session.endpoint.Invocation;
 import dev.tenure.core.session.endpoint.InvocationResult;
 import dev.tenure.core.session.output.OutputStage;
 import dev.tenure.core.session.routing.Router;
+import java.time.Duration;
 import java.util.function.Consumer;
 
 /**
@@ -89,14 +90,18 @@ public final class Shard {
     actorHost.start(this::callObject);
   }
 
-  /** Moves the sockets away, hands over or releases the objects, and accepts no further one. */
-  public void releaseObjects(Runnable onDone) {
+  /**
+   * Moves the sockets away, hands over or releases the objects, and accepts no further one. No
+   * socket's move is repeated after {@code moveRetryTimeout}.
+   */
+  public void releaseObjects(Duration moveRetryTimeout, Runnable onDone) {
+    long retryDeadlineNanos = context.scheduler().getMonotonicNanos() + moveRetryTimeout.toNanos();
     actorHost.stop();
     socketMover.beginLeaving();
     objectHost.releaseAll(
         () -> {
           if (placement.hasAcceptingPeer()) {
-            socketMover.evacuateAll(onDone);
+            socketMover.evacuateAll(retryDeadlineNanos, onDone);
           } else {
             onDone.run();
           }

@@ -15,6 +15,7 @@ import dev.tenure.simulation.port.TrafficCounts;
 import dev.tenure.simulation.port.World;
 import dev.tenure.wire.ErrorCode;
 import dev.tenure.wire.HostError;
+import java.time.Duration;
 import java.util.Objects;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -152,7 +153,7 @@ public final class SimulatedNode {
           onStopped.run();
         };
     SimulatedProcess loop = getLoop();
-    loop.runTask(() -> core.shutDown(() -> loop.post(0, exit)));
+    loop.runTask(() -> core.shutDown(Duration.ofMinutes(2), () -> loop.post(0, exit)));
   }
 
   /**

@@ -116,6 +116,11 @@ final class LibraryClient implements ClientEnvironment {
     listOpenLinks().forEach(FaultyLink::makeHalfOpen);
   }
 
+  /** Fails the handshakes of new sockets for {@code duration}. Open sockets keep working. */
+  void failHandshakes(Duration duration) {
+    onlineAtNanos = world.getNowNanos() + duration.toNanos();
+  }
+
   @Override
   public long getMonotonicNanos() {
     return world.getNowNanos();

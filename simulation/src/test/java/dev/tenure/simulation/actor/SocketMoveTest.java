@@ -254,6 +254,70 @@ class SocketMoveTest {
   }
 
   @Test
+  void repeatsTheFailedMovesOfADrain() {
+    connectUsers(Entry.URL_LIST);
+    LibraryClient client = users.getFirst().client;
+    client.failHandshakes(Duration.ofSeconds(7));
+
+    shutDown(client.getNode());
+
+    assertThat(disruptions).isEmpty();
+  }
+
+  @Test
+  void movesTheRemainingSocketsOfADrainAfterManyTimeouts() {
+    for (int index = 0; index < 600; index++) {
+      users.add(new User(getId(index), Entry.URL_LIST));
+    }
+    objects.runFor(Duration.ofSeconds(5));
+    isWriting = false;
+    SimulatedNode node = objects.fleet.getNodes().getFirst();
+    users.forEach(user -> user.client.failHandshakes(Duration.ofHours(1)));
+    long socketCount = users.stream().filter(user -> user.client.getNode().equals(node)).count();
+
+    node.shutDown(() -> {});
+    objects.waitUntil(
+        "most objects have left without their sockets",
+        () -> objects.getEventCount("object_handed_over") > socketCount * 9 / 10);
+    users.forEach(user -> user.client.failHandshakes(Duration.ZERO));
+    objects.waitUntil("the node has stopped", () -> !node.isRunning());
+    objects.runFor(Duration.ofSeconds(1));
+
+    assertThat(disruptions).isEmpty();
+  }
+
+  @Test
+  @ExpectedFailure(message = "was disconnected: closed")
+  void keepsAConnectionThatReachesNoOtherNodeFor20SecondsOfADrain() {
+    connectUsers(Entry.URL_LIST);
+    LibraryClient client = users.getFirst().client;
+    client.failHandshakes(Duration.ofSeconds(20));
+
+    shutDown(client.getNode());
+
+    assertThat(disruptions).isEmpty();
+  }
+
+  @Test
+  @ExpectedFailure(message = "was disconnected: the node is silent")
+  void keepsAForwardedConnectionWhileItsNodeStallsFor2Seconds() {
+    SimulatedNode gateway = objects.fleet.getNodes().getFirst();
+    for (int index = 0; index < 10; index++) {
+      objects.findOwner(getId(index));
+    }
+    IntStream.range(0, 10).forEach(index -> users.add(new User(getId(index), Entry.FIRST_NODE)));
+    objects.runFor(Duration.ofMillis(500));
+    users.forEach(user -> user.client.entry = Entry.URL_LIST);
+
+    Runnable resume = gateway.suspend(false);
+    users.forEach(user -> user.client.getSession().send(toBytes("put key value"), _ -> {}));
+    objects.runFor(Duration.ofSeconds(2));
+    resume.run();
+
+    assertThat(disruptions).isEmpty();
+  }
+
+  @Test
   void shedsTheExcessOfOneNodeAlthoughNoOtherLacksItsShare() {
     objects.fleet.getNodes().forEach(node -> node.setCrowdedSocketShare(0));
     objects.runFor(Duration.ofSeconds(10));

@@ -55,6 +55,9 @@ public final class SocketMover {
   /** After this many more timeouts than moves, the clients evidently know no other node. */
   private static final int MAX_EXCESS_TIMEOUT_COUNT = 32;
 
+  /** How often the end of a drain asks a socket to move. A client tries once for each request. */
+  private static final int MAX_FINAL_ROUND_COUNT = 5;
+
   /** A ticket is twice the tag of the process that issued it, plus this for a probe. */
   private static final long PROBE_BIT = 1;
 
@@ -185,8 +188,12 @@ public final class SocketMover {
     Group group = groups.get(objectId);
     if (group == null || timeoutTotal - departedTotal > MAX_EXCESS_TIMEOUT_COUNT) {
       onDone.run();
-      return;
+    } else {
+      evacuateGroup(group, onDone);
     }
+  }
+
+  private void evacuateGroup(Group group, Runnable onDone) {
     group.isProbed = false;
     group.evacuationCallbacks.add(onDone);
     requestMoves(group);
@@ -202,17 +209,39 @@ public final class SocketMover {
             });
   }
 
-  /** Does the same for all sockets that a drain has left: those of other nodes' objects. */
-  public void evacuateAll(Runnable onDone) {
-    List<ObjectId> objectIds = sweepOrder.values().stream().map(group -> group.objectId).toList();
-    int[] remainingCount = {objectIds.size() + 1};
+  /**
+   * Moves all sockets that a drain has left: those of other nodes' objects, and those whose moves
+   * have failed or are slow. It asks them again before {@code retryDeadlineNanos}, provided that
+   * some move has shown that the clients know another node.
+   */
+  public void evacuateAll(long retryDeadlineNanos, Runnable onDone) {
+    runFinalRound(1, retryDeadlineNanos, onDone);
+  }
+
+  private void runFinalRound(int roundNumber, long retryDeadlineNanos, Runnable onDone) {
+    evacuateGroups(
+        List.copyOf(sweepOrder.values()),
+        () -> {
+          if (!groups.isEmpty()
+              && departedTotal > 0
+              && roundNumber < MAX_FINAL_ROUND_COUNT
+              && context.scheduler().getMonotonicNanos() - retryDeadlineNanos < 0) {
+            runFinalRound(roundNumber + 1, retryDeadlineNanos, onDone);
+          } else {
+            onDone.run();
+          }
+        });
+  }
+
+  private void evacuateGroups(List<Group> remainingGroups, Runnable onDone) {
+    int[] remainingCount = {remainingGroups.size() + 1};
     Runnable countDown =
         () -> {
           if (--remainingCount[0] == 0) {
             onDone.run();
           }
         };
-    objectIds.forEach(objectId -> evacuateSockets(objectId, countDown));
+    remainingGroups.forEach(group -> evacuateGroup(group, countDown));
     countDown.run();
   }
 

@@ -16,12 +16,14 @@ import dev.tenure.wire.ClientFrame;
 import dev.tenure.wire.ServerFrame;
 import dev.tenure.wire.ServerFrameCodec;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -237,6 +239,32 @@ final class WebSocketTest {
 
       readConfirms(forwarded, 1, 600);
       assertThat(direct.readFailure()).isEqualTo("shutting_down 1012");
+    }
+  }
+
+  @Test
+  void refusesNewSessionsDuringADrain() {
+    // The drain cannot end during the outage.
+    cluster.getEmulator().setFaults("{\"outage\": \"writes\"}");
+    CompletableFuture<Integer> exitCode =
+        CompletableFuture.supplyAsync(owner::terminate, Thread::startVirtualThread);
+    try {
+      Polling.waitUntil(
+          "the draining node refuses an upgrade",
+          Duration.ofSeconds(30),
+          () -> requestUpgradeStatus(owner) == 503);
+      assertThat(requestUpgradeStatus(gateway)).isEqualTo(101);
+    } finally {
+      cluster.getEmulator().clearFaults();
+      assertThat(exitCode.join()).isZero();
+    }
+  }
+
+  private int requestUpgradeStatus(LocalNode node) {
+    try (RawConnection connection = RawConnection.connect(node)) {
+      return connection.requestUpgrade(target, RawConnection.FRAMED).status();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
     }
   }
 
