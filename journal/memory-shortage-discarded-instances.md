@@ -1,16 +1,25 @@
-# A memory shortage dropped continuations, or left fields changed
+# A memory shortage drops continuations, or leaves fields changed
+
+Open. The attempt below was undone.
 
 - **Found by** independent tests of the core and the clients, by models.
 - **Symptom.** On a node over its budget, a [continuation that writes](memory-shortage-dropped-continuation.md) or a [read's `whenDone`](short-read-dropped-writing-continuations.md)
-  was dropped with all others of its instance. A [read](rolled-back-read-kept-its-instance.md) ran again with the fields of its first run.
+  is dropped with all others of its instance. A [read](rolled-back-read-kept-its-instance.md) runs again with the fields of its first run.
 - **Cause.** A shortage ends a handler halfway. Keeping the instance then keeps wrong fields, and discarding it drops its continuations.
-- **Fix.** If no continuation waits, the instance is discarded, also for a read. Otherwise the handler is not ended. It takes free memory, or the node's one
-  exclusive overdraft, or blocks its thread until it gets either. The overdraft lasts until its writes are committed, so waiters that hold memory cannot
-  deadlock. A continuation also waits for an eviction before its state grows. `get` and `put` reserve before they copy, so a waiter holds no unreserved value.
-- **Cost.** The object serves nothing during the wait. A node can exceed its budget by one overdraft, if its heap has room. A read without memory
-  repeats `onActivate`, and `get` looks its key up twice. Replies accumulate behind a waiting continuation, so a large one beyond the budget now fails its call.
-  In one pair of runs with 16 readers of 8 MB on a loaded machine, 7 of 34 GETs got `overloaded` for their response, against 1 of 35 before.
-- **Still open.** The wait ends after half of the handler timeout, and the earlier outcomes then apply. A handler other than a continuation does not wait for its
-  state to grow, because that would block the deletions and the move that make room.
-- **Tests.** `HandlerMemoryTest` covers the wait, which a simulated thread cannot do. `ReadShortageTest`, and `MemoryShortageTest.runsAContinuationAfterOtherWritesUsedTheWholeBudget`.
-  Their two tests of a wait that times out are expected to fail.
+- **Attempt.** If no continuation waited, the instance was discarded, also for a read. Otherwise the handler took free memory or the node's one exclusive
+  overdraft, or blocked its thread for up to half of the handler timeout. A continuation also waited for an eviction before its state grew.
+
+An independent test of the attempt, by a model, found five regressions:
+
+| Load | With the attempt | Without it | Cause |
+|---|---|---|---|
+| In a bucket outage, 100 objects with a waiting continuation each answer a GET of 12 MB | The node, with 512 MiB, ended in 3 of 3 runs | All succeeded | A response counts as `output` once its turn ends, so each next turn got the same overdraft. |
+| Eight GETs of 40 MB beside a waiting continuation | The object served nothing for over 30 s | Small requests took at most 1.4 s | Each read blocked for 5 s, and the continuation was queued behind them. |
+| GETs of 8 MB to an object whose `onActivate` reads 40 MB | Small GETs got `overloaded` | None failed | The refused read discarded the instance, and `onActivate` met the same shortage. |
+| Continuations keep trying to grow objects on a full node | 42 and 59 small reads in 25 s, in up to 5.1 s | 638, in up to 0.7 s | Each waited for an eviction, although nothing could be evicted. |
+| 16 readers with large responders beside 12 writers | 18 of 110 GETs got `overloaded` | 0 of 149 | Not traced. By reading, responders took the memory that finished responses waited for. |
+
+- **Why it was undone.** A node that ends loses the continuations of all its instances, which is worse than the bugs. Another attempt must bound the sum of
+  the overdrafts until their output is sent, and the sum of an object's waits.
+- **Tests.** `MemoryShortageTest.runsAContinuationAfterOtherWritesUsedTheWholeBudget` is expected to fail. So are `keepsTheInstanceOfAReadOnANodeThatIsOverItsBudget`
+  and `fieldDoesNotOutliveARolledBackReadWithoutAContinuation` in `ReadShortageTest`.

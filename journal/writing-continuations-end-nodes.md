@@ -15,8 +15,8 @@ Open.
 | The previous release | 2 of 6 |
 | The previous release, with one request of each object storing 6 MB instead | 0 of 4 |
 
-- **A later attempt.** Continuations now [wait for memory](memory-shortage-discarded-instances.md), `put` reserves before it copies, and a large reply beyond the budget
-  fails its call. With that, 2 of 8 runs ended a node, under a much higher load. Refusing replies from two thirds of the budget ended one in 2 of 5, and was not kept.
-  Neither was a wait of large writes while logs hold an eighth of the budget: its first run ended a node.
+- **A later attempt, undone.** Continuations [waited for memory](memory-shortage-discarded-instances.md), `put` reserved before it copied, and a large reply beyond the budget
+  failed its call. With that, 2 of 8 runs ended a node, under a much higher load. Refusing replies from two thirds of the budget ended one in 2 of 5.
+  A wait of large writes while logs hold an eighth of the budget ended a node in its first run.
 - **Not tried.** Reserving every copy of a write, on its followers too, and making a reply wait for the caller's memory.
 - **Test.** `WritingContinuationsTest` (long) is expected to fail. It repeats the load on new clusters until a node ends, at most 30 times.

@@ -10,7 +10,6 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
-import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.LongPredicate;
 import java.util.function.Predicate;
@@ -61,8 +60,6 @@ public final class MemoryBudget {
   private final AtomicLong evictionRequestTotal = new AtomicLong();
   private final AtomicLong refusalTotal = new AtomicLong();
   private final AtomicBoolean isOvercommitActive = new AtomicBoolean();
-  private final AtomicBoolean isOverdraftActive = new AtomicBoolean();
-  private final BlockingWaits blockingWaits;
 
   /**
    * The gauges and counters of the budget.
@@ -85,12 +82,9 @@ public final class MemoryBudget {
     boolean tryCancel();
   }
 
-  /**
-   * Creates a budget for a heap that cannot be measured and a thread that cannot wait, as in a
-   * simulation.
-   */
+  /** Creates a budget for a heap that cannot be measured, as in a simulation. */
   public MemoryBudget(long limitBytes) {
-    this(limitBytes, limitBytes, _ -> true, () -> false);
+    this(limitBytes, limitBytes, _ -> true);
   }
 
   /**
@@ -98,11 +92,8 @@ public final class MemoryBudget {
    *
    * @param socketLimitBytes the part that may be outside the heap
    * @param heapProbe measures whether the calling thread may allocate that many more bytes
-   * @param sleeper blocks the calling thread briefly, and returns false if it may not go on waiting
    */
-  public MemoryBudget(
-      long limitBytes, long socketLimitBytes, LongPredicate heapProbe, BooleanSupplier sleeper) {
-    this.blockingWaits = new BlockingWaits(limitBytes / 16, sleeper);
+  public MemoryBudget(long limitBytes, long socketLimitBytes, LongPredicate heapProbe) {
     this.limitBytes = limitBytes;
     this.smallBytes = Math.min(MAX_SMALL_BYTES, limitBytes / 2048);
     this.heapProbe = heapProbe;
@@ -201,12 +192,7 @@ public final class MemoryBudget {
 
   /** Whether memory that could not be refused exceeds the budget. */
   public boolean isOverLimit() {
-    return getUnusedBytes() < 0;
-  }
-
-  /** Returns what is unused, apart from the share of replication. */
-  public long getUnusedBytes() {
-    return getLedger().getUnusedBytes();
+    return getLedger().getUnusedBytes() < 0;
   }
 
   public boolean hasWaiters(MemoryPurpose purpose) {
@@ -363,26 +349,6 @@ public final class MemoryBudget {
 
   public void endOvercommit() {
     isOvercommitActive.set(false);
-  }
-
-  /** Lets one turn at a time reserve beyond the budget. */
-  public boolean tryStartOverdraft() {
-    return isOverdraftActive.compareAndSet(false, true);
-  }
-
-  public void endOverdraft() {
-    isOverdraftActive.set(false);
-  }
-
-  public BlockingWaits getBlockingWaits() {
-    return blockingWaits;
-  }
-
-  /** Whether the reply to a call may wait for its continuation. Nothing else bounds their sum. */
-  public boolean allowsReply(long byteCount) {
-    return byteCount <= smallBytes
-        || getUsedBytes(MemoryPurpose.OUTPUT) <= limitBytes / 4
-        || getTrackedBytes() <= limitBytes;
   }
 
   /** The heap must also have room for the unused share of replication, which cannot wait. */

@@ -9,7 +9,6 @@ public final class Reservation {
   private final MemoryBudget budget;
   private final MemoryPurpose purpose;
   private long byteCount;
-  private Runnable releaseListener = () -> {};
 
   public Reservation(MemoryBudget budget, MemoryPurpose purpose) {
     this(budget, purpose, 0);
@@ -56,14 +55,7 @@ public final class Reservation {
   }
 
   /** It may be called repeatedly. */
-  public synchronized void release() {
+  public void release() {
     resizeTo(0);
-    releaseListener.run();
-    releaseListener = () -> {};
-  }
-
-  /** Runs {@code listener} in the next {@link #release}. */
-  public synchronized void setReleaseListener(Runnable listener) {
-    releaseListener = listener;
   }
 }

@@ -28,14 +28,12 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.concurrent.locks.LockSupport;
 import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
 
 /** A node's checked options, and the configuration of each layer that follows from them. */
 public final class NodeConfig {
-  private static final long MEMORY_POLL_NANOS = 5_000_000;
   private static final String NAME_PATTERN = "[A-Za-z0-9._-]{1,63}";
   private static final String NAME_RULE = "1 to 63 letters, digits, dots, underscores or hyphens";
   private static final long MAX_LOG_BYTES = 1L << 30;
@@ -227,14 +225,7 @@ public final class NodeConfig {
 
   public MemoryBudget createMemoryBudget(LongPredicate heapProbe) {
     ProcessMemory memory = ProcessMemory.readFromProcess();
-    return new MemoryBudget(
-        memory.getBudgetBytes(),
-        memory.getSocketBytes(),
-        heapProbe,
-        () -> {
-          LockSupport.parkNanos(MEMORY_POLL_NANOS);
-          return !Thread.currentThread().isInterrupted();
-        });
+    return new MemoryBudget(memory.getBudgetBytes(), memory.getSocketBytes(), heapProbe);
   }
 
   public GatewayConfig createGatewayConfig() {

@@ -30,7 +30,6 @@ class ContinuationInputTest {
   private final MemoryBudget budget;
   private final Reservation filled;
   private Consumer<ObjectContext> operation = _ -> {};
-  private Runnable onCall = () -> {};
 
   private final class Caller extends ScriptedObject {
     Caller(ObjectContext context) {
@@ -64,7 +63,6 @@ class ContinuationInputTest {
 
     @Override
     public byte[] onCall(ObjectId caller, byte[] payload) {
-      onCall.run();
       return new byte[INPUT_BYTES];
     }
   }
@@ -93,21 +91,7 @@ class ContinuationInputTest {
   }
 
   @Test
-  void runsTheFailureContinuationOfAReplyThatHasNoMemory() {
-    fleet.get(SECOND, "get");
-    startOperation(
-        "POST",
-        context ->
-            context.call(SECOND, new byte[0]).whenDone(this::recordReply, this::recordFailure));
-    onCall = () -> budget.addBytes(MemoryPurpose.OUTPUT, budget.getLimitBytes());
-    fleet.runFor(Duration.ofSeconds(3));
-
-    assertThat(outcomes).containsExactly("overloaded");
-  }
-
-  @Test
   void doesNotRunAContinuationOfAReadAgain() {
-    assertThat(budget.tryStartOverdraft()).isTrue();
     startOperation(
         "GET",
         context -> {
@@ -140,7 +124,7 @@ class ContinuationInputTest {
     releaseMemory();
 
     assertThat(answers).singleElement().matches(answer -> answer.body().trim().equals("2"));
-    assertThat(fleet.post(FIRST, "count-in-field").body()).as("a new instance").isEqualTo("1");
+    assertThat(fleet.post(FIRST, "count-in-field").body()).as("the same instance").isEqualTo("2");
   }
 
   @Test

@@ -28,22 +28,12 @@ class ReadShortageTest {
       fleet.findOwner(FIRST).getCore().getContext().memory().getBudget();
   private final Reservation filled = new Reservation(budget, MemoryPurpose.HANDLER);
   private long filledBytes = budget.getCapacityBytes(MemoryPurpose.HANDLER);
-  private boolean isPolling = true;
-  private boolean hasPollEnded;
 
   private final class Reader extends ScriptedObject {
     private boolean isRefreshing;
 
     Reader(ObjectContext context) {
       super(context);
-    }
-
-    private void pollTarget() {
-      if (isPolling) {
-        context.call(SECOND, toBytes("get")).whenDone(_ -> pollTarget(), _ -> pollTarget());
-      } else {
-        hasPollEnded = true;
-      }
     }
 
     @Override
@@ -105,10 +95,6 @@ class ReadShortageTest {
           storage.put("large", new byte[LARGE_BYTES]);
           yield Response.noContent();
         }
-        case "poll" -> {
-          pollTarget();
-          yield Response.noContent();
-        }
         case "is-refreshing" -> Response.text(200, Boolean.toString(isRefreshing));
         default -> super.onRequest(request);
       };
@@ -137,12 +123,13 @@ class ReadShortageTest {
 
   @Test
   void droppedContinuationFailsItsRead() {
-    exhaustBudgetAndOverdraft();
+    filledBytes = budget.getLimitBytes();
 
     assertThat(submitCountAndWait().status()).isEqualTo(503);
   }
 
   @Test
+  @ExpectedFailure(message = "the count in the instance")
   void keepsTheInstanceOfAReadOnANodeThatIsOverItsBudget() {
     fleet.post(FIRST, "count-in-field");
     filledBytes = budget.getLimitBytes();
@@ -159,7 +146,7 @@ class ReadShortageTest {
   @ValueSource(booleans = {false, true})
   void fieldDoesNotOutliveADroppedContinuation(boolean isBudgetExhausted) {
     if (isBudgetExhausted) {
-      exhaustBudgetAndOverdraft();
+      filledBytes = budget.getLimitBytes();
     }
 
     assertThat(fleet.request(FIRST, "GET", "refresh", null, null).status()).isEqualTo(204);
@@ -175,33 +162,9 @@ class ReadShortageTest {
   }
 
   @Test
+  @ExpectedFailure(message = "the field after the shortage")
   void fieldDoesNotOutliveARolledBackReadWithoutAContinuation() {
     checkFieldAfterShortage("flag-and-allocate");
-  }
-
-  @ParameterizedTest
-  @ValueSource(strings = {"refresh-and-allocate", "flag-and-allocate"})
-  void readKeepsTheContinuationOfAWrite(String command) {
-    fleet.post(FIRST, "poll");
-    checkFieldAfterShortage(command);
-
-    isPolling = false;
-    fleet.runFor(Duration.ofSeconds(1));
-
-    assertThat(hasPollEnded).isTrue();
-  }
-
-  @Test
-  @ExpectedFailure(message = "the field after the shortage")
-  void fieldDoesNotOutliveAReadWhoseWaitTimesOutBesideAContinuation() {
-    fleet.post(FIRST, "poll");
-    exhaustBudgetAndOverdraft();
-    checkFieldAfterShortage("flag-and-allocate");
-  }
-
-  private void exhaustBudgetAndOverdraft() {
-    filledBytes = budget.getLimitBytes();
-    assertThat(budget.tryStartOverdraft()).isTrue();
   }
 
   private void checkFieldAfterShortage(String command) {

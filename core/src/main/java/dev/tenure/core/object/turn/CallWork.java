@@ -33,16 +33,8 @@ record CallWork(Exchange exchange, ObjectId caller, boolean isReadOnly, byte[] p
                 target,
                 call,
                 body -> {
-                  MemoryBudget budget = actor.getMemory().getBudget();
-                  if (!budget.allowsReply(body.length)) {
-                    Refusal refusal =
-                        Refusal.of(
-                            budget.createRefusal(
-                                "the reply of " + target, MemoryPurpose.OUTPUT, body.length));
-                    result.fail(actor, refusal.withUnknownOutcome().error());
-                    return;
-                  }
-                  var reservation = new Reservation(budget, MemoryPurpose.OUTPUT);
+                  var reservation =
+                      new Reservation(actor.getMemory().getBudget(), MemoryPurpose.OUTPUT);
                   reservation.resizeTo(MemoryBudget.getArrayBytes(body.length));
                   // No copy is needed, because a continuation starts at most once.
                   result.succeed(actor, () -> body, reservation);

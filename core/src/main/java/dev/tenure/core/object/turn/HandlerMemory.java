@@ -12,7 +12,6 @@ import dev.tenure.wire.HostError;
 import dev.tenure.wire.Limits;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
-import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -42,14 +41,14 @@ public final class HandlerMemory {
   /** Exceeds what the host allocates for one small write, most of it briefly. */
   private static final long WRITE_GARBAGE_BYTES = 1024;
 
+  /** A continuation may exceed the budget while its purpose holds at most this part of it. */
+  private static final int OVERDRAFT_BUDGET_DIVISOR = 16;
+
   private static final long RETRYABLE_GROWTH_MILLIS = 15_000;
 
   private final ObjectId objectId;
   private final MemoryBudget budget;
   private final LongSupplier monotonicNanos;
-  private final BooleanSupplier hasContinuations;
-  private final Overdraft overdraft;
-  private long waitDeadlineNanos;
   private ObjectState state;
   private long allowanceBytes;
   private long scratchBytes;
@@ -66,21 +65,13 @@ public final class HandlerMemory {
   private long lastRefusalMillis;
   private boolean hasOvercommit;
   private boolean mayExceedPool;
-  private boolean isCopyingInput;
   private boolean isOverMemoryLimit;
   private @Nullable Reservation handlerReservation;
   private @Nullable Reservation writeReservation;
   private @Nullable MemoryShortage shortage;
 
-  /** {@code hasContinuations} tells whether a failure of the running handler would drop any. */
   HandlerMemory(
-      ObjectId objectId,
-      MemoryBudget budget,
-      LongSupplier monotonicNanos,
-      ObjectState state,
-      BooleanSupplier hasContinuations) {
-    this.hasContinuations = hasContinuations;
-    this.overdraft = new Overdraft(budget);
+      ObjectId objectId, MemoryBudget budget, LongSupplier monotonicNanos, ObjectState state) {
     this.monotonicNanos = monotonicNanos;
     this.objectId = objectId;
     this.budget = budget;
@@ -89,11 +80,6 @@ public final class HandlerMemory {
 
   void startTurn(ObjectState turnState) {
     state = turnState;
-  }
-
-  /** Sets the monotonic time until which the current turn's thread may wait for memory. */
-  void setWaitDeadline(long deadlineNanos) {
-    waitDeadlineNanos = deadlineNanos;
   }
 
   ObjectId getObjectId() {
@@ -122,41 +108,31 @@ public final class HandlerMemory {
 
   /** Counts memory that the handler may or may not keep until it returns. */
   void addScratch(long byteCount) {
-    addScratch(byteCount, byteCount);
-  }
-
-  private void addScratch(long byteCount, long allocatedBytes) {
     scratchBytes += byteCount;
     if (scratchBytes <= coveredScratchBytes) {
       return;
     }
     long nextBytes = scratchBytes + SCRATCH_ALLOWANCE_FACTOR * allowanceBytes;
-    Reservation held = getHandlerReservation();
-    if (!tryGrow(held, nextBytes + outputBytes)) {
+    if (!tryGrow(getHandlerReservation(), nextBytes + outputBytes)) {
       hasOvercommit = hasOvercommit || budget.tryStartOvercommit();
-      if (hasOvercommit && budget.hasHeapRoomForOvercommit(byteCount)) {
-        // Other work must not be granted the heap that this handler is about to use.
-        held.resizeTo(
-            Math.min(
-                nextBytes + outputBytes,
-                held.getByteCount() + budget.getAvailableBytes(MemoryPurpose.HANDLER)));
-      } else if (!waitToGrow(held, nextBytes + outputBytes, allocatedBytes)) {
+      if (!hasOvercommit) {
         long expectedBytes =
             Math.max(
                 2 * nextBytes, Math.min(8 * nextBytes, STATE_LISTING_FACTOR * state.getByteSize()));
         throw recordShortage(
             MemoryPurpose.HANDLER,
-            hasOvercommit
-                ? 2 * nextBytes - byteCount
-                : Math.min(expectedBytes, budget.getAttainableBytes(MemoryPurpose.HANDLER)));
+            Math.min(expectedBytes, budget.getAttainableBytes(MemoryPurpose.HANDLER)));
+      } else if (!budget.hasHeapRoomForOvercommit(byteCount)) {
+        throw recordShortage(MemoryPurpose.HANDLER, 2 * nextBytes - byteCount);
       }
+      // Other work must not be granted the heap that this handler is about to use.
+      Reservation held = getHandlerReservation();
+      held.resizeTo(
+          Math.min(
+              nextBytes + outputBytes,
+              held.getByteCount() + budget.getAvailableBytes(MemoryPurpose.HANDLER)));
     }
     coveredScratchBytes = nextBytes;
-  }
-
-  /** Like {@link #addScratch(long)}, for an array that is not allocated yet. */
-  void reserveArray(long length) {
-    addScratch(MemoryBudget.getArrayBytes(length), 0);
   }
 
   /**
@@ -170,14 +146,11 @@ public final class HandlerMemory {
 
   /** Counts a copy that is made before the application's code starts. */
   void addInput(long byteCount) {
-    isCopyingInput = true;
     try {
       addScratch(byteCount);
     } catch (MemoryShortage inputShortage) {
       inputShortage.precedesHandler = true;
       throw inputShortage;
-    } finally {
-      isCopyingInput = false;
     }
   }
 
@@ -185,7 +158,7 @@ public final class HandlerMemory {
   void addApplicationArray(long byteCount) {
     applicationBytes += byteCount;
     if (!isRunaway()) {
-      reserveArray(byteCount);
+      addScratch(MemoryBudget.getArrayBytes(byteCount));
     }
   }
 
@@ -202,9 +175,7 @@ public final class HandlerMemory {
   /** Counts a message or a response, which outlives the handler. */
   void addOutput(long byteCount) {
     outputBytes += MemoryBudget.getArrayBytes(byteCount);
-    if (outputBytes > allowanceBytes
-        && !tryGrow(getHandlerReservation(), outputBytes)
-        && !waitToGrow(getHandlerReservation(), outputBytes, byteCount)) {
+    if (outputBytes > allowanceBytes && !tryGrow(getHandlerReservation(), outputBytes)) {
       long expectedBytes =
           coveredScratchBytes + (outputBytes > 2 * byteCount ? 4 : 1) * outputBytes;
       throw recordShortage(
@@ -216,14 +187,6 @@ public final class HandlerMemory {
   }
 
   void addWrite(long byteCount) {
-    addWrite(byteCount, byteCount, () -> 0);
-  }
-
-  /**
-   * Counts a write, of which {@code allocatedBytes} are copied already. A wait for its memory ends
-   * only while the state still has room for {@code growthBytes}.
-   */
-  void addWrite(long byteCount, long allocatedBytes, LongSupplier growthBytes) {
     writtenBytes += byteCount;
     writeCount++;
     if (writtenBytes <= allowanceBytes) {
@@ -234,11 +197,7 @@ public final class HandlerMemory {
     }
     long stepBytes = mayExceedPool ? allowanceBytes : budget.getSmallBytes();
     long neededBytes = WRITE_COPY_COUNT * Math.ceilDiv(writtenBytes, stepBytes) * stepBytes;
-    Reservation held = writeReservation;
-    if (!tryGrow(held, neededBytes)
-        && !waitIfProtected(
-            () -> fitsState(growthBytes.getAsLong()) && tryOverdraw(held, neededBytes),
-            allocatedBytes)) {
+    if (!tryGrow(writeReservation, neededBytes)) {
       // A transaction of several large writes may go on up to its limit.
       boolean isSingleWrite = writtenBytes - byteCount <= stepBytes / 16;
       throw recordShortage(
@@ -287,16 +246,10 @@ public final class HandlerMemory {
    * free between two distant refusals, so only a part of that time counts.
    */
   void checkGrowth(long addedBytes) {
-    if (fitsState(addedBytes)) {
+    if (addedBytes <= 0 || allowsGrowth(addedBytes)) {
       return;
     }
     long newBytes = state.getHeapBytes() + addedBytes;
-    // Other work runs again, and its refusal lets deletions and a move of the object go on.
-    boolean waitsForEviction =
-        mayExceedPool && !isOverMemoryLimit && newBytes <= budget.getMaxStateBytes();
-    if (waitsForEviction && waitIfProtected(() -> fitsState(addedBytes), 0)) {
-      return;
-    }
 
     long nowMillis = TimeUnit.NANOSECONDS.toMillis(monotonicNanos.getAsLong());
     long gapMillis = nowMillis - lastRefusalMillis;
@@ -363,9 +316,6 @@ public final class HandlerMemory {
   @Nullable Reservation takeWriteReservation() {
     Reservation taken = writeReservation;
     writeReservation = null;
-    if (taken != null) {
-      overdraft.transferTo(taken);
-    }
     return taken;
   }
 
@@ -377,7 +327,6 @@ public final class HandlerMemory {
           .filter(Objects::nonNull)
           .forEach(Reservation::release);
       handlerReservation = null;
-      overdraft.release();
     }
   }
 
@@ -387,34 +336,21 @@ public final class HandlerMemory {
             .formatted(subject, byteCount, budget.getStateBytes(), budget.getLimitBytes()));
   }
 
-  private boolean fitsState(long addedBytes) {
-    return addedBytes <= 0 || allowsGrowth(addedBytes);
-  }
-
-  /** Whether a shortage would drop a continuation. */
-  private boolean isProtected() {
-    return !isCopyingInput && (mayExceedPool || hasContinuations.getAsBoolean());
-  }
-
   private boolean tryGrow(Reservation reservation, long byteCount) {
-    return reservation.tryGrowTo(byteCount)
-        || ((mayExceedPool || isProtected()) && overdraft.tryGrowShared(reservation, byteCount));
-  }
-
-  private boolean tryOverdraw(Reservation reservation, long byteCount) {
-    return tryGrow(reservation, byteCount) || overdraft.tryGrowExclusive(reservation, byteCount);
-  }
-
-  private boolean waitToGrow(Reservation reservation, long byteCount, long allocatedBytes) {
-    return waitIfProtected(() -> tryOverdraw(reservation, byteCount), allocatedBytes);
-  }
-
-  private boolean waitIfProtected(BooleanSupplier attempt, long allocatedBytes) {
-    return isProtected()
-        && budget
-            .getBlockingWaits()
-            .repeatAttempt(
-                attempt, allocatedBytes, () -> monotonicNanos.getAsLong() - waitDeadlineNanos >= 0);
+    if (reservation.tryGrowTo(byteCount)) {
+      return true;
+    }
+    long heldBytes = reservation.getByteCount();
+    if (!mayExceedPool || !budget.hasHeapRoom(byteCount - heldBytes)) {
+      return false;
+    }
+    reservation.resizeTo(byteCount);
+    long overdraftBytes = budget.getLimitBytes() / OVERDRAFT_BUDGET_DIVISOR;
+    if (budget.isOverLimit() && budget.getUsedBytes(reservation.getPurpose()) > overdraftBytes) {
+      reservation.resizeTo(heldBytes);
+      return false;
+    }
+    return true;
   }
 
   private boolean isRunaway() {

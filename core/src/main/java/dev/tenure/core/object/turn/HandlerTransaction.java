@@ -15,7 +15,6 @@ import dev.tenure.core.storage.state.WriteRecord;
 import dev.tenure.wire.Limits;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -91,23 +90,15 @@ final class HandlerTransaction {
 
   /** Applies a handler's operation, whose key and value have {@code byteCount} bytes. */
   void apply(Operation operation, long byteCount) {
-    admitWrite(byteCount, byteCount, () -> 0);
-    applyUnchecked(operation);
-  }
-
-  /**
-   * Checks the limits for an operation, and reserves its memory with {@link
-   * HandlerMemory#addWrite}.
-   */
-  void admitWrite(long byteCount, long allocatedBytes, LongSupplier growthBytes) {
     checkWritable();
     long newBytes = writtenBytes + byteCount + OPERATION_OVERHEAD_BYTES;
     long exemptBytes = getExemptBytes(operationCount + 1, OPERATION_OVERHEAD_BYTES);
     Bytes.checkSize("the transaction", newBytes - exemptBytes, Limits.MAX_TRANSACTION_BYTES);
-    runtime.getMemory().addWrite(newBytes - writtenBytes, allocatedBytes, growthBytes);
+    runtime.getMemory().addWrite(newBytes - writtenBytes);
     writtenBytes = newBytes;
     paddingBytes += MemoryBudget.getPaddingBytes(byteCount);
     operationCount++;
+    applyUnchecked(operation);
   }
 
   /** Applies an operation of the host, which no limit refuses. */
@@ -202,9 +193,6 @@ final class HandlerTransaction {
       output.add(outputs.get(index));
     }
     output.addBytes(writtenBytes + outputBytes + paddingBytes);
-    if (continuationCount > 0) {
-      runtime.getInstanceHolder().getGeneration().waitingContinuationCount += continuationCount;
-    }
     if (deletesObject) {
       runtime.refuseAsDeleted();
       output.endTurn();
@@ -284,23 +272,10 @@ final class HandlerTransaction {
    * Whether {@code thrown} has ended the handler before its fields could differ from the storage.
    */
   boolean isCleanRefusal(Throwable thrown) {
-    boolean isPlainRead = isReadOnly && !hasOtherContinuation();
-    return switch (thrown) {
-      // A read may have changed fields too, but it must not drop the continuations of writes.
-      case MemoryShortage shortage ->
-          shortage.precedesHandler || (isPlainRead && hasEarlierContinuations());
-      case HostRefusedException _ -> isPlainRead;
-      default -> thrown instanceof RefusedException && !hasHandlerWrite && !hasKeyWrite;
-    };
-  }
-
-  /** Whether a handler runs while continuations of earlier transactions have not started. */
-  boolean hasWaitingContinuations() {
-    return isInHandler() && hasEarlierContinuations();
-  }
-
-  private boolean hasEarlierContinuations() {
-    return runtime.getInstanceHolder().getGeneration().waitingContinuationCount > 0;
+    return thrown instanceof HostRefusedException
+        ? (isReadOnly && !hasOtherContinuation())
+            || (thrown instanceof MemoryShortage shortage && shortage.precedesHandler)
+        : thrown instanceof RefusedException && !hasHandlerWrite && !hasKeyWrite;
   }
 
   void recordCall() {

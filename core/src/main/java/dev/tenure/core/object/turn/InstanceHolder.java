@@ -24,10 +24,7 @@ final class InstanceHolder {
   private Generation generation = new Generation();
 
   /** Stands for one instance. */
-  static final class Generation {
-    /** The committed continuations that have neither started nor been refused. */
-    int waitingContinuationCount;
-  }
+  static final class Generation {}
 
   InstanceHolder(ObjectRuntime runtime, ObjectContext context) {
     this.runtime = runtime;

@@ -107,8 +107,7 @@ public final class ObjectRuntime {
             objectId,
             actor.getMemory().getBudget(),
             actor.getScheduler()::getMonotonicNanos,
-            state,
-            () -> transaction != null && transaction.hasWaitingContinuations());
+            state);
     this.hostTableLimit =
         new HostTableLimit(
             actor.getMemory().getBudget().getLimitBytes(),

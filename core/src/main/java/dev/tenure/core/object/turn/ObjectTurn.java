@@ -1,7 +1,6 @@
 package dev.tenure.core.object.turn;
 
 import dev.tenure.api.ObjectId;
-import dev.tenure.core.memory.MemoryAccount;
 import dev.tenure.core.memory.MemoryPurpose;
 import dev.tenure.core.memory.Reservation;
 import dev.tenure.core.model.InvariantViolationException;
@@ -93,11 +92,6 @@ public final class ObjectTurn implements Turn {
   @Override
   public void run() {
     startNanos = actor.getScheduler().getMonotonicNanos();
-    // The other half of the timeout is left to the handler.
-    runtime
-        .getMemory()
-        .setWaitDeadline(
-            startNanos + Math.min(MemoryAccount.WAIT_TIMEOUT_NANOS, getTimeoutNanos() / 2));
     ScopedValue.where(HandlerMemory.CURRENT, runtime.getMemory()).run(this::runItems);
   }
 

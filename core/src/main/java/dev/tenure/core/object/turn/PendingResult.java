@@ -46,8 +46,6 @@ final class PendingResult<T> implements Pending<T> {
   /** Whether the application's code has run, and so may have changed its captured variables. */
   private boolean hasStarted;
 
-  private boolean hasEndedWait;
-
   private PendingResult(ObjectRuntime runtime) {
     this.runtime = runtime;
     HandlerTransaction origin = runtime.getTransaction();
@@ -153,15 +151,6 @@ final class PendingResult<T> implements Pending<T> {
         && !hasStarted
         && !isOrphaned(current)) {
       current.getOutput().setFollowUp(createFailure(failure));
-      return;
-    }
-    endWait();
-  }
-
-  private void endWait() {
-    if (onSuccess != null && !hasEndedWait) {
-      hasEndedWait = true;
-      generation.waitingContinuationCount--;
     }
   }
 
@@ -195,7 +184,6 @@ final class PendingResult<T> implements Pending<T> {
         throw shortage;
       }
     }
-    endWait();
   }
 
   private void runContinuation(
@@ -229,7 +217,7 @@ final class PendingResult<T> implements Pending<T> {
     }
   }
 
-  /** Only the responder of a read is repeated after a shortage, by a restart of its request. */
+  /** A shortage discards the instance with its continuations, except in the responder of a read. */
   private Response applyHandler(Function<DurableObject, Response> handler, DurableObject object) {
     if (!isReadOnly || request == null) {
       runtime.getMemory().allowExceedingPool();
@@ -253,7 +241,6 @@ final class PendingResult<T> implements Pending<T> {
 
   private <V> Response startHandler(Function<V, Response> handler, V input) {
     hasStarted = true;
-    endWait();
     return handler.apply(input);
   }
 

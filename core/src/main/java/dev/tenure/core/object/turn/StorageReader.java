@@ -25,10 +25,9 @@ class StorageReader implements StorageView {
 
   @Override
   public final Optional<byte[]> get(String key) {
-    StateView view = state.get();
-    // A handler that waits for this memory must not hold the copy yet.
-    memory.reserveArray(Math.max(0, view.getValueLength(key)));
-    return Optional.ofNullable(view.getValue(key));
+    byte[] value = state.get().getValue(key);
+    memory.addScratch(value == null ? 0 : MemoryBudget.getArrayBytes(value.length));
+    return Optional.ofNullable(value);
   }
 
   @Override

@@ -5,7 +5,6 @@ import dev.tenure.api.Storage;
 import dev.tenure.core.storage.state.Operation;
 import dev.tenure.wire.ErrorCode;
 import dev.tenure.wire.Limits;
-import java.util.function.LongSupplier;
 
 /** An object's storage inside its current transaction, with the limits on keys and sizes. */
 final class TransactionalStorage extends StorageReader implements Storage {
@@ -20,18 +19,13 @@ final class TransactionalStorage extends StorageReader implements Storage {
   public void put(String key, byte[] value) {
     HandlerTransaction transaction = runtime.getTransaction();
     int keyBytes = Bytes.checkKey("the key", key);
-    Bytes.checkSize("the value", value.length, Limits.MAX_VALUE_BYTES);
-    int byteCount = keyBytes + value.length;
-    LongSupplier growthBytes =
-        () -> {
-          int oldLength = runtime.getState().getValueLength(key);
-          return oldLength < 0 ? byteCount : value.length - oldLength;
-        };
-    if (!runtime.getMemory().allowsGrowth(byteCount) || exceedsStateLimit(byteCount)) {
-      checkGrowth(growthBytes.getAsLong());
+    byte[] copy = Bytes.copyWithin("the value", value, Limits.MAX_VALUE_BYTES);
+    if (!runtime.getMemory().allowsGrowth(keyBytes + copy.length)
+        || exceedsStateLimit(keyBytes + copy.length)) {
+      int oldLength = runtime.getState().getValueLength(key);
+      checkGrowth(oldLength < 0 ? keyBytes + copy.length : copy.length - oldLength);
     }
-    transaction.admitWrite(byteCount, 0, growthBytes);
-    transaction.applyUnchecked(new Operation.Put(key, value.clone()));
+    transaction.apply(new Operation.Put(key, copy), keyBytes + copy.length);
   }
 
   @Override

@@ -8,67 +8,18 @@ import dev.tenure.api.ObjectId;
 import dev.tenure.api.Position;
 import dev.tenure.core.memory.MemoryBudget;
 import dev.tenure.core.memory.MemoryPurpose;
-import dev.tenure.core.memory.Reservation;
 import dev.tenure.core.storage.state.ObjectState;
 import dev.tenure.core.storage.state.Operation;
 import org.junit.jupiter.api.Test;
 
 class HandlerMemoryTest {
   private static final long ALLOCATED_BYTES = 250 << 20;
-  private static final long WRITE_BYTES = 6_000_000;
-  private static final long DEADLINE_NANOS = 10;
 
-  private long nowNanos;
-  private Runnable onSleep = () -> {};
   private long freeHeapBytes = Long.MAX_VALUE;
   private final MemoryBudget budget =
-      new MemoryBudget(
-          433 << 20, 433 << 20, byteCount -> byteCount <= freeHeapBytes, this::advanceTime);
-  private final HandlerMemory memory = createMemory(false);
-
-  @Test
-  void waitsForTheCommitOfAnotherOverdraftInsteadOfDroppingContinuations() {
-    Reservation written = overdrawByAWrite();
-    HandlerMemory second = beginProtectedHandler();
-    onSleep = written::release;
-
-    second.addWrite(WRITE_BYTES);
-
-    assertThat(nowNanos).isEqualTo(1);
-    second.releaseAll();
-    assertThat(budget.tryStartOverdraft()).isTrue();
-  }
-
-  @Test
-  void waitsOnlyUntilItsDeadline() {
-    overdrawByAWrite();
-
-    assertThatThrownBy(() -> beginProtectedHandler().addWrite(WRITE_BYTES))
-        .isInstanceOf(MemoryShortage.class);
-    assertThat(nowNanos).isEqualTo(DEADLINE_NANOS);
-  }
-
-  @Test
-  void doesNotWaitWhileItHoldsMuchUnreservedMemory() {
-    overdrawByAWrite();
-
-    assertThatThrownBy(() -> beginProtectedHandler().addOutput(30 << 20))
-        .isInstanceOf(MemoryShortage.class);
-    assertThat(nowNanos).isZero();
-  }
-
-  @Test
-  void continuationWaitsForAnEvictionBeforeItsStateGrows() {
-    var states = new Reservation(budget, MemoryPurpose.STATE);
-    states.resizeTo(budget.getCapacityBytes(MemoryPurpose.STATE));
-    HandlerMemory continuation = beginProtectedHandler();
-    continuation.allowExceedingPool();
-    onSleep = states::release;
-
-    continuation.checkGrowth(WRITE_BYTES);
-
-    assertThat(nowNanos).isEqualTo(1);
-  }
+      new MemoryBudget(433 << 20, 433 << 20, byteCount -> byteCount <= freeHeapBytes);
+  private final HandlerMemory memory =
+      new HandlerMemory(new ObjectId("test", "first"), budget, () -> 0, new ObjectState());
 
   @Test
   void reservesWhatIsAvailableForAnArrayThatExceedsIt() {
@@ -117,36 +68,5 @@ class HandlerMemoryTest {
 
     assertThatThrownBy(() -> memory.handleFullHeap(ALLOCATED_BYTES))
         .isInstanceOf(MemoryShortage.class);
-  }
-
-  private Reservation overdrawByAWrite() {
-    budget.addBytes(MemoryPurpose.WRITE, budget.getLimitBytes());
-    HandlerMemory first = beginProtectedHandler();
-    first.addWrite(WRITE_BYTES);
-    Reservation written = first.takeWriteReservation();
-    first.releaseAll();
-    return written;
-  }
-
-  private HandlerMemory beginProtectedHandler() {
-    HandlerMemory handler = createMemory(true);
-    handler.setWaitDeadline(DEADLINE_NANOS);
-    handler.beginTransaction();
-    return handler;
-  }
-
-  private HandlerMemory createMemory(boolean hasContinuations) {
-    return new HandlerMemory(
-        new ObjectId("test", "first"),
-        budget,
-        () -> nowNanos,
-        new ObjectState(),
-        () -> hasContinuations);
-  }
-
-  private boolean advanceTime() {
-    nowNanos++;
-    onSleep.run();
-    return true;
   }
 }
