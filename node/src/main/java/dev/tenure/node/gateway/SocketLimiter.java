@@ -56,14 +56,21 @@ final class SocketLimiter extends ChannelInboundHandlerAdapter {
   }
 
   /** Returns the answer to {@code head}, or null if {@code socket} may serve that request. */
-  static @Nullable HostError findRefusal(Channel socket, HttpRequest head) {
+  static @Nullable HostError findRefusal(Channel socket, HttpRequest head)
+      throws RequestRejectedException {
     if (isAdmitted(socket)) {
       return null;
     }
     Refusal refusal = socket.attr(REFUSAL).get();
-    return refusal.allowsSmallRequest() && isSmallRequest(head)
+    return refusal.allowsSmallRequest() && isSmallRequest(head) && !isReadinessCheck(head)
         ? null
         : HostError.of(ErrorCode.OVERLOADED, refusal.message());
+  }
+
+  /** It must fail while WebSockets are refused, so that a load balancer sends them elsewhere. */
+  private static boolean isReadinessCheck(HttpRequest head) throws RequestRejectedException {
+    RequestTarget target = RequestTarget.parse(head.uri());
+    return !target.isObjectPath() && target.decodePath().equals("/ready");
   }
 
   private static boolean isSmallRequest(HttpRequest head) {

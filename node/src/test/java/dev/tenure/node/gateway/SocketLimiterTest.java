@@ -23,7 +23,8 @@ class SocketLimiterTest {
 
   @ParameterizedTest
   @CsvSource({"false, 161", "true, 24"})
-  void keepsOnlyABoundedNumberOfConnectionsWithoutMemory(boolean hasTls, int admittedCount) {
+  void keepsOnlyABoundedNumberOfConnectionsWithoutMemory(boolean hasTls, int admittedCount)
+      throws RequestRejectedException {
     var config =
         new GatewayConfig(
             new InetSocketAddress(0),
@@ -44,6 +45,8 @@ class SocketLimiterTest {
     Channel excess = kept.get(admittedCount);
     for (HttpRequest head :
         List.of(
+            new DefaultHttpRequest(HttpVersion.HTTP_1_1, HttpMethod.GET, "/ready"),
+            new DefaultHttpRequest(HttpVersion.HTTP_1_1, HttpMethod.HEAD, "/ready?probe"),
             createHead("Upgrade", "websocket"),
             createHead("Content-Length", "2049"),
             createHead("Transfer-Encoding", "chunked"))) {
@@ -52,6 +55,8 @@ class SocketLimiterTest {
           .isEqualTo("the node has no memory for more than %d connections", admittedCount);
     }
     assertThat(SocketLimiter.findRefusal(excess, createHead("Content-Length", "2048"))).isNull();
+    var livenessCheck = new DefaultHttpRequest(HttpVersion.HTTP_1_1, HttpMethod.GET, "/live");
+    assertThat(SocketLimiter.findRefusal(excess, livenessCheck)).isNull();
     assertThat(SocketLimiter.isAdmitted(excess)).isFalse();
     kept.forEach(socket -> socket.close().syncUninterruptibly());
     assertThat(budget.getUsedBytes(MemoryPurpose.CONNECTION)).isZero();
