@@ -22,4 +22,4 @@ An independent test of the attempt, by a model, found five regressions:
 - **Why it was undone.** A node that ends loses the continuations of all its instances, which is worse than the bugs. Another attempt must bound the sum of
   the overdrafts until their output is sent, and the sum of an object's waits.
 - **Tests.** `MemoryShortageTest.runsAContinuationAfterOtherWritesUsedTheWholeBudget` is expected to fail. So are `keepsTheInstanceOfAReadOnANodeThatIsOverItsBudget`
-  and `fieldDoesNotOutliveARolledBackReadWithoutAContinuation` in `ReadShortageTest`.
+  and `fieldDoesNotOutliveARolledBackReadWithoutAContinuation` in `ReadShortageTest`. Its `readBesideAContinuationWaitsWhileOutputHoldsTheBudget` fails with the attempt.

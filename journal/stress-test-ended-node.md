@@ -44,7 +44,8 @@ In the last two runs, the test emptied its objects before the last large heap wa
 independent review by a model found it less strict, so it was undone.
 
 The two refusals of large objects are documented: one object can have about 55% of a node's budget. The test was wrong to expect an answer after it had
-removed the only larger heap. It now restarts that node with the larger heap, but only if its own model shows that the object has exceeded the 55%.
+removed the only larger heap. It now restarts that node with the larger heap, but only if its own model shows that the object's current size exceeds the 55%.
+At first it used the peak size, which an independent test by a model found to hide [an open bug](emptied-object-does-not-load.md). A long run can fail on that bug.
 The object must then serve the model's data within the same timeout, so no refusal is accepted.
 
 Two runs followed these changes, on four CPUs that other tests shared, at a load of 130 to 250. Neither ended a node, refused a stroke or needed that restart.

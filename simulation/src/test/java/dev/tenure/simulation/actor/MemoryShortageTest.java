@@ -471,6 +471,58 @@ class MemoryShortageTest {
   }
 
   @Test
+  @ExpectedFailure(message = "bytes of memory (load)")
+  void loadsAnEmptiedObjectWhoseSnapshotExceedsTheBudget() {
+    for (int index = 0; index < 20; index++) {
+      fleet.post(FIRST, "fill " + index + " 1000000");
+    }
+    restartWithBudget(1 << 30);
+    assertThat(fleet.post(FIRST, "clear;put a 1").status()).isEqualTo(200);
+
+    crashAndRestartWithBudget(20_000_000);
+
+    assertThat(fleet.get(FIRST, "get").body()).isEqualTo("a=1");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"GET, count-connections", "POST, delete-object"})
+  @ExpectedFailure(message = "bytes of memory (handler)")
+  void activatesAnObjectThatReadsItsStateOnAFullNode(String method, String command) {
+    int valueCount = 20;
+    fleet =
+        ObjectFleet.start(
+            context ->
+                new ScriptedObject(context) {
+                  @Override
+                  public void onActivate() {
+                    for (int index = 0; index < valueCount; index++) {
+                      var _ = storage.get("" + index);
+                    }
+                  }
+                });
+    restartWithBudget(100_000_000);
+    for (int index = 0; index < valueCount; index++) {
+      fleet.post(FIRST, "fill " + index + " 1000000");
+    }
+    for (SimulatedNode node : fleet.fleet.getNodes()) {
+      MemoryBudget budget = node.getCore().getContext().memory().getBudget();
+      budget.addBytes(
+          MemoryPurpose.STATE,
+          budget.getCapacityBytes(MemoryPurpose.STATE) - budget.getStateBytes());
+      // A simulated heap always has room, so another handler holds the overcommit instead.
+      assertThat(budget.tryStartOvercommit()).isTrue();
+    }
+    List<Answer> writes = fleet.submit(FIRST, "POST", "fill a 2000000", null, null);
+    fleet.waitUntil("the write is answered", () -> !writes.isEmpty());
+    assertThat(writes.getFirst().body()).contains("cannot grow");
+
+    List<Answer> answers = fleet.submit(FIRST, method, command, null, null);
+    fleet.waitUntil("the request is answered", () -> !answers.isEmpty());
+
+    assertThat(answers.getFirst().status()).as(answers.getFirst().body()).isEqualTo(200);
+  }
+
+  @Test
   void movesABusyObjectAwayFromAFullNode() {
     restartWithBudget(100_000_000);
     fleet.post(FIRST, "fill a 5000000");
@@ -554,6 +606,10 @@ class MemoryShortageTest {
 
   private void restartWithBudget(long byteCount) {
     fleet.runFor(Duration.ofMinutes(2));
+    crashAndRestartWithBudget(byteCount);
+  }
+
+  private void crashAndRestartWithBudget(long byteCount) {
     fleet.fleet.setMemoryBudgetBytes(byteCount);
     fleet.fleet.getNodes().forEach(SimulatedNode::kill);
     fleet.fleet.getNodes().forEach(SimulatedNode::start);

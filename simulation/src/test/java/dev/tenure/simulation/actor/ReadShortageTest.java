@@ -36,6 +36,10 @@ class ReadShortageTest {
       super(context);
     }
 
+    private void pollTarget() {
+      context.call(SECOND, toBytes("get")).whenDone(_ -> pollTarget(), _ -> pollTarget());
+    }
+
     @Override
     public Response onRequest(Request request) {
       return switch (toText(request.body())) {
@@ -93,6 +97,10 @@ class ReadShortageTest {
         }
         case "store-large" -> {
           storage.put("large", new byte[LARGE_BYTES]);
+          yield Response.noContent();
+        }
+        case "poll" -> {
+          pollTarget();
           yield Response.noContent();
         }
         case "is-refreshing" -> Response.text(200, Boolean.toString(isRefreshing));
@@ -165,6 +173,21 @@ class ReadShortageTest {
   @ExpectedFailure(message = "the field after the shortage")
   void fieldDoesNotOutliveARolledBackReadWithoutAContinuation() {
     checkFieldAfterShortage("flag-and-allocate");
+  }
+
+  @Test
+  void readBesideAContinuationWaitsWhileOutputHoldsTheBudget() {
+    fleet.post(FIRST, "poll");
+    var output = new Reservation(budget, MemoryPurpose.OUTPUT);
+    output.resizeTo(budget.getLimitBytes());
+
+    var answers = fleet.submit(FIRST, "GET", "flag-and-allocate", null, null);
+    fleet.runFor(Duration.ofSeconds(1));
+    assertThat(answers).isEmpty();
+    fleet.findOwner(FIRST).getLoop().runTask(output::release);
+    fleet.runFor(Duration.ofSeconds(1));
+
+    assertThat(answers).extracting(ObjectFleet.Answer::status).containsExactly(200);
   }
 
   private void checkFieldAfterShortage(String command) {

@@ -61,7 +61,6 @@ final class StoreUser {
   private final SplittableRandom random;
   private final long heapBytes;
   private final Runnable onHeapTooSmall;
-  private long peakStateBytes;
   private StoreModel model = new StoreModel();
   private StoreModel earlierModel = new StoreModel();
   private Position earlierPosition = Position.START;
@@ -72,7 +71,7 @@ final class StoreUser {
    * A burst of readers or copies asks for up to twice {@code heapBytes}.
    *
    * @param onHeapTooSmall runs when a node refuses to load the object, and the model confirms that
-   *     the object has exceeded that node's documented limit
+   *     its current size exceeds that node's documented limit
    */
   StoreUser(
       StoreClient client,
@@ -267,7 +266,6 @@ final class StoreUser {
           .as("%s was applied to %s after %s", command, name, answer)
           .isFalse();
       model.applyWrite(command);
-      peakStateBytes = Math.max(peakStateBytes, model.estimateHeapBytes());
       expectedSinkBytes +=
           switch (command.operation()) {
             case "send" -> (long) command.count() * command.size();
@@ -296,7 +294,8 @@ final class StoreUser {
           Matcher refusal = LOAD_REFUSAL.matcher(answer.text());
           if (refusal.find()
               && Long.parseLong(refusal.group(1)) > Long.parseLong(refusal.group(2))
-              && peakStateBytes > Long.parseLong(refusal.group(3)) / 100 * MAX_OBJECT_PERCENT) {
+              && model.estimateHeapBytes()
+                  > Long.parseLong(refusal.group(3)) / 100 * MAX_OBJECT_PERCENT) {
             onHeapTooSmall.run();
           }
           return answer;
