@@ -11,6 +11,7 @@ import dev.tenure.core.object.model.ActorConfig;
 import dev.tenure.core.object.model.ObjectDefinition;
 import dev.tenure.core.object.model.PurgeRequest;
 import dev.tenure.core.object.turn.ActorHandle;
+import dev.tenure.core.object.turn.AlarmWork;
 import dev.tenure.core.object.turn.CallHandler;
 import dev.tenure.core.object.turn.CommittedConnections;
 import dev.tenure.core.object.turn.DeletionWork;
@@ -278,7 +279,7 @@ public final class Actor implements ResidentObject, ObjectEndpoint, ActorHandle 
   public void enqueue(Work work) {
     if (isStopping()) {
       work.cancel();
-    } else {
+    } else if (!(work instanceof AlarmWork && runner.containsItem(work))) {
       meter.recordArrival(work, runner.isBusy());
       mailbox.add(work);
       runner.requestTurn();

@@ -84,6 +84,10 @@ final class Mailbox {
     return count == batch.length ? batch : Arrays.copyOf(batch, count);
   }
 
+  boolean containsItem(Work work) {
+    return items.contains(work);
+  }
+
   long getByteCount() {
     return byteCount;
   }

@@ -4,6 +4,7 @@ import dev.tenure.core.memory.Reservation;
 import dev.tenure.core.object.activation.OwnedObject;
 import dev.tenure.core.object.model.CrashMarker;
 import dev.tenure.core.object.model.ObjectDefinition;
+import dev.tenure.core.object.turn.AlarmWork;
 import dev.tenure.core.object.turn.DeactivationTurn;
 import dev.tenure.core.object.turn.Effect;
 import dev.tenure.core.object.turn.HandlerContext;
@@ -87,7 +88,6 @@ final class TurnSequencer implements ObjectTurn.Listener {
   private boolean isAborted;
   private int detachedTurnsLeft;
   private int singleStepTurnsLeft;
-  private int abandonedCount;
   private int memoryWaitCount;
   private long lastTurnNanos;
 
@@ -128,7 +128,7 @@ final class TurnSequencer implements ObjectTurn.Listener {
       return;
     }
     ObjectRuntime current = getOrCreateRuntime();
-    current.setBlocked(abandonedCount >= MAX_ABANDONED_COUNT);
+    current.setBlocked(hasTooManyAbandonedThreads());
     current.getMemory().setOverMemoryLimit(actor.getOwned().isMemoryExhausted());
     boolean isSlow = detachedTurnsLeft > 0;
 
@@ -172,7 +172,8 @@ final class TurnSequencer implements ObjectTurn.Listener {
     // An effect may refer to the item that caused it.
     long inputBytes = completed.getInputBytes() - (mailbox.getByteCount() - queuedBytes);
     Work followUp = output.takeFollowUp();
-    if (followUp != null) {
+    // Alarms that are still due follow the queued work: the wake-up timer enqueues them again.
+    if (followUp != null && !(followUp instanceof AlarmWork alarms && alarms.followsAnAlarm())) {
       mailbox.addFirst(followUp);
     }
     host.getCounters().turnTotal++;
@@ -259,8 +260,17 @@ final class TurnSequencer implements ObjectTurn.Listener {
 
   @Override
   public void addAbandonedThreads(int difference) {
-    abandonedCount += difference;
-    host.getCounters().abandonedHandlerCount += difference;
+    host.getCounters().addAbandonedThreads(actor.getOwned().getId(), difference);
+  }
+
+  private boolean hasTooManyAbandonedThreads() {
+    return host.getCounters().getAbandonedThreadCount(actor.getOwned().getId())
+        >= MAX_ABANDONED_COUNT;
+  }
+
+  /** Whether the mailbox or the running turn has an item that equals {@code work}. */
+  boolean containsItem(Work work) {
+    return mailbox.containsItem(work) || (turn != null && List.of(turn.getItems()).contains(work));
   }
 
   void runBetweenTurns(Runnable task) {
@@ -339,8 +349,10 @@ final class TurnSequencer implements ObjectTurn.Listener {
       turn.dropRuntime();
     } else if (runsOnDeactivate
         && host.isActive()
+        && !hasTooManyAbandonedThreads()
         && dropped.prepareDeactivation(host.getScheduler().getWallMillis())) {
-      host.getScheduler().submitTurn(new DeactivationTurn(actor, dropped));
+      host.getScheduler()
+          .submitTurn(new DeactivationTurn(actor, dropped, this::addAbandonedThreads));
     } else {
       dropped.releaseState();
     }

@@ -18,6 +18,10 @@ import org.jspecify.annotations.Nullable;
 public record AlarmWork(int remainingCount) implements Work {
   public static final AlarmWork FIRST = new AlarmWork(Work.MAX_COUNT_PER_TURN);
 
+  public boolean followsAnAlarm() {
+    return remainingCount < FIRST.remainingCount;
+  }
+
   @Override
   public void run(ObjectRuntime runtime) {
     Alarm alarm = findDueAlarm(runtime);

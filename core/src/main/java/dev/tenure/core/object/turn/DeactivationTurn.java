@@ -4,6 +4,7 @@ import dev.tenure.api.DurableObject;
 import dev.tenure.api.Principal;
 import dev.tenure.core.port.Cancellable;
 import dev.tenure.core.port.Turn;
+import java.util.function.IntConsumer;
 
 /**
  * Runs {@code onDeactivate} on a runtime that has been dropped and has a private state. Nothing
@@ -14,11 +15,15 @@ import dev.tenure.core.port.Turn;
 public final class DeactivationTurn implements Turn {
   private final ActorHandle actor;
   private final ObjectRuntime runtime;
+  private final IntConsumer addAbandonedThreads;
   private Cancellable timeout = Cancellable.NONE;
+  private boolean isAbandoned;
 
-  public DeactivationTurn(ActorHandle actor, ObjectRuntime runtime) {
+  public DeactivationTurn(
+      ActorHandle actor, ObjectRuntime runtime, IntConsumer addAbandonedThreads) {
     this.actor = actor;
     this.runtime = runtime;
+    this.addAbandonedThreads = addAbandonedThreads;
   }
 
   @Override
@@ -33,6 +38,9 @@ public final class DeactivationTurn implements Turn {
   @Override
   public void complete() {
     timeout.cancel();
+    if (isAbandoned) {
+      addAbandonedThreads.accept(-1);
+    }
     runtime.getMemory().releaseAll();
     runtime.releaseState();
   }
@@ -40,8 +48,20 @@ public final class DeactivationTurn implements Turn {
   @Override
   public void handleDetached(Runnable interruptThread) {
     timeout =
-        actor
-            .getScheduler()
-            .schedule(actor.getConfig().handlerTimeout().toNanos(), interruptThread);
+        actor.getScheduler().schedule(getTimeoutNanos(), () -> interruptHandler(interruptThread));
+  }
+
+  private void interruptHandler(Runnable interruptThread) {
+    interruptThread.run();
+    timeout = actor.getScheduler().schedule(getTimeoutNanos() / 10, this::abandonThread);
+  }
+
+  private void abandonThread() {
+    isAbandoned = true;
+    addAbandonedThreads.accept(1);
+  }
+
+  private long getTimeoutNanos() {
+    return actor.getConfig().handlerTimeout().toNanos();
   }
 }

@@ -1,0 +1,121 @@
+package dev.tenure.simulation.actor;
+
+import static dev.tenure.simulation.actor.ObjectFleet.FIRST;
+import static dev.tenure.simulation.actor.ObjectFleet.toText;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tenure.api.Alarm;
+import dev.tenure.api.ObjectContext;
+import dev.tenure.api.Request;
+import dev.tenure.api.Response;
+import dev.tenure.core.object.model.ActorConfig;
+import dev.tenure.core.object.model.ObjectDefinition;
+import dev.tenure.simulation.fleet.SimulatedNode;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Queue;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Slow alarms leave turns for requests, and blocked handlers hold a bounded number of threads. */
+class BlockingHandlerTest {
+  private final ObjectFleet fleet =
+      new ObjectFleet(
+          1,
+          ActorConfig.create(1 << 20, Duration.ofSeconds(2)),
+          ObjectDefinition.of("test", Blocking::new));
+  private final SimulatedNode owner = fleet.findOwner(FIRST);
+
+  /** Each runs the simulation inside one call of {@link #blockingHandlerName}. */
+  private final Queue<Runnable> blockingCalls = new ArrayDeque<>();
+
+  private String blockingHandlerName = "";
+  private int alarmCount;
+
+  private final class Blocking extends ScriptedObject {
+    Blocking(ObjectContext context) {
+      super(context);
+    }
+
+    @Override
+    public void onAlarm(Alarm alarm) {
+      alarmCount++;
+      context.setAlarm(alarm.name(), context.getTime());
+      fleet.runFor(Duration.ofMillis(25));
+    }
+
+    @Override
+    public Response onRequest(Request request) {
+      if (toText(request.body()).equals("get")) {
+        blockIfRequested("onRequest");
+      }
+      return super.onRequest(request);
+    }
+
+    @Override
+    public void onDeactivate() {
+      blockIfRequested("onDeactivate");
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"put a 1", "alarm later 3600"})
+  void runsFewSlowAlarmsBeforeEachRequest(String command) {
+    owner.getLoop().setSlowTurnRate(1);
+    fleet.post(FIRST, "alarm tick 0");
+    fleet.runFor(Duration.ofSeconds(3));
+
+    for (int index = 0; index < 30; index++) {
+      alarmCount = 0;
+      assertThat(fleet.post(FIRST, command).status()).isEqualTo(200);
+      fleet.runFor(Duration.ofMillis(50));
+      assertThat(alarmCount).as("the alarms during request %d", index).isBetween(1, 10);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"onRequest", "onDeactivate"})
+  void countsTheAbandonedThreadsOfEarlierActivations(String handlerName) {
+    blockingHandlerName = handlerName;
+    owner.getLoop().setSlowTurnRate(1);
+    var answers = new ArrayList<ObjectFleet.Answer>();
+    blockingCalls.add(
+        () -> {
+          waitUntilReleased();
+          submitReadAndWait();
+          fleet.waitUntil("the second call has returned", () -> !answers.isEmpty());
+        });
+    blockingCalls.add(
+        () -> {
+          waitUntilReleased();
+          answers.add(submitReadAndWait());
+        });
+
+    submitReadAndWait();
+    fleet.waitUntil("both calls have returned", () -> !answers.isEmpty());
+    fleet.runFor(Duration.ofSeconds(2));
+
+    assertThat(answers.getFirst().body()).contains("its earlier handlers have not returned");
+    assertThat(submitReadAndWait().status()).isEqualTo(200);
+  }
+
+  private void blockIfRequested(String handlerName) {
+    if (handlerName.equals(blockingHandlerName) && !blockingCalls.isEmpty()) {
+      blockingCalls.remove().run();
+    }
+  }
+
+  private void waitUntilReleased() {
+    fleet.runFor(Duration.ofSeconds(5));
+    fleet.waitUntil(
+        "the object is released",
+        () -> owner.getCore().getShard(FIRST).getObjectHost().findResident(FIRST) == null);
+  }
+
+  private ObjectFleet.Answer submitReadAndWait() {
+    var answers = fleet.submit(owner, FIRST, "GET", "get", null, null);
+    fleet.waitUntil("the read is answered", () -> !answers.isEmpty());
+    return answers.getFirst();
+  }
+}
