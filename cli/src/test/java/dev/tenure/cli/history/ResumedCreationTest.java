@@ -8,12 +8,20 @@ import dev.tenure.cli.common.BucketSession;
 import dev.tenure.core.cluster.ClusterIdentity;
 import dev.tenure.core.model.ObjectKey;
 import dev.tenure.core.object.model.OutboxEntry;
+import dev.tenure.core.storage.history.EpochTable;
+import dev.tenure.core.storage.history.ExportedEpochs;
 import dev.tenure.core.storage.history.Head;
+import dev.tenure.core.storage.history.HistoryConfig;
+import dev.tenure.core.storage.history.ObjectImporter;
 import dev.tenure.core.storage.history.WakeUpEntry;
+import dev.tenure.core.storage.state.AppliedWork;
 import dev.tenure.core.storage.state.Operation;
+import dev.tenure.core.storage.state.OperationBatch;
 import dev.tenure.node.probe.BucketMarkers;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.UUID;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -35,6 +43,35 @@ class ResumedCreationTest extends MessageFixtureTest {
     message = sendMessage(SENDER, TARGET, 1);
     appendRecord(TARGET, 1, WRITE);
     appendRecord(JOB, 1, new Operation.SetAlarm("alarm", 1, new byte[0]));
+  }
+
+  @Test
+  void recognizesAnImportThatThePreviousReleaseWroteWithTheEpochTable() {
+    var exported = new Position(1, 1);
+    OperationBatch table =
+        new ExportedEpochs(new EpochTable(List.of(exported))).createBatch().orElseThrow();
+    var values =
+        new OperationBatch(ObjectImporter.PRINCIPAL, List.of(new Operation.Put("a", new byte[1])));
+    var outcomes = new ArrayList<ObjectImporter.Outcome>();
+
+    try (BucketSession session = openSession("test")) {
+      var importer =
+          new ObjectImporter(
+              session.getStore(),
+              HistoryConfig.createDefault(),
+              new ClusterIdentity(new UUID(0, 0), 1));
+      for (List<OperationBatch> batches : List.of(List.of(table, values), List.of(values))) {
+        var source =
+            new ObjectImporter.Source(
+                new ObjectId("board", "previous"), 1, exported, batches, AppliedWork.NONE);
+        outcomes.add(
+            session.<ObjectImporter.Outcome>read(
+                callback -> importer.importObject(source, callback)));
+      }
+    }
+
+    assertThat(outcomes)
+        .containsExactly(ObjectImporter.Outcome.CREATED, ObjectImporter.Outcome.ALREADY_IMPORTED);
   }
 
   @Test

@@ -227,7 +227,9 @@ public final class ObjectImporter {
       callback.accept(new Success<>(isMarked ? Outcome.ALREADY_IMPORTED : Outcome.CONFLICT));
       return;
     }
-    long maxBytes = 3 * source.getByteCount() + 1024L * source.batches().size();
+    long tableBytes =
+        source.epochs().createBatch().stream().mapToLong(OperationBatch::estimateBytes).sum();
+    long maxBytes = 3 * (source.getByteCount() + tableBytes) + 1024L * source.batches().size();
     new HistoryReader(store)
         .readRecords(
             history,
@@ -240,7 +242,17 @@ public final class ObjectImporter {
 
   private static Outcome compare(Source source, List<WriteRecord> records, boolean isMarked) {
     WriteRecord first = records.getFirst();
-    List<WriteRecord> expected = createRecords(source, first.position(), first.timeMillis());
+    var batches = new ArrayList<>(source.batches());
+    // The previous release imports the epoch table of an export as a record.
+    for (int index = 0; index < records.size() && index <= batches.size(); index++) {
+      List<Operation> operations = records.get(index).operations();
+      if (operations.size() == 1 && ExportedEpochs.isTable(operations.getFirst())) {
+        batches.add(index, new OperationBatch(PRINCIPAL, operations));
+      }
+    }
+    List<WriteRecord> expected =
+        HostWrites.createRecords(
+            first.position(), first.timeMillis(), source.schemaVersion(), batches);
     long importedCount =
         records.stream()
             .takeWhile(record -> record.position().epoch() == first.position().epoch())
