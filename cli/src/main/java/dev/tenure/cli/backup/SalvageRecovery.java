@@ -49,6 +49,17 @@ record SalvageRecovery(BucketSession target, SalvageStore salvage, ObjectScan sc
             }
           }
         });
+    filters
+        .keySet()
+        .forEach(key -> scan.runChecked(target.readObjectName(key), () -> eraseDeletedWrites(key)));
+  }
+
+  /** The recovered object runs already, so the erasure of its deletion may precede the copy. */
+  private void eraseDeletedWrites(ObjectKey key) {
+    long deletedEpoch = target.readHead(key).head().claim().deletedEpoch();
+    target.<List<Boolean>>read(
+        callback ->
+            salvage.eraseWrites(key, write -> write.position().epoch() <= deletedEpoch, callback));
   }
 
   /** The key is new, because a salvage segment only loses records (R4). */

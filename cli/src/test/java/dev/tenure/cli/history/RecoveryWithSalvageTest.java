@@ -4,21 +4,30 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tenure.api.Position;
+import dev.tenure.cli.backup.RecoveryRunner;
 import dev.tenure.cli.common.BucketSession;
+import dev.tenure.cli.common.ForwardingBucket;
 import dev.tenure.cli.scan.LostHeadOwners;
 import dev.tenure.core.cluster.lease.Lease;
 import dev.tenure.core.log.segment.Segment;
 import dev.tenure.core.model.IncarnationId;
 import dev.tenure.core.model.Verdict;
+import dev.tenure.core.port.Bucket;
 import dev.tenure.core.storage.history.Head;
 import dev.tenure.core.storage.history.HeadWitness;
 import dev.tenure.core.storage.history.HistoryKeys;
 import dev.tenure.core.storage.history.LossReport;
+import dev.tenure.core.storage.history.SalvageStore;
+import dev.tenure.core.storage.state.WriteRecord;
+import dev.tenure.testing.ExpectedFailure;
 import java.io.IOException;
 import java.nio.file.Files;
+import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -201,6 +210,50 @@ class RecoveryWithSalvageTest extends BackupFixtureTest {
               session.readWitness(LARGE_KEY).excludesDeletion(SALVAGED.epoch(), recovered.epoch()))
           .isFalse();
     }
+  }
+
+  @Test
+  @ExpectedFailure(message = "exists in the cluster")
+  void recoversAnObjectWithNewWritesWithoutErasingItsSalvage() {
+    writeAfterLossOfHead();
+
+    checkSuccess(runRestore("test", "board/large"));
+
+    checkWriteIsKept();
+  }
+
+  @Test
+  void leavesNoSalvageOfAnObjectThatIsDeletedDuringItsRecovery() {
+    writeAfterLossOfHead();
+    listKeys("leases/").forEach(key -> deleteKey("test", key));
+    checkSuccess(runBackup("--allow-incomplete"));
+    listKeys("losses/").forEach(key -> deleteKey("test", key));
+    deleteObject(LARGE_KEY);
+
+    try (BucketSession backup = openSession("backup");
+        BucketSession target = openSession("test").createView(this::deleteBeforeSalvageWrite)) {
+      assertThat(RecoveryRunner.recoverObjects(backup, target, List.of(LARGE))).isEmpty();
+
+      assertThat(target.readHead(LARGE_KEY).head().id()).isNull();
+      List<WriteRecord> salvaged =
+          target.read(
+              callback ->
+                  new SalvageStore(target.getStore()).readObjectWrites(LARGE_KEY, callback));
+      assertThat(salvaged).isEmpty();
+    }
+  }
+
+  private Bucket deleteBeforeSalvageWrite(Bucket bucket) {
+    return new ForwardingBucket(bucket) {
+      @Override
+      public void putConditionally(
+          String key, @Nullable String expectedEtag, byte[] body, Consumer<PutResult> callback) {
+        if (key.startsWith("losses/")) {
+          deleteObject(LARGE_KEY);
+        }
+        super.putConditionally(key, expectedEtag, body, callback);
+      }
+    };
   }
 
   private void writeAfterLossOfHead() {
