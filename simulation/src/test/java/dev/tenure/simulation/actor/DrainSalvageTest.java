@@ -17,6 +17,7 @@ import dev.tenure.core.storage.history.HistoryKeys;
 import dev.tenure.core.storage.history.HistoryPoint;
 import dev.tenure.core.storage.history.HistoryResult;
 import dev.tenure.core.storage.history.ObjectImporter;
+import dev.tenure.core.storage.history.SalvageStore;
 import dev.tenure.core.storage.state.AppliedWork;
 import dev.tenure.core.storage.state.Operation;
 import dev.tenure.core.storage.state.OperationBatch;
@@ -259,6 +260,148 @@ class DrainSalvageTest {
 
     assertThat(listSalvagedPositions()).isEmpty();
     assertThat(objects.executeCommand(FIRST, purge)).isInstanceOf(ObjectCommand.Done.class);
+  }
+
+  @Test
+  void keepsNothingOfADeletedObjectWhoseSuccessorIsInAnotherLog() {
+    Position later = deleteAndSalvageSuccessor();
+
+    killNodesAndRemoveKeys(HEAD_KEY);
+
+    assertThat(listSalvagedPositions()).containsExactly(later);
+    objects.get(FIRST, "get");
+    checkAppliedSalvage("a=1");
+  }
+
+  @Test
+  @ExpectedFailure(message = "the salvage of a reused name")
+  void keepsNothingOfADeletedObjectWhoseSuccessorIsInAnotherLogWithoutAWitness() {
+    Position later = deleteAndSalvageSuccessor();
+
+    killNodesAndRemoveKeys(HEAD_KEY, HeadWitness.PREFIX);
+
+    assertThat(listSalvagedPositions()).as("the salvage of a reused name").containsExactly(later);
+  }
+
+  @Test
+  void refusesADeletionThatWouldEraseTheKeptWritesOfASuccessor() {
+    Position later = deleteAndSalvageSuccessor();
+    killNodesAndRemoveKeys(HEAD_KEY, HeadWitness.PREFIX);
+    objects.get(FIRST, "get");
+
+    assertThat(objects.executeCommand(FIRST, new ObjectCommand.ApplySalvage(false)))
+        .isInstanceOfSatisfying(
+            ObjectCommand.Failed.class,
+            failed -> assertThat(failed.error().message()).contains("would delete the object"));
+
+    assertThat(listSalvagedPositions()).contains(later);
+  }
+
+  /** Returns the position of the successor's write, which is stored as another drain would. */
+  private Position deleteAndSalvageSuccessor() {
+    writeInNewEpoch("put secret 1");
+    objects.post(FIRST, "delete-object");
+    objects.waitUntil("the object is deleted", () -> objects.readHead(FIRST).id() == null);
+    objects.get(FIRST, "get");
+    var later = new Position(objects.readHead(FIRST).epoch(), 1);
+    waitForWitness(later);
+    SalvageSegments.storeRecords(
+        objects,
+        SalvageSegments.createRecord(later, new Operation.Put("a", ObjectFleet.toBytes("1"))));
+    return later;
+  }
+
+  private void killNodesAndRemoveKeys(String... prefixes) {
+    List<SimulatedNode> nodes = objects.fleet.getReadyNodes();
+    nodes.forEach(SimulatedNode::kill);
+    List.of(prefixes).forEach(prefix -> bucket.replaceKeys(prefix, Map.of()));
+    nodes.forEach(SimulatedNode::start);
+    objects.waitUntil(
+        "the logs are drained", () -> objects.getEventCount("log_drained") >= nodes.size());
+  }
+
+  @Test
+  @ExpectedFailure(message = "a=123")
+  void appliesTheWritesAroundARestoreWithoutTheUndoneOne() {
+    writeAroundRestore();
+    killOwnerAndDrain(Map.of());
+    objects.get(FIRST, "get");
+
+    objects.executeCommand(FIRST, new ObjectCommand.ApplySalvage(true));
+
+    assertThat(objects.get(FIRST, "get").body()).isEqualTo("a=13");
+  }
+
+  @Test
+  @ExpectedFailure(message = "secret=1")
+  void appliesNoValueThatWasPurgedInAGap() {
+    writeInNewEpoch("put secret 1");
+    Position purge = writeInNewEpoch("clear;purge");
+    writeInNewEpoch("put b 2");
+    killOwnerAndDrain(Map.of());
+    // The log lacks the purge's epoch if another node owned the object then.
+    var access = new BucketAccess(bucket);
+    access.<List<Boolean>>read(
+        callback ->
+            new SalvageStore(access.store)
+                .eraseWrites(KEY, write -> write.position().epoch() == purge.epoch(), callback));
+    objects.get(FIRST, "get");
+
+    objects.executeCommand(FIRST, new ObjectCommand.ApplySalvage(true));
+
+    assertThat(objects.get(FIRST, "get").body()).isEqualTo("b=2");
+  }
+
+  @Test
+  @ExpectedFailure(message = "the salvage after a purge")
+  void keepsNoWriteThatWasPurgedBeforeTheDrain() {
+    writeInNewEpoch("put secret 1");
+    objects.setUnavailablePrefix(LossRecord.PREFIX + objects.readHead(FIRST).owner() + "/salvage-");
+    objects.findOwner(FIRST).kill();
+    bucket.replaceKeys(HEAD_KEY, Map.of());
+    objects.post(FIRST, "put a 1");
+    checkPurge(new HistoryPoint.AtSequence(Long.MAX_VALUE));
+
+    objects.setUnavailablePrefix(null);
+    waitForDrain();
+
+    assertThat(listSalvagedPositions()).as("the salvage after a purge").isEmpty();
+  }
+
+  @Test
+  void writesNoRecordForAPurgeFromBeforeAllSalvagedWrites() {
+    long earlierMillis = objects.world.getWallMillis() - Duration.ofDays(1).toMillis();
+    Position lost = writeInNewEpoch("put a 1");
+    killOwnerAndDrain(Map.of());
+    objects.get(FIRST, "get");
+
+    checkPurge(new HistoryPoint.AtTime(earlierMillis));
+
+    assertThat(objects.readHead(FIRST).getLastPosition().sequence()).isZero();
+    assertThat(listSalvagedPositions()).containsExactly(lost);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void purgesTheChunksOfALostHeadFromAnObjectWithoutWrites(boolean hasSalvage) {
+    writeInNewEpoch("fill secret 2000000");
+    writeInNewEpoch("put a 1");
+    killOwnerAndDrain(Map.of());
+    if (!hasSalvage) {
+      bucket.replaceKeys(LossRecord.PREFIX, Map.of());
+    }
+    objects.get(FIRST, "get");
+    List<String> blobKeys = List.copyOf(bucket.listKeys("history/" + KEY));
+    assertThat(blobKeys).isNotEmpty();
+
+    checkPurge(new HistoryPoint.AtSequence(Long.MAX_VALUE));
+
+    assertThat(bucket.listKeys("history/" + KEY)).doesNotContainAnyElementsOf(blobKeys);
+  }
+
+  private void checkPurge(HistoryPoint point) {
+    assertThat(objects.executeCommand(FIRST, new ObjectCommand.Purge(point)))
+        .isInstanceOf(ObjectCommand.Done.class);
   }
 
   private void checkErasureAfterHeadRepair(int closedLogCount, Runnable beforeRepair) {

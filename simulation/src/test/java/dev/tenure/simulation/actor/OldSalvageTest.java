@@ -23,6 +23,7 @@ import dev.tenure.core.storage.state.OperationBatch;
 import dev.tenure.simulation.fleet.DataDirectory;
 import dev.tenure.simulation.fleet.SimulatedNode;
 import dev.tenure.simulation.port.BucketStore;
+import dev.tenure.testing.ExpectedFailure;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -32,6 +33,8 @@ import org.junit.jupiter.api.Test;
 /** An operator applies writes that are older than the epoch table or the start of the history. */
 class OldSalvageTest {
   private static final String HEAD_KEY = HistoryKeys.getHeadKey(ObjectKey.of(FIRST));
+
+  private boolean isAlarmFailing;
 
   @Test
   void doesNotRepeatAWriteThatIsOlderThanTheEpochTable() {
@@ -107,6 +110,39 @@ class OldSalvageTest {
     assertThat(applySalvage(objects, true)).isInstanceOf(ObjectCommand.Done.class);
 
     assertThat(objects.get(FIRST, "get").body()).isEqualTo("b=2 f=x");
+  }
+
+  @Test
+  void keepsTheLostRetryOfAnAlarmWhoseSecondRunHasExpired() {
+    ObjectFleet objects = startFleet(Duration.ofSeconds(20), Duration.ofSeconds(30));
+    objects.post(FIRST, "alarm charge 4");
+    isAlarmFailing = true;
+    DataDirectory disk =
+        objects.loseWrites(
+            FIRST,
+            () -> {
+              objects.runFor(Duration.ofSeconds(2));
+              isAlarmFailing = false;
+            });
+    keepAndExpire(objects, disk);
+
+    assertThat(applySalvage(objects, true)).isInstanceOf(ObjectCommand.Done.class);
+    objects.runFor(Duration.ofMinutes(1));
+
+    assertThat(objects.get(FIRST, "get").body()).isEqualTo("b=2 f=x");
+    assertThat(SalvageSegments.listKeptRecords(objects)).isNotEmpty();
+  }
+
+  @Test
+  @ExpectedFailure(message = "a=1 b=2 f=x")
+  void appliesTheLostRunOfAnAlarmWhoseDeletionHasExpired() {
+    ObjectFleet objects = importDueAlarm(Duration.ofSeconds(20));
+    assertThat(objects.post(FIRST, "cancel charge;get").body()).isEmpty();
+    expireHistory(objects);
+
+    assertThat(applySalvage(objects, true)).isInstanceOf(ObjectCommand.Done.class);
+
+    assertThat(objects.get(FIRST, "get").body()).isEqualTo("a=1 b=2 f=x");
   }
 
   /** The state is the same as after an expired second run. */
@@ -243,7 +279,7 @@ class OldSalvageTest {
   }
 
   /** The salvage has a copy's last piece, its commit at sequence 3, and a later write. */
-  private static ObjectFleet importWithRestOfCopy(int unexportedCount) {
+  private ObjectFleet importWithRestOfCopy(int unexportedCount) {
     ObjectFleet objects = startFleet(Duration.ofSeconds(20), null);
     long epoch = objects.world.getWallMillis() - 1000;
     byte[] value = ObjectFleet.toBytes("1");
@@ -257,7 +293,7 @@ class OldSalvageTest {
     return objects;
   }
 
-  private static ObjectFleet startFleet(Duration idleTimeout, @Nullable Duration retention) {
+  private ObjectFleet startFleet(Duration idleTimeout, @Nullable Duration retention) {
     return new ObjectFleet(
         1,
         ActivationConfig.create(idleTimeout, retention, 4L << 30, 0),
@@ -268,13 +304,16 @@ class OldSalvageTest {
                 new ScriptedObject(context) {
                   @Override
                   public void onAlarm(Alarm alarm) {
+                    if (isAlarmFailing) {
+                      throw new IllegalStateException("the alarm handler fails");
+                    }
                     storage.append("f", ObjectFleet.toBytes("x"));
                   }
                 }));
   }
 
   /** Loses the head after an alarm's run, and imports the state from before that run. */
-  private static ObjectFleet importDueAlarm(Duration idleTimeout) {
+  private ObjectFleet importDueAlarm(Duration idleTimeout) {
     ObjectFleet objects = startFleet(idleTimeout, Duration.ofSeconds(30));
     Position exported = objects.request(FIRST, "POST", "alarm charge 1", null, null).position();
     objects.runFor(Duration.ofSeconds(1));

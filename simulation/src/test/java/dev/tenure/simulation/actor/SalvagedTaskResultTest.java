@@ -11,8 +11,13 @@ import dev.tenure.core.object.model.ActorConfig;
 import dev.tenure.core.object.model.ObjectDefinition;
 import dev.tenure.core.object.model.OutboxEntry;
 import dev.tenure.core.storage.history.HistoryConfig;
+import dev.tenure.core.storage.history.ObjectImporter;
+import dev.tenure.core.storage.state.AppliedWork;
 import dev.tenure.core.storage.state.Operation;
+import dev.tenure.core.storage.state.OperationBatch;
 import dev.tenure.core.storage.state.WriteRecord;
+import dev.tenure.testing.ExpectedFailure;
+import java.util.List;
 import java.util.UUID;
 import org.junit.jupiter.api.Test;
 
@@ -57,14 +62,11 @@ class SalvagedTaskResultTest {
     Position surviving = objects.post(FIRST, "put b 0").position();
     objects.restartOwner(FIRST);
     objects.post(FIRST, "put b 1");
-    var task = new OutboxEntry.OutsideTask(TASK_ENTRY_ID, new UUID(0, 1), "job", new byte[0]);
 
     var resultPosition = new Position(surviving.epoch() + 1, surviving.sequence() + 2);
     SalvageSegments.storeRecords(
         objects,
-        createRecord(
-            new Position(surviving.epoch(), surviving.sequence() + 1),
-            new Operation.AddOutboxEntry(TASK_ENTRY_ID, task.encode())),
+        createRecord(new Position(surviving.epoch(), surviving.sequence() + 1), createTaskEntry()),
         createResult(resultPosition));
 
     assertThat(objects.executeCommand(FIRST, new ObjectCommand.ApplySalvage(false)))
@@ -79,6 +81,40 @@ class SalvagedTaskResultTest {
     assertThat(SalvageSegments.listKeptRecords(objects))
         .map(WriteRecord::position)
         .containsExactly(resultPosition);
+  }
+
+  @Test
+  @ExpectedFailure(message = "cannot be identified")
+  void appliesTheResultOfATaskFromAnEarlierLostEpoch() {
+    Position surviving = objects.post(FIRST, "put b 0").position();
+    objects.restartOwner(FIRST);
+    objects.post(FIRST, "put b 1");
+
+    applySalvage(
+        createRecord(new Position(surviving.epoch(), surviving.sequence() + 1), createTaskEntry()),
+        createResult(new Position(surviving.epoch() + 1, surviving.sequence() + 2)));
+
+    assertThat(objects.get(FIRST, "get").body()).isEqualTo("b=1 result=1");
+  }
+
+  @Test
+  @ExpectedFailure(message = "cannot be identified")
+  void appliesTheResultOfAnImportedTaskFromTheNextEpoch() {
+    var exported = new Position(objects.world.getWallMillis() - 1000, 1);
+    var lost = new Position(exported.epoch() + 1, 2);
+    var batch = new OperationBatch(ObjectImporter.PRINCIPAL, List.of(createTaskEntry()));
+    objects.importObject(
+        new ObjectImporter.Source(FIRST, 1, exported, List.of(batch), AppliedWork.NONE)
+            .withSalvage(List.of(lost.epoch())));
+
+    applySalvage(createResult(lost));
+
+    assertThat(objects.get(FIRST, "get").body()).isEqualTo("result=1");
+  }
+
+  private static Operation createTaskEntry() {
+    var task = new OutboxEntry.OutsideTask(TASK_ENTRY_ID, new UUID(0, 1), "job", new byte[0]);
+    return new Operation.AddOutboxEntry(TASK_ENTRY_ID, task.encode());
   }
 
   private void applySalvage(WriteRecord... records) {

@@ -282,7 +282,7 @@ final class LogDrainer {
           "log " + incarnation,
           () ->
               new LoggedEpochs(host, incarnation, objectKey, lostEnds)
-                  .selectUndeleted(salvageEpochs));
+                  .selectUndeleted(surviving, salvageEpochs));
     }
 
     private void salvagePage(

@@ -20,16 +20,25 @@ import java.util.function.LongConsumer;
  */
 record LoggedEpochs(
     HostContext<?> host, IncarnationId incarnation, ObjectKey objectKey, List<Position> epochEnds) {
-  /** Reports the {@code epochEnds} after the last gap that may hold a deletion. */
-  void selectUndeleted(Consumer<List<Position>> callback) {
-    if (epochEnds.size() <= 1) {
-      callback.accept(epochEnds);
-    } else {
-      HeadWitness.read(
-          host.backgroundStore(),
-          objectKey,
-          witness -> extendSelection(witness, epochEnds.size() - 1, callback));
-    }
+  /**
+   * Reports the {@code epochEnds} after the last gap that may hold a deletion; none if the witness
+   * shows that all are deleted, unless they continue a history that was put back or recovered.
+   *
+   * @param surviving the last write in the head before these epochs
+   */
+  void selectUndeleted(Position surviving, Consumer<List<Position>> callback) {
+    HeadWitness.read(
+        host.backgroundStore(),
+        objectKey,
+        witness -> {
+          if (epochEnds.isEmpty()
+              || (surviving.sequence() == 0
+                  && epochEnds.getLast().epoch() <= witness.deletedEpoch())) {
+            callback.accept(List.of());
+          } else {
+            extendSelection(witness, epochEnds.size() - 1, callback);
+          }
+        });
   }
 
   private void extendSelection(

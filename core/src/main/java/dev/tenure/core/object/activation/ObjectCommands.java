@@ -590,7 +590,12 @@ final class ObjectCommands<R extends ResidentObject> {
                 isWhole ? new HistoryPoint.AtTime(Long.MAX_VALUE) : point,
                 position,
                 request -> {
-                  if (request.isEmpty()) {
+                  if (request.isEmpty() && isWhole) {
+                    // A lost head may have left blobs.
+                    var done = new Done(object.getLastPosition());
+                    ObjectEraser.eraseRemains(
+                        host, object.getKey(), withValue(callback, _ -> callback.accept(done)));
+                  } else if (request.isEmpty()) {
                     callback.accept(new Done(object.getLastPosition()));
                   } else if (object.isRunning()) {
                     purge(object, request.get(), deadlineNanos, callback);
@@ -648,7 +653,13 @@ final class ObjectCommands<R extends ResidentObject> {
               } else if (request.sequence() > 0) {
                 onPurged.run();
               } else {
-                object.checkpoint(ResidentObject.NO_WAKE_UP, eraseSalvage);
+                object.checkpoint(
+                    ResidentObject.NO_WAKE_UP,
+                    () ->
+                        ObjectEraser.eraseRemains(
+                            host,
+                            object.getKey(),
+                            withValue(outcome::complete, _ -> eraseSalvage.run())));
               }
             });
   }

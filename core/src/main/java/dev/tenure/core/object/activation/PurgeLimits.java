@@ -50,7 +50,7 @@ final class PurgeLimits {
     host.salvageStore()
         .findFirstStamp(
             object.getKey(),
-            laterTimesFirst,
+            limit.sequence() == 0 ? Comparator.comparingLong(Stamp::timeMillis) : laterTimesFirst,
             result -> {
               Optional<Stamp> firstWrite =
                   result instanceof HistoryResult.Success<Optional<Stamp>>(var value)
@@ -58,7 +58,9 @@ final class PurgeLimits {
                       : Optional.empty();
               Position lowered = isExpired ? lowerLimit(limit, timeMillis, firstWrite) : limit;
               callback.accept(
-                  limit.sequence() == 0 && firstWrite.isEmpty() && !mayHaveLateWrites
+                  limit.sequence() == 0
+                          && firstWrite.filter(write -> write.timeMillis() <= timeMillis).isEmpty()
+                          && !mayHaveLateWrites
                       ? Optional.empty()
                       : Optional.of(new PurgeRequest(limit.sequence(), lowered, time)));
             });

@@ -7,6 +7,7 @@ import dev.tenure.core.object.model.SalvageReplay;
 import dev.tenure.core.storage.history.History;
 import dev.tenure.core.storage.history.HistoryResult;
 import dev.tenure.core.storage.history.HostWrites;
+import dev.tenure.core.storage.history.LifecycleMarks;
 import dev.tenure.core.storage.history.RestoreMarks;
 import dev.tenure.core.storage.history.SalvageMarks;
 import dev.tenure.core.storage.state.AppliedWork;
@@ -224,15 +225,15 @@ final class SalvageEdit implements StateEdit {
         return Optional.of(
             createRefusal(
                 before,
-                "is followed by missing writes, which may be a restore that undid it; --force applies it anyway"));
+                "is followed by missing writes, which may have undone or purged it; --force applies it anyway"));
       }
     }
     return Optional.empty();
   }
 
   /**
-   * Whether {@code record} is the run of an alarm that may have fired again in the expired history.
-   * It then stays kept.
+   * Whether {@code record} is the run or the retry of an alarm that may have fired again in the
+   * expired history. It then stays kept.
    *
    * @param lostAlarmNames the alarms that only earlier records of this edit have set; this adds
    *     those of {@code record}
@@ -248,8 +249,12 @@ final class SalvageEdit implements StateEdit {
       return true;
     }
     for (Operation operation : record.operations()) {
-      if (operation instanceof Operation.SetAlarm alarm && !NewerChanges.isRetry(alarm)) {
-        lostAlarmNames.add(alarm.name());
+      if (operation instanceof Operation.SetAlarm alarm) {
+        if (!NewerChanges.isRetry(alarm)) {
+          lostAlarmNames.add(alarm.name());
+        } else if (!lostAlarmNames.contains(alarm.name())) {
+          return true;
+        }
       }
     }
     return false;
@@ -282,6 +287,13 @@ final class SalvageEdit implements StateEdit {
       return Optional.of(
           "has schema version %d, and would not be migrated to the object's version %d"
               .formatted(record.schemaVersion(), state.getSchemaVersion()));
+    }
+    if (record.operations().stream().anyMatch(LifecycleMarks::isDeletion)
+        && records.stream()
+            .anyMatch(
+                later ->
+                    later.position().epoch() > record.position().epoch() && isKept(state, later))) {
+      return Optional.of("would delete the object, and erase the kept writes of a later epoch");
     }
     if (conflicts.getChanges().purgesNewerWrite(record)) {
       return Optional.of("would purge the history of the writes since the loss");
