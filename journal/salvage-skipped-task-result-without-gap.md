@@ -10,7 +10,7 @@
 - **Second fix.** A result was still skipped and listed as applied if its epoch follows another with lost writes. Consecutive sequences do not show that the later epoch
   continued those writes: it may have started without them, and its own first writes may be missing. The result names only an outbox id,
   so applying it could remove an unrelated message. Skipping it only runs the task again. By reading, the same holds for a result in a
-  later epoch than an imported export's, and for an undeclared loss that is older than both the table and the retention.
+  later epoch than that of an export whose imported records have expired, and for an undeclared loss that is older than both the table and the retention.
   `salvage --apply` now refuses such a result. With `--force` it applies the other writes, keeps the result, and exits with 1.
 - **Open.** No command applies such a result.
 - **Tests.** `SalvageEditTest`; `SalvagedTaskResultTest`, whose `appliesTheResultOfATaskFromAnEarlierLostEpoch` is expected to fail.

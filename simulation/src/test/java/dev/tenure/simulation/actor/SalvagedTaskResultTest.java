@@ -98,7 +98,6 @@ class SalvagedTaskResultTest {
   }
 
   @Test
-  @ExpectedFailure(message = "cannot be identified")
   void appliesTheResultOfAnImportedTaskFromTheNextEpoch() {
     var exported = new Position(objects.world.getWallMillis() - 1000, 1);
     var lost = new Position(exported.epoch() + 1, 2);

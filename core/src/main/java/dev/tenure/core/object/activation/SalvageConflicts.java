@@ -55,6 +55,7 @@ final class SalvageConflicts {
   private final NewerChanges changes;
   private final Position firstPosition;
   private final boolean skipsExpiredHistory;
+  private final boolean removesOutboxEntry;
   private long scannedSequence = Long.MAX_VALUE;
   private boolean hasSkippedHistory;
 
@@ -65,6 +66,10 @@ final class SalvageConflicts {
   SalvageConflicts(List<WriteRecord> records, boolean skipsExpiredHistory) {
     this.skipsExpiredHistory = skipsExpiredHistory;
     changes = new NewerChanges(records);
+    removesOutboxEntry =
+        records.stream()
+            .flatMap(record -> record.operations().stream())
+            .anyMatch(Operation.RemoveOutboxEntry.class::isInstance);
     firstPosition = records.isEmpty() ? Position.START : records.getFirst().position();
     for (WriteRecord record : records) {
       record.operations().stream()
@@ -76,7 +81,11 @@ final class SalvageConflicts {
 
   /** Reads the history from the loss, or from the end of the last scan, to its current end. */
   void scanHistory(OwnedObject object, Consumer<HistoryResult<Boolean>> callback) {
-    if (overwritesByLabel.isEmpty() && rangeOverwrites.isEmpty() && !changes.needsHistory()) {
+    boolean needsExportedPosition = removesOutboxEntry && object.getImportedSequence() > 0;
+    if (overwritesByLabel.isEmpty()
+        && rangeOverwrites.isEmpty()
+        && !changes.needsHistory()
+        && !needsExportedPosition) {
       callback.accept(new HistoryResult.Success<>(true));
     } else if (scannedSequence == Long.MAX_VALUE) {
       object.findSurvivingPosition(
@@ -122,6 +131,16 @@ final class SalvageConflicts {
   /** Whether a part of the history since the loss had expired, so that it was not searched. */
   boolean hasSkippedHistory() {
     return hasSkippedHistory;
+  }
+
+  /**
+   * Returns the exported position, if {@code epoch} lies between an export and its scanned import.
+   */
+  Optional<Position> findExportedPosition(long epoch) {
+    return Optional.ofNullable(importEnd)
+        .filter(end -> epoch < end.position().epoch())
+        .map(SalvageOrigin::getOriginalPosition)
+        .filter(exported -> exported.epoch() < epoch);
   }
 
   NewerChanges getChanges() {

@@ -166,7 +166,8 @@ final class SalvageEdit implements StateEdit {
 
   /** Returns the sequence of the last write before {@code lost} in the history, or 0 if unknown. */
   private long findSurvivingSequence(Position lost) {
-    Position surviving = findSurvivingPosition(lost);
+    Position surviving =
+        conflicts.findExportedPosition(lost.epoch()).orElse(findSurvivingPosition(lost));
     return surviving == null || surviving.sequence() >= lost.sequence() ? 0 : surviving.sequence();
   }
 
