@@ -6,6 +6,8 @@ import dev.tenure.api.Position;
 import dev.tenure.client.transport.FakeLink;
 import dev.tenure.client.transport.TransportOptions;
 import dev.tenure.wire.ClientFrame;
+import dev.tenure.wire.ErrorCode;
+import dev.tenure.wire.HostError;
 import dev.tenure.wire.ServerFrame;
 import io.netty.channel.embedded.EmbeddedChannel;
 import java.net.URI;
@@ -189,6 +191,26 @@ final class ObjectConnectionTest {
     client.confirmFirstWrite(new Position(1, 3));
 
     assertThat(client.readMirror(new Position(1, 3))).isNotDone();
+  }
+
+  @Test
+  void repeatsAPositionCheckAfterATransientRefusalButNotAFinalOne() {
+    var client = new ScriptedClient(() -> URLS);
+    client.loadMirror(new Position(2, 7));
+    var position = new Position(1, 2);
+    var read = client.readMirror(position);
+
+    for (ErrorCode code :
+        List.of(ErrorCode.HANDLER_FAILED, ErrorCode.HANDLER_TIMEOUT, ErrorCode.UNKNOWN_TYPE)) {
+      client.answerPositionCheck(position, new ServerFrame.Close(HostError.of(code, "refused")));
+      client.advanceTime(1000);
+      assertThat(read).as("read after %s", code).isNotDone();
+    }
+    client.answerPositionCheck(
+        position, new ServerFrame.Close(HostError.of(ErrorCode.FORBIDDEN, "refused")));
+
+    assertThat(read.exceptionNow()).hasMessageStartingWith("forbidden");
+    assertThat(client.links).hasSize(1);
   }
 
   @Test

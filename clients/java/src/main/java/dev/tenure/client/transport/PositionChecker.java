@@ -26,6 +26,8 @@ final class PositionChecker implements FrameSocket.Listener {
   private final Connector connector;
   private final Position position;
   private final Consumer<@Nullable HostError> onChecked;
+  private final RefusalPolicy refusalPolicy = new RefusalPolicy();
+  private boolean hasToken;
   private @Nullable FrameSocket standby;
   private @Nullable Future<?> nextAttempt;
 
@@ -41,6 +43,8 @@ final class PositionChecker implements FrameSocket.Listener {
     this.connector = connector;
     this.position = position;
     this.onChecked = onChecked;
+    // Only a connection that has been attached checks positions.
+    refusalPolicy.recordWelcome();
   }
 
   void startAttempt() {
@@ -69,6 +73,7 @@ final class PositionChecker implements FrameSocket.Listener {
   public void onOpened(FrameSocket socket) {
     String clientId = options.environment().createClientId();
     String token = options.tokenSupplier().get();
+    hasToken = !token.isEmpty();
     socket.sendHello(new ClientFrame.Hello(clientId, token, position, 0, 0, List.of(), "", true));
   }
 
@@ -78,7 +83,12 @@ final class PositionChecker implements FrameSocket.Listener {
       String message = "position %s is not in the object's history".formatted(position);
       finishCheck(isDiverged ? HostError.of(ErrorCode.HISTORY_DIVERGED, message) : null);
     } else if (frame instanceof ServerFrame.Close(HostError error) && !error.isRetryable()) {
-      finishCheck(error);
+      long nowMillis = TimeUnit.NANOSECONDS.toMillis(options.environment().getMonotonicNanos());
+      if (refusalPolicy.recordRefusal(error, hasToken, false, 1, nowMillis)) {
+        scheduleAttempt();
+      } else {
+        finishCheck(error);
+      }
     }
   }
 
