@@ -141,7 +141,8 @@ final class FrameSocket implements Link.Handler, SilenceDetector.Handler {
 
   /** Makes {@link #isUploading} true until the node has read all messages written so far. */
   void beginUpload() {
-    uploadPingId = getTimestampMillis() + 1;
+    // The Pong for an earlier upload of the same millisecond must not end this one.
+    uploadPingId = Math.max(getTimestampMillis(), uploadPingId) + 1;
     sendWithPing(new ByteWriter(), uploadPingId);
   }
 

@@ -71,6 +71,34 @@ final class StandbyRefreshTest {
         .isEqualTo(isRead ? List.of(refresh) : List.of(refresh, refresh));
   }
 
+  @Test
+  void repeatsARefreshThatSharesItsMessageWithALargeSend() {
+    SessionDriver driver = startAttachedDriver();
+    FakeLink primary = openLinks.getFirst();
+    // Ping ids follow the real clock, so only a fast iteration stays within one millisecond.
+    for (int count = 0; count < 100; count++) {
+      driver.sendRefresh("token-" + count);
+      long pingId = primary.listSentFrames(ClientFrame.Ping.class).getLast().id();
+      driver.getSession().send(new byte[8192], _ -> {});
+      loop.runPendingTasks();
+      primary.receiveFrame(new ServerFrame.Pong(pingId));
+      loop.advanceTimeBy(250, TimeUnit.MILLISECONDS);
+      loop.runPendingTasks();
+      loop.runPendingTasks();
+
+      assertThat(openLinks).hasSize(2);
+      assertThat(openLinks.getLast().listSentFrames(ClientFrame.Refresh.class))
+          .containsExactly(new ClientFrame.Refresh("token-" + count, count + 1));
+      long lastPingId =
+          primary.listSentFrames(ClientFrame.Ping.class).stream()
+              .mapToLong(ClientFrame.Ping::id)
+              .max()
+              .orElseThrow();
+      primary.receiveFrame(new ServerFrame.Pong(lastPingId));
+      primary.receiveFrame(new ServerFrame.Confirm(count + 1, new Position(1, count + 1), new byte[0]));
+    }
+  }
+
   private SessionDriver startAttachedDriver() {
     loop.freezeTime();
     var driver =
