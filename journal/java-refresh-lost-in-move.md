@@ -8,9 +8,9 @@
 **Cause.** The standby had sent its Hello with the earlier token, and the Refresh went only to the socket that it then replaced.
 
 **Fix.** `Connector` keeps the last Refresh that follows the Hello of a standby, and repeats it when that standby becomes the primary,
-after a Move or a hedge. By reading, the TypeScript library is not affected: it has no such call, and each socket refreshes its own token.
+after a Move or a hedge. The TypeScript library [does the same](move-restores-older-claims.md).
 
-**Cost.** One more call of the access rule in that case. The Hello's token is in force until that call returns.
+**Cost.** One more call of the access rule in that case.
 
 **Behind HAProxy.** An independent test, by a model, once lost a last Refresh there too. Its case was repeated with 90 clients and 45 shutdowns
 of a node. With only this fix, 11 sockets kept an older token. With [numbered Refreshes](late-standby-restores-older-token.md) and

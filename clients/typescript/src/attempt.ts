@@ -15,6 +15,8 @@ export interface AttemptListener extends Omit<SocketListener, 'onOpen'> {
 }
 
 let lastSocketId = 0;
+/** Orders the tokens of all attempts. */
+let lastTokenNumber = 0;
 
 /** Ids follow the clock, because a later page may continue a stored client id. */
 function createSocketId(): number {
@@ -36,6 +38,7 @@ export class Attempt {
   #standbyTimer: ReturnType<typeof setTimeout> | undefined;
   /** The timeout of the token provider, or the next refresh. */
   #timer: ReturnType<typeof setTimeout> | undefined;
+  #lastToken: { token: string; number: number; expiresAtMillis: number } | undefined;
   #lastRefreshNumber = 0;
   #isActivated = false;
   #isClosed = false;
@@ -74,6 +77,21 @@ export class Attempt {
       this.#isActivated = true;
       this.openSocket?.writeFrame({ type: 'activate', connectionId });
       this.openSocket?.flush();
+    }
+  }
+
+  /** Refreshes with the last token of `replaced`, if the provider gave it after this attempt's. */
+  adoptNewerToken(replaced: Attempt): void {
+    const socket = this.openSocket;
+    const candidate = replaced.#lastToken;
+    if (socket && candidate && candidate.number > (this.#lastToken?.number ?? 0)) {
+      const remainingMillis = candidate.expiresAtMillis - performance.now();
+      if (remainingMillis > 0) {
+        this.#lastToken = candidate;
+        clearTimeout(this.#timer);
+        this.#sendRefresh(socket, candidate.token, remainingMillis);
+        this.#scheduleRefresh(socket, remainingMillis);
+      }
     }
   }
 
@@ -142,11 +160,11 @@ export class Attempt {
       .then((result) => {
         if (!this.#isClosed) {
           clearTimeout(this.#timer);
-          if (typeof result === 'string') {
-            onToken(result, Infinity);
-          } else {
-            onToken(result.token, result.expiresInMillis);
-          }
+          const provided =
+            typeof result === 'string' ? { token: result, expiresInMillis: Infinity } : result;
+          const expiresAtMillis = performance.now() + provided.expiresInMillis;
+          this.#lastToken = { token: provided.token, number: ++lastTokenNumber, expiresAtMillis };
+          onToken(provided.token, provided.expiresInMillis);
         }
       })
       .catch(failAttempt);

@@ -265,6 +265,7 @@ export class Connector {
           this.#move = undefined;
           this.#primary = attempt;
           attempt.listener = this.#createListener(() => attempt);
+          attempt.adoptNewerToken(primary);
           this.#listener.onMoved();
           attempt.listener.onFrames(frames);
         },
@@ -303,6 +304,9 @@ export class Connector {
 
   #promoteHedge(error: TenureError): void {
     const hedge = this.#hedge;
+    if (this.#primary !== undefined) {
+      hedge?.adoptNewerToken(this.#primary);
+    }
     this.#hedge = undefined;
     this.stop();
     this.#primary = hedge;

@@ -24,6 +24,7 @@ final class SocketAuthorization {
   private final ClientConnection connection;
   private final ObjectRequest request;
   private final Consumer<HostError> onFailure;
+  private final Runnable onRefreshesChecked;
   private String principalName = "";
   private @Nullable Future<?> expiryTimer;
   private @Nullable String waitingToken;
@@ -32,10 +33,18 @@ final class SocketAuthorization {
   private boolean isChecking;
 
   SocketAuthorization(
-      ClientConnection connection, ObjectRequest request, Consumer<HostError> onFailure) {
+      ClientConnection connection,
+      ObjectRequest request,
+      Consumer<HostError> onFailure,
+      Runnable onRefreshesChecked) {
     this.connection = connection;
     this.request = request;
     this.onFailure = onFailure;
+    this.onRefreshesChecked = onRefreshesChecked;
+  }
+
+  boolean isChecking() {
+    return isChecking;
   }
 
   void authorize(String token, Consumer<Principal> onAdmitted) {
@@ -98,6 +107,8 @@ final class SocketAuthorization {
           waitingToken = null;
           if (nextToken != null) {
             refresh(nextToken, onRefreshed);
+          } else {
+            onRefreshesChecked.run();
           }
         });
   }

@@ -51,6 +51,7 @@ final class WebSocketHandler implements ClientConnection.Protocol, WebSocketRead
   private @Nullable ByteReader laterFrames;
   private boolean isAuthorizing;
   private boolean hasSession;
+  private boolean hasForwardedCall;
   private boolean hasFailed;
   private boolean hasPinged;
   private long helloWaitMillis;
@@ -69,7 +70,7 @@ final class WebSocketHandler implements ClientConnection.Protocol, WebSocketRead
     reader = new WebSocketReader(connection.message, maxMessageBytes, this);
     bridge = new SessionBridge(connection, shard, connection::resumeInput);
     writer = bridge.getWriter();
-    authorization = new SocketAuthorization(connection, request, this::fail);
+    authorization = new SocketAuthorization(connection, request, this::fail, this::resumeFirstCall);
   }
 
   void handleHandshakeWritten() {
@@ -163,7 +164,7 @@ final class WebSocketHandler implements ClientConnection.Protocol, WebSocketRead
 
   /** Forwards the waiting message as far as the session takes it. */
   private void forwardMessage() {
-    while (message != null && !isEnding() && !isAuthorizing && bridge.hasCapacity()) {
+    while (message != null && !isEnding() && !isAwaitingAccessRule() && bridge.hasCapacity()) {
       if (!isFramed) {
         bridge.forwardPlainMessage(new PlainMessage(message.bytes(), isText));
       } else if (nextFrame != null) {
@@ -177,6 +178,24 @@ final class WebSocketHandler implements ClientConnection.Protocol, WebSocketRead
     }
     if (isEnding()) {
       releaseMessage();
+    }
+  }
+
+  /**
+   * The first call waits for earlier Refreshes, because a standby's Hello may have an older token
+   * than the socket that it replaces.
+   */
+  private boolean isAwaitingAccessRule() {
+    return isAuthorizing || (!hasForwardedCall && authorization.isChecking() && isCall(nextFrame));
+  }
+
+  private static boolean isCall(@Nullable ClientFrame frame) {
+    return frame instanceof ClientFrame.Send || frame instanceof ClientFrame.Query;
+  }
+
+  private void resumeFirstCall() {
+    if (!hasForwardedCall && isCall(nextFrame)) {
+      connection.resumeInput();
     }
   }
 
@@ -201,6 +220,7 @@ final class WebSocketHandler implements ClientConnection.Protocol, WebSocketRead
         if (isStandby && frame instanceof ClientFrame.Activate) {
           markActive();
         }
+        hasForwardedCall |= isCall(frame);
         bridge.forwardFrame(frame);
       }
     } else if (frame instanceof ClientFrame.Hello hello) {
@@ -298,7 +318,7 @@ final class WebSocketHandler implements ClientConnection.Protocol, WebSocketRead
       if (helloWaitMillis > timeoutMillis) {
         fail(ClientConnection.createTimeoutError("a Hello", timeoutMillis));
       }
-    } else if (isAuthorizing || bridge.isSessionWindowFull()) {
+    } else if (isAwaitingAccessRule() || bridge.isSessionWindowFull()) {
       reportLiveness();
     }
     if (idleMillis > PING_AFTER_MILLIS && !hasPinged && !writer.isClosing()) {

@@ -95,7 +95,8 @@ final class StandbyRefreshTest {
               .max()
               .orElseThrow();
       primary.receiveFrame(new ServerFrame.Pong(lastPingId));
-      primary.receiveFrame(new ServerFrame.Confirm(count + 1, new Position(1, count + 1), new byte[0]));
+      primary.receiveFrame(
+          new ServerFrame.Confirm(count + 1, new Position(1, count + 1), new byte[0]));
     }
   }
 

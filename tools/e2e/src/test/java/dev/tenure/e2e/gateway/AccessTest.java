@@ -171,7 +171,11 @@ final class AccessTest {
     try (RawConnection active = openActiveSocket("overtaken", "ada:600000")) {
       active.writeFrames(
           new ClientFrame.Refresh("ada:700000", 1), new ClientFrame.Refresh("ada:800000", 2));
-      waitUntilObjectSeesToken(active, "ada:800000");
+      active.writeFrames(new ClientFrame.Ping(7, false));
+      long pongId;
+      do {
+        pongId = active.readFrame(ServerFrame.Pong.class).id();
+      } while (pongId != 7);
 
       refreshOnStandby("overtaken", SOCKET_ID, "ada:700000", 1);
 
@@ -183,7 +187,6 @@ final class AccessTest {
   void ignoresAStandbyTokenThatAnotherStandbyHasReplaced() throws IOException {
     try (RawConnection active = openActiveSocket("reordered", "ada:600000")) {
       refreshOnStandby("reordered", SOCKET_ID, "ada:800000", 2);
-      waitUntilObjectSeesToken(active, "ada:800000");
 
       refreshOnStandby("reordered", SOCKET_ID, "ada:700000", 1);
 
@@ -213,7 +216,38 @@ final class AccessTest {
     }
   }
 
-  /** Checks run in order, so a refused Refresh closes the socket before a later token applies. */
+  @Test
+  void appliesAnUnnumberedRefreshOfAStandbyToNoOtherSocket() throws IOException {
+    try (RawConnection active = openActiveSocket("unnumbered", "ada:800000")) {
+      refreshOnStandby("unnumbered", SOCKET_ID, "ada:700000", 0);
+
+      assertKeepsTokenAndChecksNextRefresh(active, "unnumbered", "ada:800000");
+    }
+  }
+
+  @Test
+  void runsTheFirstCallOfAnActivatedStandbyWithItsLastToken() throws IOException {
+    try (RawConnection standby = RawConnection.openWebSocket(node, TARGET, RawConnection.FRAMED)) {
+      standby.writeFrames(createHello("activated", SOCKET_ID, "ada:600000", true));
+      standby.readFrame(ServerFrame.Ready.class);
+      standby.writeFrames(new ClientFrame.Activate(0));
+      standby.readFrame(ServerFrame.Welcome.class);
+
+      standby.writeFrames(
+          new ClientFrame.Refresh("ada:700000", 1),
+          new ClientFrame.Refresh("ada:800000", 2),
+          new ClientFrame.Query(1, new byte[0]));
+
+      assertThat(standby.readFrame(ServerFrame.Answer.class).reply())
+          .asString()
+          .contains("ada:800000");
+    }
+  }
+
+  /**
+   * {@code active} must have made no call, so that its Query waits for any running check. Checks
+   * run in order, so a refused Refresh closes the socket before a later token applies.
+   */
   private void assertKeepsTokenAndChecksNextRefresh(
       RawConnection active, String clientId, String token) throws IOException {
     active.writeFrames(new ClientFrame.Query(1, new byte[0]));

@@ -1,0 +1,17 @@
+# After a Move, writes ran with claims that a Refresh had replaced
+
+**Found by** an independent test of the clients, by a model.
+
+**Symptom.** A client refreshed from editor to viewer during a Move. Its next writes had the roles viewer, editor and viewer.
+
+**Cause.** The Activate gives the connection the principal of the standby's Hello. The Java library [repeated the Refresh](java-refresh-lost-in-move.md),
+but the node forwarded the following Sends while the access rule ran. The TypeScript library did not repeat it.
+
+**Fix.** A socket's first Send or Query waits until the Refreshes before it are checked. The TypeScript library sends the replaced socket's
+token on an open standby, after a Move or a hedge, if that token is the newer one.
+
+**Cost.** That call, and the frames behind it, wait for the access rule. Until the rule returns, the connection itself has the principal of
+the Hello. Earlier nodes do not wait.
+
+**Tests.** `AccessTest.runsTheFirstCallOfAnActivatedStandbyWithItsLastToken`; `connection-move.test.ts`, "repeats on the new socket a Refresh
+that followed its Hello".
