@@ -4,5 +4,7 @@
 - **Symptom.** For up to a third of a lease, a deletion kept no inbox. A backup or export read format 4 in `cluster.json`, and took that tombstone for one without messages.
 - **Cause.** Nodes poll the enabled format.
 - **Fix.** A node that knows only a lower format reads `cluster.json` before it builds a tombstone.
-- **Cost.** One GET for each deletion before format 4. A deletion that is in progress when the format is enabled may still keep nothing.
+- **Cost.** One GET for each deletion before format 4.
+- **Open.** A deletion that is in progress when the format is enabled may still keep nothing. No fix was tried.
 - **Tests.** `RepeatAfterDeletionTest.keepsTheInboxInATombstoneBeforeTheNodesHavePolledTheEnabledFormat`.
+  `keepsTheInboxIfTheFormatIsEnabledDuringTheDeletion` is expected to fail.

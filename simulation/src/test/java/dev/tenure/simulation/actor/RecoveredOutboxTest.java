@@ -5,6 +5,7 @@ import static dev.tenure.simulation.actor.ObjectFleet.SECOND;
 import static dev.tenure.simulation.actor.ObjectFleet.toBytes;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tenure.api.ObjectId;
 import dev.tenure.api.Position;
 import dev.tenure.core.cluster.ClusterIdentity;
 import dev.tenure.core.model.ObjectKey;
@@ -19,14 +20,16 @@ import dev.tenure.core.storage.state.AppliedWork;
 import dev.tenure.core.storage.state.Operation;
 import dev.tenure.core.storage.state.OperationBatch;
 import dev.tenure.simulation.port.BucketStore;
+import dev.tenure.testing.ExpectedFailure;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** An earlier outbox returns after another object of the same name has sent messages. */
+/** An import or a recovery returns an earlier outbox. */
 class RecoveredOutboxTest {
   private final ObjectFleet objects = ObjectFleet.start(ScriptedObject::new);
   private final BucketStore bucket = objects.fleet.getBucket();
@@ -36,15 +39,8 @@ class RecoveredOutboxTest {
   void appliesOnlyTheMessageThatItsTargetLacks(boolean isRecovery) {
     long epoch = sendAndDelete("append log a").epoch();
     sendAndDelete("append log b");
-    var outbox =
-        List.of(createMessage(epoch, 1, "append log a"), createMessage(epoch, 2, "append log c"));
-    objects.importObject(
-        new ObjectImporter.Source(
-            FIRST,
-            1,
-            Position.START,
-            List.of(new OperationBatch(ObjectImporter.PRINCIPAL, outbox)),
-            AppliedWork.NONE));
+    importObject(
+        FIRST, createMessage(epoch, 1, "append log a"), createMessage(epoch, 2, "append log c"));
     if (isRecovery) {
       storeRecoveredClaim();
     }
@@ -53,6 +49,75 @@ class RecoveredOutboxTest {
     objects.runFor(Duration.ofSeconds(5));
 
     assertThat(objects.get(SECOND, "get").body()).isEqualTo("log=abcd");
+  }
+
+  @Test
+  void appliesAMessageThatPrecedes32InboxRanges() {
+    checkMessageBeforeRanges(32);
+  }
+
+  @Test
+  @ExpectedFailure(message = "the target of the old message")
+  void appliesAMessageThatPrecedes33InboxRanges() {
+    checkMessageBeforeRanges(33);
+  }
+
+  @Test
+  void deliversToATargetThatTheFirstImportRefused() {
+    checkRefusedTarget(false);
+  }
+
+  @Test
+  @ExpectedFailure(message = "the target after its import")
+  void deliversToATargetThatTheFirstImportRefusedAfterAClientHasOpenedTheSender() {
+    checkRefusedTarget(true);
+  }
+
+  private void checkMessageBeforeRanges(int rangeCount) {
+    long epoch = sendAndDelete("append log a").epoch();
+    for (int index = 0; index < rangeCount; index++) {
+      sendAndDelete("append log b");
+    }
+    String earlier = "log=a" + "b".repeat(rangeCount);
+    assertThat(objects.get(SECOND, "get").body()).isEqualTo(earlier);
+
+    importObject(FIRST, createMessage(epoch, 2, "append log c"));
+    openSender();
+
+    assertThat(objects.get(SECOND, "get").body())
+        .as("the target of the old message")
+        .isEqualTo(earlier + "c");
+  }
+
+  private void checkRefusedTarget(boolean opensSenderEarly) {
+    var imported = new Operation.Put("log", toBytes("a"));
+    objects.post(SECOND, "put other 1");
+    importObject(FIRST, createMessage(1, 1, "append log b"));
+    importObject(SECOND, imported);
+    assertThat(objects.get(SECOND, "get").body()).isEqualTo("other=1");
+    if (opensSenderEarly) {
+      openSender();
+    }
+
+    objects.executeCommand(SECOND, new ObjectCommand.Delete());
+    importObject(SECOND, imported);
+    openSender();
+
+    assertThat(objects.get(SECOND, "get").body())
+        .startsWith("log=a")
+        .as("the target after its import")
+        .isEqualTo("log=ab");
+  }
+
+  private void openSender() {
+    objects.get(FIRST, "get");
+    objects.runFor(Duration.ofSeconds(5));
+  }
+
+  private void importObject(ObjectId id, Operation... operations) {
+    var batch = new OperationBatch(ObjectImporter.PRINCIPAL, List.of(operations));
+    objects.importObject(
+        new ObjectImporter.Source(id, 1, Position.START, List.of(batch), AppliedWork.NONE));
   }
 
   private Position sendAndDelete(String payload) {

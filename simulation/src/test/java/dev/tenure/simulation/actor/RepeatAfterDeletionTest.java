@@ -13,6 +13,7 @@ import dev.tenure.api.Request;
 import dev.tenure.api.Response;
 import dev.tenure.core.bucket.Json;
 import dev.tenure.core.cluster.ClusterIdentity;
+import dev.tenure.core.model.ObjectKey;
 import dev.tenure.core.object.activation.ObjectCommand;
 import dev.tenure.core.storage.history.Head;
 import dev.tenure.core.storage.history.HistoryKeys;
@@ -197,6 +198,28 @@ class RepeatAfterDeletionTest {
     fleet.executeCommand(FIRST, new ObjectCommand.Delete());
 
     assertThat(fleet.readHead(FIRST).claim().appliedWork().getInboxEntries()).hasSize(1);
+  }
+
+  @Test
+  @ExpectedFailure(message = "the inbox of the tombstone")
+  void keepsTheInboxIfTheFormatIsEnabledDuringTheDeletion() {
+    BucketStore bucket = fleet.fleet.getBucket();
+    byte[] enabled = bucket.getBody(ClusterIdentity.KEY);
+    restartWithoutAppliedWork();
+    fleet.post(SECOND, "send first put a 1");
+    fleet.runFor(Duration.ofSeconds(1));
+    fleet.setUnavailablePrefix(HistoryKeys.getHeadKey(ObjectKey.of(FIRST)));
+    fleet.submit(FIRST, "POST", "delete-object", null, null);
+    fleet.runFor(Duration.ofSeconds(2));
+    assertThat(fleet.getEventCount("object_deleted")).isZero();
+
+    bucket.put(ClusterIdentity.KEY, bucket.getEtag(ClusterIdentity.KEY), enabled);
+    fleet.setUnavailablePrefix(null);
+    fleet.waitUntil("the object is deleted", () -> fleet.getEventCount("object_deleted") == 1);
+
+    assertThat(fleet.readHead(FIRST).claim().appliedWork().getInboxEntries())
+        .as("the inbox of the tombstone")
+        .hasSize(1);
   }
 
   @Test
