@@ -14,7 +14,6 @@ import dev.tenure.core.cluster.ClusterIdentity;
 import dev.tenure.core.model.ObjectKey;
 import dev.tenure.core.object.model.PurgeMarks;
 import dev.tenure.core.storage.history.BlobId;
-import dev.tenure.core.storage.history.CreationMark;
 import dev.tenure.core.storage.history.Head;
 import dev.tenure.core.storage.history.HeadWitness;
 import dev.tenure.core.storage.history.History;
@@ -61,13 +60,11 @@ final class ObjectRecovery {
   private final BucketSession source;
   private final BucketSession target;
   private final ClusterIdentity cluster;
-  private final CreationMark mark;
   private final ObjectKey key;
   private final RecoveryTarget recoveryTarget;
   private final HistoryConfig config = HistoryConfig.createDefault();
   private long baseRevision;
   private boolean isAlreadyRecovered;
-  private boolean isDeletedSince;
   private Set<ObjectId> messageTargets = Set.of();
   private StoredHead existing = StoredHead.ABSENT;
   private @Nullable Head newHead;
@@ -77,14 +74,12 @@ final class ObjectRecovery {
       StoredGeneration generation,
       BucketSession target,
       ClusterIdentity cluster,
-      CreationMark mark,
       ObjectKey key) {
     this.generation = generation;
     this.staging = new HistoryStaging(generation.getSession());
     this.source = staging.getSession();
     this.target = target;
     this.cluster = cluster;
-    this.mark = mark;
     this.key = key;
     this.recoveryTarget = new RecoveryTarget(target, key);
   }
@@ -125,9 +120,9 @@ final class ObjectRecovery {
     }
   }
 
-  /** Whether an earlier run has recovered the object, and it was deleted afterwards. */
-  boolean isDeletedSince() {
-    return isDeletedSince;
+  /** Whether an earlier run has recovered the object, and it has not run since. */
+  boolean isAlreadyRecovered() {
+    return isAlreadyRecovered;
   }
 
   /** Creates the object, unless an earlier run has. */
@@ -204,15 +199,6 @@ final class ObjectRecovery {
   private void checkTarget(Head backedUp, LoggedWrites loggedWrites, LostHeadOwners owners) {
     existing = recoveryTarget.readHead(loggedWrites);
     Head head = existing.head();
-    if (mark.isMarked(head)) {
-      isDeletedSince = head.claim().deletedEpoch() > backedUp.claim().deletedEpoch();
-      isAlreadyRecovered =
-          isDeletedSince
-              || new History(key, head.manifest()).isKnownToContain(backedUp.getLastPosition());
-      if (isAlreadyRecovered && !wasRecovered(head, backedUp)) {
-        return;
-      }
-    }
     if (existing.etag() != null && head.equals(Head.ABSENT)) {
       owners.checkDamagedHead(target.readWitness(key));
     } else {
@@ -278,11 +264,10 @@ final class ObjectRecovery {
     long firstEpoch =
         Math.max(
             generation.computeUnusedEpoch(target), Math.max(lastEpoch + 1, cluster.firstEpoch()));
-    Head recovered =
+    newHead =
         createBase(backedUp, Manifest.EMPTY)
             .advance(copyHistory(backedUp, state), state.getSchemaVersion())
             .forkInto(cluster.clusterId(), firstEpoch);
-    newHead = mark.markHead(recovered, System.currentTimeMillis());
   }
 
   /** A restore of the whole cluster leaves the same head as a recovery, however long ago. */

@@ -1,6 +1,5 @@
 package dev.tenure.cli.backup;
 
-import static java.util.Objects.requireNonNull;
 
 import dev.tenure.api.ObjectId;
 import dev.tenure.cli.common.BucketSession;
@@ -10,7 +9,6 @@ import dev.tenure.cli.scan.LoggedWrites;
 import dev.tenure.cli.scan.LostHeadOwners;
 import dev.tenure.cli.scan.ObjectScan;
 import dev.tenure.cli.scan.PendingWakeUps;
-import dev.tenure.cli.scan.ResumeMarker;
 import dev.tenure.cli.scan.Workers;
 import dev.tenure.core.cluster.ClusterIdentity;
 import dev.tenure.core.model.ObjectKey;
@@ -44,7 +42,6 @@ final class RecoveryBatch {
   private final ClusterIdentity cluster;
   private final ObjectScan scan;
   private final Map<RecoveredObject, ObjectRecovery> recoveries = new LinkedHashMap<>();
-  private @Nullable ResumeMarker marker;
 
   RecoveryBatch(BucketSession target, ClusterIdentity cluster, ObjectScan scan) {
     this.target = target;
@@ -59,11 +56,6 @@ final class RecoveryBatch {
       @Nullable Long number,
       List<ObjectId> ids) {
     var pendingIds = new LinkedHashSet<>(ids);
-    List<String> keys =
-        pendingIds.stream().map(id -> ObjectKey.of(id).toString()).sorted().toList();
-    marker =
-        new ResumeMarker(
-            target, "restore-backup %s %s %s".formatted(descriptor.clusterId(), number, keys));
     Iterator<Generation> candidates =
         (number == null
                 ? descriptor.generations().reversed()
@@ -84,14 +76,9 @@ final class RecoveryBatch {
   List<RecoveredObject> recoverObjects() {
     var owners = new LostHeadOwners(target);
     var loggedWrites = new LoggedWrites(target, ConsistentCut.LOG_TIMEOUT_MILLIS);
-    if (!runPhase(recovery -> recovery.checkRecovery(loggedWrites, owners))
-        || !runPhase(ObjectRecovery::uploadHistory)) {
-      return List.of();
-    }
-    removeDeletedObjects();
-    if (!recoveries.isEmpty()) {
-      requireNonNull(marker).createKey();
-    }
+    boolean canWriteHeads =
+        runPhase(recovery -> recovery.checkRecovery(loggedWrites, owners))
+            && runPhase(ObjectRecovery::uploadHistory);
     Set<RecoveredObject> created = ConcurrentHashMap.newKeySet();
     Workers.runAll(
         recoveries.entrySet(),
@@ -99,25 +86,17 @@ final class RecoveryBatch {
             scan.runChecked(
                 entry.getKey().object(),
                 () -> {
-                  entry.getValue().writeHead();
-                  created.add(entry.getKey());
+                  if (canWriteHeads || entry.getValue().isAlreadyRecovered()) {
+                    entry.getValue().writeHead();
+                    created.add(entry.getKey());
+                  }
                 }));
+    if (created.isEmpty()) {
+      return List.of();
+    }
     writeWakeUps(created);
     recoverSalvage(created);
-    if (scan.getErrorCount() == 0) {
-      requireNonNull(marker).deleteKey();
-    }
     return recoveries.keySet().stream().filter(created::contains).toList();
-  }
-
-  private void removeDeletedObjects() {
-    recoveries.forEach(
-        (object, recovery) -> {
-          if (recovery.isDeletedSince()) {
-            scan.printWarning(object.object(), ResumeMarker.DELETION_WARNING);
-          }
-        });
-    recoveries.values().removeIf(ObjectRecovery::isDeletedSince);
   }
 
   private void recoverSalvage(Set<RecoveredObject> created) {
@@ -165,7 +144,7 @@ final class RecoveryBatch {
     }
     var recovery =
         new ObjectRecovery(
-            stored, target, cluster, requireNonNull(marker).getMark(), ObjectKey.of(id));
+            stored, target, cluster, ObjectKey.of(id));
     if (recovery.hasPendingDeletion()) {
       return false;
     }

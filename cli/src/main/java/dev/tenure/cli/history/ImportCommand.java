@@ -11,14 +11,12 @@ import dev.tenure.cli.scan.MemoryBudget;
 import dev.tenure.cli.scan.ObjectScan;
 import dev.tenure.cli.scan.PendingWakeUps;
 import dev.tenure.cli.scan.Progress;
-import dev.tenure.cli.scan.ResumeMarker;
 import dev.tenure.cli.scan.WakeUps;
 import dev.tenure.cli.scan.Workers;
 import dev.tenure.core.bucket.Json;
 import dev.tenure.core.cluster.ClusterIdentity;
 import dev.tenure.core.model.ObjectKey;
 import dev.tenure.core.object.model.PurgeMarks;
-import dev.tenure.core.storage.history.CreationMark;
 import dev.tenure.core.storage.history.Head;
 import dev.tenure.core.storage.history.HeadWitness;
 import dev.tenure.core.storage.history.HistoryConfig;
@@ -32,7 +30,6 @@ import dev.tenure.node.s3.BucketOptions;
 import dev.tenure.wire.FormatVersion;
 import dev.tenure.wire.SupportedVersions;
 import java.io.IOException;
-import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -41,8 +38,6 @@ import java.util.concurrent.Callable;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
 import java.util.function.Predicate;
-import java.util.zip.CRC32C;
-import java.util.zip.CheckedInputStream;
 import org.agrona.collections.LongHashSet;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -58,7 +53,6 @@ public final class ImportCommand implements Callable<Integer> {
   private record Report(
       long created,
       long alreadyImported,
-      long deletedSince,
       long failed,
       List<ObjectScan.ObjectError> errors) {}
 
@@ -71,7 +65,6 @@ public final class ImportCommand implements Callable<Integer> {
   private final PendingWakeUps wakeUps = new PendingWakeUps();
   private final AtomicLong createdCount = new AtomicLong();
   private final AtomicLong skippedCount = new AtomicLong();
-  private final AtomicLong deletedCount = new AtomicLong();
 
   @Override
   public Integer call() throws IOException {
@@ -83,36 +76,14 @@ public final class ImportCommand implements Callable<Integer> {
       session.checkWritable();
       long objectCount = checkFile(path, readEnabledFormat(session));
       var scan = new ObjectScan(session, output.getErr());
-      var marker = new ResumeMarker(session, "import " + computeFingerprint(path));
-      marker.createKey();
-      importFile(path, objectCount, session, marker.getMark(), scan);
+      importFile(path, objectCount, session, scan);
       wakeUps.writeEntries(session, scan);
       output.print(
           new Report(
-              createdCount.get(),
-              skippedCount.get(),
-              deletedCount.get(),
-              scan.getErrorCount(),
-              scan.getErrors()),
-          "%s objects created, %s already imported, %d failed%s"
-              .formatted(
-                  createdCount,
-                  skippedCount,
-                  scan.getErrorCount(),
-                  deletedCount.get() == 0
-                      ? ""
-                      : ", " + deletedCount + " deleted since an earlier run"));
-      if (scan.getErrorCount() == 0) {
-        marker.deleteKey();
-      }
+              createdCount.get(), skippedCount.get(), scan.getErrorCount(), scan.getErrors()),
+          "%s objects created, %s already imported, %d failed"
+              .formatted(createdCount, skippedCount, scan.getErrorCount()));
       return scan.getExitCode();
-    }
-  }
-
-  private static String computeFingerprint(Path path) throws IOException {
-    try (var input = new CheckedInputStream(Files.newInputStream(path), new CRC32C())) {
-      long byteCount = input.transferTo(OutputStream.nullOutputStream());
-      return byteCount + " " + input.getChecksum().getValue();
     }
   }
 
@@ -148,13 +119,13 @@ public final class ImportCommand implements Callable<Integer> {
   }
 
   private void importFile(
-      Path path, long objectCount, BucketSession session, CreationMark mark, ObjectScan scan)
+      Path path, long objectCount, BucketSession session, ObjectScan scan)
       throws IOException {
     // Before the first node has started, the prefix has no identity.
     ClusterIdentity cluster =
         session.readClusterIdentity().orElseGet(() -> new ClusterIdentity(new UUID(0, 0), 1));
     var importer =
-        new ObjectImporter(session.getStore(), HistoryConfig.createDefault(), cluster, mark);
+        new ObjectImporter(session.getStore(), HistoryConfig.createDefault(), cluster);
     var owners = new LostHeadOwners(session);
     var loggedWrites = new LoggedWrites(session, ConsistentCut.LOG_TIMEOUT_MILLIS);
     var salvage = new SalvageStore(session.getStore());
@@ -224,10 +195,6 @@ public final class ImportCommand implements Callable<Integer> {
         WakeUps.findEntry(source)
             .ifPresent(
                 entry -> wakeUps.addObject(source.id(), entry, WakeUps.findMessageTargets(source)));
-      }
-      case DELETED -> {
-        deletedCount.incrementAndGet();
-        scan.printWarning(source.id().toString(), ResumeMarker.DELETION_WARNING);
       }
       case CONFLICT ->
           reportFailure(source, "exists with other content; delete it first to replace it", scan);

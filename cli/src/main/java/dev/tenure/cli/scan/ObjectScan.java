@@ -94,10 +94,6 @@ public final class ObjectScan {
     errorOutput.println(Output.escape(object + ": " + message));
   }
 
-  public synchronized void printWarning(String object, String message) {
-    errorOutput.println(Output.escape("warning: " + object + " " + message));
-  }
-
   public synchronized long getErrorCount() {
     return errorCount;
   }

@@ -103,10 +103,8 @@ public final class ObjectImporter {
 
   public enum Outcome {
     CREATED,
-    /** The object's history starts with an import of the same content, or did before a purge. */
+    /** The object's history starts with an import of the same content. */
     ALREADY_IMPORTED,
-    /** An earlier run has created the object, and it was deleted since. */
-    DELETED,
     /** The object has an owner or other writes, and was left alone. */
     CONFLICT
   }
@@ -114,7 +112,6 @@ public final class ObjectImporter {
   private final HistoryStore store;
   private final HistoryConfig config;
   private final ClusterIdentity cluster;
-  private final CreationMark mark;
 
   /**
    * A new object costs one PUT if its head is not read first, and an existing one costs one GET if
@@ -123,15 +120,9 @@ public final class ObjectImporter {
   private boolean expectsExistingObject;
 
   public ObjectImporter(HistoryStore store, HistoryConfig config, ClusterIdentity cluster) {
-    this(store, config, cluster, CreationMark.NONE);
-  }
-
-  public ObjectImporter(
-      HistoryStore store, HistoryConfig config, ClusterIdentity cluster, CreationMark mark) {
     this.store = store;
     this.config = config;
     this.cluster = cluster;
-    this.mark = mark;
   }
 
   public void importObject(Source source, Consumer<HistoryResult<Outcome>> callback) {
@@ -148,9 +139,7 @@ public final class ObjectImporter {
     Head head = stored.head();
     expectsExistingObject = stored.etag() != null;
     if (head.getLastPosition().sequence() > 0) {
-      compareFirstRecords(source, new History(key, head.manifest()), mark.isMarked(head), callback);
-    } else if (mark.isMarked(head)) {
-      callback.accept(new Success<>(Outcome.DELETED));
+      compareFirstRecords(source, new History(key, head.manifest()), callback);
     } else if (head.owner() != null) {
       callback.accept(new Success<>(Outcome.CONFLICT));
     } else {
@@ -182,8 +171,11 @@ public final class ObjectImporter {
         };
     Consumer<Manifest> writeHead =
         manifest -> {
+          // The time exceeds the revisions of a head that the bucket has lost, without a listing,
+          // so that a deletion erases the blobs of that head too (R18).
           Head next =
-              mark.markHead(head.advance(manifest, source.schemaVersion()), nowMillis)
+              head.advance(manifest, source.schemaVersion())
+                  .advancePast(nowMillis)
                   .withNewEpoch(source.id(), null, first.epoch());
           store.writeHead(key, stored, next, onResult);
         };
@@ -222,9 +214,9 @@ public final class ObjectImporter {
   }
 
   private void compareFirstRecords(
-      Source source, History history, boolean isMarked, Consumer<HistoryResult<Outcome>> callback) {
+      Source source, History history, Consumer<HistoryResult<Outcome>> callback) {
     if (history.manifest().cut() != null && !history.manifest().startsAtImport()) {
-      callback.accept(new Success<>(isMarked ? Outcome.ALREADY_IMPORTED : Outcome.CONFLICT));
+      callback.accept(new Success<>(Outcome.CONFLICT));
       return;
     }
     long tableBytes =
@@ -237,10 +229,10 @@ public final class ObjectImporter {
             maxBytes,
             chain(
                 callback,
-                records -> store.compute(() -> compare(source, records, isMarked), callback)));
+                records -> store.compute(() -> compare(source, records), callback)));
   }
 
-  private static Outcome compare(Source source, List<WriteRecord> records, boolean isMarked) {
+  private static Outcome compare(Source source, List<WriteRecord> records) {
     WriteRecord first = records.getFirst();
     var batches = new ArrayList<>(source.batches());
     // The previous release imports the epoch table of an export as a record.
@@ -263,12 +255,7 @@ public final class ObjectImporter {
                 .allMatch(
                     index ->
                         Arrays.equals(expected.get(index).encode(), records.get(index).encode()));
-    if (isEqual) {
-      return Outcome.ALREADY_IMPORTED;
-    }
-    boolean isOtherImport =
-        records.stream().anyMatch(record -> record.principal().equals(PRINCIPAL));
-    return isMarked && !isOtherImport ? Outcome.DELETED : Outcome.CONFLICT;
+    return isEqual ? Outcome.ALREADY_IMPORTED : Outcome.CONFLICT;
   }
 
   private static List<WriteRecord> createRecords(Source source, Position first, long timeMillis) {
