@@ -66,7 +66,7 @@ final class RepeatedMessages {
                         ObjectKey.of(delivery.target()),
                         AppliedWork.computeInboxFingerprint(inboxKey),
                         delivery.order(),
-                        delivery.isSalvaged()));
+                        delivery.mayFollowLaterMessages(object.head().claim())));
               }
             });
     if (!messages.isEmpty()) {

@@ -149,6 +149,20 @@ class ResumedCreationTest extends MessageFixtureTest {
     assertThat(result.output()).contains("\"target\":\"board/target\"");
   }
 
+  @Test
+  void exportsARecoveredMessageThatItsDeletedTargetHasNotApplied() {
+    checkSuccess(runBackup());
+    eraseObject(SENDER, "delete");
+    deliverMessage(SENDER, 1, TARGET, 1);
+    List.of(SENDER, TARGET).forEach(id -> eraseObject(id, "delete"));
+    checkSuccess(runRestore("test", "board/sender"));
+
+    Result result = run("export");
+
+    checkSuccess(result);
+    assertThat(result.output()).contains("\"target\":\"board/target\"");
+  }
+
   @ParameterizedTest
   @ValueSource(strings = {"none", "purge", "delete", "reuse"})
   void resumedRecoveryStartsTheOthersAfterOneObjectHasRun(String change) {

@@ -2,6 +2,7 @@ package dev.tenure.core.object.model;
 
 import dev.tenure.api.ObjectId;
 import dev.tenure.api.Position;
+import dev.tenure.core.storage.history.Claim;
 import dev.tenure.core.storage.state.Operation;
 import dev.tenure.wire.ByteReader;
 import dev.tenure.wire.ByteWriter;
@@ -29,7 +30,13 @@ public sealed interface OutboxEntry {
    */
   record Delivery(
       long id, ObjectId target, UUID clusterId, Position order, byte[] payload, boolean isSalvaged)
-      implements OutboxEntry {}
+      implements OutboxEntry {
+    /** Like salvage, a recovery or an import can return a message behind later ones of the name. */
+    public boolean mayFollowLaterMessages(Claim sender) {
+      return isSalvaged
+          || order.epoch() <= Math.max(sender.getLastLostEpoch(), sender.deletedEpoch());
+    }
+  }
 
   /**
    * Work for the type's task runner.

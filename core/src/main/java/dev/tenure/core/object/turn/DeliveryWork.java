@@ -38,16 +38,13 @@ public record DeliveryWork(
   public static Invocation.Call createCall(OwnedObject sender, List<OutboxEntry.Delivery> batch) {
     var writer = new ByteWriter().writeString(sender.getId().toString());
     writer.writeVarint(EpochWork.getLastSalvageableEpoch(sender));
-    // Like salvage, a recovery or an import can return a message behind later ones of the name.
-    long replacedEpoch =
-        Math.max(EpochWork.getLastLostEpoch(sender), sender.getClaim().deletedEpoch());
     batch.forEach(
         delivery ->
             writer
                 .writeUuid(delivery.clusterId())
                 .writePosition(delivery.order())
                 .writeBytes(delivery.payload())
-                .writeBoolean(delivery.isSalvaged() || delivery.order().epoch() <= replacedEpoch));
+                .writeBoolean(delivery.mayFollowLaterMessages(sender.getClaim())));
     return new Invocation.Call(OPERATION, writer.toByteArray(), true);
   }
 

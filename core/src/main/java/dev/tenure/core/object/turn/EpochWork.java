@@ -1,9 +1,7 @@
 package dev.tenure.core.object.turn;
 
 import dev.tenure.core.object.activation.OwnedObject;
-import dev.tenure.core.storage.history.LossEntry;
 import dev.tenure.core.storage.history.Takeovers;
-import java.util.List;
 
 /**
  * Gives the current epoch a record after a loss, so that every later answer has a position in that
@@ -15,13 +13,7 @@ public record EpochWork() implements Work.WithoutHandler {
 
   /** Whether the history ends in an epoch that a declared loss has ended. */
   public static boolean isNeeded(OwnedObject owned) {
-    return getLastLostEpoch(owned) >= Math.max(1, owned.getLastPosition().epoch());
-  }
-
-  /** Returns the last epoch that a declared loss has ended, or 0. */
-  static long getLastLostEpoch(OwnedObject owned) {
-    List<LossEntry> losses = owned.getClaim().losses();
-    return losses.isEmpty() ? 0 : losses.getLast().epoch();
+    return owned.getClaim().getLastLostEpoch() >= Math.max(1, owned.getLastPosition().epoch());
   }
 
   /**
@@ -34,7 +26,7 @@ public record EpochWork() implements Work.WithoutHandler {
         takeovers.count() == 0
             ? 0
             : Math.min(takeovers.lastMillis() + MAX_CLOCK_SKEW_MILLIS, owned.getEpoch() - 1);
-    return Math.max(getLastLostEpoch(owned), takenOverEpoch);
+    return Math.max(owned.getClaim().getLastLostEpoch(), takenOverEpoch);
   }
 
   @Override

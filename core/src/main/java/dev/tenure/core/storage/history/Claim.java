@@ -103,6 +103,11 @@ public record Claim(
             .anyMatch(loss -> loss.covers(position) || loss.coversEpoch(position.epoch()));
   }
 
+  /** Returns the last epoch that a declared loss has ended, or 0. */
+  public long getLastLostEpoch() {
+    return losses.isEmpty() ? 0 : losses.getLast().epoch();
+  }
+
   Claim raiseEpoch(@Nullable IncarnationId newOwner, long minEpoch) {
     long newEpoch = Math.max(epoch + 1, minEpoch);
     return new Claim(

@@ -1,0 +1,9 @@
+# An export omitted a recovered message
+
+- **Found by** an independent test of the backup commands, by a model.
+- **Symptom.** A recovered sender had a pending message for a deleted target, which had applied only a later message of that name. `export` exited with 0 and omitted the entry, although the cluster went on to apply it.
+- **Cause.** Only a delivery treated the messages of deleted or lost epochs like salvaged ones.
+- **Fix.** `RepeatedMessages` and the delivery share `mayFollowLaterMessages`.
+- **Cost.** None.
+- **Open.** By reading, the check of a cut (`MessageState`) still counts such a message as applied once a later one is.
+- **Tests.** `ResumedCreationTest.exportsARecoveredMessageThatItsDeletedTargetHasNotApplied`.
