@@ -2,9 +2,8 @@
 
 - **Found by** an independent test of the backup commands, by a model.
 - **Symptom.** `restore-backup A B` was interrupted between its wake-up entries. The rerun refused the object that had started, so the alarm of the other never fired.
-- **Cause.** The command recognized its own head only without an owner and without later writes.
-- **Fix.** It uses the [marker of an import](resumed-import-repeated-alarms.md).
-- **Cost.** A GET, a PUT and a DELETE for each run.
-- **Open.** A rerun with other objects or another `--generation` has another marker, and creates the deleted objects again. No fix was tried.
-- **Tests.** `ResumedCreationTest.resumedRecoveryStartsTheOthersAfterOneObjectHasRun`.
-  `ChangedRerunTest.recoveryFromAnotherGenerationKeepsADeletion` is expected to fail.
+- **Cause.** The command recognizes its own head only without an owner and without later writes, and one refusal ended the run.
+- **Fix.** Despite a refusal, it starts the objects that are already recovered, unless their outbox leads to one that is not.
+- **Cost.** None.
+- **Open.** The rerun still exits with 1 for the object that has run, and recovers a deleted one again. An attempt with a marker [was undone](resume-marker-skipped-objects.md).
+- **Tests.** `ResumedCreationTest.resumedRecoveryStarts*`. `resumedRecoveryAcceptsAnObjectThatHasRun` and `resumedRecoveryKeepsTheDeletionOfARecoveredObject` are expected to fail.
