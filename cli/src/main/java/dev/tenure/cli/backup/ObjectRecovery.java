@@ -71,10 +71,7 @@ final class ObjectRecovery {
   private Optional<WakeUpEntry> wakeUp = Optional.empty();
 
   ObjectRecovery(
-      StoredGeneration generation,
-      BucketSession target,
-      ClusterIdentity cluster,
-      ObjectKey key) {
+      StoredGeneration generation, BucketSession target, ClusterIdentity cluster, ObjectKey key) {
     this.generation = generation;
     this.staging = new HistoryStaging(generation.getSession());
     this.source = staging.getSession();

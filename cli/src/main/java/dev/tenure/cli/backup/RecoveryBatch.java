@@ -1,6 +1,5 @@
 package dev.tenure.cli.backup;
 
-
 import dev.tenure.api.ObjectId;
 import dev.tenure.cli.common.BucketSession;
 import dev.tenure.cli.common.Output;
@@ -142,9 +141,7 @@ final class RecoveryBatch {
     if (item == null || item.position().sequence() == 0) {
       return false;
     }
-    var recovery =
-        new ObjectRecovery(
-            stored, target, cluster, ObjectKey.of(id));
+    var recovery = new ObjectRecovery(stored, target, cluster, ObjectKey.of(id));
     if (recovery.hasPendingDeletion()) {
       return false;
     }

@@ -51,10 +51,7 @@ import picocli.CommandLine.Parameters;
         "Create objects from a JSON Lines file, straight in the bucket. Run it again to resume.")
 public final class ImportCommand implements Callable<Integer> {
   private record Report(
-      long created,
-      long alreadyImported,
-      long failed,
-      List<ObjectScan.ObjectError> errors) {}
+      long created, long alreadyImported, long failed, List<ObjectScan.ObjectError> errors) {}
 
   @Mixin private BucketOptions bucket = new BucketOptions();
   @Mixin private Output output = new Output();
@@ -118,14 +115,12 @@ public final class ImportCommand implements Callable<Integer> {
     return keyHashes.size();
   }
 
-  private void importFile(
-      Path path, long objectCount, BucketSession session, ObjectScan scan)
+  private void importFile(Path path, long objectCount, BucketSession session, ObjectScan scan)
       throws IOException {
     // Before the first node has started, the prefix has no identity.
     ClusterIdentity cluster =
         session.readClusterIdentity().orElseGet(() -> new ClusterIdentity(new UUID(0, 0), 1));
-    var importer =
-        new ObjectImporter(session.getStore(), HistoryConfig.createDefault(), cluster);
+    var importer = new ObjectImporter(session.getStore(), HistoryConfig.createDefault(), cluster);
     var owners = new LostHeadOwners(session);
     var loggedWrites = new LoggedWrites(session, ConsistentCut.LOG_TIMEOUT_MILLIS);
     var salvage = new SalvageStore(session.getStore());

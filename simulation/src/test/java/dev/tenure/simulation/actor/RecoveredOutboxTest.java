@@ -73,6 +73,35 @@ class RecoveredOutboxTest {
     checkRefusedTarget(true);
   }
 
+  @Test
+  void skipsAMessageThatADeletedTargetHasApplied() {
+    checkDeletedTarget(true);
+  }
+
+  @Test
+  @ExpectedFailure(message = "the target after the repeat")
+  void skipsAMessageThatATargetHasAppliedBeforeATombstoneWithoutAppliedWork() {
+    checkDeletedTarget(false);
+  }
+
+  private void checkDeletedTarget(boolean keepsAppliedWork) {
+    long epoch = sendAndDelete("append log a").epoch();
+    objects.executeCommand(SECOND, new ObjectCommand.Delete());
+    objects.runFor(Duration.ofSeconds(5));
+    if (!keepsAppliedWork) {
+      storeHead(SECOND, objects.readHead(SECOND).withAppliedWork(AppliedWork.NONE));
+    }
+    sendAndDelete("append log b");
+
+    importObject(FIRST, createMessage(epoch, 1, "append log a"));
+    openSender();
+
+    assertThat(objects.get(SECOND, "get").body())
+        .startsWith("log=b")
+        .as("the target after the repeat")
+        .isEqualTo("log=b");
+  }
+
   private void checkMessageBeforeRanges(int rangeCount) {
     long epoch = sendAndDelete("append log a").epoch();
     for (int index = 0; index < rangeCount; index++) {
@@ -142,8 +171,12 @@ class RecoveredOutboxTest {
     Head recovered =
         new Head(head.revision(), FIRST, claim, 1, head.manifest())
             .forkInto(new UUID(1, 1), head.epoch() + 1);
-    ObjectKey key = ObjectKey.of(FIRST);
+    storeHead(FIRST, recovered);
+  }
+
+  private void storeHead(ObjectId id, Head head) {
+    ObjectKey key = ObjectKey.of(id);
     String headKey = HistoryKeys.getHeadKey(key);
-    bucket.replaceKeys(headKey, Map.of(headKey, recovered.encode(key, new UUID(1, 1))));
+    bucket.replaceKeys(headKey, Map.of(headKey, head.encode(key, new UUID(1, 1))));
   }
 }

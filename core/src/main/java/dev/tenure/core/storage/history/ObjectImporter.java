@@ -227,9 +227,7 @@ public final class ObjectImporter {
             history,
             history.manifest().getStart().sequence(),
             maxBytes,
-            chain(
-                callback,
-                records -> store.compute(() -> compare(source, records), callback)));
+            chain(callback, records -> store.compute(() -> compare(source, records), callback)));
   }
 
   private static Outcome compare(Source source, List<WriteRecord> records) {
