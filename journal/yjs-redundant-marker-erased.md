@@ -12,6 +12,9 @@ In 80,000 random histories of one author, half of them with undo, no boundary ch
 **Fix up to 4 MB.** A document with a format marker is divided only where a message would merge over 4 MB of stored updates.
 
 **Cost.** [A first sync](yjs-slow-first-sync.md) of such a document must receive up to 4 MB in 30 s, which is 1.1 Mbit/s in place of 140 kbit/s.
+It also needs more memory: by reading, the message of 4 MB is copied several times. In an independent load test, by a model, 30 clients at 400 kB/s
+opened a formatted document of 3.9 MB together, on a heap of 256 MiB. Two runs had 8 and 6 socket closes, the first with `handler_failed`, and none without the fix.
+All clients synced after reconnecting, in 24 to 27 s in place of 13 to 15 s. 40 clients on 512 MiB passed. The fix stays, because erased formatting is worse.
 
 **Not fixed above that.** `y-websocket` cleans up after each message, and a message has at most 4 MiB, so a large document needs boundaries.
 

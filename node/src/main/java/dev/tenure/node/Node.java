@@ -232,7 +232,6 @@ public final class Node implements AdminBackend {
         .addKeyValue("cause", cause)
         .log("Shutting down: handing over objects and closing the log");
     gateway.markNotReady().join();
-    gateway.beginDrain();
     boolean isClean =
         adapters
             .loops()

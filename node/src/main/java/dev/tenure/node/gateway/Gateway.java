@@ -163,11 +163,6 @@ public final class Gateway implements AutoCloseable {
         .completeOnTimeout(true, delayNanos, TimeUnit.NANOSECONDS);
   }
 
-  /** Refuses further {@code tenure.v1} sockets, which the end of the drain would close. */
-  public void beginDrain() {
-    context.isDraining = true;
-  }
-
   public int getPort() {
     return ((InetSocketAddress) listener.localAddress()).getPort();
   }

@@ -46,7 +46,6 @@ final class GatewayContext {
 
   private final AtomicLong channelBytes = new AtomicLong();
   private final long maxChannelBytes;
-  volatile boolean isDraining;
   private final SocketPlacement placement;
   private volatile Supplier<Readiness> readiness = () -> Readiness.WAITING_FOR_BUCKET;
 

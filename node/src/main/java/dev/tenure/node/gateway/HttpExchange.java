@@ -135,9 +135,7 @@ final class HttpExchange {
           ErrorCode.OVERLOADED, "the node has just started and limits new sockets; use another");
     } else {
       var upgrade = new WebSocketUpgrade(connection, request, objectRequest);
-      if (upgrade.isFramed() && context.isDraining) {
-        sendProblem(createNotReadyError(Readiness.LEAVING));
-      } else if (upgrade.isFramed()) {
+      if (upgrade.isFramed()) {
         // A browser can neither set headers nor see a refusal, so the Hello is authorized instead.
         completeUpgrade(upgrade, objectRequest, null);
       } else {

@@ -146,6 +146,11 @@ public final class SimulatedNode {
 
   /** Starts a clean shutdown of a ready node. {@code onStopped} runs only if it completes. */
   public void shutDown(Runnable onStopped) {
+    shutDown(Duration.ofMinutes(2), onStopped);
+  }
+
+  /** Passes {@code timeout} to {@link CoreNode#shutDown}, and does not enforce it. */
+  public void shutDown(Duration timeout, Runnable onStopped) {
     CoreNode core = getCore();
     Runnable exit =
         () -> {
@@ -153,7 +158,7 @@ public final class SimulatedNode {
           onStopped.run();
         };
     SimulatedProcess loop = getLoop();
-    loop.runTask(() -> core.shutDown(Duration.ofMinutes(2), () -> loop.post(0, exit)));
+    loop.runTask(() -> core.shutDown(timeout, () -> loop.post(0, exit)));
   }
 
   /**

@@ -265,6 +265,20 @@ class SocketMoveTest {
   }
 
   @Test
+  void repeatsNoRoundOfMovesThatWouldExceedHalfOfTheShutdownTimeout() {
+    connectUsers(Entry.URL_LIST);
+    LibraryClient client = users.getFirst().client;
+    client.failHandshakes(Duration.ofHours(1));
+    SimulatedNode node = client.getNode();
+
+    // The object's round and the first final round take 4 s. A further one would end after 6 s.
+    node.shutDown(Duration.ofSeconds(12), () -> {});
+    objects.runFor(Duration.ofSeconds(6));
+
+    assertThat(node.isRunning()).isFalse();
+  }
+
+  @Test
   void movesTheRemainingSocketsOfADrainAfterManyTimeouts() {
     for (int index = 0; index < 600; index++) {
       users.add(new User(getId(index), Entry.URL_LIST));

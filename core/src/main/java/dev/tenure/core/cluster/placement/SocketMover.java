@@ -200,7 +200,7 @@ public final class SocketMover {
     context
         .scheduler()
         .schedule(
-            MOVE_TIMEOUT_NANOS + TICK_NANOS * requests.size() / REQUESTS_PER_TICK,
+            computeTimeoutNanos(requests.size()),
             () -> {
               if (group.evacuationCallbacks.remove(onDone)) {
                 timeoutTotal++;
@@ -211,8 +211,8 @@ public final class SocketMover {
 
   /**
    * Moves all sockets that a drain has left: those of other nodes' objects, and those whose moves
-   * have failed or are slow. It asks them again before {@code retryDeadlineNanos}, provided that
-   * some move has shown that the clients know another node.
+   * have failed or are slow. It asks them again in rounds that end before {@code
+   * retryDeadlineNanos}, provided that some move has shown that the clients know another node.
    */
   public void evacuateAll(long retryDeadlineNanos, Runnable onDone) {
     runFinalRound(1, retryDeadlineNanos, onDone);
@@ -225,12 +225,23 @@ public final class SocketMover {
           if (!groups.isEmpty()
               && departedTotal > 0
               && roundNumber < MAX_FINAL_ROUND_COUNT
-              && context.scheduler().getMonotonicNanos() - retryDeadlineNanos < 0) {
+              && computeRoundEndNanos() - retryDeadlineNanos < 0) {
             runFinalRound(roundNumber + 1, retryDeadlineNanos, onDone);
           } else {
             onDone.run();
           }
         });
+  }
+
+  /** The monotonic time at which a round that starts now times out. */
+  private long computeRoundEndNanos() {
+    int socketCount = groups.values().stream().mapToInt(group -> group.movableSockets.size()).sum();
+    return context.scheduler().getMonotonicNanos()
+        + computeTimeoutNanos(requests.size() + socketCount);
+  }
+
+  private static long computeTimeoutNanos(int queuedRequestCount) {
+    return MOVE_TIMEOUT_NANOS + TICK_NANOS * queuedRequestCount / REQUESTS_PER_TICK;
   }
 
   private void evacuateGroups(List<Group> remainingGroups, Runnable onDone) {

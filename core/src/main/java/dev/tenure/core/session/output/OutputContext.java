@@ -18,11 +18,8 @@ public record OutputContext(
   /** A socket without a backlog takes such a frame however little memory there is. */
   private static final int SMALL_FRAME_BYTES = 17 << 10;
 
-  /**
-   * One commit can release this much more, which a socket has had no chance to take: 32 MiB of
-   * changes, and the 64 MiB of messages that a transaction may send.
-   */
-  private static final long MAX_BURST_BYTES = (32 + 64) << 20;
+  /** One commit can release this much more, which a socket has had no chance to take. */
+  private static final long MAX_BURST_BYTES = 32 << 20;
 
   /** Whether a socket that is {@code backlogBytes} behind has to be closed. */
   public boolean isOverLimit(long backlogBytes, boolean isBlocked) {

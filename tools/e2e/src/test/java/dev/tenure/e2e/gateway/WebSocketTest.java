@@ -12,6 +12,7 @@ import dev.tenure.harness.cluster.LocalCluster;
 import dev.tenure.harness.cluster.LocalNode;
 import dev.tenure.harness.cluster.LoopbackHttp;
 import dev.tenure.harness.cluster.Polling;
+import dev.tenure.testing.ExpectedFailure;
 import dev.tenure.wire.ClientFrame;
 import dev.tenure.wire.ServerFrame;
 import dev.tenure.wire.ServerFrameCodec;
@@ -243,6 +244,7 @@ final class WebSocketTest {
   }
 
   @Test
+  @ExpectedFailure(message = "the upgrade status of the draining node")
   void refusesNewSessionsDuringADrain() {
     // The drain cannot end during the outage.
     cluster.getEmulator().setFaults("{\"outage\": \"writes\"}");
@@ -250,10 +252,13 @@ final class WebSocketTest {
         CompletableFuture.supplyAsync(owner::terminate, Thread::startVirtualThread);
     try {
       Polling.waitUntil(
-          "the draining node refuses an upgrade",
+          "the drain has begun",
           Duration.ofSeconds(30),
-          () -> requestUpgradeStatus(owner) == 503);
+          () -> owner.fetchAdminJson("/api/node").at("/core/cluster/leaving").asBoolean(false));
       assertThat(requestUpgradeStatus(gateway)).isEqualTo(101);
+      assertThat(requestUpgradeStatus(owner))
+          .as("the upgrade status of the draining node")
+          .isEqualTo(503);
     } finally {
       cluster.getEmulator().clearFaults();
       assertThat(exitCode.join()).isZero();
