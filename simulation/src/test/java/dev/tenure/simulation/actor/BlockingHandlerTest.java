@@ -14,7 +14,9 @@ import dev.tenure.simulation.fleet.SimulatedNode;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.List;
 import java.util.Queue;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -41,7 +43,9 @@ class BlockingHandlerTest {
     @Override
     public void onAlarm(Alarm alarm) {
       alarmCount++;
-      context.setAlarm(alarm.name(), context.getTime());
+      if (alarm.name().equals("tick")) {
+        context.setAlarm(alarm.name(), context.getTime());
+      }
       fleet.runFor(Duration.ofMillis(25));
     }
 
@@ -49,6 +53,8 @@ class BlockingHandlerTest {
     public Response onRequest(Request request) {
       if (toText(request.body()).equals("get")) {
         blockIfRequested("onRequest");
+      } else if (toText(request.body()).startsWith("alarm job")) {
+        fleet.runFor(Duration.ofMillis(25));
       }
       return super.onRequest(request);
     }
@@ -72,6 +78,21 @@ class BlockingHandlerTest {
       fleet.runFor(Duration.ofMillis(50));
       assertThat(alarmCount).as("the alarms during request %d", index).isBetween(1, 10);
     }
+  }
+
+  @Test
+  void firesAlarmsAsFastAsSlowRequestsSetThem() {
+    owner.getLoop().setSlowTurnRate(1);
+    var pendingAnswers = new ArrayList<List<ObjectFleet.Answer>>();
+    for (int index = 0; index < 400; index++) {
+      pendingAnswers.add(fleet.submit(owner, FIRST, "POST", "alarm job" + index + " 0", null, null));
+      if (pendingAnswers.size() == 16) {
+        List<ObjectFleet.Answer> oldest = pendingAnswers.removeFirst();
+        fleet.waitUntil("the oldest request is answered", () -> !oldest.isEmpty());
+      }
+    }
+
+    assertThat(alarmCount).isGreaterThan(320);
   }
 
   @ParameterizedTest

@@ -14,12 +14,17 @@ import org.jspecify.annotations.Nullable;
  * apply once. After a failure the alarm moves to a later time, and stores an {@link AlarmRetry}.
  *
  * @param remainingCount how many more may fire before other work gets its turn
+ * @param startMillis the time of the chain's first turn, or {@code Long.MAX_VALUE} before it
+ * @param isDeferrable whether queued work goes first if the turn has ended
  */
-public record AlarmWork(int remainingCount) implements Work {
-  public static final AlarmWork FIRST = new AlarmWork(Work.MAX_COUNT_PER_TURN);
+public record AlarmWork(int remainingCount, long startMillis, boolean isDeferrable) implements Work {
+  public static final AlarmWork FIRST = new AlarmWork(Work.MAX_COUNT_PER_TURN, Long.MAX_VALUE, false);
+
+  /** For this long, the alarms that were due at the start of a chain precede queued work. */
+  private static final long MAX_PRIORITY_MILLIS = 5_000;
 
   public boolean followsAnAlarm() {
-    return remainingCount < FIRST.remainingCount;
+    return isDeferrable;
   }
 
   @Override
@@ -36,8 +41,19 @@ public record AlarmWork(int remainingCount) implements Work {
     }
     transaction.commit();
     if (remainingCount > 1) {
-      runtime.getOutput().setFollowUp(new AlarmWork(remainingCount - 1));
+      runtime.getOutput().setFollowUp(createFollowUp(runtime));
     }
+  }
+
+  private AlarmWork createFollowUp(ObjectRuntime runtime) {
+    long nowMillis = runtime.getOutput().getTimeMillis();
+    long chainStartMillis = Math.min(startMillis, nowMillis);
+    var alarms = runtime.getState().scanAlarms();
+    boolean hasPriority =
+        nowMillis - chainStartMillis < MAX_PRIORITY_MILLIS
+            && alarms.hasNext()
+            && alarms.next().timeMillis() <= chainStartMillis;
+    return new AlarmWork(remainingCount - 1, chainStartMillis, !hasPriority);
   }
 
   @Override

@@ -43,7 +43,7 @@ class CrashGuardTest {
         PAYLOAD_HASH);
     checkFingerprint(new OpenWork(null, null, "", 0, 0), "SocketWork$Open", EMPTY_PAYLOAD_HASH);
     checkFingerprint(new SocketWork.Close(null, null), "SocketWork$Close", EMPTY_PAYLOAD_HASH);
-    checkFingerprint(new AlarmWork(1), "AlarmWork", EMPTY_PAYLOAD_HASH);
+    checkFingerprint(AlarmWork.FIRST, "AlarmWork", EMPTY_PAYLOAD_HASH);
   }
 
   /** The other items that run a handler. */
