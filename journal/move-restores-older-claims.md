@@ -8,10 +8,13 @@
 but the node forwarded the following Sends while the access rule ran. The TypeScript library did not repeat it.
 
 **Fix.** A socket's first Send or Query waits until the Refreshes before it are checked. The TypeScript library sends the replaced socket's
-token on an open standby, after a Move or a hedge, if that token is the newer one.
+token on an open standby, after a Move or a hedge, if that token was requested later.
+The order of the provider's answers was tried first; an independent test showed that a delayed answer then replaced a newer token.
+
+**Open.** A TypeScript hedge that becomes the primary before its socket opens keeps its own token. No fix was tried.
 
 **Cost.** That call, and the frames behind it, wait for the access rule. Until the rule returns, the connection itself has the principal of
 the Hello. Earlier nodes do not wait.
 
-**Tests.** `AccessTest.runsTheFirstCallOfAnActivatedStandbyWithItsLastToken`; `connection-move.test.ts`, "repeats on the new socket a Refresh
-that followed its Hello".
+**Tests.** `AccessTest.runsTheFirstCallOfAnActivatedStandbyWithItsLastToken`; `connection-move.test.ts`, "repeats a Refresh on the new
+socket only if requested later".

@@ -80,7 +80,7 @@ export class Attempt {
     }
   }
 
-  /** Refreshes with the last token of `replaced`, if the provider gave it after this attempt's. */
+  /** Refreshes with the last token of `replaced`, if it was requested after this attempt's. */
   adoptNewerToken(replaced: Attempt): void {
     const socket = this.openSocket;
     const candidate = replaced.#lastToken;
@@ -155,6 +155,7 @@ export class Attempt {
       TOKEN_TIMEOUT_MILLIS,
     );
     const token = this.#token ?? '';
+    const number = ++lastTokenNumber;
     Promise.resolve()
       .then(() => (typeof token === 'string' ? token : token()))
       .then((result) => {
@@ -163,7 +164,7 @@ export class Attempt {
           const provided =
             typeof result === 'string' ? { token: result, expiresInMillis: Infinity } : result;
           const expiresAtMillis = performance.now() + provided.expiresInMillis;
-          this.#lastToken = { token: provided.token, number: ++lastTokenNumber, expiresAtMillis };
+          this.#lastToken = { token: provided.token, number, expiresAtMillis };
           onToken(provided.token, provided.expiresInMillis);
         }
       })

@@ -84,29 +84,40 @@ test.each([false, true])('keeps its socket if refused; activated: %s', async (is
   expect(events).toEqual([]);
 });
 
-test('repeats on the new socket a Refresh that followed its Hello', async () => {
-  const pendingTokens: ((token: string) => void)[] = [];
-  const firstTokens = [{ token: 'first', expiresInMillis: 200 }];
-  const { server } = await startClient({
-    livenessTimeoutMillis: 3_600_000,
-    token: () => firstTokens.pop() ?? new Promise((resolve) => pendingTokens.push(resolve)),
-  });
-  const first = await welcomeClient(server);
-  await waitUntil(() => pendingTokens.length === 1);
-  first.sendFrame(MOVE, TICKET, 0);
-  await waitUntil(() => pendingTokens.length === 2);
-  pendingTokens[1]?.('older');
-  const standby = await server.acceptConnection();
-  await activateStandby(standby);
-  pendingTokens[0]?.('newer');
-  await waitUntil(() => first.refreshedTokens.length === 1);
+test.each([true, false])(
+  'repeats a Refresh on the new socket only if requested later: %s',
+  async (isLater) => {
+    const pendingTokens: ((token: string | { token: string; expiresInMillis: number }) => void)[] =
+      [];
+    const firstTokens = [{ token: 'first', expiresInMillis: 200 }];
+    const { server } = await startClient({
+      livenessTimeoutMillis: 3_600_000,
+      token: () => firstTokens.pop() ?? new Promise((resolve) => pendingTokens.push(resolve)),
+    });
+    const first = await welcomeClient(server);
+    await waitUntil(() => pendingTokens.length === 1);
+    first.sendFrame(MOVE, TICKET, 0);
+    await waitUntil(() => pendingTokens.length === 2);
+    pendingTokens[1]?.(isLater ? 'standby' : { token: 'standby', expiresInMillis: 200 });
+    const standby = await server.acceptConnection();
+    await activateStandby(standby);
+    pendingTokens[0]?.(isLater ? { token: 'delayed', expiresInMillis: 200 } : 'delayed');
+    // The third request is that of the socket whose token expires.
+    await waitUntil(() => pendingTokens.length === 3);
+    if (isLater) {
+      pendingTokens[2]?.('newer');
+    }
+    await waitUntil(() => first.refreshedTokens.length === (isLater ? 2 : 1));
 
-  standby.sendFrame(WELCOME, 7, createPosition(0), 'node-1', '');
-  sendClose(first, 'connection_replaced');
+    standby.sendFrame(WELCOME, 7, createPosition(0), 'node-1', '');
+    sendClose(first, 'connection_replaced');
+    await waitForClose(first);
+    pendingTokens[2]?.('newer');
 
-  await waitUntil(() => standby.refreshedTokens.length === 1);
-  expect(standby.refreshedTokens).toEqual(['newer']);
-});
+    await waitUntil(() => standby.refreshedTokens.includes('newer'));
+    expect(standby.refreshedTokens).toEqual(['newer']);
+  },
+);
 
 test('asks the balancer for another node if it returns to the one that is leaving', async () => {
   const { server, standby } = await startMove(true);
