@@ -1,8 +1,8 @@
-# A replay from inside a copy lacked its earlier pieces
+# A replay from inside a copy lacks its earlier pieces (open)
 
 - **Found by** an independent test of copies and purges, by a model.
 - **Symptom.** `purge --before` named the second of a copy's seven records. The first state plus the later writes then had 28 of 40 keys. The current state, later states, `verify` and `restore` were right.
-- **Cause.** A state inside a copy reads as empty, while `readWrites` attributed a committed copy's changes to each piece. Moving the purge's cut would not have corrected such a replay without a purge.
-- **Fix.** Pieces have no changes. The write that commits the copy lists all its keys, from the state before that write, which a purge keeps. `CopyChanges` copies each value on access.
-- **Cost.** That write is a page of its own, and needs the time and memory of `readStateAt`. On a node without room for that state, its read fails like `readStateAt`.
-- **Tests.** `PurgeCutTest.replaysAWholeCopyAfterAPurgeInsideIt` and `CopyHistoryTest.listsACopyInOneWriteBeforeTheChangesOfItsContinuation`.
+- **Cause.** A state inside a copy reads as empty, while `readWrites` attributes a committed copy's changes to each piece. `HistoryRewriter.purgeThrough` does not move its cut to the end of the copy.
+- **Tried and undone.** The write that commits a copy listed all its keys, from the state before it. An independent test showed that a pager then never passed a copy of 45 MB on a heap of 256 MiB.
+- **Options.** A later cut would remove states that the purge did not name, and the copy may not have ended yet. An earlier cut would keep records that it did name. Neither corrects a replay from inside a copy without a purge. `readWrites` would have to list the earlier pieces from the state at its start.
+- **Test.** `PurgeCutTest.replaysAWholeCopyAfterAPurgeInsideIt` is expected to fail.

@@ -85,7 +85,8 @@ class BlockingHandlerTest {
     owner.getLoop().setSlowTurnRate(1);
     var pendingAnswers = new ArrayList<List<ObjectFleet.Answer>>();
     for (int index = 0; index < 400; index++) {
-      pendingAnswers.add(fleet.submit(owner, FIRST, "POST", "alarm job" + index + " 0", null, null));
+      pendingAnswers.add(
+          fleet.submit(owner, FIRST, "POST", "alarm job" + index + " 0", null, null));
       if (pendingAnswers.size() == 16) {
         List<ObjectFleet.Answer> oldest = pendingAnswers.removeFirst();
         fleet.waitUntil("the oldest request is answered", () -> !oldest.isEmpty());

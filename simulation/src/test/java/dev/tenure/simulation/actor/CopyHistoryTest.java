@@ -18,7 +18,6 @@ class CopyHistoryTest {
   private static final int KEY_COUNT = 8;
 
   private final List<Write> writes = new ArrayList<>();
-  private final List<List<String>> putsByWrite = new ArrayList<>();
   private final ObjectFleet fleet = ObjectFleet.start(Copying::new);
   private int pageSize;
 
@@ -38,7 +37,7 @@ class CopyHistoryTest {
       return context
           .getHistory()
           .readWrites(afterSequence, pageSize)
-          .respondWith(page -> Response.text(200, String.valueOf(recordPage(page))));
+          .respondWith(page -> Response.text(200, String.valueOf(writes.addAll(page))));
     }
   }
 
@@ -55,33 +54,6 @@ class CopyHistoryTest {
 
     assertThat(fleet.post(FIRST, "count-in-field").status()).isEqualTo(200);
     assertThat(countChanges()).isEqualTo(KEY_COUNT);
-  }
-
-  @ParameterizedTest
-  @ValueSource(ints = {1, 100_000})
-  void listsACopyInOneWriteBeforeTheChangesOfItsContinuation(int maxCount) {
-    pageSize = maxCount;
-    var expected = new ArrayList<String>();
-    for (int index = 0; index < KEY_COUNT; index++) {
-      fleet.post(SECOND, "fill " + index + " " + (400_000 + index));
-      expected.add(index + ":" + (400_000 + index));
-    }
-    fleet.post(FIRST, "put 0 x");
-    expected.add("0:1");
-
-    assertThat(countChanges()).isEqualTo(KEY_COUNT + 1);
-    assertThat(putsByWrite).filteredOn(puts -> !puts.isEmpty()).containsExactly(expected);
-  }
-
-  private boolean recordPage(List<Write> page) {
-    for (Write write : page) {
-      putsByWrite.add(
-          write.changes().stream()
-              .map(Write.Put.class::cast)
-              .map(put -> put.key() + ":" + put.value().length)
-              .toList());
-    }
-    return writes.addAll(page);
   }
 
   private int countChanges() {

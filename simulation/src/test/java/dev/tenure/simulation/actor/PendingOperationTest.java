@@ -7,7 +7,6 @@ import static dev.tenure.simulation.actor.ObjectFleet.toText;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tenure.api.Alarm;
-import dev.tenure.api.Connection;
 import dev.tenure.api.ObjectContext;
 import dev.tenure.api.Position;
 import dev.tenure.api.Request;
@@ -26,7 +25,6 @@ import org.junit.jupiter.api.Test;
 class PendingOperationTest {
   private final ObjectFleet objects = ObjectFleet.start(Deferring::new);
   private final List<Long> deactivationKeyCounts = new ArrayList<>();
-  private final List<Long> closeKeyCounts = new ArrayList<>();
   private Runnable onCopied = () -> {};
 
   private final class Deferring extends ScriptedObject {
@@ -65,11 +63,6 @@ class PendingOperationTest {
     @Override
     public void onAlarm(Alarm alarm) {
       runScript(toBytes(alarm.name()), null);
-    }
-
-    @Override
-    public void onClose(Connection connection) {
-      closeKeyCounts.add(storage.getKeyCount());
     }
 
     @Override
@@ -125,21 +118,6 @@ class PendingOperationTest {
     objects.waitUntil("the object is deactivated", () -> !deactivationKeyCounts.isEmpty());
 
     assertThat(deactivationKeyCounts).containsExactly(0L);
-  }
-
-  @Test
-  void onCloseDuringAStopSeesNoPartOfACopy() {
-    Position empty = objects.post(SECOND, "put a 1;clear").position();
-    SimulatedNode owner = objects.findOwner(SECOND);
-    var socket = new TestSocket(objects, owner, SECOND, null);
-    socket.writePlain("count-connections");
-    objects.waitUntil("the socket is open", () -> !socket.plainMessages.isEmpty());
-    startLargeCopy(owner, empty);
-
-    owner.getLoop(SECOND).runTask(() -> findActor(owner).getOwned().release());
-    objects.waitUntil("onClose has run", () -> !closeKeyCounts.isEmpty());
-
-    assertThat(closeKeyCounts).containsExactly(0L);
   }
 
   @Test

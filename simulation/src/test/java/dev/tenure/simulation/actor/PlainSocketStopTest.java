@@ -1,14 +1,12 @@
 package dev.tenure.simulation.actor;
 
 import static dev.tenure.simulation.actor.ObjectFleet.FIRST;
-import static dev.tenure.simulation.actor.ObjectFleet.SECOND;
 import static dev.tenure.simulation.actor.ObjectFleet.toBytes;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tenure.api.Connection;
 import dev.tenure.api.ObjectContext;
 import dev.tenure.api.Position;
-import dev.tenure.core.object.actor.Actor;
 import dev.tenure.simulation.fleet.SimulatedNode;
 import dev.tenure.testing.ExpectedFailure;
 import dev.tenure.wire.ClientFrame;
@@ -17,14 +15,13 @@ import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 
-/** An owner that stops in order runs {@code onClose} for plain sockets, which cannot resume. */
+/**
+ * An owner that stops in order should run {@code onClose} for plain sockets, which cannot resume.
+ */
 class PlainSocketStopTest {
   private final ObjectFleet objects = ObjectFleet.start(Closing::new);
   private String closeScript = "append closes x";
-  private boolean hibernatesFirst;
 
   private final class Closing extends ScriptedObject {
     Closing(ObjectContext context) {
@@ -37,41 +34,9 @@ class PlainSocketStopTest {
     }
   }
 
-  /** 300 sockets take several turns. */
-  @ParameterizedTest
-  @ValueSource(ints = {3, 300})
-  void runsOnCloseOnceForEachPlainSocketAndNoOther(int socketCount) {
-    shutDownOwnerOfPlainSockets(socketCount);
-
-    assertThat(objects.get(FIRST, "get").body()).isEqualTo("closes=" + "x".repeat(socketCount));
-  }
-
-  @Test
-  void deliversAMessageThatOnCloseSends() {
-    closeScript = "send second append closes x";
-
-    shutDownOwnerOfPlainSockets(3);
-
-    assertThat(objects.get(SECOND, "get").body()).isEqualTo("closes=xxx");
-  }
-
-  /** With 300 sockets the deletion blocks the second turn, so the timeout ends the stop. */
-  @ParameterizedTest
-  @ValueSource(ints = {3, 300})
-  void erasesAnObjectThatOnCloseDeletes(int socketCount) {
-    closeScript = "delete-object";
-    objects.post(FIRST, "put a 1");
-
-    shutDownOwnerOfPlainSockets(socketCount);
-
-    assertThat(objects.get(FIRST, "get").body()).isEmpty();
-  }
-
   @Test
   @ExpectedFailure(message = "the writes of onClose")
-  void runsOnCloseForThePlainSocketsOfAHibernatingObject() {
-    hibernatesFirst = true;
-
+  void runsOnCloseOnceForEachPlainSocketAndNoOther() {
     shutDownOwnerOfPlainSockets(3);
 
     assertThat(objects.get(FIRST, "get").body())
@@ -80,8 +45,8 @@ class PlainSocketStopTest {
   }
 
   @Test
-  void stopsAfterOnCloseThrows() {
-    closeScript = "put a 2;throw";
+  void keepsAnObjectWhoseOnCloseWouldDeleteIt() {
+    closeScript = "delete-object";
     objects.post(FIRST, "put a 1");
 
     shutDownOwnerOfPlainSockets(3);
@@ -105,10 +70,6 @@ class PlainSocketStopTest {
                 index -> new TestSocket(objects, nodes.get(index % nodes.size()), FIRST, null))
             .toList();
     objects.runFor(Duration.ofSeconds(2));
-    if (hibernatesFirst) {
-      Actor actor = owner.getCore().getShard(FIRST).getObjectHost().findResident(FIRST);
-      owner.getLoop(FIRST).runTask(() -> assertThat(actor.tryHibernate()).isTrue());
-    }
 
     owner.shutDown(() -> {});
     objects.waitUntil("the owner has shut down", () -> !owner.isRunning());

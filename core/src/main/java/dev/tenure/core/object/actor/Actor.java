@@ -18,15 +18,11 @@ import dev.tenure.core.object.turn.DeletionWork;
 import dev.tenure.core.object.turn.Effect;
 import dev.tenure.core.object.turn.EpochWork;
 import dev.tenure.core.object.turn.Exchange;
-import dev.tenure.core.object.turn.HostWork;
 import dev.tenure.core.object.turn.HttpWork;
 import dev.tenure.core.object.turn.PinnedSnapshots;
-import dev.tenure.core.object.turn.SocketWork;
 import dev.tenure.core.object.turn.WakeUpWork;
 import dev.tenure.core.object.turn.Work;
 import dev.tenure.core.port.Scheduler;
-import dev.tenure.core.session.Session;
-import dev.tenure.core.session.SessionEnd;
 import dev.tenure.core.session.SessionTable;
 import dev.tenure.core.session.endpoint.Invocation;
 import dev.tenure.core.session.endpoint.InvocationResult;
@@ -151,7 +147,7 @@ public final class Actor implements ResidentObject, ObjectEndpoint, ActorHandle 
   @Override
   public void stop(StopReason reason, Runnable onStopped) {
     stopWork(reason);
-    Runnable finishStop =
+    runner.runBetweenTurns(
         () -> {
           mailbox.cancelAll();
           runner.withdrawAttempt();
@@ -159,23 +155,7 @@ public final class Actor implements ResidentObject, ObjectEndpoint, ActorHandle 
           runner.dropRuntime(reason == StopReason.RELEASED);
           gate.runWhenEmpty(this::endClients);
           onStopped.run();
-        };
-    runner.runBetweenTurns(
-        reason == StopReason.RELEASED ? () -> closePlainSockets(finishStop) : finishStop);
-  }
-
-  /** A plain socket does not resume, so the next owner could not run its {@code onClose}. */
-  private void closePlainSockets(Runnable onDone) {
-    List<Session> plainSessions = connections.listPlainSessions();
-    if (plainSessions.isEmpty() || runner.isBusy() || runner.isHibernating()) {
-      onDone.run();
-      return;
-    }
-    mailbox.cancelAll();
-    submitOutput(_ -> plainSessions.forEach(Session::detach));
-    mailbox.add(new HostWork.CopyRollback());
-    plainSessions.forEach(session -> mailbox.add(new SocketWork.Close(session, SessionEnd.CLOSED)));
-    runner.runFinalTurns(onDone);
+        });
   }
 
   @Override

@@ -14,7 +14,6 @@ import dev.tenure.core.object.turn.ObjectTurn;
 import dev.tenure.core.object.turn.Refusal;
 import dev.tenure.core.object.turn.TurnOutput;
 import dev.tenure.core.object.turn.Work;
-import dev.tenure.core.port.Cancellable;
 import dev.tenure.core.storage.history.HistoryPoint;
 import dev.tenure.core.storage.history.HistoryResult;
 import dev.tenure.core.storage.history.RestoredState;
@@ -53,9 +52,6 @@ final class TurnSequencer implements ObjectTurn.Listener {
   /** The history can rebuild a state of this part of the budget however full the node is. */
   private static final int REBUILD_BUDGET_DIVISOR = 32;
 
-  /** Bounds how long {@link #runFinalTurns} delays a stop, apart from a turn that is running. */
-  private static final long FINAL_TURNS_TIMEOUT_NANOS = Duration.ofSeconds(2).toNanos();
-
   private enum Phase {
     IDLE,
     /** A turn owns the state. */
@@ -82,7 +78,6 @@ final class TurnSequencer implements ObjectTurn.Listener {
 
   private @Nullable CrashGuard crashGuard;
   private @Nullable List<Runnable> betweenTurns;
-  private @Nullable Runnable onFinalTurnsDone;
   private boolean isRequested;
 
   private boolean isAborted;
@@ -114,17 +109,14 @@ final class TurnSequencer implements ObjectTurn.Listener {
 
   void startTurn(long timeMillis) {
     isRequested = false;
-    if ((actor.isStopping() && onFinalTurnsDone == null)
-        || actor.getWakeUpTimer().isErasing()
-        || actor.getGate().isFull()) {
+    if (actor.isStopping() || actor.getWakeUpTimer().isErasing() || actor.getGate().isFull()) {
       return;
     }
     if (phase == Phase.HIBERNATING) {
       loadState();
       return;
     }
-    // No next owner repeats the final turns, so they cannot cause a series of crashes.
-    if (crashGuard != null && !actor.isStopping() && !crashGuard.admitTurn(mailbox)) {
+    if (crashGuard != null && !crashGuard.admitTurn(mailbox)) {
       return;
     }
     ObjectRuntime current = getOrCreateRuntime();
@@ -173,7 +165,7 @@ final class TurnSequencer implements ObjectTurn.Listener {
     long inputBytes = completed.getInputBytes() - (mailbox.getByteCount() - queuedBytes);
     Work followUp = output.takeFollowUp();
     // Alarms that are still due follow the queued work: the wake-up timer enqueues them again.
-    if (followUp != null && !(followUp instanceof AlarmWork alarms && alarms.followsAnAlarm())) {
+    if (followUp != null && !(followUp instanceof AlarmWork alarms && alarms.isDeferrable())) {
       mailbox.addFirst(followUp);
     }
     host.getCounters().turnTotal++;
@@ -284,30 +276,6 @@ final class TurnSequencer implements ObjectTurn.Listener {
     betweenTurns.add(task);
   }
 
-  /**
-   * Runs the mailbox of a stopping object. {@code onDone} runs between turns, once it is empty or
-   * after a timeout, unless the object is aborted first.
-   */
-  void runFinalTurns(Runnable onDone) {
-    Cancellable timeout =
-        host.getScheduler()
-            .schedule(FINAL_TURNS_TIMEOUT_NANOS, () -> runBetweenTurns(this::finishFinalTurns));
-    onFinalTurnsDone =
-        () -> {
-          timeout.cancel();
-          onDone.run();
-        };
-    requestTurn();
-  }
-
-  private void finishFinalTurns() {
-    Runnable onDone = onFinalTurnsDone;
-    onFinalTurnsDone = null;
-    if (onDone != null) {
-      onDone.run();
-    }
-  }
-
   /** Starts {@code task} once the crash guard allows it. The task reports its end. */
   boolean tryAdmitTask(UUID taskId, Consumer<Runnable> task, Runnable onPostponementEnded) {
     if (crashGuard == null) {
@@ -361,7 +329,6 @@ final class TurnSequencer implements ObjectTurn.Listener {
   /** A turn that is running has no effect any more, but its timeout still interrupts it. */
   void abort() {
     isAborted = true;
-    onFinalTurnsDone = null;
     betweenTurns = null;
     turnStartSnapshot = null;
     dropRuntime(false);
@@ -466,9 +433,6 @@ final class TurnSequencer implements ObjectTurn.Listener {
     if (tasks != null) {
       betweenTurns = null;
       tasks.forEach(Runnable::run);
-    }
-    if (mailbox.isEmpty()) {
-      finishFinalTurns();
     }
     requestTurn();
   }

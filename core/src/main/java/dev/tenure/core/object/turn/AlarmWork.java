@@ -17,15 +17,13 @@ import org.jspecify.annotations.Nullable;
  * @param startMillis the time of the chain's first turn, or {@code Long.MAX_VALUE} before it
  * @param isDeferrable whether queued work goes first if the turn has ended
  */
-public record AlarmWork(int remainingCount, long startMillis, boolean isDeferrable) implements Work {
-  public static final AlarmWork FIRST = new AlarmWork(Work.MAX_COUNT_PER_TURN, Long.MAX_VALUE, false);
+public record AlarmWork(int remainingCount, long startMillis, boolean isDeferrable)
+    implements Work {
+  public static final AlarmWork FIRST =
+      new AlarmWork(Work.MAX_COUNT_PER_TURN, Long.MAX_VALUE, false);
 
   /** For this long, the alarms that were due at the start of a chain precede queued work. */
   private static final long MAX_PRIORITY_MILLIS = 5_000;
-
-  public boolean followsAnAlarm() {
-    return isDeferrable;
-  }
 
   @Override
   public void run(ObjectRuntime runtime) {

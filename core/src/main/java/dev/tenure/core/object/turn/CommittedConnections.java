@@ -46,10 +46,6 @@ public final class CommittedConnections {
     states.forEach(action);
   }
 
-  public List<Session> listPlainSessions() {
-    return states.keySet().stream().filter(Session::isPlain).toList();
-  }
-
   void markClosed(Session session) {
     closedSessions.add(session);
   }

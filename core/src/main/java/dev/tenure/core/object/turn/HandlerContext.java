@@ -167,7 +167,7 @@ public final class HandlerContext implements ObjectContext {
   @Override
   public History getHistory() {
     if (history == null) {
-      history = new OwnHistory(runtime);
+      history = new OwnHistory(runtime, new VisibleRecords());
     }
     return history;
   }

@@ -16,14 +16,6 @@ public final class HostWork {
     }
   }
 
-  /** Removes the pieces of a copy whose next piece was cancelled. */
-  public record CopyRollback() implements Work.WithoutHandler {
-    @Override
-    public void run(ObjectRuntime runtime) {
-      runtime.rollBackCopy();
-    }
-  }
-
   public record Marker(Effect effect) implements Work.WithoutHandler {
     @Override
     public void run(ObjectRuntime runtime) {

@@ -31,10 +31,9 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
-import org.jspecify.annotations.Nullable;
 
 /** An object's access to its own history. Reads start on the shard, after the transaction. */
-record OwnHistory(ObjectRuntime runtime) implements History {
+record OwnHistory(ObjectRuntime runtime, VisibleRecords visibleRecords) implements History {
   private static final int MAX_PAGE_BYTES = 4 << 20;
   private static final int MAX_PIN_COUNT = 256;
   private static final int TYPICAL_RECORD_BYTES = 512;
@@ -47,24 +46,19 @@ record OwnHistory(ObjectRuntime runtime) implements History {
               .formatted(afterSequence, maxCount));
     }
     long maxBytes = Math.min(MAX_PAGE_BYTES, (long) maxCount * TYPICAL_RECORD_BYTES);
-    return OwnHistory.<VisibleRecords.Page, List<Write>>read(
+    return OwnHistory.<List<WriteRecord>, List<Write>>read(
         runtime,
         (actor, callback) -> {
           OwnedObject owned = actor.getOwned();
           if (afterSequence >= owned.getLastPosition().sequence()) {
-            callback.accept(new HistoryResult.Success<>(new VisibleRecords.Page(List.of(), null)));
+            callback.accept(new HistoryResult.Success<>(List.of()));
           } else {
-            VisibleRecords.readPage(
-                owned, Math.max(afterSequence, owned.getImportedSequence()), maxBytes, callback);
+            visibleRecords.readPage(
+                actor, Math.max(afterSequence, owned.getImportedSequence()), maxBytes, callback);
           }
         },
-        page ->
-            Optional.of(
-                () ->
-                    page.records().stream()
-                        .limit(maxCount)
-                        .map(record -> copyWrite(record, page.pieces()))
-                        .toList()));
+        records ->
+            Optional.of(() -> records.stream().limit(maxCount).map(this::copyWrite).toList()));
   }
 
   @Override
@@ -140,15 +134,9 @@ record OwnHistory(ObjectRuntime runtime) implements History {
     return new Write(record.position(), time, record.principal(), record.schemaVersion(), changes);
   }
 
-  private Write copyWrite(WriteRecord record, @Nullable RestoredState pieces) {
+  private Write copyWrite(WriteRecord record) {
     runtime.getMemory().addInput(new OperationBatch("", record.operations()).estimateBytes());
-    Write write = toWrite(record);
-    if (pieces == null) {
-      return write;
-    }
-    var changes = new CopyChanges(pieces.state(), write.changes(), runtime.getMemory());
-    return new Write(
-        write.position(), write.time(), write.principal(), write.schemaVersion(), changes);
+    return toWrite(record);
   }
 
   private Position checkNotFuture(Position position) {
@@ -218,7 +206,7 @@ record OwnHistory(ObjectRuntime runtime) implements History {
         Reservation reservation =
             value instanceof RestoredState restored
                 ? restored.reservation()
-                : reservePage(actor, (VisibleRecords.Page) value);
+                : reservePage(actor, (List<?>) value);
         converter
             .apply(value)
             .ifPresentOrElse(
@@ -232,17 +220,13 @@ record OwnHistory(ObjectRuntime runtime) implements History {
     }
   }
 
-  private static Reservation reservePage(ActorHandle actor, VisibleRecords.Page page) {
-    RestoredState pieces = page.pieces();
-    Reservation reservation =
-        pieces == null
-            ? new Reservation(actor.getMemory().getBudget(), MemoryPurpose.HISTORY)
-            : pieces.reservation();
+  private static Reservation reservePage(ActorHandle actor, List<?> records) {
+    var reservation = new Reservation(actor.getMemory().getBudget(), MemoryPurpose.HISTORY);
     reservation.resizeTo(
-        reservation.getByteCount()
-            + page.records().stream()
-                .mapToLong(record -> new OperationBatch("", record.operations()).estimateBytes())
-                .sum());
+        records.stream()
+            .map(WriteRecord.class::cast)
+            .mapToLong(record -> new OperationBatch("", record.operations()).estimateBytes())
+            .sum());
     return reservation;
   }
 }

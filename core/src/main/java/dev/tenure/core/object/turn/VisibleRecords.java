@@ -1,17 +1,15 @@
 package dev.tenure.core.object.turn;
 
-import dev.tenure.core.object.activation.OwnedObject;
 import dev.tenure.core.storage.history.CopyMarks;
 import dev.tenure.core.storage.history.CopyMarks.Role;
-import dev.tenure.core.storage.history.HistoryPoint;
 import dev.tenure.core.storage.history.HistoryResult;
-import dev.tenure.core.storage.history.RestoredState;
 import dev.tenure.core.storage.state.Operation;
 import dev.tenure.core.storage.state.WriteRecord;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.NavigableMap;
+import java.util.TreeMap;
 import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Reads an object's records for its application, without the changes of copies that did not commit.
@@ -19,13 +17,13 @@ import org.jspecify.annotations.Nullable;
  * <p>Thread: the shard.
  */
 final class VisibleRecords {
-  /**
-   * @param pieces the state before the only record, if that commits a copy; its receiver releases
-   *     it
-   */
-  record Page(List<WriteRecord> records, @Nullable RestoredState pieces) {}
+  private static final int SCAN_BYTES = 4 << 20;
 
-  private VisibleRecords() {}
+  /** How the copy that was open at {@code openSequence} has ended. */
+  private record CopyEnd(long openSequence, boolean isCommitted) {}
+
+  /** By the sequence of the end. It saves each later page of a large copy the scan. */
+  private final NavigableMap<Long, CopyEnd> copyEnds = new TreeMap<>();
 
   /** {@code isOpenCopyCommitted} applies to a copy that has not ended within {@code records}. */
   static List<WriteRecord> hideUncommittedCopies(
@@ -48,36 +46,83 @@ final class VisibleRecords {
     return visible.reversed();
   }
 
-  /**
-   * Hides the changes of all pieces, as the states at their positions do. The record that commits a
-   * copy is a page of its own.
-   */
-  static void readPage(
-      OwnedObject owned,
+  void readPage(
+      ActorHandle actor,
       long afterSequence,
       long maxBytes,
-      Consumer<HistoryResult<Page>> callback) {
-    Consumer<Page> onPage = page -> callback.accept(new HistoryResult.Success<>(page));
-    Consumer<List<WriteRecord>> handleRecords =
+      Consumer<HistoryResult<List<WriteRecord>>> callback) {
+    Consumer<List<WriteRecord>> handlePage =
         records -> {
-          List<WriteRecord> beforeCommit =
-              records.stream()
-                  .takeWhile(record -> CopyMarks.getRole(record) != Role.COMMIT)
-                  .toList();
-          if (records.isEmpty() || !beforeCommit.isEmpty()) {
-            onPage.accept(new Page(hideUncommittedCopies(beforeCommit, false), null));
-          } else {
-            WriteRecord commit = records.getFirst();
-            owned.readState(
-                new HistoryPoint.AtSequence(commit.position().sequence() - 1),
-                HistoryResult.chain(
-                    callback, pieces -> onPage.accept(new Page(List.of(commit), pieces))));
+          boolean isCommitted = false;
+          if (endsInsideCopy(records)) {
+            long sequence = records.getLast().position().sequence();
+            var end = copyEnds.higherEntry(sequence);
+            if (end == null || end.getValue().openSequence() > sequence) {
+              // The page is read again, because its reservation ends with this call.
+              findCopyEnd(
+                  actor,
+                  sequence,
+                  sequence,
+                  callback,
+                  () -> readPage(actor, afterSequence, maxBytes, callback));
+              return;
+            }
+            isCommitted = end.getValue().isCommitted();
           }
+          callback.accept(new HistoryResult.Success<>(hideUncommittedCopies(records, isCommitted)));
         };
-    owned.readRecords(afterSequence, maxBytes, HistoryResult.chain(callback, handleRecords));
+    actor
+        .getOwned()
+        .readRecords(afterSequence, maxBytes, HistoryResult.chain(callback, handlePage));
+  }
+
+  private void findCopyEnd(
+      ActorHandle actor,
+      long openSequence,
+      long afterSequence,
+      Consumer<HistoryResult<List<WriteRecord>>> onFailure,
+      Runnable onFound) {
+    if (actor.isStopping()) {
+      return;
+    }
+    if (afterSequence >= actor.getOwned().getLastPosition().sequence()) {
+      // The copy is still being written.
+      actor.scheduleRetry(
+          1, () -> findCopyEnd(actor, openSequence, afterSequence, onFailure, onFound));
+      return;
+    }
+    Consumer<List<WriteRecord>> handlePage =
+        records -> {
+          for (WriteRecord record : records) {
+            Role role = CopyMarks.getRole(record);
+            if (endsOpenCopy(role)) {
+              copyEnds.merge(
+                  record.position().sequence(),
+                  new CopyEnd(openSequence, role == Role.COMMIT),
+                  (known, found) -> known.openSequence() < openSequence ? known : found);
+              onFound.run();
+              return;
+            }
+          }
+          findCopyEnd(
+              actor, openSequence, records.getLast().position().sequence(), onFailure, onFound);
+        };
+    actor
+        .getOwned()
+        .readRecords(afterSequence, SCAN_BYTES, HistoryResult.chain(onFailure, handlePage));
   }
 
   private static boolean endsOpenCopy(Role role) {
     return role != Role.NONE && role != Role.LATER_PIECE;
+  }
+
+  private static boolean endsInsideCopy(List<WriteRecord> records) {
+    Role last =
+        records.reversed().stream()
+            .map(CopyMarks::getRole)
+            .filter(role -> role != Role.NONE)
+            .findFirst()
+            .orElse(Role.NONE);
+    return last == Role.FIRST_PIECE || last == Role.LATER_PIECE;
   }
 }

@@ -92,12 +92,6 @@ public abstract sealed class StateView permits ObjectState, StateSnapshot {
     return openScanner(startKey, endKey, isDescending).toIterator(StateView::toEntry, isMutable());
   }
 
-  /** Visits all of the application's keys, and copies no value. */
-  public final Iterator<String> scanKeys() {
-    return openScanner("", null, false)
-        .toIterator(scanner -> Keys.decode(scanner.getKey(), 0), isMutable());
-  }
-
   public final Iterator<Entry> scanPrefix(String prefix) {
     return scan(prefix, Keys.getPrefixEnd(prefix), false);
   }
