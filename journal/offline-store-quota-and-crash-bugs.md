@@ -4,12 +4,7 @@
 
 | Symptom | Cause |
 |---|---|
-| With a full quota, an applied write was held again as `refused` after a reload. | The handover from a closed client resets `committed.decisionCount`. |
-| A discarded held write was applied after a SIGKILL of the browser. | A write that exists only in `localStorage` gets no tombstone from `discardHeldWrites`. |
-| A tab lost writes to a reused name. | Another tab's late `object_deleted` erases queues without regard to their locks. |
 | With a full quota, `discardUnsentWrites` resolved, and all 15 writes were applied. | The closed store still holds its lock. |
 | With a full quota, a reload lost 18 unsaved writes of 30. | Only a client that is created after the close adopts from memory. |
 | With one held write, the quota stayed full. | By reading, the deletions share a transaction with a put. |
 | With a full quota, two closed clients' writes changed their order. | A queue without a stored header does not count as pending. |
-
-The first two, and a part of the third, came with the handover from memory and the saves to `localStorage`.

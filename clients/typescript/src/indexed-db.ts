@@ -173,7 +173,7 @@ export function parsePartition(partition: string): Partition {
 export function erasePartition(
   tables: Tables,
   partition: string,
-  tableNames: readonly (keyof Tables)[] = TABLE_NAMES,
+  tableNames: readonly (keyof Tables)[],
 ): void {
   tableNames.forEach((name) => tables[name].delete(createPrefixRange(partition)));
 }

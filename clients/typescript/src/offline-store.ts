@@ -1,12 +1,6 @@
 import { Emitter } from './emitter.js';
 import { EndedQueues, listLockNames } from './ended-queues.js';
-import {
-  Database,
-  erasePartition,
-  formatPartition,
-  type Partition,
-  type Tables,
-} from './indexed-db.js';
+import { Database, formatPartition, type Partition, type Tables } from './indexed-db.js';
 import type { Mirror, MirrorContent } from './mirror.js';
 import { listHeldLocks, QueueLocks } from './queue-locks.js';
 import {
@@ -71,7 +65,10 @@ export interface StoreSource extends QueueSource {
   onSaved(): void;
 }
 
-/** `mirrors`: this principal's. `object`: also its writes, and every principal's mirrors. */
+/**
+ * `mirrors`: this principal's. `object`: every principal's mirrors, and this one's writes except
+ * those of other running clients.
+ */
 export type Erasure = 'mirrors' | 'object';
 
 /**
@@ -500,17 +497,21 @@ export class OfflineStore extends Emitter<OfflineStoreEvents> {
     const erasure = this.#erasure;
     // No later save may store a deleted object's writes again.
     this.#erasure = erasure === 'object' ? erasure : undefined;
+    let endedRecords: QueueRecord[] = [];
     try {
+      if (erasure === 'object') {
+        endedRecords = this.#claimLoadedRecords(
+          await this.#endedQueues.takeRecords('acquireIfFree', 'ignoreOrder'),
+        );
+      }
       let erasedIds: string[] = [];
       await this.#database.runTransaction('readwrite', async (tables) => {
-        await this.#queues.save(tables, source, this.#predecessorIds);
+        erasedIds =
+          erasure === 'object'
+            ? await this.#deleteLockedQueues(tables)
+            : await this.#queues.save(tables, source, this.#predecessorIds);
         if (erasure !== undefined) {
           await eraseMirrors(tables, this.#partition, erasure === 'object');
-        }
-        if (erasure === 'object') {
-          const headers = await readQueueHeaders(tables, this.#partition);
-          erasedIds = headers.map(({ clientId }) => clientId);
-          erasePartition(tables, this.#partition);
         }
         if (mirrors.length > 0 && !(await this.#hasSignedOut(tables))) {
           await Promise.all(mirrors.map((mirror) => mirror.save(tables)));
@@ -519,6 +520,7 @@ export class OfflineStore extends Emitter<OfflineStoreEvents> {
       await discardCorrections(this.#database, erasedIds);
     } catch (error) {
       this.#erasure ??= erasure;
+      this.#locks.releaseLocks(listLockNames(endedRecords));
       this.#queues.finishSave(false);
       mirrors.forEach((mirror) => mirror.requestCheck());
       this.#recordFailure(error);
@@ -526,6 +528,16 @@ export class OfflineStore extends Emitter<OfflineStoreEvents> {
     }
     this.#queues.finishSave(true, this.#isUnloading);
     return true;
+  }
+
+  /** Returns their client ids. A queue under another store's lock may be for a reused name. */
+  async #deleteLockedQueues(tables: Tables): Promise<string[]> {
+    const headers = await readQueueHeaders(tables, this.#partition);
+    const clientIds = headers
+      .filter(({ lockName }) => this.#locks.hasLock(lockName))
+      .map(({ clientId }) => clientId);
+    clientIds.forEach((clientId) => deleteQueueRecord(tables, this.#partition, clientId));
+    return clientIds;
   }
 
   async #hasSignedOut(tables: Tables): Promise<boolean> {

@@ -11,6 +11,10 @@ export async function listHeldLocks(): Promise<string[]> {
 export class QueueLocks {
   readonly #releases = new Map<string, () => void>();
 
+  hasLock(name: string): boolean {
+    return this.#releases.has(name);
+  }
+
   /** Resolves with false if another client holds the lock, and rejects if locks are denied. */
   acquireIfFree(name: string): Promise<boolean> {
     return this.#requestLock(name, { ifAvailable: true });

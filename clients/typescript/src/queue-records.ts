@@ -193,9 +193,7 @@ export async function discardCorrections(
     return;
   }
   try {
-    await database.runTransaction('readwrite', (tables) =>
-      clientIds.forEach((clientId) => tables.queues.put(true, formatTombstoneKey(clientId))),
-    );
+    await database.runTransaction('readwrite', (tables) => writeTombstones(tables, clientIds));
   } catch (error) {
     if (
       listUnsavedWrites().some(({ clientId, header }) => header && clientIds.includes(clientId))
@@ -204,6 +202,11 @@ export async function discardCorrections(
     }
   }
   clientIds.forEach((clientId) => writeCorrection(clientId, undefined));
+}
+
+/** No client may add a write to these queues afterwards. */
+export function writeTombstones(tables: Tables, clientIds: readonly string[]): void {
+  clientIds.forEach((clientId) => tables.queues.put(true, formatTombstoneKey(clientId)));
 }
 
 async function hasTombstone(tables: Tables, clientId: string): Promise<boolean> {

@@ -4,6 +4,7 @@ import {
   applyCorrection,
   deleteQueueRecord,
   writeCorrection,
+  writeTombstones,
   type QueueHeader,
 } from './queue-records.js';
 import type { QueueProgress, QueueState, SendLimits, WriteQueue } from './write-queue.js';
@@ -90,7 +91,11 @@ export class StoredQueues {
       .sort(([, left], [, right]) => queues.indexOf(left.queue) - queues.indexOf(right.queue))
       .map(([clientId, { queue, createdAtMillis, committed, corrected }]) => ({
         header: { clientId, createdAtMillis },
-        committed: committed && { ...committed, decisionCount: 0 },
+        // The adopter counts from 0, and must still see that the stored payloads have old numbers.
+        committed: committed && {
+          ...committed,
+          decisionCount: committed.decisionCount - getProgress(queue).decisionCount,
+        },
         corrected: corrected && { ...corrected, decisionCount: 0 },
         state: {
           ...(queue?.suspend() ?? { clientId, confirmedThrough: 0, writes: [] }),
@@ -129,16 +134,21 @@ export class StoredQueues {
     return { releasedThrough, sendableThrough };
   }
 
-  /** Brings all copies up to date. {@link finishSave} must follow the transaction. */
+  /**
+   * Brings all copies up to date. {@link finishSave} must follow the transaction. Returns the client
+   * ids of the deleted held queues that still need a tombstone.
+   */
   async save(
     tables: Tables,
     source: QueueSource,
     predecessorIds: readonly string[],
-  ): Promise<void> {
+  ): Promise<string[]> {
     // An eviction or another tab may have erased a copy, which then needs all its payloads again.
     const storedKeys = await readKeys(tables.queues, this.#partition);
     const storedIds = new Set(storedKeys.map(([, clientId]) => clientId));
     this.#trackQueues(source.listQueues());
+    const decidedIds: string[] = [];
+    let hasPuts = false;
     for (const [clientId, copy] of this.#copies) {
       const progress = (copy.saving = copy.attempted = getProgress(copy.queue));
       const isIncremental =
@@ -146,7 +156,11 @@ export class StoredQueues {
       if (isEmpty(progress) || !isIncremental) {
         deleteQueueRecord(tables, this.#partition, clientId);
       }
+      if (isEmpty(progress) && (progress.holdCause ?? copy.corrected?.holdCause)) {
+        decidedIds.push(clientId);
+      }
       if (copy.queue !== undefined && !isEmpty(progress)) {
+        hasPuts = true;
         const { confirmedThrough } = progress;
         const key = [this.#partition, clientId];
         tables.queues.put(this.#createHeader(copy.queue, copy, source, predecessorIds), key);
@@ -157,6 +171,11 @@ export class StoredQueues {
         }
       }
     }
+    // A resent write must commit with the tombstone, but a full quota must not abort a mere deletion.
+    if (hasPuts) {
+      writeTombstones(tables, decidedIds);
+    }
+    return hasPuts ? [] : decidedIds;
   }
 
   finishSave(hasCommitted: boolean, isUnloading = false): void {

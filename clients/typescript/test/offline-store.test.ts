@@ -1,6 +1,6 @@
 import { beforeEach, expect, test, vi } from 'vitest';
 import { expectFailure } from '../../../tools/testing/src/main/typescript/expect-failure.js';
-import { decodeText, type TenureClient } from '../src/index.js';
+import { decodeText, type ClientOptions, type TenureClient } from '../src/index.js';
 import { HOUR_MILLIS } from './simulation/model-object.js';
 import { OBJECT, SimulatedBrowser, type Page, type Tab } from './simulation/simulated-browser.js';
 
@@ -1036,3 +1036,120 @@ test.each([0, 1])(
     expect(await listUnsentObjects()).toEqual([]);
   },
 );
+
+/** Opens another client in `page`, on the store of the principal `first`. */
+async function openClient(page: Page, options: Partial<ClientOptions> = {}): Promise<Tab> {
+  const store = await browser.waitFor(page.library.OfflineStore.open(PARTITION));
+  const client = new page.library.TenureClient({ ...CLIENT_OPTIONS, ...options, store });
+  return { ...page, principal: PARTITION.principal, store, client };
+}
+
+/** Returns an offline tab whose store has `payloads` as held. The object has applied no write. */
+async function openTabWithHeldWrites(...payloads: string[]): Promise<Tab> {
+  const tab = await openSyncedTab();
+  browser.network.setOnline(false);
+  await sendAndFlush(tab, ...payloads);
+  browser.object.restart(1);
+  browser.network.setOnline(true);
+  await browser.waitUntil(() => tab.client.listHeldWrites().length === payloads.length);
+  browser.network.setOnline(false);
+  await browser.waitFor(tab.store.flush());
+  return tab;
+}
+
+test('does not hold a resent write again after its adoption from memory', async () => {
+  const tab = await openTabWithHeldWrites('a/resent=1', 'a/held=1');
+  browser.storage.fault = 'quota';
+  void Promise.allSettled(tab.client.resendHeldWrites(tab.client.listHeldWrites().slice(0, 1)));
+  tab.client.close();
+  browser.network.setOnline(true);
+  const { store } = await openClient(tab);
+  await browser.waitUntil(() => listAppliedPayloads().includes('a/resent=1'));
+
+  browser.storage.fault = 'none';
+  expect(await browser.waitFor(store.flush())).toBe(true);
+  tab.crash();
+
+  const { client } = await browser.openTab();
+  expect(describeHeldWrites(client)).toEqual(['a/held=1 history_diverged refused']);
+});
+
+test.each([
+  ['discardHeldWrites', []],
+  ['resendHeldWrites', ['a/unsaved=1']],
+] as const)(
+  'a browser crash that restores localStorage does not undo %s',
+  async (method, resent) => {
+    await leaveUnsavedWrite();
+    const restoreItems = browser.storage.snapshotLocalStorage();
+    browser.network.setOnline(true);
+    const tab = await openClient(browser.openPage(), { principal: 'second', token: 'second' });
+    await browser.waitUntil(() => tab.client.listHeldWrites().length === 1);
+    void tab.client[method](tab.client.listHeldWrites());
+    await browser.waitUntil(() => tab.client.pendingWriteCount === 0);
+    expect(await browser.waitFor(tab.store.flush())).toBe(true);
+
+    tab.crash();
+    restoreItems();
+
+    await browser.waitFor((await browser.openTab()).client.send('a/last=1'));
+    expect(listAppliedPayloads()).toEqual(['a/first=1', ...resent, 'a/last=1']);
+  },
+);
+
+/** Saves a write to a reused name, calls `onSaved`, and gives another tab a late `object_deleted`. */
+async function reportLateDeletion(onSaved?: (tab: Tab) => void): Promise<Tab> {
+  const stale = await browser.openTab({ adoptsWrites: false });
+  const tab = await openSyncedTab();
+  browser.network.setOnline(false);
+  await sendAndFlush(tab, 'a/saved=1');
+  onSaved?.(tab);
+  stale.store.requestErasure('object');
+  stale.client.close();
+  expect(await browser.waitFor(stale.store.flush())).toBe(true);
+  return tab;
+}
+
+test('a late object_deleted keeps the saved write of a running tab', async () => {
+  (await reportLateDeletion()).crash();
+
+  const { client } = await browser.openTab();
+  expect(client.listPendingPayloads().map(decodeText)).toEqual(['a/saved=1']);
+});
+
+test('a late object_deleted does not void what a running tab later leaves in localStorage', async () => {
+  const tab = await reportLateDeletion();
+  browser.network.setOnline(true);
+  await browser.waitUntil(() => tab.client.pendingWriteCount === 0);
+  await browser.waitFor(tab.store.flush());
+  browser.network.setOnline(false);
+
+  void tab.client.send('a/unsaved=1');
+  tab.dispatchEvent('pagehide');
+  tab.crash();
+
+  const { client } = await browser.openTab();
+  expect(client.listPendingPayloads().map(decodeText)).toEqual(['a/unsaved=1']);
+});
+
+test("a late object_deleted keeps an ended tab's write to the reused name", async () => {
+  await reportLateDeletion((tab) => tab.crash());
+
+  await expectFailure('objects with unsent writes', async () =>
+    expect(await listUnsentObjects(), 'objects with unsent writes').toHaveLength(1),
+  );
+});
+
+test("erases a deleted object's writes although the quota is full", async () => {
+  const tab = await openSyncedTab();
+  browser.network.setOnline(false);
+  await sendAndFlush(tab, 'a/offline=1');
+  browser.storage.fault = 'quota';
+
+  browser.object.setRefusal('first', 'object_deleted');
+  browser.network.setOnline(true);
+  await browser.waitUntil(() => tab.client.status === 'closed');
+  await browser.waitFor(tab.store.flush());
+
+  expect(await listUnsentObjects()).toEqual([]);
+});
