@@ -222,6 +222,7 @@ export class TenureClient extends Emitter<ClientEvents> {
     }
     let loadedWrites: AdoptedWrite[] = [];
     store?.attach(this.#objectId, {
+      configuredPrincipal: this.#principalGuard.configuredPrincipal,
       listQueues: () => this.#writes.queues,
       getPosition: () => this.#position,
       getPrincipal: () => this.#principalGuard.boundPrincipal,
@@ -256,7 +257,11 @@ export class TenureClient extends Emitter<ClientEvents> {
       this.#writes.startBatch();
     }
     const writes = states.flatMap((state) =>
-      this.#writes.adopt({ ...state, position: this.#mergePosition(state) }),
+      this.#writes.adopt({
+        ...state,
+        principal: this.#principalGuard.resolvePrincipal(state),
+        position: this.#mergePosition(state),
+      }),
     );
     onAdded();
     if (this.#hasHadWelcome) {

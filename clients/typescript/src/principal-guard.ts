@@ -1,6 +1,6 @@
 import { TenureError } from './errors.js';
 import type { ClientOptions } from './options.js';
-import type { WriteQueue } from './write-queue.js';
+import type { QueueState, WriteQueue } from './write-queue.js';
 
 const ANONYMOUS = 'anonymous';
 
@@ -9,13 +9,13 @@ const ANONYMOUS = 'anonymous';
  * object would then apply the pending writes as that user, without deduplication.
  */
 export class PrincipalGuard {
-  readonly #configuredPrincipal: string | undefined;
+  readonly configuredPrincipal: string | undefined;
   /** An object without access control calls everyone anonymous, whatever a fixed token says. */
   readonly #acceptsAnonymous: boolean;
   #boundPrincipal: string | undefined;
 
   constructor({ principal, store, token }: ClientOptions) {
-    this.#configuredPrincipal = principal ?? store?.principal;
+    this.configuredPrincipal = principal ?? store?.principal;
     this.#acceptsAnonymous = typeof token !== 'function';
   }
 
@@ -25,7 +25,16 @@ export class PrincipalGuard {
   }
 
   get expectedPrincipal(): string | undefined {
-    return this.#boundPrincipal ?? this.#configuredPrincipal;
+    return this.#boundPrincipal ?? this.configuredPrincipal;
+  }
+
+  /**
+   * Returns the principal of a stored queue. If its author had no Welcome and was configured like
+   * this client, there is none yet: the object may admit both as anonymous.
+   */
+  resolvePrincipal({ principal, configuredPrincipal }: QueueState): string | undefined {
+    const hasSameConfiguration = configuredPrincipal === this.configuredPrincipal;
+    return principal ?? (hasSameConfiguration ? undefined : configuredPrincipal);
   }
 
   /** Records the principal of a Welcome. Returns an error if it is not this client's. */

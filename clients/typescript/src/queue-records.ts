@@ -28,6 +28,7 @@ export interface QueueHeader {
   readonly firstSentAtMillis: number | undefined;
   readonly position: Position;
   readonly principal?: string | undefined;
+  readonly configuredPrincipal?: string | undefined;
   readonly holdCause?: HoldCause | undefined;
   /** The client ids of the queues under other locks that must be answered or held first. */
   readonly predecessorIds?: readonly string[];
@@ -92,7 +93,7 @@ export async function readQueueRecord(
   partition: string,
   header: QueueHeader,
 ): Promise<QueueRecord> {
-  const { clientId, confirmedThrough, firstSentAtMillis, holdCause, principal } = header;
+  const { clientId, confirmedThrough, firstSentAtMillis, holdCause } = header;
   const payloads = await readValues<Uint8Array>(tables.writes, partition, clientId);
   const lastNumber = confirmedThrough + payloads.length;
   const committed: QueueProgress = {
@@ -124,7 +125,16 @@ export async function readQueueRecord(
   // The author of a version 1 header may have continued the queue without updating it. An adopter
   // may have completed it without seeing the header in the correction.
   const isShared = header.sentThrough === undefined || unsaved?.header !== undefined;
-  const state = { ...corrected, clientId, principal, position, writes, isShared };
+  const { principal, configuredPrincipal } = header;
+  const state = {
+    ...corrected,
+    clientId,
+    principal,
+    configuredPrincipal,
+    position,
+    writes,
+    isShared,
+  };
   return { header, committed, corrected, state };
 }
 

@@ -14,6 +14,7 @@ const MAX_UNSAVED_BYTES = 1024 * 1024;
 
 /** What a save reads from the client. */
 export interface QueueSource {
+  readonly configuredPrincipal: string | undefined;
   listQueues(): readonly WriteQueue[];
   getPosition(): Position;
   getPrincipal(): string | undefined;
@@ -101,6 +102,7 @@ export class StoredQueues {
           ...(queue?.suspend() ?? { clientId, confirmedThrough: 0, writes: [] }),
           position: queue?.uncheckedPosition ?? source.getPosition(),
           principal: queue?.principal ?? source.getPrincipal(),
+          configuredPrincipal: source.configuredPrincipal,
           isShared: queue?.isShared ?? false,
         },
       }));
@@ -290,6 +292,7 @@ export class StoredQueues {
       createdAtMillis,
       position: queue.uncheckedPosition ?? source.getPosition(),
       principal: queue.principal ?? source.getPrincipal(),
+      configuredPrincipal: source.configuredPrincipal,
       predecessorIds,
     };
   }

@@ -46,6 +46,8 @@ export interface QueueState {
   readonly confirmedThrough: number;
   readonly writes: readonly { payload: Uint8Array; firstSentAtMillis?: number | undefined }[];
   readonly principal?: string | undefined;
+  /** The one that the client expected, in case it had no Welcome. */
+  readonly configuredPrincipal?: string | undefined;
   /** The last position that the writes' author had seen. */
   readonly position?: Position | undefined;
   /** Set if the writes are held. */

@@ -1153,3 +1153,39 @@ test("erases a deleted object's writes although the quota is full", async () => 
 
   expect(await listUnsentObjects()).toEqual([]);
 });
+
+test.each(['IndexedDB', 'localStorage', 'memory'])(
+  "holds the write of another principal's client that never connected, from %s",
+  async (location) => {
+    browser.network.setOnline(false);
+    const author = await browser.openTab();
+    browser.storage.fault = location === 'IndexedDB' ? 'none' : 'quota';
+    await sendAndFlush(author, 'a/offline=1');
+    author.client.close();
+    if (location !== 'memory') {
+      author.dispatchEvent('pagehide');
+      author.crash();
+    }
+    browser.network.setOnline(true);
+
+    const page = location === 'memory' ? author : browser.openPage();
+    const { client } = await openClient(page, { principal: 'second', token: 'second' });
+    await browser.waitFor(client.send('a/own=1'));
+
+    expect(listAppliedPayloads()).toEqual(['a/own=1']);
+    expect(client.listHeldWrites()).toMatchObject([{ error: { code: 'principal_changed' } }]);
+  },
+);
+
+test('sends the write of a client that never connected to an object without access control', async () => {
+  browser.network.setOnline(false);
+  const author = await openClient(browser.openPage(), { token: 'anonymous' });
+  await sendAndFlush(author, 'a/offline=1');
+  author.crash();
+  browser.network.setOnline(true);
+
+  const { client } = await openClient(browser.openPage(), { token: 'anonymous' });
+  await browser.waitFor(Promise.all(client.resumedWrites));
+
+  expect(browser.object.log).toMatchObject([{ payload: 'a/offline=1', principal: 'anonymous' }]);
+});
