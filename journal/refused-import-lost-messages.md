@@ -4,7 +4,8 @@
 - **Symptom.** `import` refused a receiver that a client had opened, and started its sender. The advised deletion of the receiver erased the delivered message.
 - **Cause.** Only `restore-backup` omitted the wake-up entries of objects whose outbox leads to a failed one.
 - **Fix.** Both commands use `PendingWakeUps`, which omits and reports those senders.
-- **Cost.** Such a sender's alarms wait too.
-- **Open.** A client that opens the sender still starts it, and another object's alarm can still send to the refused one. No fix was tried.
-- **Tests.** `ResumedCreationTest.importStartsNoOutboxThatLeadsToARefusedObject`.
+  A client or an alarm could still send, so `import` now checks all objects first, like `restore-backup`. After a refusal it creates nothing if a missing object has an alarm or an outbox.
+- **Cost.** Such a sender's alarms wait too. One refused object blocks the others until it is deleted or omitted. A file with alarms or outboxes is read once more, with two more GETs for each new object.
+- **Open.** An object can be opened after its check, or after an interrupted run. The heads cannot be created atomically, so a fix needs a stored mark that keeps nodes from running them.
+- **Tests.** `ResumedCreationTest.importCreatesNoOutboxOrAlarmBesideARefusedObject` and `importStartsNoOutboxThatLeadsToARefusedObject`.
   `RecoveredOutboxTest.deliversToATargetThatTheFirstImportRefusedAfterAClientHasOpenedTheSender` is expected to fail.

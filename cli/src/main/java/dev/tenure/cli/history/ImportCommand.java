@@ -36,7 +36,7 @@ import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.Callable;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.function.Function;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.agrona.collections.LongHashSet;
 import org.jspecify.annotations.Nullable;
@@ -44,7 +44,12 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Parameters;
 
-/** Creates objects from a file. It checks the file first, so that a bad file changes nothing. */
+/**
+ * Creates objects from a file. It checks the file first, so that a bad file changes nothing.
+ *
+ * <p>An alarm or an outbox may send to a refused object, whose deletion would erase the message. If
+ * the file has either, all objects are therefore checked before the first is created.
+ */
 @Command(
     name = "import",
     description =
@@ -63,6 +68,12 @@ public final class ImportCommand implements Callable<Integer> {
   private final AtomicLong createdCount = new AtomicLong();
   private final AtomicLong skippedCount = new AtomicLong();
 
+  /** The {@link ObjectKey#high} of the objects that have passed their check and do not exist. */
+  private final LongHashSet missingHashes = new LongHashSet();
+
+  private boolean hasPendingWork;
+  private volatile boolean createsPendingWork;
+
   @Override
   public Integer call() throws IOException {
     Path path = requireNonNull(file);
@@ -73,8 +84,14 @@ public final class ImportCommand implements Callable<Integer> {
       session.checkWritable();
       long objectCount = checkFile(path, readEnabledFormat(session));
       var scan = new ObjectScan(session, output.getErr());
-      importFile(path, objectCount, session, scan);
-      wakeUps.writeEntries(session, scan);
+      if (importFile(path, objectCount, session, scan)) {
+        wakeUps.writeEntries(session, scan);
+      } else {
+        output
+            .getErr()
+            .println(
+                "no object was created, because an alarm or an outbox could send to a failed one; delete the failed objects or remove their lines, and run this again");
+      }
       output.print(
           new Report(
               createdCount.get(), skippedCount.get(), scan.getErrorCount(), scan.getErrors()),
@@ -106,6 +123,7 @@ public final class ImportCommand implements Callable<Integer> {
               "\"appliedWork\" needs format %1$d, but the cluster has format %2$d; run 'tenure enable-format %1$d' first"
                   .formatted(FormatVersion.APPLIED_WORK, enabledFormat));
         }
+        hasPendingWork |= WakeUps.findEntry(source.get()).isPresent();
         progress.countObject(reader.getByteOffset() / fileBytes);
       }
     }
@@ -115,7 +133,8 @@ public final class ImportCommand implements Callable<Integer> {
     return keyHashes.size();
   }
 
-  private void importFile(Path path, long objectCount, BucketSession session, ObjectScan scan)
+  /** Returns false if a refusal has prevented the creation of the other objects. */
+  private boolean importFile(Path path, long objectCount, BucketSession session, ObjectScan scan)
       throws IOException {
     // Before the first node has started, the prefix has no identity.
     ClusterIdentity cluster =
@@ -125,7 +144,7 @@ public final class ImportCommand implements Callable<Integer> {
     var loggedWrites = new LoggedWrites(session, ConsistentCut.LOG_TIMEOUT_MILLIS);
     var salvage = new SalvageStore(session.getStore());
     Predicate<ObjectKey> hasSalvage = session.await(salvage::readObjectFilter);
-    Function<Source, Outcome> importObject =
+    Consumer<Source> checkLostHead =
         source -> {
           ObjectKey key = ObjectKey.of(source.id());
           HeadWitness witness = session.readWitness(key);
@@ -134,14 +153,59 @@ public final class ImportCommand implements Callable<Integer> {
             loggedWrites.checkHead(key, head);
             owners.checkHead(head, witness);
           }
-          return hasSalvage.test(key)
-              ? importWithSalvage(session, importer, salvage, source)
-              : session.read(callback -> importer.importObject(source, callback));
         };
+    Consumer<Source> importObject =
+        source ->
+            countOutcome(
+                source,
+                hasSalvage.test(ObjectKey.of(source.id()))
+                    ? importWithSalvage(session, importer, salvage, source)
+                    : session.read(callback -> importer.importObject(source, callback)),
+                scan);
+    if (!hasPendingWork) {
+      visitObjects(path, objectCount, "import", scan, checkLostHead.andThen(importObject));
+      return true;
+    }
+    Consumer<Source> compareIfExisting =
+        source -> {
+          if (ObjectImporter.isReplaceable(session.readHead(ObjectKey.of(source.id())).head())) {
+            addMissingObject(source);
+          } else {
+            importObject.accept(source);
+          }
+        };
+    visitObjects(path, objectCount, "compare", scan, checkLostHead.andThen(compareIfExisting));
+    if (createsPendingWork && scan.getErrorCount() > 0) {
+      return false;
+    }
+    Consumer<Source> importIfMissing =
+        source -> {
+          if (isMissing(source)) {
+            checkLostHead.andThen(importObject).accept(source);
+          }
+        };
+    visitObjects(path, objectCount, "import", scan, importIfMissing);
+    return true;
+  }
+
+  private synchronized void addMissingObject(Source source) {
+    missingHashes.add(ObjectKey.of(source.id()).high());
+    if (WakeUps.findEntry(source).isPresent()) {
+      createsPendingWork = true;
+    }
+  }
+
+  private synchronized boolean isMissing(Source source) {
+    return missingHashes.contains(ObjectKey.of(source.id()).high());
+  }
+
+  private void visitObjects(
+      Path path, long objectCount, String label, ObjectScan scan, Consumer<Source> visitor)
+      throws IOException {
     var memory = new MemoryBudget();
     var doneCount = new AtomicLong();
     try (var reader = openFile(path);
-        var progress = new Progress(output.getErr(), "import");
+        var progress = new Progress(output.getErr(), label);
         var workers = new Workers()) {
       for (var next = reader.readObject(); next.isPresent(); next = reader.readObject()) {
         Source source = next.get();
@@ -149,7 +213,7 @@ public final class ImportCommand implements Callable<Integer> {
         workers.submit(
             () -> {
               try {
-                countOutcome(source, importObject.apply(source), scan);
+                visitor.accept(source);
               } catch (BucketSession.HistoryException e) {
                 reportFailure(source, String.valueOf(e.getMessage()), scan);
               } finally {

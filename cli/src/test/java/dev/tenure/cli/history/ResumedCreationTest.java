@@ -19,10 +19,14 @@ import dev.tenure.core.storage.state.Operation;
 import dev.tenure.core.storage.state.OperationBatch;
 import dev.tenure.node.probe.BucketMarkers;
 import dev.tenure.testing.ExpectedFailure;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -75,9 +79,29 @@ class ResumedCreationTest extends MessageFixtureTest {
         .containsExactly(ObjectImporter.Outcome.CREATED, ObjectImporter.Outcome.ALREADY_IMPORTED);
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"board/sender", "board/job"})
+  void importCreatesNoOutboxOrAlarmBesideARefusedObject(String name) {
+    ObjectId id = ObjectId.parse(name);
+    String file = directory.resolve("export.jsonl").toString();
+    checkSuccess(run("export", "--output", file, name, "board/target"));
+    eraseObject(id, "delete");
+    long deletedRevision = readHead(id).revision();
+
+    Result refused = run("import", file);
+
+    assertThat(readHead(id).revision()).isEqualTo(deletedRevision);
+    assertThat(listWokenKeys()).isEmpty();
+    checkFailure(refused, "board/target: exists with other content");
+    checkFailure(refused, "no object was created");
+    eraseObject(TARGET, "delete");
+    assertThat(run("import", file).output()).contains("2 objects created, 0 already imported");
+    assertThat(listWokenKeys()).containsExactly(ObjectKey.of(id));
+  }
+
   @Test
-  void importStartsNoOutboxThatLeadsToARefusedObject() {
-    String file = exportAndDelete(ORIGIN, SENDER, JOB);
+  void importStartsNoOutboxThatLeadsToARefusedObject() throws IOException {
+    String file = runUnfinishedImport(ORIGIN, SENDER, JOB);
 
     checkFailure(run("import", file), "board/sender: has a message for board/target");
 
@@ -89,25 +113,25 @@ class ResumedCreationTest extends MessageFixtureTest {
 
   @Test
   @ExpectedFailure(message = "the revision of the erased object")
-  void resumedImportKeepsTheDeletionOfAnImportedObject() {
+  void resumedImportKeepsTheDeletionOfAnImportedObject() throws IOException {
     checkResumedImport("delete");
   }
 
   @Test
   @ExpectedFailure(message = "board/job: exists with other content")
-  void resumedImportAcceptsAnImportedObjectThatHasPurged() {
+  void resumedImportAcceptsAnImportedObjectThatHasPurged() throws IOException {
     checkResumedImport("purge");
   }
 
   @Test
   @ExpectedFailure(message = "board/job: exists with other content")
-  void resumedImportAcceptsAnImportedObjectWhoseNameWasReused() {
+  void resumedImportAcceptsAnImportedObjectWhoseNameWasReused() throws IOException {
     checkResumedImport("reuse");
   }
 
   @Test
-  void repeatedImportCreatesTheDeletedTargetOfARefusedSender() {
-    String file = exportAndDelete(ORIGIN, TARGET, JOB);
+  void repeatedImportCreatesTheDeletedTargetOfARefusedSender() throws IOException {
+    String file = runUnfinishedImport(ORIGIN, TARGET, JOB);
     checkFailure(run("import", file), "board/sender: exists with other content");
     List.of(SENDER, TARGET).forEach(id -> eraseObject(id, "delete"));
 
@@ -127,8 +151,8 @@ class ResumedCreationTest extends MessageFixtureTest {
   }
 
   @Test
-  void resumedImportCreatesARefusedObjectAfterItsForcedDeletion() {
-    String file = exportAndDelete(ORIGIN, SENDER, JOB);
+  void resumedImportCreatesARefusedObjectAfterItsForcedDeletion() throws IOException {
+    String file = runUnfinishedImport(ORIGIN, SENDER, JOB);
     checkFailure(run("import", file), "board/target: exists with other content");
     updateHead(
         ObjectKey.of(TARGET),
@@ -235,6 +259,20 @@ class ResumedCreationTest extends MessageFixtureTest {
     return file;
   }
 
+  /** Leaves what an import does that is interrupted after {@code createdIds}. Returns its file. */
+  private String runUnfinishedImport(ObjectId... createdIds) throws IOException {
+    String file = exportAndDelete(createdIds);
+    List<String> fields =
+        Stream.of(createdIds).map(id -> "\"name\":\"%s\"".formatted(id.name())).toList();
+    List<String> lines =
+        Files.readAllLines(Path.of(file)).stream()
+            .filter(line -> fields.stream().anyMatch(line::contains))
+            .toList();
+    checkSuccess(run("import", Files.write(directory.resolve("part.jsonl"), lines).toString()));
+    listKeys(WakeUpEntry.PREFIX).forEach(key -> deleteKey("test", key));
+    return file;
+  }
+
   /** {@code change} is an erasure, or "reuse" for a deletion and a write. */
   private Head changeJob(String change) {
     appendRecord(JOB, LATER_MILLIS, WRITE);
@@ -258,8 +296,8 @@ class ResumedCreationTest extends MessageFixtureTest {
     return names;
   }
 
-  private void checkResumedImport(String change) {
-    String file = exportAndDelete(ORIGIN, SENDER, JOB);
+  private void checkResumedImport(String change) throws IOException {
+    String file = runUnfinishedImport(ORIGIN, SENDER, JOB);
     checkFailure(run("import", file), "board/target: exists with other content");
     Head expected = changeJob(change);
     eraseObject(TARGET, "delete");

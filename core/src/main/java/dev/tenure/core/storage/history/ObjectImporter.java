@@ -125,6 +125,11 @@ public final class ObjectImporter {
     this.cluster = cluster;
   }
 
+  /** Whether {@code head} has neither writes nor an owner. */
+  public static boolean isReplaceable(Head head) {
+    return head.getLastPosition().sequence() == 0 && head.owner() == null;
+  }
+
   public void importObject(Source source, Consumer<HistoryResult<Outcome>> callback) {
     ObjectKey key = ObjectKey.of(source.id());
     if (expectsExistingObject || source.getByteCount() > config.inlineBytes() / 2) {
@@ -138,12 +143,12 @@ public final class ObjectImporter {
       Source source, ObjectKey key, StoredHead stored, Consumer<HistoryResult<Outcome>> callback) {
     Head head = stored.head();
     expectsExistingObject = stored.etag() != null;
-    if (head.getLastPosition().sequence() > 0) {
-      compareFirstRecords(source, new History(key, head.manifest()), callback);
-    } else if (head.owner() != null) {
-      callback.accept(new Success<>(Outcome.CONFLICT));
-    } else {
+    if (isReplaceable(head)) {
       createObject(source, key, stored, callback);
+    } else if (head.getLastPosition().sequence() > 0) {
+      compareFirstRecords(source, new History(key, head.manifest()), callback);
+    } else {
+      callback.accept(new Success<>(Outcome.CONFLICT));
     }
   }
 
