@@ -1,5 +1,7 @@
 package dev.tenure.cli.backup;
 
+import dev.tenure.core.storage.history.History;
+import dev.tenure.core.object.model.PurgeMarks;
 import dev.tenure.cli.common.BucketSession;
 import dev.tenure.cli.scan.ObjectScan;
 import dev.tenure.core.cluster.recovery.LossRecord;
@@ -51,15 +53,23 @@ record SalvageRecovery(BucketSession target, SalvageStore salvage, ObjectScan sc
         });
     filters
         .keySet()
-        .forEach(key -> scan.runChecked(target.readObjectName(key), () -> eraseDeletedWrites(key)));
+        .forEach(key -> scan.runChecked(target.readObjectName(key), () -> repeatErasures(key)));
   }
 
-  /** The recovered object runs already, so the erasure of its deletion may precede the copy. */
-  private void eraseDeletedWrites(ObjectKey key) {
-    long deletedEpoch = target.readHead(key).head().claim().deletedEpoch();
-    target.<List<Boolean>>read(
-        callback ->
-            salvage.eraseWrites(key, write -> write.position().epoch() <= deletedEpoch, callback));
+  /**
+   * The recovered object runs already, so the erasure of its deletion or purge may precede the copy.
+   * One that is not in the head yet erases the copy itself.
+   */
+  private void repeatErasures(ObjectKey key) {
+    Predicate<WriteRecord.Stamp> isErased =
+        target.retryWhileHeadChanges(
+            key,
+            () -> target.readHead(key).head(),
+            head -> head,
+            head ->
+                PurgeMarks.createPurgeFilter(target.readLatestState(new History(key, head.manifest())))
+                    .or(write -> write.position().epoch() <= head.claim().deletedEpoch()));
+    target.<List<Boolean>>read(callback -> salvage.eraseWrites(key, isErased, callback));
   }
 
   /** The key is new, because a salvage segment only loses records (R4). */

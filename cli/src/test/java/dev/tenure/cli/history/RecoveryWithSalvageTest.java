@@ -3,6 +3,9 @@ package dev.tenure.cli.history;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.tenure.core.storage.state.StateSnapshot;
+import dev.tenure.core.storage.state.Operation;
+import dev.tenure.core.object.model.PurgeMarks;
 import dev.tenure.api.Position;
 import dev.tenure.cli.backup.RecoveryRunner;
 import dev.tenure.cli.common.BucketSession;
@@ -224,6 +227,24 @@ class RecoveryWithSalvageTest extends BackupFixtureTest {
 
   @Test
   void leavesNoSalvageOfAnObjectThatIsDeletedDuringItsRecovery() {
+    assertThat(checkErasureDuringRecovery(() -> deleteObject(LARGE_KEY)).id()).isNull();
+  }
+
+  @Test
+  void leavesNoSalvageOfAnObjectThatPurgesDuringItsRecovery() {
+    assertThat(checkErasureDuringRecovery(this::appendPurgeLimit).id()).isEqualTo(LARGE);
+  }
+
+  private void appendPurgeLimit() {
+    try (BucketSession session = openSession("test")) {
+      var position = new Position(session.readHead(LARGE_KEY).head().epoch() + 1, 2);
+      Operation limit = PurgeMarks.createRequest(StateSnapshot.EMPTY, position).getFirst();
+      appendRecords(session, LARGE, List.of(new WriteRecord(position, 1, "user", 1, List.of(limit))));
+    }
+  }
+
+  /** Returns the head after the recovery. */
+  private Head checkErasureDuringRecovery(Runnable erasure) {
     writeAfterLossOfHead();
     listKeys("leases/").forEach(key -> deleteKey("test", key));
     checkSuccess(runBackup("--allow-incomplete"));
@@ -231,25 +252,25 @@ class RecoveryWithSalvageTest extends BackupFixtureTest {
     deleteObject(LARGE_KEY);
 
     try (BucketSession backup = openSession("backup");
-        BucketSession target = openSession("test").createView(this::deleteBeforeSalvageWrite)) {
+        BucketSession target = openSession("test").createView(bucket -> interceptSalvageWrite(bucket, erasure))) {
       assertThat(RecoveryRunner.recoverObjects(backup, target, List.of(LARGE))).isEmpty();
 
-      assertThat(target.readHead(LARGE_KEY).head().id()).isNull();
       List<WriteRecord> salvaged =
           target.read(
               callback ->
                   new SalvageStore(target.getStore()).readObjectWrites(LARGE_KEY, callback));
       assertThat(salvaged).isEmpty();
+      return target.readHead(LARGE_KEY).head();
     }
   }
 
-  private Bucket deleteBeforeSalvageWrite(Bucket bucket) {
+  private static Bucket interceptSalvageWrite(Bucket bucket, Runnable beforeWrite) {
     return new ForwardingBucket(bucket) {
       @Override
       public void putConditionally(
           String key, @Nullable String expectedEtag, byte[] body, Consumer<PutResult> callback) {
-        if (key.startsWith("losses/")) {
-          deleteObject(LARGE_KEY);
+        if (key.startsWith("losses/") && expectedEtag == null) {
+          beforeWrite.run();
         }
         super.putConditionally(key, expectedEtag, body, callback);
       }
