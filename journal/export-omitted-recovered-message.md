@@ -5,5 +5,4 @@
 - **Cause.** Only a delivery treated the messages of deleted or lost epochs like salvaged ones.
 - **Fix.** `RepeatedMessages` and the delivery share `mayFollowLaterMessages`.
 - **Cost.** None.
-- **Open.** By reading, the check of a cut (`MessageState`) still counts such a message as applied once a later one is.
 - **Tests.** `ResumedCreationTest.exportsARecoveredMessageThatItsDeletedTargetHasNotApplied`.

@@ -1,7 +1,5 @@
 package dev.tenure.cli.backup;
 
-import dev.tenure.core.storage.history.History;
-import dev.tenure.core.object.model.PurgeMarks;
 import dev.tenure.cli.common.BucketSession;
 import dev.tenure.cli.scan.ObjectScan;
 import dev.tenure.core.cluster.recovery.LossRecord;
@@ -10,6 +8,8 @@ import dev.tenure.core.log.RecordIndex;
 import dev.tenure.core.log.segment.Segment;
 import dev.tenure.core.model.IncarnationId;
 import dev.tenure.core.model.ObjectKey;
+import dev.tenure.core.object.model.PurgeMarks;
+import dev.tenure.core.storage.history.History;
 import dev.tenure.core.storage.history.SalvageStore;
 import dev.tenure.core.storage.state.WriteRecord;
 import java.util.HashMap;
@@ -57,8 +57,8 @@ record SalvageRecovery(BucketSession target, SalvageStore salvage, ObjectScan sc
   }
 
   /**
-   * The recovered object runs already, so the erasure of its deletion or purge may precede the copy.
-   * One that is not in the head yet erases the copy itself.
+   * The recovered object runs already, so the erasure of its deletion or purge may precede the
+   * copy. One that is not in the head yet erases the copy itself.
    */
   private void repeatErasures(ObjectKey key) {
     Predicate<WriteRecord.Stamp> isErased =
@@ -67,7 +67,8 @@ record SalvageRecovery(BucketSession target, SalvageStore salvage, ObjectScan sc
             () -> target.readHead(key).head(),
             head -> head,
             head ->
-                PurgeMarks.createPurgeFilter(target.readLatestState(new History(key, head.manifest())))
+                PurgeMarks.createPurgeFilter(
+                        target.readLatestState(new History(key, head.manifest())))
                     .or(write -> write.position().epoch() <= head.claim().deletedEpoch()));
     target.<List<Boolean>>read(callback -> salvage.eraseWrites(key, isErased, callback));
   }

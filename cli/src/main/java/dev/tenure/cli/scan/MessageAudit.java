@@ -132,7 +132,7 @@ public final class MessageAudit {
     return requireNonNull(causesByObject.get(object.history().objectKey())).entrySet().stream()
         .filter(
             cause ->
-                !latest.includes(cause.getKey())
+                !latest.mayInclude(cause.getKey())
                     && !latest.isDeleting()
                     && !explainsAbsence(object.head().claim(), cause.getKey()))
         .map(cause -> createDefect(object.head().claim(), cause.getKey(), cause.getValue()))

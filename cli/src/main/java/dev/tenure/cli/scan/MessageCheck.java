@@ -347,7 +347,8 @@ final class MessageCheck {
     if (cause.kind() == MessageEvent.Kind.SEND) {
       return cause.order().epoch() >= epoch;
     }
-    if (dependency.timeMillis() >= epoch || hasWholeInbox(counterpart.head(), latest, dependency)) {
+    if (dependency.timeMillis() >= epoch
+        || (!latest.mayInclude(cause) && hasWholeInbox(counterpart.head(), latest, dependency))) {
       return true;
     }
     undecidedKeys.add(dependency.dependent());

@@ -61,21 +61,35 @@ final class MessageState {
   boolean includes(MessageEvent event) {
     return switch (event.kind()) {
       case SEND -> isSent(event.order());
-      case APPLICATION -> isApplied(event);
+      case APPLICATION -> isApplied(event, true);
       case REMOVAL -> isRemoved(event.order());
     };
   }
 
-  /** Whether this state of the target has applied the message of {@code event}. */
+  /** Like {@link #includes}, but the application of a later message counts too. */
+  boolean mayInclude(MessageEvent event) {
+    return event.kind() == MessageEvent.Kind.APPLICATION ? isApplied(event) : includes(event);
+  }
+
+  /** Whether this state of the target has applied the message of {@code event}, or a later one. */
   boolean isApplied(MessageEvent event) {
+    return isApplied(event, false);
+  }
+
+  /** A salvaged, recovered or imported message {@code mayFollowLater} ones of its sender. */
+  private boolean isApplied(MessageEvent event, boolean mayFollowLater) {
     InboxEntry entry = inbox.get(event.inboxKey());
-    return (entry != null && entry.isApplied(event.order(), false))
-        || isAppliedBeforeDeletion(event);
+    return (entry != null && entry.isApplied(event.order(), mayFollowLater))
+        || isAppliedBeforeDeletion(event, mayFollowLater);
   }
 
   boolean isAppliedBeforeDeletion(MessageEvent event) {
+    return isAppliedBeforeDeletion(event, false);
+  }
+
+  private boolean isAppliedBeforeDeletion(MessageEvent event, boolean mayFollowLater) {
     byte[] stored = claim.appliedWork().findInboxEntry(event.inboxKey());
-    return stored != null && InboxEntry.decode(stored).isApplied(event.order(), false);
+    return stored != null && InboxEntry.decode(stored).isApplied(event.order(), mayFollowLater);
   }
 
   /** Whether the message with {@code order} was sent, and will not be sent again. */

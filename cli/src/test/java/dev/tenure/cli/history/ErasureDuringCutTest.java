@@ -525,6 +525,25 @@ class ErasureDuringCutTest extends MessageFixtureTest {
     eraseObject(target, "delete");
   }
 
+  @Test
+  void includesTheApplicationOfARecoveredMessageThatFollowsALaterOne() {
+    createObjects(4);
+    OutboxEntry.Delivery recovered = sendMessage(SECOND, FIRST, 1);
+    recoverAfterLaterMessage(SECOND, FIRST);
+
+    List<String> defects =
+        visitCut(
+            () -> sendMessage(FIRST, SECOND, LATER_MILLIS),
+            () -> {
+              applyMessage(SECOND, recovered, LATER_MILLIS);
+              appendRecord(SECOND, 1, new Operation.RemoveOutboxEntry(recovered.id()));
+            });
+
+    assertThat(defects).isEmpty();
+    assertThat(getSequence(SECOND)).as("the removal").isEqualTo(3);
+    assertThat(getSequence(FIRST)).as("the application").isEqualTo(4);
+  }
+
   private List<String> visitCutOfPurgesAndDeletionsInFormat3(boolean keepsSending) {
     createObjects(3);
     deliverMessage(FIRST, 1, SECOND, 1);

@@ -206,6 +206,24 @@ class IncompleteExportTest extends MessageFixtureTest {
     assertThat(findMainPosition(run("export", "--allow-incomplete"))).isEqualTo("4.4");
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void keepsARecoveredMessageThatFollowsALaterOne(boolean isApplicationInLog) {
+    OutboxEntry.Delivery recovered = sendMessage(MAIN, SIDE, 2);
+    recoverAfterLaterMessage(MAIN, SIDE);
+    if (isApplicationInLog) {
+      claimObject(SIDE, 0, null);
+    } else {
+      applyMessage(MAIN, recovered, 2000);
+    }
+    appendRecord(MAIN, 500, new Operation.RemoveOutboxEntry(recovered.id()));
+
+    Result result =
+        run("export", isApplicationInLog ? "--allow-incomplete" : "--at=1970-01-01T00:00:01Z");
+
+    assertThat(findMainPosition(result)).isEqualTo("2.2");
+  }
+
   private Result exportAfterMessageToReusedName() {
     eraseObject(SIDE, "delete");
     claimObject(SIDE, 100, null);

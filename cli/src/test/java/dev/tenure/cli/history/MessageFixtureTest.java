@@ -94,6 +94,15 @@ abstract class MessageFixtureTest extends BackupFixtureTest {
     appendRecord(sender, senderMillis, new Operation.RemoveOutboxEntry(message.id()));
   }
 
+  /** Recovers the current state of {@code sender} after a successor has sent to {@code target}. */
+  void recoverAfterLaterMessage(ObjectId sender, ObjectId target) {
+    checkSuccess(runBackup());
+    eraseObject(sender, "delete");
+    deliverMessage(sender, 2, target, 2);
+    eraseObject(sender, "delete");
+    checkSuccess(runRestore("test", sender.toString()));
+  }
+
   void appendRecord(ObjectId id, long timeMillis, Operation operation) {
     var record = new WriteRecord(readNextPosition(id), timeMillis, "user", 1, List.of(operation));
     appendRecords(cluster, id, List.of(record));

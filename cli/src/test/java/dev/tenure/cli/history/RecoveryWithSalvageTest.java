@@ -3,9 +3,6 @@ package dev.tenure.cli.history;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.tenure.core.storage.state.StateSnapshot;
-import dev.tenure.core.storage.state.Operation;
-import dev.tenure.core.object.model.PurgeMarks;
 import dev.tenure.api.Position;
 import dev.tenure.cli.backup.RecoveryRunner;
 import dev.tenure.cli.common.BucketSession;
@@ -15,12 +12,15 @@ import dev.tenure.core.cluster.lease.Lease;
 import dev.tenure.core.log.segment.Segment;
 import dev.tenure.core.model.IncarnationId;
 import dev.tenure.core.model.Verdict;
+import dev.tenure.core.object.model.PurgeMarks;
 import dev.tenure.core.port.Bucket;
 import dev.tenure.core.storage.history.Head;
 import dev.tenure.core.storage.history.HeadWitness;
 import dev.tenure.core.storage.history.HistoryKeys;
 import dev.tenure.core.storage.history.LossReport;
 import dev.tenure.core.storage.history.SalvageStore;
+import dev.tenure.core.storage.state.Operation;
+import dev.tenure.core.storage.state.StateSnapshot;
 import dev.tenure.core.storage.state.WriteRecord;
 import dev.tenure.testing.ExpectedFailure;
 import java.io.IOException;
@@ -239,7 +239,8 @@ class RecoveryWithSalvageTest extends BackupFixtureTest {
     try (BucketSession session = openSession("test")) {
       var position = new Position(session.readHead(LARGE_KEY).head().epoch() + 1, 2);
       Operation limit = PurgeMarks.createRequest(StateSnapshot.EMPTY, position).getFirst();
-      appendRecords(session, LARGE, List.of(new WriteRecord(position, 1, "user", 1, List.of(limit))));
+      appendRecords(
+          session, LARGE, List.of(new WriteRecord(position, 1, "user", 1, List.of(limit))));
     }
   }
 
@@ -252,7 +253,8 @@ class RecoveryWithSalvageTest extends BackupFixtureTest {
     deleteObject(LARGE_KEY);
 
     try (BucketSession backup = openSession("backup");
-        BucketSession target = openSession("test").createView(bucket -> interceptSalvageWrite(bucket, erasure))) {
+        BucketSession target =
+            openSession("test").createView(bucket -> interceptSalvageWrite(bucket, erasure))) {
       assertThat(RecoveryRunner.recoverObjects(backup, target, List.of(LARGE))).isEmpty();
 
       List<WriteRecord> salvaged =
