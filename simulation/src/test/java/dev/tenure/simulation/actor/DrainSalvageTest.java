@@ -353,19 +353,75 @@ class DrainSalvageTest {
   }
 
   @Test
-  @ExpectedFailure(message = "the salvage after a purge")
   void keepsNoWriteThatWasPurgedBeforeTheDrain() {
-    writeInNewEpoch("put secret 1");
-    objects.setUnavailablePrefix(LossRecord.PREFIX + objects.readHead(FIRST).owner() + "/salvage-");
-    objects.findOwner(FIRST).kill();
-    bucket.replaceKeys(HEAD_KEY, Map.of());
+    loseHeadAndDelayDrain();
     objects.post(FIRST, "put a 1");
-    checkPurge(new HistoryPoint.AtSequence(Long.MAX_VALUE));
+
+    checkPurgeBeforeDrain(new HistoryPoint.AtSequence(Long.MAX_VALUE));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void keepsTheWritesOfAnObjectThatHasContinuedWithoutAPurge(boolean isDamaged) {
+    Position lost = loseHeadAndDelayDrain();
+    objects.post(FIRST, "fill a 2000000");
+    waitForRelease();
+    objects.waitUntil("the head has no owner", () -> objects.readHead(FIRST).owner() == null);
+    if (isDamaged) {
+      List<String> blobKeys = List.copyOf(bucket.listKeys("history/" + KEY));
+      assertThat(blobKeys).isNotEmpty();
+      blobKeys.forEach(bucket::corruptBody);
+    }
+
+    objects.setUnavailablePrefix(null);
+    waitForDrain();
+
+    assertThat(listSalvagedPositions()).containsExactly(lost);
+  }
+
+  @Test
+  void keepsNoWriteThatAnObjectWithoutWritesHasPurgedBeforeTheDrain() {
+    loseHeadAndDelayDrain();
+    objects.get(FIRST, "get");
+
+    checkPurgeBeforeDrain(new HistoryPoint.AtSequence(Long.MAX_VALUE));
+  }
+
+  @Test
+  void keepsNoWriteThatWasPurgedByTimeBeforeTheDrain() {
+    writeInNewEpoch("put a 1");
+    objects.runFor(Duration.ofSeconds(5));
+    checkPurgeByTimeBeforeDrain();
+  }
+
+  @Test
+  @ExpectedFailure(message = "the salvage after a purge")
+  void keepsNoWriteOfANewObjectThatWasPurgedByTimeBeforeTheDrain() {
+    checkPurgeByTimeBeforeDrain();
+  }
+
+  private void checkPurgeByTimeBeforeDrain() {
+    loseHeadAndDelayDrain();
+    objects.get(FIRST, "get");
+
+    checkPurgeBeforeDrain(new HistoryPoint.AtTime(objects.world.getWallMillis()));
+  }
+
+  private void checkPurgeBeforeDrain(HistoryPoint point) {
+    checkPurge(point);
 
     objects.setUnavailablePrefix(null);
     waitForDrain();
 
     assertThat(listSalvagedPositions()).as("the salvage after a purge").isEmpty();
+  }
+
+  private Position loseHeadAndDelayDrain() {
+    Position lost = writeInNewEpoch("put secret 1");
+    objects.setUnavailablePrefix(LossRecord.PREFIX + objects.readHead(FIRST).owner() + "/salvage-");
+    objects.findOwner(FIRST).kill();
+    bucket.replaceKeys(HEAD_KEY, Map.of());
+    return lost;
   }
 
   @Test

@@ -1,5 +1,7 @@
 package dev.tenure.core.object.activation;
 
+import dev.tenure.core.storage.state.WriteRecord.Stamp;
+import java.util.function.Predicate;
 import dev.tenure.api.Position;
 import dev.tenure.core.bucket.ConditionalWriter;
 import dev.tenure.core.cluster.Cluster;
@@ -94,6 +96,9 @@ final class LogDrainer {
     private final boolean hasEarlierSalvage;
     private int damagedReadCount;
     private boolean isSalvaged;
+
+    /** The revision of the last head whose state was found damaged. */
+    private long damagedRevision = -1;
 
     ObjectDrain(
         IncarnationId incarnation,
@@ -223,7 +228,7 @@ final class LogDrainer {
     }
 
     /**
-     * A deletion may have finished before the salvage was stored. A head that was put back has the
+     * A deletion or a purge may have finished before the salvage was stored. A head that was put back has the
      * writes itself, or has purged them.
      */
     private void eraseObsoleteSalvage(Runnable next) {
@@ -236,22 +241,60 @@ final class LogDrainer {
           result -> {
             switch (result) {
               case Failure<StoredHead> failure -> retryLater(failure.message());
+              case Success<StoredHead>(StoredHead stored) when mayHaveLaterPurge(stored.head()) ->
+                  erasePurgedSalvage(stored.head(), next);
               case Success<StoredHead>(StoredHead stored)
                   when !hasEarlierSalvage
                       && damagedReadCount < MIN_DAMAGED_READ_COUNT
                       && stored.head().claim().deletedEpoch() < epochEnds.getFirst().epoch() ->
                   next.run();
               case Success<StoredHead>(StoredHead stored) ->
-                  host.salvageStore()
-                      .eraseWrites(
-                          objectKey,
-                          write ->
-                              write.position().epoch() <= stored.head().claim().deletedEpoch()
-                                  || new History(objectKey, stored.head().manifest())
-                                      .isKnownToContain(write.position()),
-                          _ -> next.run());
+                  eraseSalvage(stored.head(), _ -> false, next);
             }
           });
+    }
+
+    private boolean mayHaveLaterPurge(Head head) {
+      return head.id() != null
+          && head.getLastPosition().epoch() > epochEnds.getFirst().epoch()
+          && ObjectEraser.mayBePurged(new History(objectKey, head.manifest()), epochEnds.getFirst());
+    }
+
+    /**
+     * A blob may be missing because the head has changed. Lasting damage does not block the drain:
+     * it needs a deletion, which erases the salvage.
+     */
+    private void erasePurgedSalvage(Head head, Runnable next) {
+      ObjectEraser.readPurgeFilter(
+          host,
+          Objects.requireNonNull(head.id()),
+          new History(objectKey, head.manifest()),
+          result -> {
+            switch (result) {
+              case Success<Predicate<Stamp>>(var isPurged) -> eraseSalvage(head, isPurged, next);
+              case Failure<Predicate<Stamp>> failure -> {
+                boolean isDamaged = failure.cause() == HistoryResult.Cause.DAMAGED;
+                if (isDamaged && damagedRevision == head.revision()) {
+                  eraseSalvage(head, _ -> false, next);
+                } else {
+                  damagedRevision = isDamaged ? head.revision() : -1;
+                  retryLater(failure.message(), () -> eraseObsoleteSalvage(next));
+                }
+              }
+            }
+          });
+    }
+
+    private void eraseSalvage(Head head, Predicate<Stamp> isPurged, Runnable next) {
+      var history = new History(objectKey, head.manifest());
+      host.salvageStore()
+          .eraseWrites(
+              objectKey,
+              isPurged.or(
+                  write ->
+                      write.position().epoch() <= head.claim().deletedEpoch()
+                          || history.isKnownToContain(write.position())),
+              _ -> next.run());
     }
 
     private void salvageAfter(Position surviving, Runnable onSalvaged) {
@@ -315,12 +358,16 @@ final class LogDrainer {
     }
 
     private void retryLater(String reason) {
+      retryLater(reason, this::readHead);
+    }
+
+    private void retryLater(String reason, Runnable step) {
       LOGGER.warn(
           "cannot drain an object yet: incarnation={}, objectKey={}, reason={}",
           incarnation,
           objectKey,
           reason);
-      host.scheduler().schedule(RETRY_NANOS, this::readHead);
+      host.scheduler().schedule(RETRY_NANOS, step);
     }
   }
 }

@@ -550,7 +550,7 @@ final class ObjectCommands<R extends ResidentObject> {
     Runnable onDelivered =
         () -> {
           if (records.isEmpty()
-              || !mayBePurged(object.getHistory(), records.getFirst().position())) {
+              || !ObjectEraser.mayBePurged(object.getHistory(), records.getFirst().position())) {
             onDone.run();
           } else {
             ObjectEraser.erasePurgedSalvage(
@@ -567,12 +567,6 @@ final class ObjectCommands<R extends ResidentObject> {
     }
   }
 
-  /** A purge that leaves the start of the history can cover only writes from before its first. */
-  private static boolean mayBePurged(History history, Position lost) {
-    return history.manifest().getStart().sequence() > 0
-        || requireNonNullElse(history.findSurvivingPosition(lost), Position.START).sequence() == 0;
-  }
-
   /** A purge of the whole history also covers the lost writes that follow its last record. */
   private void purgeThrough(
       ClaimedObject<R> object,
@@ -587,15 +581,10 @@ final class ObjectCommands<R extends ResidentObject> {
             PurgeLimits.findLimits(
                 host,
                 object,
-                isWhole ? new HistoryPoint.AtTime(Long.MAX_VALUE) : point,
+                point,
                 position,
                 request -> {
-                  if (request.isEmpty() && isWhole) {
-                    // A lost head may have left blobs.
-                    var done = new Done(object.getLastPosition());
-                    ObjectEraser.eraseRemains(
-                        host, object.getKey(), withValue(callback, _ -> callback.accept(done)));
-                  } else if (request.isEmpty()) {
+                  if (request.isEmpty()) {
                     callback.accept(new Done(object.getLastPosition()));
                   } else if (object.isRunning()) {
                     purge(object, request.get(), deadlineNanos, callback);
@@ -612,7 +601,7 @@ final class ObjectCommands<R extends ResidentObject> {
               object.getHistory().findSurvivingPosition(limit), new Position(1, sequence)));
     } else if (sequence > 0) {
       object.findSurvivingPosition(limit, withValue(callback, purgeBeforePoint));
-    } else if (isWhole && object.getClaim().takeovers().count() > 0) {
+    } else if (isWhole) {
       // Every write may have been lost, so the purge goes through the record of its own request.
       long nextSequence = object.getLastPosition().sequence() + 1;
       purge(

@@ -1,7 +1,14 @@
 package dev.tenure.core.object.activation;
 
 import static dev.tenure.core.storage.history.HistoryResult.chain;
+import static java.util.Objects.requireNonNullElse;
 
+import dev.tenure.core.memory.MemoryPurpose;
+import dev.tenure.core.storage.state.ObjectState;
+import dev.tenure.core.storage.state.WriteRecord;
+import java.util.function.Predicate;
+import dev.tenure.core.storage.history.History;
+import dev.tenure.api.ObjectId;
 import dev.tenure.api.Position;
 import dev.tenure.core.model.Address;
 import dev.tenure.core.model.Member;
@@ -140,6 +147,27 @@ final class ObjectEraser {
                 callback.accept(new Success<>(List.of()));
               }
             }));
+  }
+
+  /** A purge that leaves the start of the history can cover only writes from before its first. */
+  static boolean mayBePurged(History history, Position lost) {
+    return history.manifest().getStart().sequence() > 0
+        || requireNonNullElse(history.findSurvivingPosition(lost), Position.START).sequence() == 0;
+  }
+
+  /** Reads a test for the salvaged writes that the purges in {@code history} cover. */
+  static void readPurgeFilter(
+      HostContext<?> host,
+      ObjectId id,
+      History history,
+      Consumer<HistoryResult<Predicate<WriteRecord.Stamp>>> callback) {
+    var memory = new LoadMemory(host, id, MemoryPurpose.HISTORY);
+    Consumer<HistoryResult<ObjectState>> onState =
+        chain(callback, state -> callback.accept(new Success<>(PurgeMarks.createPurgeFilter(state))));
+    memory.buildStateAt(
+        history,
+        new HistoryPoint.AtSequence(history.getLast().sequence()),
+        onState.andThen(_ -> memory.close()));
   }
 
   /**

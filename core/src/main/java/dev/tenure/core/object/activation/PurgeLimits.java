@@ -1,5 +1,6 @@
 package dev.tenure.core.object.activation;
 
+import dev.tenure.core.storage.history.LossReport;
 import dev.tenure.api.Position;
 import dev.tenure.core.object.model.PurgeRequest;
 import dev.tenure.core.object.model.PurgeTime;
@@ -57,12 +58,19 @@ final class PurgeLimits {
                       ? value
                       : Optional.empty();
               Position lowered = isExpired ? lowerLimit(limit, timeMillis, firstWrite) : limit;
-              callback.accept(
-                  limit.sequence() == 0
-                          && firstWrite.filter(write -> write.timeMillis() <= timeMillis).isEmpty()
-                          && !mayHaveLateWrites
-                      ? Optional.empty()
-                      : Optional.of(new PurgeRequest(limit.sequence(), lowered, time)));
+              var request = Optional.of(new PurgeRequest(limit.sequence(), lowered, time));
+              if (limit.sequence() > 0 || mayHaveLateWrites) {
+                callback.accept(request);
+              } else if (firstWrite.isPresent()) {
+                callback.accept(request.filter(_ -> firstWrite.get().timeMillis() <= timeMillis));
+              } else {
+                // A drain may yet salvage the writes of a lost head. An epoch is its claim's time.
+                LossReport.findNodeReport(
+                    host.node().objectBucket(),
+                    object.getKey(),
+                    timeMillis,
+                    isReported -> callback.accept(request.filter(_ -> isReported)));
+              }
             });
   }
 

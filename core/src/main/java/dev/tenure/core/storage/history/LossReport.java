@@ -1,5 +1,7 @@
 package dev.tenure.core.storage.history;
 
+import java.util.function.Consumer;
+import java.util.regex.Pattern;
 import dev.tenure.api.Position;
 import dev.tenure.core.bucket.BucketClient;
 import dev.tenure.core.bucket.ConditionalWriter;
@@ -25,8 +27,22 @@ public record LossReport(
   public static final int SLOT_COUNT = 1024;
   public static final int MAX_SLOTS_PER_OBJECT = 4;
 
+  private static final Pattern NODE_KEY_EPOCH = Pattern.compile("-([0-9]{1,18})[.]json$");
+
   public static LossReport decode(String key, byte[] stored) {
     return Json.decode(key, stored, LossReport.class);
+  }
+
+  /** Finds whether a node has reported a loss of the object in an epoch up to {@code maxEpoch}. */
+  public static void findNodeReport(
+      BucketClient bucket, ObjectKey objectKey, long maxEpoch, Consumer<Boolean> callback) {
+    bucket.listAll(
+        PREFIX + objectKey + "-",
+        entries ->
+            callback.accept(
+                entries.stream()
+                    .map(entry -> NODE_KEY_EPOCH.matcher(entry.key()))
+                    .anyMatch(epoch -> epoch.find() && Long.parseLong(epoch.group(1)) <= maxEpoch)));
   }
 
   public boolean isFoundByNode() {
