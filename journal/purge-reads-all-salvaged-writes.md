@@ -4,5 +4,4 @@
 - **Symptom.** An object had 300 salvaged writes of 1 MB. `purge --before TIME` ended its node, whose heap was 256 MiB.
 - **Cause.** `PurgeLimits.findLimits` decoded and kept all of them without a reservation, although it needs only their positions and times.
 - **Fix.** It keeps one position and time for each segment. There is no cost.
-- **Open.** `salvage --apply` also keeps all of them, and ends such a node. It would have to check and apply them in pages, which was not tried.
-- **Test.** `LargeSalvageTest` (long). `survivesApplyingTheSalvage` is expected to fail.
+- **Test.** `LargeSalvageTest` (long).

@@ -1,7 +1,5 @@
 package dev.tenure.core.object.activation;
 
-import dev.tenure.core.storage.state.WriteRecord.Stamp;
-import java.util.function.Predicate;
 import dev.tenure.api.Position;
 import dev.tenure.core.bucket.ConditionalWriter;
 import dev.tenure.core.cluster.Cluster;
@@ -22,11 +20,13 @@ import dev.tenure.core.storage.history.HistoryStore;
 import dev.tenure.core.storage.history.SalvageStore;
 import dev.tenure.core.storage.history.StoredHead;
 import dev.tenure.core.storage.state.WriteRecord;
+import dev.tenure.core.storage.state.WriteRecord.Stamp;
 import java.util.List;
 import java.util.Objects;
 import java.util.TreeSet;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -228,8 +228,8 @@ final class LogDrainer {
     }
 
     /**
-     * A deletion or a purge may have finished before the salvage was stored. A head that was put back has the
-     * writes itself, or has purged them.
+     * A deletion or a purge may have finished before the salvage was stored. A head that was put
+     * back has the writes itself, or has purged them.
      */
     private void eraseObsoleteSalvage(Runnable next) {
       if (!isSalvaged && !hasEarlierSalvage) {
@@ -257,7 +257,8 @@ final class LogDrainer {
     private boolean mayHaveLaterPurge(Head head) {
       return head.id() != null
           && head.getLastPosition().epoch() > epochEnds.getFirst().epoch()
-          && ObjectEraser.mayBePurged(new History(objectKey, head.manifest()), epochEnds.getFirst());
+          && ObjectEraser.mayBePurged(
+              new History(objectKey, head.manifest()), epochEnds.getFirst());
     }
 
     /**

@@ -434,14 +434,7 @@ final class ObjectCommands<R extends ResidentObject> {
               createEditKey(object, command),
               deadlineNanos,
               callback,
-              (deadline, onResult) ->
-                  host.salvageStore()
-                      .readObjectWrites(
-                          object.getKey(),
-                          withValue(
-                              onResult,
-                              writes ->
-                                  applySalvage(object, writes, isForced, deadline, onResult))));
+              (deadline, onResult) -> startSalvage(object, isForced, deadline, onResult));
       case ObjectCommand.DeliverSalvage(List<byte[]> records) ->
           host.urgentStore()
               .compute(
@@ -672,6 +665,14 @@ final class ObjectCommands<R extends ResidentObject> {
                     .lastHead()
                     .<Result>map(stored -> new Done(stored.head().getLastPosition()))
                     .orElseGet(() -> createUnknown(object.getId()))));
+  }
+
+  private void startSalvage(
+      ClaimedObject<R> object, boolean isForced, LongSupplier deadline, Consumer<Result> callback) {
+    var load = new SalvageLoad(host, object.getId());
+    Consumer<Result> onResult = callback.andThen(_ -> load.close());
+    load.readWrites(
+        withValue(onResult, writes -> applySalvage(object, writes, isForced, deadline, onResult)));
   }
 
   private void applySalvage(

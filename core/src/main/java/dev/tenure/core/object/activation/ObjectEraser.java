@@ -3,13 +3,9 @@ package dev.tenure.core.object.activation;
 import static dev.tenure.core.storage.history.HistoryResult.chain;
 import static java.util.Objects.requireNonNullElse;
 
-import dev.tenure.core.memory.MemoryPurpose;
-import dev.tenure.core.storage.state.ObjectState;
-import dev.tenure.core.storage.state.WriteRecord;
-import java.util.function.Predicate;
-import dev.tenure.core.storage.history.History;
 import dev.tenure.api.ObjectId;
 import dev.tenure.api.Position;
+import dev.tenure.core.memory.MemoryPurpose;
 import dev.tenure.core.model.Address;
 import dev.tenure.core.model.Member;
 import dev.tenure.core.model.ObjectKey;
@@ -17,6 +13,7 @@ import dev.tenure.core.object.model.PurgeMarks;
 import dev.tenure.core.peer.Service;
 import dev.tenure.core.port.PeerNetwork;
 import dev.tenure.core.storage.history.Head;
+import dev.tenure.core.storage.history.History;
 import dev.tenure.core.storage.history.HistoryCollector;
 import dev.tenure.core.storage.history.HistoryPoint;
 import dev.tenure.core.storage.history.HistoryResult;
@@ -27,10 +24,13 @@ import dev.tenure.core.storage.history.RestoredState;
 import dev.tenure.core.storage.history.SalvageMarks;
 import dev.tenure.core.storage.history.SalvageStore;
 import dev.tenure.core.storage.history.WakeUpEntry;
+import dev.tenure.core.storage.state.ObjectState;
 import dev.tenure.core.storage.state.StateSnapshot;
+import dev.tenure.core.storage.state.WriteRecord;
 import dev.tenure.wire.ByteWriter;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -163,7 +163,8 @@ final class ObjectEraser {
       Consumer<HistoryResult<Predicate<WriteRecord.Stamp>>> callback) {
     var memory = new LoadMemory(host, id, MemoryPurpose.HISTORY);
     Consumer<HistoryResult<ObjectState>> onState =
-        chain(callback, state -> callback.accept(new Success<>(PurgeMarks.createPurgeFilter(state))));
+        chain(
+            callback, state -> callback.accept(new Success<>(PurgeMarks.createPurgeFilter(state))));
     memory.buildStateAt(
         history,
         new HistoryPoint.AtSequence(history.getLast().sequence()),

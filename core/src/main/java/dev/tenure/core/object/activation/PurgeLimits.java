@@ -1,11 +1,11 @@
 package dev.tenure.core.object.activation;
 
-import dev.tenure.core.storage.history.LossReport;
 import dev.tenure.api.Position;
 import dev.tenure.core.object.model.PurgeRequest;
 import dev.tenure.core.object.model.PurgeTime;
 import dev.tenure.core.storage.history.HistoryPoint;
 import dev.tenure.core.storage.history.HistoryResult;
+import dev.tenure.core.storage.history.LossReport;
 import dev.tenure.core.storage.history.SalvageStore;
 import dev.tenure.core.storage.state.WriteRecord.Stamp;
 import java.util.Comparator;

@@ -1,7 +1,5 @@
 package dev.tenure.core.storage.history;
 
-import java.util.function.Consumer;
-import java.util.regex.Pattern;
 import dev.tenure.api.Position;
 import dev.tenure.core.bucket.BucketClient;
 import dev.tenure.core.bucket.ConditionalWriter;
@@ -11,6 +9,8 @@ import dev.tenure.core.model.ObjectKey;
 import dev.tenure.core.port.Bucket;
 import dev.tenure.wire.MalformedDataException;
 import java.util.Locale;
+import java.util.function.Consumer;
+import java.util.regex.Pattern;
 
 /**
  * States that a write is missing which no deletion or declared loss explains (P4, R18). Nothing
@@ -42,7 +42,8 @@ public record LossReport(
             callback.accept(
                 entries.stream()
                     .map(entry -> NODE_KEY_EPOCH.matcher(entry.key()))
-                    .anyMatch(epoch -> epoch.find() && Long.parseLong(epoch.group(1)) <= maxEpoch)));
+                    .anyMatch(
+                        epoch -> epoch.find() && Long.parseLong(epoch.group(1)) <= maxEpoch)));
   }
 
   public boolean isFoundByNode() {

@@ -144,7 +144,7 @@ public final class SalvageStore {
   }
 
   /** Applies {@code mapper} to the object's records of each segment, off the loop. */
-  private <T> void visitObjectRecords(
+  public <T> void visitObjectRecords(
       ObjectKey objectKey,
       Function<List<byte[]>, T> mapper,
       Consumer<T> visitor,

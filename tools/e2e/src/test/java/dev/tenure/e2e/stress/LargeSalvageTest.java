@@ -16,7 +16,6 @@ import dev.tenure.harness.cluster.ClusterOptions;
 import dev.tenure.harness.cluster.CommandResult;
 import dev.tenure.harness.cluster.LocalCluster;
 import dev.tenure.harness.cluster.LocalNode;
-import dev.tenure.testing.ExpectedFailure;
 import dev.tenure.wire.ByteWriter;
 import java.io.IOException;
 import java.net.URI;
@@ -43,24 +42,32 @@ class LargeSalvageTest {
 
   @Test
   void survivesAPurgeBeforeATime(@TempDir Path directory) throws IOException, InterruptedException {
-    runCommand(
-        directory, _ -> List.of("purge", "blob/first", "--before", Instant.now().toString()));
+    CommandResult result =
+        runCommand(
+            directory, _ -> List.of("purge", "blob/first", "--before", Instant.now().toString()));
+
+    assertThat(result.exitCode()).as("%s", result).isZero();
   }
 
   @Test
-  @ExpectedFailure(message = "the node has exhausted its heap")
   void survivesApplyingTheSalvage(@TempDir Path directory)
       throws IOException, InterruptedException {
-    runCommand(
-        directory,
-        cluster ->
-            Stream.concat(
-                    Stream.of("salvage", "blob/first", "--apply", "--force"),
-                    cluster.getBucketArguments().stream())
-                .toList());
+    CommandResult result =
+        runCommand(
+            directory,
+            cluster ->
+                Stream.concat(
+                        Stream.of("salvage", "blob/first", "--apply", "--force"),
+                        cluster.getBucketArguments().stream())
+                    .toList());
+
+    assertThat(result.exitCode()).as("%s", result).isEqualTo(1);
+    assertThat(result.toString())
+        .contains("nothing was applied, because the salvage of blob/first needs");
   }
 
-  private static void runCommand(Path directory, Function<LocalCluster, List<String>> command)
+  private static CommandResult runCommand(
+      Path directory, Function<LocalCluster, List<String>> command)
       throws IOException, InterruptedException {
     Path jar = directory.resolve("blob.jar");
     ApplicationJars.writeJar(jar, List.of(SmallerHeapRecoveryTest.Blob.class));
@@ -89,7 +96,8 @@ class LargeSalvageTest {
       assertThat(node.readLog().contains("OutOfMemoryError"))
           .as("the node has exhausted its heap")
           .isFalse();
-      assertThat(result.exitCode()).as("%s", result).isZero();
+      assertThat(cluster.sendRequest("POST", OBJECT_ID, "/", "").statusCode()).isEqualTo(200);
+      return result;
     }
   }
 

@@ -1,0 +1,91 @@
+package dev.tenure.simulation.actor;
+
+import static dev.tenure.simulation.actor.ObjectFleet.FIRST;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tenure.api.Position;
+import dev.tenure.core.memory.MemoryBudget;
+import dev.tenure.core.memory.MemoryPurpose;
+import dev.tenure.core.object.activation.ObjectCommand;
+import dev.tenure.core.storage.state.Operation;
+import dev.tenure.simulation.fleet.SimulatedNode;
+import java.time.Duration;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** An operator applies salvaged writes on a node that lacks the memory for them. */
+class SalvageMemoryTest {
+  private final ObjectFleet objects = ObjectFleet.start(ScriptedObject::new);
+
+  @BeforeEach
+  void storeSalvage() {
+    Position last = objects.post(FIRST, "put a 1").position();
+    SalvageSegments.storeRecords(
+        objects,
+        SalvageSegments.createRecord(
+            new Position(last.epoch(), last.sequence() + 1),
+            new Operation.Put("large", new byte[3 << 20])));
+  }
+
+  @Test
+  void refusesAndKeepsTheWritesUntilANodeHasTheMemory() {
+    restartNodes(4 << 20);
+
+    assertThat(applySalvage())
+        .isInstanceOfSatisfying(
+            ObjectCommand.Failed.class,
+            failed ->
+                assertThat(failed.error().message())
+                    .contains("the salvage of " + FIRST + " needs"));
+
+    assertThat(getOwnerBudget().getUsedBytes(MemoryPurpose.HISTORY)).isZero();
+    assertThat(SalvageSegments.listKeptRecords(objects)).hasSize(1);
+    restartNodes(64 << 20);
+    checkApplication();
+  }
+
+  @Test
+  void waitsForMemoryThatOtherWorkHolds() {
+    restartNodes(64 << 20);
+    MemoryBudget budget = getOwnerBudget();
+    long heldBytes = budget.getAvailableBytes(MemoryPurpose.TASK) - (1 << 20);
+    budget.addBytes(MemoryPurpose.TASK, heldBytes);
+    objects
+        .findOwner(FIRST)
+        .getCore()
+        .getContext()
+        .scheduler()
+        .schedule(
+            Duration.ofSeconds(3).toNanos(), () -> budget.addBytes(MemoryPurpose.TASK, -heldBytes));
+
+    checkApplication();
+
+    assertThat(budget.getUsedBytes(MemoryPurpose.TASK)).as("the memory of the other work").isZero();
+  }
+
+  private void checkApplication() {
+    MemoryBudget budget = getOwnerBudget();
+
+    assertThat(applySalvage()).isInstanceOf(ObjectCommand.Done.class);
+
+    objects.runFor(Duration.ofSeconds(1));
+    assertThat(SalvageSegments.listKeptRecords(objects)).isEmpty();
+    assertThat(budget.getUsedBytes(MemoryPurpose.HISTORY)).isZero();
+  }
+
+  private ObjectCommand.Result applySalvage() {
+    return objects.executeCommand(FIRST, new ObjectCommand.ApplySalvage(true));
+  }
+
+  private MemoryBudget getOwnerBudget() {
+    return objects.findOwner(FIRST).getCore().getContext().memory().getBudget();
+  }
+
+  private void restartNodes(long budgetBytes) {
+    objects.fleet.getNodes().forEach(SimulatedNode::kill);
+    objects.fleet.setMemoryBudgetBytes(budgetBytes);
+    objects.fleet.getNodes().forEach(SimulatedNode::start);
+    objects.waitUntilSettled();
+    assertThat(objects.get(FIRST, "get").body()).isEqualTo("a=1");
+  }
+}
