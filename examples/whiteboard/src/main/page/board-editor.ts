@@ -155,32 +155,33 @@ export class BoardEditor {
   }
 
   resendEdits(writes: readonly HeldWrite[]): void {
+    // Queued first, so that no extension is rejected before its replacement is stored.
+    this.#sendCommands(this.#encodeReplacementStrokes(writes));
     const answers = this.#client.resendHeldWrites(writes);
     writes.forEach(({ payload }, index) => void this.#showWrite(payload, answers[index]));
-    void this.#addRejectedPoints(writes, answers);
   }
 
-  /** Adds the resent points of a stroke whose start the board has lost as a new stroke. */
-  async #addRejectedPoints(
-    writes: readonly HeldWrite[],
-    answers: readonly Promise<unknown>[],
-  ): Promise<void> {
-    const results = await Promise.allSettled(answers);
+  /** Each command adds a stroke's held points as a new stroke if the board has lost its start. */
+  #encodeReplacementStrokes(writes: readonly HeldWrite[]): Uint8Array[] {
     const pointsById = new Map<string, Point[]>();
-    for (const [index, { payload, error }] of writes.entries()) {
+    // The shapes that a held write puts, replaces or erases.
+    const excludedIds = new Set<string>();
+    for (const { payload, error } of writes) {
       const { operationCode, id, body } = decodeCommand(payload);
-      const result = results[index];
-      const isRejected = result?.status === 'rejected' && isNotFound(result.reason);
-      if (operationCode === OPERATIONS.deleteShape) {
-        pointsById.delete(id);
-      } else if (isRejected && error.code === 'history_diverged') {
+      if (operationCode !== OPERATIONS.extendShape) {
+        excludedIds.add(id);
+      } else if (error.code === 'history_diverged') {
         pointsById.set(id, [...(pointsById.get(id) ?? []), ...decodePoints(body)]);
       }
     }
-    for (const [id, points] of pointsById) {
-      const style = this.#strokeStyles.get(id) ?? DEFAULT_STROKE_STYLE;
-      this.addShape({ kind: 'stroke', ...style, points });
-    }
+    return [...pointsById]
+      .filter(([id]) => !excludedIds.has(id))
+      .map(([id, points]) => {
+        const style = this.#strokeStyles.get(id) ?? DEFAULT_STROKE_STYLE;
+        const stroke = encodeShape({ kind: 'stroke', ...style, points });
+        const put = encodeCommand('putShape', createShapeId(this.#topLevel + 1), stroke);
+        return encodeCommand('replaceMissingShape', id, put);
+      });
   }
 
   #sendCommand(command: Uint8Array): void {
@@ -203,7 +204,10 @@ export class BoardEditor {
     const startMillis = performance.now();
     const { operationCode, id, body } = decodeCommand(command);
     const draft = this.#getDraft(id);
-    if (operationCode !== OPERATIONS.incrementCounter) {
+    if (
+      operationCode !== OPERATIONS.incrementCounter &&
+      operationCode !== OPERATIONS.replaceMissingShape
+    ) {
       draft.bytes = applyOperation(draft.bytes, operationCode, body);
       this.#drafts.set(id, draft);
     }

@@ -9,6 +9,7 @@ export const OPERATIONS = {
   getShape: 5,
   getCounter: 6,
   extendShape: 8,
+  replaceMissingShape: 9,
 } as const;
 
 export function encodeCommand(

@@ -153,8 +153,11 @@ describe.skipIf(findChromium() === undefined)("the whiteboard's unsent edits in 
     const next = await openTab('lost-start-closed');
     await next.waitUntilConfirmed();
 
-    const strokes = await next.readStrokes('confirmed');
-    await expectFailure('to have a length of 1 but got +0', () => expect(strokes).toHaveLength(1));
+    const stroke = next.page.locator('#confirmed-shapes .stroke');
+    await expect.poll(() => stroke.count()).toBe(1);
+    expect((await stroke.boundingBox())?.width).toBeCloseTo(200, -2);
+    expect(await stroke.getAttribute('stroke')).toBe('#2563eb');
+    expect(next.scriptErrors).toEqual([]);
   });
 
   test('resends the held points of a stroke whose start the board has lost', async () => {

@@ -58,6 +58,7 @@ public final class Board implements DurableObject {
       case Command.PUT_SHAPE -> storage.put(SHAPE_PREFIX + command.id(), command.body());
       case Command.APPEND_TO_SHAPE -> storage.append(SHAPE_PREFIX + command.id(), command.body());
       case Command.EXTEND_SHAPE -> extendShape(SHAPE_PREFIX + command.id(), command.body());
+      case Command.REPLACE_MISSING_SHAPE -> replaceMissingShape(command);
       case Command.DELETE_SHAPE -> storage.delete(SHAPE_PREFIX + command.id());
       case Command.INCREMENT_COUNTER ->
           message.reply(Codec.LONG.encode(incrementCounter(command.id())));
@@ -102,6 +103,16 @@ public final class Board implements DurableObject {
       throw new RefusedException(404, "not_found", "the shape has been erased");
     }
     storage.append(key, suffix);
+  }
+
+  private void replaceMissingShape(Command command) {
+    Command put = Command.decode(command.body());
+    if (put.operation() != Command.PUT_SHAPE) {
+      throw put.createUnsupportedException("a put");
+    }
+    if (!storage.containsKey(SHAPE_PREFIX + command.id())) {
+      storage.put(SHAPE_PREFIX + put.id(), put.body());
+    }
   }
 
   private Response handleShapeRequest(Request request, String key) {

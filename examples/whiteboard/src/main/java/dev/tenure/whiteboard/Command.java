@@ -20,6 +20,9 @@ record Command(int operation, String id, byte[] body) {
 
   static final int EXTEND_SHAPE = 8;
 
+  /** The body is a {@link #PUT_SHAPE} command, which applies only if no shape has this id. */
+  static final int REPLACE_MISSING_SHAPE = 9;
+
   private static final int HEADER_BYTES = 2;
   private static final char REPLACEMENT_CHARACTER = 0xFFFD;
 

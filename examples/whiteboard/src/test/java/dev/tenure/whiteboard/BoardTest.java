@@ -53,6 +53,16 @@ class BoardTest {
     assertThat(connection.readMirror("shape/")).containsOnlyKeys("shape/x", "shape/y");
   }
 
+  @Test
+  void replacesOnlyAMissingShape() {
+    TestConnection connection = board.connect();
+
+    connection.send(HexFormat.of().parseHex("090178" + "010179"));
+    connection.send(HexFormat.of().parseHex("090179" + "01017a"));
+
+    assertThat(connection.readMirror("shape/")).containsOnlyKeys("shape/y");
+  }
+
   @ParameterizedTest
   @ValueSource(
       strings = {
@@ -63,6 +73,8 @@ class BoardTest {
         "0101ff",
         "050178",
         "ff0178",
+        "090178",
+        "090178030179",
         "07",
         "07ffffffff",
         "0700000004010178",
