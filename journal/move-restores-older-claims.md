@@ -11,10 +11,15 @@ but the node forwarded the following Sends while the access rule ran. The TypeSc
 token on an open standby, after a Move or a hedge, if that token was requested later.
 The order of the provider's answers was tried first; an independent test showed that a delayed answer then replaced a newer token.
 
-**Open.** A TypeScript hedge that becomes the primary before its socket opens keeps its own token. No fix was tried.
+An independent test also showed that a hedge kept its own token if it became the primary before its socket opened. It now sends the newer
+token in its Hello, unless that has expired by then. The Java library asks its supplier only when it sends the Hello, so it has no such gap.
+That alone did not pass the test: its primary asked first, but got the token that was issued last. No order of overlapping requests proves
+which token is newer, so the new socket then requests another one at once.
+
+**Open.** By reading, calls before the provider answers that request can have the older claims. Holding them would stall a Move or a failover for a slow provider, and was not tried.
 
 **Cost.** That call, and the frames behind it, wait for the access rule. Until the rule returns, the connection itself has the principal of
 the Hello. Earlier nodes do not wait.
 
 **Tests.** `AccessTest.runsTheFirstCallOfAnActivatedStandbyWithItsLastToken`; `connection-move.test.ts`, "repeats a Refresh on the new
-socket only if requested later".
+socket only if requested later"; `attempt.test.ts`.

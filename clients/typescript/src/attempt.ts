@@ -14,6 +14,14 @@ export interface AttemptListener extends Omit<SocketListener, 'onOpen'> {
   onOpen(socket: FrameSocket, token: string): void;
 }
 
+interface NumberedToken {
+  readonly token: string;
+  readonly number: number;
+  /** The value of `lastTokenNumber` when the provider answered. */
+  readonly numberAtAnswer: number;
+  readonly expiresAtMillis: number;
+}
+
 let lastSocketId = 0;
 /** Orders the tokens of all attempts. */
 let lastTokenNumber = 0;
@@ -38,8 +46,11 @@ export class Attempt {
   #standbyTimer: ReturnType<typeof setTimeout> | undefined;
   /** The timeout of the token provider, or the next refresh. */
   #timer: ReturnType<typeof setTimeout> | undefined;
-  #lastToken: { token: string; number: number; expiresAtMillis: number } | undefined;
+  #lastToken: NumberedToken | undefined;
+  /** The last token of the attempt that this one has replaced. */
+  #replacedToken: NumberedToken | undefined;
   #lastRefreshNumber = 0;
+  #isAwaitingToken = false;
   #isActivated = false;
   #isClosed = false;
 
@@ -55,8 +66,9 @@ export class Attempt {
         onSuspicionChanged: (isSuspected) => this.listener.onSuspicionChanged(isSuspected),
         onFailure: (error) => this.listener.onFailure(error),
         onOpen: () => {
-          this.#scheduleRefresh(socket, expiresInMillis);
-          listener.onOpen(socket, firstToken);
+          const adopted = this.#adoptReplacedToken();
+          this.#scheduleRefresh(socket, adopted?.remainingMillis ?? expiresInMillis);
+          listener.onOpen(socket, adopted?.token ?? firstToken);
         },
       });
       this.#socket = socket;
@@ -80,18 +92,24 @@ export class Attempt {
     }
   }
 
-  /** Refreshes with the last token of `replaced`, if it was requested after this attempt's. */
+  /**
+   * Sends the last token of `replaced`, if it was requested after this attempt's: in a Refresh, or
+   * in the Hello if the socket has not opened yet.
+   */
   adoptNewerToken(replaced: Attempt): void {
+    this.#replacedToken = replaced.#lastToken;
     const socket = this.openSocket;
-    const candidate = replaced.#lastToken;
-    if (socket && candidate && candidate.number > (this.#lastToken?.number ?? 0)) {
-      const remainingMillis = candidate.expiresAtMillis - performance.now();
-      if (remainingMillis > 0) {
-        this.#lastToken = candidate;
-        clearTimeout(this.#timer);
-        this.#sendRefresh(socket, candidate.token, remainingMillis);
-        this.#scheduleRefresh(socket, remainingMillis);
-      }
+    if (socket === undefined || this.#lastToken === undefined) {
+      return;
+    }
+    const adopted = this.#adoptReplacedToken();
+    if (adopted) {
+      clearTimeout(this.#timer);
+      this.#sendRefresh(socket, adopted.token, adopted.remainingMillis);
+      this.#scheduleRefresh(socket, adopted.remainingMillis);
+    } else if (this.#mayHaveOlderToken && !this.#isAwaitingToken) {
+      clearTimeout(this.#timer);
+      this.#scheduleRefresh(socket, this.#lastToken.expiresAtMillis - performance.now());
     }
   }
 
@@ -102,8 +120,29 @@ export class Attempt {
     this.#cancelRefreshStandby();
   }
 
+  /** Returns undefined, and changes nothing, if that token is older or has expired. */
+  #adoptReplacedToken(): { token: string; remainingMillis: number } | undefined {
+    const candidate = this.#replacedToken;
+    if (candidate && candidate.number > (this.#lastToken?.number ?? 0)) {
+      const remainingMillis = candidate.expiresAtMillis - performance.now();
+      if (remainingMillis > 0) {
+        this.#lastToken = candidate;
+        return { token: candidate.token, remainingMillis };
+      }
+    }
+    return undefined;
+  }
+
+  /** The provider may issue the tokens of overlapping requests in either order. */
+  get #mayHaveOlderToken(): boolean {
+    const [own, replaced] = [this.#lastToken, this.#replacedToken];
+    return own !== replaced && (own?.number ?? Infinity) <= (replaced?.numberAtAnswer ?? 0);
+  }
+
   #scheduleRefresh(socket: FrameSocket, expiresInMillis: number): void {
-    const delayMillis = Math.max(expiresInMillis * 0.8, MIN_REFRESH_DELAY_MILLIS);
+    const delayMillis = this.#mayHaveOlderToken
+      ? 0
+      : Math.max(expiresInMillis * 0.8, MIN_REFRESH_DELAY_MILLIS);
     if (delayMillis > MAX_TIMER_MILLIS) {
       return;
     }
@@ -156,6 +195,7 @@ export class Attempt {
     );
     const token = this.#token ?? '';
     const number = ++lastTokenNumber;
+    this.#isAwaitingToken = true;
     Promise.resolve()
       .then(() => (typeof token === 'string' ? token : token()))
       .then((result) => {
@@ -164,7 +204,13 @@ export class Attempt {
           const provided =
             typeof result === 'string' ? { token: result, expiresInMillis: Infinity } : result;
           const expiresAtMillis = performance.now() + provided.expiresInMillis;
-          this.#lastToken = { token: provided.token, number, expiresAtMillis };
+          this.#isAwaitingToken = false;
+          this.#lastToken = {
+            token: provided.token,
+            number,
+            numberAtAnswer: lastTokenNumber,
+            expiresAtMillis,
+          };
           onToken(provided.token, provided.expiresInMillis);
         }
       })
