@@ -16,6 +16,10 @@ It also needs more memory: by reading, the message of 4 MB is copied several tim
 opened a formatted document of 3.9 MB together, on a heap of 256 MiB. Two runs had 8 and 6 socket closes, the first with `handler_failed`, and none without the fix.
 All clients synced after reconnecting, in 24 to 27 s in place of 13 to 15 s. 40 clients on 512 MiB passed. The fix stays, because erased formatting is worse.
 
+An encoder that copies less was tried for that, and dropped: the same load then had 34 and 38 closes, the first with `slow_reader`.
+The 30 messages still take 117 MB while they are sent. By reading, the object would have to admit newcomers in turns, keep the waiting ones
+from their timeout of 30 s, and drop stalled ones. That was not tried. `yjs-small-heap.test.ts` is expected to fail with a marker, and passes without one.
+
 **Not fixed above that.** `y-websocket` cleans up after each message, and a message has at most 4 MiB, so a large document needs boundaries.
 
 - [Withholding markers](yjs-local-copy-erased-formatting.md), and sending deletions ahead of later structs, were tried and erased more.

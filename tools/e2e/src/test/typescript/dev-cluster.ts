@@ -47,12 +47,12 @@ export class DevCluster {
     return this.nodes.map(({ url }) => url);
   }
 
-  async start(devArguments: string[] = []): Promise<void> {
+  async start(devArguments: string[] = [], maxHeapSize = '1g'): Promise<void> {
     const basePort = String(await findFreePortRange());
     const child = spawn(
       TENURE_COMMAND,
       ['dev', '--data-dir', this.directory, '--base-port', basePort, ...devArguments],
-      { env: { ...process.env, TENURE_JAVA_OPTS: '-Xmx1g' } },
+      { env: { ...process.env, TENURE_JAVA_OPTS: `-Xmx${maxHeapSize}` } },
     );
     this.#process = child;
     for (const stream of [child.stdout, child.stderr]) {
