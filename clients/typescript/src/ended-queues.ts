@@ -24,14 +24,22 @@ export class EndedQueues {
   readonly #partition: string;
   readonly #database: Database;
   readonly #locks: QueueLocks;
+  /** Covers the queues that have no header, because their saves fail. */
+  readonly #isPendingInPage: (clientId: string) => boolean;
   readonly #endedIds: Map<string, QueueOrigin>;
   /** As of the last {@link takeRecords}. */
   #headers: QueueHeader[] = [];
 
-  constructor(partition: string, database: Database, locks: QueueLocks) {
+  constructor(
+    partition: string,
+    database: Database,
+    locks: QueueLocks,
+    isPendingInPage: (clientId: string) => boolean,
+  ) {
     this.#partition = partition;
     this.#database = database;
     this.#locks = locks;
+    this.#isPendingInPage = isPendingInPage;
     this.#endedIds = endedIdsByPartition.get(partition) ?? new Map<string, QueueOrigin>();
     endedIdsByPartition.set(partition, this.#endedIds);
   }
@@ -46,9 +54,11 @@ export class EndedQueues {
       .forEach((id) => this.#endedIds.set(id, origin));
   }
 
-  /** Forgets those of `clientIds` that are not stored. Their last saves must precede the last read. */
+  /** Forgets those of `clientIds` that are gone. Their last saves must precede the last read. */
   pruneEndedIds(clientIds: readonly string[]): void {
-    clientIds.filter((id) => !this.isStored(id)).forEach((id) => this.#endedIds.delete(id));
+    clientIds
+      .filter((id) => !this.isStored(id) && !this.isPending(id))
+      .forEach((id) => this.#endedIds.delete(id));
   }
 
   isStored(clientId: string): boolean {
@@ -56,7 +66,10 @@ export class EndedQueues {
   }
 
   isPending(clientId: string): boolean {
-    return this.#headers.some((header) => header.clientId === clientId && !header.holdCause);
+    return (
+      this.#isPendingInPage(clientId) ||
+      this.#headers.some((header) => header.clientId === clientId && !header.holdCause)
+    );
   }
 
   /** Locks and reads the ended queues that may follow the queues `ownedIds`, oldest first. */
@@ -94,7 +107,7 @@ export class EndedQueues {
           const ended = (await this.#readHeaders(tables)).filter(isEnded);
           this.addEndedIds(ended.map(({ clientId }) => clientId));
           return Promise.all(
-            (ownedIds === 'ignoreOrder' ? ended : this.#selectAdoptable(ended, ownedIds))
+            (ownedIds === 'ignoreOrder' ? ended : this.selectAdoptable(ended, ownedIds))
               .sort((left, right) => left.createdAtMillis - right.createdAtMillis)
               .map((header) => readQueueRecord(tables, this.#partition, header)),
           );
@@ -133,13 +146,16 @@ export class EndedQueues {
   }
 
   /** The queues of one lock are adopted together, or not at all. */
-  #selectAdoptable(headers: QueueHeader[], ownedIds: readonly string[]): QueueHeader[] {
+  selectAdoptable<Header extends Pick<QueueHeader, 'clientId' | 'lockName' | 'predecessorIds'>>(
+    headers: Header[],
+    ownedIds: readonly string[],
+  ): Header[] {
     const availableIds = [...ownedIds, ...headers.map(({ clientId }) => clientId)];
     const blocked = headers.find(({ predecessorIds }) =>
       predecessorIds?.some((id) => this.isPending(id) && !availableIds.includes(id)),
     );
     const others = headers.filter(({ lockName }) => lockName !== blocked?.lockName);
-    return blocked === undefined ? headers : this.#selectAdoptable(others, ownedIds);
+    return blocked === undefined ? headers : this.selectAdoptable(others, ownedIds);
   }
 }
 

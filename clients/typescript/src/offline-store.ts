@@ -79,6 +79,8 @@ export type Erasure = 'mirrors' | 'object';
  * are adopted only from clients that have ended, in the order that `ended-queues.ts` states.
  */
 export class OfflineStore extends Emitter<OfflineStoreEvents> {
+  /** This page's stores that have a client, including the detached ones. */
+  static readonly #usedStores = new Set<OfflineStore>();
   /** This page's stores whose client has closed, until their last save has succeeded. */
   static readonly #detachedStores = new Set<OfflineStore>();
   /** This page's stores that have loaded writes, and have no client yet. */
@@ -138,7 +140,9 @@ export class OfflineStore extends Emitter<OfflineStoreEvents> {
     this.#partition = formatPartition(options);
     this.#adoptsWrites = options.adoptsWrites ?? true;
     this.#queues = new StoredQueues(this.#partition);
-    this.#endedQueues = new EndedQueues(this.#partition, this.#database, this.#locks);
+    this.#endedQueues = new EndedQueues(this.#partition, this.#database, this.#locks, (clientId) =>
+      [...OfflineStore.#usedStores].some((store) => store.#queues.hasPendingQueue(clientId)),
+    );
     this.#adopterLockPrefix = `tenure-client/adopter/${this.#partition}/`;
   }
 
@@ -182,6 +186,7 @@ export class OfflineStore extends Emitter<OfflineStoreEvents> {
   static async discardUnsentWrites(options: Partition): Promise<void> {
     const store = new OfflineStore(options);
     await OfflineStore.#waitForLastSaves();
+    await OfflineStore.#dropUnsavedQueues(store.#partition);
     try {
       const records = await store.#runAfterEarlierLoads(() =>
         store.#endedQueues.takeRecords('acquireAfterReload', 'ignoreOrder'),
@@ -209,6 +214,19 @@ export class OfflineStore extends Emitter<OfflineStoreEvents> {
     await Promise.all(Array.from(OfflineStore.#detachedStores, (store) => store.flush()));
   }
 
+  /** Makes the closed clients that cannot save their queues release them. */
+  static async #dropUnsavedQueues(partition: string): Promise<void> {
+    for (const store of [...OfflineStore.#detachedStores]) {
+      if (store.#partition === partition) {
+        store.#enqueueTask(() => {
+          store.#queues.dropQueues();
+          store.#locks.releaseLocks();
+        });
+        await store.#lastTask;
+      }
+    }
+  }
+
   /** Why the store is failing; undefined while it works. */
   get error(): unknown {
     return this.#failure?.error;
@@ -231,6 +249,7 @@ export class OfflineStore extends Emitter<OfflineStoreEvents> {
     }
     this.#state = 'attached';
     this.#source = source;
+    OfflineStore.#usedStores.add(this);
     PAGE_EVENT_TYPES.forEach((type) => addEventListener(type, this.#handlePageTransition));
     this.#loadedMirrors.splice(0).forEach((content) => source.restoreMirror(content));
     const records = this.#claimLoadedRecords();
@@ -299,9 +318,10 @@ export class OfflineStore extends Emitter<OfflineStoreEvents> {
       }
       const takenRecords = await this.#locks
         .acquireIfFree(adopterLockName)
-        .then(() => this.#takeRecords('acquireIfFree'))
+        .then(() => this.#takeRecords('acquireIfFree', this.#listUnsavedStores()))
         .catch((error: unknown) => this.#recordFailure(error));
       if (this.#state !== 'attached') {
+        this.#locks.releaseLocks(listLockNames(takenRecords ?? []));
         return;
       }
       // After a failed read, an unused store's records may be ones that were erased since.
@@ -313,13 +333,11 @@ export class OfflineStore extends Emitter<OfflineStoreEvents> {
         () => this.startAdoption(),
         isFirstAdoption ? PREDECESSOR_INTERVAL_MILLIS : ADOPTION_INTERVAL_MILLIS,
       );
-      if (records.length > 0) {
-        this.#handOverRecords(source, records, isFirstAdoption);
+      const adoptedRecords = takenRecords ? this.#mergeUnsavedQueues(records) : records;
+      if (adoptedRecords.length > 0) {
+        this.#handOverRecords(source, adoptedRecords, isFirstAdoption);
       }
       if (isFirstAdoption) {
-        if (takenRecords) {
-          this.#adoptUnsavedPredecessors(source);
-        }
         // A client whose database cannot be read keeps sending.
         this.#setPredecessorIds(
           takenRecords ? this.#predecessorIds.filter((id) => this.#endedQueues.isPending(id)) : [],
@@ -362,7 +380,7 @@ export class OfflineStore extends Emitter<OfflineStoreEvents> {
     }
   }
 
-  #enqueueTask(task: (source: StoreSource) => Promise<void>): void {
+  #enqueueTask(task: (source: StoreSource) => Promise<void> | void): void {
     this.#lastTask = this.#lastTask.then(() => this.#source && task(this.#source));
   }
 
@@ -380,9 +398,14 @@ export class OfflineStore extends Emitter<OfflineStoreEvents> {
     }
   }
 
-  async #takeRecords(method: 'acquireIfFree' | 'acquireAfterReload'): Promise<QueueRecord[]> {
+  /** The records may have predecessors among the queues of this store and of `unsavedStores`. */
+  async #takeRecords(
+    method: 'acquireIfFree' | 'acquireAfterReload',
+    unsavedStores: readonly OfflineStore[] = [],
+  ): Promise<QueueRecord[]> {
     const savedIds = OfflineStore.#detachedStores.size > 0 ? [] : this.#endedQueues.listEndedIds();
-    const records = await this.#endedQueues.takeRecords(method, this.#listOwnedIds());
+    const ownedIds = [this, ...unsavedStores].flatMap((store) => store.#listOwnedIds());
+    const records = await this.#endedQueues.takeRecords(method, ownedIds);
     this.#endedQueues.pruneEndedIds(savedIds);
     return records;
   }
@@ -423,31 +446,49 @@ export class OfflineStore extends Emitter<OfflineStoreEvents> {
         other.#setLoadedRecords([]);
       }
     }
-    return records.sort(
-      (left, right) => left.header.createdAtMillis - right.header.createdAtMillis,
-    );
+    return records.sort(compareCreationTimes);
   }
 
-  /** Takes the queues that this page's closed clients cannot save: only sending frees a full quota. */
-  #adoptUnsavedPredecessors(source: StoreSource): void {
-    for (const other of OfflineStore.#detachedStores) {
-      const ownedIds = this.#listOwnedIds();
-      const blockingIds = other.#predecessorIds.filter((id) => this.#endedQueues.isPending(id));
-      const isAdoptable =
+  /** Returns the stores of this page's closed clients whose queues can be adopted from memory. */
+  #listUnsavedStores(): OfflineStore[] {
+    return [...OfflineStore.#detachedStores].filter(
+      (other) =>
+        other.#partition === this.#partition &&
         other.#failure !== undefined &&
         other.#erasure !== 'object' &&
         !other.#isUnloading &&
-        other.#listOwnedIds().some((id) => this.#predecessorIds.includes(id)) &&
-        blockingIds.every((id) => ownedIds.includes(id));
-      if (isAdoptable && other.#source !== undefined && this.#state === 'attached') {
-        const records = other.#queues.transferQueues(other.#source);
-        if (records.length > 0) {
-          other.#locks.releaseLocks([other.#adopterLockPrefix + other.#queues.lockName]);
-          other.#locks.transferAllLocks(this.#locks);
-          this.#handOverRecords(source, records, true);
-        }
+        other.#queues.isTransferable,
+    );
+  }
+
+  /**
+   * Adds the queues that closed clients cannot save: only sending frees a full quota. They are
+   * selected together with `storedRecords`, because either may have predecessors among the others.
+   */
+  #mergeUnsavedQueues(storedRecords: readonly QueueRecord[]): AdoptedRecord[] {
+    const others = this.#listUnsavedStores();
+    const unsavedHeaders = others.flatMap((other) =>
+      other.#listOwnedIds().map((clientId) => ({
+        clientId,
+        lockName: other.#queues.lockName,
+        predecessorIds: other.#predecessorIds,
+      })),
+    );
+    const headers = [...storedRecords.map(({ header }) => header), ...unsavedHeaders];
+    const lockNames = this.#endedQueues
+      .selectAdoptable(headers, this.#listOwnedIds())
+      .map(({ lockName }) => lockName);
+    const blocked = storedRecords.filter(({ header }) => !lockNames.includes(header.lockName));
+    this.#locks.releaseLocks(listLockNames(blocked));
+    const records: AdoptedRecord[] = storedRecords.filter((record) => !blocked.includes(record));
+    for (const other of others) {
+      if (lockNames.includes(other.#queues.lockName) && other.#source !== undefined) {
+        records.push(...other.#queues.transferQueues(other.#source));
+        other.#locks.releaseLocks([other.#adopterLockPrefix + other.#queues.lockName]);
+        other.#locks.transferAllLocks(this.#locks);
       }
     }
+    return records.sort(compareCreationTimes);
   }
 
   #handOverRecords(
@@ -471,6 +512,7 @@ export class OfflineStore extends Emitter<OfflineStoreEvents> {
     const isComplete = includesMirrors && (await this.#trySave(source, true));
     const hasSavedQueues = isComplete || (await this.#trySave(source, false));
     if (!hasSavedQueues) {
+      await this.#freeQuota();
       this.#queues.correctCopies(source);
     } else if (!this.#queues.isEmpty && !this.#hasRequestedPersistence) {
       this.#hasRequestedPersistence = true;
@@ -530,6 +572,21 @@ export class OfflineStore extends Emitter<OfflineStoreEvents> {
     return true;
   }
 
+  /** A full quota aborts each transaction with a put, so the deletions get their own. */
+  async #freeQuota(): Promise<void> {
+    const isQuotaFull =
+      this.error instanceof DOMException && this.error.name === 'QuotaExceededError';
+    if (isQuotaFull && this.#queues.hasAnsweredCopies) {
+      const hasCommitted = await this.#database
+        .runTransaction('readwrite', (tables) => this.#queues.deleteAnsweredCopies(tables))
+        .then(
+          () => true,
+          () => false,
+        );
+      this.#queues.finishSave(hasCommitted, this.#isUnloading);
+    }
+  }
+
   /** Returns their client ids. A queue under another store's lock may be for a reused name. */
   async #deleteLockedQueues(tables: Tables): Promise<string[]> {
     const headers = await readQueueHeaders(tables, this.#partition);
@@ -570,11 +627,16 @@ export class OfflineStore extends Emitter<OfflineStoreEvents> {
   #releaseResources(): void {
     this.#source = undefined;
     PAGE_EVENT_TYPES.forEach((type) => removeEventListener(type, this.#handlePageTransition));
+    OfflineStore.#usedStores.delete(this);
     OfflineStore.#detachedStores.delete(this);
     [this.#mirrorTimer, this.#retryTimer, this.#adoptionTimer].forEach(clearTimeout);
     this.#database.close();
     this.#locks.releaseLocks();
   }
+}
+
+function compareCreationTimes(left: AdoptedRecord, right: AdoptedRecord): number {
+  return left.header.createdAtMillis - right.header.createdAtMillis;
 }
 
 /** Asks the browser not to evict the origin's data. It may refuse, or ask the user. */

@@ -57,7 +57,7 @@ export class StoredQueues {
   readonly #partition: string;
   /** By client id. A queue stays here until the deletion of its copy has committed. */
   readonly #copies = new Map<string, Copy>();
-  #hasTransferredQueues = false;
+  #hasDroppedQueues = false;
 
   constructor(partition: string) {
     this.#partition = partition;
@@ -65,6 +65,17 @@ export class StoredQueues {
 
   get isEmpty(): boolean {
     return this.#copies.size === 0;
+  }
+
+  /** False during a save, or if a copy has other numbers than its queue. */
+  get isTransferable(): boolean {
+    return (
+      !this.#hasUnsavedHoldChange() && ![...this.#copies.values()].some(({ saving }) => saving)
+    );
+  }
+
+  get hasAnsweredCopies(): boolean {
+    return [...this.#copies.values()].some(isAnswered);
   }
 
   /** Takes over `records`, which the client continues among `queues`. */
@@ -76,36 +87,37 @@ export class StoredQueues {
     }
   }
 
-  /**
-   * Removes and returns the queues of a closed client, which another store must then save. Returns
-   * none during a save, or if a copy has other numbers than its queue.
-   */
+  /** Removes and returns the queues of a closed client, which another store must then save. */
   transferQueues(source: QueueSource): AdoptedRecord[] {
     const copies = [...this.#copies];
-    if (this.#hasUnsavedHoldChange() || copies.some(([, { saving }]) => saving)) {
-      return [];
-    }
-    this.#hasTransferredQueues = true;
+    this.dropQueues();
+    return copies.map(([clientId, { queue, createdAtMillis, committed, corrected }]) => ({
+      header: { clientId, createdAtMillis },
+      // The adopter counts from 0, and must still see that the stored payloads have old numbers.
+      committed: committed && {
+        ...committed,
+        decisionCount: committed.decisionCount - getProgress(queue).decisionCount,
+      },
+      corrected: corrected && { ...corrected, decisionCount: 0 },
+      state: {
+        ...(queue?.suspend() ?? { clientId, confirmedThrough: 0, writes: [] }),
+        position: queue?.uncheckedPosition ?? source.getPosition(),
+        principal: queue?.principal ?? source.getPrincipal(),
+        configuredPrincipal: source.configuredPrincipal,
+        isShared: queue?.isShared ?? false,
+      },
+    }));
+  }
+
+  /** Saves no queue of this closed client from now on. The stored copies stay, as after a crash. */
+  dropQueues(): void {
+    this.#hasDroppedQueues = true;
     this.#copies.clear();
-    const queues: readonly (WriteQueue | undefined)[] = source.listQueues();
-    return copies
-      .sort(([, left], [, right]) => queues.indexOf(left.queue) - queues.indexOf(right.queue))
-      .map(([clientId, { queue, createdAtMillis, committed, corrected }]) => ({
-        header: { clientId, createdAtMillis },
-        // The adopter counts from 0, and must still see that the stored payloads have old numbers.
-        committed: committed && {
-          ...committed,
-          decisionCount: committed.decisionCount - getProgress(queue).decisionCount,
-        },
-        corrected: corrected && { ...corrected, decisionCount: 0 },
-        state: {
-          ...(queue?.suspend() ?? { clientId, confirmedThrough: 0, writes: [] }),
-          position: queue?.uncheckedPosition ?? source.getPosition(),
-          principal: queue?.principal ?? source.getPrincipal(),
-          configuredPrincipal: source.configuredPrincipal,
-          isShared: queue?.isShared ?? false,
-        },
-      }));
+  }
+
+  hasPendingQueue(clientId: string): boolean {
+    const progress = getProgress(this.#copies.get(clientId)?.queue);
+    return !isEmpty(progress) && progress.holdCause === undefined;
   }
 
   /** Returns the client ids of the copies, including those that `queues` still need. */
@@ -158,7 +170,7 @@ export class StoredQueues {
       if (isEmpty(progress) || !isIncremental) {
         deleteQueueRecord(tables, this.#partition, clientId);
       }
-      if (isEmpty(progress) && (progress.holdCause ?? copy.corrected?.holdCause)) {
+      if (isEmpty(progress) && isHeld(copy)) {
         decidedIds.push(clientId);
       }
       if (copy.queue !== undefined && !isEmpty(progress)) {
@@ -178,6 +190,16 @@ export class StoredQueues {
       writeTombstones(tables, decidedIds);
     }
     return hasPuts ? [] : decidedIds;
+  }
+
+  /** The part of {@link save} that frees a full quota. {@link finishSave} must follow. */
+  deleteAnsweredCopies(tables: Tables): void {
+    for (const [clientId, copy] of this.#copies) {
+      if (isAnswered(copy)) {
+        copy.saving = getProgress(copy.queue);
+        deleteQueueRecord(tables, this.#partition, clientId);
+      }
+    }
   }
 
   finishSave(hasCommitted: boolean, isUnloading = false): void {
@@ -299,7 +321,7 @@ export class StoredQueues {
 
   #trackQueues(queues: readonly WriteQueue[]): void {
     for (const queue of queues) {
-      if (!this.#hasTransferredQueues && queue.size > 0 && !this.#copies.has(queue.clientId)) {
+      if (!this.#hasDroppedQueues && queue.size > 0 && !this.#copies.has(queue.clientId)) {
         const times = Array.from(this.#copies.values(), (copy) => copy.createdAtMillis + 1);
         lastCreatedAtMillis = Math.max(Date.now(), lastCreatedAtMillis + 1, ...times);
         this.#copies.set(queue.clientId, { queue, createdAtMillis: lastCreatedAtMillis });
@@ -328,6 +350,15 @@ function getProgress(queue: WriteQueue | undefined): QueueProgress {
 
 function isEmpty(progress: QueueProgress): boolean {
   return progress.lastNumber === progress.confirmedThrough;
+}
+
+function isHeld({ queue, corrected }: Copy): boolean {
+  return (getProgress(queue).holdCause ?? corrected?.holdCause) !== undefined;
+}
+
+/** Whether the copy is stored, and the object has answered all writes of its queue. */
+function isAnswered(copy: Copy): boolean {
+  return copy.committed !== undefined && isEmpty(getProgress(copy.queue)) && !isHeld(copy);
 }
 
 function isSameProgress(progress: QueueProgress, other: QueueProgress | undefined): boolean {

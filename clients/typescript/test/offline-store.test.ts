@@ -1189,3 +1189,152 @@ test('sends the write of a client that never connected to an object without acce
 
   expect(browser.object.log).toMatchObject([{ payload: 'a/offline=1', principal: 'anonymous' }]);
 });
+
+/** Returns an offline tab with one saved write, and one that has exceeded the quota. */
+async function openTabWithFullQuota(): Promise<Tab> {
+  const tab = await openSyncedTab();
+  browser.network.setOnline(false);
+  await sendAndFlush(tab, 'a/saved=1');
+  browser.storage.fault = 'quota';
+  await sendAndFlush(tab, 'a/unsaved=1');
+  return tab;
+}
+
+test('discards the writes of a closed client that exceed the quota', async () => {
+  const tab = await openTabWithFullQuota();
+  tab.client.close();
+
+  await browser.waitFor(tab.library.OfflineStore.discardUnsentWrites(PARTITION));
+
+  expect(await listUnsentObjects()).toEqual([]);
+  browser.storage.fault = 'none';
+  browser.network.setOnline(true);
+  await browser.waitFor((await openClient(tab)).client.send('a/last=1'));
+  expect(listAppliedPayloads()).toEqual(['a/first=1', 'a/last=1']);
+});
+
+test('another tab discards the writes of a closed client that exceed the quota', async () => {
+  (await openTabWithFullQuota()).client.close();
+
+  await discardUnsentWrites();
+
+  await expectFailure('objects with unsent writes', async () =>
+    expect(await listUnsentObjects(), 'objects with unsent writes').toEqual([]),
+  );
+});
+
+test('deletes confirmed writes beside a held one although the quota is full', async () => {
+  const tab = await openTabWithHeldWrites('a/held=1');
+  await sendAndFlush(tab, 'a/saved=1', 'a/saved=2');
+  browser.storage.fault = 'quota';
+
+  browser.network.setOnline(true);
+  await browser.waitUntil(() => tab.client.pendingWriteCount === 0);
+  await browser.waitFor(tab.store.flush());
+
+  expect(await listUnsentObjects()).toMatchObject([{ writeCount: 1 }]);
+});
+
+test('a running client adopts the writes of a closed one that exceed the quota', async () => {
+  const tab = await openTabWithFullQuota();
+  await openClient(tab);
+
+  tab.client.close();
+  browser.network.setOnline(true);
+  await browser.advanceTime(60_000);
+
+  expect(listAppliedPayloads()).toEqual(['a/first=1', 'a/saved=1', 'a/unsaved=1']);
+  expect(await listUnsentObjects()).toEqual([]);
+});
+
+test("neither adopts nor discards another principal's writes that exceed the quota", async () => {
+  const tab = await openTabWithFullQuota();
+  const { OfflineStore, TenureClient } = tab.library;
+  const partition = { ...OBJECT, principal: 'second' };
+  tab.client.close();
+  browser.network.setOnline(true);
+
+  await browser.waitFor(OfflineStore.discardUnsentWrites(partition));
+  const store = await browser.waitFor(OfflineStore.open(partition));
+  new TenureClient({ ...CLIENT_OPTIONS, token: 'second', store });
+  await browser.advanceTime(5000);
+
+  await browser.waitFor((await openClient(tab)).client.send('a/last=1'));
+  expect(listAppliedPayloads()).toEqual(['a/first=1', 'a/saved=1', 'a/unsaved=1', 'a/last=1']);
+});
+
+/** Closes two clients of one page. Only the second one's write fits the quota. */
+async function closeUnsavedAndSavedClients(): Promise<Page> {
+  const page = browser.openPage();
+  browser.network.setOnline(false);
+  browser.storage.maxPayloadBytes = 'a/note=2'.length;
+  for (const payload of ['a/note=large', 'a/note=2']) {
+    const tab = await openClient(page);
+    expect(await sendAndFlush(tab, payload)).toBe(payload === 'a/note=2');
+    tab.client.close();
+  }
+  browser.network.setOnline(true);
+  return page;
+}
+
+test("sends a closed client's unsaved write before its successor's saved one", async () => {
+  const { client } = await openClient(await closeUnsavedAndSavedClients());
+
+  await browser.waitFor(client.send('a/note=3'));
+
+  expect(listAppliedPayloads()).toEqual(['a/note=large', 'a/note=2', 'a/note=3']);
+});
+
+test('waits for an unsaved write that another client of its page has adopted', async () => {
+  const observer = await openClient(await closeUnsavedAndSavedClients());
+  await browser.waitFor(
+    new Promise((resolve) => observer.client.on('adopted', resolve)).then(() =>
+      browser.network.setOnline(false),
+    ),
+  );
+  // The observer's reconnect delay grows, so the next client connects first.
+  await browser.advanceTime(30_000);
+  const { client } = await openClient(observer);
+  browser.network.setOnline(true);
+
+  await browser.waitFor(client.send('a/note=3'));
+
+  expect(listAppliedPayloads()).toEqual(['a/note=large', 'a/note=2', 'a/note=3']);
+});
+
+test('adopts an unsaved write and its saved successor after their first adopter has closed', async () => {
+  const adopter = await openClient(await closeUnsavedAndSavedClients());
+  void adopter.client.send('a/note=3').catch(() => undefined);
+  adopter.client.on('adopted', () => adopter.client.close());
+  await browser.waitUntil(() => adopter.client.status === 'closed');
+
+  await browser.waitFor((await openClient(adopter)).client.send('a/note=4'));
+
+  expect(listAppliedPayloads()).toEqual(['a/note=large', 'a/note=2', 'a/note=3', 'a/note=4']);
+});
+
+test('a client that closes during an adoption and cannot save releases the ended queue', async () => {
+  const author = await openSyncedTab();
+  browser.network.setOnline(false);
+  await sendAndFlush(author, 'a/note=1');
+  browser.storage.maxPayloadBytes = 0;
+  const client = await replaceClient(author);
+  client.on('owner', () => setTimeout(() => client.close(), 1));
+  browser.network.setOnline(true);
+  await browser.waitUntil(() => client.status === 'closed');
+
+  await browser.waitFor((await openClient(author)).client.send('a/note=3'));
+
+  expect(listAppliedPayloads()).toEqual(['a/first=1', 'a/note=1', 'a/note=2', 'a/note=3']);
+});
+
+test("another tab does not send a saved write before its page's earlier unsaved one", async () => {
+  await closeUnsavedAndSavedClients();
+
+  await browser.openTab();
+  await browser.advanceTime(5000);
+
+  await expectFailure('the first applied write', () =>
+    expect(listAppliedPayloads()[0], 'the first applied write').not.toBe('a/note=2'),
+  );
+});

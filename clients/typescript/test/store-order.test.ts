@@ -6,6 +6,8 @@ import { OBJECT, SimulatedBrowser, type Page } from './simulation/simulated-brow
 const FIRST_SEED = Number(process.env.FIRST_SEED ?? 1);
 const SEED_COUNT = Number(process.env.SEED_COUNT ?? 60);
 const STEP_COUNT = 80;
+const MAX_PAYLOAD_BYTES = 16;
+const SEEDS = Array.from({ length: SEED_COUNT }, (_, index) => FIRST_SEED + index);
 
 interface OpenedStore {
   readonly page: Page;
@@ -33,12 +35,15 @@ class LifecycleRun {
   readonly writes: Write[] = [];
   readonly #browser: SimulatedBrowser;
   readonly #pages: Page[];
+  readonly #hasQuota: boolean;
   #unusedStores: OpenedStore[] = [];
   #authors: Author[] = [];
 
-  constructor(browser: SimulatedBrowser) {
+  /** `hasQuota`: saves fail at times. There is then one tab, which keeps its unsaved writes. */
+  constructor(browser: SimulatedBrowser, hasQuota: boolean) {
+    this.#hasQuota = hasQuota;
     this.#browser = browser;
-    this.#pages = [browser.openPage(), browser.openPage()];
+    this.#pages = Array.from({ length: hasQuota ? 1 : 2 }, () => browser.openPage());
   }
 
   async runStep(): Promise<void> {
@@ -51,7 +56,7 @@ class LifecycleRun {
       [4, () => unusedStore && this.#createClient(unusedStore)],
       [5, () => author && this.#sendWrite(author)],
       [3, () => author && this.#closeClient(author)],
-      [1, () => this.#endTab(page)],
+      [1, () => (this.#hasQuota ? this.#changeQuota() : this.#endTab(page))],
       [2, () => network.setOnline(random.drawFraction() < 0.6)],
       [1, () => network.blockSockets('upload')],
     ];
@@ -59,6 +64,11 @@ class LifecycleRun {
       actions.flatMap(([weight, action]) => Array.from({ length: weight }, () => action)),
     )?.();
     await this.#browser.advanceTime(random.drawInteger(random.drawItem([0, 20, 300, 2000]) ?? 0));
+  }
+
+  async openLastClient(): Promise<void> {
+    await this.#browser.waitFor(this.#openStore(this.#pages[0] as Page));
+    this.#createClient(this.#unusedStores.at(-1) as OpenedStore);
   }
 
   async #openStore(page: Page): Promise<void> {
@@ -95,11 +105,17 @@ class LifecycleRun {
   }
 
   #sendWrite(author: Author): void {
-    const payload = `a/note=${this.writes.length}`;
+    const isLarge = this.#hasQuota && this.#browser.random.drawFraction() < 0.3;
+    const payload = `a/note=${this.writes.length}`.padEnd(isLarge ? MAX_PAYLOAD_BYTES + 1 : 0, '.');
     const write = { payload, author, resumingPages: new Set<Page>(), isSaved: false };
     this.writes.push(write);
     author.client.send(payload).catch(() => undefined);
     void author.store.flush().then((isSaved) => (write.isSaved = isSaved));
+  }
+
+  #changeQuota(): void {
+    const { random, storage } = this.#browser;
+    storage.fault = random.drawFraction() < 0.5 ? 'quota' : 'none';
   }
 
   #closeClient(author: Author): void {
@@ -119,22 +135,26 @@ class LifecycleRun {
   }
 }
 
-test.each(Array.from({ length: SEED_COUNT }, (_, index) => FIRST_SEED + index))(
-  "applies ended clients' writes once, and before their successors', with seed %i",
-  async (seed) => {
+test.each([
+  ...SEEDS.map((seed) => [seed, false] as const),
+  ...SEEDS.slice(0, Math.ceil(SEED_COUNT / 3)).map((seed) => [seed, true] as const),
+])(
+  "applies ended clients' writes once, and before their successors', with seed %i (quota %s)",
+  async (seed, hasQuota) => {
     const browser = new SimulatedBrowser(seed);
     onTestFinished(() => browser.restoreGlobals());
-    const run = new LifecycleRun(browser);
+    browser.storage.maxPayloadBytes = MAX_PAYLOAD_BYTES;
+    const run = new LifecycleRun(browser, hasQuota);
     for (let step = 0; step < STEP_COUNT; step++) {
       await run.runStep();
     }
 
     browser.network.setOnline(true);
-    await browser.openTab();
+    await (hasQuota ? run.openLastClient() : browser.openTab());
     const findIndex = (write: Write) =>
       browser.object.log.findIndex(({ payload }) => payload === write.payload);
     await browser.waitUntil(() =>
-      run.writes.every((write) => !write.isSaved || findIndex(write) >= 0),
+      run.writes.every((write) => !(write.isSaved || hasQuota) || findIndex(write) >= 0),
     );
 
     const applied = run.writes.filter((write) => findIndex(write) >= 0);

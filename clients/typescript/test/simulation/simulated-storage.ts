@@ -34,6 +34,8 @@ export class SimulatedStorage {
   persistenceRequestCount = 0;
   fault: StorageFault = 'none';
   isLocalStorageFull = false;
+  /** A larger write exceeds the quota of IndexedDB. */
+  maxPayloadBytes = Infinity;
   /** Runs after a tab has removed an item from localStorage. */
   onItemRemoved: (() => void) | undefined;
   readonly #items = new Map<string, string>();
@@ -168,6 +170,12 @@ export class SimulatedStorage {
       if (mode === 'readwrite') {
         this.durabilities.add(options?.durability);
       }
+      const writes = transaction.objectStore('writes');
+      const putPayload = writes.put.bind(writes);
+      writes.put = (payload: Uint8Array, key) => {
+        throwIf(payload.length > this.maxPayloadBytes, 'QuotaExceededError');
+        return putPayload(payload, key);
+      };
       for (const name of { quota: names, mirrorQuota: ['entries'] }[this.fault as string] ?? []) {
         transaction.objectStore(name).put = () => {
           throw new DOMException('the disk is full', 'QuotaExceededError');
