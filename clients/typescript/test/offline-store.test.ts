@@ -125,6 +125,7 @@ test("confirms another tab's applied write that is stored behind an expired one"
   await browser.waitUntil(() => other.client.status === 'connected');
   author.crash();
   await browser.sleep(25 * HOUR_MILLIS);
+  await browser.waitUntil(() => other.client.status === 'connected');
   browser.network.blockSockets('download');
   await sendAndFlush(other, 'a/applied=1');
   await browser.waitUntil(() => listAppliedPayloads().includes('a/applied=1'));
@@ -146,6 +147,7 @@ async function leaveExpiredAndAppliedWrites<T>(endTab: (tab: Tab) => T): Promise
   await browser.waitUntil(() => other.client.status === 'connected');
   const authorResult = endTab(author);
   await browser.sleep(13 * HOUR_MILLIS);
+  await browser.waitUntil(() => other.client.status === 'connected');
   browser.network.blockSockets('download');
   await sendAndFlush(other, 'a/applied=1');
   await browser.waitUntil(() => listAppliedPayloads().includes('a/applied=1'));
