@@ -12,6 +12,8 @@ import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.ChannelOutboundBuffer;
 import io.netty.channel.epoll.EpollChannelOption;
+import io.netty.channel.epoll.EpollSocketChannel;
+import io.netty.channel.epoll.EpollTcpInfo;
 import io.netty.channel.socket.ChannelInputShutdownEvent;
 import io.netty.handler.codec.DecoderException;
 import java.io.IOException;
@@ -311,7 +313,8 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
         idleMillis = 0;
       }
       stalledMillis += elapsedMillis;
-      if (stalledMillis > getTimeoutMillis(context.config.slowReaderTimeout(), isOutputCongested)
+      long timeoutMillis = getTimeoutMillis(context.config.slowReaderTimeout(), isOutputCongested);
+      if ((stalledMillis > timeoutMillis && !hasKernelSentWithin(timeoutMillis))
           || (stalledMillis > EXCESS_TIMEOUT_MILLIS && context.memory.isSocketOutputExcessive())) {
         dropSlowReader();
         return;
@@ -369,6 +372,19 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
       outputMark = System.identityHashCode(output.current()) + output.currentProgress();
     }
     return outputMark != previousMark;
+  }
+
+  /**
+   * Whether the kernel has sent new output in the last {@code intervalMillis}. A socket becomes
+   * writable only after tens of KiB have left, so a slow client's progress shows only here.
+   */
+  private boolean hasKernelSentWithin(long intervalMillis) {
+    if (!(channel instanceof EpollSocketChannel socket) || !socket.isActive()) {
+      return false;
+    }
+    EpollTcpInfo tcp = socket.tcpInfo();
+    // A retransmission to an unreachable client also resets lastDataSent.
+    return tcp.retransmits() == 0 && tcp.lastDataSent() < intervalMillis;
   }
 
   static HostError createTimeoutError(String expectedInput, long timeoutMillis) {

@@ -18,6 +18,7 @@ import java.io.BufferedInputStream;
 import java.io.DataInputStream;
 import java.io.IOException;
 import java.io.OutputStream;
+import java.net.InetSocketAddress;
 import java.net.Socket;
 import java.net.SocketException;
 import java.nio.ByteBuffer;
@@ -75,6 +76,15 @@ public final class RawConnection implements AutoCloseable {
   public static RawConnection connect(LocalNode node, SocketFactory sockets) throws IOException {
     return new RawConnection(
         sockets.createSocket(node.getUrl().getHost(), node.getUrl().getPort()));
+  }
+
+  /** Sets the kernel's receive buffer before the handshake, which announces its window. */
+  public static RawConnection connect(LocalNode node, SocketFactory sockets, int receiveBufferBytes)
+      throws IOException {
+    Socket socket = sockets.createSocket();
+    socket.setReceiveBufferSize(receiveBufferBytes);
+    socket.connect(new InetSocketAddress(node.getUrl().getHost(), node.getUrl().getPort()));
+    return new RawConnection(socket);
   }
 
   public static SSLContext createTrustingContext(LoopbackCertificate trusted) throws IOException {

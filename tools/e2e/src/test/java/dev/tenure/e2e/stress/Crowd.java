@@ -38,6 +38,9 @@ final class Crowd implements AutoCloseable {
   private static final int MAX_QUERY_COUNT = 256;
   private static final int IDLE_MESSAGE_BYTES = 60_000;
 
+  /** The default buffer hides up to 128 KiB of reads from the node, which then sees a stall. */
+  private static final int STEADY_RECEIVE_BUFFER_BYTES = 16 << 10;
+
   /** The header of a record of 1,792 bytes, and the start of its ClientHello. */
   private static final String HANDSHAKE_START = "\26\3\1\7\0\1\0\6\374\3\3";
 
@@ -165,7 +168,11 @@ final class Crowd implements AutoCloseable {
     RawConnection connection = null;
     String outcome = "disconnected";
     try {
-      connection = RawConnection.connect(nodes.get(index % nodes.size()), sockets);
+      LocalNode node = nodes.get(index % nodes.size());
+      connection =
+          behaviour == Behaviour.SLOW_DOWNLOADS
+              ? RawConnection.connect(node, sockets, STEADY_RECEIVE_BUFFER_BYTES)
+              : RawConnection.connect(node, sockets);
       connections.add(connection);
       outcome = actOn(connection, objectPrefix + index / 3 % objectCount, index);
     } catch (IOException _) {

@@ -1,0 +1,14 @@
+# A client that read slowly but steadily was dropped
+
+- **Found by** `bin/memory-stress 3600 22`, in which downloads of 222 KB at a nominal 43 KB/s were truncated on an overloaded machine. Its logs do not
+  record drops, so the cause was measured on one node whose responses waited for memory.
+- **Symptom.** Over TLS, steady readers of up to 28 KB/s were reset after 5.5 s, although the kernel had sent them data 1.1 to 4.9 s before.
+- **Cause.** Only a write of the node counted as progress, and a socket becomes writable only after tens of KiB have left.
+- **Fix.** Before the timeout of 5 s or `--slow-reader-timeout` drops a client, the node asks the kernel when it last sent data. Retransmissions do not count.
+  The timeout of 1 s is unchanged, because other sockets are being closed while it applies.
+- **Test.** `SteadyReaderTest` (long).
+- **Cost.** A client with a small receive window keeps its response's memory at a lower rate than before.
+
+The stress test was wrong too. A client's kernel opens its window only after most of its default buffer of 128 KiB is read, so no node can tell such a reader
+from a stalled one. With the fix, those of 20 KB/s were still dropped, and with a buffer of 16 KiB none was, down to 8 KB/s. The test's steady readers now have
+that buffer. Their sizes, rates and check are unchanged, and the node holds their responses longer.

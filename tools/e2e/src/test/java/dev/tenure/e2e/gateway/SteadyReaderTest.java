@@ -1,0 +1,59 @@
+package dev.tenure.e2e.gateway;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tenure.harness.cluster.ClusterOptions;
+import dev.tenure.harness.cluster.LocalCluster;
+import dev.tenure.harness.cluster.LocalNode;
+import dev.tenure.harness.cluster.Polling;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import javax.net.SocketFactory;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.condition.OS;
+import org.junit.jupiter.api.io.TempDir;
+
+/** A client reads steadily, but too little to make the node's socket writable within a timeout. */
+@Tag("long")
+@EnabledOnOs(OS.LINUX)
+final class SteadyReaderTest {
+  private static final int BODY_BYTES = 500_000;
+  private static final int STEP_BYTES = 200;
+  private static final int STEP_COUNT = 200;
+
+  @Test
+  void dropsOnlyTheClientThatReadsNothing(@TempDir Path directory) throws IOException {
+    var options =
+        new ClusterOptions(directory)
+            .setNodeCount(1)
+            .setApplicationJar(EchoApplication.writeJar(directory))
+            .addNodeArguments("--slow-reader-timeout", "10s");
+    try (var cluster = LocalCluster.start(options);
+        RawConnection _ = startDownload(cluster);
+        RawConnection steady = startDownload(cluster)) {
+      LocalNode node = cluster.getNodes().getFirst();
+
+      for (int step = 0; step < STEP_COUNT; step++) {
+        steady.skipBytes(STEP_BYTES);
+        Polling.sleep(Duration.ofMillis(100));
+      }
+      steady.skipBytes(BODY_BYTES - STEP_COUNT * STEP_BYTES);
+
+      Polling.waitUntil(
+          "only the stalled client is dropped",
+          Duration.ofSeconds(60),
+          () -> node.sumMetric("tenure_client_slow_readers") == 1);
+    }
+  }
+
+  private static RawConnection startDownload(LocalCluster cluster) throws IOException {
+    RawConnection connection =
+        RawConnection.connect(cluster.getNodes().getFirst(), SocketFactory.getDefault(), 4096);
+    connection.writeRequest("POST /objects/echo/steady", "x".repeat(BODY_BYTES));
+    assertThat(connection.readReplyHead().status()).isEqualTo(200);
+    return connection;
+  }
+}
