@@ -52,8 +52,8 @@ Two runs followed these changes, on four CPUs that other tests shared, at a load
 
 | Seed | Result |
 |---|---|
-| 22 | It failed after 3 minutes, because steady downloads were truncated. Not traced. |
+| 22 | It failed after 3 minutes, because [steady downloads were truncated](steady-reader-was-dropped.md). |
 | 23 | It had passed 15 rounds when it was stopped after 17 minutes. |
 
 Seed 23 ran again on commit `1298478d`, whose wait for memory was [undone later](memory-shortage-discarded-instances.md). It failed in round 29, after 32 minutes,
-because a read that needed 169 MB kept getting `overloaded`. That was not traced.
+because a read that needed 169 MB [kept getting `overloaded`](scan-refused-on-a-full-node.md).

@@ -135,7 +135,7 @@ public final class HeapGuard {
   }
 
   private static void checkAllocation(long requestedBytes) {
-    boolean hasRoom = hasRoomFor(requestedBytes);
+    boolean hasRoom = hasRoomFor(requestedBytes, FAILURE_THRESHOLD_BYTES);
     Watch watch = WATCHES.get(Thread.currentThread());
     if (!hasRoom) {
       ApplicationMemory.reportFullHeap(
@@ -149,8 +149,17 @@ public final class HeapGuard {
     }
   }
 
-  /** Whether the calling thread may allocate {@code requestedBytes}. It may run a collection. */
+  /**
+   * Whether the host may allocate {@code requestedBytes} for the calling handler. It may run a
+   * collection. The host's own copies are sampled as steps although nothing grows, so the margin
+   * for a step may reach the same threshold after a collection as without one.
+   */
   public static boolean hasRoomFor(long requestedBytes) {
+    return hasRoomFor(requestedBytes, COLLECTION_THRESHOLD_BYTES);
+  }
+
+  /** {@code stepLimitBytes} bounds the live heap with the request and the margin for a step. */
+  private static boolean hasRoomFor(long requestedBytes, long stepLimitBytes) {
     Thread thread = Thread.currentThread();
     Watch watch = WATCHES.get(thread);
     long allocatedBytes = watch == null ? 0 : watch.getAllocatedBytes();
@@ -163,8 +172,8 @@ public final class HeapGuard {
       System.gc();
     }
     long usedBytes = getUsedBytes();
-    if (usedBytes + requestedBytes + 2 * Math.min(stepBytes, usedBytes)
-        >= FAILURE_THRESHOLD_BYTES) {
+    if (usedBytes + requestedBytes >= FAILURE_THRESHOLD_BYTES
+        || usedBytes + requestedBytes + 2 * Math.min(stepBytes, usedBytes) >= stepLimitBytes) {
       return false;
     }
     WATCHES.computeIfPresent(
