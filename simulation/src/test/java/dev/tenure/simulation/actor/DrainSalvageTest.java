@@ -455,6 +455,26 @@ class DrainSalvageTest {
     assertThat(bucket.listKeys("history/" + KEY)).doesNotContainAnyElementsOf(blobKeys);
   }
 
+  @Test
+  void keepsTheSalvageOfAnImportedObjectAfterAPurgeFromBeforeAllWrites() {
+    long earlierMillis = objects.world.getWallMillis() - Duration.ofDays(1).toMillis();
+    Position exported = writeInNewEpoch("put a 1");
+    Position lost = objects.post(FIRST, "put b 2").position();
+    killOwnerAndDrain(Map.of());
+    var batch =
+        new OperationBatch(
+            ObjectImporter.PRINCIPAL, List.of(new Operation.Put("a", ObjectFleet.toBytes("1"))));
+    objects.importObject(
+        new ObjectImporter.Source(FIRST, 1, exported, List.of(batch), AppliedWork.NONE)
+            .withSalvage(List.of(lost.epoch())));
+
+    checkPurge(new HistoryPoint.AtTime(earlierMillis));
+
+    assertThat(listSalvagedPositions()).contains(lost);
+    objects.executeCommand(FIRST, new ObjectCommand.ApplySalvage(true));
+    assertThat(objects.get(FIRST, "get").body()).isEqualTo("a=1 b=2");
+  }
+
   private void checkPurge(HistoryPoint point) {
     assertThat(objects.executeCommand(FIRST, new ObjectCommand.Purge(point)))
         .isInstanceOf(ObjectCommand.Done.class);

@@ -3,6 +3,7 @@ package dev.tenure.core.object.activation;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
+import dev.tenure.core.storage.history.LossReport;
 import dev.tenure.api.ObjectId;
 import dev.tenure.api.Position;
 import dev.tenure.core.cluster.Cluster;
@@ -637,13 +638,25 @@ final class ObjectCommands<R extends ResidentObject> {
               } else {
                 object.checkpoint(
                     ResidentObject.NO_WAKE_UP,
-                    () ->
-                        ObjectEraser.eraseRemains(
-                            host,
-                            object.getKey(),
-                            withValue(outcome::complete, _ -> eraseSalvage.run())));
+                    () -> eraseLostHistory(object.getKey(), request, outcome::complete, eraseSalvage));
               }
             });
+  }
+
+  /** A lost head can be put back, so its blobs stay unless its last epoch precedes the time. */
+  private void eraseLostHistory(
+      ObjectKey key, PurgeRequest request, Consumer<Result> onFailure, Runnable next) {
+    LossReport.findNodeReport(
+        host.node().objectBucket(),
+        key,
+        requireNonNull(request.time())::followsEpochStart,
+        isReported -> {
+          if (isReported) {
+            ObjectEraser.eraseRemains(host, key, withValue(onFailure, _ -> next.run()));
+          } else {
+            next.run();
+          }
+        });
   }
 
   private void reportDeletion(ClaimedObject<R> object, Consumer<Result> callback) {

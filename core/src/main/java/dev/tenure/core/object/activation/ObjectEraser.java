@@ -55,17 +55,18 @@ final class ObjectEraser {
   static void scheduleDeletion(
       HostContext<?> host, ObjectKey objectKey, Head head, Runnable onDone) {
     new WakeUpEntry(objectKey, host.scheduler().getWallMillis() + DELETION_DELAY_MILLIS)
-        .writeDeletion(host.node().objectBucket(), host.node().random(), head.revision(), onDone);
+        .writeDeletion(host.node().objectBucket(), host.node().random(), head, onDone);
   }
 
   /**
    * Writes the tombstone if the head still has {@code revision}, as a late attempt of the owner
-   * could, and erases the remains.
+   * could, and erases the remains. A head above {@code maxEpoch} has replaced a lost tombstone, and repeats the revisions.
    */
   static void finishDeletion(
       HostContext<?> host,
       ObjectKey objectKey,
       long revision,
+      long maxEpoch,
       Consumer<HistoryResult<Head>> callback) {
     HistoryStore store = host.backgroundStore();
     store.readHead(
@@ -73,7 +74,7 @@ final class ObjectEraser {
         chain(
             callback,
             stored -> {
-              if (stored.head().revision() == revision) {
+              if (stored.head().revision() == revision && stored.head().epoch() <= maxEpoch) {
                 host.recordEvent("deletion_resumed");
                 Tombstones.buildTombstone(
                     host,

@@ -107,11 +107,12 @@ public final class ObjectHost<R extends ResidentObject>
     ObjectEraser.registerHandler(host);
     host.factory()
         .setDeletionHandler(
-            (key, revision, callback) ->
+            (key, revision, maxEpoch, callback) ->
                 ObjectEraser.finishDeletion(
                     host,
                     key,
                     revision,
+                    maxEpoch,
                     result -> callback.accept(result instanceof HistoryResult.Success<?>)));
     OwnerSearch.registerHandler(
         host, this::findObject, id -> current != null && current.locator().isAcquiring(id));

@@ -15,7 +15,7 @@ import java.util.function.Consumer;
 /**
  * Makes a purge before a time cover the salvaged writes from before that time, and no later ones.
  * The earlier ones may follow the history's last write before the time. The position of an expired
- * time is unknown, so the purge goes through a later one.
+ * time is unknown, so the purge goes through a later one. So does that of a time before an import.
  *
  * <p>Thread: the event loop.
  */
@@ -41,7 +41,6 @@ final class PurgeLimits {
               : Optional.of(PurgeRequest.createThrough(limit)));
       return;
     }
-    boolean isExpired = !point.includes(object.getHistory().manifest().getStart());
     var time = new PurgeTime(object.getEpoch(), Math.max(0, timeMillis));
     boolean mayHaveLateWrites =
         !object.getClaim().losses().isEmpty() || object.getClaim().takeovers().count() > 0;
@@ -57,18 +56,18 @@ final class PurgeLimits {
                   result instanceof HistoryResult.Success<Optional<Stamp>>(var value)
                       ? value
                       : Optional.empty();
-              Position lowered = isExpired ? lowerLimit(limit, timeMillis, firstWrite) : limit;
+              Position lowered = lowerLimit(limit, timeMillis, firstWrite);
               var request = Optional.of(new PurgeRequest(limit.sequence(), lowered, time));
               if (limit.sequence() > 0 || mayHaveLateWrites) {
                 callback.accept(request);
               } else if (firstWrite.isPresent()) {
                 callback.accept(request.filter(_ -> firstWrite.get().timeMillis() <= timeMillis));
               } else {
-                // A drain may yet salvage the writes of a lost head. An epoch is its claim's time.
+                // A drain may yet salvage the writes of a lost head.
                 LossReport.findNodeReport(
                     host.node().objectBucket(),
                     object.getKey(),
-                    timeMillis,
+                    time::followsEpochStart,
                     isReported -> callback.accept(request.filter(_ -> isReported)));
               }
             });

@@ -179,6 +179,7 @@ final class WakeUpIndex {
           .finishDeletion(
               objectKey,
               deletedRevision.getAsLong(),
+              WakeUpEntry.parseMaxDeletedEpoch(key),
               isFinished -> {
                 if (isFinished) {
                   bucket.delete(key, finish);

@@ -44,6 +44,11 @@ public record PurgeTime(long epoch, long timeMillis) {
             reader -> new PurgeTime(reader.readVarint(), reader.readVarint()));
   }
 
+  /** An epoch is the time of its claim, or 0 if it is unknown. */
+  public boolean followsEpochStart(long lostEpoch) {
+    return lostEpoch > 0 && lostEpoch <= timeMillis;
+  }
+
   boolean coversWrite(WriteRecord.Stamp write) {
     return write.position().epoch() < epoch && write.timeMillis() <= timeMillis;
   }

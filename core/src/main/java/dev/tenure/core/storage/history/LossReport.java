@@ -1,5 +1,6 @@
 package dev.tenure.core.storage.history;
 
+import java.util.function.LongPredicate;
 import dev.tenure.api.Position;
 import dev.tenure.core.bucket.BucketClient;
 import dev.tenure.core.bucket.ConditionalWriter;
@@ -33,9 +34,9 @@ public record LossReport(
     return Json.decode(key, stored, LossReport.class);
   }
 
-  /** Finds whether a node has reported a loss of the object in an epoch up to {@code maxEpoch}. */
+  /** Finds whether a node has reported a loss of the object in an epoch that {@code isSelected}. */
   public static void findNodeReport(
-      BucketClient bucket, ObjectKey objectKey, long maxEpoch, Consumer<Boolean> callback) {
+      BucketClient bucket, ObjectKey objectKey, LongPredicate isSelected, Consumer<Boolean> callback) {
     bucket.listAll(
         PREFIX + objectKey + "-",
         entries ->
@@ -43,7 +44,7 @@ public record LossReport(
                 entries.stream()
                     .map(entry -> NODE_KEY_EPOCH.matcher(entry.key()))
                     .anyMatch(
-                        epoch -> epoch.find() && Long.parseLong(epoch.group(1)) <= maxEpoch)));
+                        epoch -> epoch.find() && isSelected.test(Long.parseLong(epoch.group(1))))));
   }
 
   public boolean isFoundByNode() {

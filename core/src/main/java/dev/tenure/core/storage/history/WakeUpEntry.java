@@ -32,6 +32,9 @@ public record WakeUpEntry(ObjectKey objectKey, long timeMillis) {
   private static final String DELETION_INFIX = "-delete-";
   private static final Pattern DELETION_PATTERN =
       Pattern.compile(DELETION_INFIX + "([0-9]{1,18})$");
+  private static final String EPOCH_INFIX = "-epoch-";
+  private static final Pattern EPOCH_PATTERN =
+      Pattern.compile(EPOCH_INFIX + "([0-9]{1,18})" + DELETION_INFIX);
   private static final Envelope ENVELOPE = new Envelope("wake-up entry", "TNWU", 0);
 
   /** Returns empty for a key that Tenure did not write. */
@@ -43,7 +46,7 @@ public record WakeUpEntry(ObjectKey objectKey, long timeMillis) {
         : Optional.empty();
   }
 
-  /** Returns the {@code revision} of {@link #writeDeletion}, or empty for any other key. */
+  /** Returns the revision of {@link #writeDeletion}, or empty for any other key. */
   public static OptionalLong parseDeletedRevision(String key) {
     Matcher matcher = DELETION_PATTERN.matcher(key);
     return matcher.find()
@@ -51,15 +54,21 @@ public record WakeUpEntry(ObjectKey objectKey, long timeMillis) {
         : OptionalLong.empty();
   }
 
+  /** Returns the epoch of {@link #writeDeletion}, or {@link Long#MAX_VALUE} if the key has none. */
+  public static long parseMaxDeletedEpoch(String key) {
+    Matcher matcher = EPOCH_PATTERN.matcher(key);
+    return matcher.find() ? Long.parseLong(matcher.group(1)) : Long.MAX_VALUE;
+  }
+
   /** Stores the entry under a new key. */
   public void write(BucketClient bucket, RandomGenerator random, Runnable onDone) {
     write(bucket, RandomIds.createId(random).toString(), onDone);
   }
 
-  /** Stores a request to finish the deletion whose tombstone replaces the head {@code revision}. */
+  /** Stores a request to finish the deletion whose tombstone replaces {@code head}. */
   public void writeDeletion(
-      BucketClient bucket, RandomGenerator random, long revision, Runnable onDone) {
-    write(bucket, RandomIds.createId(random) + DELETION_INFIX + revision, onDone);
+      BucketClient bucket, RandomGenerator random, Head head, Runnable onDone) {
+    write(bucket, RandomIds.createId(random) + EPOCH_INFIX + head.epoch() + DELETION_INFIX + head.revision(), onDone);
   }
 
   private void write(BucketClient bucket, String suffix, Runnable onDone) {
