@@ -148,7 +148,7 @@ public final class ImportCommand implements Callable<Integer> {
         source -> {
           ObjectKey key = ObjectKey.of(source.id());
           HeadWitness witness = session.readWitness(key);
-          if (witness.owner() != null || loggedWrites.getObjectKeys().contains(key)) {
+          if (witness.owner() != null || loggedWrites.mayHaveWrites(key)) {
             Head head = session.readHead(key).head();
             loggedWrites.checkHead(key, head);
             owners.checkHead(head, witness);
@@ -243,6 +243,11 @@ public final class ImportCommand implements Callable<Integer> {
     Outcome outcome = session.read(callback -> importer.importObject(imported, callback));
     if (outcome == Outcome.CREATED || outcome == Outcome.ALREADY_IMPORTED) {
       session.<List<Boolean>>read(callback -> salvage.eraseWrites(key, isPurged, callback));
+    } else if (!epochs.isEmpty()) {
+      throw new BucketSession.HistoryException(
+          session.readHead(key).head().getLastPosition().sequence() == 0
+              ? "has an owner; stop its clients, and run this again after the node's idle timeout. A deletion would erase its salvaged writes"
+              : "exists with other content; replacing it needs a deletion, which erases the writes that 'tenure salvage' lists for it");
     }
     return outcome;
   }

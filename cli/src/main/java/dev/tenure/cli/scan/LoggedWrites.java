@@ -7,6 +7,7 @@ import dev.tenure.core.log.segment.SegmentReader;
 import dev.tenure.core.model.IncarnationId;
 import dev.tenure.core.model.ObjectKey;
 import dev.tenure.core.storage.history.Head;
+import dev.tenure.core.storage.history.LossReport;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
@@ -23,18 +24,24 @@ import java.util.concurrent.ConcurrentHashMap;
 public final class LoggedWrites {
   private final Map<ObjectKey, Map<IncarnationId, Position>> lastPositions =
       new ConcurrentHashMap<>();
+  private final Set<IncarnationId> incompleteLogs = ConcurrentHashMap.newKeySet();
+  private final BucketSession session;
 
   /**
    * See {@link SegmentReader} for the timeout. A damaged log is reported by the objects that need
    * it.
    */
   public LoggedWrites(BucketSession session, long logTimeoutMillis) {
+    this.session = session;
     Workers.runAll(
         session.readBucketStatus().leases(),
         lease -> {
           if (lease.state() != Lease.State.DRAINED
               && session.readLog(lease.incarnation(), logTimeoutMillis)
                   instanceof SegmentReader.Records records) {
+            if (!records.isComplete()) {
+              incompleteLogs.add(lease.incarnation());
+            }
             for (ObjectKey key : records.index().getObjectKeys()) {
               lastPositions
                   .computeIfAbsent(key, _ -> new ConcurrentHashMap<>(1))
@@ -51,6 +58,10 @@ public final class LoggedWrites {
 
   public Set<ObjectKey> getObjectKeys() {
     return lastPositions.keySet();
+  }
+
+  public boolean mayHaveWrites(ObjectKey key) {
+    return lastPositions.containsKey(key) || !incompleteLogs.isEmpty();
   }
 
   /**
@@ -76,6 +87,17 @@ public final class LoggedWrites {
           ("has confirmed writes in log %s, although its head is missing or out of date. A node that runs the object"
                   + " stores the head again when it releases it or is drained; run this again afterwards if that is still necessary")
               .formatted(log.get()));
+    }
+    // The claim that reports a lost head also replaces the owner in its witness.
+    if (!incompleteLogs.isEmpty()
+        && head.getLastPosition().sequence() == 0
+        && !head.equals(Head.ABSENT)
+        && session.<Boolean>await(
+            callback ->
+                LossReport.findNodeReport(session.getBucketClient(), key, _ -> true, callback))) {
+      throw new BucketSession.HistoryException(
+          "has lost its head, and may have confirmed writes in the logs %s, whose ends are not in the bucket; run this again when they are drained"
+              .formatted(incompleteLogs));
     }
   }
 }

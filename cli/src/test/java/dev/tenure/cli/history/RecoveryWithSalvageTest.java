@@ -3,14 +3,18 @@ package dev.tenure.cli.history;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.tenure.api.ObjectId;
 import dev.tenure.api.Position;
 import dev.tenure.cli.backup.RecoveryRunner;
 import dev.tenure.cli.common.BucketSession;
 import dev.tenure.cli.common.ForwardingBucket;
+import dev.tenure.cli.scan.LoggedWrites;
 import dev.tenure.cli.scan.LostHeadOwners;
 import dev.tenure.core.cluster.lease.Lease;
 import dev.tenure.core.log.segment.Segment;
+import dev.tenure.core.log.segment.SegmentReader;
 import dev.tenure.core.model.IncarnationId;
+import dev.tenure.core.model.ObjectKey;
 import dev.tenure.core.model.Verdict;
 import dev.tenure.core.object.model.PurgeMarks;
 import dev.tenure.core.port.Bucket;
@@ -93,6 +97,22 @@ class RecoveryWithSalvageTest extends BackupFixtureTest {
     }
   }
 
+  @Test
+  void refusesAReopenedObjectWithALostHeadBesideAnIncompleteLog() {
+    var report = new LossReport(LARGE_KEY.toString(), new Position(1, 0), Position.START, 1);
+    Head reopened = Head.ABSENT.advancePast(0).withNewEpoch(LARGE, null, 5);
+    try (BucketSession session = openSession("test")) {
+      writeLog(session, ObjectKey.of(new ObjectId("board", "other")), SALVAGED);
+      var loggedWrites = new LoggedWrites(session, SegmentReader.NO_WAIT);
+      loggedWrites.checkHead(LARGE_KEY, reopened);
+
+      session.runOperation(onDone -> report.store(session.getBucketClient(), onDone));
+
+      assertThatThrownBy(() -> loggedWrites.checkHead(LARGE_KEY, reopened))
+          .hasMessageContaining("whose ends are not in the bucket");
+    }
+  }
+
   @ParameterizedTest
   @CsvSource({"1.1, KEPT", "1.2, APPLIED"})
   void importKeepsASalvagedWriteUnlessTheExportHasIt(String exportedPosition, String status)
@@ -112,6 +132,60 @@ class RecoveryWithSalvageTest extends BackupFixtureTest {
     listKeys("leases/").forEach(key -> deleteKey("test", key));
     checkSuccess(run("verify"));
     checkSuccess(runBackup());
+  }
+
+  @Test
+  void importAdvisesNoDeletionOfAnOpenedObjectWithSalvage()
+      throws IOException, InterruptedException {
+    writeSalvagedLog();
+    listKeys("members/").forEach(key -> deleteKey("test", key));
+
+    Result result = importOverClaim(new IncarnationId(UUID.randomUUID()));
+
+    checkFailure(result, "run this again after the node's idle timeout");
+    assertThat(result.errorOutput()).doesNotContain("delete it first");
+  }
+
+  @Test
+  @ExpectedFailure(message = "exists with other content")
+  void importsOverTheClaimOfADrainedLog() throws IOException, InterruptedException {
+    try (BucketSession session = openSession("test")) {
+      IncarnationId log =
+          writeLog(session, LARGE_KEY, SALVAGED, new Lease.Closure(1, 1, 1, Verdict.COMPLETE));
+      String key = Lease.getKey(log);
+      Bucket.Found found = session.readKey(key).orElseThrow();
+      Lease lease = Lease.decode(key, found.body());
+      session.writeKey(
+          key,
+          found.etag(),
+          new Lease(
+                  lease.incarnation(),
+                  lease.owner(),
+                  lease.applicationVersion(),
+                  lease.durationMillis(),
+                  Lease.State.DRAINED,
+                  lease.writerId(),
+                  lease.counter(),
+                  lease.ensemble(),
+                  lease.settledCopyId(),
+                  lease.floor(),
+                  lease.uploaded(),
+                  0,
+                  lease.checkpointedEnd(),
+                  lease.getClosure())
+              .encode());
+      listKeys("members/").forEach(member -> deleteKey("test", member));
+
+      checkSuccess(importOverClaim(log));
+    }
+  }
+
+  private Result importOverClaim(IncarnationId owner) throws IOException, InterruptedException {
+    Head claimed = Head.ABSENT.advancePast(0).withNewEpoch(LARGE, owner, 5);
+    putObject(HEAD_KEY, claimed.encode(LARGE_KEY, UUID.randomUUID()));
+    return run(
+        "import",
+        Files.writeString(directory.resolve("large.jsonl"), createLine("large", "new")).toString());
   }
 
   @Test

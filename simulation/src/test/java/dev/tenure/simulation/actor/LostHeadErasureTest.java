@@ -2,18 +2,19 @@ package dev.tenure.simulation.actor;
 
 import static dev.tenure.simulation.actor.ObjectFleet.FIRST;
 import static org.assertj.core.api.Assertions.assertThat;
-import dev.tenure.simulation.objects.BucketAccess;
-import dev.tenure.core.storage.state.WriteRecord;
-import dev.tenure.core.storage.history.SalvageStore;
-import dev.tenure.core.storage.history.HistoryCollector;
+
 import dev.tenure.api.Position;
 import dev.tenure.core.model.ObjectKey;
 import dev.tenure.core.object.activation.ActivationConfig;
 import dev.tenure.core.object.activation.ObjectCommand;
 import dev.tenure.core.object.model.ActorConfig;
 import dev.tenure.core.object.model.ObjectDefinition;
+import dev.tenure.core.storage.history.HistoryCollector;
 import dev.tenure.core.storage.history.HistoryKeys;
 import dev.tenure.core.storage.history.HistoryPoint;
+import dev.tenure.core.storage.history.SalvageStore;
+import dev.tenure.core.storage.state.WriteRecord;
+import dev.tenure.simulation.objects.BucketAccess;
 import dev.tenure.simulation.port.BucketStore;
 import dev.tenure.testing.ExpectedFailure;
 import java.time.Duration;
@@ -68,7 +69,9 @@ class LostHeadErasureTest {
 
     checkCommand(new ObjectCommand.Purge(point));
 
-    assertThat(listBlobKeys()).as("the blobs after the purge").doesNotContainAnyElementsOf(blobKeys);
+    assertThat(listBlobKeys())
+        .as("the blobs after the purge")
+        .doesNotContainAnyElementsOf(blobKeys);
   }
 
   @Test
@@ -97,8 +100,12 @@ class LostHeadErasureTest {
     String suffix = "-delete-" + objects.readHead(FIRST).revision();
     // The entry gets the successor's revision, as after an equal number of checkpoints.
     String entryKey =
-        bucket.listKeys("wakeups/").stream().filter(key -> key.contains("-delete-")).findFirst().orElseThrow();
-    bucket.replaceKeys("wakeups/", Map.of(entryKey.replaceFirst("-delete-.*", suffix), bucket.getBody(entryKey)));
+        bucket.listKeys("wakeups/").stream()
+            .filter(key -> key.contains("-delete-"))
+            .findFirst()
+            .orElseThrow();
+    bucket.replaceKeys(
+        "wakeups/", Map.of(entryKey.replaceFirst("-delete-.*", suffix), bucket.getBody(entryKey)));
     objects.runFor(Duration.ofSeconds(20));
 
     assertThat(objects.readHead(FIRST).id()).as("the successor").isEqualTo(FIRST);
@@ -114,7 +121,9 @@ class LostHeadErasureTest {
     var access = new BucketAccess(bucket);
 
     access.<HistoryCollector.Collected>read(
-        callback -> new HistoryCollector(access.store).collectGarbage(KEY, objects.readHead(FIRST), callback));
+        callback ->
+            new HistoryCollector(access.store)
+                .collectGarbage(KEY, objects.readHead(FIRST), callback));
 
     assertThat(listBlobKeys()).as("the blobs after the collection").containsAll(blobKeys);
   }

@@ -3,7 +3,6 @@ package dev.tenure.core.object.activation;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
-import dev.tenure.core.storage.history.LossReport;
 import dev.tenure.api.ObjectId;
 import dev.tenure.api.Position;
 import dev.tenure.core.cluster.Cluster;
@@ -32,6 +31,7 @@ import dev.tenure.core.storage.history.HistoryResult;
 import dev.tenure.core.storage.history.HistoryResult.Failure;
 import dev.tenure.core.storage.history.HistoryResult.Success;
 import dev.tenure.core.storage.history.HistoryStore;
+import dev.tenure.core.storage.history.LossReport;
 import dev.tenure.core.storage.history.LostWrites;
 import dev.tenure.core.storage.history.RestoredState;
 import dev.tenure.core.storage.history.StoredHead;
@@ -638,7 +638,9 @@ final class ObjectCommands<R extends ResidentObject> {
               } else {
                 object.checkpoint(
                     ResidentObject.NO_WAKE_UP,
-                    () -> eraseLostHistory(object.getKey(), request, outcome::complete, eraseSalvage));
+                    () ->
+                        eraseLostHistory(
+                            object.getKey(), request, outcome::complete, eraseSalvage));
               }
             });
   }

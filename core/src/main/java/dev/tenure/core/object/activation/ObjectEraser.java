@@ -60,7 +60,8 @@ final class ObjectEraser {
 
   /**
    * Writes the tombstone if the head still has {@code revision}, as a late attempt of the owner
-   * could, and erases the remains. A head above {@code maxEpoch} has replaced a lost tombstone, and repeats the revisions.
+   * could, and erases the remains. A head above {@code maxEpoch} has replaced a lost tombstone, and
+   * repeats the revisions.
    */
   static void finishDeletion(
       HostContext<?> host,

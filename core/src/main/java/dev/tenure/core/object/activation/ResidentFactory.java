@@ -9,7 +9,8 @@ import java.util.function.Consumer;
 public interface ResidentFactory<R extends ResidentObject> {
   /** Acts on a wake-up entry of a deletion, and reports whether the entry may be deleted. */
   interface DeletionHandler {
-    void finishDeletion(ObjectKey objectKey, long revision, long maxEpoch, Consumer<Boolean> callback);
+    void finishDeletion(
+        ObjectKey objectKey, long revision, long maxEpoch, Consumer<Boolean> callback);
   }
 
   /** Is called once, before the first incarnation starts. */

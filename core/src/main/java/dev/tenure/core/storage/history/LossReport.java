@@ -1,6 +1,5 @@
 package dev.tenure.core.storage.history;
 
-import java.util.function.LongPredicate;
 import dev.tenure.api.Position;
 import dev.tenure.core.bucket.BucketClient;
 import dev.tenure.core.bucket.ConditionalWriter;
@@ -11,6 +10,7 @@ import dev.tenure.core.port.Bucket;
 import dev.tenure.wire.MalformedDataException;
 import java.util.Locale;
 import java.util.function.Consumer;
+import java.util.function.LongPredicate;
 import java.util.regex.Pattern;
 
 /**
@@ -36,7 +36,10 @@ public record LossReport(
 
   /** Finds whether a node has reported a loss of the object in an epoch that {@code isSelected}. */
   public static void findNodeReport(
-      BucketClient bucket, ObjectKey objectKey, LongPredicate isSelected, Consumer<Boolean> callback) {
+      BucketClient bucket,
+      ObjectKey objectKey,
+      LongPredicate isSelected,
+      Consumer<Boolean> callback) {
     bucket.listAll(
         PREFIX + objectKey + "-",
         entries ->

@@ -68,7 +68,10 @@ public record WakeUpEntry(ObjectKey objectKey, long timeMillis) {
   /** Stores a request to finish the deletion whose tombstone replaces {@code head}. */
   public void writeDeletion(
       BucketClient bucket, RandomGenerator random, Head head, Runnable onDone) {
-    write(bucket, RandomIds.createId(random) + EPOCH_INFIX + head.epoch() + DELETION_INFIX + head.revision(), onDone);
+    write(
+        bucket,
+        RandomIds.createId(random) + EPOCH_INFIX + head.epoch() + DELETION_INFIX + head.revision(),
+        onDone);
   }
 
   private void write(BucketClient bucket, String suffix, Runnable onDone) {

@@ -1,0 +1,9 @@
+# A recovery beside a log that waited for its disks dropped its writes
+
+- **Found by** an independent test of the salvage commands, by a model.
+- **Symptom.** All nodes crashed, a head was lost, and a new node read the name. After `restore-backup` or `import` the disks returned, and the drain salvaged nothing.
+- **Cause.** `LoggedWrites` took an incomplete log for a whole one, and the read had replaced the witness's owner. The recovery then explained the missing write.
+- **Fix.** While any log is incomplete, both commands refuse a head without writes for which a node has reported a loss.
+- **Cost.** Such a recovery waits for unrelated logs too. Beside an incomplete log, `import` reads each head once more.
+- **Open.** A deletion before the drain still erases those writes, and no backup has them yet.
+- **Test.** `RecoveryWithSalvageTest.refusesAReopenedObjectWithALostHeadBesideAnIncompleteLog`.
