@@ -1,9 +1,9 @@
 package dev.tenure.cli.backup;
 
 import dev.tenure.cli.common.BucketSession;
+import dev.tenure.cli.scan.HeadOwners;
 import dev.tenure.cli.scan.LoggedWrites;
 import dev.tenure.core.bucket.ConditionalWriter;
-import dev.tenure.core.cluster.lease.Lease;
 import dev.tenure.core.model.ObjectKey;
 import dev.tenure.core.storage.history.Head;
 import dev.tenure.core.storage.history.HeadWitness;
@@ -51,7 +51,7 @@ final class RecoveryTarget {
     }
     StoredHead stored = session.readHead(key);
     while (stored.head().getLastPosition().sequence() == 0
-        && hasOwner(stored.head())
+        && HeadOwners.hasOwner(session, stored.head())
         && System.nanoTime() - startNanos < RELEASE_TIMEOUT_NANOS) {
       LockSupport.parkNanos(POLL_INTERVAL_NANOS);
       stored = session.readHead(key);
@@ -68,21 +68,7 @@ final class RecoveryTarget {
               + " That also erases any writes that 'tenure salvage' lists for it. To keep those, run"
               + " 'tenure backup --allow-incomplete' before the deletion");
     }
-    if (hasOwner(head)) {
-      throw new BucketSession.HistoryException(
-          "is open on a node; stop its clients, and run this again after the node's idle timeout");
-    }
-  }
-
-  /** A head goes on naming a drained log that had no tail for it. */
-  private boolean hasOwner(Head head) {
-    if (head.owner() == null) {
-      return false;
-    }
-    String leaseKey = Lease.getKey(head.owner());
-    return session
-        .readKey(leaseKey, body -> Lease.decode(leaseKey, body).state() != Lease.State.DRAINED)
-        .orElse(true);
+    HeadOwners.checkNoOwner(session, head);
   }
 
   /** One read may have been damaged in transit. */

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import dev.tenure.cli.common.BucketSession;
 import dev.tenure.cli.common.Output;
 import dev.tenure.cli.scan.ConsistentCut;
+import dev.tenure.cli.scan.HeadOwners;
 import dev.tenure.cli.scan.LoggedWrites;
 import dev.tenure.cli.scan.LostHeadOwners;
 import dev.tenure.cli.scan.MemoryBudget;
@@ -24,6 +25,7 @@ import dev.tenure.core.storage.history.ObjectImporter;
 import dev.tenure.core.storage.history.ObjectImporter.Outcome;
 import dev.tenure.core.storage.history.ObjectImporter.Source;
 import dev.tenure.core.storage.history.SalvageStore;
+import dev.tenure.core.storage.history.StoredHead;
 import dev.tenure.core.storage.state.WriteRecord;
 import dev.tenure.node.common.OperatorException;
 import dev.tenure.node.s3.BucketOptions;
@@ -160,7 +162,7 @@ public final class ImportCommand implements Callable<Integer> {
                 source,
                 hasSalvage.test(ObjectKey.of(source.id()))
                     ? importWithSalvage(session, importer, salvage, source)
-                    : session.read(callback -> importer.importObject(source, callback)),
+                    : importSource(session, importer, source),
                 scan);
     if (!hasPendingWork) {
       visitObjects(path, objectCount, "import", scan, checkLostHead.andThen(importObject));
@@ -168,7 +170,9 @@ public final class ImportCommand implements Callable<Integer> {
     }
     Consumer<Source> compareIfExisting =
         source -> {
-          if (ObjectImporter.isReplaceable(session.readHead(ObjectKey.of(source.id())).head())) {
+          Head head = session.readHead(ObjectKey.of(source.id())).head();
+          if (head.getLastPosition().sequence() == 0) {
+            HeadOwners.checkNoOwner(session, head);
             addMissingObject(source);
           } else {
             importObject.accept(source);
@@ -225,6 +229,21 @@ public final class ImportCommand implements Callable<Integer> {
     }
   }
 
+  /** An object without writes is no conflict: its owner's log is drained, or it is still open. */
+  private static Outcome importSource(
+      BucketSession session, ObjectImporter importer, Source source) {
+    Outcome outcome = session.read(callback -> importer.importObject(source, callback));
+    while (outcome == Outcome.CONFLICT) {
+      StoredHead stored = session.readHead(ObjectKey.of(source.id()));
+      if (stored.head().getLastPosition().sequence() > 0) {
+        break;
+      }
+      HeadOwners.checkNoOwner(session, stored.head());
+      outcome = session.read(callback -> importer.replaceHead(source, stored, callback));
+    }
+    return outcome;
+  }
+
   /** Keeps the salvaged writes, but for those that a purge before the export has covered. */
   private static Outcome importWithSalvage(
       BucketSession session, ObjectImporter importer, SalvageStore salvage, Source source) {
@@ -240,14 +259,12 @@ public final class ImportCommand implements Callable<Integer> {
             .distinct()
             .toList();
     Source imported = epochs.isEmpty() ? source : source.withSalvage(epochs);
-    Outcome outcome = session.read(callback -> importer.importObject(imported, callback));
+    Outcome outcome = importSource(session, importer, imported);
     if (outcome == Outcome.CREATED || outcome == Outcome.ALREADY_IMPORTED) {
       session.<List<Boolean>>read(callback -> salvage.eraseWrites(key, isPurged, callback));
     } else if (!epochs.isEmpty()) {
       throw new BucketSession.HistoryException(
-          session.readHead(key).head().getLastPosition().sequence() == 0
-              ? "has an owner; stop its clients, and run this again after the node's idle timeout. A deletion would erase its salvaged writes"
-              : "exists with other content; replacing it needs a deletion, which erases the writes that 'tenure salvage' lists for it");
+          "exists with other content; replacing it needs a deletion, which erases the writes that 'tenure salvage' lists for it");
     }
     return outcome;
   }

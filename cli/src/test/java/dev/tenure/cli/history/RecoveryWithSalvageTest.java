@@ -98,6 +98,25 @@ class RecoveryWithSalvageTest extends BackupFixtureTest {
   }
 
   @Test
+  @ExpectedFailure(message = "the recovery beside the damaged log")
+  void refusesAReopenedObjectWhoseWriteIsInADamagedLog() {
+    var report = new LossReport(LARGE_KEY.toString(), new Position(1, 0), Position.START, 1);
+    Head reopened = Head.ABSENT.advancePast(0).withNewEpoch(LARGE, null, 5);
+    try (BucketSession session = openSession("test")) {
+      IncarnationId log =
+          writeLog(session, LARGE_KEY, SALVAGED, new Lease.Closure(1, 1, 1, Verdict.COMPLETE));
+      deleteKey("test", Segment.getKey(log, 0));
+      deleteKey("test", HEAD_KEY);
+      session.writeKey(HEAD_KEY, null, reopened.encode(LARGE_KEY, UUID.randomUUID()));
+      session.runOperation(onDone -> report.store(session.getBucketClient(), onDone));
+    }
+
+    Result result = runRestore("test", "board/large");
+
+    assertThat(result.exitCode()).as("the recovery beside the damaged log").isEqualTo(1);
+  }
+
+  @Test
   void refusesAReopenedObjectWithALostHeadBesideAnIncompleteLog() {
     var report = new LossReport(LARGE_KEY.toString(), new Position(1, 0), Position.START, 1);
     Head reopened = Head.ABSENT.advancePast(0).withNewEpoch(LARGE, null, 5);
@@ -147,7 +166,6 @@ class RecoveryWithSalvageTest extends BackupFixtureTest {
   }
 
   @Test
-  @ExpectedFailure(message = "exists with other content")
   void importsOverTheClaimOfADrainedLog() throws IOException, InterruptedException {
     try (BucketSession session = openSession("test")) {
       IncarnationId log =
@@ -177,6 +195,10 @@ class RecoveryWithSalvageTest extends BackupFixtureTest {
       listKeys("members/").forEach(member -> deleteKey("test", member));
 
       checkSuccess(importOverClaim(log));
+
+      Head imported = session.readHead(LARGE_KEY).head();
+      assertThat(imported.owner()).isNull();
+      assertThat(imported.getLastPosition().sequence()).isPositive();
     }
   }
 

@@ -129,7 +129,6 @@ class LostHeadErasureTest {
   }
 
   @Test
-  @ExpectedFailure(message = "the salvage of the recovered object")
   void keepsSalvageThatIsRecoveredDuringARepeatedErasure() {
     writeChunk();
     Position last = objects.readHead(FIRST).getLastPosition();

@@ -289,12 +289,10 @@ final class LogDrainer {
     private void eraseSalvage(Head head, Predicate<Stamp> isPurged, Runnable next) {
       var history = new History(objectKey, head.manifest());
       host.salvageStore()
-          .eraseWrites(
+          .eraseDeletedWrites(
               objectKey,
-              isPurged.or(
-                  write ->
-                      write.position().epoch() <= head.claim().deletedEpoch()
-                          || history.isKnownToContain(write.position())),
+              head,
+              isPurged.or(write -> history.isKnownToContain(write.position())),
               _ -> next.run());
     }
 

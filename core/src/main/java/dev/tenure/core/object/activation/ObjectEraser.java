@@ -216,12 +216,7 @@ final class ObjectEraser {
                         new HistoryCollector(store).collectGarbage(objectKey, stored.head(), next),
                     next ->
                         host.salvageStore()
-                            .eraseWrites(
-                                objectKey,
-                                write ->
-                                    write.position().epoch()
-                                        <= stored.head().claim().deletedEpoch(),
-                                next),
+                            .eraseDeletedWrites(objectKey, stored.head(), _ -> false, next),
                     onResult,
                     (_, _) -> onResult.accept(new Success<>(stored.head())))));
   }

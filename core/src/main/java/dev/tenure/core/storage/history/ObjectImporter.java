@@ -126,7 +126,7 @@ public final class ObjectImporter {
   }
 
   /** Whether {@code head} has neither writes nor an owner. */
-  public static boolean isReplaceable(Head head) {
+  private static boolean isReplaceable(Head head) {
     return head.getLastPosition().sequence() == 0 && head.owner() == null;
   }
 
@@ -137,6 +137,15 @@ public final class ObjectImporter {
     } else {
       createObject(source, key, StoredHead.ABSENT, callback);
     }
+  }
+
+  /**
+   * Like {@link #importObject}, for a caller that has checked {@code stored}: it has no writes, and
+   * any log that it names is drained.
+   */
+  public void replaceHead(
+      Source source, StoredHead stored, Consumer<HistoryResult<Outcome>> callback) {
+    createObject(source, ObjectKey.of(source.id()), stored, callback);
   }
 
   private void handleHead(

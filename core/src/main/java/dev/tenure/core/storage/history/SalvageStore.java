@@ -38,6 +38,7 @@ import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.LongConsumer;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 
@@ -170,8 +171,59 @@ public final class SalvageStore {
       ObjectKey objectKey,
       Predicate<WriteRecord.Stamp> isErased,
       Consumer<HistoryResult<List<Boolean>>> callback) {
-    visitSegments(
+    findSegmentKeys(
+        objectKey, chain(callback, keys -> eraseFromSegments(keys, objectKey, isErased, callback)));
+  }
+
+  /**
+   * Erases the writes of the epochs that {@code head} has deleted, and those that are {@code
+   * isObsolete}. A recovery lowers the deleted epoch and then copies writes back under new keys, so
+   * the head is read again after the listing.
+   */
+  public void eraseDeletedWrites(
+      ObjectKey objectKey,
+      Head head,
+      Predicate<WriteRecord.Stamp> isObsolete,
+      Consumer<HistoryResult<List<Boolean>>> callback) {
+    long deletedEpoch = head.claim().deletedEpoch();
+    findSegmentKeys(
         objectKey,
+        chain(
+            callback,
+            keys -> {
+              LongConsumer eraseThrough =
+                  epoch ->
+                      eraseFromSegments(
+                          keys,
+                          objectKey,
+                          isObsolete.or(write -> write.position().epoch() <= epoch),
+                          callback);
+              if (keys.isEmpty()) {
+                eraseThrough.accept(deletedEpoch);
+              } else {
+                readDeletedEpoch(objectKey, deletedEpoch, eraseThrough);
+              }
+            }));
+  }
+
+  /** Reports {@code maxEpoch} for a missing or damaged head, which does not undo a deletion. */
+  private void readDeletedEpoch(ObjectKey objectKey, long maxEpoch, LongConsumer callback) {
+    store.readHead(
+        objectKey,
+        result ->
+            callback.accept(
+                result instanceof Success<StoredHead>(StoredHead stored) && stored.etag() != null
+                    ? Math.min(maxEpoch, stored.head().claim().deletedEpoch())
+                    : maxEpoch));
+  }
+
+  private void eraseFromSegments(
+      List<String> keys,
+      ObjectKey objectKey,
+      Predicate<WriteRecord.Stamp> isErased,
+      Consumer<HistoryResult<List<Boolean>>> callback) {
+    visitListedSegments(
+        keys,
         (blob, onDone) -> eraseFrom(blob, objectKey, isErased, onDone),
         result -> storeIndexes(() -> callback.accept(result)));
   }
@@ -289,15 +341,15 @@ public final class SalvageStore {
       BiConsumer<StoredBlob, Consumer<HistoryResult<Boolean>>> visitor,
       Consumer<HistoryResult<List<Boolean>>> callback) {
     findSegmentKeys(
-        objectKey,
-        chain(
-            callback,
-            keys ->
-                Parallel.<String, Boolean>map(
-                    keys,
-                    1,
-                    (key, onDone) -> visitSegment(key, () -> true, visitor, onDone),
-                    callback)));
+        objectKey, chain(callback, keys -> visitListedSegments(keys, visitor, callback)));
+  }
+
+  private void visitListedSegments(
+      List<String> keys,
+      BiConsumer<StoredBlob, Consumer<HistoryResult<Boolean>>> visitor,
+      Consumer<HistoryResult<List<Boolean>>> callback) {
+    Parallel.<String, Boolean>map(
+        keys, 1, (key, onDone) -> visitSegment(key, () -> true, visitor, onDone), callback);
   }
 
   /** Reads the segment in its turn, if it still {@code isNeeded}. */

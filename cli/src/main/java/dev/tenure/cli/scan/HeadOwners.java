@@ -1,0 +1,29 @@
+package dev.tenure.cli.scan;
+
+import dev.tenure.cli.common.BucketSession;
+import dev.tenure.core.cluster.lease.Lease;
+import dev.tenure.core.storage.history.Head;
+
+/** Finds whether the owner that a head names can still add writes to it. Thread: any. */
+public final class HeadOwners {
+  private HeadOwners() {}
+
+  /** A head goes on naming a drained log that had no tail for it. */
+  public static boolean hasOwner(BucketSession session, Head head) {
+    if (head.owner() == null) {
+      return false;
+    }
+    String leaseKey = Lease.getKey(head.owner());
+    return session
+        .readKey(leaseKey, body -> Lease.decode(leaseKey, body).state() != Lease.State.DRAINED)
+        .orElse(true);
+  }
+
+  /** Throws a {@link BucketSession.HistoryException} if {@link #hasOwner} is true. */
+  public static void checkNoOwner(BucketSession session, Head head) {
+    if (hasOwner(session, head)) {
+      throw new BucketSession.HistoryException(
+          "is open on a node; stop its clients, and run this again after the node's idle timeout");
+    }
+  }
+}
