@@ -9,4 +9,4 @@
 **Fix.** `deploy/kubernetes/ingress-nginx.yaml` turns off retries and the access log. The error log is a setting of the
 controller, which the file names.
 
-**Test.** None. The file has not been applied to a cluster, and the Envoy settings remain untested.
+**Test.** None. A Kubernetes 1.34 API server accepts the file. No controller has run it, and the Envoy settings remain untested.
