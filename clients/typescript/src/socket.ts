@@ -44,6 +44,7 @@ export class FrameSocket {
   /** The id of the Ping behind the last transfer, until its Pong; otherwise 0. */
   #transferPingId = 0;
   #hasAnnouncedCalls = false;
+  #hasSentHello = false;
   #isWelcomed = false;
   #mayBeRefused: boolean;
 
@@ -128,11 +129,15 @@ export class FrameSocket {
     }
     const message = this.#batch.getBytes();
     this.#batch = new ByteWriter();
+    const followsHello = this.#hasSentHello;
+    this.#hasSentHello = true;
     if (message.length < LARGE_MESSAGE_BYTES) {
       this.#socket.send(message);
     } else {
-      // The upload counts as a transfer only once the node has answered, at the latest this Ping.
-      this.#sendPing();
+      if (followsHello) {
+        // The upload counts as a transfer only once the node has answered, at the latest this Ping.
+        this.#sendPing();
+      }
       this.#socket.send(message);
       this.beginTransfer();
     }

@@ -62,6 +62,15 @@ test('tries the URLs by descending score, and starts each round with the first',
   expect(ranks).toEqual([0, 1, 2, 0, 3, 4, 0, 5, 1]);
 });
 
+test('sends no frame before a large Hello', async () => {
+  const { server } = await startClient({ token: 't'.repeat(8192) });
+
+  const connection = await server.acceptConnection();
+
+  expect(connection.frameTypeCodes[0]).toBe(1);
+  expect(connection.hellos[0]?.token).toHaveLength(8192);
+});
+
 test.each([1, 100_000])('moves a write of %i bytes off a silent node', async (byteCount) => {
   const { client, secondServer, errorCodes } = await startClientOfSilentNode();
   const answer = client.send('a'.repeat(byteCount));

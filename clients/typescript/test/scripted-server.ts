@@ -23,6 +23,7 @@ export type Field = number | string | Position;
 
 /** The server's end of one socket: it records the client's frames, and sends what a test says. */
 export class ScriptedConnection {
+  readonly frameTypeCodes: number[] = [];
   readonly hellos: ReturnType<typeof readHello>[] = [];
   readonly sends: { number: number; confirmedThrough: number; text: string }[] = [];
   readonly queries: { id: number; text: string }[] = [];
@@ -60,6 +61,7 @@ export class ScriptedConnection {
   }
 
   #recordFrame(typeCode: number, body: ByteReader): void {
+    this.frameTypeCodes.push(typeCode);
     if (typeCode === 1) {
       this.hellos.push(readHello(body));
       body.readBoolean();

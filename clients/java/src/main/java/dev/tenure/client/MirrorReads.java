@@ -56,16 +56,17 @@ final class MirrorReads {
     if (session.isLost(position)) {
       String message = "minimumPosition=%s is not in the object's history".formatted(position);
       read.fail(HostError.of(ErrorCode.HISTORY_DIVERGED, message));
-    } else if (mirror != null && mirror.getIncludedPosition().sequence() >= position.sequence()) {
+    } else if (mirror != null) {
+      Position included = mirror.getIncludedPosition();
+      boolean hasSequence = included.sequence() >= position.sequence();
       if (!session.isVerified(position)) {
-        driver.checkPositionIfIdle(position, failure -> handleCheckResult(position, failure));
-      } else if (position.sequence() == 0
-          || mirror.getIncludedPosition().epoch() >= position.epoch()) {
+        if (hasSequence || included.epoch() > position.epoch()) {
+          driver.checkPositionIfIdle(position, failure -> handleCheckResult(position, failure));
+        }
+      } else if (hasSequence
+          && (position.sequence() == 0 || included.epoch() >= position.epoch())) {
         // A mirror of an earlier epoch has lost writes, and the session is about to diverge.
-        read.result()
-            .complete(
-                new MirrorSnapshot(
-                    mirror.getIncludedPosition(), new TreeMap<>(mirror.getEntries())));
+        read.result().complete(new MirrorSnapshot(included, new TreeMap<>(mirror.getEntries())));
       }
     }
     if (error != null) {

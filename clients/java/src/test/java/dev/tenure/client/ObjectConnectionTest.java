@@ -214,6 +214,39 @@ final class ObjectConnectionTest {
   }
 
   @Test
+  void failsAReadAtADeletedPositionWhoseSequenceTheSuccessorLacks() {
+    var client = new ScriptedClient(() -> URLS);
+    client.loadMirror(new Position(2, 2));
+    var position = new Position(1, 10);
+    var read = client.readMirror(position);
+
+    client.answerPositionCheck(
+        position, new ServerFrame.Close(HostError.of(ErrorCode.HISTORY_DIVERGED, "deleted")));
+
+    assertThat(read.exceptionNow()).hasMessageStartingWith("history_diverged");
+  }
+
+  @Test
+  void sendsNoFrameBeforeALargeHello() {
+    var client = new ScriptedClient(() -> URLS);
+    client.loadMirror(new Position(1, 2));
+    for (int index = 0; index < 10; index++) {
+      String prefix = index + "p".repeat(1000);
+      client
+          .links
+          .getFirst()
+          .receiveFrame(new ServerFrame.State(prefix, new Position(1, 2), true, true, List.of()));
+    }
+
+    client.links.getFirst().fail();
+    client.advanceTime(1000);
+
+    assertThat(client.links.getFirst().listSentFrames(ClientFrame.class).getFirst())
+        .isInstanceOfSatisfying(
+            ClientFrame.Hello.class, hello -> assertThat(hello.mirrors()).hasSize(10));
+  }
+
+  @Test
   void repeatsAPositionCheckUntilTheConnectionCloses() {
     var client = new ScriptedClient(() -> URLS);
     client.loadMirror(new Position(2, 7));

@@ -59,6 +59,7 @@ final class FrameSocket implements Link.Handler, SilenceDetector.Handler {
   private long socketId;
   private boolean isOpen;
   private boolean isActivated;
+  private boolean hasSentHello;
 
   /** The id of the Ping behind the last upload, until its Pong; otherwise 0. */
   private long uploadPingId;
@@ -129,10 +130,11 @@ final class FrameSocket implements Link.Handler, SilenceDetector.Handler {
 
   void writeMessage(ByteWriter frames) {
     boolean isLarge = frames.size() >= LARGE_MESSAGE_BYTES;
-    if (isLarge) {
+    if (isLarge && hasSentHello) {
       // The upload counts as a transfer only once the node has answered, at the latest this Ping.
       sendPing();
     }
+    hasSentHello = true;
     Objects.requireNonNull(link).writeMessage(frames.getBuffer(), frames.size());
     if (isLarge) {
       beginUpload();
