@@ -1,6 +1,8 @@
 package dev.tenure.simulation.actor;
 
 import static dev.tenure.simulation.actor.ObjectFleet.FIRST;
+import static dev.tenure.simulation.actor.ObjectFleet.SECOND;
+import static dev.tenure.simulation.actor.ObjectFleet.toBytes;
 import static dev.tenure.simulation.actor.ObjectFleet.toText;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -11,11 +13,14 @@ import dev.tenure.api.Response;
 import dev.tenure.core.object.model.ActorConfig;
 import dev.tenure.core.object.model.ObjectDefinition;
 import dev.tenure.simulation.fleet.SimulatedNode;
+import dev.tenure.testing.ExpectedFailure;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -34,6 +39,7 @@ class BlockingHandlerTest {
 
   private String blockingHandlerName = "";
   private int alarmCount;
+  private int jobCount;
 
   private final class Blocking extends ScriptedObject {
     Blocking(ObjectContext context) {
@@ -46,7 +52,7 @@ class BlockingHandlerTest {
       if (alarm.name().equals("tick")) {
         context.setAlarm(alarm.name(), context.getTime());
       }
-      fleet.runFor(Duration.ofMillis(25));
+      fleet.runFor(Duration.ofMillis(alarm.name().startsWith("fast") ? 1 : 25));
     }
 
     @Override
@@ -55,8 +61,17 @@ class BlockingHandlerTest {
         blockIfRequested("onRequest");
       } else if (toText(request.body()).startsWith("alarm job")) {
         fleet.runFor(Duration.ofMillis(25));
+        jobCount++;
+      } else if (toText(request.body()).startsWith("calls ")) {
+        return callInSequence(Integer.parseInt(toText(request.body()).substring(6)));
       }
       return super.onRequest(request);
+    }
+
+    private Response callInSequence(int callCount) {
+      return callCount == 0
+          ? Response.noContent()
+          : context.call(SECOND, toBytes("get")).respondWith(_ -> callInSequence(callCount - 1));
     }
 
     @Override
@@ -94,6 +109,54 @@ class BlockingHandlerTest {
     }
 
     assertThat(alarmCount).isGreaterThan(320);
+  }
+
+  @Test
+  void firesOver256AlarmsInOnePassThroughTheMailbox() {
+    owner.getLoop().setSlowTurnRate(1);
+    var pendingAnswers = new ArrayList<List<ObjectFleet.Answer>>();
+    for (int index = 0; index < 400; index++) {
+      String command = "alarm job" + index + " 0;" + createAlarmCommand("fast" + index, 15);
+      pendingAnswers.add(fleet.submit(owner, FIRST, "POST", command, null, null));
+      if (pendingAnswers.size() == 40) {
+        List<ObjectFleet.Answer> oldest = pendingAnswers.removeFirst();
+        fleet.waitUntil("the oldest request is answered", () -> !oldest.isEmpty());
+      }
+    }
+
+    assertThat(jobCount).isGreaterThan(300);
+    assertThat(alarmCount).isGreaterThan(jobCount * 16 * 8 / 10);
+  }
+
+  @Test
+  void answersARequestWithFourCallsDuringABacklogOfAlarms() {
+    checkCallsDuringBacklog(4);
+  }
+
+  @Test
+  @ExpectedFailure(message = "the time in alarms")
+  void answersARequestWithEightCallsDuringABacklogOfAlarms() {
+    checkCallsDuringBacklog(8);
+  }
+
+  private void checkCallsDuringBacklog(int callCount) {
+    owner.getLoop().setSlowTurnRate(1);
+    fleet.post(FIRST, createAlarmCommand("slow", 5000));
+    fleet.runFor(Duration.ofSeconds(30));
+
+    alarmCount = 0;
+    ObjectFleet.Answer answer = fleet.post(FIRST, "calls " + callCount);
+
+    assertThat(answer.status()).as(answer.body()).isEqualTo(204);
+    assertThat(Duration.ofMillis(25L * alarmCount))
+        .as("the time in alarms, which must not exceed the deadline of a request")
+        .isBetween(Duration.ofSeconds(1), Duration.ofSeconds(30));
+  }
+
+  private static String createAlarmCommand(String namePrefix, int count) {
+    return IntStream.range(0, count)
+        .mapToObj(index -> "alarm %s-%d 0".formatted(namePrefix, index))
+        .collect(Collectors.joining(";"));
   }
 
   @ParameterizedTest

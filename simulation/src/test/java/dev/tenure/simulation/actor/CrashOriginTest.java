@@ -40,6 +40,8 @@ class CrashOriginTest {
           ActorConfig.createDefault(),
           new ObjectDefinition("test", 1, Crashing::new, null, CrashOriginTest::runTask));
   private int crashCount;
+  private int slowAlarmCount;
+  private int answeredReadCount;
   private String interruptedName = "";
 
   private final class Crashing extends ScriptedObject {
@@ -88,6 +90,13 @@ class CrashOriginTest {
 
     @Override
     public void onAlarm(Alarm alarm) {
+      if (alarm.name().startsWith("slow-")) {
+        fleet.runFor(Duration.ofMillis(25));
+        if (++slowAlarmCount % 10 == 0) {
+          killOwner();
+        }
+        return;
+      }
       context.call(SECOND, toBytes("harmless")).whenDone(_ -> crashIfFaulty(alarm.name()), _ -> {});
     }
 
@@ -161,6 +170,43 @@ class CrashOriginTest {
 
     assertThat(fleet.getEventCount("object_quarantined")).isZero();
     assertThat(fleet.getEventCount("probation_started")).isGreaterThan(MAX_CRASH_COUNT);
+  }
+
+  /** Each tenth alarm of a backlog is interrupted. */
+  @Test
+  void doesNotQuarantineAnObjectWhoseAlarmsFinishBetweenCrashes() {
+    submitCommand(
+        IntStream.range(0, 200)
+            .mapToObj("alarm slow-%d 1"::formatted)
+            .collect(Collectors.joining(";")));
+    for (int step = 0; step < 100_000 && slowAlarmCount < 10 * ROUND_COUNT; step++) {
+      startCrashedNodes();
+      fleet.fleet.getNodes().forEach(node -> node.getLoop().setSlowTurnRate(1));
+      fleet.runFor(Duration.ofMillis(5));
+    }
+
+    assertThat(fleet.getEventCount("object_quarantined")).isZero();
+    assertThat(fleet.getEventCount("probation_started")).isGreaterThan(MAX_CRASH_COUNT);
+  }
+
+  @Test
+  void delaysTheItemsOfAnInterruptedBatchOnlyOnce() {
+    runRounds(() -> submitRead("harmless"), this::killOwner);
+    interruptedName = "user-99";
+    Runnable reads =
+        () -> IntStream.range(0, 100).forEach(index -> submitRead("user-" + index, "get " + index));
+    reads.run();
+    fleet.runFor(Duration.ofSeconds(3));
+    assertThat(fleet.fleet.getNodes()).anyMatch(node -> !node.isRunning());
+    interruptedName = "";
+    startCrashedNodes();
+    fleet.waitUntilSettled();
+
+    answeredReadCount = 0;
+    reads.run();
+    fleet.runFor(Duration.ofSeconds(5));
+
+    assertThat(answeredReadCount).isEqualTo(100);
   }
 
   @Test
@@ -318,7 +364,7 @@ class CrashOriginTest {
             toBytes(command),
             null,
             null);
-    fleet.findOwner(FIRST).submitRequest(FIRST, http, _ -> {});
+    fleet.findOwner(FIRST).submitRequest(FIRST, http, _ -> answeredReadCount++);
   }
 
   private void submitFaultyCall() {

@@ -92,6 +92,11 @@ final class CrashGuard {
   private Phase phase = Phase.IDLE;
   private int postponedTaskCount;
 
+  /** How many of the first queued items share the last delay, although marks split their batch. */
+  private int delayedItemCount;
+
+  private boolean hasBatchCrashed;
+
   /** The marker at the activation, without the tasks that have been admitted since. */
   private CrashMarker inheritedMarker;
 
@@ -199,6 +204,11 @@ final class CrashGuard {
         };
     actor.enqueue(new HostWork.TaskStart(taskId, start));
     return true;
+  }
+
+  /** Whether a crash has interrupted an item of the current batch before. */
+  boolean hasBatchCrashed() {
+    return hasBatchCrashed && markerBeforeBatch != null;
   }
 
   /** Notes that a task has its result. It precedes the end of the task's last attempt. */
@@ -322,7 +332,7 @@ final class CrashGuard {
     }
     var fingerprints = new ArrayList<>(computeFingerprints(batch, _ -> true));
     List<CrashMarker.Attempt> crashes = findMostCrashes(marker, fingerprints);
-    if (!crashes.isEmpty() && phase == Phase.IDLE) {
+    if (!crashes.isEmpty() && phase == Phase.IDLE && delayedItemCount == 0) {
       mailbox.putBack(batch, 0);
       phase = Phase.DELAYING;
       actor
@@ -331,11 +341,14 @@ final class CrashGuard {
               context.random().nextLong(crashes.size() * MAX_START_DELAY_NANOS),
               () -> {
                 phase = Phase.DELAYED;
+                delayedItemCount = Math.min(mailbox.getItemCount(), Work.MAX_COUNT_PER_TURN);
                 requestTurn.run();
               });
       return false;
     }
     phase = Phase.RUNNING;
+    delayedItemCount = Math.max(0, delayedItemCount - batch.length);
+    hasBatchCrashed = !crashes.isEmpty();
     markerBeforeBatch = marker;
     endedTaskFingerprints.clear();
     fingerprints.addAll(SenderSuspicion.computeMarks(batch));

@@ -24,6 +24,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -164,8 +165,7 @@ final class TurnSequencer implements ObjectTurn.Listener {
     // An effect may refer to the item that caused it.
     long inputBytes = completed.getInputBytes() - (mailbox.getByteCount() - queuedBytes);
     Work followUp = output.takeFollowUp();
-    // Alarms that are still due follow the queued work: the wake-up timer enqueues them again.
-    if (followUp != null && !(followUp instanceof AlarmWork alarms && alarms.isDeferrable())) {
+    if (followUp != null && !shouldDeferAlarms(followUp)) {
       mailbox.addFirst(followUp);
     }
     host.getCounters().turnTotal++;
@@ -194,6 +194,15 @@ final class TurnSequencer implements ObjectTurn.Listener {
       waitForMemory(wait);
     }
     resume();
+  }
+
+  /**
+   * Deferred alarms follow the queued work: the wake-up timer enqueues them again. A chain that has
+   * crashed before ends with its turn, because only the end of its batch clears those crashes.
+   */
+  private boolean shouldDeferAlarms(Work followUp) {
+    return followUp instanceof AlarmWork alarms
+        && (alarms.isDeferrable() || (crashGuard != null && crashGuard.hasBatchCrashed()));
   }
 
   /** Releases what the items of an aborted turn hold. Their exchanges have already ended. */
@@ -260,9 +269,10 @@ final class TurnSequencer implements ObjectTurn.Listener {
         >= MAX_ABANDONED_COUNT;
   }
 
-  /** Whether the mailbox or the running turn has an item that equals {@code work}. */
-  boolean containsItem(Work work) {
-    return mailbox.containsItem(work) || (turn != null && List.of(turn.getItems()).contains(work));
+  /** Whether the mailbox or the running turn has an item that satisfies {@code condition}. */
+  boolean containsItem(Predicate<Work> condition) {
+    return mailbox.containsItem(condition)
+        || (turn != null && Stream.of(turn.getItems()).anyMatch(condition));
   }
 
   void runBetweenTurns(Runnable task) {

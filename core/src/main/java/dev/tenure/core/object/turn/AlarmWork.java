@@ -19,11 +19,25 @@ import org.jspecify.annotations.Nullable;
  */
 public record AlarmWork(int remainingCount, long startMillis, boolean isDeferrable)
     implements Work {
-  public static final AlarmWork FIRST =
-      new AlarmWork(Work.MAX_COUNT_PER_TURN, Long.MAX_VALUE, false);
+  public static final AlarmWork FIRST = createFirst(0);
+
+  /** A chain whose priority has expired, so that it ends with its turn. */
+  static final AlarmWork SINGLE_TURN = new AlarmWork(Work.MAX_COUNT_PER_TURN, 0, false);
+
+  private static final int MAX_ALARMS_PER_QUEUED_ITEM = 16;
 
   /** For this long, the alarms that were due at the start of a chain precede queued work. */
   private static final long MAX_PRIORITY_MILLIS = 5_000;
+
+  /** The chain has room for the alarms that the {@code queuedCount} items before it may set. */
+  public static AlarmWork createFirst(int queuedCount) {
+    int count = Work.MAX_COUNT_PER_TURN + queuedCount * MAX_ALARMS_PER_QUEUED_ITEM;
+    return new AlarmWork(count, Long.MAX_VALUE, false);
+  }
+
+  public boolean isFirst() {
+    return startMillis == Long.MAX_VALUE;
+  }
 
   @Override
   public void run(ObjectRuntime runtime) {

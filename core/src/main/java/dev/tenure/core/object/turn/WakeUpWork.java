@@ -15,7 +15,7 @@ public record WakeUpWork(Exchange exchange, long entryMillis) implements CallHan
   public void run(ObjectRuntime runtime) {
     var alarms = runtime.getState().scanAlarms();
     if (alarms.hasNext() && alarms.next().timeMillis() <= runtime.getOutput().getTimeMillis()) {
-      runtime.getOutput().setFollowUp(AlarmWork.FIRST);
+      runtime.getOutput().setFollowUp(AlarmWork.SINGLE_TURN);
     }
     runtime.emit(createCompletion(runtime.getPosition()));
   }

@@ -1,0 +1,7 @@
+# A long mailbox starved the alarms that its writes set
+
+- **Found by** an independent test of [the bound on due alarms](due-alarms-starved-requests.md), by a model. No release had the bug.
+- **Symptom.** With 1,024 writes in flight that each set an alarm, a third of the alarms fired, up to 14 s late.
+- **Cause.** One chain of at most 256 alarms ran for each pass through the mailbox.
+- **Fix.** A chain may fire 16 more alarms for each item that was queued before it. Its bound of 5 s stays.
+- **Test.** `BlockingHandlerTest.firesOver256AlarmsInOnePassThroughTheMailbox`.
