@@ -29,6 +29,7 @@ export class EndedQueues {
   readonly #endedIds: Map<string, QueueOrigin>;
   /** As of the last {@link takeRecords}. */
   #headers: QueueHeader[] = [];
+  #markedIds: string[] = [];
 
   constructor(
     partition: string,
@@ -63,6 +64,11 @@ export class EndedQueues {
 
   isStored(clientId: string): boolean {
     return this.#headers.some((header) => header.clientId === clientId);
+  }
+
+  /** Whether a store other than its author had the queue at the last {@link takeRecords}. */
+  isMarked(clientId: string): boolean {
+    return this.#markedIds.includes(clientId);
   }
 
   isPending(clientId: string): boolean {
@@ -136,7 +142,8 @@ export class EndedQueues {
   async #readMarkers(): Promise<QueueHeader[]> {
     const heldNames = this.#headers.length > 0 ? await listHeldLocks() : [];
     const marked = this.#headers.filter((header) => heldNames.includes(formatMarkerName(header)));
-    this.addEndedIds(marked.map(({ clientId }) => clientId));
+    this.#markedIds = marked.map(({ clientId }) => clientId);
+    this.addEndedIds(this.#markedIds);
     for (const [clientId, origin] of this.#endedIds) {
       if (origin === 'foreign' && heldNames.includes(formatResumedLockName(clientId))) {
         this.#endedIds.delete(clientId);

@@ -2,12 +2,14 @@ import { Emitter } from './emitter.js';
 import { EndedQueues, listLockNames } from './ended-queues.js';
 import { Database, formatPartition, type Partition, type Tables } from './indexed-db.js';
 import type { Mirror, MirrorContent } from './mirror.js';
+import { precedesDeletion, type Position } from './position.js';
 import { listHeldLocks, QueueLocks } from './queue-locks.js';
 import {
   deleteQueueRecord,
   discardCorrections,
   listUnsentObjects,
   readQueueHeaders,
+  type QueueHeader,
   type QueueRecord,
   type UnsentObject,
 } from './queue-records.js';
@@ -67,7 +69,7 @@ export interface StoreSource extends QueueSource {
 
 /**
  * `mirrors`: this principal's. `object`: every principal's mirrors, and this one's writes except
- * those of other running clients.
+ * those that another store has, and that may be for a reused name.
  */
 export type Erasure = 'mirrors' | 'object';
 
@@ -109,6 +111,8 @@ export class OfflineStore extends Emitter<OfflineStoreEvents> {
   #isSaveQueued = false;
   /** The client's predecessors that may be pending, and that it has not adopted. */
   #predecessorIds: string[] = [];
+  /** The queues that were stored before the client existed, and so before a deletion that it sees. */
+  #initialIds: string[] = [];
   #erasure: Erasure | undefined;
   /** The first that this store has read. After another sign-out, it saves no mirror. */
   #signOutId: number | undefined;
@@ -156,7 +160,11 @@ export class OfflineStore extends Emitter<OfflineStoreEvents> {
     await OfflineStore.#waitForLastSaves();
     await completeSignOuts(store.#database);
     try {
-      await store.#database.runTransaction('readonly', (tables) => store.#hasSignedOut(tables));
+      await store.#database.runTransaction('readonly', async (tables) => {
+        await store.#hasSignedOut(tables);
+        const headers = await readQueueHeaders(tables, store.#partition);
+        store.#initialIds = headers.map(({ clientId }) => clientId);
+      });
       if (store.#adoptsWrites) {
         await store.#runAfterEarlierLoads(async () =>
           store.#setLoadedRecords(await store.#takeRecords('acquireAfterReload')),
@@ -438,7 +446,11 @@ export class OfflineStore extends Emitter<OfflineStoreEvents> {
     this.#setLoadedRecords([]);
     for (const other of OfflineStore.#unusedStores) {
       // A part of a store's records may lack its predecessors.
-      if (other.#loadedRecords.every(({ header }) => this.#endedQueues.isStored(header.clientId))) {
+      const isClaimable =
+        this.#erasure === 'object'
+          ? other.#partition === this.#partition
+          : other.#loadedRecords.every(({ header }) => this.#endedQueues.isStored(header.clientId));
+      if (isClaimable) {
         for (const name of listLockNames(other.#loadedRecords)) {
           other.#locks.transferLock(name, this.#locks);
         }
@@ -542,24 +554,37 @@ export class OfflineStore extends Emitter<OfflineStoreEvents> {
     let endedRecords: QueueRecord[] = [];
     try {
       if (erasure === 'object') {
-        endedRecords = this.#claimLoadedRecords(
-          await this.#endedQueues.takeRecords('acquireIfFree', 'ignoreOrder'),
-        );
+        // The page may be navigating, so no lock request precedes the first transaction.
+        endedRecords = this.#claimLoadedRecords([]);
+        const headers = await this.#eraseObject(source.getPosition());
+        const records = await this.#endedQueues.takeRecords('acquireIfFree', 'ignoreOrder');
+        endedRecords.push(...this.#claimLoadedRecords(records));
+        headers.push(...(await this.#eraseObject(source.getPosition())));
+        // A running client can add writes to its queue, which a tombstone would void.
+        const heldNames = await listHeldLocks();
+        const erasedIds = headers
+          .filter(
+            ({ clientId, lockName }) =>
+              !heldNames.includes(lockName) ||
+              this.#locks.hasLock(lockName) ||
+              this.#endedQueues.isMarked(clientId),
+          )
+          .map(({ clientId }) => clientId);
+        await discardCorrections(this.#database, erasedIds);
+      } else {
+        let decidedIds: string[] = [];
+        await this.#database.runTransaction('readwrite', async (tables) => {
+          decidedIds = await this.#queues.save(tables, source, this.#predecessorIds);
+          if (erasure !== undefined) {
+            await eraseMirrors(tables, this.#partition, false);
+          }
+          if (mirrors.length > 0 && !(await this.#hasSignedOut(tables))) {
+            await Promise.all(mirrors.map((mirror) => mirror.save(tables)));
+          }
+        });
+        // If the tombstones exceed the quota, `finishSave` still deletes the corrections.
+        await discardCorrections(this.#database, decidedIds).catch(() => undefined);
       }
-      let erasedIds: string[] = [];
-      await this.#database.runTransaction('readwrite', async (tables) => {
-        erasedIds =
-          erasure === 'object'
-            ? await this.#deleteLockedQueues(tables)
-            : await this.#queues.save(tables, source, this.#predecessorIds);
-        if (erasure !== undefined) {
-          await eraseMirrors(tables, this.#partition, erasure === 'object');
-        }
-        if (mirrors.length > 0 && !(await this.#hasSignedOut(tables))) {
-          await Promise.all(mirrors.map((mirror) => mirror.save(tables)));
-        }
-      });
-      await discardCorrections(this.#database, erasedIds);
     } catch (error) {
       this.#erasure ??= erasure;
       this.#locks.releaseLocks(listLockNames(endedRecords));
@@ -587,14 +612,26 @@ export class OfflineStore extends Emitter<OfflineStoreEvents> {
     }
   }
 
-  /** Returns their client ids. A queue under another store's lock may be for a reused name. */
-  async #deleteLockedQueues(tables: Tables): Promise<string[]> {
-    const headers = await readQueueHeaders(tables, this.#partition);
-    const clientIds = headers
-      .filter(({ lockName }) => this.#locks.hasLock(lockName))
-      .map(({ clientId }) => clientId);
-    clientIds.forEach((clientId) => deleteQueueRecord(tables, this.#partition, clientId));
-    return clientIds;
+  /**
+   * Deletes the mirrors and queues of an object that was deleted after `lastPosition`, and returns
+   * the deleted headers. A queue under another store's lock stays if it may be for a reused name.
+   */
+  #eraseObject(lastPosition: Position): Promise<QueueHeader[]> {
+    return this.#database.runTransaction('readwrite', async (tables) => {
+      const [headers] = await Promise.all([
+        readQueueHeaders(tables, this.#partition),
+        eraseMirrors(tables, this.#partition, true),
+      ]);
+      const erased = headers.filter(
+        ({ clientId, lockName, position }) =>
+          this.#locks.hasLock(lockName) ||
+          (position.sequence > 0
+            ? precedesDeletion(position, lastPosition)
+            : this.#initialIds.includes(clientId) && this.#endedQueues.isMarked(clientId)),
+      );
+      erased.forEach(({ clientId }) => deleteQueueRecord(tables, this.#partition, clientId));
+      return erased;
+    });
   }
 
   async #hasSignedOut(tables: Tables): Promise<boolean> {

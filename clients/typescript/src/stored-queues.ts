@@ -34,6 +34,8 @@ interface Copy {
   attempted?: QueueProgress;
   /** Whether this client has put payloads into the correction. */
   hasUnsavedWrites?: boolean;
+  /** Whether the adopted record had no `configuredPrincipal`. */
+  readonly isAuthorUnknown?: boolean;
 }
 
 /** A stored record, or a closed client's queue, which may have no stored copy. */
@@ -80,10 +82,11 @@ export class StoredQueues {
 
   /** Takes over `records`, which the client continues among `queues`. */
   addRecords(records: readonly AdoptedRecord[], queues: readonly WriteQueue[]): void {
-    for (const { header, committed, corrected } of records) {
+    for (const { header, committed, corrected, state } of records) {
       const { clientId, createdAtMillis } = header;
       const queue = queues.find((candidate) => candidate.clientId === clientId);
-      this.#copies.set(clientId, { queue, createdAtMillis, committed, corrected });
+      const isAuthorUnknown = state.configuredPrincipal === undefined;
+      this.#copies.set(clientId, { queue, createdAtMillis, committed, corrected, isAuthorUnknown });
     }
   }
 
@@ -91,7 +94,7 @@ export class StoredQueues {
   transferQueues(source: QueueSource): AdoptedRecord[] {
     const copies = [...this.#copies];
     this.dropQueues();
-    return copies.map(([clientId, { queue, createdAtMillis, committed, corrected }]) => ({
+    return copies.map(([clientId, { queue, createdAtMillis, committed, corrected, ...copy }]) => ({
       header: { clientId, createdAtMillis },
       // The adopter counts from 0, and must still see that the stored payloads have old numbers.
       committed: committed && {
@@ -103,7 +106,7 @@ export class StoredQueues {
         ...(queue?.suspend() ?? { clientId, confirmedThrough: 0, writes: [] }),
         position: queue?.uncheckedPosition ?? source.getPosition(),
         principal: queue?.principal ?? source.getPrincipal(),
-        configuredPrincipal: source.configuredPrincipal,
+        configuredPrincipal: copy.isAuthorUnknown ? undefined : source.configuredPrincipal,
         isShared: queue?.isShared ?? false,
       },
     }));
@@ -302,7 +305,7 @@ export class StoredQueues {
 
   #createHeader(
     queue: WriteQueue,
-    { createdAtMillis }: Copy,
+    { createdAtMillis, isAuthorUnknown }: Copy,
     source: QueueSource,
     predecessorIds: readonly string[],
   ): QueueHeader {
@@ -314,7 +317,7 @@ export class StoredQueues {
       createdAtMillis,
       position: queue.uncheckedPosition ?? source.getPosition(),
       principal: queue.principal ?? source.getPrincipal(),
-      configuredPrincipal: source.configuredPrincipal,
+      configuredPrincipal: isAuthorUnknown ? undefined : source.configuredPrincipal,
       predecessorIds,
     };
   }

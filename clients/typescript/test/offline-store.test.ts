@@ -1,6 +1,7 @@
 import { beforeEach, expect, test, vi } from 'vitest';
 import { expectFailure } from '../../../tools/testing/src/main/typescript/expect-failure.js';
 import { decodeText, type ClientOptions, type TenureClient } from '../src/index.js';
+import { awaitRequest } from '../src/indexed-db.js';
 import { HOUR_MILLIS } from './simulation/model-object.js';
 import { OBJECT, SimulatedBrowser, type Page, type Tab } from './simulation/simulated-browser.js';
 
@@ -1099,18 +1100,230 @@ test.each([
   },
 );
 
+/** Returns a tab that has seen a write of the current epoch, and that never reconnects. */
+async function openStaleTab(): Promise<Tab> {
+  const page = browser.openPage();
+  const { OfflineStore, TenureClient } = page.library;
+  const store = await browser.waitFor(OfflineStore.open({ ...PARTITION, adoptsWrites: false }));
+  const tokens = ['first'];
+  const token = () => tokens.pop() ?? new Promise<string>(() => undefined);
+  const client = new TenureClient({ ...CLIENT_OPTIONS, token, store });
+  await browser.waitFor(client.send('a/stale=1'));
+  await browser.waitFor(store.flush());
+  return { ...page, principal: PARTITION.principal, store, client };
+}
+
+/** Makes the calls to the store that `object_deleted` causes, also while offline. */
+async function reportDeletion({ client, store }: Tab): Promise<void> {
+  store.requestErasure('object');
+  client.close();
+  expect(await browser.waitFor(store.flush())).toBe(true);
+}
+
 /** Saves a write to a reused name, calls `onSaved`, and gives another tab a late `object_deleted`. */
-async function reportLateDeletion(onSaved?: (tab: Tab) => void): Promise<Tab> {
-  const stale = await browser.openTab({ adoptsWrites: false });
+async function reportLateDeletion(onSaved?: (tab: Tab) => unknown): Promise<Tab> {
+  const stale = await openStaleTab();
+  browser.object.restart(0);
   const tab = await openSyncedTab();
   browser.network.setOnline(false);
   await sendAndFlush(tab, 'a/saved=1');
-  onSaved?.(tab);
-  stale.store.requestErasure('object');
-  stale.client.close();
-  expect(await browser.waitFor(stale.store.flush())).toBe(true);
+  await onSaved?.(tab);
+  await reportDeletion(stale);
   return tab;
 }
+
+/** Ends `tab`, and loads its writes into another page's store that gets no client. */
+async function replaceWithUnusedStore(tab: Tab): Promise<Page & Pick<Tab, 'store'>> {
+  tab.crash();
+  const page = browser.openPage();
+  return { ...page, store: await browser.waitFor(page.library.OfflineStore.open(PARTITION)) };
+}
+
+/** Returns an offline tab that has saved a write, and has no position. */
+async function openTabWithoutPosition(): Promise<Tab> {
+  browser.network.setOnline(false);
+  const tab = await browser.openTab({ loadsMirrors: false });
+  await sendAndFlush(tab, 'a/offline=1');
+  return tab;
+}
+
+test.each([0, 1])(
+  'object_deleted erases the write of a tab that disconnected %i epochs earlier',
+  async (epochCount) => {
+    const disconnected = await openStaleTab();
+    browser.network.setOnline(false);
+    await sendAndFlush(disconnected, 'a/offline=1');
+    if (epochCount > 0) {
+      browser.object.restart(0);
+    }
+    browser.network.setOnline(true);
+
+    await reportDeletion(await openSyncedTab());
+
+    expect(await listUnsentObjects()).toEqual([]);
+  },
+);
+
+test('object_deleted keeps the write of a history with a lower epoch and a higher sequence', async () => {
+  const disconnected = await openStaleTab();
+  await browser.waitFor(disconnected.client.send('a/second=1'));
+  browser.network.setOnline(false);
+  await sendAndFlush(disconnected, 'a/offline=1');
+  browser.object.restart(2);
+  browser.network.setOnline(true);
+  const tab = await browser.openTab({ loadsMirrors: false });
+  await browser.waitFor(tab.client.send('a/first=1'));
+
+  await reportDeletion(tab);
+
+  expect(await listUnsentObjects()).toHaveLength(1);
+});
+
+test("a disconnected tab does not save a deleted object's write again", async () => {
+  const disconnected = await openStaleTab();
+  const tab = await openSyncedTab();
+  browser.network.setOnline(false);
+  await sendAndFlush(disconnected, 'a/offline=1');
+  await reportDeletion(tab);
+
+  await browser.waitFor(disconnected.store.flush());
+
+  await expectFailure('objects with unsent writes', async () =>
+    expect(await listUnsentObjects(), 'objects with unsent writes').toEqual([]),
+  );
+});
+
+/** Deletes the object while another page's unused store has a write without a position. */
+async function deleteBesideUnusedStore(): ReturnType<typeof replaceWithUnusedStore> {
+  const page = await replaceWithUnusedStore(await openTabWithoutPosition());
+  browser.network.setOnline(true);
+  await reportDeletion(await openStaleTab());
+  return page;
+}
+
+test("object_deleted erases an earlier write that another tab's unused store has loaded", async () => {
+  await deleteBesideUnusedStore();
+
+  expect(await listUnsentObjects()).toEqual([]);
+});
+
+test("another tab's store that gets its client after object_deleted resumes no write", async () => {
+  const { library, store } = await deleteBesideUnusedStore();
+
+  const client = new library.TenureClient({ ...CLIENT_OPTIONS, store });
+
+  await expectFailure('pending writes', () =>
+    expect(client.pendingWriteCount, 'pending writes').toBe(0),
+  );
+});
+
+test("a late object_deleted keeps a write to the reused name in another tab's unused store", async () => {
+  await reportLateDeletion(replaceWithUnusedStore);
+
+  expect(await listUnsentObjects()).toHaveLength(1);
+});
+
+test("a late object_deleted keeps a later write without a position in another tab's unused store", async () => {
+  const stale = await openStaleTab();
+  await replaceWithUnusedStore(await openTabWithoutPosition());
+
+  await reportDeletion(stale);
+
+  expect(await listUnsentObjects()).toHaveLength(1);
+});
+
+/** Gives a tab with a stored mirror and write `object_deleted`, and calls `onClosed` in its handler. */
+async function deleteWithStatusHandler(onClosed: (tab: Tab) => unknown): Promise<void> {
+  const tab = await openSyncedTab();
+  browser.network.blockSockets('upload');
+  await sendAndFlush(tab, 'a/saved=1');
+  await browser.advanceTime(600);
+  tab.client.on('status', ({ status }) => {
+    if (status === 'closed') {
+      onClosed(tab);
+    }
+  });
+  browser.object.setRefusal('first', 'object_deleted');
+  await browser.waitUntil(() => tab.client.status === 'closed');
+  await browser.advanceTime(1000);
+  tab.crash();
+}
+
+test('the first transaction after object_deleted erases the mirror and the writes', async () => {
+  await deleteWithStatusHandler((tab) => tab.freeze());
+
+  expect(await listUnsentObjects()).toEqual([]);
+  expect(await countStoredEntries()).toBe(0);
+});
+
+test('a navigation in the handler of object_deleted does not cancel the erasure', async () => {
+  await deleteWithStatusHandler((tab) => {
+    tab.dispatchEvent('pagehide');
+    tab.crash();
+  });
+
+  await expectFailure('stored entries', async () =>
+    expect(await countStoredEntries(), 'stored entries').toBe(0),
+  );
+});
+
+/** Holds and discards the write of {@link leaveUnsavedWrite} in a tab, which then ends. */
+async function discardHeldWriteWithFullQuota(): Promise<void> {
+  browser.storage.fault = 'quota';
+  browser.network.setOnline(true);
+  const tab = await openClient(browser.openPage(), { principal: 'second', token: 'second' });
+  await browser.waitUntil(() => tab.client.listHeldWrites().length === 1);
+  await browser.waitFor(tab.store.flush());
+  tab.client.discardHeldWrites(tab.client.listHeldWrites());
+  await browser.waitFor(tab.store.flush());
+  tab.crash();
+}
+
+test('a reload does not undo discardHeldWrites although the quota is full', async () => {
+  await leaveUnsavedWrite();
+
+  await discardHeldWriteWithFullQuota();
+
+  expect(await listUnsentObjects()).toEqual([]);
+});
+
+test('a browser crash does not undo discardHeldWrites although the quota is full', async () => {
+  await leaveUnsavedWrite();
+  const restoreItems = browser.storage.snapshotLocalStorage();
+  await discardHeldWriteWithFullQuota();
+
+  restoreItems();
+
+  await expectFailure('objects with unsent writes', async () =>
+    expect(await listUnsentObjects(), 'objects with unsent writes').toEqual([]),
+  );
+});
+
+/** Makes the only stored header one of a library that records no `configuredPrincipal`. */
+async function deleteConfiguredPrincipal(): Promise<void> {
+  const database = await awaitRequest(browser.storage.factory.open('tenure-client'));
+  const queues = database.transaction('queues', 'readwrite').objectStore('queues');
+  const cursor = (await awaitRequest(queues.openCursor())) as IDBCursorWithValue;
+  await awaitRequest(cursor.update({ ...cursor.value, configuredPrincipal: undefined }));
+  database.close();
+}
+
+test.each(['IndexedDB', 'memory'])(
+  'an adopter does not record its principal for a write without one, in %s',
+  async (location) => {
+    (await openTabWithoutPosition()).crash();
+    await browser.waitFor(deleteConfiguredPrincipal());
+    browser.storage.fault = location === 'memory' ? 'quota' : 'none';
+    const adopter = await openClient(browser.openPage(), { principal: 'second', token: 'second' });
+    adopter.client.close();
+    await browser.waitFor(adopter.store.flush());
+    browser.network.setOnline(true);
+
+    await browser.waitFor((await openClient(adopter)).client.send('a/last=1'));
+
+    expect(listAppliedPayloads()).toEqual(['a/offline=1', 'a/last=1']);
+  },
+);
 
 test('a late object_deleted keeps the saved write of a running tab', async () => {
   (await reportLateDeletion()).crash();
