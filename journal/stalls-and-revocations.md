@@ -16,6 +16,7 @@ It was stopped unfinished after 6 minutes, so its checks did not run.
 | The socket to which the connection had moved was lost | 165 |
 
 A saturated node does not answer within the clients' timeouts, and their reconnects add to its load. The last two reasons were not traced. No fix was tried.
+`SaturatedNodesTest` is expected to fail at the first disconnect of a viewer.
 
 ## Revocations
 

@@ -12,6 +12,7 @@ import dev.tenure.api.Request;
 import dev.tenure.api.Response;
 import dev.tenure.core.object.model.ActorConfig;
 import dev.tenure.core.object.model.ObjectDefinition;
+import dev.tenure.core.session.endpoint.Invocation;
 import dev.tenure.simulation.fleet.SimulatedNode;
 import dev.tenure.testing.ExpectedFailure;
 import java.time.Duration;
@@ -142,7 +143,7 @@ class BlockingHandlerTest {
   private void checkCallsDuringBacklog(int callCount) {
     owner.getLoop().setSlowTurnRate(1);
     fleet.post(FIRST, createAlarmCommand("slow", 5000));
-    fleet.runFor(Duration.ofSeconds(30));
+    repeatWakeUpCall();
 
     alarmCount = 0;
     ObjectFleet.Answer answer = fleet.post(FIRST, "calls " + callCount);
@@ -151,6 +152,12 @@ class BlockingHandlerTest {
     assertThat(Duration.ofMillis(25L * alarmCount))
         .as("the time in alarms, which must not exceed the deadline of a request")
         .isBetween(Duration.ofSeconds(1), Duration.ofSeconds(30));
+  }
+
+  private void repeatWakeUpCall() {
+    var call = new Invocation.Call(Invocation.Call.WAKE_UP_OPERATION, new byte[] {0}, true);
+    var router = owner.getCore().getShard(FIRST).getRouter();
+    owner.getLoop(FIRST).post(0, () -> router.callObject(FIRST, call, _ -> repeatWakeUpCall()));
   }
 
   private static String createAlarmCommand(String namePrefix, int count) {
