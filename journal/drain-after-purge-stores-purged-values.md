@@ -4,8 +4,9 @@
 - **Symptom.** A head and its owner are lost, and the object is written and purged before that log is drained. The purged value stays under `losses/`.
 - **Cause.** The drain checks the head for a deletion after it has salvaged, but the limit of a purge is in the state, which it does not load.
   A purge that found no write stored no limit at all.
-- **Fix.** After salvaging, the drain loads the state of a head with later writes within the memory budget, and erases what its purges cover. A later purge finds the salvage itself.
-  A purge of the whole history always stores its limit. One by time also does if a node has reported an earlier loss and nothing is salvaged yet.
-- **Cost.** The drain waits for the memory of that state. Such a purge writes a record to an object without writes, so `restore-backup` and `import` then need its deletion.
+- **Fix.** After salvaging, the drain loads the state of a head with later writes if the memory is free, and erases what its purges cover. A later purge finds the salvage itself.
+  A purge that finds no write stores its limit if a node has reported a loss since the last deletion, and its time follows the current claim.
+- **Cost.** Such a purge writes a record to an object without writes, so `restore-backup` and `import` then need its deletion.
 - **Open.** Until the drain starts, no loss is reported for a head whose witness has no write. Storing every purge's time [blocked recoveries](empty-purge-blocked-recovery.md).
-- **Tests.** `DrainSalvageTest.keepsNoWrite*BeforeTheDrain`, of which `keepsNoWriteOfANewObjectThatWasPurgedByTimeBeforeTheDrain` is expected to fail.
+  Three attempts were undone: [a limit for every whole purge](purge-of-deleted-name-replaced-backup.md), [one for a time inside the lost epoch](purge-inside-lost-epoch-erased-chunks.md), and [a wait for the memory](drain-waited-for-memory.md).
+- **Tests.** `DrainSalvageTest.keepsNoWrite*BeforeTheDrain`, of which `keepsNoWriteOfANewObjectThatWasPurgedByTimeBeforeTheDrain` and `keepsNoWriteThatAnObjectWithoutWritesHasPurgedBeforeTheDrain` are expected to fail.

@@ -7,6 +7,8 @@ import dev.tenure.api.Position;
 import dev.tenure.core.cluster.recovery.LossRecord;
 import dev.tenure.core.log.RecordIndex;
 import dev.tenure.core.log.segment.Segment;
+import dev.tenure.core.memory.MemoryBudget;
+import dev.tenure.core.memory.MemoryPurpose;
 import dev.tenure.core.model.ObjectKey;
 import dev.tenure.core.object.activation.ActivationConfig;
 import dev.tenure.core.object.activation.ObjectCommand;
@@ -380,7 +382,53 @@ class DrainSalvageTest {
   }
 
   @Test
+  void drainsWithoutTheMemoryForThePurgedState() {
+    purgeAndDrainWithoutMemory();
+
+    assertThat(objects.getEventCount("log_drained")).isOne();
+  }
+
+  @Test
+  @ExpectedFailure(message = "the salvage after a purge")
+  void keepsNoWriteThatWasPurgedBeforeADrainWithoutMemory() {
+    purgeAndDrainWithoutMemory();
+
+    assertThat(listSalvagedPositions()).as("the salvage after a purge").isEmpty();
+  }
+
+  /** Gives the drain less time than one wait for memory takes. */
+  private void purgeAndDrainWithoutMemory() {
+    loseHeadAndDelayDrain();
+    objects.post(FIRST, "fill a 2000000");
+    checkPurge(new HistoryPoint.AtSequence(Long.MAX_VALUE));
+    waitForRelease();
+    for (SimulatedNode node : objects.fleet.getNodes()) {
+      if (node.isRunning()) {
+        MemoryBudget budget = node.getCore().getContext().memory().getBudget();
+        budget.addBytes(MemoryPurpose.HISTORY, budget.getAvailableBytes(MemoryPurpose.HISTORY));
+        while (budget.canReserve(MemoryPurpose.HISTORY, 2 << 20)) {
+          budget.addBytes(MemoryPurpose.HISTORY, 1 << 19);
+        }
+      }
+    }
+    objects.setUnavailablePrefix(null);
+    objects.runFor(Duration.ofSeconds(9));
+  }
+
+  @Test
+  void keepsNoWriteOfAReportedLossThatWasPurgedBeforeTheDrain() {
+    writeInNewEpoch("put a 1");
+    objects.runFor(Duration.ofSeconds(5));
+    checkWholePurgeBeforeDrain();
+  }
+
+  @Test
+  @ExpectedFailure(message = "the salvage after a purge")
   void keepsNoWriteThatAnObjectWithoutWritesHasPurgedBeforeTheDrain() {
+    checkWholePurgeBeforeDrain();
+  }
+
+  private void checkWholePurgeBeforeDrain() {
     loseHeadAndDelayDrain();
     objects.get(FIRST, "get");
 

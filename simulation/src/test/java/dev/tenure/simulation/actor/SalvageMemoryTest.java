@@ -8,8 +8,11 @@ import dev.tenure.core.memory.MemoryBudget;
 import dev.tenure.core.memory.MemoryPurpose;
 import dev.tenure.core.object.activation.ObjectCommand;
 import dev.tenure.core.storage.state.Operation;
+import dev.tenure.core.storage.state.WriteRecord;
 import dev.tenure.simulation.fleet.SimulatedNode;
+import dev.tenure.testing.ExpectedFailure;
 import java.time.Duration;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -61,6 +64,27 @@ class SalvageMemoryTest {
     checkApplication();
 
     assertThat(budget.getUsedBytes(MemoryPurpose.TASK)).as("the memory of the other work").isZero();
+  }
+
+  @Test
+  @ExpectedFailure(message = "the result for small operations")
+  void appliesManySmallOperations() {
+    Position last = objects.post(FIRST, "put a 1").position();
+    Operation[] operations =
+        IntStream.range(0, 200)
+            .mapToObj(index -> new Operation.Put("k" + index, new byte[1]))
+            .toArray(Operation[]::new);
+    SalvageSegments.storeRecords(
+        objects,
+        IntStream.rangeClosed(1, 1000)
+            .mapToObj(index -> new Position(last.epoch(), last.sequence() + index))
+            .map(position -> SalvageSegments.createRecord(position, operations))
+            .toArray(WriteRecord[]::new));
+    restartNodes(64 << 20);
+
+    assertThat(applySalvage())
+        .as("the result for small operations")
+        .isInstanceOf(ObjectCommand.Done.class);
   }
 
   private void checkApplication() {

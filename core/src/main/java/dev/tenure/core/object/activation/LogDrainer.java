@@ -5,6 +5,8 @@ import dev.tenure.core.bucket.ConditionalWriter;
 import dev.tenure.core.cluster.Cluster;
 import dev.tenure.core.cluster.LogConsumer.LoggedObject;
 import dev.tenure.core.cluster.recovery.LossRecord;
+import dev.tenure.core.memory.MemoryBudget;
+import dev.tenure.core.memory.MemoryPurpose;
 import dev.tenure.core.model.Countdown;
 import dev.tenure.core.model.IncarnationId;
 import dev.tenure.core.model.ObjectKey;
@@ -241,7 +243,8 @@ final class LogDrainer {
           result -> {
             switch (result) {
               case Failure<StoredHead> failure -> retryLater(failure.message());
-              case Success<StoredHead>(StoredHead stored) when mayHaveLaterPurge(stored.head()) ->
+              case Success<StoredHead>(StoredHead stored)
+                  when mayHaveLaterPurge(stored.head()) && canLoadState(stored.head()) ->
                   erasePurgedSalvage(stored.head(), next);
               case Success<StoredHead>(StoredHead stored)
                   when !hasEarlierSalvage
@@ -261,9 +264,17 @@ final class LogDrainer {
               new History(objectKey, head.manifest()), epochEnds.getFirst());
     }
 
+    /** A wait for the memory would delay the large reservations of other objects. */
+    private boolean canLoadState(Head head) {
+      MemoryBudget budget = host.node().memory().getBudget();
+      long stateBytes = new History(objectKey, head.manifest()).estimateRestoreBytes();
+      return budget.canReserve(
+          MemoryPurpose.HISTORY, stateBytes + LoadMemory.getBufferBytes(budget, stateBytes));
+    }
+
     /**
      * A blob may be missing because the head has changed. Lasting damage does not block the drain:
-     * it needs a deletion, which erases the salvage.
+     * it needs a deletion, which erases the salvage. Neither does a state that outgrows the memory.
      */
     private void erasePurgedSalvage(Head head, Runnable next) {
       ObjectEraser.readPurgeFilter(
@@ -275,7 +286,8 @@ final class LogDrainer {
               case Success<Predicate<Stamp>>(var isPurged) -> eraseSalvage(head, isPurged, next);
               case Failure<Predicate<Stamp>> failure -> {
                 boolean isDamaged = failure.cause() == HistoryResult.Cause.DAMAGED;
-                if (isDamaged && damagedRevision == head.revision()) {
+                if (failure.cause() == HistoryResult.Cause.NO_MEMORY
+                    || (isDamaged && damagedRevision == head.revision())) {
                   eraseSalvage(head, _ -> false, next);
                 } else {
                   damagedRevision = isDamaged ? head.revision() : -1;

@@ -17,6 +17,7 @@ import dev.tenure.core.object.activation.ObjectCommand.Failed;
 import dev.tenure.core.object.activation.ObjectCommand.Result;
 import dev.tenure.core.object.activation.ObjectDirectory.Hints;
 import dev.tenure.core.object.model.PurgeRequest;
+import dev.tenure.core.object.model.PurgeTime;
 import dev.tenure.core.peer.IndirectCaller;
 import dev.tenure.core.peer.Service;
 import dev.tenure.core.port.Cancellable;
@@ -570,15 +571,21 @@ final class ObjectCommands<R extends ResidentObject> {
       Consumer<Result> callback) {
     boolean isWhole = point.equals(new HistoryPoint.AtSequence(Long.MAX_VALUE));
     var limit = new Position(object.getEpoch(), sequence);
+    HistoryPoint limitPoint = isWhole ? new HistoryPoint.AtTime(Long.MAX_VALUE) : point;
     Consumer<Position> purgeBeforePoint =
         position ->
             PurgeLimits.findLimits(
                 host,
                 object,
-                point,
+                limitPoint,
                 position,
                 request -> {
-                  if (request.isEmpty()) {
+                  if (request.isEmpty()
+                      && limitPoint instanceof HistoryPoint.AtTime(long timeMillis)) {
+                    var done = new Done(object.getLastPosition());
+                    var time = new PurgeTime(object.getEpoch(), Math.max(0, timeMillis));
+                    eraseLostHistory(object.getKey(), time, callback, () -> callback.accept(done));
+                  } else if (request.isEmpty()) {
                     callback.accept(new Done(object.getLastPosition()));
                   } else if (object.isRunning()) {
                     purge(object, request.get(), deadlineNanos, callback);
@@ -595,7 +602,7 @@ final class ObjectCommands<R extends ResidentObject> {
               object.getHistory().findSurvivingPosition(limit), new Position(1, sequence)));
     } else if (sequence > 0) {
       object.findSurvivingPosition(limit, withValue(callback, purgeBeforePoint));
-    } else if (isWhole) {
+    } else if (isWhole && object.getClaim().takeovers().count() > 0) {
       // Every write may have been lost, so the purge goes through the record of its own request.
       long nextSequence = object.getLastPosition().sequence() + 1;
       purge(
@@ -640,25 +647,28 @@ final class ObjectCommands<R extends ResidentObject> {
                     ResidentObject.NO_WAKE_UP,
                     () ->
                         eraseLostHistory(
-                            object.getKey(), request, outcome::complete, eraseSalvage));
+                            object.getKey(),
+                            requireNonNull(request.time()),
+                            outcome::complete,
+                            eraseSalvage));
               }
             });
   }
 
-  /** A lost head can be put back, so its blobs stay unless its last epoch precedes the time. */
+  /** A lost head can be put back, so its blobs stay unless all its writes precede the time. */
   private void eraseLostHistory(
-      ObjectKey key, PurgeRequest request, Consumer<Result> onFailure, Runnable next) {
-    LossReport.findNodeReport(
-        host.node().objectBucket(),
-        key,
-        requireNonNull(request.time())::followsEpochStart,
-        isReported -> {
-          if (isReported) {
-            ObjectEraser.eraseRemains(host, key, withValue(onFailure, _ -> next.run()));
-          } else {
-            next.run();
-          }
-        });
+      ObjectKey key, PurgeTime time, Consumer<Result> onFailure, Runnable next) {
+    Runnable eraseBlobs =
+        () -> ObjectEraser.eraseRemains(host, key, withValue(onFailure, _ -> next.run()));
+    if (time.timeMillis() == Long.MAX_VALUE) {
+      eraseBlobs.run();
+    } else {
+      LossReport.findNodeReport(
+          host.node().objectBucket(),
+          key,
+          time::followsEpoch,
+          isReported -> (isReported ? eraseBlobs : next).run());
+    }
   }
 
   private void reportDeletion(ClaimedObject<R> object, Consumer<Result> callback) {

@@ -63,11 +63,12 @@ final class PurgeLimits {
               } else if (firstWrite.isPresent()) {
                 callback.accept(request.filter(_ -> firstWrite.get().timeMillis() <= timeMillis));
               } else {
-                // A drain may yet salvage the writes of a lost head.
+                // A drain may yet salvage the writes of a lost head, unless they were deleted.
+                long deletedEpoch = object.getClaim().deletedEpoch();
                 LossReport.findNodeReport(
                     host.node().objectBucket(),
                     object.getKey(),
-                    time::followsEpochStart,
+                    lostEpoch -> lostEpoch > deletedEpoch && time.followsEpoch(lostEpoch),
                     isReported -> callback.accept(request.filter(_ -> isReported)));
               }
             });

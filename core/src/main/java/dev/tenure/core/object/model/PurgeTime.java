@@ -44,9 +44,12 @@ public record PurgeTime(long epoch, long timeMillis) {
             reader -> new PurgeTime(reader.readVarint(), reader.readVarint()));
   }
 
-  /** An epoch is the time of its claim, or 0 if it is unknown. */
-  public boolean followsEpochStart(long lostEpoch) {
-    return lostEpoch > 0 && lostEpoch <= timeMillis;
+  /**
+   * Whether every write through {@code lostEpoch} precedes the time. An epoch is at least the time
+   * of its claim, and only the start of a later one bounds the times of its writes.
+   */
+  public boolean followsEpoch(long lostEpoch) {
+    return lostEpoch < epoch && epoch <= timeMillis;
   }
 
   boolean coversWrite(WriteRecord.Stamp write) {
