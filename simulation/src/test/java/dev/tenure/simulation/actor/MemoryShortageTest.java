@@ -522,6 +522,25 @@ class MemoryShortageTest {
     assertThat(answers.getFirst().status()).as(answers.getFirst().body()).isEqualTo(200);
   }
 
+  @ParameterizedTest
+  @CsvSource({"0", "1", "2"})
+  void loadsALargeSnapshotOnTheOnlyNodeThatItFits(int largeNodeIndex) {
+    for (int index = 0; index < 20; index++) {
+      fleet.post(FIRST, "fill " + index + " 1000000");
+    }
+    restartWithBudget(20_000_000);
+    SimulatedNode largeNode = fleet.fleet.getNodes().get(largeNodeIndex);
+    fleet.fleet.setMemoryBudgetBytes(1 << 30);
+    largeNode.kill();
+    largeNode.start();
+    fleet.waitUntilSettled();
+
+    Answer answer = fleet.post(FIRST, "put a 1");
+
+    assertThat(answer.status()).as(answer.body()).isEqualTo(200);
+    assertThat(fleet.findOwner(FIRST)).isEqualTo(largeNode);
+  }
+
   @Test
   void movesABusyObjectAwayFromAFullNode() {
     restartWithBudget(100_000_000);

@@ -32,6 +32,7 @@ final class LoadMemory {
   private @Nullable Reservation smallLoadBuffers;
   private @Nullable Takeover takeover;
   private long exceededBytes;
+  private boolean exceedsCapacity;
   private boolean isClosed;
   private boolean failsOnUnreadableBlobs;
 
@@ -61,6 +62,11 @@ final class LoadMemory {
   /** Returns the size at which the last build was dropped, or 0. */
   long getExceededBytes() {
     return exceededBytes;
+  }
+
+  /** Whether the last build requested more than this node grants when it is empty. */
+  boolean exceedsCapacity() {
+    return exceedsCapacity;
   }
 
   /** Releases the memory, and ends a build that is in progress. */
@@ -114,6 +120,7 @@ final class LoadMemory {
                 ? Math.min(minBytes + bufferBytes, budget.getMaxStateBytes())
                 : minBytes + bufferBytes,
             Math.max(minBytes, maxBytes) + bufferBytes);
+    exceedsCapacity = requestedBytes > budget.getCapacityBytes(purpose);
     Consumer<HistoryResult<ObjectState>> onResult =
         result -> {
           if (exceededBytes == 0 || isClosed) {

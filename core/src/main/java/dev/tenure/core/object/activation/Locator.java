@@ -406,7 +406,7 @@ final class Locator<R extends ResidentObject> implements ObjectDirectory<R> {
       }
       // A state can be larger than its head shows. This node now knows, and passes requests on.
       boolean hasOutgrownNode =
-          memory.getExceededBytes() > 0
+          (memory.getExceededBytes() > 0 || memory.exceedsCapacity())
               && location instanceof Failed<R>(HostError error)
               && error.hasCode(ErrorCode.OVERLOADED);
       complete(hasOutgrownNode ? findNextNode(0).orElse(location) : location);
