@@ -57,3 +57,14 @@ Two runs followed these changes, on four CPUs that other tests shared, at a load
 
 Seed 23 ran again on commit `1298478d`, whose wait for memory was [undone later](memory-shortage-discarded-instances.md). It failed in round 29, after 32 minutes,
 because a read that needed 169 MB [kept getting `overloaded`](scan-refused-on-a-full-node.md).
+
+Two more runs, on four CPUs that other tests shared, ended no node:
+
+| Seed | Result |
+|---|---|
+| 23 | It failed after 22 minutes, because [an empty node refused a large object](empty-small-node-kept-large-object.md). |
+| 22 | With the fixes for downloads and scans, it failed after 31 minutes: a subscriber's digest differed from the model, but equalled the stored state. |
+
+That object's history has the test's `settle` at the kill of a node, and a restore from 1,258 to 98,752 keys 30 s later. The model lacked that restore. Probably the
+kill disconnected the command, which the owner continued: the test takes one read for the outcome, although `settle` does not fence a restore. The test is not
+corrected. It logs no single answers, so the round's one `unavailable` for a restore is not ruled out as that command's answer.
