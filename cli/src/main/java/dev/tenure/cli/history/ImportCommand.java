@@ -172,7 +172,7 @@ public final class ImportCommand implements Callable<Integer> {
         source -> {
           Head head = session.readHead(ObjectKey.of(source.id())).head();
           if (head.getLastPosition().sequence() == 0) {
-            HeadOwners.checkNoOwner(session, head);
+            HeadOwners.checkNoLateWrites(session, head);
             addMissingObject(source);
           } else {
             importObject.accept(source);
@@ -238,7 +238,7 @@ public final class ImportCommand implements Callable<Integer> {
       if (stored.head().getLastPosition().sequence() > 0) {
         break;
       }
-      HeadOwners.checkNoOwner(session, stored.head());
+      HeadOwners.checkNoLateWrites(session, stored.head());
       outcome = session.read(callback -> importer.replaceHead(source, stored, callback));
     }
     return outcome;

@@ -2,6 +2,7 @@ package dev.tenure.cli.scan;
 
 import dev.tenure.cli.common.BucketSession;
 import dev.tenure.core.cluster.lease.Lease;
+import dev.tenure.core.model.Verdict;
 import dev.tenure.core.storage.history.Head;
 
 /** Finds whether the owner that a head names can still add writes to it. Thread: any. */
@@ -17,6 +18,25 @@ public final class HeadOwners {
     return session
         .readKey(leaseKey, body -> Lease.decode(leaseKey, body).state() != Lease.State.DRAINED)
         .orElse(true);
+  }
+
+  /**
+   * Like {@link #checkNoOwner}, and also throws if the owner's disks may still bring writes back.
+   */
+  public static void checkNoLateWrites(BucketSession session, Head head) {
+    checkNoOwner(session, head);
+    if (head.owner() == null) {
+      return;
+    }
+    String leaseKey = Lease.getKey(head.owner());
+    if (session
+        .readKey(leaseKey, body -> Lease.decode(leaseKey, body).getClosure().verdict())
+        .filter(Verdict.POSSIBLE_LOSS::equals)
+        .isPresent()) {
+      throw new BucketSession.HistoryException(
+          "may have lost writes with the log %s. Start its disks to salvage them, or delete the object to discard them"
+              .formatted(head.owner()));
+    }
   }
 
   /** Throws a {@link BucketSession.HistoryException} if {@link #hasOwner} is true. */

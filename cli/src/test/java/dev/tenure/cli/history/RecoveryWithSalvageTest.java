@@ -167,9 +167,25 @@ class RecoveryWithSalvageTest extends BackupFixtureTest {
 
   @Test
   void importsOverTheClaimOfADrainedLog() throws IOException, InterruptedException {
+    checkSuccess(importOverClaim(writeDrainedLog(Verdict.COMPLETE)));
+
+    try (BucketSession session = openSession("test")) {
+      Head imported = session.readHead(LARGE_KEY).head();
+      assertThat(imported.owner()).isNull();
+      assertThat(imported.getLastPosition().sequence()).isPositive();
+    }
+  }
+
+  @Test
+  void refusesAnImportOverTheClaimOfALogWithAPossibleLoss()
+      throws IOException, InterruptedException {
+    checkFailure(importOverClaim(writeDrainedLog(Verdict.POSSIBLE_LOSS)), "may have lost writes");
+  }
+
+  private IncarnationId writeDrainedLog(Verdict verdict) {
     try (BucketSession session = openSession("test")) {
       IncarnationId log =
-          writeLog(session, LARGE_KEY, SALVAGED, new Lease.Closure(1, 1, 1, Verdict.COMPLETE));
+          writeLog(session, LARGE_KEY, SALVAGED, new Lease.Closure(1, 1, 1, verdict));
       String key = Lease.getKey(log);
       Bucket.Found found = session.readKey(key).orElseThrow();
       Lease lease = Lease.decode(key, found.body());
@@ -193,12 +209,7 @@ class RecoveryWithSalvageTest extends BackupFixtureTest {
                   lease.getClosure())
               .encode());
       listKeys("members/").forEach(member -> deleteKey("test", member));
-
-      checkSuccess(importOverClaim(log));
-
-      Head imported = session.readHead(LARGE_KEY).head();
-      assertThat(imported.owner()).isNull();
-      assertThat(imported.getLastPosition().sequence()).isPositive();
+      return log;
     }
   }
 
