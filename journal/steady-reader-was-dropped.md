@@ -6,7 +6,7 @@
 - **Cause.** Only a write of the node counted as progress, and a socket becomes writable only after tens of KiB have left.
 - **Fix.** Before the timeout of 5 s or `--slow-reader-timeout` drops a client, the node asks the kernel when it last sent data. Retransmissions do not count.
   The timeout of 1 s is unchanged, because other sockets are being closed while it applies.
-- **Test.** `SteadyReaderTest` (long).
+- **Test.** `SteadyReaderTest` (long). Its case with a large receive buffer is expected to fail.
 - **Cost.** A client with a small receive window keeps its response's memory at a lower rate than before.
 
 The stress test was wrong too. A client's kernel opens its window only after most of its default buffer of 128 KiB is read, so no node can tell such a reader

@@ -66,5 +66,5 @@ Two more runs, on four CPUs that other tests shared, ended no node:
 | 22 | With the fixes for downloads and scans, it failed after 31 minutes: a subscriber's digest differed from the model, but equalled the stored state. |
 
 That object's history has the test's `settle` at the kill of a node, and a restore from 1,258 to 98,752 keys 30 s later. The model lacked that restore. Probably the
-kill disconnected the command, which the owner continued: the test takes one read for the outcome, although `settle` does not fence a restore. The test is not
-corrected. It logs no single answers, so the round's one `unavailable` for a restore is not ruled out as that command's answer.
+kill disconnected the command, which the owner continued: the test took one read for the outcome, although `settle` does not fence a restore. It now first
+waits for the command's deadline. It logs no single answers, so the round's one `unavailable` for a restore is not ruled out as that command's answer.

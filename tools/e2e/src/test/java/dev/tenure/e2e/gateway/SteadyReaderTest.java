@@ -1,11 +1,13 @@
 package dev.tenure.e2e.gateway;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 
 import dev.tenure.harness.cluster.ClusterOptions;
 import dev.tenure.harness.cluster.LocalCluster;
 import dev.tenure.harness.cluster.LocalNode;
 import dev.tenure.harness.cluster.Polling;
+import dev.tenure.testing.ExpectedFailure;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -26,20 +28,12 @@ final class SteadyReaderTest {
 
   @Test
   void dropsOnlyTheClientThatReadsNothing(@TempDir Path directory) throws IOException {
-    var options =
-        new ClusterOptions(directory)
-            .setNodeCount(1)
-            .setApplicationJar(EchoApplication.writeJar(directory))
-            .addNodeArguments("--slow-reader-timeout", "10s");
-    try (var cluster = LocalCluster.start(options);
-        RawConnection _ = startDownload(cluster);
-        RawConnection steady = startDownload(cluster)) {
+    try (var cluster = startCluster(directory);
+        RawConnection _ = startDownload(cluster, 4096);
+        RawConnection steady = startDownload(cluster, 4096)) {
       LocalNode node = cluster.getNodes().getFirst();
 
-      for (int step = 0; step < STEP_COUNT; step++) {
-        steady.skipBytes(STEP_BYTES);
-        Polling.sleep(Duration.ofMillis(100));
-      }
+      readSlowly(steady);
       steady.skipBytes(BODY_BYTES - STEP_COUNT * STEP_BYTES);
 
       Polling.waitUntil(
@@ -49,9 +43,41 @@ final class SteadyReaderTest {
     }
   }
 
-  private static RawConnection startDownload(LocalCluster cluster) throws IOException {
+  @Test
+  @ExpectedFailure(message = "the steady download")
+  void keepsAReaderWithALargeReceiveBuffer(@TempDir Path directory) throws IOException {
+    try (var cluster = startCluster(directory);
+        RawConnection steady = startDownload(cluster, 64 << 10)) {
+      assertThatCode(
+              () -> {
+                readSlowly(steady);
+                steady.skipBytes(BODY_BYTES - STEP_COUNT * STEP_BYTES);
+              })
+          .as("the steady download")
+          .doesNotThrowAnyException();
+    }
+  }
+
+  private static LocalCluster startCluster(Path directory) throws IOException {
+    return LocalCluster.start(
+        new ClusterOptions(directory)
+            .setNodeCount(1)
+            .setApplicationJar(EchoApplication.writeJar(directory))
+            .addNodeArguments("--slow-reader-timeout", "10s"));
+  }
+
+  private static void readSlowly(RawConnection connection) throws IOException {
+    for (int step = 0; step < STEP_COUNT; step++) {
+      connection.skipBytes(STEP_BYTES);
+      Polling.sleep(Duration.ofMillis(100));
+    }
+  }
+
+  private static RawConnection startDownload(LocalCluster cluster, int receiveBufferBytes)
+      throws IOException {
     RawConnection connection =
-        RawConnection.connect(cluster.getNodes().getFirst(), SocketFactory.getDefault(), 4096);
+        RawConnection.connect(
+            cluster.getNodes().getFirst(), SocketFactory.getDefault(), receiveBufferBytes);
     connection.writeRequest("POST /objects/echo/steady", "x".repeat(BODY_BYTES));
     assertThat(connection.readReplyHead().status()).isEqualTo(200);
     return connection;

@@ -25,6 +25,7 @@ import java.util.stream.IntStream;
  * The only writer of one object. It runs random operations, and checks each answer against a model.
  */
 final class StoreUser {
+  private static final Duration COMMAND_TIMEOUT = Duration.ofSeconds(60);
   private static final String SINK = "sink";
   private static final int MAX_WRITE_BYTES = Limits.MAX_TRANSACTION_BYTES - 1024;
   private static final int ITEM_OVERHEAD_BYTES = 96;
@@ -229,13 +230,14 @@ final class StoreUser {
         });
   }
 
-  /** A restore with an unknown outcome is repeated, since the same state results. */
+  /** A restore with an unknown outcome can still apply until the owner's deadline for commands. */
   private void restoreEarlierState() {
     Supplier<Answer> restore = () -> client.sendRestore(name, earlierPosition.toString());
     Answer answer = restore.get();
     if (answer.isSuccess()) {
       model = earlierModel.createCopy();
     } else if (!answer.isRefused()) {
+      Polling.sleep(COMMAND_TIMEOUT);
       settleVersion();
       if (!readUntilSuccess(name, createRead("digest", "-"))
           .text()
