@@ -126,7 +126,9 @@ export class Attempt {
     if (candidate && candidate.number > (this.#lastToken?.number ?? 0)) {
       const remainingMillis = candidate.expiresAtMillis - performance.now();
       if (remainingMillis > 0) {
-        this.#lastToken = candidate;
+        // After an overlap, the copy makes `#mayHaveOlderToken` true until the next answer.
+        const overlaps = candidate.number <= (this.#lastToken?.numberAtAnswer ?? 0);
+        this.#lastToken = overlaps ? { ...candidate } : candidate;
         return { token: candidate.token, remainingMillis };
       }
     }

@@ -89,3 +89,21 @@ test.each([false, true])(
     expect(pendingTokens).toHaveLength(3);
   },
 );
+
+test('requests one more token if the adopted one was requested during its own request', async () => {
+  const { url } = await startServer();
+  const pendingTokens: ((token: string) => void)[] = [];
+  const hedge = startAttempt(url, () => new Promise((resolve) => pendingTokens.push(resolve)));
+  const primary = startAttempt(url, () => 'primary');
+  await primary.waitForToken();
+  hedge.attempt.adoptNewerToken(primary.attempt);
+  pendingTokens[0]?.('hedge');
+  await hedge.waitForToken();
+
+  await vi.advanceTimersByTimeAsync(LIFETIME_MILLIS);
+  expect(pendingTokens).toHaveLength(2);
+  pendingTokens[1]?.('newest');
+  await vi.advanceTimersByTimeAsync(LIFETIME_MILLIS);
+
+  expect(pendingTokens).toHaveLength(2);
+});

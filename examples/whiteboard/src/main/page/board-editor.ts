@@ -179,7 +179,9 @@ export class BoardEditor {
       .map(([id, points]) => {
         const style = this.#strokeStyles.get(id) ?? DEFAULT_STROKE_STYLE;
         const stroke = encodeShape({ kind: 'stroke', ...style, points });
-        const put = encodeCommand('putShape', createShapeId(this.#topLevel + 1), stroke);
+        // `#topLevel` is 0 until the board has loaded.
+        const level = Math.max(this.#topLevel, getStackingLevel(id)) + 1;
+        const put = encodeCommand('putShape', createShapeId(level), stroke);
         return encodeCommand('replaceMissingShape', id, put);
       });
   }

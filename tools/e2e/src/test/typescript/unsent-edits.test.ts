@@ -3,6 +3,7 @@ import { afterAll, beforeAll, beforeEach, describe, expect, test } from 'vitest'
 import { DIVERGED, encodeFrame } from '../../../../../clients/typescript/test/scripted-server.js';
 import { expectFailure } from '../../../../testing/src/main/typescript/expect-failure.js';
 import { BoardTab, findChromium, INSECURE_HOST, launchChromium } from './board-tab.js';
+import { getStackingLevel } from '../../../../../examples/whiteboard/src/main/page/shapes.js';
 import { DevCluster } from './dev-cluster.js';
 
 describe.skipIf(findChromium() === undefined)("the whiteboard's unsent edits in Chromium", () => {
@@ -171,6 +172,17 @@ describe.skipIf(findChromium() === undefined)("the whiteboard's unsent edits in 
     expect((await stroke.boundingBox())?.width).toBeCloseTo(200, -2);
     expect(await stroke.getAttribute('stroke')).toBe('#2563eb');
     expect(tab.scriptErrors).toEqual([]);
+  });
+
+  test('stacks a replacement above its lost stroke after a reload', async () => {
+    const { tab } = await holdPointsOfLostStroke('lost-start-level');
+    await closeWhenSaved(tab);
+    const next = await openTab('lost-start-level');
+
+    await next.page.click('#resend-held');
+
+    const id = await next.page.locator('#confirmed-shapes .stroke').getAttribute('data-id');
+    expect(getStackingLevel(id ?? '')).toBe(2);
   });
 
   test("sends a closed tab's edits from a tab that is open", async () => {

@@ -60,7 +60,8 @@ final class MirrorReads {
       Position included = mirror.getIncludedPosition();
       boolean hasSequence = included.sequence() >= position.sequence();
       if (!session.isVerified(position)) {
-        if (hasSequence || included.epoch() > position.epoch()) {
+        // The position of an empty object has no epoch.
+        if (hasSequence || included.epoch() > position.epoch() || included.sequence() == 0) {
           driver.checkPositionIfIdle(position, failure -> handleCheckResult(position, failure));
         }
       } else if (hasSequence

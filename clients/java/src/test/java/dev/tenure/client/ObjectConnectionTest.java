@@ -215,8 +215,13 @@ final class ObjectConnectionTest {
 
   @Test
   void failsAReadAtADeletedPositionWhoseSequenceTheSuccessorLacks() {
+    checkReadAtDeletedPosition(new Position(2, 2));
+    checkReadAtDeletedPosition(Position.START);
+  }
+
+  private static void checkReadAtDeletedPosition(Position mirrorPosition) {
     var client = new ScriptedClient(() -> URLS);
-    client.loadMirror(new Position(2, 2));
+    client.loadMirror(mirrorPosition);
     var position = new Position(1, 10);
     var read = client.readMirror(position);
 
