@@ -20,6 +20,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
+import java.util.function.IntFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -52,6 +53,8 @@ class BlockingHandlerTest {
       alarmCount++;
       if (alarm.name().equals("tick")) {
         context.setAlarm(alarm.name(), context.getTime());
+      } else if (alarm.name().equals("fast-overdue")) {
+        context.setAlarm(alarm.name(), alarm.time());
       }
       fleet.runFor(Duration.ofMillis(alarm.name().startsWith("fast") ? 1 : 25));
     }
@@ -115,18 +118,34 @@ class BlockingHandlerTest {
   @Test
   void firesOver256AlarmsInOnePassThroughTheMailbox() {
     owner.getLoop().setSlowTurnRate(1);
+    submitPipelined(index -> "alarm job" + index + " 0;" + createAlarmCommand("fast" + index, 15));
+
+    assertThat(jobCount).isGreaterThan(300);
+    assertThat(alarmCount).isGreaterThan(jobCount * 16 * 8 / 10);
+  }
+
+  @Test
+  void doesNotLengthenAChainForRequestsThatSetNoAlarm() {
+    owner.getLoop().setSlowTurnRate(1);
+    fleet.post(FIRST, "alarm fast-overdue 0");
+    alarmCount = 0;
+
+    submitPipelined(index -> "put a " + index);
+
+    assertThat(alarmCount).as("the alarms of about 20 passes").isBetween(256, 30 * 256);
+  }
+
+  /** Submits 400 requests, of which 40 are pending at a time. */
+  private void submitPipelined(IntFunction<String> createCommand) {
     var pendingAnswers = new ArrayList<List<ObjectFleet.Answer>>();
     for (int index = 0; index < 400; index++) {
-      String command = "alarm job" + index + " 0;" + createAlarmCommand("fast" + index, 15);
+      String command = createCommand.apply(index);
       pendingAnswers.add(fleet.submit(owner, FIRST, "POST", command, null, null));
       if (pendingAnswers.size() == 40) {
         List<ObjectFleet.Answer> oldest = pendingAnswers.removeFirst();
         fleet.waitUntil("the oldest request is answered", () -> !oldest.isEmpty());
       }
     }
-
-    assertThat(jobCount).isGreaterThan(300);
-    assertThat(alarmCount).isGreaterThan(jobCount * 16 * 8 / 10);
   }
 
   @Test

@@ -41,6 +41,7 @@ class CrashOriginTest {
           new ObjectDefinition("test", 1, Crashing::new, null, CrashOriginTest::runTask));
   private int crashCount;
   private int slowAlarmCount;
+  private boolean isActivationSlow;
   private int answeredReadCount;
   private String interruptedName = "";
 
@@ -89,7 +90,19 @@ class CrashOriginTest {
     }
 
     @Override
+    public void onActivate() {
+      super.onActivate();
+      if (isActivationSlow) {
+        fleet.runFor(Duration.ofMillis(50));
+      }
+    }
+
+    @Override
     public void onAlarm(Alarm alarm) {
+      if (alarm.name().equals("crashing")) {
+        crashIfFaulty(FAULTY);
+        return;
+      }
       if (alarm.name().startsWith("slow-")) {
         fleet.runFor(Duration.ofMillis(25));
         if (++slowAlarmCount % 10 == 0) {
@@ -187,6 +200,23 @@ class CrashOriginTest {
 
     assertThat(fleet.getEventCount("object_quarantined")).isZero();
     assertThat(fleet.getEventCount("probation_started")).isGreaterThan(MAX_CRASH_COUNT);
+  }
+
+  /** The failing read discards the instance, so an activation precedes the alarm. */
+  @Test
+  void quarantinesAnAlarmThatFollowsASlowActivation() {
+    fleet.post(FIRST, "alarm crashing 1");
+    isActivationSlow = true;
+    for (int step = 0; step < 1200 && fleet.getEventCount("object_quarantined") == 0; step++) {
+      startCrashedNodes();
+      fleet.fleet.getNodes().forEach(node -> node.getLoop().setSlowTurnRate(1));
+      fleet.fleet.getReadyNodes().stream()
+          .findFirst()
+          .ifPresent(node -> fleet.submit(node, FIRST, "GET", "throw", null, null));
+      fleet.runFor(Duration.ofMillis(100));
+    }
+
+    checkQuarantined();
   }
 
   @Test

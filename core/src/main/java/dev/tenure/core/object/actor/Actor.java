@@ -259,17 +259,11 @@ public final class Actor implements ResidentObject, ObjectEndpoint, ActorHandle 
   public void enqueue(Work work) {
     if (isStopping()) {
       work.cancel();
-    } else if (!(work instanceof AlarmWork)) {
-      addItem(work);
-    } else if (!runner.containsItem(item -> item instanceof AlarmWork alarms && alarms.isFirst())) {
-      addItem(AlarmWork.createFirst(mailbox.getItemCount()));
+    } else if (!(work instanceof AlarmWork && runner.containsItem(work))) {
+      meter.recordArrival(work, runner.isBusy());
+      mailbox.add(work);
+      runner.requestTurn();
     }
-  }
-
-  private void addItem(Work work) {
-    meter.recordArrival(work, runner.isBusy());
-    mailbox.add(work);
-    runner.requestTurn();
   }
 
   @Override

@@ -7,7 +7,6 @@ import dev.tenure.core.object.model.ActorConfig;
 import dev.tenure.core.object.turn.Work;
 import java.util.ArrayDeque;
 import java.util.Arrays;
-import java.util.function.Predicate;
 
 /**
  * The work that waits for an object's turns, with its bounds.
@@ -85,8 +84,8 @@ final class Mailbox {
     return count == batch.length ? batch : Arrays.copyOf(batch, count);
   }
 
-  boolean containsItem(Predicate<Work> condition) {
-    return items.stream().anyMatch(condition);
+  boolean containsItem(Work work) {
+    return items.contains(work);
   }
 
   long getByteCount() {

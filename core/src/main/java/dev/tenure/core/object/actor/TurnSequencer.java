@@ -24,7 +24,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;
 import java.util.function.Consumer;
-import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -202,7 +201,8 @@ final class TurnSequencer implements ObjectTurn.Listener {
    */
   private boolean shouldDeferAlarms(Work followUp) {
     return followUp instanceof AlarmWork alarms
-        && (alarms.isDeferrable() || (crashGuard != null && crashGuard.hasBatchCrashed()));
+        && (alarms.isDeferrable()
+            || (alarms.hasFired() && crashGuard != null && crashGuard.hasBatchCrashed()));
   }
 
   /** Releases what the items of an aborted turn hold. Their exchanges have already ended. */
@@ -269,10 +269,9 @@ final class TurnSequencer implements ObjectTurn.Listener {
         >= MAX_ABANDONED_COUNT;
   }
 
-  /** Whether the mailbox or the running turn has an item that satisfies {@code condition}. */
-  boolean containsItem(Predicate<Work> condition) {
-    return mailbox.containsItem(condition)
-        || (turn != null && Stream.of(turn.getItems()).anyMatch(condition));
+  /** Whether the mailbox or the running turn has an item that equals {@code work}. */
+  boolean containsItem(Work work) {
+    return mailbox.containsItem(work) || (turn != null && List.of(turn.getItems()).contains(work));
   }
 
   void runBetweenTurns(Runnable task) {

@@ -19,24 +19,18 @@ import org.jspecify.annotations.Nullable;
  */
 public record AlarmWork(int remainingCount, long startMillis, boolean isDeferrable)
     implements Work {
-  public static final AlarmWork FIRST = createFirst(0);
+  public static final AlarmWork FIRST =
+      new AlarmWork(Work.MAX_COUNT_PER_TURN, Long.MAX_VALUE, false);
 
   /** A chain whose priority has expired, so that it ends with its turn. */
   static final AlarmWork SINGLE_TURN = new AlarmWork(Work.MAX_COUNT_PER_TURN, 0, false);
 
-  private static final int MAX_ALARMS_PER_QUEUED_ITEM = 16;
-
   /** For this long, the alarms that were due at the start of a chain precede queued work. */
   private static final long MAX_PRIORITY_MILLIS = 5_000;
 
-  /** The chain has room for the alarms that the {@code queuedCount} items before it may set. */
-  public static AlarmWork createFirst(int queuedCount) {
-    int count = Work.MAX_COUNT_PER_TURN + queuedCount * MAX_ALARMS_PER_QUEUED_ITEM;
-    return new AlarmWork(count, Long.MAX_VALUE, false);
-  }
-
-  public boolean isFirst() {
-    return startMillis == Long.MAX_VALUE;
+  /** The first item of a chain is also a follow-up if an activation precedes it. */
+  public boolean hasFired() {
+    return !equals(FIRST) && !equals(SINGLE_TURN);
   }
 
   @Override
@@ -65,7 +59,9 @@ public record AlarmWork(int remainingCount, long startMillis, boolean isDeferrab
         nowMillis - chainStartMillis < MAX_PRIORITY_MILLIS
             && alarms.hasNext()
             && alarms.next().timeMillis() <= chainStartMillis;
-    return new AlarmWork(remainingCount - 1, chainStartMillis, !hasPriority);
+    // The chain keeps up with other work that sets alarms.
+    int addedCount = equals(FIRST) ? runtime.takeSetAlarmCount() : 0;
+    return new AlarmWork(remainingCount - 1 + addedCount, chainStartMillis, !hasPriority);
   }
 
   @Override

@@ -121,6 +121,7 @@ public final class HandlerContext implements ObjectContext {
     runtime
         .getTransaction()
         .apply(new Operation.SetAlarm(name, timeMillis, Bytes.EMPTY), nameBytes);
+    runtime.recordSetAlarm();
   }
 
   @Override

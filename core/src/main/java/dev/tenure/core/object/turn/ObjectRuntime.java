@@ -67,6 +67,8 @@ public final class ObjectRuntime {
   /** Null during an activation, which does not depend on the work that waits for it. */
   private @Nullable Work runningWork;
 
+  private int setAlarmCount;
+
   private @Nullable HandlerTransaction transaction;
   private TurnOutput output = new TurnOutput(0);
   private @Nullable Refusal standingRefusal;
@@ -196,6 +198,19 @@ public final class ObjectRuntime {
 
   int getSenderFingerprint() {
     return runningWork == null ? 0 : runningWork.getSenderFingerprint();
+  }
+
+  void recordSetAlarm() {
+    if (!(runningWork instanceof AlarmWork)) {
+      setAlarmCount = Math.min(setAlarmCount + 1, Integer.MAX_VALUE - Work.MAX_COUNT_PER_TURN);
+    }
+  }
+
+  /** Returns how many alarms the work other than alarms has set since the last call. */
+  int takeSetAlarmCount() {
+    int count = setAlarmCount;
+    setAlarmCount = 0;
+    return count;
   }
 
   HandlerCalls getCalls() {
