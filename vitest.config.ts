@@ -6,7 +6,12 @@ export default defineConfig({
   },
   test: {
     include: ['{clients,examples,tools/e2e,tools/testing}/**/*.test.ts'],
-    exclude: ['**/node_modules', '**/target', '**/dist'],
+    exclude: [
+      '**/node_modules',
+      '**/target',
+      '**/dist',
+      ...(process.env.LONG_TESTS === '1' ? [] : ['**/yjs-small-heap.test.ts']),
+    ],
     // The end-to-end tests each start a cluster of JVMs.
     fileParallelism: false,
     testTimeout: 120_000,

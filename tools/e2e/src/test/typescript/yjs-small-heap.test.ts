@@ -73,7 +73,7 @@ function finishSync({ socket, result }: Awaited<ReturnType<typeof startSync>>): 
   return result;
 }
 
-test.runIf(process.env.LONG_TESTS === '1').each([false, true])(
+test.each([false, true])(
   'syncs simultaneous newcomers to 3.9 MB; formatted: %s',
   async (isFormatted) => {
     const room = `formatted-${String(isFormatted)}`;
