@@ -10,7 +10,11 @@ export interface Tables {
   readonly queues: IDBObjectStore;
   /** `[partition, clientId, number]` */
   readonly writes: IDBObjectStore;
-  /** `[partition, prefix]` */
+  /**
+   * `[partition, prefix]`. Two kinds of string keys are outside every range of array keys, so earlier
+   * libraries ignore them: `sign-out/PRINCIPAL` has the id of the last sign-out, and
+   * `deleted/TYPE/NAME` has an array of the epochs that preceded a deletion.
+   */
   readonly mirrors: IDBObjectStore;
   /** `[partition, prefix, key]` */
   readonly entries: IDBObjectStore;

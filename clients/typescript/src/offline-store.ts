@@ -9,6 +9,7 @@ import {
   discardCorrections,
   listUnsentObjects,
   readQueueHeaders,
+  readQueueRecord,
   type QueueHeader,
   type QueueRecord,
   type UnsentObject,
@@ -18,8 +19,10 @@ import {
   eraseMirrors,
   erasePrincipalMirrors,
   listPendingSignOuts,
+  readDeletedEpochs,
   readMirrors,
   readSignOutId,
+  recordDeletedEpoch,
   recordPendingSignOut,
   StoredMirror,
 } from './stored-mirror.js';
@@ -111,8 +114,10 @@ export class OfflineStore extends Emitter<OfflineStoreEvents> {
   #isSaveQueued = false;
   /** The client's predecessors that may be pending, and that it has not adopted. */
   #predecessorIds: string[] = [];
-  /** The queues that were stored before the client existed, and so before a deletion that it sees. */
-  #initialIds: string[] = [];
+  /** {@link #readLastNumbers} before the client existed, and so before a deletion that it sees. */
+  #initialNumbers = new Map<string, number>();
+  /** Recorded before `open`. A mirror in one of them is of a restored object or another cluster. */
+  #initialDeletedEpochs: number[] = [];
   #erasure: Erasure | undefined;
   /** The first that this store has read. After another sign-out, it saves no mirror. */
   #signOutId: number | undefined;
@@ -163,7 +168,8 @@ export class OfflineStore extends Emitter<OfflineStoreEvents> {
       await store.#database.runTransaction('readonly', async (tables) => {
         await store.#hasSignedOut(tables);
         const headers = await readQueueHeaders(tables, store.#partition);
-        store.#initialIds = headers.map(({ clientId }) => clientId);
+        store.#initialNumbers = await store.#readLastNumbers(tables, headers);
+        store.#initialDeletedEpochs = await readDeletedEpochs(tables, store.#partition);
       });
       if (store.#adoptsWrites) {
         await store.#runAfterEarlierLoads(async () =>
@@ -557,6 +563,12 @@ export class OfflineStore extends Emitter<OfflineStoreEvents> {
         // The page may be navigating, so no lock request precedes the first transaction.
         endedRecords = this.#claimLoadedRecords([]);
         const headers = await this.#eraseObject(source.getPosition());
+        // A full quota aborts this transaction, and must not prevent the erasure.
+        await this.#database
+          .runTransaction('readwrite', (tables) =>
+            recordDeletedEpoch(tables, this.#partition, source.getPosition()),
+          )
+          .catch(() => undefined);
         const records = await this.#endedQueues.takeRecords('acquireIfFree', 'ignoreOrder');
         endedRecords.push(...this.#claimLoadedRecords(records));
         headers.push(...(await this.#eraseObject(source.getPosition())));
@@ -579,7 +591,10 @@ export class OfflineStore extends Emitter<OfflineStoreEvents> {
             await eraseMirrors(tables, this.#partition, false);
           }
           if (mirrors.length > 0 && !(await this.#hasSignedOut(tables))) {
-            await Promise.all(mirrors.map((mirror) => mirror.save(tables)));
+            const deletedEpochs = (await readDeletedEpochs(tables, this.#partition)).filter(
+              (epoch) => !this.#initialDeletedEpochs.includes(epoch),
+            );
+            await Promise.all(mirrors.map((mirror) => mirror.save(tables, deletedEpochs)));
           }
         });
         // If the tombstones exceed the quota, `finishSave` still deletes the corrections.
@@ -618,20 +633,36 @@ export class OfflineStore extends Emitter<OfflineStoreEvents> {
    */
   #eraseObject(lastPosition: Position): Promise<QueueHeader[]> {
     return this.#database.runTransaction('readwrite', async (tables) => {
-      const [headers] = await Promise.all([
+      const [headers, deletedEpochs] = await Promise.all([
         readQueueHeaders(tables, this.#partition),
+        readDeletedEpochs(tables, this.#partition),
         eraseMirrors(tables, this.#partition, true),
       ]);
+      // A queue that was stored after an earlier erasure may have inherited its position.
+      const isRepeated = deletedEpochs.includes(lastPosition.epoch);
+      const marked = headers.filter(({ clientId }) => this.#endedQueues.isMarked(clientId));
+      const lastNumbers = await this.#readLastNumbers(tables, marked);
       const erased = headers.filter(
         ({ clientId, lockName, position }) =>
           this.#locks.hasLock(lockName) ||
           (position.sequence > 0
-            ? precedesDeletion(position, lastPosition)
-            : this.#initialIds.includes(clientId) && this.#endedQueues.isMarked(clientId)),
+            ? !isRepeated && precedesDeletion(position, lastPosition)
+            : lastNumbers.has(clientId) &&
+              lastNumbers.get(clientId) === this.#initialNumbers.get(clientId)),
       );
       erased.forEach(({ clientId }) => deleteQueueRecord(tables, this.#partition, clientId));
       return erased;
     });
+  }
+
+  /** Returns the number of the last write of each queue without a position, by client id. */
+  async #readLastNumbers(tables: Tables, headers: QueueHeader[]): Promise<Map<string, number>> {
+    const records = await Promise.all(
+      headers
+        .filter(({ position }) => position.sequence === 0)
+        .map((header) => readQueueRecord(tables, this.#partition, header)),
+    );
+    return new Map(records.map(({ header, corrected }) => [header.clientId, corrected.lastNumber]));
   }
 
   async #hasSignedOut(tables: Tables): Promise<boolean> {

@@ -50,6 +50,29 @@ function formatSignOutKey(principal: string): string {
   return `sign-out/${principal}`;
 }
 
+/** The key is a string too, and all principals share it. */
+function formatDeletionKey(partition: string): string {
+  const { type, name } = parsePartition(partition);
+  return `deleted/${type}/${name}`;
+}
+
+/** Returns the last epochs of the object's clients that have received `object_deleted`. */
+export async function readDeletedEpochs(tables: Tables, partition: string): Promise<number[]> {
+  const request = tables.mirrors.get(formatDeletionKey(partition));
+  return (await awaitRequest(request as IDBRequest<number[] | undefined>)) ?? [];
+}
+
+export async function recordDeletedEpoch(
+  tables: Tables,
+  partition: string,
+  { epoch, sequence }: Position,
+): Promise<void> {
+  const epochs = await readDeletedEpochs(tables, partition);
+  if (sequence > 0 && !epochs.includes(epoch)) {
+    tables.mirrors.put([...epochs, epoch], formatDeletionKey(partition));
+  }
+}
+
 /** Returns the id of the principal's last {@link erasePrincipalMirrors}, or 0. */
 export async function readSignOutId(tables: Tables, principal: string): Promise<number> {
   const request = tables.mirrors.get(formatSignOutKey(principal)) as IDBRequest<number | undefined>;
@@ -103,6 +126,7 @@ export class StoredMirror {
   readonly #changedKeys = new Set<string>();
   #basePosition: Position | undefined;
   #needsSave = false;
+  #hasSyncedSinceSave = false;
 
   constructor(mirror: Mirror, partition: string, onChange: () => void) {
     this.#mirror = mirror;
@@ -120,7 +144,10 @@ export class StoredMirror {
       this.#basePosition = undefined;
       handleChange();
     });
-    mirror.on('synced', handleChange);
+    mirror.on('synced', () => {
+      this.#hasSyncedSinceSave = true;
+      handleChange();
+    });
   }
 
   /** Makes the next save check the stored copy, which may be gone or rolled back. */
@@ -128,7 +155,8 @@ export class StoredMirror {
     this.#needsSave = true;
   }
 
-  async save(tables: Tables): Promise<void> {
+  /** Saves nothing if the mirror's position is in one of `deletedEpochs`. */
+  async save(tables: Tables, deletedEpochs: readonly number[]): Promise<void> {
     if (!this.#needsSave) {
       return;
     }
@@ -136,11 +164,14 @@ export class StoredMirror {
     const stored = (await awaitRequest(request))?.position;
     const { prefix, position, entries, isSynced } = this.#mirror;
     this.#needsSave = false;
-    if (position === undefined) {
+    if (position === undefined || deletedEpochs.includes(position.epoch)) {
       return;
     }
     // A higher epoch may be that of a cluster that no longer exists, so a live mirror replaces it.
-    const isLiveInOtherEpoch = isSynced && stored?.epoch !== position.epoch;
+    // If it was stored after this mirror had synced, it may be that of a reused name.
+    const isLiveInOtherEpoch =
+      isSynced && this.#hasSyncedSinceSave && stored?.epoch !== position.epoch;
+    this.#hasSyncedSinceSave = false;
     if (stored && comparePositions(stored, position) > 0 && !isLiveInOtherEpoch) {
       return;
     }

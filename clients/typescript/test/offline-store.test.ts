@@ -1232,6 +1232,60 @@ test("a late object_deleted keeps a later write without a position in another ta
   expect(await listUnsentObjects()).toHaveLength(1);
 });
 
+test('a late object_deleted keeps an earlier queue without a position that has a later write', async () => {
+  const author = await openTabWithoutPosition();
+  const stale = await browser.openTab({ adoptsWrites: false });
+  await sendAndFlush(author, 'a/later=1');
+  await replaceWithUnusedStore(author);
+
+  await reportDeletion(stale);
+
+  expect(await listUnsentObjects()).toMatchObject([{ writeCount: 2 }]);
+});
+
+test("a repeated object_deleted keeps a write that has inherited the deleted object's position", async () => {
+  const stale = await openStaleTab();
+  const disconnected = await openStaleTab();
+  const tab = await openSyncedTab();
+  browser.network.setOnline(false);
+  await reportDeletion(tab);
+  await sendAndFlush(disconnected, 'a/offline=1');
+  disconnected.crash();
+  await sendAndFlush(await browser.openTab({ loadsMirrors: false }), 'a/later=1');
+
+  await reportDeletion(stale);
+
+  expect(await listUnsentObjects()).toMatchObject([{ writeCount: 2 }]);
+});
+
+test('a tab that has not received object_deleted does not save the erased mirror again', async () => {
+  const stale = await openStaleTab();
+  await reportDeletion(await openSyncedTab());
+
+  await browser.waitFor(stale.store.flush());
+
+  expect(await countStoredEntries()).toBe(0);
+});
+
+test('a tab with a delayed connection does not replace the mirror of a later epoch', async () => {
+  const stale = await openStaleTab();
+  browser.network.blockSockets('download');
+  browser.object.restart(0);
+  await openSyncedTab();
+
+  await browser.waitFor(stale.store.flush());
+
+  expect(await countStoredEntries()).toBe(2);
+});
+
+test("a store that is opened after object_deleted saves a restored object's mirror", async () => {
+  await reportDeletion(await openSyncedTab());
+
+  await openSyncedTab();
+
+  expect(await countStoredEntries()).toBe(1);
+});
+
 /** Gives a tab with a stored mirror and write `object_deleted`, and calls `onClosed` in its handler. */
 async function deleteWithStatusHandler(onClosed: (tab: Tab) => unknown): Promise<void> {
   const tab = await openSyncedTab();
@@ -1332,20 +1386,36 @@ test('a late object_deleted keeps the saved write of a running tab', async () =>
   expect(client.listPendingPayloads().map(decodeText)).toEqual(['a/saved=1']);
 });
 
-test('a late object_deleted does not void what a running tab later leaves in localStorage', async () => {
-  const tab = await reportLateDeletion();
-  browser.network.setOnline(true);
-  await browser.waitUntil(() => tab.client.pendingWriteCount === 0);
-  await browser.waitFor(tab.store.flush());
+/** Returns a running tab whose saved write another tab's `object_deleted` has erased. */
+async function eraseQueueOfRunningTab(): Promise<Tab> {
+  const stale = await openStaleTab();
+  const tab = await openSyncedTab();
   browser.network.setOnline(false);
+  await sendAndFlush(tab, 'a/saved=1');
+  await reportDeletion(stale);
+  return tab;
+}
 
-  void tab.client.send('a/unsaved=1');
-  tab.dispatchEvent('pagehide');
-  tab.crash();
+test.each([
+  ['keeps', reportLateDeletion],
+  ['erases', eraseQueueOfRunningTab],
+])(
+  "an object_deleted that %s a running tab's queue does not void what it later leaves in localStorage",
+  async (_, deleteObject) => {
+    const tab = await deleteObject();
+    browser.network.setOnline(true);
+    await browser.waitUntil(() => tab.client.pendingWriteCount === 0);
+    await browser.waitFor(tab.store.flush());
+    browser.network.setOnline(false);
 
-  const { client } = await browser.openTab();
-  expect(client.listPendingPayloads().map(decodeText)).toEqual(['a/unsaved=1']);
-});
+    void tab.client.send('a/unsaved=1');
+    tab.dispatchEvent('pagehide');
+    tab.crash();
+
+    const { client } = await browser.openTab();
+    expect(client.listPendingPayloads().map(decodeText)).toEqual(['a/unsaved=1']);
+  },
+);
 
 test("a late object_deleted keeps an ended tab's write to the reused name", async () => {
   await reportLateDeletion((tab) => tab.crash());
