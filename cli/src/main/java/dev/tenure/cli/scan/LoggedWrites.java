@@ -60,6 +60,11 @@ public final class LoggedWrites {
     return lastPositions.keySet();
   }
 
+  /** Returns the logs whose ends are not in the bucket. */
+  public Set<IncarnationId> getIncompleteLogs() {
+    return Set.copyOf(incompleteLogs);
+  }
+
   public boolean mayHaveWrites(ObjectKey key) {
     return lastPositions.containsKey(key) || !incompleteLogs.isEmpty();
   }
@@ -96,7 +101,7 @@ public final class LoggedWrites {
             callback ->
                 LossReport.findNodeReport(session.getBucketClient(), key, _ -> true, callback))) {
       throw new BucketSession.HistoryException(
-          "has lost its head, and may have confirmed writes in the logs %s, whose ends are not in the bucket; run this again when they are drained"
+          "has a reported loss, and this command cannot exclude confirmed writes of it in the logs %s, whose ends are not in the bucket; run this again when they are drained"
               .formatted(incompleteLogs));
     }
   }

@@ -508,15 +508,50 @@ class DrainSalvageTest {
     long earlierMillis = objects.world.getWallMillis() - Duration.ofDays(1).toMillis();
     Position exported = writeInNewEpoch("put a 1");
     Position lost = objects.post(FIRST, "put b 2").position();
-    killOwnerAndDrain(Map.of());
+
+    checkPurgeAfterImport(exported, lost, new HistoryPoint.AtTime(earlierMillis));
+  }
+
+  @Test
+  void keepsTheSalvageOfAnImportedObjectAfterAPurgeAtTheExportedPosition() {
+    Position exported = writeInNewEpoch("put a 1");
+    Position lost = writeInNewEpoch("put b 2");
+
+    checkPurgeAfterImport(exported, lost, new HistoryPoint.AtPosition(exported));
+  }
+
+  @Test
+  @ExpectedFailure(message = "the salvage after the recovery")
+  void keepsTheWritesOfALostHeadThatIsDeletedAndRecoveredBeforeTheDrain() {
+    Position exported = writeInNewEpoch("put a 1");
+    Position lost = loseHeadAndDelayDrain();
+    objects.post(FIRST, "put c 3");
+    assertThat(objects.executeCommand(FIRST, new ObjectCommand.Delete()))
+        .isInstanceOf(ObjectCommand.Done.class);
+    objects.importObject(createExport(exported));
+
+    objects.setUnavailablePrefix(null);
+    waitForDrain();
+
+    assertThat(listSalvagedPositions()).as("the salvage after the recovery").contains(lost);
+  }
+
+  private static ObjectImporter.Source createExport(Position exported) {
     var batch =
         new OperationBatch(
             ObjectImporter.PRINCIPAL, List.of(new Operation.Put("a", ObjectFleet.toBytes("1"))));
-    objects.importObject(
-        new ObjectImporter.Source(FIRST, 1, exported, List.of(batch), AppliedWork.NONE)
-            .withSalvage(List.of(lost.epoch())));
+    return new ObjectImporter.Source(FIRST, 1, exported, List.of(batch), AppliedWork.NONE);
+  }
 
-    checkPurge(new HistoryPoint.AtTime(earlierMillis));
+  private void checkPurgeAfterImport(Position exported, Position lost, HistoryPoint point) {
+    killOwnerAndDrain(Map.of());
+    // The claim makes the import's epoch exceed the lost one, whatever the importer's clock.
+    objects.get(FIRST, "get");
+    objects.waitUntil("the head has no owner", () -> objects.readHead(FIRST).owner() == null);
+    objects.importObject(createExport(exported).withSalvage(List.of(lost.epoch())));
+
+    checkPurge(point);
+    checkPurge(point);
 
     assertThat(listSalvagedPositions()).contains(lost);
     objects.executeCommand(FIRST, new ObjectCommand.ApplySalvage(true));

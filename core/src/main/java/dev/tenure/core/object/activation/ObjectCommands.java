@@ -595,7 +595,8 @@ final class ObjectCommands<R extends ResidentObject> {
                 });
     if (sequence > 0 && isWhole) {
       purge(object, PurgeRequest.createThrough(limit), deadlineNanos, callback);
-    } else if (sequence > 0 && sequence < object.getHistory().manifest().getStart().sequence()) {
+    } else if (sequence > 0
+        && (sequence < object.getStartSequence() || sequence == object.getImportedSequence())) {
       // The record is gone, and an unknown epoch must not cover later writes.
       purgeBeforePoint.accept(
           requireNonNullElse(

@@ -1,0 +1,65 @@
+package dev.tenure.cli.history;
+
+import static org.assertj.core.api.Assertions.assertThatCode;
+
+import dev.tenure.api.ObjectId;
+import dev.tenure.api.Position;
+import dev.tenure.cli.common.BucketSession;
+import dev.tenure.cli.scan.LoggedWrites;
+import dev.tenure.core.cluster.lease.Lease;
+import dev.tenure.core.log.segment.SegmentReader;
+import dev.tenure.core.model.IncarnationId;
+import dev.tenure.core.model.ObjectKey;
+import dev.tenure.core.model.Verdict;
+import dev.tenure.core.storage.history.Head;
+import dev.tenure.core.storage.history.HistoryKeys;
+import dev.tenure.core.storage.history.LossReport;
+import dev.tenure.testing.ExpectedFailure;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.UUID;
+import org.junit.jupiter.api.Test;
+
+/** When an earlier loss prevents the replacement of a head without writes. */
+class RecoveryAfterLossTest extends BackupFixtureTest {
+  private static final ObjectKey OTHER_KEY = ObjectKey.of(new ObjectId("board", "other"));
+
+  @Test
+  void refusesAnImportOverAReleasedHeadWithADeclaredLossUntilItIsDeleted()
+      throws IOException, InterruptedException {
+    createClusterIdentity("test");
+    try (BucketSession session = openSession("test")) {
+      var closure = new Lease.Closure(1, 1, 1, Verdict.POSSIBLE_LOSS);
+      IncarnationId log = writeLog(session, OTHER_KEY, new Position(1, 1), closure);
+      Head claimed = Head.ABSENT.advancePast(0).withNewEpoch(LARGE, log, 5);
+      putObject(
+          HistoryKeys.getHeadKey(LARGE_KEY),
+          claimed.withoutClosedOwner(closure.verdict(), 6).encode(LARGE_KEY, UUID.randomUUID()));
+    }
+    listKeys("members/").forEach(key -> deleteKey("test", key));
+    Path file = Files.writeString(directory.resolve("large.jsonl"), createLine("large", "new"));
+
+    checkFailure(run("import", file.toString()), "may have lost writes");
+
+    deleteObject(LARGE_KEY);
+    checkSuccess(run("import", file.toString()));
+  }
+
+  @Test
+  @ExpectedFailure(message = "has a reported loss")
+  void recoversADeletedObjectWithARepairedLossBesideAnUnrelatedLog() throws IOException {
+    createClusterIdentity("test");
+    var report = new LossReport(LARGE_KEY.toString(), new Position(1, 0), Position.START, 1);
+    appendValue("recovered");
+    deleteObject(LARGE_KEY);
+    try (BucketSession session = openSession("test")) {
+      session.runOperation(onDone -> report.store(session.getBucketClient(), onDone));
+      writeLog(session, OTHER_KEY, new Position(1, 1));
+      var loggedWrites = new LoggedWrites(session, SegmentReader.NO_WAIT);
+      Head tombstone = session.readHead(LARGE_KEY).head();
+
+      assertThatCode(() -> loggedWrites.checkHead(LARGE_KEY, tombstone)).doesNotThrowAnyException();
+    }
+  }
+}

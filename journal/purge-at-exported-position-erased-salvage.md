@@ -1,0 +1,8 @@
+# A purge at the exported position erased an imported object's later salvaged writes
+
+- **Found by** an independent test of imports and recoveries, by a model.
+- **Symptom.** A head was lost after an export and two more writes. After `import` and a purge before the exported position, `salvage --apply` found no writes.
+- **Cause.** The start of an imported history has the import's epoch, so that limit covered all earlier epochs.
+- **Fix.** The limit has the lowest epoch, as for a position before the start.
+- **Cost.** That purge leaves unapplied salvaged writes, even earlier ones. A purge by time or at a later position erases them.
+- **Test.** `DrainSalvageTest.keepsTheSalvageOfAnImportedObjectAfterAPurgeAtTheExportedPosition`.
