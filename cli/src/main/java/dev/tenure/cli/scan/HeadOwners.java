@@ -2,6 +2,7 @@ package dev.tenure.cli.scan;
 
 import dev.tenure.cli.common.BucketSession;
 import dev.tenure.core.cluster.lease.Lease;
+import dev.tenure.core.model.IncarnationId;
 import dev.tenure.core.model.Verdict;
 import dev.tenure.core.storage.history.Head;
 
@@ -21,21 +22,26 @@ public final class HeadOwners {
   }
 
   /**
-   * Like {@link #checkNoOwner}, and also throws if the owner's disks may still bring writes back.
+   * Like {@link #checkNoOwner}, and also throws if any owner's disks may still bring writes back.
    */
   public static void checkNoLateWrites(BucketSession session, Head head) {
     checkNoOwner(session, head);
-    if (head.owner() == null) {
-      return;
+    if (head.owner() != null) {
+      checkNoPossibleLoss(session, head.owner());
     }
-    String leaseKey = Lease.getKey(head.owner());
+    head.claim().losses().forEach(loss -> checkNoPossibleLoss(session, loss.incarnation()));
+  }
+
+  /** The loss entry of a restored backup names no lease, and passes. */
+  private static void checkNoPossibleLoss(BucketSession session, IncarnationId log) {
+    String leaseKey = Lease.getKey(log);
     if (session
         .readKey(leaseKey, body -> Lease.decode(leaseKey, body).getClosure().verdict())
         .filter(Verdict.POSSIBLE_LOSS::equals)
         .isPresent()) {
       throw new BucketSession.HistoryException(
           "may have lost writes with the log %s. Start its disks to salvage them, or delete the object to discard them"
-              .formatted(head.owner()));
+              .formatted(log));
     }
   }
 

@@ -125,9 +125,11 @@ public final class ObjectImporter {
     this.cluster = cluster;
   }
 
-  /** Whether {@code head} has neither writes nor an owner. */
+  /** Whether {@code head} has no writes, no owner and no declared loss. */
   private static boolean isReplaceable(Head head) {
-    return head.getLastPosition().sequence() == 0 && head.owner() == null;
+    return head.getLastPosition().sequence() == 0
+        && head.owner() == null
+        && head.claim().losses().isEmpty();
   }
 
   public void importObject(Source source, Consumer<HistoryResult<Outcome>> callback) {
