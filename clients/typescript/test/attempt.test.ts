@@ -1,4 +1,5 @@
 import { expect, onTestFinished, test, vi } from 'vitest';
+import { expectFailure } from '../../../tools/testing/src/main/typescript/expect-failure.js';
 import { Attempt } from '../src/attempt.js';
 import type { ClientOptions } from '../src/index.js';
 import { RoundTripEstimate } from '../src/round-trip-estimate.js';
@@ -98,7 +99,10 @@ test('requests one more token if the adopted one was requested during its own re
   await primary.waitForToken();
   hedge.attempt.adoptNewerToken(primary.attempt);
   pendingTokens[0]?.('hedge');
-  await hedge.waitForToken();
+  const helloToken = await hedge.waitForToken();
+  await expectFailure('the token that was issued last', () =>
+    expect(helloToken, 'the token that was issued last').toBe('hedge'),
+  );
 
   await vi.advanceTimersByTimeAsync(LIFETIME_MILLIS);
   expect(pendingTokens).toHaveLength(2);

@@ -12,7 +12,11 @@ import dev.tenure.core.object.model.ObjectDefinition;
 import dev.tenure.core.storage.history.HistoryCollector;
 import dev.tenure.core.storage.history.HistoryKeys;
 import dev.tenure.core.storage.history.HistoryPoint;
+import dev.tenure.core.storage.history.ObjectImporter;
 import dev.tenure.core.storage.history.SalvageStore;
+import dev.tenure.core.storage.state.AppliedWork;
+import dev.tenure.core.storage.state.Operation;
+import dev.tenure.core.storage.state.OperationBatch;
 import dev.tenure.core.storage.state.WriteRecord;
 import dev.tenure.simulation.objects.BucketAccess;
 import dev.tenure.simulation.port.BucketStore;
@@ -49,6 +53,24 @@ class LostHeadErasureTest {
     checkCommand(new ObjectCommand.Purge(new HistoryPoint.AtTime(earlierMillis)));
 
     assertThat(listBlobKeys()).isNotEmpty().containsAll(blobKeys);
+  }
+
+  @Test
+  @ExpectedFailure(message = "the blobs of the lost head")
+  void keepsTheChunksAfterAnImportAndAPurgeFromBeforeAllWrites() {
+    long earlierMillis = objects.world.getWallMillis() - Duration.ofDays(1).toMillis();
+    Position exported = objects.post(FIRST, "put a 1").position();
+    writeChunk();
+    List<String> blobKeys = listBlobKeys();
+    bucket.replaceKeys(HEAD_KEY, Map.of());
+    var put = new Operation.Put("a", ObjectFleet.toBytes("1"));
+    var batch = new OperationBatch(ObjectImporter.PRINCIPAL, List.of(put));
+    objects.importObject(
+        new ObjectImporter.Source(FIRST, 1, exported, List.of(batch), AppliedWork.NONE));
+
+    checkCommand(new ObjectCommand.Purge(new HistoryPoint.AtTime(earlierMillis)));
+
+    assertThat(listBlobKeys()).as("the blobs of the lost head").containsAll(blobKeys);
   }
 
   @Test
