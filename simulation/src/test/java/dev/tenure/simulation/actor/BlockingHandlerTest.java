@@ -125,12 +125,12 @@ class BlockingHandlerTest {
   }
 
   @Test
-  void doesNotLengthenAChainForRequestsThatSetNoAlarm() {
+  void doesNotLengthenAChainForRequestsThatAddNoAlarm() {
     owner.getLoop().setSlowTurnRate(1);
     fleet.post(FIRST, "alarm fast-overdue 0");
     alarmCount = 0;
 
-    submitPipelined(index -> "put a " + index);
+    submitPipelined(index -> "alarm later 3600;put a " + index);
 
     assertThat(alarmCount).as("the alarms of about 20 passes").isBetween(256, 30 * 256);
   }

@@ -12,6 +12,7 @@ import dev.tenure.core.storage.state.WriteRecord;
 import dev.tenure.simulation.fleet.SimulatedNode;
 import dev.tenure.testing.ExpectedFailure;
 import java.time.Duration;
+import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -67,8 +68,9 @@ class SalvageMemoryTest {
   }
 
   @Test
-  @ExpectedFailure(message = "the result for small operations")
+  @ExpectedFailure(message = "overloaded")
   void appliesManySmallOperations() {
+    objects.fleet.getBucket().replaceKeys("losses/", Map.of());
     Position last = objects.post(FIRST, "put a 1").position();
     Operation[] operations =
         IntStream.range(0, 200)

@@ -117,11 +117,11 @@ public final class HandlerContext implements ObjectContext {
     if (runtime.getHandlerState().getAlarm(name) == null) {
       checkHostTables();
       runtime.getMemory().checkGrowth(2L * nameBytes);
+      runtime.recordSetAlarm();
     }
     runtime
         .getTransaction()
         .apply(new Operation.SetAlarm(name, timeMillis, Bytes.EMPTY), nameBytes);
-    runtime.recordSetAlarm();
   }
 
   @Override

@@ -206,7 +206,7 @@ public final class ObjectRuntime {
     }
   }
 
-  /** Returns how many alarms the work other than alarms has set since the last call. */
+  /** Returns how many alarms the work other than alarms has added since the last call. */
   int takeSetAlarmCount() {
     int count = setAlarmCount;
     setAlarmCount = 0;

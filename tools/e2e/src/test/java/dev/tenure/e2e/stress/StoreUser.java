@@ -237,6 +237,7 @@ final class StoreUser {
     if (answer.isSuccess()) {
       model = earlierModel.createCopy();
     } else if (!answer.isRefused()) {
+      settleVersion();
       Polling.sleep(COMMAND_TIMEOUT);
       settleVersion();
       if (!readUntilSuccess(name, createRead("digest", "-"))
