@@ -130,7 +130,7 @@ class BlockingHandlerTest {
     fleet.post(FIRST, "alarm fast-overdue 0");
     alarmCount = 0;
 
-    submitPipelined(index -> "alarm later 3600;put a " + index);
+    submitPipelined(index -> "alarm later 3600;".repeat(30) + "put a " + index);
 
     assertThat(alarmCount).as("the alarms of about 20 passes").isBetween(256, 30 * 256);
   }
