@@ -117,7 +117,9 @@ public final class HandlerContext implements ObjectContext {
     if (runtime.getHandlerState().getAlarm(name) == null) {
       checkHostTables();
       runtime.getMemory().checkGrowth(2L * nameBytes);
-      runtime.recordSetAlarm();
+      if (!(runtime.getRunningWork() instanceof AlarmWork)) {
+        runtime.recordSetAlarm();
+      }
     }
     runtime
         .getTransaction()

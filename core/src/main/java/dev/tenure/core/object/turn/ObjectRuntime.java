@@ -200,10 +200,12 @@ public final class ObjectRuntime {
     return runningWork == null ? 0 : runningWork.getSenderFingerprint();
   }
 
+  @Nullable Work getRunningWork() {
+    return runningWork;
+  }
+
   void recordSetAlarm() {
-    if (!(runningWork instanceof AlarmWork)) {
-      setAlarmCount = Math.min(setAlarmCount + 1, Integer.MAX_VALUE - Work.MAX_COUNT_PER_TURN);
-    }
+    setAlarmCount = Math.min(setAlarmCount + 1, Integer.MAX_VALUE - Work.MAX_COUNT_PER_TURN);
   }
 
   /** Returns how many alarms the work other than alarms has added since the last call. */
