@@ -155,7 +155,7 @@ export class StoredMirror {
     this.#needsSave = true;
   }
 
-  /** Saves nothing if the mirror's position is in one of `deletedEpochs`. */
+  /** Saves nothing if the mirror's position is in or before one of `deletedEpochs`. */
   async save(tables: Tables, deletedEpochs: readonly number[]): Promise<void> {
     if (!this.#needsSave) {
       return;
@@ -164,7 +164,10 @@ export class StoredMirror {
     const stored = (await awaitRequest(request))?.position;
     const { prefix, position, entries, isSynced } = this.#mirror;
     this.#needsSave = false;
-    if (position === undefined || deletedEpochs.includes(position.epoch)) {
+    if (
+      position === undefined ||
+      (position.sequence > 0 && deletedEpochs.some((epoch) => position.epoch <= epoch))
+    ) {
       return;
     }
     // A higher epoch may be that of a cluster that no longer exists, so a live mirror replaces it.

@@ -1267,6 +1267,17 @@ test('a tab that has not received object_deleted does not save the erased mirror
   expect(await countStoredEntries()).toBe(0);
 });
 
+test('a disconnected tab does not save an erased mirror of an earlier epoch again', async () => {
+  const stale = await openStaleTab();
+  browser.network.blockSockets('download');
+  browser.object.restart(0);
+  await reportDeletion(await openSyncedTab());
+
+  await browser.waitFor(stale.store.flush());
+
+  expect(await countStoredEntries()).toBe(0);
+});
+
 test('a tab with a delayed connection does not replace the mirror of a later epoch', async () => {
   const stale = await openStaleTab();
   browser.network.blockSockets('download');
