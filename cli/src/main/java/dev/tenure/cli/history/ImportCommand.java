@@ -16,7 +16,9 @@ import dev.tenure.cli.scan.WakeUps;
 import dev.tenure.cli.scan.Workers;
 import dev.tenure.core.bucket.Json;
 import dev.tenure.core.cluster.ClusterIdentity;
+import dev.tenure.core.cluster.recovery.LossRecord;
 import dev.tenure.core.model.ObjectKey;
+import dev.tenure.core.model.Verdict;
 import dev.tenure.core.object.model.PurgeMarks;
 import dev.tenure.core.storage.history.Head;
 import dev.tenure.core.storage.history.HeadWitness;
@@ -156,14 +158,19 @@ public final class ImportCommand implements Callable<Integer> {
             owners.checkHead(head, witness);
           }
         };
+    List<LossRecord> losses = session.read(salvage::readLossRecords);
+    boolean hasDeclaredLoss =
+        losses.stream().anyMatch(loss -> loss.verdict() == Verdict.POSSIBLE_LOSS);
     Consumer<Source> importObject =
-        source ->
-            countOutcome(
-                source,
-                hasSalvage.test(ObjectKey.of(source.id()))
-                    ? importWithSalvage(session, importer, salvage, source)
-                    : importSource(session, importer, source),
-                scan);
+        exported -> {
+          Source source = hasDeclaredLoss ? keepLateWrites(session, exported) : exported;
+          countOutcome(
+              source,
+              hasSalvage.test(ObjectKey.of(source.id()))
+                  ? importWithSalvage(session, importer, salvage, source)
+                  : importSource(session, importer, source),
+              scan);
+        };
     if (!hasPendingWork) {
       visitObjects(path, objectCount, "import", scan, checkLostHead.andThen(importObject));
       return true;
@@ -227,6 +234,19 @@ public final class ImportCommand implements Callable<Integer> {
             });
       }
     }
+  }
+
+  /** A disk can still return writes of a lost head, so its epochs must not count as deleted. */
+  private static Source keepLateWrites(BucketSession session, Source source) {
+    ObjectKey key = ObjectKey.of(source.id());
+    HeadWitness witness = session.readWitness(key);
+    if (witness.isUnknown()) {
+      return source;
+    }
+    Head head = session.readHead(key).head();
+    long deletedEpoch = Math.max(head.claim().deletedEpoch(), witness.deletedEpoch());
+    // A later claim hides the loss of a head whose witness has no write, so any epoch counts.
+    return witness.epoch() > deletedEpoch ? source.withSalvageFrom(deletedEpoch + 1) : source;
   }
 
   /** An object without writes is no conflict: its owner's log is drained, or it is still open. */

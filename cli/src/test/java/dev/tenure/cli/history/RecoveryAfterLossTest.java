@@ -1,23 +1,28 @@
 package dev.tenure.cli.history;
 
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 
 import dev.tenure.api.ObjectId;
 import dev.tenure.api.Position;
 import dev.tenure.cli.common.BucketSession;
 import dev.tenure.cli.scan.LoggedWrites;
+import dev.tenure.core.bucket.Json;
 import dev.tenure.core.cluster.lease.Lease;
+import dev.tenure.core.cluster.recovery.LossRecord;
 import dev.tenure.core.log.segment.SegmentReader;
 import dev.tenure.core.model.IncarnationId;
 import dev.tenure.core.model.ObjectKey;
 import dev.tenure.core.model.Verdict;
 import dev.tenure.core.storage.history.Head;
+import dev.tenure.core.storage.history.HeadWitness;
 import dev.tenure.core.storage.history.HistoryKeys;
 import dev.tenure.core.storage.history.LossReport;
 import dev.tenure.testing.ExpectedFailure;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.UUID;
 import org.junit.jupiter.api.Test;
 
@@ -44,6 +49,25 @@ class RecoveryAfterLossTest extends BackupFixtureTest {
 
     deleteObject(LARGE_KEY);
     checkSuccess(run("import", file.toString()));
+  }
+
+  @Test
+  void keepsTheEpochOfALostHeadInAnImportAfterADeclaredLoss()
+      throws IOException, InterruptedException {
+    createClusterIdentity("test");
+    var log = new IncarnationId(UUID.randomUUID());
+    var loss = new LossRecord(log, "node", 1, Verdict.POSSIBLE_LOSS, 0, List.of(), List.of());
+    putObject(LossRecord.PREFIX + log + LossRecord.KEY_SUFFIX, Json.encode(loss));
+    Path file = Files.writeString(directory.resolve("large.jsonl"), createLine("large", "new"));
+    try (BucketSession session = openSession("test")) {
+      var witness = new HeadWitness(5, Position.START, null, 3);
+      session.runOperation(onDone -> witness.store(session.getBucketClient(), LARGE_KEY, onDone));
+
+      checkSuccess(run("import", file.toString()));
+      checkSuccess(run("import", file.toString()));
+
+      assertThat(session.readHead(LARGE_KEY).head().claim().deletedEpoch()).isEqualTo(3);
+    }
   }
 
   @Test

@@ -521,6 +521,23 @@ class DrainSalvageTest {
   }
 
   @Test
+  void erasesTheEarlierSalvageOfAnImportedObjectInAPurgeAtTheExportedPosition() {
+    Position earlier = writeInNewEpoch("put secret 1");
+    Position exported = writeInNewEpoch("clear;put a 1");
+    Position lost = writeInNewEpoch("put b 2");
+    killOwnerAndDrain(Map.of());
+    objects.get(FIRST, "get");
+    objects.waitUntil("the head has no owner", () -> objects.readHead(FIRST).owner() == null);
+    // The export has no epoch table, so the import does not mark the earlier write as applied.
+    objects.importObject(
+        createExport(exported).withSalvage(List.of(earlier.epoch(), lost.epoch())));
+
+    checkPurge(new HistoryPoint.AtPosition(exported));
+
+    assertThat(listSalvagedPositions()).containsExactly(lost);
+  }
+
+  @Test
   @ExpectedFailure(message = "the salvage after the recovery")
   void keepsTheWritesOfALostHeadThatIsDeletedAndRecoveredBeforeTheDrain() {
     Position exported = writeInNewEpoch("put a 1");

@@ -598,9 +598,14 @@ final class ObjectCommands<R extends ResidentObject> {
     } else if (sequence > 0
         && (sequence < object.getStartSequence() || sequence == object.getImportedSequence())) {
       // The record is gone, and an unknown epoch must not cover later writes.
+      long startEpoch = object.getHistory().manifest().getStart().position().epoch();
+      long epoch =
+          point instanceof HistoryPoint.AtPosition(Position named) && named.epoch() < startEpoch
+              ? Math.max(1, named.epoch())
+              : 1;
       purgeBeforePoint.accept(
           requireNonNullElse(
-              object.getHistory().findSurvivingPosition(limit), new Position(1, sequence)));
+              object.getHistory().findSurvivingPosition(limit), new Position(epoch, sequence)));
     } else if (sequence > 0) {
       object.findSurvivingPosition(limit, withValue(callback, purgeBeforePoint));
     } else if (isWhole && object.getClaim().takeovers().count() > 0) {

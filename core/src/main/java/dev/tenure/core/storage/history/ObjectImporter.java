@@ -92,7 +92,13 @@ public final class ObjectImporter {
           Stream.concat(batches.stream(), Stream.of(marks)).toList(),
           appliedWork,
           epochs,
-          salvagedEpochs.getFirst());
+          Math.min(firstSalvagedEpoch, salvagedEpochs.getFirst()));
+    }
+
+    /** Keeps the writes from {@code firstEpoch} on that are salvaged after the import. */
+    public Source withSalvageFrom(long firstEpoch) {
+      return new Source(
+          id, schemaVersion, exportedPosition, batches, appliedWork, epochs, firstEpoch);
     }
 
     public long getByteCount() {
