@@ -158,9 +158,7 @@ public final class ImportCommand implements Callable<Integer> {
             owners.checkHead(head, witness);
           }
         };
-    List<LossRecord> losses = session.read(salvage::readLossRecords);
-    boolean hasDeclaredLoss =
-        losses.stream().anyMatch(loss -> loss.verdict() == Verdict.POSSIBLE_LOSS);
+    boolean hasDeclaredLoss = mayHaveDeclaredLoss(session, salvage);
     Consumer<Source> importObject =
         exported -> {
           Source source = hasDeclaredLoss ? keepLateWrites(session, exported) : exported;
@@ -233,6 +231,16 @@ public final class ImportCommand implements Callable<Integer> {
               progress.countObject(doneCount.incrementAndGet() / (double) objectCount);
             });
       }
+    }
+  }
+
+  private static boolean mayHaveDeclaredLoss(BucketSession session, SalvageStore salvage) {
+    try {
+      List<LossRecord> losses = session.read(salvage::readLossRecords);
+      return losses.stream().anyMatch(loss -> loss.verdict() == Verdict.POSSIBLE_LOSS);
+    } catch (BucketSession.HistoryException _) {
+      // An unreadable record may have any verdict.
+      return true;
     }
   }
 

@@ -71,6 +71,16 @@ class RecoveryAfterLossTest extends BackupFixtureTest {
   }
 
   @Test
+  void importsBesideADamagedLossRecord() throws IOException, InterruptedException {
+    createClusterIdentity("test");
+    var log = new IncarnationId(UUID.randomUUID());
+    putObject(LossRecord.PREFIX + log + LossRecord.KEY_SUFFIX, new byte[20]);
+    Path file = Files.writeString(directory.resolve("large.jsonl"), createLine("large", "new"));
+
+    checkSuccess(run("import", file.toString()));
+  }
+
+  @Test
   @ExpectedFailure(message = "has a reported loss")
   void recoversADeletedObjectWithARepairedLossBesideAnUnrelatedLog() throws IOException {
     createClusterIdentity("test");
