@@ -68,3 +68,6 @@ Two more runs, on four CPUs that other tests shared, ended no node:
 That object's history has the test's `settle` at the kill of a node, and a restore from 1,258 to 98,752 keys 30 s later. The model lacked that restore. Probably the
 kill disconnected the command, which the owner continued: the test took one read for the outcome, although `settle` does not fence a restore. It now first
 waits for the command's deadline. It logs no single answers, so the round's one `unavailable` for a restore is not ruled out as that command's answer.
+
+With that change, seed 22 ran for 55 minutes on eight busy CPUs, and then **ended a node**: `Segment.encode` threw `OutOfMemoryError`. That round had tiny frames,
+many headers, pipelined requests, ephemeral messages, scattered replies, aborted bursts and tasks. The heap dump of 458 MB was not analyzed, and no fix was tried.
