@@ -8,7 +8,7 @@ import dev.tenure.core.cluster.ClusterIdentity;
 import dev.tenure.core.cluster.startup.DiskIdentity;
 import dev.tenure.core.memory.MemoryBudget;
 import dev.tenure.core.model.Peer;
-import dev.tenure.core.object.activation.ObjectCommand;
+import dev.tenure.core.object.lifecycle.ObjectCommand;
 import dev.tenure.core.port.Ports;
 import dev.tenure.core.shard.Shard;
 import dev.tenure.node.admin.AdminBackend;

@@ -6,7 +6,7 @@ import dev.tenure.api.ObjectId;
 import dev.tenure.core.CoreConfig;
 import dev.tenure.core.bucket.BucketClient;
 import dev.tenure.core.cluster.recovery.AbandonedDisks;
-import dev.tenure.core.object.activation.ActivationConfig;
+import dev.tenure.core.object.ownership.ActivationConfig;
 import dev.tenure.core.storage.history.HistoryConfig;
 import dev.tenure.simulation.check.Command;
 import dev.tenure.simulation.check.Observation;

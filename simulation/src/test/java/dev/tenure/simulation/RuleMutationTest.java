@@ -291,7 +291,7 @@ class RuleMutationTest {
             "recoversAcknowledgedWriteAfterOwnerLosesItsDiskDuringBucketOutage",
             "P2:",
             new Patch(
-                "object.activation.Takeover",
+                "object.ownership.Takeover",
                 "Tail.decode(head, records,",
                 "Tail.decode(head, records.subList(0, 0),")),
         new Mutation(
@@ -315,12 +315,12 @@ class RuleMutationTest {
             "idleObjectIsReleasedAndContinuesInANewEpoch",
             "P2:",
             new Patch(
-                "object.activation.HeadUpdates",
+                "object.ownership.HeadUpdates",
                 "checkpointer.writeCheckpoint(request, isWritten -> handleReleased(isWritten,"
                     + " last));",
                 "handleReleased(true, null);"),
             new Patch(
-                "object.activation.ClaimedObject",
+                "object.ownership.ClaimedObject",
                 "prepareRelease(releaseIfIdle);",
                 "releaseIfIdle.run();")),
         new Mutation(
@@ -358,7 +358,7 @@ class RuleMutationTest {
             suite,
             "repeatedDeletionIsAppliedOnce",
             "P6:",
-            new Patch("object.activation.Tombstones", ".addState(last)", "")),
+            new Patch("object.ownership.Tombstones", ".addState(last)", "")),
         new Mutation(
             "R16: an idempotency key is not stored",
             suite,

@@ -1,7 +1,7 @@
 package dev.tenure.node.admin;
 
 import dev.tenure.api.ObjectId;
-import dev.tenure.core.object.activation.ObjectCommand;
+import dev.tenure.core.object.lifecycle.ObjectCommand;
 import java.util.concurrent.CompletableFuture;
 
 /** What the admin port needs of the node. Its methods are called on any thread. */

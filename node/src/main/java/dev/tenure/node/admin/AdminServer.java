@@ -3,7 +3,7 @@ package dev.tenure.node.admin;
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
 import dev.tenure.api.ObjectId;
-import dev.tenure.core.object.activation.ObjectCommand;
+import dev.tenure.core.object.lifecycle.ObjectCommand;
 import dev.tenure.node.admin.AdminAccess.Level;
 import dev.tenure.node.common.BlockingTasks;
 import dev.tenure.node.common.HostPort;

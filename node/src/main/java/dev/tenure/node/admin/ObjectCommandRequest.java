@@ -1,7 +1,7 @@
 package dev.tenure.node.admin;
 
 import dev.tenure.api.ObjectId;
-import dev.tenure.core.object.activation.ObjectCommand;
+import dev.tenure.core.object.lifecycle.ObjectCommand;
 import dev.tenure.core.storage.history.HistoryPoint;
 import dev.tenure.node.probe.CheckResult;
 import dev.tenure.node.probe.StartupProbe;

@@ -3,7 +3,7 @@ package dev.tenure.simulation.workload;
 import dev.tenure.api.ObjectId;
 import dev.tenure.api.Position;
 import dev.tenure.core.CoreNode;
-import dev.tenure.core.object.activation.ObjectCommand;
+import dev.tenure.core.object.lifecycle.ObjectCommand;
 import dev.tenure.core.storage.history.HistoryPoint;
 import dev.tenure.simulation.check.Checker;
 import dev.tenure.simulation.check.Execution;

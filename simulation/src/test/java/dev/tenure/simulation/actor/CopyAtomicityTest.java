@@ -12,7 +12,7 @@ import dev.tenure.api.Position;
 import dev.tenure.api.Principal;
 import dev.tenure.api.Request;
 import dev.tenure.api.Response;
-import dev.tenure.core.object.activation.ObjectCommand;
+import dev.tenure.core.object.lifecycle.ObjectCommand;
 import dev.tenure.core.session.endpoint.Invocation;
 import dev.tenure.core.session.endpoint.InvocationResult;
 import dev.tenure.core.storage.history.HistoryPoint;

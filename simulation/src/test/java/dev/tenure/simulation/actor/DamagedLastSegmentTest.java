@@ -9,7 +9,7 @@ import dev.tenure.core.cluster.ClusterConfig;
 import dev.tenure.core.cluster.lease.Lease;
 import dev.tenure.core.cluster.recovery.RecoveryStatus;
 import dev.tenure.core.log.segment.Segment;
-import dev.tenure.core.object.activation.ObjectCommand;
+import dev.tenure.core.object.lifecycle.ObjectCommand;
 import dev.tenure.simulation.fleet.SimulatedNode;
 import dev.tenure.simulation.port.BucketStore;
 import dev.tenure.testing.ExpectedFailure;

@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tenure.core.cluster.recovery.RecoveryStatus;
 import dev.tenure.core.log.segment.Segment;
-import dev.tenure.core.object.activation.ObjectCommand;
+import dev.tenure.core.object.lifecycle.ObjectCommand;
 import dev.tenure.simulation.fleet.SimulatedNode;
 import dev.tenure.testing.ExpectedFailure;
 import java.time.Duration;

@@ -9,7 +9,7 @@ import dev.tenure.api.Position;
 import dev.tenure.api.Request;
 import dev.tenure.api.Response;
 import dev.tenure.core.memory.MemoryBudget;
-import dev.tenure.core.object.activation.ObjectCommand;
+import dev.tenure.core.object.lifecycle.ObjectCommand;
 import dev.tenure.core.object.model.ActorConfig;
 import dev.tenure.core.object.model.ObjectDefinition;
 import dev.tenure.core.storage.history.HistoryKeys;

@@ -9,7 +9,7 @@ import dev.tenure.api.ObjectId;
 import dev.tenure.api.Position;
 import dev.tenure.core.cluster.ClusterIdentity;
 import dev.tenure.core.model.ObjectKey;
-import dev.tenure.core.object.activation.ObjectCommand;
+import dev.tenure.core.object.lifecycle.ObjectCommand;
 import dev.tenure.core.object.model.OutboxEntry;
 import dev.tenure.core.storage.history.Claim;
 import dev.tenure.core.storage.history.Head;

@@ -9,7 +9,7 @@ import dev.tenure.api.ObjectContext;
 import dev.tenure.api.Position;
 import dev.tenure.api.Request;
 import dev.tenure.api.Response;
-import dev.tenure.core.object.activation.ObjectCommand;
+import dev.tenure.core.object.lifecycle.ObjectCommand;
 import dev.tenure.core.storage.history.HistoryPoint;
 import dev.tenure.wire.ServerFrame;
 import java.time.Duration;

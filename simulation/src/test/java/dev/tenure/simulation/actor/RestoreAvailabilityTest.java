@@ -3,7 +3,7 @@ package dev.tenure.simulation.actor;
 import static dev.tenure.simulation.actor.ObjectFleet.FIRST;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tenure.core.object.activation.ObjectCommand;
+import dev.tenure.core.object.lifecycle.ObjectCommand;
 import dev.tenure.core.storage.history.HistoryPoint;
 import dev.tenure.simulation.fleet.SimulatedNode;
 import dev.tenure.simulation.port.BucketFaults;

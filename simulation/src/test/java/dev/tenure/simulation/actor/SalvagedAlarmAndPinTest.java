@@ -6,7 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tenure.api.Alarm;
 import dev.tenure.api.ObjectContext;
-import dev.tenure.core.object.activation.ObjectCommand;
+import dev.tenure.core.object.lifecycle.ObjectCommand;
 import dev.tenure.core.storage.history.Pins;
 import dev.tenure.core.storage.state.StateView;
 import dev.tenure.simulation.fleet.DataDirectory;

@@ -8,7 +8,7 @@ import dev.tenure.api.Position;
 import dev.tenure.api.Principal;
 import dev.tenure.api.Salvage;
 import dev.tenure.core.model.ObjectKey;
-import dev.tenure.core.object.activation.ObjectCommand;
+import dev.tenure.core.object.lifecycle.ObjectCommand;
 import dev.tenure.core.storage.history.HistoryKeys;
 import dev.tenure.core.storage.state.Operation;
 import dev.tenure.core.storage.state.WriteRecord;

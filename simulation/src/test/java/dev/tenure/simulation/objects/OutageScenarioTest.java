@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tenure.core.CoreConfig;
 import dev.tenure.core.cluster.ClusterConfig;
-import dev.tenure.core.object.activation.ActivationConfig;
+import dev.tenure.core.object.ownership.ActivationConfig;
 import dev.tenure.core.session.endpoint.InvocationResult;
 import dev.tenure.simulation.SimulatedCluster;
 import dev.tenure.simulation.fleet.SimulatedNode;

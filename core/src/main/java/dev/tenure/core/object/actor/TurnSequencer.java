@@ -1,9 +1,9 @@
 package dev.tenure.core.object.actor;
 
 import dev.tenure.core.memory.Reservation;
-import dev.tenure.core.object.activation.OwnedObject;
 import dev.tenure.core.object.model.CrashMarker;
 import dev.tenure.core.object.model.ObjectDefinition;
+import dev.tenure.core.object.ownership.OwnedObject;
 import dev.tenure.core.object.turn.AlarmWork;
 import dev.tenure.core.object.turn.DeactivationTurn;
 import dev.tenure.core.object.turn.Effect;

@@ -1,7 +1,7 @@
 package dev.tenure.core.object.actor;
 
-import dev.tenure.core.object.activation.ResidentObject;
 import dev.tenure.core.object.model.PurgeMarks;
+import dev.tenure.core.object.ownership.ResidentObject;
 import dev.tenure.core.object.turn.ActorHandle;
 import dev.tenure.core.object.turn.AlarmWork;
 import dev.tenure.core.port.Cancellable;

@@ -2,9 +2,9 @@ package dev.tenure.core.session.routing;
 
 import dev.tenure.api.ObjectId;
 import dev.tenure.core.model.Member;
-import dev.tenure.core.object.activation.ObjectDirectory;
-import dev.tenure.core.object.activation.ObjectDirectory.Hints;
-import dev.tenure.core.object.activation.ResidentObject;
+import dev.tenure.core.object.ownership.ObjectDirectory;
+import dev.tenure.core.object.ownership.ObjectDirectory.Hints;
+import dev.tenure.core.object.ownership.ResidentObject;
 import dev.tenure.core.session.endpoint.ObjectEndpoint;
 import dev.tenure.wire.HostError;
 import org.jspecify.annotations.Nullable;

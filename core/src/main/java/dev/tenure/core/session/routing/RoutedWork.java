@@ -3,7 +3,7 @@ package dev.tenure.core.session.routing;
 import dev.tenure.api.ObjectId;
 import dev.tenure.core.model.Member;
 import dev.tenure.core.model.ObjectKey;
-import dev.tenure.core.object.activation.ObjectDirectory.Hints;
+import dev.tenure.core.object.ownership.ObjectDirectory.Hints;
 import dev.tenure.core.session.endpoint.Invocation;
 import dev.tenure.core.session.endpoint.ObjectEndpoint;
 import dev.tenure.wire.ErrorCode;

@@ -3,7 +3,7 @@ package dev.tenure.core.session.routing;
 import dev.tenure.api.ObjectId;
 import dev.tenure.api.Principal;
 import dev.tenure.core.model.Member;
-import dev.tenure.core.object.activation.ObjectDirectory.Hints;
+import dev.tenure.core.object.ownership.ObjectDirectory.Hints;
 import dev.tenure.core.port.Scheduler;
 import dev.tenure.core.session.endpoint.EncodedFrame;
 import dev.tenure.core.session.endpoint.Invocation;

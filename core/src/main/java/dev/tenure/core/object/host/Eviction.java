@@ -1,0 +1,98 @@
+package dev.tenure.core.object.host;
+
+import dev.tenure.core.memory.MemoryBudget;
+import dev.tenure.core.memory.MemoryPurpose;
+import dev.tenure.core.object.ownership.ClaimedObject;
+import dev.tenure.core.object.ownership.Ownership;
+import dev.tenure.core.object.ownership.ResidentObject;
+import dev.tenure.core.port.SlicedVisit;
+import java.util.Comparator;
+import java.util.PriorityQueue;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
+
+/**
+ * One pass that frees memory, longest idle object first. An object with connections keeps its
+ * claim. So does one with undelivered messages, whose target may not fit beside its state.
+ *
+ * <p>Thread: the shard.
+ */
+final class Eviction<R extends ResidentObject> {
+  private static final long MIN_IDLE_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+  /** Beyond this part of the budget for their messages, senders are released like other objects. */
+  private static final int OUTBOX_BUDGET_DIVISOR = 32;
+
+  private record Candidate<R extends ResidentObject>(ClaimedObject<R> object, long idleNanos) {}
+
+  private final Ownership<R> ownership;
+  private final ObjectMover<R> mover;
+  private final PriorityQueue<Candidate<R>> candidates =
+      new PriorityQueue<>(Comparator.comparingLong(candidate -> -candidate.idleNanos()));
+  private double excessBytes;
+
+  Eviction(Ownership<R> ownership, ObjectMover<R> mover, double excessBytes) {
+    this.ownership = ownership;
+    this.mover = mover;
+    this.excessBytes = excessBytes;
+  }
+
+  void start(Runnable onDone) {
+    ownership.visitObjects(
+        this::addCandidate,
+        () ->
+            SlicedVisit.start(
+                ownership.getHost().scheduler(),
+                SlicedVisit.Pace.ACTION,
+                Stream.generate(candidates::poll)
+                    .takeWhile(next -> next != null && excessBytes > 0 && !ownership.isEnded())
+                    .iterator(),
+                candidate -> evictObject(candidate.object()),
+                () -> {
+                  moveIfStillFull();
+                  onDone.run();
+                }));
+  }
+
+  private void addCandidate(ClaimedObject<R> object) {
+    if (!object.isRunning()) {
+      excessBytes -= object.getMemoryBytes();
+    } else if (isIdle(object)) {
+      candidates.add(new Candidate<>(object, object.getResident().getStateIdleNanos()));
+    }
+  }
+
+  private void evictObject(ClaimedObject<R> object) {
+    if (!object.isRunning() || !isIdle(object)) {
+      return;
+    }
+    long byteCount = object.getMemoryBytes();
+    if (object.getResident().getConnectionCount() == 0 && !keepsSender(object.getResident())) {
+      object.requestRelease(_ -> isIdle(object));
+      excessBytes -= byteCount;
+    } else if (object.tryHibernate()) {
+      object.requestCheckpoint();
+      excessBytes -= byteCount;
+    }
+  }
+
+  private boolean keepsSender(ResidentObject resident) {
+    MemoryBudget budget = ownership.getHost().node().memory().getBudget();
+    return resident.hasUndeliveredMessages()
+        && budget.getUsedBytes(MemoryPurpose.OUTBOX)
+            <= budget.getLimitBytes() / OUTBOX_BUDGET_DIVISOR;
+  }
+
+  private void moveIfStillFull() {
+    MemoryBudget budget = ownership.getHost().node().memory().getBudget();
+    if (excessBytes > 0
+        && budget.getAttainableBytes(MemoryPurpose.STATE) < budget.getLimitBytes() / 32) {
+      mover.moveForMemory();
+    }
+  }
+
+  private static boolean isIdle(ClaimedObject<?> object) {
+    return object.getResident().getStateIdleNanos() >= MIN_IDLE_NANOS
+        && !object.hasRunningCommand();
+  }
+}

@@ -1,0 +1,107 @@
+package dev.tenure.core.object.host;
+
+import dev.tenure.core.memory.MemoryBudget;
+import dev.tenure.core.memory.MemoryPurpose;
+import dev.tenure.core.object.ownership.ClaimedObject;
+import dev.tenure.core.object.ownership.HostContext;
+import dev.tenure.core.object.ownership.Ownership;
+import dev.tenure.core.object.ownership.ResidentObject;
+
+/**
+ * The periodic decisions about one incarnation's objects: checkpoints, idle releases, memory
+ * pressure and the floor.
+ *
+ * <p>Thread: the event loop.
+ */
+final class Maintenance<R extends ResidentObject> {
+  private static final double HIGH_MEMORY_SHARE = 0.8;
+  private static final double LOW_MEMORY_SHARE = 0.7;
+
+  private final Ownership<R> ownership;
+  private final HostContext<R> host;
+  private final ObjectMover<R> mover;
+  private long lastOutageNanos;
+
+  Maintenance(Ownership<R> ownership, ObjectMover<R> mover) {
+    this.mover = mover;
+    this.ownership = ownership;
+    this.host = ownership.getHost();
+    this.lastOutageNanos = host.scheduler().getMonotonicNanos();
+  }
+
+  void maintainObjects(Runnable onDone) {
+    boolean mayRelease = isIdleReleaseAllowed();
+    ownership.measureObjects(
+        object -> maintainObject(object, mayRelease), () -> relieveMemoryPressure(onDone));
+  }
+
+  private void maintainObject(ClaimedObject<R> object, boolean mayRelease) {
+    if (!object.isRunning()) {
+      return;
+    }
+    if (host.cluster().isIsolated()) {
+      object.requestRelease(_ -> host.cluster().isIsolated());
+    } else if (mayRelease && isIdle(object)) {
+      object.requestRelease(_ -> isIdle(object) && isIdleReleaseAllowed());
+    } else if (isBehindTarget(object, ownership.getLog().getCheckpointTarget())
+        || object.getBufferedBytes() >= host.config().checkpointBytes()) {
+      object.requestCheckpoint();
+    }
+  }
+
+  private void relieveMemoryPressure(Runnable onDone) {
+    long limitBytes = host.config().memoryLimitBytes();
+    long requestedBytes = ownership.takeRequestedBytes();
+    double allowedBytes = limitBytes - requestedBytes;
+    MemoryBudget budget = host.node().memory().getBudget();
+    long usedBytes = ownership.getMemoryBytes();
+    double excessBytes = budget.getEvictionBytes();
+    if (requestedBytes <= budget.getMaxStateBytes()) {
+      excessBytes =
+          Math.max(
+              excessBytes, (double) requestedBytes - budget.getAttainableBytes(MemoryPurpose.LOAD));
+    }
+    if (usedBytes > Math.min(allowedBytes, limitBytes * HIGH_MEMORY_SHARE)) {
+      excessBytes =
+          Math.max(excessBytes, usedBytes - Math.min(allowedBytes, limitBytes * LOW_MEMORY_SHARE));
+    }
+    if (excessBytes > 0) {
+      // What a shard cannot free remains an excess in the others' next pass.
+      new Eviction<>(ownership, mover, excessBytes / host.node().getShardCount()).start(onDone);
+    } else {
+      onDone.run();
+    }
+  }
+
+  /**
+   * All busy objects have records in the same segment, so they would checkpoint in one burst. Each
+   * therefore lags the target by its own fraction, up to a half, of the log above the target. A
+   * full log does not grow, so its target does not move, and no object may lag it.
+   */
+  private boolean isBehindTarget(ClaimedObject<R> object, long checkpointTarget) {
+    double fraction = (object.getKey().low() & 0xffff) / (double) 0x20000;
+    long lag = (long) (fraction * (ownership.getLog().getAppendedEnd() - checkpointTarget));
+    return object.getFirstUncheckpointedOffset()
+        < checkpointTarget - (ownership.getLog().hasCapacity() ? lag : 0);
+  }
+
+  /**
+   * A release during a bucket outage would make the object unavailable until the outage ends, and
+   * the time of an outage is not idleness.
+   */
+  private boolean isIdleReleaseAllowed() {
+    long nowNanos = host.scheduler().getMonotonicNanos();
+    if (ownership.getLog().isPaused()) {
+      lastOutageNanos = nowNanos;
+    }
+    return nowNanos - lastOutageNanos >= host.config().idleTimeout().toNanos()
+        && host.node().backgroundBucket().getConsecutiveFailureCount() == 0;
+  }
+
+  private boolean isIdle(ClaimedObject<R> object) {
+    R resident = object.getResident();
+    return resident.getConnectionCount() == 0
+        && !object.hasRunningCommand()
+        && resident.getIdleNanos() >= host.config().idleTimeout().toNanos();
+  }
+}

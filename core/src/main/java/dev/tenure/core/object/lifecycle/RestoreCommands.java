@@ -1,0 +1,92 @@
+package dev.tenure.core.object.lifecycle;
+
+import static dev.tenure.core.object.lifecycle.CommandResults.createUnknown;
+import static dev.tenure.core.object.lifecycle.CommandResults.toResult;
+
+import dev.tenure.core.model.Pending;
+import dev.tenure.core.object.lifecycle.ObjectCommand.Result;
+import dev.tenure.core.object.ownership.ClaimedObject;
+import dev.tenure.core.object.ownership.ResidentObject;
+import dev.tenure.core.object.ownership.StateEdit;
+import dev.tenure.core.storage.history.HistoryPoint;
+import dev.tenure.core.storage.history.HistoryResult;
+import dev.tenure.core.storage.history.HistoryResult.Failure;
+import dev.tenure.core.storage.history.HistoryResult.Success;
+import dev.tenure.core.storage.history.RestoredState;
+import java.util.function.Consumer;
+import java.util.function.LongSupplier;
+
+/**
+ * Replaces an object's state with an earlier one.
+ *
+ * <p>Thread: the object's shard.
+ */
+final class RestoreCommands<R extends ResidentObject> {
+  private final CommandRouter<R> router;
+  private final EditRunner<R> editRunner;
+
+  RestoreCommands(CommandRouter<R> router, EditRunner<R> editRunner) {
+    this.router = router;
+    this.editRunner = editRunner;
+  }
+
+  void startRestore(
+      ClaimedObject<R> object,
+      HistoryPoint point,
+      LongSupplier deadline,
+      Consumer<Result> callback) {
+    object.readState(
+        point,
+        result -> {
+          if (result instanceof Failure<RestoredState> failure
+              && !object.canRetryWithoutState(failure)) {
+            callback.accept(toResult(failure));
+          } else {
+            editRunner.prepareStop(
+                object, deadline, () -> finishRestore(object, point, result, deadline, callback));
+          }
+        });
+  }
+
+  private void finishRestore(
+      ClaimedObject<R> object,
+      HistoryPoint point,
+      HistoryResult<RestoredState> result,
+      LongSupplier deadline,
+      Consumer<Result> callback) {
+    boolean isLate = router.isExpired(deadline.getAsLong());
+    switch (result) {
+      case Success<RestoredState>(RestoredState old) when isLate -> {
+        old.reservation().release();
+        callback.accept(createUnknown(object.getId()));
+      }
+      case Success<RestoredState>(RestoredState old) -> restore(object, old, callback);
+      case Failure<RestoredState> failure when !isLate && object.canRetryWithoutState(failure) -> {
+        var outcome = new Pending<Result>();
+        outcome.await(callback);
+        object.restoreWithoutState(point, next -> outcome.complete(toResult(next)));
+        editRunner.reportEnding(object, outcome::complete);
+      }
+      case Failure<RestoredState> failure -> callback.accept(toResult(failure));
+    }
+  }
+
+  private void restore(ClaimedObject<R> object, RestoredState old, Consumer<Result> callback) {
+    if (object.isRunning() && object.isHibernating()) {
+      // The current state may not fit beside the earlier one.
+      var outcome = new Pending<Result>();
+      outcome.await(callback);
+      object.restoreWithoutState(old, failure -> outcome.complete(toResult(failure)));
+      editRunner.reportEnding(object, outcome::complete);
+      return;
+    }
+
+    editRunner.applyEdit(
+        object,
+        StateEdit.createRestore(old.state().snapshot()),
+        result -> {
+          old.reservation().release();
+          callback.accept(result);
+        });
+  }
+}

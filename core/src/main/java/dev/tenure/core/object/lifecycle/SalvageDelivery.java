@@ -1,0 +1,112 @@
+package dev.tenure.core.object.lifecycle;
+
+import dev.tenure.api.ObjectId;
+import dev.tenure.core.model.ObjectKey;
+import dev.tenure.core.object.ownership.HostContext;
+import dev.tenure.core.object.ownership.ObjectEraser;
+import dev.tenure.core.storage.history.CopyMarks;
+import dev.tenure.core.storage.history.Head;
+import dev.tenure.core.storage.history.HistoryResult;
+import dev.tenure.core.storage.history.HistoryResult.Success;
+import dev.tenure.core.storage.history.StoredHead;
+import dev.tenure.core.storage.state.WriteRecord;
+import dev.tenure.wire.HostError;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Delivers one object's salvaged records to its owner, batch by batch, until every batch is
+ * confirmed or the object turns out to be deleted (R11).
+ *
+ * <p>Thread: the event loop.
+ */
+public final class SalvageDelivery {
+  private static final Logger LOGGER = LoggerFactory.getLogger(SalvageDelivery.class);
+  private static final long RETRY_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+  private final HostContext<?> host;
+  private final ObjectCommands<?> commands;
+  private final ObjectKey objectKey;
+  private final Runnable onDone;
+  private List<byte[]> remainingRecords;
+
+  public SalvageDelivery(
+      HostContext<?> host,
+      ObjectCommands<?> commands,
+      ObjectKey objectKey,
+      List<byte[]> records,
+      Runnable onDone) {
+    this.host = host;
+    this.commands = commands;
+    this.objectKey = objectKey;
+    this.remainingRecords = records;
+    this.onDone = onDone;
+  }
+
+  public void start() {
+    host.backgroundStore()
+        .readHead(
+            objectKey,
+            result -> {
+              switch (result) {
+                case Success<StoredHead>(StoredHead stored) -> handleHead(stored.head());
+                case HistoryResult.Failure<StoredHead> failure -> retryLater(failure.message());
+              }
+            });
+  }
+
+  private void handleHead(Head head) {
+    ObjectId id = head.id();
+    Runnable deliver = id == null ? onDone : () -> deliverBatch(id);
+    if (head.claim().deletedEpoch() < host.node().identity().firstEpoch()) {
+      deliver.run();
+    } else {
+      ObjectEraser.eraseRemains(host, objectKey, _ -> deliver.run());
+    }
+  }
+
+  private void deliverBatch(ObjectId id) {
+    if (remainingRecords.isEmpty()) {
+      onDone.run();
+      return;
+    }
+    int count = ObjectCommand.countFittingRecords(remainingRecords);
+    if (count == remainingRecords.size()) {
+      deliverRecords(id, count);
+      return;
+    }
+    // An object applies a copy only if one delivery has all of it.
+    List<byte[]> fitting = remainingRecords.subList(0, count);
+    host.backgroundStore()
+        .compute(
+            () -> CopyMarks.countWholeRecords(fitting.stream().map(WriteRecord::decode).toList()),
+            result ->
+                deliverRecords(
+                    id,
+                    result instanceof Success<Integer>(Integer wholeCount) && wholeCount > 0
+                        ? wholeCount
+                        : count));
+  }
+
+  private void deliverRecords(ObjectId id, int count) {
+    commands.execute(
+        id,
+        new ObjectCommand.DeliverSalvage(remainingRecords.subList(0, count)),
+        result -> {
+          switch (result) {
+            case ObjectCommand.Done _ -> {
+              remainingRecords = remainingRecords.subList(count, remainingRecords.size());
+              deliverBatch(id);
+            }
+            case ObjectCommand.Failed(HostError error) -> retryLater(error.message());
+          }
+        });
+  }
+
+  private void retryLater(String reason) {
+    LOGGER.info("salvage is not delivered yet: objectKey={}, reason={}", objectKey, reason);
+    host.scheduler().schedule(RETRY_NANOS, this::start);
+  }
+}

@@ -1,0 +1,110 @@
+package dev.tenure.core.object.lifecycle;
+
+import static dev.tenure.core.storage.history.HistoryResult.chain;
+
+import dev.tenure.api.ObjectId;
+import dev.tenure.api.Position;
+import dev.tenure.core.memory.MemoryBudget;
+import dev.tenure.core.memory.MemoryPurpose;
+import dev.tenure.core.memory.Reservation;
+import dev.tenure.core.model.ObjectKey;
+import dev.tenure.core.object.ownership.HostContext;
+import dev.tenure.core.storage.history.HistoryResult;
+import dev.tenure.core.storage.history.SalvageStore;
+import dev.tenure.core.storage.state.WriteRecord;
+import java.util.List;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+
+/**
+ * Reads an object's salvaged writes for a {@link SalvageEdit}, within the memory budget. A read
+ * that outgrows the free memory drops its writes, measures the rest, and starts again with a
+ * reservation for all.
+ *
+ * <p>Invariant: it waits only while it holds nothing. Thread: the event loop.
+ */
+final class SalvageLoad {
+  /** A write is held decoded and in the edited state, and its keys in the conflict index. */
+  private static final int COPY_COUNT = 3;
+
+  /** The objects that an edit creates for each operation, and for a record and its marks. */
+  private static final long OPERATION_BYTES = 384;
+
+  private static final long RECORD_BYTES = 1024;
+
+  private record SizedWrite(WriteRecord record, long heapBytes) {
+    static SizedWrite decode(byte[] encoded) {
+      WriteRecord record = WriteRecord.decode(encoded);
+      return new SizedWrite(
+          record,
+          COPY_COUNT * MemoryBudget.getArrayBytes(encoded.length)
+              + OPERATION_BYTES * record.operations().size()
+              + RECORD_BYTES);
+    }
+  }
+
+  private final HostContext<?> host;
+  private final ObjectId id;
+  private final TreeMap<Position, WriteRecord> writes = new TreeMap<>(SalvageStore.WRITE_ORDER);
+  private Reservation reservation;
+  private long requiredBytes;
+
+  SalvageLoad(HostContext<?> host, ObjectId id) {
+    this.host = host;
+    this.id = id;
+    this.reservation = new Reservation(host.node().memory().getBudget(), MemoryPurpose.HISTORY);
+  }
+
+  /** Reports the writes in position order and without repeats. */
+  void readWrites(Consumer<HistoryResult<List<WriteRecord>>> callback) {
+    requiredBytes = 0;
+    host.salvageStore()
+        .visitObjectRecords(
+            ObjectKey.of(id),
+            records -> records.stream().map(SizedWrite::decode).toList(),
+            this::addWrites,
+            chain(callback, _ -> finishRead(callback)));
+  }
+
+  /** Releases the memory. It follows the result of {@link #readWrites}. */
+  void close() {
+    writes.clear();
+    reservation.release();
+  }
+
+  private boolean isReserved() {
+    return requiredBytes <= reservation.getByteCount();
+  }
+
+  private void addWrites(List<SizedWrite> segment) {
+    boolean wasReserved = isReserved();
+    requiredBytes += segment.stream().mapToLong(SizedWrite::heapBytes).sum();
+    if (wasReserved && reservation.tryGrowTo(requiredBytes)) {
+      segment.forEach(write -> writes.putIfAbsent(write.record().position(), write.record()));
+    } else {
+      close();
+    }
+  }
+
+  private void finishRead(Consumer<HistoryResult<List<WriteRecord>>> callback) {
+    if (isReserved()) {
+      callback.accept(new HistoryResult.Success<>(List.copyOf(writes.values())));
+      return;
+    }
+    host.node()
+        .memory()
+        .reserve(
+            "the salvage of " + id,
+            MemoryPurpose.HISTORY,
+            requiredBytes,
+            granted -> {
+              reservation = granted;
+              readWrites(callback);
+            },
+            error ->
+                callback.accept(
+                    new HistoryResult.Failure<>(
+                        HistoryResult.Cause.NO_MEMORY,
+                        "nothing was applied, because " + error.message())));
+  }
+}

@@ -1,0 +1,116 @@
+package dev.tenure.core.object.lifecycle;
+
+import dev.tenure.api.Position;
+import dev.tenure.core.object.ownership.OwnedObject;
+import dev.tenure.core.storage.history.CopyMarks;
+import dev.tenure.core.storage.history.HistoryPoint;
+import dev.tenure.core.storage.history.HistoryResult;
+import dev.tenure.core.storage.history.HistoryResult.Cause;
+import dev.tenure.core.storage.history.HistoryResult.Failure;
+import dev.tenure.core.storage.history.HistoryResult.Success;
+import dev.tenure.core.storage.history.RestoredState;
+import dev.tenure.core.storage.state.Operation;
+import dev.tenure.core.storage.state.WriteRecord;
+import dev.tenure.wire.HostError;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Prepares salvaged records for {@link SalvageEdit}: the keys of a copy move from its pieces to the
+ * record that commits it, so a copy that did not commit changes nothing.
+ *
+ * <p>Thread: the event loop.
+ */
+final class SalvagedCopies {
+  /**
+   * @param errorsByPosition the records that cannot be applied, because their copy's leading pieces
+   *     are neither salvaged nor in the history
+   */
+  record Merged(List<WriteRecord> records, Map<Position, HostError> errorsByPosition) {}
+
+  private final OwnedObject object;
+  private final List<WriteRecord> records;
+  private final Consumer<HistoryResult<Merged>> callback;
+  private final List<WriteRecord> mergedRecords = new ArrayList<>();
+  private final List<Operation> pieceOperations = new ArrayList<>();
+  private final Map<Position, HostError> errorsByPosition = new HashMap<>();
+  private Position lastPiecePosition = Position.START;
+  private @Nullable HostError missingPiecesError;
+
+  private SalvagedCopies(
+      OwnedObject object, List<WriteRecord> records, Consumer<HistoryResult<Merged>> callback) {
+    this.object = object;
+    this.records = records;
+    this.callback = callback;
+  }
+
+  static void mergePieces(
+      OwnedObject object, List<WriteRecord> records, Consumer<HistoryResult<Merged>> callback) {
+    new SalvagedCopies(object, records, callback).mergeRemaining();
+  }
+
+  private void mergeRemaining() {
+    while (mergedRecords.size() < records.size()) {
+      WriteRecord record = records.get(mergedRecords.size());
+      CopyMarks.Role role = CopyMarks.getRole(record);
+      var previous = new Position(record.position().epoch(), record.position().sequence() - 1);
+      boolean continuesCopy = role == CopyMarks.Role.LATER_PIECE || role == CopyMarks.Role.COMMIT;
+      if (!continuesCopy) {
+        missingPiecesError = null;
+        pieceOperations.clear();
+      } else if (!previous.equals(lastPiecePosition)) {
+        readSurvivingPieces(previous);
+        return;
+      } else if (missingPiecesError != null) {
+        errorsByPosition.put(record.position(), missingPiecesError);
+      }
+      record.operations().stream()
+          .filter(operation -> !CopyMarks.changesMarker(operation))
+          .forEach(pieceOperations::add);
+      List<Operation> operations = List.of();
+      switch (role) {
+        case NONE, COMMIT -> operations = List.copyOf(pieceOperations);
+        case FIRST_PIECE, LATER_PIECE -> lastPiecePosition = record.position();
+        case ROLLBACK -> {}
+      }
+      mergedRecords.add(record.withOperations(operations));
+    }
+    callback.accept(new Success<>(new Merged(mergedRecords, errorsByPosition)));
+  }
+
+  private void readSurvivingPieces(Position position) {
+    object.readState(
+        new HistoryPoint.AtPosition(position),
+        result -> {
+          pieceOperations.clear();
+          missingPiecesError = null;
+          switch (result) {
+            case Success<RestoredState>(RestoredState restored) -> addPieces(restored);
+            case Failure<RestoredState> failure
+                when failure.cause() == Cause.EXPIRED || failure.cause() == Cause.NOT_IN_HISTORY ->
+                missingPiecesError = failure.toError();
+            case Failure<RestoredState> failure -> {
+              callback.accept(failure.retype());
+              return;
+            }
+          }
+          lastPiecePosition = position;
+          mergeRemaining();
+        });
+  }
+
+  private void addPieces(RestoredState restored) {
+    if (CopyMarks.hasPartialCopy(restored.state())) {
+      restored
+          .state()
+          .scanPrefix("")
+          .forEachRemaining(
+              entry -> pieceOperations.add(new Operation.Put(entry.key(), entry.value())));
+    }
+    restored.reservation().release();
+  }
+}

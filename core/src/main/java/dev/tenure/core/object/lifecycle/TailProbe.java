@@ -1,0 +1,76 @@
+package dev.tenure.core.object.lifecycle;
+
+import dev.tenure.core.cluster.lease.Lease;
+import dev.tenure.core.log.segment.SegmentScan;
+import dev.tenure.core.model.IncarnationId;
+import dev.tenure.core.model.ObjectKey;
+import dev.tenure.core.model.Pending;
+import dev.tenure.core.object.ownership.HostContext;
+import dev.tenure.core.storage.history.Head;
+import dev.tenure.core.storage.history.HistoryResult;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+
+/**
+ * Finds out for a forced deletion whether a closed log has a tail of an object that a takeover can
+ * read.
+ *
+ * <p>Invariant: a slow tail counts as unreadable only if a segment of its log is damaged or
+ * missing.
+ *
+ * <p>Thread: the event loop.
+ */
+record TailProbe(HostContext<?> host, IncarnationId incarnation) {
+  /** The time for a disk to supply the tail, before the segments are checked. */
+  private static final long SCAN_DELAY_NANOS = TimeUnit.SECONDS.toNanos(5);
+
+  /** The memory of these segments is not reserved. */
+  static final int SCAN_WINDOW = 1;
+
+  void findReadableTail(ObjectKey key, Head head, Consumer<Boolean> callback) {
+    var hasTail = new Pending<Boolean>();
+    var timer = host.scheduler().schedule(SCAN_DELAY_NANOS, () -> readLease(hasTail));
+    hasTail.await(callback.andThen(_ -> timer.cancel()));
+    host.cluster()
+        .fetchTail(
+            incarnation,
+            key,
+            head.getTailStart(),
+            1,
+            page -> hasTail.complete(!page.isLast() || !page.records().isEmpty()));
+  }
+
+  private void readLease(Pending<Boolean> hasTail) {
+    host.node()
+        .backgroundBucket()
+        .get(
+            Lease.getKey(incarnation),
+            found ->
+                host.backgroundStore()
+                    .compute(
+                        () -> Lease.decode(incarnation, found),
+                        result -> {
+                          if (result instanceof HistoryResult.Success<Lease>(Lease lease)
+                              && lease.state() == Lease.State.CLOSED) {
+                            scanSegments(lease, hasTail);
+                          }
+                        }));
+  }
+
+  private void scanSegments(Lease closed, Pending<Boolean> hasTail) {
+    long endOffset = closed.getClosure().endOffset();
+    new SegmentScan(
+            host.node().backgroundBucket(),
+            host.scheduler(),
+            incarnation,
+            closed.floor(),
+            SCAN_WINDOW,
+            segment -> () -> !hasTail.isComplete() && segment.run().getEndOffset() < endOffset,
+            end -> {
+              if (!(end instanceof SegmentScan.Stopped)) {
+                hasTail.complete(false);
+              }
+            })
+        .start();
+  }
+}

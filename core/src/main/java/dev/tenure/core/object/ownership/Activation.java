@@ -1,0 +1,557 @@
+package dev.tenure.core.object.ownership;
+
+import dev.tenure.api.ObjectId;
+import dev.tenure.core.cluster.Cluster;
+import dev.tenure.core.model.IncarnationId;
+import dev.tenure.core.model.InvariantViolationException;
+import dev.tenure.core.model.Member;
+import dev.tenure.core.model.ObjectKey;
+import dev.tenure.core.model.Pending;
+import dev.tenure.core.model.Verdict;
+import dev.tenure.core.object.ownership.ObjectDirectory.Failed;
+import dev.tenure.core.object.ownership.ObjectDirectory.Local;
+import dev.tenure.core.object.ownership.ObjectDirectory.Location;
+import dev.tenure.core.object.ownership.ObjectDirectory.Remote;
+import dev.tenure.core.port.Cancellable;
+import dev.tenure.core.storage.history.Head;
+import dev.tenure.core.storage.history.HeadWitness;
+import dev.tenure.core.storage.history.History;
+import dev.tenure.core.storage.history.HistoryResult;
+import dev.tenure.core.storage.history.HistoryResult.Failure;
+import dev.tenure.core.storage.history.HistoryResult.Success;
+import dev.tenure.core.storage.history.HistoryStore;
+import dev.tenure.core.storage.history.StoredHead;
+import dev.tenure.core.storage.state.ObjectState;
+import dev.tenure.core.storage.state.StateSnapshot;
+import dev.tenure.wire.ErrorCode;
+import dev.tenure.wire.HostError;
+import java.util.Optional;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * One attempt to find an object's owner or to become it (R12).
+ *
+ * <p>The sequential bucket requests are the head's GET and then the claim's CAS. The state loads
+ * beside the CAS, and in a failover already while the old owner's log is being recovered.
+ *
+ * <p>Invariant: an incarnation has one activation per object at a time, and none while it holds the
+ * object. A claim that succeeds ends in a resident object or in a release.
+ *
+ * <p>Thread: the event loop.
+ */
+public final class Activation<R extends ResidentObject> {
+  private static final Logger LOGGER = LoggerFactory.getLogger(Activation.class);
+
+  /** A lease that takes longer than this to resolve is probably being recovered. */
+  private static final long PREFETCH_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
+
+  /** Prefetched states cannot be evicted, and a recovery may wait minutes for a disk. */
+  private static final long PREFETCH_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(3);
+
+  private static final long TRANSFER_POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+  private static final long TAKEOVER_POLL_NANOS = TimeUnit.SECONDS.toNanos(5);
+
+  interface Placer<R> {
+    boolean hasWaiters();
+
+    /** Replaces this activation, which has cancelled itself, with a new one. */
+    void restartActivation();
+
+    /** Whether a waiting request may create the object. */
+    boolean mayCreate();
+
+    /**
+     * Decides where an unowned object goes. An empty result means this node.
+     *
+     * @param isPrefetched whether this node has started to load the state, and so keeps the object
+     *     if it can, although load reports may have changed the target since
+     */
+    Optional<Location<R>> selectPlacement(
+        int schemaVersion, long restoreBytes, boolean isPrefetched);
+  }
+
+  private final Ownership<R> ownership;
+  private final HostContext<R> host;
+  private final HistoryStore store;
+  private final ObjectId id;
+  private final ObjectKey key;
+  private final Placer<R> placer;
+  private final Consumer<Location<R>> callback;
+
+  /** An earlier state of the object, which each load rolls forward if the history contains it. */
+  private Pending<Optional<StateSnapshot>> baseState = new Pending<>();
+
+  private final Pending<HeadWitness> witness = new Pending<>();
+  private final LoadMemory memory;
+  private final ActivationQueue.Ticket ticket;
+  private Cancellable prefetchTimer = Cancellable.NONE;
+  private boolean hasBaseState;
+  private boolean isClaiming;
+  private boolean isSearching = true;
+  private boolean isCancelled;
+
+  Activation(
+      Ownership<R> ownership,
+      ObjectId id,
+      ObjectKey key,
+      Placer<R> placer,
+      LoadMemory memory,
+      ActivationQueue.Ticket ticket,
+      Consumer<Location<R>> callback) {
+    this.memory = memory;
+    memory.failOnUnreadableBlobs();
+    this.ticket = ticket;
+    this.ownership = ownership;
+    this.host = ownership.getHost();
+    this.store = host.urgentStore();
+    this.id = id;
+    this.key = key;
+    this.placer = placer;
+    this.callback = callback;
+  }
+
+  /** Starts with the head that a handover has supplied, if any. A stale one only fails its CAS. */
+  void start(@Nullable StoredHead knownHead) {
+    baseState.complete(Optional.empty());
+    if (knownHead == null) {
+      ticket.queueHeadRead(
+          () -> {
+            store.readHead(key, this::handleHead);
+            HeadWitness.read(host.node().objectBucket(), key, witness::complete);
+          });
+    } else {
+      witness.complete(HeadWitness.ABSENT);
+      route(knownHead);
+    }
+  }
+
+  /** Whether a head may name this incarnation before the object is resident. */
+  boolean isClaiming() {
+    return isClaiming;
+  }
+
+  /** Whether it still waits for the head, or for the lease of an owner that may be alive. */
+  boolean isSearching() {
+    return isSearching;
+  }
+
+  /** Ends the attempt without a result if it is still searching, and so has written nothing. */
+  boolean tryCancel() {
+    isCancelled = isSearching;
+    return isCancelled;
+  }
+
+  private void handleHead(HistoryResult<StoredHead> result) {
+    witness.await(known -> handleHead(result, known));
+  }
+
+  private void handleHead(HistoryResult<StoredHead> result, HeadWitness known) {
+    if (isCancelled) {
+      return;
+    }
+    switch (result) {
+      case Success<StoredHead>(StoredHead stored) when known.isAheadOf(stored.head()) ->
+          routeWithLostHead(stored);
+      case Success<StoredHead>(StoredHead stored) when stored.etag() == null ->
+          routeWithoutHead(stored);
+      case Success<StoredHead>(StoredHead stored) -> route(stored);
+      case Failure<StoredHead> failure -> reportFailure(failure);
+    }
+  }
+
+  /** The object is new, unless the bucket has lost the head of one that a peer runs (R18). */
+  private void routeWithoutHead(StoredHead absent) {
+    ticket.leaveStep();
+    OwnerSearch.findOwnerWithoutHead(host, id, owner -> handleSearch(absent, owner));
+  }
+
+  /** Only this object waits for a peer that may run it and does not answer (R18). */
+  private void routeWithLostHead(StoredHead stored) {
+    ticket.leaveStep();
+    OwnerSearch.findOwnerOfLostHead(
+        host,
+        id,
+        owner -> handleSearch(stored, owner),
+        silent -> {
+          if (!isCancelled) {
+            callback.accept(new Failed<>(OwnerSearch.createSilenceError(id, silent)));
+          }
+        });
+  }
+
+  private void handleSearch(StoredHead stored, Optional<Member> owner) {
+    if (!isCancelled && !ownership.isEnded()) {
+      owner.ifPresentOrElse(this::reportOwner, () -> routeUnlessTransferring(stored));
+    }
+  }
+
+  /** The lost head may be that of a transfer, which the previous owner still sends here (R19). */
+  private void routeUnlessTransferring(StoredHead stored) {
+    if (ownership.expectsTransfer(id)) {
+      host.scheduler().schedule(TRANSFER_POLL_NANOS, () -> store.readHead(key, this::handleHead));
+    } else {
+      route(stored);
+    }
+  }
+
+  private void route(StoredHead stored) {
+    ticket.leaveStep();
+    if (ownership.isEnded()) {
+      return;
+    }
+    if (stored.head().id() == null && !placer.mayCreate()) {
+      callback.accept(
+          Locator.createFailure(ErrorCode.NOT_FOUND, "object " + id + " does not exist"));
+      return;
+    }
+    IncarnationId owner = stored.head().owner();
+    if (owner == null || owner.equals(ownership.getLog().getIncarnation())) {
+      Head head = stored.head();
+      isSearching = false;
+      if (owner != null) {
+        IncomingMove move = takeIncomingMove();
+        if (move != null && move.isTransferredBy(head)) {
+          startTransferred(stored);
+          return;
+        }
+        host.recordEvent("late_claim");
+      }
+      claim(
+          stored,
+          new History(key, head.manifest()),
+          head.schemaVersion(),
+          onHead -> onHead.accept(head.advance(head.manifest(), 0)));
+      return;
+    }
+    boolean isMember =
+        host.cluster().getMembers().stream().anyMatch(member -> member.incarnation().equals(owner));
+    if (!isMember
+        && !hasBaseState
+        && placer.selectPlacement(stored.head().schemaVersion(), 0, false).orElse(null)
+            instanceof Remote<R> target) {
+      // The target prefetches during the recovery only if it gets the request now.
+      callback.accept(target);
+      return;
+    }
+    isSearching = isMember;
+    var closed = new Pending<Verdict>();
+    var isTakeover = new Pending<Boolean>();
+    var isResolved = new Pending<Boolean>();
+    isTakeover.await(_ -> watchDeletion(stored, isResolved));
+    isTakeover.await(
+        _ ->
+            ticket.queueTakeover(
+                owner,
+                () -> {
+                  if (!closed.isComplete()) {
+                    prefetch(stored.head(), closed);
+                  }
+                  closed.await(verdict -> takeOver(stored, verdict));
+                }));
+    Cancellable timer =
+        host.scheduler()
+            .schedule(
+                isMember ? PREFETCH_DELAY_NANOS : 0,
+                () -> {
+                  if (!isCancelled) {
+                    isTakeover.complete(true);
+                  }
+                });
+    host.cluster()
+        .resolveIncarnation(
+            owner,
+            resolution -> {
+              isResolved.complete(true);
+              timer.cancel();
+              prefetchTimer.cancel();
+              if (isCancelled) {
+                return;
+              }
+              switch (resolution) {
+                case Cluster.Active(Member member) -> reportOwner(member);
+                case Cluster.Closed(Verdict verdict) -> {
+                  isSearching = false;
+                  closed.complete(verdict);
+                  isTakeover.complete(true);
+                }
+              }
+            });
+  }
+
+  /** Starts the epoch that the previous owner has claimed for this incarnation (R19). */
+  private void startTransferred(StoredHead stored) {
+    isClaiming = true;
+    host.recordEvent("object_transferred");
+    Pending<HistoryResult<StateSnapshot>> loaded =
+        loadState(new History(key, stored.head().manifest()));
+    new ClaimWriter(host, key, _ -> loaded.await(state -> finish(stored, state)))
+        .checkImage(stored);
+  }
+
+  /** Ends the accepted offer of the object, if any, and keeps its state for the next load. */
+  private @Nullable IncomingMove takeIncomingMove() {
+    IncomingMove move = ownership.getIncomingMoves().get(id);
+    StateSnapshot prepared = move == null ? null : move.findPreparedState();
+    if (move != null && prepared != null && !hasBaseState) {
+      memory.takeReservation(move.getMemory());
+      baseState = new Pending<>();
+      baseState.complete(Optional.of(prepared));
+      hasBaseState = true;
+    }
+    ownership.getIncomingMoves().expire(id);
+    return move;
+  }
+
+  private void reportOwner(Member owner) {
+    if (owner.peer().processId().equals(host.cluster().getLocalPeer().processId())) {
+      String message = "the previous incarnation of this node is not revoked yet";
+      callback.accept(new Failed<>(HostError.of(ErrorCode.UNAVAILABLE, message)));
+    } else {
+      callback.accept(new Remote<>(owner, true));
+    }
+  }
+
+  /** All objects of one log share the timeout, so later requests do not fill the memory again. */
+  private void prefetch(Head head, Pending<Verdict> closed) {
+    var history = new History(key, head.manifest());
+    long remainingNanos = PREFETCH_TIMEOUT_NANOS - ticket.getStepAgeNanos();
+    if (hasBaseState
+        || remainingNanos <= 0
+        || isCancelled
+        || placer
+            .selectPlacement(
+                head.schemaVersion(), ownership.getLoader().estimateStateBytes(history), false)
+            .isPresent()) {
+      return;
+    }
+    host.recordEvent("state_prefetched");
+    loadState(history);
+    prefetchTimer = host.scheduler().schedule(remainingNanos, () -> dropPrefetchedState(closed));
+  }
+
+  private void dropPrefetchedState(Pending<Verdict> closed) {
+    baseState.await(
+        _ -> {
+          if (!closed.isComplete()) {
+            host.recordEvent("prefetch_dropped");
+            memory.getReservation().release();
+            baseState = new Pending<>();
+            baseState.complete(Optional.empty());
+            hasBaseState = false;
+          }
+        });
+  }
+
+  private void takeOver(StoredHead stored, Verdict verdict) {
+    isSearching = false;
+    var takeover = new Takeover(host, store, key, stored.head());
+    memory.replaceTakeover(takeover);
+    int inlineBytes = host.config().history().claimInlineBytes();
+    var isFetched = new Pending<Boolean>();
+    // A forced deletion replaces the head of an object whose tail cannot be read.
+    watchHead(
+        isFetched,
+        head -> head.revision() > stored.head().revision(),
+        current -> {
+          memory.replaceTakeover(null);
+          handleHead(new Success<>(current));
+        });
+    takeover.fetchTail(
+        result -> {
+          if (isFetched.isComplete()) {
+            return;
+          }
+          isFetched.complete(true);
+          switch (result) {
+            case Success<History>(History history) ->
+                claim(
+                    stored,
+                    history,
+                    takeover.getSchemaVersion(),
+                    onHead -> takeover.prepareHead(verdict, inlineBytes, onHead));
+            case Failure<History> failure -> retryIfHeadChanged(stored, failure);
+          }
+        });
+  }
+
+  /** A forced deletion does not wait for a recovery that a damaged segment blocks. */
+  private void watchDeletion(StoredHead stored, Pending<Boolean> isResolved) {
+    watchHead(
+        isResolved,
+        head -> head.claim().deletedEpoch() >= stored.head().epoch(),
+        _ -> {
+          if (!isCancelled) {
+            isCancelled = true;
+            prefetchTimer.cancel();
+            placer.restartActivation();
+          }
+        });
+  }
+
+  /**
+   * Polls the head while requests wait, until {@code isDone} completes. A head that {@code
+   * isReplacement} accepts completes it with false, and goes to {@code onReplaced}.
+   */
+  private void watchHead(
+      Pending<Boolean> isDone, Predicate<Head> isReplacement, Consumer<StoredHead> onReplaced) {
+    Consumer<HistoryResult<StoredHead>> onHead =
+        result -> {
+          if (isDone.isComplete()) {
+            return;
+          }
+          if (result instanceof Success<StoredHead>(StoredHead current)
+              && isReplacement.test(current.head())) {
+            isDone.complete(false);
+            onReplaced.accept(current);
+          } else {
+            watchHead(isDone, isReplacement, onReplaced);
+          }
+        };
+    Cancellable timer =
+        host.scheduler()
+            .schedule(
+                TAKEOVER_POLL_NANOS,
+                () -> {
+                  if (placer.hasWaiters()) {
+                    store.readHead(key, onHead);
+                  } else if (!ownership.isEnded()) {
+                    watchHead(isDone, isReplacement, onReplaced);
+                  }
+                });
+    isDone.await(_ -> timer.cancel());
+  }
+
+  private void retryIfHeadChanged(StoredHead stored, Failure<?> failure) {
+    store.readHead(
+        key,
+        result -> {
+          if (result instanceof Success<StoredHead>(StoredHead current)
+              && current.head().revision() == stored.head().revision()) {
+            reportFailure(failure);
+          } else {
+            host.recordEvent("stale_head_reread");
+            handleHead(result);
+          }
+        });
+  }
+
+  private void claim(
+      StoredHead stored, History history, int schemaVersion, Consumer<Consumer<Head>> prepareHead) {
+    if (ownership.isEnded()) {
+      return;
+    }
+    takeIncomingMove();
+    Failure<?> readFailure = ownership.getLoader().findReadFailure(key);
+    Optional<Location<R>> elsewhere =
+        readFailure != null
+            ? Optional.of(new Failed<>(readFailure.toError()))
+            : placer.selectPlacement(
+                schemaVersion,
+                hasBaseState ? 0 : ownership.getLoader().estimateStateBytes(history),
+                hasBaseState);
+    IncarnationId incarnation = ownership.getLog().getIncarnation();
+    if (elsewhere.isPresent() && !incarnation.equals(stored.head().owner())) {
+      callback.accept(elsewhere.get());
+      return;
+    }
+    isClaiming = true;
+    Pending<HistoryResult<StateSnapshot>> loaded = loadState(history);
+    Consumer<HistoryStore.WriteResult> onResult =
+        result -> {
+          switch (result) {
+            case HistoryStore.Written(StoredHead claimed) -> {
+              host.recordEvent(
+                  history.getLast().position().equals(stored.head().getLastPosition())
+                      ? "object_claimed"
+                      : "object_claimed_with_tail");
+              loaded.await(state -> finish(claimed, state));
+            }
+            case HistoryStore.Replaced(HistoryResult<StoredHead> current) -> {
+              host.recordEvent("claim_replaced");
+              isClaiming = false;
+              handleHead(current);
+            }
+          }
+        };
+    long firstEpoch = host.node().identity().firstEpoch();
+    prepareHead.accept(
+        head ->
+            witness.await(
+                known ->
+                    new ClaimWriter(host, key, onResult)
+                        .writeClaim(
+                            stored,
+                            head.skipEpochsBelow(firstEpoch)
+                                .withNewEpoch(
+                                    id,
+                                    incarnation,
+                                    Math.max(host.scheduler().getWallMillis(), known.epoch() + 1)),
+                            known)));
+  }
+
+  /** Loads the latest state of {@code history} from the previous load, and replaces that one. */
+  private Pending<HistoryResult<StateSnapshot>> loadState(History history) {
+    var loaded = new Pending<HistoryResult<StateSnapshot>>();
+    var nextBase = new Pending<Optional<StateSnapshot>>();
+    loaded.await(
+        result ->
+            nextBase.complete(
+                result instanceof Success<StateSnapshot>(StateSnapshot state)
+                    ? Optional.of(state)
+                    : Optional.empty()));
+    Consumer<HistoryResult<ObjectState>> onState =
+        HistoryResult.<ObjectState, StateSnapshot>chain(
+            loaded::complete, state -> loaded.complete(new Success<>(state.snapshot())));
+    baseState.await(
+        base -> ownership.getLoader().loadState(history, base.orElse(null), memory, onState));
+    baseState = nextBase;
+    hasBaseState = true;
+    return loaded;
+  }
+
+  private void finish(StoredHead claimed, HistoryResult<StateSnapshot> loaded) {
+    if (ownership.isEnded()) {
+      return;
+    }
+    Head head = claimed.head();
+    switch (loaded) {
+      case Success<StateSnapshot>(StateSnapshot state) -> {
+        if (!state.getPosition().equals(head.getLastPosition())) {
+          throw new InvariantViolationException(
+              "loaded state is not at the end of the history: id=%s, state=%s, head=%s"
+                  .formatted(id, state.getPosition(), head.getLastPosition()));
+        }
+        host.witnesses().recordHead(key, head);
+        var object = new ClaimedObject<>(ownership, id, key, claimed, new ObjectState(state));
+        object.start(memory.getReservation());
+        callback.accept(new Local<>(object.getResident()));
+      }
+      case Failure<StateSnapshot> failure ->
+          store.writeHead(
+              key,
+              claimed,
+              head.advance(head.manifest(), 0).withoutOwner(),
+              _ -> reportFailure(failure));
+    }
+  }
+
+  private void reportFailure(Failure<?> failure) {
+    if (failure.cause() == HistoryResult.Cause.NO_MEMORY) {
+      host.recordEvent("activation_refused");
+      callback.accept(new Failed<>(failure.toError()));
+      return;
+    }
+    LOGGER.error("cannot activate object {}: {}", key, failure.message());
+    if (failure.cause() == HistoryResult.Cause.UNREADABLE) {
+      callback.accept(new Failed<>(failure.toError()));
+      return;
+    }
+    host.recordEvent("activation_damaged");
+    callback.accept(new Failed<>(HostError.of(ErrorCode.CORRUPT_DATA, failure.message())));
+  }
+}

@@ -1,0 +1,115 @@
+package dev.tenure.core.object.ownership;
+
+import dev.tenure.core.model.IncarnationId;
+import dev.tenure.core.port.Scheduler;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Lets the activations that a write or a request waits for pass those that only idle sockets wait
+ * for. After a failover the latter are the large majority.
+ *
+ * <p>An urgent activation never waits here. Any other waits while too many, of either kind, are at
+ * the same step.
+ *
+ * <p>Thread: the event loop.
+ */
+final class ActivationQueue {
+  /** For each step, on all shards together. */
+  private static final int MAX_RUNNING_COUNT = 32;
+
+  private final class Step {
+    final long startNanos = scheduler.getMonotonicNanos();
+    final Set<Ticket> running = new HashSet<>();
+    final LinkedHashMap<Ticket, Runnable> waiting = new LinkedHashMap<>();
+
+    void start(Ticket ticket) {
+      Runnable action = waiting.remove(ticket);
+      if (action != null) {
+        running.add(ticket);
+        action.run();
+      }
+    }
+
+    void startWaiting() {
+      while (running.size() < maxRunningCount && !waiting.isEmpty()) {
+        start(waiting.firstEntry().getKey());
+      }
+    }
+
+    boolean isEmpty() {
+      return running.isEmpty() && waiting.isEmpty();
+    }
+  }
+
+  /** One activation's position in the queue. It is at one step at a time. */
+  final class Ticket {
+    private @Nullable Step step;
+    private boolean isUrgent;
+
+    void queueHeadRead(Runnable action) {
+      leaveStep();
+      enterStep(headReads, action);
+    }
+
+    /** Each log has its own step, so that a recovery that waits for disks delays no other. */
+    void queueTakeover(IncarnationId formerOwner, Runnable action) {
+      leaveStep();
+      enterStep(takeovers.computeIfAbsent(formerOwner, _ -> new Step()), action);
+    }
+
+    /** Returns for how long this ticket's step has not been empty, or 0 outside a step. */
+    long getStepAgeNanos() {
+      return step == null ? 0 : scheduler.getMonotonicNanos() - step.startNanos;
+    }
+
+    void markUrgent() {
+      isUrgent = true;
+      if (step != null) {
+        step.start(this);
+      }
+    }
+
+    void leaveStep() {
+      Step left = step;
+      if (left == null) {
+        return;
+      }
+      step = null;
+      left.running.remove(this);
+      left.waiting.remove(this);
+      if (left.isEmpty()) {
+        takeovers.values().remove(left);
+      } else if (!left.waiting.isEmpty()) {
+        scheduler.defer(left::startWaiting);
+      }
+    }
+
+    private void enterStep(Step next, Runnable action) {
+      step = next;
+      next.waiting.put(this, action);
+      if (isUrgent || next.running.size() + next.waiting.size() <= maxRunningCount) {
+        next.start(this);
+      }
+    }
+  }
+
+  private final Scheduler scheduler;
+  private final int maxRunningCount;
+  private final Step headReads;
+  private final Map<IncarnationId, Step> takeovers = new HashMap<>();
+
+  ActivationQueue(Scheduler scheduler, int shardCount) {
+    this.scheduler = scheduler;
+    this.headReads = new Step();
+    this.maxRunningCount = Math.ceilDiv(MAX_RUNNING_COUNT, shardCount);
+  }
+
+  Ticket createTicket() {
+    return new Ticket();
+  }
+}

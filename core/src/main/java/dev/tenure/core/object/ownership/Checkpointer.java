@@ -1,0 +1,337 @@
+package dev.tenure.core.object.ownership;
+
+import dev.tenure.api.ObjectId;
+import dev.tenure.api.Position;
+import dev.tenure.core.memory.MemoryBudget;
+import dev.tenure.core.memory.MemoryPurpose;
+import dev.tenure.core.model.InvariantViolationException;
+import dev.tenure.core.model.ObjectKey;
+import dev.tenure.core.model.Pending;
+import dev.tenure.core.storage.history.EditUploader;
+import dev.tenure.core.storage.history.Head;
+import dev.tenure.core.storage.history.History;
+import dev.tenure.core.storage.history.HistoryCollector;
+import dev.tenure.core.storage.history.HistoryConfig;
+import dev.tenure.core.storage.history.HistoryResult;
+import dev.tenure.core.storage.history.HistoryResult.Success;
+import dev.tenure.core.storage.history.HistoryStore;
+import dev.tenure.core.storage.history.Manifest;
+import dev.tenure.core.storage.history.ManifestWriter;
+import dev.tenure.core.storage.history.RecordBuffer;
+import dev.tenure.core.storage.history.RecordRun;
+import dev.tenure.core.storage.history.StoredHead;
+import dev.tenure.core.storage.state.StateSnapshot;
+import dev.tenure.core.storage.state.WriteRecord;
+import dev.tenure.wire.ByteWriter;
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Consumer;
+import java.util.function.ObjIntConsumer;
+import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Holds an owned object's head and the records that follow it, and moves those records into the
+ * head. The caller runs one checkpoint at a time.
+ *
+ * <p>Invariant (R13): a head is written only after every logged record in it is committed.
+ *
+ * <p>Thread: the event loop.
+ */
+final class Checkpointer {
+  private static final Logger LOGGER = LoggerFactory.getLogger(Checkpointer.class);
+  private static final long NO_OFFSET = Long.MAX_VALUE;
+
+  /**
+   * What one checkpoint does beyond adding the records.
+   *
+   * @param snapshot if not null, the state after the last record, to be stored
+   * @param changeOwner amends the next head for a release or a transfer
+   * @param edits if not null, records that are not logged. Readers do not see them until the head
+   *     holds them.
+   */
+  record Request(
+      HistoryStore store,
+      @Nullable StateSnapshot snapshot,
+      int inlineBytes,
+      WakeUpPlan wakeUp,
+      UnaryOperator<Head> changeOwner,
+      @Nullable Iterator<WriteRecord> edits) {}
+
+  private final Ownership<?> ownership;
+  private final ObjectId objectId;
+  private final ObjectKey objectKey;
+  private final HistoryConfig config;
+  private final Retention retention;
+  private StoredHead stored;
+  private RecordBuffer buffer;
+  private long firstBufferedOffset = NO_OFFSET;
+  private List<RecordRun> uploadingRuns = List.of();
+  private long firstUploadingOffset = NO_OFFSET;
+  private long lastOffset = -1;
+  private int schemaVersion;
+  private MemoryPurpose historyPurpose = MemoryPurpose.HISTORY;
+  private long stateBytes;
+  private @Nullable Pending<Boolean> headWrite;
+
+  Checkpointer(
+      Ownership<?> ownership,
+      ObjectId objectId,
+      ObjectKey objectKey,
+      StoredHead stored,
+      long stateBytes,
+      Retention retention) {
+    this.retention = retention;
+    this.stateBytes = stateBytes;
+    this.ownership = ownership;
+    this.objectId = objectId;
+    this.objectKey = objectKey;
+    this.config = ownership.getHost().config().history();
+    this.stored = stored;
+    this.buffer = new RecordBuffer(stored.head().manifest().getLast(), config.chunkBytes());
+    this.schemaVersion = stored.head().schemaVersion();
+  }
+
+  /** Logs and retains a record, and returns its offset. */
+  long append(WriteRecord record, long newStateBytes) {
+    stateBytes = newStateBytes;
+    ByteWriter encoded = ownership.encodeRecord(record);
+    if (record.position().epoch() != stored.head().epoch()) {
+      throw new InvariantViolationException(
+          "record is not of the claimed epoch: id=%s, epoch=%d, position=%s"
+              .formatted(objectId, stored.head().epoch(), record.position()));
+    }
+    buffer.add(record, encoded);
+    schemaVersion = Math.max(schemaVersion, record.schemaVersion());
+    lastOffset = ownership.getLog().append(objectKey, encoded);
+    encoded.truncateAndShrink(0);
+    firstBufferedOffset = Math.min(firstBufferedOffset, lastOffset);
+    return lastOffset;
+  }
+
+  StoredHead getStoredHead() {
+    return stored;
+  }
+
+  /** Runs {@code onSettled} once the head write in progress, if any, has a known outcome. */
+  void awaitHeadWrite(Runnable onSettled) {
+    if (headWrite == null) {
+      onSettled.run();
+    } else {
+      headWrite.await(_ -> onSettled.run());
+    }
+  }
+
+  History getHistory() {
+    var runs = new ArrayList<>(uploadingRuns);
+    runs.addAll(buffer.getRuns());
+    return new History(objectKey, stored.head().manifest(), runs);
+  }
+
+  /** Returns what the earlier states of this object are charged to. */
+  MemoryPurpose getHistoryPurpose() {
+    return historyPurpose;
+  }
+
+  void setHistoryPurpose(MemoryPurpose purpose) {
+    historyPurpose = purpose;
+  }
+
+  Position getLastPosition() {
+    return buffer.getLastPosition();
+  }
+
+  int getSchemaVersion() {
+    return schemaVersion;
+  }
+
+  /** Returns the bytes of the records that no checkpoint has started on. */
+  long getBufferedBytes() {
+    return buffer.getByteCount();
+  }
+
+  /** Returns the bytes of the records that no confirmed head holds. */
+  long getUncheckpointedBytes() {
+    long heapBytes = buffer.getHeapBytes();
+    for (RecordRun run : uploadingRuns) {
+      heapBytes += MemoryBudget.getArrayBytes(run.length());
+    }
+    return heapBytes;
+  }
+
+  /** Returns the offset of the first record that no confirmed head holds, or the maximum long. */
+  long getFirstUncheckpointedOffset() {
+    return Math.min(firstUploadingOffset, firstBufferedOffset);
+  }
+
+  boolean isUploading() {
+    return firstUploadingOffset != NO_OFFSET;
+  }
+
+  boolean isCommitted() {
+    return lastOffset < ownership.getLog().getCommittedEnd();
+  }
+
+  boolean isSnapshotDue() {
+    // After a large deletion, a load would otherwise need the memory of the earlier state.
+    Manifest manifest = stored.head().manifest();
+    long storedBytes = manifest.snapshot() == null ? 0 : manifest.snapshot().byteCount();
+    return manifest.isSnapshotDue(buffer.getByteCount(), config)
+        || storedBytes > 2 * stateBytes + config.minSnapshotIntervalBytes();
+  }
+
+  /** Checkpoints every record so far. The result is false if another writer has the head. */
+  void writeCheckpoint(Request request, Consumer<Boolean> callback) {
+    uploadingRuns = buffer.getRuns();
+    firstUploadingOffset = firstBufferedOffset;
+    buffer = new RecordBuffer(buffer.getLast(), config.chunkBytes());
+    firstBufferedOffset = NO_OFFSET;
+    int loggedSchemaVersion = schemaVersion;
+    ObjIntConsumer<Manifest> writeHead =
+        (manifest, editSchemaVersion) -> {
+          Head head =
+              stored
+                  .head()
+                  .advance(manifest, Math.max(loggedSchemaVersion, editSchemaVersion))
+                  .withIndexedWakeUp(request.wakeUp().indexedMillis());
+          replaceHead(request.store(), changeOwner(request, head), callback);
+        };
+    Consumer<Manifest> addEdits =
+        manifest -> {
+          if (request.edits() == null) {
+            writeHead.accept(manifest, 0);
+          } else {
+            new EditUploader(
+                    request.store(), config, objectKey, stored.head().revision(), request.edits())
+                .uploadRecords(manifest, writeHead);
+          }
+        };
+    List<RecordRun> runs = uploadingRuns;
+    ownership.waitForCommit(lastOffset, () -> upload(request, runs, addEdits));
+  }
+
+  /**
+   * Removes the checkpointed records through {@code sequence}. The value is false if another writer
+   * has the head.
+   */
+  void writePurge(long sequence, boolean erasesReplies, Consumer<HistoryResult<Boolean>> callback) {
+    HistoryStore store = ownership.getHost().backgroundStore();
+    Head head = stored.head();
+    createTrimmer(store, head.manifest())
+        .purgeThrough(
+            Math.min(sequence, head.getLastPosition().sequence()),
+            erasesReplies,
+            HistoryResult.chain(
+                callback,
+                manifest ->
+                    replaceHead(
+                        store,
+                        head.advance(manifest, 0),
+                        isWritten -> callback.accept(new Success<>(isWritten)))));
+  }
+
+  /** Replaces the head with a tombstone. The result is false if another writer has the head. */
+  void writeTombstone(Head tombstone, Consumer<Boolean> callback) {
+    HistoryStore store = ownership.getHost().urgentStore();
+    ownership.waitForCommit(lastOffset, () -> replaceHead(store, tombstone, callback));
+  }
+
+  private Head changeOwner(Request request, Head head) {
+    Head changed = request.changeOwner().apply(head);
+    return Objects.equals(changed.owner(), head.owner())
+        ? changed
+        : changed.resetTakeoversIfAhead(ownership.getHost().scheduler().getWallMillis());
+  }
+
+  private void upload(Request request, List<RecordRun> runs, Consumer<Manifest> callback) {
+    HostContext<?> host = ownership.getHost();
+    var uploaded = new Pending<Manifest>();
+    new ManifestWriter(request.store(), config, objectKey, stored.head())
+        .append(runs, request.snapshot(), request.inlineBytes(), uploaded::complete);
+    Runnable next = () -> uploaded.await(manifest -> applyRetention(request, manifest, callback));
+    if (!request.wakeUp().writesEntry()) {
+      next.run();
+    } else {
+      host.factory().writeWakeUp(objectId, request.wakeUp().indexedMillis(), next);
+    }
+  }
+
+  /** Cuts the history when a snapshot is stored, which bounds the lookups by the bytes written. */
+  private void applyRetention(Request request, Manifest manifest, Consumer<Manifest> callback) {
+    if (request.snapshot() == null) {
+      callback.accept(manifest);
+    } else {
+      retention.cutHistory(createTrimmer(request.store(), manifest), request.snapshot(), callback);
+    }
+  }
+
+  private HistoryTrimmer createTrimmer(HistoryStore store, Manifest manifest) {
+    return new HistoryTrimmer(
+        ownership.getHost(),
+        store,
+        objectId,
+        stored.head().revision(),
+        new History(objectKey, manifest),
+        historyPurpose);
+  }
+
+  private void replaceHead(HistoryStore store, Head head, Consumer<Boolean> callback) {
+    if (ownership.isEnded()) {
+      return;
+    }
+    var outcome = new Pending<Boolean>();
+    headWrite = outcome;
+    outcome.await(callback);
+    var writer = new OwnerHeadWriter(ownership, store, objectKey);
+    writer.writeHead(
+        stored,
+        head,
+        written -> {
+          headWrite = null;
+          Manifest before = stored.head().manifest();
+          stored = written;
+          ownership.getHost().witnesses().recordHead(objectKey, head);
+          retention.handleHeadWritten();
+          uploadingRuns = List.of();
+          firstUploadingOffset = NO_OFFSET;
+          deleteDroppedBlobs(before, head);
+          outcome.complete(true);
+        },
+        current -> {
+          headWrite = null;
+          writer.salvageMissingWrites(
+              getHistory(),
+              current,
+              !ownership.getLog().getIncarnation().equals(head.owner()),
+              lastOffset,
+              ownership.holdFloor(getFirstUncheckpointedOffset()));
+          outcome.complete(false);
+        });
+  }
+
+  private void deleteDroppedBlobs(Manifest before, Head head) {
+    if (head.id() == null) {
+      return;
+    }
+    var collector = new HistoryCollector(ownership.getHost().backgroundStore());
+    if (Objects.equals(before.cut(), head.manifest().cut())
+        && before.pinned().equals(head.manifest().pinned())) {
+      collector.deleteSupersededSnapshot(objectKey, before, head.manifest());
+      return;
+    }
+    ownership.getHost().recordEvent("history_cut");
+    collector.collectGarbage(
+        objectKey,
+        head,
+        result -> {
+          if (result instanceof HistoryResult.Failure<?> failure) {
+            LOGGER.warn(
+                "cannot delete the expired history of {}: {}", objectKey, failure.message());
+          }
+        });
+  }
+}

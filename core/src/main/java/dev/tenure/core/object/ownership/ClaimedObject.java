@@ -1,0 +1,717 @@
+package dev.tenure.core.object.ownership;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.tenure.api.ObjectId;
+import dev.tenure.api.Position;
+import dev.tenure.core.cluster.ReplicatedLog;
+import dev.tenure.core.cluster.placement.ObjectLoad;
+import dev.tenure.core.memory.MemoryPurpose;
+import dev.tenure.core.memory.Reservation;
+import dev.tenure.core.model.IncarnationId;
+import dev.tenure.core.model.ObjectKey;
+import dev.tenure.core.model.Pending;
+import dev.tenure.core.object.model.PurgeMarks;
+import dev.tenure.core.object.ownership.HeadUpdates.ReleaseKind;
+import dev.tenure.core.port.Cancellable;
+import dev.tenure.core.storage.history.Claim;
+import dev.tenure.core.storage.history.Head;
+import dev.tenure.core.storage.history.History;
+import dev.tenure.core.storage.history.HistoryPoint;
+import dev.tenure.core.storage.history.HistoryResult;
+import dev.tenure.core.storage.history.HistoryResult.Failure;
+import dev.tenure.core.storage.history.HistoryResult.Success;
+import dev.tenure.core.storage.history.LifecycleMarks;
+import dev.tenure.core.storage.history.Manifest;
+import dev.tenure.core.storage.history.RestoredState;
+import dev.tenure.core.storage.history.StoredHead;
+import dev.tenure.core.storage.state.ObjectState;
+import dev.tenure.core.storage.state.StateSnapshot;
+import dev.tenure.core.storage.state.WriteRecord;
+import dev.tenure.wire.HostError;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The life of one claim: running, then stopping, then gone.
+ *
+ * <p>Invariant (R14): the epoch is never resumed once it stops.
+ *
+ * <p>Thread: the event loop.
+ */
+public final class ClaimedObject<R extends ResidentObject> implements OwnedObject {
+  private static final Logger LOGGER = LoggerFactory.getLogger(ClaimedObject.class);
+
+  private static final long SNAPSHOT_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+  /** How a claim ended. The last head is empty if the outcome of its CAS is unknown. */
+  public record Ending(Optional<StoredHead> lastHead) {}
+
+  /** What is kept of a dropped state. */
+  private record LastMarks(boolean isDeleted, long purgeSequence, int schemaVersion) {
+    LastMarks(ObjectState state) {
+      this(
+          state.getSystemValue(LifecycleMarks.DELETED) != null,
+          PurgeMarks.getRequestedSequence(state),
+          state.getSchemaVersion());
+    }
+  }
+
+  private final Ownership<R> ownership;
+  private final HostContext<R> host;
+  private final ObjectId id;
+  private final ObjectKey key;
+  private final boolean isFirstClaim;
+  private final Checkpointer checkpointer;
+  private final HeadUpdates updates;
+  private final OwnerHistoryReader reader;
+  private final Pending<Ending> ending = new Pending<>();
+  private final LoadMeter loadMeter;
+  private final ObjectMemory memory;
+  private final List<Long> commandDeadlines = new ArrayList<>();
+  private @Nullable R resident;
+  private @Nullable LossReporter lossReporter;
+  private @Nullable ObjectState state;
+  private @Nullable LastMarks lastMarks;
+  private @Nullable LoadMemory reloadMemory;
+  private long stateBytes;
+
+  private boolean isRunning = true;
+  private boolean hasStopped;
+  private boolean isAborted;
+  private boolean hasEnded;
+  private boolean hasBackgroundTask;
+
+  ClaimedObject(
+      Ownership<R> ownership, ObjectId id, ObjectKey key, StoredHead stored, ObjectState state) {
+    this.ownership = ownership;
+    this.host = ownership.getHost();
+    this.id = id;
+    this.key = key;
+    this.isFirstClaim = stored.head().revision() == Head.ABSENT.revision() + 1;
+    var retention = new Retention(host, this);
+    this.checkpointer =
+        new Checkpointer(ownership, id, key, stored, state.getByteSize(), retention);
+    this.updates = new HeadUpdates(this, checkpointer, host);
+    this.reader = new OwnerHistoryReader(ownership, checkpointer, retention);
+    this.loadMeter = new LoadMeter(host.scheduler().getMonotonicNanos());
+    this.memory = new ObjectMemory(host.node().memory(), ownership.getMemoryTotals());
+    this.state = state;
+    this.stateBytes = state.getByteSize();
+  }
+
+  void start(Reservation loaded) {
+    memory.adoptState(loaded);
+    ownership.addObject(this);
+    resident = host.factory().createResident(this);
+    measureMemory();
+  }
+
+  @Override
+  public ObjectId getId() {
+    return id;
+  }
+
+  @Override
+  public ObjectKey getKey() {
+    return key;
+  }
+
+  @Override
+  public long getEpoch() {
+    return getClaim().epoch();
+  }
+
+  @Override
+  public boolean isFirstClaim() {
+    return isFirstClaim;
+  }
+
+  @Override
+  public ReplicatedLog getLog() {
+    return ownership.getLog();
+  }
+
+  @Override
+  public int getEnabledFormat() {
+    return host.node().enabledFormat().getVersion();
+  }
+
+  @Override
+  public ObjectState getState() {
+    return requireNonNull(state, "the object hibernates or has ended");
+  }
+
+  @Override
+  public void replaceState(ObjectState newState) {
+    state = newState;
+    stateBytes = newState.getByteSize();
+  }
+
+  @Override
+  public void loadState(Runnable onLoaded) {
+    reloadState(onLoaded, _ -> {});
+  }
+
+  @Override
+  public Position getLastPosition() {
+    return checkpointer.getLastPosition();
+  }
+
+  @Override
+  public long getImportedSequence() {
+    Manifest manifest = getHead().manifest();
+    return manifest.startsAtImport() ? manifest.getStart().sequence() : 0;
+  }
+
+  @Override
+  public long getStartSequence() {
+    return getHistory().manifest().getStart().sequence();
+  }
+
+  @Override
+  public int getSchemaVersion() {
+    return checkpointer.getSchemaVersion();
+  }
+
+  @Override
+  public boolean isUndeclaredLoss(Position position, Position survivingPosition) {
+    return getClaim().isUndeclaredLoss(position, survivingPosition);
+  }
+
+  @Override
+  public void reportLoss(Position position, Position survivingPosition, Runnable onDone) {
+    if (lossReporter == null) {
+      lossReporter = new LossReporter(host, key);
+    }
+    lossReporter.reportLoss(position, survivingPosition, onDone);
+  }
+
+  @Override
+  public boolean isMemoryExhausted() {
+    return ownership.isMemoryExhausted();
+  }
+
+  @Override
+  public long getSupersededBytes() {
+    return memory.getSupersededBytes();
+  }
+
+  @Override
+  public int getRecentTakeoverCount() {
+    return getClaim().takeovers().getRecentCount(host.scheduler().getWallMillis());
+  }
+
+  @Override
+  public long append(WriteRecord record) {
+
+    long bufferedBytes = checkpointer.getBufferedBytes();
+    long offset = checkpointer.append(record, getState().getByteSize());
+    memory.handleWrite(
+        getState().getHeapBytes(),
+        record.operations().size(),
+        checkpointer.getBufferedBytes() - bufferedBytes);
+    stateBytes = getState().getByteSize();
+    return offset;
+  }
+
+  @Override
+  public void findSurvivingPosition(Position position, Consumer<HistoryResult<Position>> callback) {
+    reader.findSurvivingPosition(position, callback);
+  }
+
+  @Override
+  public long estimateBytesAfter(long sequence) {
+    return getHistory().interpolateBytesAfter(sequence);
+  }
+
+  @Override
+  public void readRecords(
+      long afterSequence, long maxBytes, Consumer<HistoryResult<List<WriteRecord>>> callback) {
+    reader.readRecords(afterSequence, maxBytes, callback);
+  }
+
+  @Override
+  public void readState(HistoryPoint point, Consumer<HistoryResult<RestoredState>> callback) {
+    reader.readState(point, callback);
+  }
+
+  @Override
+  public void checkpoint(long firedMillis, Runnable onDone) {
+    updates.runCheckpoint(
+        firedMillis,
+        isWritten -> {
+          if (isWritten) {
+            onDone.run();
+          }
+        });
+  }
+
+  public void findPurgeSequence(HistoryPoint point, Consumer<HistoryResult<Long>> callback) {
+    reader.findPurgeSequence(point, callback);
+  }
+
+  @Override
+  public void purgeHistory(
+      long sequence, boolean erasesReplies, Consumer<Optional<HostError>> callback) {
+    Consumer<HistoryResult<Head>> report =
+        purged ->
+            reader.checkDamage(
+                purged,
+                result ->
+                    callback.accept(
+                        result instanceof Failure<?> failure
+                            ? Optional.of(failure.toError())
+                            : Optional.empty()));
+    updates.runPurge(
+        sequence,
+        erasesReplies,
+        result -> {
+          if (result instanceof Failure<Head> failure
+              && canRetryWithoutState(failure)
+              && ownership.getFailedPurges().get(id) == null) {
+            stopAndDropState(
+                marks ->
+                    updates.purgeAndRelease(
+                        sequence,
+                        erasesReplies,
+                        marks.purgeSequence() == sequence,
+                        marks.schemaVersion(),
+                        purged -> {
+                          if (purged instanceof Failure<Head>) {
+                            ownership.getFailedPurges().put(id, true);
+                          }
+                          report.accept(purged);
+                        }));
+          } else {
+            report.accept(result);
+          }
+        });
+  }
+
+  @Override
+  public void release() {
+    release(ReleaseKind.URGENT);
+  }
+
+  private void release(ReleaseKind kind) {
+    stop(ResidentObject.StopReason.RELEASED, () -> writeRelease(kind));
+  }
+
+  /**
+   * Stops the object and gives the next epoch to {@code target} (R19). If a write has meanwhile
+   * exceeded {@code acceptedSchemaVersion}, the target's code may be too old, and it only releases.
+   */
+  public void transferTo(IncarnationId target, int acceptedSchemaVersion) {
+    stop(
+        ResidentObject.StopReason.RELEASED,
+        () -> {
+          if (getSchemaVersion() > acceptedSchemaVersion) {
+            writeRelease(ReleaseKind.URGENT);
+          } else if (!ownership.isEnded()) {
+            updates.writeTransfer(target, state == null ? null : state.snapshot());
+          }
+        });
+  }
+
+  @Override
+  public void delete() {
+    stop(
+        ResidentObject.StopReason.DELETED,
+        () -> updates.writeTombstone(state == null ? null : state.snapshot()));
+  }
+
+  /** Releases the object, and adds the records of {@code edit} in the same CAS. */
+  public void releaseWithEdit(StateEdit edit, Consumer<Failure<?>> onFailure) {
+    long epoch = getEpoch();
+    long nowMillis = host.scheduler().getWallMillis();
+    Consumer<StateSnapshot> applyEdit =
+        last -> {
+          if (last.getSystemValue(LifecycleMarks.DELETED) != null) {
+            onFailure.accept(createDeletedFailure());
+            writeRelease(ReleaseKind.URGENT);
+            return;
+          }
+          edit.readHistory(
+              this,
+              result -> {
+                if (result instanceof Failure<Boolean> failure) {
+                  onFailure.accept(failure);
+                  writeRelease(ReleaseKind.URGENT);
+                } else {
+                  writeEdit(edit, last, epoch, nowMillis);
+                }
+              });
+        };
+    stop(
+        ResidentObject.StopReason.RELEASED,
+        () -> {
+          if (state == null) {
+            reloadState(() -> applyEdit.accept(getState().snapshot()), onFailure);
+          } else {
+            applyEdit.accept(state.snapshot());
+          }
+        });
+  }
+
+  public boolean canRetryWithoutState(Failure<?> failure) {
+    return failure.cause() == HistoryResult.Cause.NO_MEMORY && isRunning;
+  }
+
+  /** Replaces all keys with those at {@code point}, with only that state in memory. */
+  public void restoreWithoutState(HistoryPoint point, Consumer<Failure<?>> onFailure) {
+    replaceAllKeys(callback -> readState(point, callback), onFailure);
+  }
+
+  /** Replaces all keys with those of {@code old}, whose memory it releases with the claim. */
+  public void restoreWithoutState(RestoredState old, Consumer<Failure<?>> onFailure) {
+    awaitEnding(_ -> old.reservation().release());
+    replaceAllKeys(callback -> callback.accept(new Success<>(old)), onFailure);
+  }
+
+  private void replaceAllKeys(
+      Consumer<Consumer<HistoryResult<RestoredState>>> stateReader,
+      Consumer<Failure<?>> onFailure) {
+    Consumer<Failure<?>> fail = onFailure.andThen(_ -> writeRelease(ReleaseKind.URGENT));
+    stopAndDropState(
+        marks -> {
+          if (marks.isDeleted()) {
+            fail.accept(createDeletedFailure());
+            return;
+          }
+          stateReader.accept(
+              result -> {
+                switch (result) {
+                  case Failure<RestoredState> failure -> fail.accept(failure);
+                  case Success<RestoredState>(RestoredState old) -> {
+                    awaitEnding(_ -> old.reservation().release());
+                    writeEdit(
+                        StateEdit.createRestore(old.state().snapshot(), true),
+                        null,
+                        getEpoch(),
+                        host.scheduler().getWallMillis());
+                  }
+                }
+              });
+        });
+  }
+
+  /** Makes room for an earlier state of an object that does not fit in memory twice. */
+  private void stopAndDropState(Consumer<LastMarks> onStopped) {
+    stop(
+        ResidentObject.StopReason.RELEASED,
+        () -> {
+          LastMarks marks = state == null ? requireNonNull(lastMarks) : new LastMarks(state);
+          cancelReload();
+          state = null;
+          memory.dropState();
+          checkpointer.setHistoryPurpose(MemoryPurpose.LOAD);
+          host.recordEvent("state_dropped_for_history");
+          onStopped.accept(marks);
+        });
+  }
+
+  private Failure<?> createDeletedFailure() {
+    return new Failure<>(
+        HistoryResult.Cause.NOT_IN_HISTORY, "object " + id + " has deleted itself");
+  }
+
+  /** {@code last} becomes the node's image. It is null if the state was dropped. */
+  private void writeEdit(StateEdit edit, @Nullable StateSnapshot last, long epoch, long nowMillis) {
+    StateSnapshot base = last == null ? StateSnapshot.createEmpty(getLastPosition()) : last;
+    if (edit.needsWakeUp()) {
+      updates.requestWakeUp(nowMillis);
+    }
+    host.scheduler()
+        .runInBackground(
+            () -> edit.createRecords(base, epoch, nowMillis),
+            records -> updates.writeRelease(ReleaseKind.URGENT, last, records));
+  }
+
+  /**
+   * A release cannot be undone (R14), so it follows only a write of the head that has just
+   * succeeded, and is then one small CAS.
+   */
+  public void prepareRelease(Runnable onPrepared) {
+    updates.forceCheckpoint(onPrepared);
+  }
+
+  /** Writes the head even if nothing is new, because a peer has found none (R18). */
+  void rewriteHead() {
+    updates.forceCheckpoint(() -> {});
+  }
+
+  /** Queues a background checkpoint, unless one is queued or running. */
+  public void requestCheckpoint() {
+    submitBackgroundTask(
+        onEnded -> updates.runCheckpoint(ResidentObject.NO_WAKE_UP, _ -> onEnded.run()));
+  }
+
+  /**
+   * Queues a background release. The object keeps running until its turn and until the bucket has
+   * accepted a write, and must then still be idle.
+   */
+  public void requestRelease(Predicate<R> isStillIdle) {
+    submitBackgroundTask(
+        onEnded -> {
+          Runnable releaseIfIdle =
+              () -> {
+                if (isStillIdle.test(getResident())) {
+                  ending.await(_ -> onEnded.run());
+                  release(ReleaseKind.BACKGROUND);
+                } else {
+                  onEnded.run();
+                }
+              };
+          if (!isStillIdle.test(getResident())) {
+            onEnded.run();
+          } else {
+            prepareRelease(releaseIfIdle);
+          }
+        });
+  }
+
+  /** Drops the state and keeps the claim and the connections, if the object is idle. */
+  public boolean tryHibernate() {
+    ObjectState dropped = state;
+    if (dropped == null || !checkpointer.isCommitted() || !getResident().tryHibernate()) {
+      return false;
+    }
+    state = null;
+    lastMarks = new LastMarks(dropped);
+    stateBytes = 0;
+    memory.dropState();
+    host.images().writeImage(getHistory(), dropped.snapshot());
+    host.recordEvent("object_hibernated");
+    return true;
+  }
+
+  /** Captures the state between turns; empty if the object hibernates, stops or is blocked. */
+  public void captureSnapshot(Consumer<Optional<StateSnapshot>> callback) {
+    if (state == null || !isRunning) {
+      callback.accept(Optional.empty());
+      return;
+    }
+    var captured = new Pending<Optional<StateSnapshot>>();
+    Cancellable timeout =
+        host.scheduler()
+            .schedule(SNAPSHOT_TIMEOUT_NANOS, () -> captured.complete(Optional.empty()));
+    captured.await(callback);
+    getResident()
+        .captureSnapshot(
+            snapshot -> {
+              timeout.cancel();
+              captured.complete(Optional.of(snapshot));
+            });
+  }
+
+  /** Whether no write of this epoch can follow {@code snapshot}. */
+  boolean isLastState(StateSnapshot snapshot) {
+    return hasStopped && snapshot.getPosition().equals(getLastPosition());
+  }
+
+  /** Ends the claim with the incarnation. */
+  void abort() {
+    releaseState();
+    abortResident();
+    ending.complete(new Ending(Optional.empty()));
+  }
+
+  public void awaitEnding(Consumer<Ending> callback) {
+    ending.await(callback);
+  }
+
+  public boolean isRunning() {
+    return isRunning;
+  }
+
+  /** Counts a command as running until the result is run, or until {@code deadlineNanos}. */
+  public Runnable registerCommand(long deadlineNanos) {
+    Long deadline = deadlineNanos;
+    commandDeadlines.add(deadline);
+    return () -> commandDeadlines.remove(deadline);
+  }
+
+  public boolean hasRunningCommand() {
+    for (long deadlineNanos : commandDeadlines) {
+      if (deadlineNanos - host.scheduler().getMonotonicNanos() > 0) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  boolean hasEnded() {
+    return hasEnded;
+  }
+
+  public boolean isHibernating() {
+    return state == null;
+  }
+
+  public R getResident() {
+    return requireNonNull(resident);
+  }
+
+  @Override
+  public Claim getClaim() {
+    return getHead().claim();
+  }
+
+  public Head getHead() {
+    return checkpointer.getStoredHead().head();
+  }
+
+  /** Whether a checkpoint has started since {@code head} was confirmed. */
+  public boolean hasCheckpointedSince(Head head) {
+    return getHead().revision() != head.revision() || checkpointer.isUploading();
+  }
+
+  public History getHistory() {
+    return checkpointer.getHistory();
+  }
+
+  public long getBufferedBytes() {
+    return checkpointer.getBufferedBytes();
+  }
+
+  public long getFirstUncheckpointedOffset() {
+    return checkpointer.getFirstUncheckpointedOffset();
+  }
+
+  ObjectMemory getMemory() {
+    return memory;
+  }
+
+  public long getMemoryBytes() {
+    return memory.getByteCount();
+  }
+
+  void measureMemory() {
+    long headBytes =
+        getHead().manifest().inline().length() + getClaim().appliedWork().getHeapBytes();
+    memory.setOtherBytes(headBytes + getResident().getRetainedBytes());
+    memory.setRecordBytes(checkpointer.getUncheckpointedBytes());
+  }
+
+  /** Takes a load sample. */
+  public void measureLoad(long nowNanos) {
+    loadMeter.addSample(getResident().getRequestCount(), nowNanos);
+  }
+
+  public ObjectLoad getLoad() {
+    return new ObjectLoad(
+        id,
+        key,
+        getSchemaVersion(),
+        loadMeter.getRequestsPerSecond(),
+        stateBytes,
+        loadMeter.getMeasuredNanos());
+  }
+
+  private void reloadState(Runnable onLoaded, Consumer<Failure<?>> onFailure) {
+    var loadMemory = new LoadMemory(host, id, MemoryPurpose.LOAD);
+    cancelReload();
+    reloadMemory = loadMemory;
+    reader.readLatestState(
+        loadMemory,
+        result -> {
+          if (!loadMemory.equals(reloadMemory)) {
+            loadMemory.close();
+            return;
+          }
+          reloadMemory = null;
+          switch (result) {
+            case Success<ObjectState>(ObjectState loaded) -> {
+              memory.adoptState(loadMemory.getReservation());
+              replaceState(loaded);
+              onLoaded.run();
+            }
+            case Failure<ObjectState> failure -> {
+              LOGGER.error("cannot reload object {}: {}", key, failure.message());
+              onFailure.accept(failure);
+              abortResident();
+              writeRelease(ReleaseKind.URGENT);
+            }
+          }
+        });
+  }
+
+  /** A stop does not wait for a reload, whose failure would release the object before its edit. */
+  private void cancelReload() {
+    if (reloadMemory != null) {
+      reloadMemory.close();
+      reloadMemory = null;
+    }
+  }
+
+  private void submitBackgroundTask(Consumer<Runnable> task) {
+    if (hasBackgroundTask || !isRunning) {
+      return;
+    }
+    hasBackgroundTask = true;
+    ownership
+        .getCheckpointLimiter()
+        .submit(
+            onEnded -> {
+              Runnable finish =
+                  () -> {
+                    hasBackgroundTask = false;
+                    onEnded.run();
+                  };
+              if (isRunning) {
+                task.accept(finish);
+              } else {
+                finish.run();
+              }
+            });
+  }
+
+  private void stop(ResidentObject.StopReason reason, Runnable onStopped) {
+    if (isRunning) {
+      isRunning = false;
+      getResident()
+          .stop(
+              reason,
+              () -> {
+                hasStopped = true;
+                onStopped.run();
+              });
+    }
+  }
+
+  void abortResident() {
+    isRunning = false;
+    if (!isAborted) {
+      isAborted = true;
+      getResident().abort();
+    }
+  }
+
+  private void writeRelease(ReleaseKind kind) {
+    if (!ownership.isEnded()) {
+      updates.writeRelease(kind, state == null ? null : state.snapshot(), null);
+    }
+  }
+
+  /** Ends the claim once its last CAS is resolved. */
+  void end(boolean isWritten) {
+    hasEnded = true;
+    releaseState();
+    ownership.removeObject(this);
+    ending.complete(new Ending(Optional.of(checkpointer.getStoredHead()).filter(_ -> isWritten)));
+  }
+
+  /** Pending operations may refer to an ended claim, so the state goes with its reservation. */
+  private void releaseState() {
+    state = null;
+    memory.release();
+  }
+}

@@ -1,0 +1,345 @@
+package dev.tenure.core.object.ownership;
+
+import dev.tenure.api.Position;
+import dev.tenure.api.Principal;
+import dev.tenure.core.model.IncarnationId;
+import dev.tenure.core.model.TaskLimiter;
+import dev.tenure.core.storage.history.Head;
+import dev.tenure.core.storage.history.HistoryResult;
+import dev.tenure.core.storage.history.HostWrites;
+import dev.tenure.core.storage.history.LifecycleMarks;
+import dev.tenure.core.storage.state.Operation;
+import dev.tenure.core.storage.state.OperationBatch;
+import dev.tenure.core.storage.state.StateSnapshot;
+import dev.tenure.core.storage.state.WriteRecord;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Decides what each of an object's head writes holds, and runs them one at a time.
+ *
+ * <p>Invariant: no checkpoint starts once the object has stopped, and nothing follows the release
+ * or the tombstone.
+ *
+ * <p>Thread: the event loop.
+ */
+final class HeadUpdates {
+  private static final Logger LOGGER = LoggerFactory.getLogger(HeadUpdates.class);
+
+  /** Why an object is released, which decides who waits for the release. */
+  enum ReleaseKind {
+    /** Nobody: the object is idle. */
+    BACKGROUND,
+    URGENT
+  }
+
+  private final ClaimedObject<?> object;
+  private final Checkpointer checkpointer;
+  private final HostContext<?> host;
+  private final TaskLimiter queue = new TaskLimiter(1);
+  private long requestedWakeUpMillis = ResidentObject.NO_WAKE_UP;
+
+  HeadUpdates(ClaimedObject<?> object, Checkpointer checkpointer, HostContext<?> host) {
+    this.object = object;
+    this.checkpointer = checkpointer;
+    this.host = host;
+  }
+
+  /**
+   * Queues a checkpoint. The result is false if the object stops first.
+   *
+   * @param firedMillis the time of a wake-up entry that is about to be deleted, or {@link
+   *     ResidentObject#NO_WAKE_UP}
+   */
+  void runCheckpoint(long firedMillis, Consumer<Boolean> callback) {
+    queueCheckpoint(firedMillis, false, callback);
+  }
+
+  /** Writes the head while the object still runs, even if nothing is new. */
+  void forceCheckpoint(Runnable onDone) {
+    queueCheckpoint(ResidentObject.NO_WAKE_UP, true, _ -> onDone.run());
+  }
+
+  private void queueCheckpoint(long firedMillis, boolean isForced, Consumer<Boolean> callback) {
+    if (!object.isRunning()) {
+      callback.accept(false);
+      return;
+    }
+    queue.submit(
+        onEnded -> {
+          Consumer<Boolean> finish =
+              isWritten -> {
+                onEnded.run();
+                callback.accept(isWritten);
+              };
+          if (checkpointer.isSnapshotDue()) {
+            object.captureSnapshot(
+                snapshot -> {
+                  Runnable release = object.getMemory().retainSnapshot(snapshot);
+                  writeCheckpoint(
+                      snapshot, firedMillis, isForced, finish.andThen(_ -> release.run()));
+                });
+          } else {
+            writeCheckpoint(Optional.empty(), firedMillis, isForced, finish);
+          }
+        });
+  }
+
+  /**
+   * Writes the last head of a stopped object. A replaced head ends the claim too: either the
+   * release was applied first, or the log is closed and its floor can no longer rise.
+   *
+   * @param last the state after the last logged record, or null if it is not in memory
+   * @param edits further records, which only this CAS makes durable; null for none
+   */
+  void writeRelease(
+      ReleaseKind kind, @Nullable StateSnapshot last, @Nullable Iterator<WriteRecord> edits) {
+    submitRelease(
+        last,
+        () ->
+            new Checkpointer.Request(
+                kind == ReleaseKind.BACKGROUND ? host.backgroundStore() : host.urgentStore(),
+                edits == null && checkpointer.isSnapshotDue() ? last : null,
+                host.config().history().inlineBytes(),
+                planWakeUp(ResidentObject.NO_WAKE_UP),
+                Head::withoutOwner,
+                edits));
+  }
+
+  /**
+   * Like {@link #writeRelease}, but the head names {@code target} in a new epoch (R19). Clients
+   * wait, so the uploads are left to the target.
+   */
+  void writeTransfer(IncarnationId target, @Nullable StateSnapshot last) {
+    submitRelease(
+        last,
+        () ->
+            new Checkpointer.Request(
+                host.urgentStore(),
+                null,
+                host.config().history().claimInlineBytes(),
+                planWakeUp(ResidentObject.NO_WAKE_UP),
+                head -> head.withNewEpoch(object.getId(), target, host.scheduler().getWallMillis()),
+                null));
+  }
+
+  private void submitRelease(
+      @Nullable StateSnapshot last, Supplier<Checkpointer.Request> createRequest) {
+    submitLastWrite(
+        () -> {
+          Checkpointer.Request request = createRequest.get();
+          checkpointer.writeCheckpoint(request, isWritten -> handleReleased(isWritten, last));
+        });
+  }
+
+  /**
+   * Another node may finish the deletion from the head alone, so that gets the last records first.
+   *
+   * @param last the state after the last logged record, or null if it is not in memory
+   */
+  void writeTombstone(@Nullable StateSnapshot last) {
+    submitLastWrite(
+        () -> {
+          if (checkpointer.getBufferedBytes() == 0
+              || !Tombstones.keepsAppliedWork(host, object.getHead())) {
+            replaceWithTombstone(last);
+            return;
+          }
+          checkpointer.writeCheckpoint(
+              new Checkpointer.Request(
+                  host.urgentStore(),
+                  null,
+                  host.config().history().claimInlineBytes(),
+                  planWakeUp(ResidentObject.NO_WAKE_UP),
+                  UnaryOperator.identity(),
+                  null),
+              isWritten -> {
+                if (isWritten) {
+                  replaceWithTombstone(last);
+                } else {
+                  handleFenced();
+                }
+              });
+        });
+  }
+
+  /** A wake-up entry precedes the tombstone, so that a crash cannot leave the history behind. */
+  private void replaceWithTombstone(@Nullable StateSnapshot last) {
+    Head head = object.getHead();
+    Tombstones.buildTombstone(
+        host,
+        object.getKey(),
+        head,
+        last,
+        tombstone ->
+            ObjectEraser.scheduleDeletion(
+                host,
+                object.getKey(),
+                head,
+                () -> checkpointer.writeTombstone(tombstone, this::handleDeleted)));
+  }
+
+  /** Queues a checkpoint and a purge. It reports nothing if the object stops first. */
+  void runPurge(long sequence, boolean erasesReplies, Consumer<HistoryResult<Head>> callback) {
+    runCheckpoint(ResidentObject.NO_WAKE_UP, _ -> {});
+    queue.submit(
+        onEnded -> {
+          if (!object.isRunning()) {
+            onEnded.run();
+            return;
+          }
+          writePurge(sequence, erasesReplies, onEnded, callback);
+        });
+  }
+
+  /**
+   * Purges the history of a stopped object, and releases it.
+   *
+   * @param isLastRequest whether the state requests no further purge, so that the release removes
+   *     the request
+   */
+  void purgeAndRelease(
+      long sequence,
+      boolean erasesReplies,
+      boolean isLastRequest,
+      int schemaVersion,
+      Consumer<HistoryResult<Head>> callback) {
+    Consumer<HistoryResult<Head>> release =
+        result -> {
+          callback.accept(result);
+          var batch =
+              new OperationBatch(
+                  Principal.SYSTEM.name(),
+                  List.of(new Operation.SystemDelete(LifecycleMarks.PURGE)));
+          var position = new Position(object.getEpoch(), object.getLastPosition().sequence() + 1);
+          writeRelease(
+              ReleaseKind.URGENT,
+              null,
+              isLastRequest && result instanceof HistoryResult.Success<Head>
+                  ? HostWrites.createRecords(
+                      position,
+                      host.scheduler().getWallMillis(),
+                      schemaVersion,
+                      List.of(batch).iterator())
+                  : null);
+        };
+    queue.submit(
+        onEnded -> {
+          if (!object.hasEnded()) {
+            writePurge(sequence, erasesReplies, onEnded, release);
+          }
+        });
+  }
+
+  private void writePurge(
+      long sequence,
+      boolean erasesReplies,
+      Runnable onEnded,
+      Consumer<HistoryResult<Head>> callback) {
+    checkpointer.writePurge(
+        sequence,
+        erasesReplies,
+        result -> {
+          if (result.equals(new HistoryResult.Success<>(false))) {
+            handleFenced();
+            onEnded.run();
+            return;
+          }
+          onEnded.run();
+          HistoryResult.<Boolean, Head>chain(
+                  callback, _ -> ObjectEraser.erasePurged(host, object, callback))
+              .accept(result);
+        });
+  }
+
+  private void submitLastWrite(Runnable write) {
+    queue.submit(
+        _ -> {
+          if (!object.hasEnded()) {
+            write.run();
+          }
+        });
+  }
+
+  private void handleDeleted(boolean isWritten) {
+    host.recordEvent("object_deleted");
+    ObjectEraser.eraseRemains(host, object.getKey(), _ -> {});
+    object.end(isWritten);
+  }
+
+  private void writeCheckpoint(
+      Optional<StateSnapshot> snapshot,
+      long firedMillis,
+      boolean isForced,
+      Consumer<Boolean> callback) {
+    if (!object.isRunning()) {
+      callback.accept(false);
+      return;
+    }
+    WakeUpPlan wakeUp = planWakeUp(firedMillis);
+    if (!isForced
+        && checkpointer.getBufferedBytes() == 0
+        && snapshot.isEmpty()
+        && !wakeUp.writesEntry()
+        && wakeUp.indexedMillis() == object.getClaim().indexedWakeUpMillis()) {
+      callback.accept(true);
+      return;
+    }
+    int inlineBytes = host.config().history().inlineBytes();
+    checkpointer.writeCheckpoint(
+        new Checkpointer.Request(
+            host.backgroundStore(),
+            snapshot.orElse(null),
+            inlineBytes,
+            wakeUp,
+            UnaryOperator.identity(),
+            null),
+        isWritten -> {
+          if (isWritten) {
+            host.recordEvent(snapshot.isPresent() ? "checkpoint_with_snapshot" : "checkpoint");
+          } else {
+            handleFenced();
+          }
+          callback.accept(isWritten);
+        });
+  }
+
+  /**
+   * Another node has the head, which ends the claim. Either this incarnation's log is closed and
+   * its floor can no longer rise, or the bucket lost the head and no head will hold these records
+   * (R18).
+   */
+  private void handleFenced() {
+    LOGGER.warn("another node has claimed object {}: epoch={}", object.getKey(), object.getEpoch());
+    host.recordEvent("checkpoint_fenced");
+    object.abortResident();
+    object.end(false);
+  }
+
+  /** Makes the release index a wake-up for work that the stopped resident does not know. */
+  void requestWakeUp(long timeMillis) {
+    requestedWakeUpMillis = timeMillis;
+  }
+
+  private WakeUpPlan planWakeUp(long firedMillis) {
+    return WakeUpPlan.create(
+        object.getClaim().indexedWakeUpMillis(),
+        firedMillis,
+        Math.min(requestedWakeUpMillis, object.getResident().getNextWakeUpMillis()));
+  }
+
+  private void handleReleased(boolean isWritten, @Nullable StateSnapshot last) {
+    host.recordEvent(isWritten ? "object_released" : "release_replaced");
+    if (last != null && !checkpointer.getStoredHead().head().manifest().index().isEmpty()) {
+      host.images().writeImage(object.getHistory(), last);
+    }
+    object.end(isWritten);
+  }
+}

@@ -1,0 +1,266 @@
+package dev.tenure.core.object.ownership;
+
+import dev.tenure.api.ObjectId;
+import dev.tenure.core.memory.MemoryBudget;
+import dev.tenure.core.memory.MemoryPurpose;
+import dev.tenure.core.memory.Reservation;
+import dev.tenure.core.storage.history.History;
+import dev.tenure.core.storage.history.HistoryPoint;
+import dev.tenure.core.storage.history.HistoryReader;
+import dev.tenure.core.storage.history.HistoryResult;
+import dev.tenure.core.storage.history.HistoryStore;
+import dev.tenure.core.storage.history.LoadLimit;
+import dev.tenure.core.storage.state.ObjectState;
+import dev.tenure.wire.HostError;
+import java.util.function.Consumer;
+import java.util.function.LongPredicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The memory of a state that is being built. A head gives only bounds of the size, so a build that
+ * outgrows its reservation is dropped, and starts again with a larger one.
+ *
+ * <p>Invariant: it waits only while it holds nothing, so loads cannot deadlock. Thread: the event
+ * loop.
+ */
+public final class LoadMemory {
+  private final HostContext<?> host;
+  private final MemoryBudget budget;
+  private final ObjectId objectId;
+  private final MemoryPurpose purpose;
+  private Reservation reservation;
+  private @Nullable Reservation smallLoadBuffers;
+  private @Nullable Takeover takeover;
+  private long exceededBytes;
+  private boolean exceedsCapacity;
+  private boolean isClosed;
+  private boolean failsOnUnreadableBlobs;
+
+  /** Builds a state with {@code store}, whose {@link LoadLimit} reserves as the state grows. */
+  interface Builder {
+    void buildState(HistoryStore store, Consumer<HistoryResult<ObjectState>> callback);
+  }
+
+  public LoadMemory(HostContext<?> host, ObjectId objectId, MemoryPurpose purpose) {
+    this.host = host;
+    this.budget = host.node().memory().getBudget();
+    this.objectId = objectId;
+    this.purpose = purpose;
+    this.reservation = new Reservation(budget, purpose);
+  }
+
+  /** Makes builds fail with {@code UNREADABLE} instead of retrying a blob without end. */
+  void failOnUnreadableBlobs() {
+    failsOnUnreadableBlobs = true;
+  }
+
+  /** After a build it covers exactly the state. */
+  public Reservation getReservation() {
+    return reservation;
+  }
+
+  /** Returns the size at which the last build was dropped, or 0. */
+  long getExceededBytes() {
+    return exceededBytes;
+  }
+
+  /** Whether the last build requested more than this node grants when it is empty. */
+  boolean exceedsCapacity() {
+    return exceedsCapacity;
+  }
+
+  /** Releases the memory, and ends a build that is in progress. */
+  void close() {
+    isClosed = true;
+    reservation.release();
+    if (smallLoadBuffers != null) {
+      smallLoadBuffers.release();
+    }
+    replaceTakeover(null);
+  }
+
+  /** Takes over the state that {@code source} has built. Neither may have a build in progress. */
+  void takeReservation(LoadMemory source) {
+    reservation.release();
+    reservation = source.reservation;
+    source.reservation = new Reservation(budget, purpose);
+  }
+
+  /** Keeps the memory of the tail that the build reads, and releases that of an earlier one. */
+  void replaceTakeover(@Nullable Takeover next) {
+    if (takeover != null) {
+      takeover.close();
+    }
+    takeover = next;
+    if (isClosed && next != null) {
+      next.close();
+    }
+  }
+
+  /** Returns what a build reserves beside a state of up to {@code maxBytes}. */
+  public static long getBufferBytes(MemoryBudget budget, long maxBytes) {
+    return Math.min(2 * maxBytes, getMaxBufferBytes(budget));
+  }
+
+  /** Builds a state that is expected to have from {@code minBytes} to {@code maxBytes}. */
+  void buildState(
+      long minBytes,
+      long maxBytes,
+      Builder builder,
+      Consumer<HistoryResult<ObjectState>> callback) {
+    long bufferBytes = getBufferBytes(budget, maxBytes);
+    if (reservation.getByteCount() > 0) {
+      rollForward(builder, callback);
+      return;
+    }
+    long requestedBytes =
+        Math.clamp(
+            budget.getAttainableBytes(purpose),
+            isLoadable(minBytes)
+                ? Math.min(minBytes + bufferBytes, budget.getMaxStateBytes())
+                : minBytes + bufferBytes,
+            Math.max(minBytes, maxBytes) + bufferBytes);
+    exceedsCapacity = requestedBytes > budget.getCapacityBytes(purpose);
+    Consumer<HistoryResult<ObjectState>> onResult =
+        result -> {
+          if (exceededBytes == 0 || isClosed) {
+            callback.accept(result);
+          } else {
+            host.recordEvent("load_exceeded_reservation");
+            long nextMaxBytes = Math.max(maxBytes, 2 * exceededBytes);
+            long nextMinBytes =
+                exceededBytes < budget.getMaxStateBytes() || isLoadable(exceededBytes)
+                    ? Math.min(exceededBytes + exceededBytes / 4, budget.getMaxStateBytes())
+                    : Math.max(exceededBytes, maxBytes);
+            buildState(nextMinBytes, nextMaxBytes, builder, callback);
+          }
+        };
+    Consumer<HostError> onRefused =
+        error ->
+            callback.accept(
+                new HistoryResult.Failure<>(HistoryResult.Cause.NO_MEMORY, error.message()));
+    if (purpose == MemoryPurpose.LOAD
+        && exceededBytes == 0
+        && bufferBytes > 0
+        && budget.isSmall(purpose, minBytes)
+        && !budget.canReserve(purpose, requestedBytes)) {
+      buildSmallState(bufferBytes, builder, onResult, onRefused);
+      return;
+    }
+    host.node()
+        .memory()
+        .reserve(
+            objectId,
+            purpose,
+            requestedBytes,
+            granted -> {
+              reservation = granted;
+              runBuilder(builder, heapBytes -> tryGrow(granted, heapBytes, bufferBytes), onResult);
+            },
+            onRefused);
+  }
+
+  /**
+   * Builds a state only while it stays small. Its history may be much larger, so the buffers are
+   * reserved apart from the states, whose share busy objects can hold for any time.
+   */
+  private void buildSmallState(
+      long bufferBytes,
+      Builder builder,
+      Consumer<HistoryResult<ObjectState>> callback,
+      Consumer<HostError> onRefused) {
+    host.node()
+        .memory()
+        .reserve(
+            objectId,
+            MemoryPurpose.SMALL_LOAD,
+            bufferBytes,
+            buffers -> {
+              smallLoadBuffers = buffers;
+              if (isClosed) {
+                buffers.release();
+              }
+              runBuilder(
+                  builder,
+                  heapBytes ->
+                      budget.isSmall(purpose, heapBytes) && reservation.tryGrowTo(heapBytes),
+                  result -> {
+                    buffers.release();
+                    callback.accept(result);
+                  });
+            },
+            onRefused);
+  }
+
+  private boolean isLoadable(long stateBytes) {
+    return purpose == MemoryPurpose.LOAD && stateBytes <= budget.getMaxLoadableBytes();
+  }
+
+  /**
+   * A load that holds {@link MemoryBudget#getMaxStateBytes} is the only large state of its node. It
+   * may exceed the share of states, so that every state that the node has admitted can be loaded.
+   */
+  private boolean tryGrow(Reservation granted, long stateBytes, long bufferBytes) {
+    if (isLoadable(stateBytes) && granted.getByteCount() >= budget.getMaxStateBytes()) {
+      granted.resizeTo(Math.max(granted.getByteCount(), stateBytes + bufferBytes));
+    }
+    return granted.tryGrowTo(stateBytes + bufferBytes);
+  }
+
+  /** It cannot wait while it holds the earlier state, so only a short tail is never refused. */
+  private void rollForward(Builder builder, Consumer<HistoryResult<ObjectState>> callback) {
+    long assuredBytes = reservation.getByteCount() + budget.getLimitBytes() / 512;
+    runBuilder(
+        builder,
+        heapBytes -> {
+          reservation.resizeTo(
+              Math.max(reservation.getByteCount(), Math.min(heapBytes, assuredBytes)));
+          return reservation.tryGrowTo(heapBytes);
+        },
+        result ->
+            callback.accept(
+                exceededBytes == 0
+                    ? result
+                    : new HistoryResult.Failure<>(
+                        HistoryResult.Cause.NO_MEMORY,
+                        budget.createRefusal(objectId, purpose, exceededBytes).message())));
+  }
+
+  void buildStateAt(
+      History history, HistoryPoint point, Consumer<HistoryResult<ObjectState>> callback) {
+    buildState(
+        0,
+        history.estimateRestoreBytes(),
+        (store, onState) -> new HistoryReader(store).readState(history, point, onState),
+        callback);
+  }
+
+  private void runBuilder(
+      Builder builder, LongPredicate tryReserve, Consumer<HistoryResult<ObjectState>> callback) {
+    exceededBytes = 0;
+    // A window ends with an input that exceeds it, and each input is held compressed too.
+    var limit =
+        new LoadLimit(
+            getMaxBufferBytes(budget) / 3,
+            heapBytes -> {
+              if (!isClosed && exceededBytes == 0 && !tryReserve.test(heapBytes)) {
+                exceededBytes = heapBytes;
+              }
+              return !isClosed && exceededBytes == 0;
+            },
+            failsOnUnreadableBlobs ? host::probeBucket : null);
+    builder.buildState(
+        host.urgentStore().withLoadLimit(limit),
+        result -> {
+          reservation.resizeTo(
+              !isClosed && result instanceof HistoryResult.Success<ObjectState>(ObjectState state)
+                  ? state.getHeapBytes()
+                  : 0);
+          callback.accept(result);
+        });
+  }
+
+  private static long getMaxBufferBytes(MemoryBudget budget) {
+    return Math.min(budget.getLoadBufferBytes(), 3 * LoadLimit.DEFAULT.windowBytes());
+  }
+}

@@ -1,0 +1,447 @@
+package dev.tenure.core.object.ownership;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.tenure.api.ObjectId;
+import dev.tenure.core.cluster.placement.Placement;
+import dev.tenure.core.memory.MemoryPurpose;
+import dev.tenure.core.model.Member;
+import dev.tenure.core.model.ObjectKey;
+import dev.tenure.core.port.Cancellable;
+import dev.tenure.core.port.ExpiringMap;
+import dev.tenure.core.port.SlicedVisit;
+import dev.tenure.core.storage.history.StoredHead;
+import dev.tenure.wire.ErrorCode;
+import dev.tenure.wire.HostError;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The {@link ObjectDirectory} of one incarnation. It queues the requests for an object that is
+ * activating or being released, and decides whether an unowned object is claimed here.
+ *
+ * <p>Thread: the event loop.
+ */
+public final class Locator<R extends ResidentObject> implements ObjectDirectory<R> {
+  private static final Logger LOGGER = LoggerFactory.getLogger(Locator.class);
+
+  /** For the node, like the lookups. */
+  private static final int MAX_WAITER_COUNT = 200_000;
+
+  private static final int MAX_LOOKUP_COUNT = 40_000;
+
+  /** From this hop on, a node claims what it can host, so that differing views cannot loop. */
+  private static final int FINAL_HOP = 2;
+
+  /** A request visits up to this many nodes in search of memory, and then waits for it. */
+  private static final int FINAL_MEMORY_HOP = 5;
+
+  public static final int MAX_HOP = 8;
+
+  /** Far above the 99th percentile of a GET, so that peers are asked only if the bucket fails. */
+  private static final long SEARCH_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(300);
+
+  private final Ownership<R> ownership;
+  private final HostContext<R> host;
+  private final Map<ObjectId, Lookup> lookups = new LinkedHashMap<>();
+
+  /** Recent answers that repeat: a damaged object's error, or the target of a handover. */
+  private final ExpiringMap<ObjectId, Location<R>> recentAnswers;
+
+  /** The types whose refusal was logged recently. */
+  private final ExpiringMap<String, Boolean> loggedSchemaRefusals;
+
+  private final OwnerSearch ownerSearch;
+  private final ActivationQueue queue;
+  private int waiterCount;
+
+  public Locator(Ownership<R> ownership) {
+    this.ownership = ownership;
+    this.host = ownership.getHost();
+    this.ownerSearch = new OwnerSearch(host);
+    this.queue =
+        new ActivationQueue(host.scheduler(), host.cluster().getLocalPeer().getShardCount());
+    this.loggedSchemaRefusals = new ExpiringMap<>(host.scheduler(), Duration.ofSeconds(10));
+    this.recentAnswers = new ExpiringMap<>(host.scheduler(), Duration.ofSeconds(1));
+  }
+
+  @Override
+  public @Nullable R findResident(ObjectId objectId) {
+    ClaimedObject<R> object = ownership.findObject(objectId);
+    return object != null && object.isRunning() && !ownership.isEnded()
+        ? object.getResident()
+        : null;
+  }
+
+  @Override
+  public void locate(ObjectId objectId, Hints hints, Consumer<Location<R>> callback) {
+    R resident = findResident(objectId);
+    if (resident != null) {
+      callback.accept(new Local<>(resident));
+      return;
+    }
+    Lookup lookup = lookups.get(objectId);
+    if (ownership.isEnded()) {
+      callback.accept(createFailure(ErrorCode.UNAVAILABLE, "the node has lost its lease"));
+    } else if (waiterCount >= host.node().getShardShare(MAX_WAITER_COUNT)
+        || (lookup == null && lookups.size() >= host.node().getShardShare(MAX_LOOKUP_COUNT))) {
+      host.recordEvent("activation_refused");
+      callback.accept(createFailure(ErrorCode.OVERLOADED, "too many requests wait for activation"));
+    } else if (lookup != null) {
+      lookup.addWaiter(hints, callback);
+    } else {
+      lookup = new Lookup(objectId);
+      lookup.addWaiter(hints, callback);
+      lookup.start(null);
+    }
+  }
+
+  @Override
+  public void expedite(ObjectId objectId) {
+    Lookup lookup = lookups.get(objectId);
+    if (lookup != null) {
+      lookup.ticket.markUrgent();
+    }
+  }
+
+  /**
+   * Activates an object that its previous owner has just transferred to this node. Its clients
+   * often arrive first, and their search for the owner is then replaced, which saves its reads.
+   */
+  public void adopt(ObjectId objectId, @Nullable StoredHead head) {
+    Lookup lookup = lookups.get(objectId);
+    if (ownership.findObject(objectId) != null || (lookup != null && !lookup.tryCancelSearch())) {
+      return;
+    }
+    if (lookup == null) {
+      lookup = new Lookup(objectId);
+    }
+    recentAnswers.remove(objectId);
+    lookup.hints = new Hints(FINAL_HOP, List.of(), false);
+    lookup.releaseResources();
+    lookup.ticket.markUrgent();
+    lookup.start(head);
+  }
+
+  /**
+   * Sends requests to {@code target} while it activates the object, instead of claiming it back.
+   */
+  public void redirect(ObjectId objectId, Member target) {
+    recentAnswers.put(objectId, new Remote<>(target, false));
+  }
+
+  public boolean hasClaimsInProgress() {
+    return lookups.keySet().stream().anyMatch(this::isClaiming);
+  }
+
+  private boolean isClaiming(ObjectId objectId) {
+    Lookup lookup = lookups.get(objectId);
+    return lookup != null && lookup.activation != null && lookup.activation.isClaiming();
+  }
+
+  /** Whether this incarnation may start the object without reading its head again. */
+  public boolean isAcquiring(ObjectId objectId) {
+    return isClaiming(objectId) || ownership.expectsTransfer(objectId);
+  }
+
+  public int getLookupCount() {
+    return lookups.size();
+  }
+
+  public void failLookups() {
+    SlicedVisit.forEach(
+        host.scheduler(),
+        new ArrayList<>(lookups.values()),
+        lookup ->
+            lookup.complete(createFailure(ErrorCode.UNAVAILABLE, "the node has lost its lease")));
+  }
+
+  public static <R> Failed<R> createFailure(ErrorCode code, String message) {
+    return new Failed<>(HostError.of(code, message));
+  }
+
+  private final class Waiter {
+    final Hints hints;
+    final Consumer<Location<R>> callback;
+    Cancellable timeout = Cancellable.NONE;
+
+    Waiter(Hints hints, Consumer<Location<R>> callback) {
+      this.hints = hints;
+      this.callback = callback;
+    }
+  }
+
+  /** The requests for one object that is not running here, and the work that answers them. */
+  private final class Lookup implements Activation.Placer<R> {
+    private final ObjectId id;
+    private final ObjectKey key;
+    private final Set<Waiter> waiters = new LinkedHashSet<>();
+    private final ActivationQueue.Ticket ticket = queue.createTicket();
+    private final long startNanos = host.scheduler().getMonotonicNanos();
+    private Hints hints = Hints.NONE;
+    private boolean hasNewSocket;
+    private LoadMemory memory;
+    private @Nullable Activation<R> activation;
+    private Cancellable searchTimer = Cancellable.NONE;
+
+    Lookup(ObjectId id) {
+      this.id = id;
+      this.key = ObjectKey.of(id);
+      this.memory = new LoadMemory(host, id, MemoryPurpose.LOAD);
+      lookups.put(id, this);
+    }
+
+    void addWaiter(Hints waiterHints, Consumer<Location<R>> callback) {
+      if (waiterHints.hopCount() >= hints.hopCount()) {
+        hints = waiterHints;
+      }
+      hasNewSocket |= waiterHints.isNewSocket();
+      var waiter = new Waiter(waiterHints, callback);
+      waiters.add(waiter);
+      waiterCount++;
+      waiter.timeout =
+          host.scheduler().schedule(host.config().locateTimeout().toNanos(), () -> expire(waiter));
+      if (waiterHints.isUrgent()) {
+        ticket.markUrgent();
+      }
+    }
+
+    void start(@Nullable StoredHead knownHead) {
+      if (ownership.isEnded()) {
+        return;
+      }
+      ClaimedObject<R> stopping = ownership.findObject(id);
+      if (stopping != null) {
+        stopping.awaitEnding(_ -> start(null));
+        return;
+      }
+      Location<R> answer = findAnswerWithoutHead();
+      if (answer != null) {
+        complete(answer);
+        return;
+      }
+      activation =
+          new Activation<>(ownership, id, key, this, memory, ticket, this::handleActivation);
+      scheduleSearch();
+      activation.start(knownHead);
+    }
+
+    @Override
+    public void restartActivation() {
+      searchTimer.cancel();
+      releaseResources();
+      start(null);
+    }
+
+    /** Gives up the memory and the step of a cancelled activation. */
+    void releaseResources() {
+      memory.close();
+      memory = new LoadMemory(host, id, MemoryPurpose.LOAD);
+      ticket.leaveStep();
+    }
+
+    boolean tryCancelSearch() {
+      if (activation == null || !activation.tryCancel()) {
+        return false;
+      }
+      host.recordEvent("search_replaced_by_handover");
+      searchTimer.cancel();
+      return true;
+    }
+
+    private void scheduleSearch() {
+      searchTimer =
+          host.scheduler()
+              .schedule(
+                  SEARCH_DELAY_NANOS,
+                  () -> {
+                    if (!waiters.isEmpty() && requireNonNull(activation).isSearching()) {
+                      ownerSearch.findOwner(id, owner -> answerWaiters(new Remote<>(owner, true)));
+                    }
+                    scheduleSearch();
+                  });
+    }
+
+    private @Nullable Location<R> findAnswerWithoutHead() {
+      Location<R> recent = recentAnswers.get(id);
+      if (recent instanceof Remote<R>(Member target, boolean _)) {
+        // A request that comes back has been to the target already.
+        boolean isUseful = hints.hopCount() <= FINAL_HOP && !isUnreachable(target);
+        return isUseful ? recent : null;
+      }
+      if (recent != null || hints.hopCount() > 0) {
+        return recent;
+      }
+      return selectPlacement(0, 0, false)
+          .filter(location -> location instanceof Remote<R>)
+          .orElse(null);
+    }
+
+    @Override
+    public boolean hasWaiters() {
+      return !waiters.isEmpty();
+    }
+
+    @Override
+    public boolean mayCreate() {
+      return waiters.stream().anyMatch(waiter -> waiter.hints.mayCreate());
+    }
+
+    @Override
+    public Optional<Location<R>> selectPlacement(
+        int schemaVersion, long restoreBytes, boolean isPrefetched) {
+      int localVersion = host.factory().getSchemaVersions().getOrDefault(id.type(), -1);
+      boolean canHost = localVersion >= schemaVersion && ownership.isAccepting();
+      if (canHost
+          && !isPrefetched
+          && !(ownership.canAccept(restoreBytes) && ownership.hasBudgetFor(restoreBytes))) {
+        return selectByMemory(schemaVersion, restoreBytes);
+      }
+      if (canHost && (isPrefetched || hints.hopCount() >= FINAL_HOP)) {
+        return Optional.empty();
+      }
+      Placement placement = host.placement();
+      if (canHost && hasNewSocket && !placement.isLocallySaturated()) {
+        return Optional.empty();
+      }
+      Member target =
+          placement.chooseTarget(
+              key,
+              id.type(),
+              schemaVersion,
+              member -> placement.isOnLocalDisk(member) ? !canHost : isUnreachable(member));
+      if (canHost && (target == null || placement.isOnLocalDisk(target))) {
+        return Optional.empty();
+      }
+      if (target != null && hints.hopCount() < MAX_HOP) {
+        return Optional.of(new Remote<>(target, false));
+      }
+      return Optional.of(explainRefusal(localVersion, schemaVersion));
+    }
+
+    /** Every node on the way starts to evict, so a retry finds room wherever objects are idle. */
+    private Optional<Location<R>> selectByMemory(int schemaVersion, long restoreBytes) {
+      ownership.requestMemory(restoreBytes);
+      Optional<Location<R>> next = findNextNode(schemaVersion);
+      if (next.isPresent()) {
+        return next;
+      } else if (ownership.canAccept(restoreBytes)) {
+        return Optional.empty();
+      }
+      host.recordEvent("activation_refused");
+      return Optional.of(
+          new Failed<>(
+              host.node()
+                  .memory()
+                  .getBudget()
+                  .createRefusal(
+                      "no node has the memory to activate %s: it needs up to %d bytes, and this node uses %d of its limit of %d"
+                          .formatted(
+                              id,
+                              restoreBytes,
+                              ownership.getMemoryBytes(),
+                              host.config().memoryLimitBytes()))));
+    }
+
+    /** Returns the node that a request in search of memory visits next, unless this is the last. */
+    private Optional<Location<R>> findNextNode(int schemaVersion) {
+      Member next =
+          host.placement().chooseSuccessor(key, id.type(), schemaVersion, this::isUnreachable);
+      // Before FINAL_HOP, a node that has room may have passed the request on.
+      int lastHop = FINAL_HOP + host.cluster().getMembers().size() - 1;
+      return next != null && hints.hopCount() < Math.min(FINAL_MEMORY_HOP, lastHop)
+          ? Optional.of(new Remote<>(next, false))
+          : Optional.empty();
+    }
+
+    private Failed<R> explainRefusal(int localVersion, int schemaVersion) {
+      if (localVersion < 0) {
+        return createFailure(ErrorCode.UNKNOWN_TYPE, "no node serves type " + id.type());
+      }
+      if (localVersion < schemaVersion) {
+        reportSchemaRefusal(localVersion, schemaVersion);
+        return createFailure(
+            ErrorCode.UNAVAILABLE,
+            "object %s has schema version %d, and no node runs code that is as new; this one has %d"
+                .formatted(id, schemaVersion, localVersion));
+      }
+      return createFailure(ErrorCode.UNAVAILABLE, "no reachable node accepts objects");
+    }
+
+    private void reportSchemaRefusal(int localVersion, int schemaVersion) {
+      host.recordEvent("schema_refused");
+      if (loggedSchemaRefusals.get(id.type()) == null) {
+        loggedSchemaRefusals.put(id.type(), true);
+        LOGGER.error(
+            "an object is refused, because no node runs its schema version: object={},"
+                + " schemaVersion={}, localVersion={}",
+            id,
+            schemaVersion,
+            localVersion);
+      }
+    }
+
+    private boolean isUnreachable(Member member) {
+      return hints.unreachable().contains(member.incarnation());
+    }
+
+    private void handleActivation(Location<R> location) {
+      if (location instanceof Local<R>(R resident)) {
+        host.factory()
+            .recordActivation(resident, host.scheduler().getMonotonicNanos() - startNanos);
+      }
+      if (location instanceof Failed<R>(HostError error) && error.hasCode(ErrorCode.CORRUPT_DATA)) {
+        recentAnswers.put(id, location);
+      }
+      // A state can be larger than its head shows. This node now knows, and passes requests on.
+      boolean hasOutgrownNode =
+          (memory.getExceededBytes() > 0 || memory.exceedsCapacity())
+              && location instanceof Failed<R>(HostError error)
+              && error.hasCode(ErrorCode.OVERLOADED);
+      complete(hasOutgrownNode ? findNextNode(0).orElse(location) : location);
+    }
+
+    void complete(Location<R> location) {
+      lookups.remove(id, this);
+      ticket.leaveStep();
+      memory.close();
+      searchTimer.cancel();
+      answerWaiters(location);
+    }
+
+    private void answerWaiters(Location<R> location) {
+      List<Waiter> answered = List.copyOf(waiters);
+      waiters.clear();
+      waiterCount -= answered.size();
+      for (Waiter waiter : answered) {
+        waiter.timeout.cancel();
+        if (location instanceof Local<R>) {
+          // An earlier waiter may have stopped the object already.
+          locate(id, waiter.hints, waiter.callback);
+        } else {
+          waiter.callback.accept(location);
+        }
+      }
+    }
+
+    private void expire(Waiter waiter) {
+      waiters.remove(waiter);
+      waiterCount--;
+      waiter.callback.accept(
+          createFailure(
+              ErrorCode.UNAVAILABLE,
+              "object " + id + " waits for the bucket or for the recovery of its last owner"));
+    }
+  }
+}

@@ -1,0 +1,140 @@
+package dev.tenure.core.object.ownership;
+
+import dev.tenure.core.memory.MemoryAccount;
+import dev.tenure.core.memory.MemoryPurpose;
+import dev.tenure.core.memory.Reservation;
+import dev.tenure.core.storage.state.StateSnapshot;
+import java.util.Optional;
+
+/**
+ * Keeps the budget informed of what one claimed object holds.
+ *
+ * <p>Thread: the event loop.
+ */
+final class ObjectMemory {
+  private static final long FIXED_BYTES = 4096;
+
+  /** What a write makes a snapshot retain beside the old values: the pages that it copies. */
+  private static final long COPIED_PAGE_BYTES = 4096;
+
+  /** The sums over the objects of one shard. */
+  static final class Totals {
+    private long byteCount;
+    private int stateCount;
+
+    long getByteCount() {
+      return byteCount;
+    }
+
+    /** Returns the number of objects that do not hibernate. */
+    int getStateCount() {
+      return stateCount;
+    }
+  }
+
+  private final MemoryAccount account;
+  private final Totals totals;
+  private long stateBytes;
+  private long otherBytes = FIXED_BYTES;
+  private long recordBytes;
+  private long countedBytes;
+  private long supersededBytes;
+  private long snapshotBytes;
+  private long supersededBytesAtSnapshot;
+  private boolean hasState;
+  private boolean isReleased;
+
+  ObjectMemory(MemoryAccount account, Totals totals) {
+    this.totals = totals;
+    this.account = account;
+  }
+
+  /** Takes over the reservation of a state that has been loaded. */
+  void adoptState(Reservation reservation) {
+    stateBytes = reservation.transferTo(MemoryPurpose.STATE);
+    countedBytes += stateBytes;
+    totals.byteCount += stateBytes;
+    setHasState(!isReleased);
+    updateBudget();
+  }
+
+  void handleWrite(long newStateBytes, int operationCount, long writtenBytes) {
+    supersededBytes +=
+        Math.max(0, stateBytes + writtenBytes - newStateBytes) + operationCount * COPIED_PAGE_BYTES;
+    stateBytes = newStateBytes;
+    setRecordBytes(recordBytes + writtenBytes);
+    // What a state loses may be retained by a snapshot, which the next measurement counts.
+    if (getByteCount() > countedBytes) {
+      updateBudgetIfFar();
+    }
+  }
+
+  /** Counts what {@code snapshot} does not share with the state, until the result is run. */
+  Runnable retainSnapshot(Optional<StateSnapshot> snapshot) {
+    long heapBytes = snapshot.map(StateSnapshot::getHeapBytes).orElse(0L);
+    if (snapshotBytes == 0) {
+      supersededBytesAtSnapshot = supersededBytes;
+    }
+    snapshotBytes += heapBytes;
+    return () -> snapshotBytes -= heapBytes;
+  }
+
+  void dropState() {
+    supersededBytes += stateBytes;
+    stateBytes = 0;
+    setHasState(false);
+    updateBudget();
+  }
+
+  /** Sets the size of the records that wait for a checkpoint. */
+  void setRecordBytes(long byteCount) {
+    if (!isReleased) {
+      account.addBytes(MemoryPurpose.LOG, byteCount - recordBytes);
+      recordBytes = byteCount;
+    }
+  }
+
+  void setOtherBytes(long byteCount) {
+    otherBytes =
+        FIXED_BYTES
+            + byteCount
+            + Math.min(snapshotBytes, supersededBytes - supersededBytesAtSnapshot);
+    updateBudgetIfFar();
+  }
+
+  long getByteCount() {
+    return isReleased ? 0 : stateBytes + otherBytes;
+  }
+
+  long getSupersededBytes() {
+    return supersededBytes;
+  }
+
+  void release() {
+    setRecordBytes(0);
+    isReleased = true;
+    setHasState(false);
+    updateBudget();
+  }
+
+  private void setHasState(boolean newHasState) {
+    totals.stateCount += Boolean.compare(newHasState, hasState);
+    hasState = newHasState;
+  }
+
+  /** The budget takes a lock, so it learns only of changes that add up to a 16th, or are large. */
+  private void updateBudgetIfFar() {
+    if (Math.abs(getByteCount() - countedBytes)
+        > Math.min(countedBytes / 16, account.getBudget().getSmallBytes())) {
+      updateBudget();
+    }
+  }
+
+  private void updateBudget() {
+    if (getByteCount() != countedBytes) {
+      account.getBudget().addBytes(MemoryPurpose.STATE, getByteCount() - countedBytes);
+      totals.byteCount += getByteCount() - countedBytes;
+      countedBytes = getByteCount();
+    }
+  }
+}

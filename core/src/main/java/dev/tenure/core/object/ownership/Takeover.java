@@ -1,0 +1,227 @@
+package dev.tenure.core.object.ownership;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.tenure.api.Position;
+import dev.tenure.core.log.TailPage;
+import dev.tenure.core.memory.MemoryAccount;
+import dev.tenure.core.memory.MemoryPurpose;
+import dev.tenure.core.memory.Reservation;
+import dev.tenure.core.model.ObjectKey;
+import dev.tenure.core.model.Pending;
+import dev.tenure.core.model.Verdict;
+import dev.tenure.core.storage.history.Head;
+import dev.tenure.core.storage.history.History;
+import dev.tenure.core.storage.history.HistoryResult;
+import dev.tenure.core.storage.history.HistoryStore;
+import dev.tenure.core.storage.history.Manifest;
+import dev.tenure.core.storage.history.ManifestWriter;
+import dev.tenure.core.storage.history.RecordRun;
+import dev.tenure.core.storage.history.StoredHead;
+import dev.tenure.core.storage.history.Tail;
+import dev.tenure.core.storage.state.WriteRecord;
+import dev.tenure.wire.ByteReader;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+
+/**
+ * The steps that a claim and a drain share when a head names a closed incarnation (R12). The tail
+ * may be larger than this node's memory, so it is fetched in pages, and what exceeds a window is
+ * uploaded as chunks. They become part of the history with the one CAS that follows.
+ *
+ * <p>Invariant: a page is reserved before it is requested, unless it is the first, which is small.
+ * A takeover waits for memory only while it holds none. Thread: the event loop.
+ */
+public final class Takeover {
+  private static final int MAX_WINDOW_BYTES = 16 << 20;
+
+  /** A page is held as a peer's frame, as records and as runs. */
+  private static final int COPY_COUNT = 3;
+
+  private final HostContext<?> host;
+  private final HistoryStore store;
+  private final ObjectKey objectKey;
+  private final Head storedHead;
+  private final MemoryAccount memory;
+  private final long windowBytes;
+  private Reservation reservation;
+
+  /** The stored manifest with the part of the tail that is uploaded. */
+  private Manifest manifest;
+
+  /** The records after {@link #manifest}: encoded while more follow, and then as runs. */
+  private List<byte[]> encodedRecords = new ArrayList<>();
+
+  private List<RecordRun> runs = List.of();
+  private Position lastPosition;
+  private int schemaVersion;
+  private boolean needsWakeUp;
+  private boolean hasGap;
+  private boolean isClosed;
+
+  public Takeover(HostContext<?> host, HistoryStore store, ObjectKey objectKey, Head head) {
+    this.host = host;
+    this.store = store;
+    this.objectKey = objectKey;
+    storedHead = head;
+    memory = host.node().memory();
+    windowBytes = Math.min(MAX_WINDOW_BYTES, memory.getBudget().getLimitBytes() / 64);
+    reservation = new Reservation(memory.getBudget(), MemoryPurpose.TAIL);
+    manifest = head.manifest();
+    lastPosition = head.getTailStart();
+    schemaVersion = head.schemaVersion();
+  }
+
+  /**
+   * Fetches the tail, and passes on the history that includes it. It fails if the head is stale,
+   * because the owner checkpointed and raised its floor after the head was read. A current head
+   * that ends before the floor was rolled back, and gets no tail: the drain salvages that (R18).
+   */
+  public void fetchTail(Consumer<HistoryResult<History>> callback) {
+    requestPage(memory.getBudget().getSmallBytes(), callback);
+  }
+
+  /** Returns the highest schema version of the head and the tail. */
+  int getSchemaVersion() {
+    return schemaVersion;
+  }
+
+  /** Releases the memory. A fetch in progress ends without a result. */
+  public void close() {
+    isClosed = true;
+    reservation.release();
+  }
+
+  private void requestPage(long maxBytes, Consumer<HistoryResult<History>> callback) {
+    host.cluster()
+        .fetchTail(
+            requireNonNull(storedHead.owner()),
+            objectKey,
+            lastPosition,
+            maxBytes,
+            page -> handlePage(page, callback));
+  }
+
+  private void handlePage(TailPage page, Consumer<HistoryResult<History>> callback) {
+    if (isClosed || !startsAfterGap(page)) {
+      addPage(page, callback);
+      return;
+    }
+    store.readHead(
+        objectKey,
+        result -> {
+          hasGap =
+              result instanceof HistoryResult.Success<StoredHead>(StoredHead current)
+                  && current.head().revision() == storedHead.revision();
+          addPage(hasGap ? TailPage.END : page, callback);
+        });
+  }
+
+  private boolean startsAfterGap(TailPage page) {
+    return lastPosition.equals(storedHead.getTailStart())
+        && !page.records().isEmpty()
+        && WriteRecord.peekPosition(page.records().getFirst()).sequence()
+            > lastPosition.sequence() + 1;
+  }
+
+  private void addPage(TailPage page, Consumer<HistoryResult<History>> callback) {
+    if (isClosed) {
+      return;
+    }
+    encodedRecords.addAll(page.records());
+    long heldBytes = TailPage.sumLengths(encodedRecords);
+    if (page.isLast()) {
+      reservation.resizeTo(Math.min(reservation.getByteCount(), COPY_COUNT * heldBytes));
+      decodeRecords(
+          callback,
+          () ->
+              callback.accept(new HistoryResult.Success<>(new History(objectKey, manifest, runs))));
+      return;
+    }
+    if (!page.records().isEmpty()) {
+      lastPosition = new ByteReader(page.records().getLast()).readPosition();
+    }
+    if (reservation.getByteCount() == 0 || heldBytes == 0) {
+      reserveWindow(page.nextRecordBytes(), callback);
+    } else if (heldBytes + page.nextRecordBytes() <= windowBytes) {
+      requestPage(windowBytes - heldBytes, callback);
+    } else {
+      decodeRecords(
+          callback, () -> uploadRuns(() -> reserveWindow(page.nextRecordBytes(), callback)));
+    }
+  }
+
+  private void reserveWindow(int nextRecordBytes, Consumer<HistoryResult<History>> callback) {
+    long pageBytes = Math.max(windowBytes, nextRecordBytes);
+    reservation.release();
+    memory.reserveEventually(
+        MemoryPurpose.TAIL,
+        COPY_COUNT * pageBytes,
+        granted -> {
+          reservation = granted;
+          if (isClosed) {
+            granted.release();
+          } else {
+            requestPage(pageBytes, callback);
+          }
+        });
+  }
+
+  private void decodeRecords(Consumer<HistoryResult<History>> onFailure, Runnable onDecoded) {
+    Head head = storedHead.advance(manifest, 0);
+    List<byte[]> records = encodedRecords;
+    encodedRecords = new ArrayList<>();
+    int chunkBytes = host.config().history().chunkBytes();
+    store.compute(
+        () -> Tail.decode(head, records, chunkBytes),
+        HistoryResult.<Tail, History>chain(
+            onFailure,
+            tail -> {
+              runs = tail.runs();
+              schemaVersion = Math.max(schemaVersion, tail.schemaVersion());
+              needsWakeUp |= tail.needsWakeUp();
+              onDecoded.run();
+            }));
+  }
+
+  private void uploadRuns(Runnable onUploaded) {
+    host.recordEvent("tail_window_uploaded");
+    appendRuns(
+        0,
+        extended -> {
+          manifest = extended;
+          runs = List.of();
+          onUploaded.run();
+        });
+  }
+
+  private void appendRuns(int inlineBytes, Consumer<Manifest> callback) {
+    new ManifestWriter(store, host.config().history(), objectKey, storedHead.revision(), manifest)
+        .append(runs, null, inlineBytes, callback);
+  }
+
+  /** Uploads what the next head needs, and returns that head: with the tail and with no owner. */
+  public void prepareHead(Verdict verdict, int inlineBytes, Consumer<Head> callback) {
+    long nowMillis = host.scheduler().getWallMillis();
+    var nextHead = new Pending<Head>();
+    // A loss entry would explain the records after the gap, and the drain would delete them.
+    Verdict recorded = hasGap ? Verdict.COMPLETE : verdict;
+    appendRuns(
+        inlineBytes,
+        extended ->
+            nextHead.complete(
+                storedHead
+                    .advance(extended, schemaVersion)
+                    .withoutClosedOwner(recorded, nowMillis)));
+    if (recorded == Verdict.POSSIBLE_LOSS) {
+      host.recordEvent("loss_entry_prepared");
+    }
+    if (needsWakeUp) {
+      host.factory()
+          .writeWakeUp(requireNonNull(storedHead.id()), nowMillis, () -> nextHead.await(callback));
+    } else {
+      nextHead.await(callback);
+    }
+  }
+}

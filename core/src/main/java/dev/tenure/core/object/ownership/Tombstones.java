@@ -1,0 +1,106 @@
+package dev.tenure.core.object.ownership;
+
+import dev.tenure.core.bucket.Json;
+import dev.tenure.core.cluster.ClusterIdentity;
+import dev.tenure.core.memory.MemoryAccount;
+import dev.tenure.core.memory.MemoryPurpose;
+import dev.tenure.core.model.ObjectKey;
+import dev.tenure.core.object.model.SystemKeys;
+import dev.tenure.core.storage.history.AppliedWorkReader;
+import dev.tenure.core.storage.history.Head;
+import dev.tenure.core.storage.history.History;
+import dev.tenure.core.storage.state.AppliedWork;
+import dev.tenure.core.storage.state.AppliedWorkBuilder;
+import dev.tenure.core.storage.state.StateSnapshot;
+import dev.tenure.wire.FormatVersion;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** Builds tombstones, which keep what their object has applied (R16). Thread: the event loop. */
+public final class Tombstones {
+  private Tombstones() {}
+
+  /** A head that has applied work shows that the format is enabled, before this node knows it. */
+  static boolean keepsAppliedWork(HostContext<?> host, Head head) {
+    return Math.max(host.node().enabledFormat().getVersion(), head.getFormatVersion())
+        >= FormatVersion.APPLIED_WORK;
+  }
+
+  /**
+   * Builds the tombstone that replaces {@code head}.
+   *
+   * @param last the state at the end of {@code head}, or null to read the history
+   */
+  public static void buildTombstone(
+      HostContext<?> host,
+      ObjectKey objectKey,
+      Head head,
+      @Nullable StateSnapshot last,
+      Consumer<Head> callback) {
+    if (keepsAppliedWork(host, head)) {
+      buildWithAppliedWork(host, objectKey, head, last, callback);
+      return;
+    }
+    // A backup relies on the format from its enabling on, which precedes this node's next poll.
+    host.node()
+        .objectBucket()
+        .get(
+            ClusterIdentity.KEY,
+            found -> {
+              int version =
+                  found.map(stored -> Json.findFormatVersion(stored.body()).orElse(0)).orElse(0);
+              if (version >= FormatVersion.APPLIED_WORK) {
+                buildWithAppliedWork(host, objectKey, head, last, callback);
+              } else {
+                callback.accept(head.createTombstone());
+              }
+            });
+  }
+
+  private static void buildWithAppliedWork(
+      HostContext<?> host,
+      ObjectKey objectKey,
+      Head head,
+      @Nullable StateSnapshot last,
+      Consumer<Head> callback) {
+    long nowMillis = host.scheduler().getWallMillis();
+    Supplier<AppliedWorkBuilder> createBuilder =
+        () -> SystemKeys.createAppliedWorkBuilder(head.claim().appliedWork(), nowMillis);
+    Consumer<Supplier<AppliedWorkBuilder>> finish =
+        builder -> mergeAppliedWork(host, head, builder, callback);
+    if (last != null) {
+      finish.accept(() -> createBuilder.get().addState(last));
+      return;
+    }
+    var history = new History(objectKey, head.manifest());
+    host.scheduler()
+        .runUrgently(
+            createBuilder,
+            builder ->
+                new AppliedWorkReader(host.urgentStore(), history, builder)
+                    .readHistory(() -> finish.accept(() -> builder)));
+  }
+
+  /** The reservation keeps large merges from running together. */
+  private static void mergeAppliedWork(
+      HostContext<?> host,
+      Head head,
+      Supplier<AppliedWorkBuilder> builder,
+      Consumer<Head> callback) {
+    MemoryAccount memory = host.node().memory();
+    memory.reserveEventually(
+        MemoryPurpose.HISTORY,
+        Math.min(
+            head.claim().appliedWork().getHeapBytes(),
+            memory.getBudget().getLimitBytes() / AppliedWork.BUDGET_DIVISOR),
+        reservation ->
+            host.scheduler()
+                .runUrgently(
+                    () -> head.createTombstone().withAppliedWork(builder.get().build()),
+                    tombstone -> {
+                      reservation.release();
+                      callback.accept(tombstone);
+                    }));
+  }
+}
