@@ -1,0 +1,120 @@
+package dev.tenure.core.storage.history;
+
+import static dev.tenure.core.storage.history.HistoryResult.chain;
+
+import dev.tenure.core.bucket.ConditionalWriter;
+import dev.tenure.core.model.ObjectKey;
+import dev.tenure.core.model.Pending;
+import dev.tenure.core.port.Bucket;
+import dev.tenure.core.storage.history.HeadStatus.Damaged;
+import dev.tenure.core.storage.history.HeadStatus.Intact;
+import dev.tenure.core.storage.history.HistoryResult.Success;
+import dev.tenure.wire.MalformedDataException;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Decides whether the bucket has lost, rolled back or corrupted an object's head (R18).
+ *
+ * <p>Invariant: a head is damaged only by a read that started after the evidence was read. Evidence
+ * is stored after its head, so no concurrent writer causes that result. Blobs that precede a first
+ * head have base revision 0, and are no evidence.
+ *
+ * <p>Thread: the event loop.
+ */
+public record HeadCheck(HistoryStore store, ObjectKey objectKey) {
+  private record HeadRead(StoredHead stored, @Nullable String decodingError) {}
+
+  /**
+   * Fails only for a head with a valid checksum that it cannot decode, as one of a newer format.
+   */
+  public void classifyHead(Consumer<HistoryResult<HeadStatus>> callback) {
+    classifyHead(() -> {}, callback);
+  }
+
+  /**
+   * Like {@link #classifyHead(Consumer)}.
+   *
+   * @param onListing runs when the check starts to list the blobs of a name that is probably new
+   */
+  public void classifyHead(Runnable onListing, Consumer<HistoryResult<HeadStatus>> callback) {
+    var firstRead = new Pending<HistoryResult<HeadRead>>();
+    readHead(firstRead::complete);
+    HeadWitness.read(
+        store,
+        objectKey,
+        witness ->
+            firstRead.await(
+                chain(
+                    callback,
+                    read -> {
+                      if (read.stored().etag() == null && !witness.isAheadOf(Head.ABSENT)) {
+                        onListing.run();
+                        store.findLastBlobRevision(
+                            objectKey,
+                            revision -> confirmStatus(read, witness, revision, callback));
+                      } else {
+                        confirmStatus(read, witness, 0, callback);
+                      }
+                    })));
+  }
+
+  private void confirmStatus(
+      HeadRead firstRead,
+      HeadWitness witness,
+      long blobRevision,
+      Consumer<HistoryResult<HeadStatus>> callback) {
+    HeadStatus status = getStatus(firstRead, witness, blobRevision);
+    if (status instanceof Intact) {
+      callback.accept(new Success<>(status));
+    } else {
+      readHead(
+          chain(
+              callback,
+              read -> callback.accept(new Success<>(getStatus(read, witness, blobRevision)))));
+    }
+  }
+
+  private HeadStatus getStatus(HeadRead read, HeadWitness witness, long blobRevision) {
+    StoredHead stored = read.stored();
+    if (read.decodingError() != null) {
+      return new Damaged(stored, witness, read.decodingError());
+    }
+    boolean isAbsent = stored.etag() == null;
+    boolean isBehindWitness = witness.isAheadOf(stored.head());
+    if (!isBehindWitness && !(isAbsent && blobRevision > 0)) {
+      return new Intact(stored, witness);
+    }
+    return new Damaged(
+        stored,
+        witness,
+        (isAbsent ? "%s is missing, but %s exists" : "%s is older than %s")
+            .formatted(
+                HistoryKeys.getHeadKey(objectKey),
+                isBehindWitness
+                    ? HeadWitness.PREFIX + objectKey
+                    : HistoryKeys.getBlobPrefix(objectKey)));
+  }
+
+  private void readHead(Consumer<HistoryResult<HeadRead>> callback) {
+    store
+        .getBucket()
+        .get(
+            HistoryKeys.getHeadKey(objectKey),
+            found ->
+                found.ifPresentOrElse(
+                    stored -> store.compute(() -> decodeHead(stored), callback),
+                    () -> callback.accept(new Success<>(new HeadRead(StoredHead.ABSENT, null)))));
+  }
+
+  private HeadRead decodeHead(Bucket.Found found) {
+    try {
+      return new HeadRead(new StoredHead(Head.decode(objectKey, found.body()), found.etag()), null);
+    } catch (MalformedDataException e) {
+      if (ConditionalWriter.isIntact(found.body())) {
+        throw e;
+      }
+      return new HeadRead(new StoredHead(Head.ABSENT, found.etag()), e.getMessage());
+    }
+  }
+}
