@@ -1,14 +1,12 @@
 package dev.tenure.cli.admin;
 
+import dev.tenure.cli.common.CommandEnvironment;
 import dev.tenure.node.common.OperatorException;
 import dev.tenure.node.config.AdminTokenOption;
 import java.net.URI;
-import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
-import java.net.http.HttpResponse;
 import java.time.Duration;
 import java.util.concurrent.ExecutionException;
-import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import tools.jackson.core.JacksonException;
 import tools.jackson.databind.json.JsonMapper;
@@ -16,7 +14,6 @@ import tools.jackson.databind.json.JsonMapper;
 /** Calls a node's admin port. */
 public record AdminClient(URI url, AdminTokenOption token) {
   public static final String DEFAULT_URL = "http://127.0.0.1:7012";
-  private static final Duration CONNECT_TIMEOUT = Duration.ofSeconds(5);
   private static final int MAX_EXCERPT_LENGTH = 200;
 
   /** The admin port has answered with an error status. */
@@ -44,24 +41,16 @@ public record AdminClient(URI url, AdminTokenOption token) {
         HttpRequest.newBuilder(url.resolve(path))
             .method(method, HttpRequest.BodyPublishers.noBody());
     token.readToken().ifPresent(value -> request.header("Authorization", "Bearer " + value));
-    HttpClient client =
-        HttpClient.newBuilder()
-            .version(HttpClient.Version.HTTP_1_1)
-            .connectTimeout(CONNECT_TIMEOUT)
-            .build();
     try {
-      // HttpRequest's own timeout ends with the response headers, and leaves the body unbounded.
-      HttpResponse<String> response =
-          client
-              .sendAsync(request.build(), HttpResponse.BodyHandlers.ofString())
-              .get(timeout.toMillis(), TimeUnit.MILLISECONDS);
+      CommandEnvironment.AdminResponse response =
+          CommandEnvironment.getCurrent().sendAdminRequest(request.build(), timeout);
       if (response.statusCode() != 200) {
         String body = response.body().strip();
         throw new RefusedException(
             response.statusCode(),
             "%s answered %d: %s"
                 .formatted(
-                    response.uri(),
+                    url.resolve(path),
                     response.statusCode(),
                     body.substring(0, Math.min(body.length(), MAX_EXCERPT_LENGTH))));
       }
@@ -75,8 +64,6 @@ public record AdminClient(URI url, AdminTokenOption token) {
     } catch (JacksonException e) {
       throw new OperatorException(
           url + " is not a node's admin port: " + e.getOriginalMessage(), e);
-    } finally {
-      client.shutdownNow();
     }
   }
 }

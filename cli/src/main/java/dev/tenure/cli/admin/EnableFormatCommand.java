@@ -1,6 +1,7 @@
 package dev.tenure.cli.admin;
 
 import dev.tenure.cli.common.BucketSession;
+import dev.tenure.cli.common.CommandEnvironment;
 import dev.tenure.cli.common.Output;
 import dev.tenure.core.bucket.Json;
 import dev.tenure.core.cluster.ClusterIdentity;
@@ -13,7 +14,6 @@ import dev.tenure.node.s3.BucketOptions;
 import dev.tenure.wire.SupportedVersions;
 import java.util.Arrays;
 import java.util.List;
-import java.util.UUID;
 import java.util.concurrent.Callable;
 import java.util.stream.Stream;
 import picocli.CommandLine.Command;
@@ -108,7 +108,9 @@ public final class EnableFormatCommand implements Callable<Integer> {
 
   /** Returns the ETag of the proposal. */
   private String storeProposal(BucketSession session, Bucket.Found current) {
-    byte[] proposal = FormatProposal.replaceProposal(current.body(), version, UUID.randomUUID());
+    byte[] proposal =
+        FormatProposal.replaceProposal(
+            current.body(), version, CommandEnvironment.getCurrent().createUuid());
     session.writeKey(ClusterIdentity.KEY, current.etag(), proposal);
     return session
         .readKey(ClusterIdentity.KEY)

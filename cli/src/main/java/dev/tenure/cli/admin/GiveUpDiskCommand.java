@@ -1,6 +1,7 @@
 package dev.tenure.cli.admin;
 
 import dev.tenure.cli.common.BucketSession;
+import dev.tenure.cli.common.CommandEnvironment;
 import dev.tenure.cli.common.Output;
 import dev.tenure.core.cluster.lease.Lease;
 import dev.tenure.core.cluster.lease.Liveness;
@@ -57,7 +58,7 @@ public final class GiveUpDiskCommand implements Callable<Integer> {
               AbandonedDisks.giveUpDisk(
                   session.getBucketClient(),
                   diskId,
-                  System.currentTimeMillis(),
+                  CommandEnvironment.getCurrent().getWallMillis(),
                   () -> onStored.accept(true)));
       try {
         checkNoNodeRuns(readStatus(session).withLiveness(liveness), diskId, listedLeases);

@@ -2,6 +2,7 @@ package dev.tenure.cli.backup;
 
 import dev.tenure.api.ObjectId;
 import dev.tenure.cli.common.BucketSession;
+import dev.tenure.cli.common.CommandEnvironment;
 import dev.tenure.cli.common.ObjectIdConverter;
 import dev.tenure.cli.common.Output;
 import dev.tenure.cli.scan.ObjectScan;
@@ -83,7 +84,7 @@ public final class BackupCommand implements Callable<Integer> {
   }
 
   private boolean runBackup(BucketSession source, BucketSession backup) {
-    long timeMillis = System.currentTimeMillis();
+    long timeMillis = CommandEnvironment.getCurrent().getWallMillis();
     ClusterIdentity cluster =
         source
             .readClusterIdentity()

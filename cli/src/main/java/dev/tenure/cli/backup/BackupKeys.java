@@ -1,10 +1,10 @@
 package dev.tenure.cli.backup;
 
+import dev.tenure.cli.common.CommandEnvironment;
 import dev.tenure.core.model.ObjectKey;
 import java.util.HexFormat;
 import java.util.Locale;
 import java.util.Optional;
-import java.util.UUID;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
@@ -26,7 +26,9 @@ final class BackupKeys {
 
   /** Returns a new key for a part of the catalog, or for a copy of a loss record. */
   static String createCatalogKey(long generation) {
-    return CATALOG_PREFIX + formatGeneration(generation) + UUID.randomUUID();
+    return CATALOG_PREFIX
+        + formatGeneration(generation)
+        + CommandEnvironment.getCurrent().createUuid();
   }
 
   static String getDescriptorCopyKey(long generation) {

@@ -2,6 +2,7 @@ package dev.tenure.cli.backup;
 
 import dev.tenure.api.Position;
 import dev.tenure.cli.common.BucketSession;
+import dev.tenure.cli.common.CommandEnvironment;
 import dev.tenure.cli.common.Output;
 import dev.tenure.cli.scan.MemoryBudget;
 import dev.tenure.cli.scan.ObjectScan;
@@ -61,7 +62,9 @@ final class ClusterRestore {
     this.source = new StoredGeneration(backup, generation);
     var expected = new Source(descriptor.clusterId(), generation.number(), generation.timeMillis());
     if (isNew) {
-      var created = new ClusterIdentity(UUID.randomUUID(), source.computeUnusedEpoch(target));
+      var created =
+          new ClusterIdentity(
+              CommandEnvironment.getCurrent().createUuid(), source.computeUnusedEpoch(target));
       target.writeKey(BucketMarkers.RESTORE_KEY, null, Json.encode(new Marker(expected, created)));
     }
     try {
@@ -122,7 +125,10 @@ final class ClusterRestore {
               : memory.runWithin(
                   object.history().estimateRestoreBytes(),
                   () -> staging.runWithHead(object, position, cut -> prepareHead(key, cut)));
-      target.writeKey(HistoryKeys.getHeadKey(key), null, head.encode(key, UUID.randomUUID()));
+      target.writeKey(
+          HistoryKeys.getHeadKey(key),
+          null,
+          head.encode(key, CommandEnvironment.getCurrent().createUuid()));
     }
     objectCount.addAndGet(object.head().id() == null ? 0 : 1);
   }

@@ -2,15 +2,16 @@ package dev.tenure.cli.backup;
 
 import dev.tenure.api.Position;
 import dev.tenure.cli.common.BucketSession;
+import dev.tenure.cli.common.CommandEnvironment;
 import dev.tenure.cli.scan.ObjectScan;
 import dev.tenure.core.model.ObjectKey;
 import dev.tenure.core.storage.history.BucketHistories.StoredObject;
-import java.security.SecureRandom;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,7 +27,7 @@ final class ObjectBackup {
   private final long generation;
   private final BlobCopier copier;
   private final AtomicLong copiedCount = new AtomicLong();
-  private final SecureRandom random = new SecureRandom();
+  private final RandomGenerator random = CommandEnvironment.getCurrent().getRandom();
 
   ObjectBackup(BucketSession backup, long generation) {
     this.backup = backup;

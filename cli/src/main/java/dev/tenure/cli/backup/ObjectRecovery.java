@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import dev.tenure.api.ObjectId;
 import dev.tenure.api.Position;
 import dev.tenure.cli.common.BucketSession;
+import dev.tenure.cli.common.CommandEnvironment;
 import dev.tenure.cli.scan.LoggedWrites;
 import dev.tenure.cli.scan.LostHeadOwners;
 import dev.tenure.cli.scan.PendingWakeUps;
@@ -35,7 +36,6 @@ import dev.tenure.core.storage.state.WriteRecord;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
-import java.util.UUID;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
@@ -126,7 +126,9 @@ final class ObjectRecovery {
   void writeHead() {
     if (newHead != null
         && !target.writeKey(
-            HistoryKeys.getHeadKey(key), existing.etag(), newHead.encode(key, UUID.randomUUID()))) {
+            HistoryKeys.getHeadKey(key),
+            existing.etag(),
+            newHead.encode(key, CommandEnvironment.getCurrent().createUuid()))) {
       throw new BucketSession.HistoryException(
           "was opened, deleted or collected in the cluster during the recovery; stop its clients, delete it, and run this again");
     }

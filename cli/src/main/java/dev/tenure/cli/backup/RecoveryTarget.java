@@ -1,6 +1,7 @@
 package dev.tenure.cli.backup;
 
 import dev.tenure.cli.common.BucketSession;
+import dev.tenure.cli.common.CommandEnvironment;
 import dev.tenure.cli.scan.HeadOwners;
 import dev.tenure.cli.scan.LoggedWrites;
 import dev.tenure.core.bucket.ConditionalWriter;
@@ -11,9 +12,9 @@ import dev.tenure.core.storage.history.HistoryKeys;
 import dev.tenure.core.storage.history.SalvageStore;
 import dev.tenure.core.storage.history.StoredHead;
 import dev.tenure.core.storage.state.WriteRecord;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.locks.LockSupport;
 
 /**
  * Decides whether a recovery may replace an object's head. It avoids a deletion where it can,
@@ -29,7 +30,7 @@ final class RecoveryTarget {
 
   private final BucketSession session;
   private final ObjectKey key;
-  private final long startNanos = System.nanoTime();
+  private final long startNanos = CommandEnvironment.getCurrent().getMonotonicNanos();
 
   RecoveryTarget(BucketSession session, ObjectKey key) {
     this.session = session;
@@ -52,8 +53,9 @@ final class RecoveryTarget {
     StoredHead stored = session.readHead(key);
     while (stored.head().getLastPosition().sequence() == 0
         && HeadOwners.hasOwner(session, stored.head())
-        && System.nanoTime() - startNanos < RELEASE_TIMEOUT_NANOS) {
-      LockSupport.parkNanos(POLL_INTERVAL_NANOS);
+        && CommandEnvironment.getCurrent().getMonotonicNanos() - startNanos
+            < RELEASE_TIMEOUT_NANOS) {
+      CommandEnvironment.getCurrent().sleep(Duration.ofNanos(POLL_INTERVAL_NANOS));
       stored = session.readHead(key);
     }
     loggedWrites.checkHead(key, stored.head());

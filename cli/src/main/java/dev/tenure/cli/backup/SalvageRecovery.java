@@ -1,6 +1,7 @@
 package dev.tenure.cli.backup;
 
 import dev.tenure.cli.common.BucketSession;
+import dev.tenure.cli.common.CommandEnvironment;
 import dev.tenure.cli.scan.ObjectScan;
 import dev.tenure.core.cluster.recovery.LossRecord;
 import dev.tenure.core.cluster.recovery.SalvageIndex;
@@ -14,7 +15,6 @@ import dev.tenure.core.storage.history.SalvageStore;
 import dev.tenure.core.storage.state.WriteRecord;
 import java.util.HashMap;
 import java.util.List;
-import java.util.UUID;
 import java.util.function.Predicate;
 
 /**
@@ -76,7 +76,9 @@ record SalvageRecovery(BucketSession target, SalvageStore salvage, ObjectScan sc
   /** The key is new, because a salvage segment only loses records (R4). */
   private void storeRecords(IncarnationId incarnation, ObjectKey objectKey, List<byte[]> records) {
     if (!records.isEmpty()) {
-      String key = SalvageStore.getKeyPrefix(incarnation, objectKey) + UUID.randomUUID();
+      String key =
+          SalvageStore.getKeyPrefix(incarnation, objectKey)
+              + CommandEnvironment.getCurrent().createUuid();
       var upload = SalvageIndex.Upload.create(incarnation, objectKey, records);
       target.runOperation(onStored -> upload.store(target.getBucketClient(), key, onStored));
     }

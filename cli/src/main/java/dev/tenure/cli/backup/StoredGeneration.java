@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.tenure.api.Position;
 import dev.tenure.cli.common.BucketSession;
+import dev.tenure.cli.common.CommandEnvironment;
 import dev.tenure.cli.scan.ConsistentCut;
 import dev.tenure.cli.scan.ObjectScan;
 import dev.tenure.core.model.ObjectKey;
@@ -59,7 +60,8 @@ final class StoredGeneration {
    * Nodes may follow the clock of the store of {@code target}.
    */
   long computeUnusedEpoch(BucketSession target) {
-    long nowMillis = Math.max(System.currentTimeMillis(), target.getStoreMillis());
+    long nowMillis =
+        Math.max(CommandEnvironment.getCurrent().getWallMillis(), target.getStoreMillis());
     return catalog.getItems().values().stream()
         .mapToLong(item -> item.position().epoch() + 1)
         .reduce(Math.max(nowMillis, generation.timeMillis()), Math::max);

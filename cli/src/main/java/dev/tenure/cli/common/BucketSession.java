@@ -1,9 +1,9 @@
 package dev.tenure.cli.common;
 
 import dev.tenure.api.ObjectId;
+import dev.tenure.cli.common.CommandEnvironment.StoreConnection;
 import dev.tenure.core.bucket.BucketClient;
 import dev.tenure.core.bucket.ConditionalWriter;
-import dev.tenure.core.bucket.Envelope;
 import dev.tenure.core.bucket.Json;
 import dev.tenure.core.cluster.ClusterConfig;
 import dev.tenure.core.cluster.ClusterIdentity;
@@ -17,6 +17,7 @@ import dev.tenure.core.model.IncarnationId;
 import dev.tenure.core.model.ObjectKey;
 import dev.tenure.core.model.Peer;
 import dev.tenure.core.port.Bucket;
+import dev.tenure.core.port.Scheduler;
 import dev.tenure.core.storage.history.BucketHistories;
 import dev.tenure.core.storage.history.BucketHistories.StoredObject;
 import dev.tenure.core.storage.history.Head;
@@ -38,15 +39,11 @@ import dev.tenure.core.storage.state.WriteRecord;
 import dev.tenure.node.admin.BucketStatus;
 import dev.tenure.node.admin.BucketStatusReader;
 import dev.tenure.node.common.OperatorException;
-import dev.tenure.node.loop.CoreLoop;
 import dev.tenure.node.probe.BucketMarkers;
 import dev.tenure.node.s3.BucketOptions;
 import dev.tenure.node.s3.LoopBucket;
 import dev.tenure.node.s3.S3Config;
-import dev.tenure.node.s3.S3Store;
-import dev.tenure.wire.ByteWriter;
 import dev.tenure.wire.MalformedDataException;
-import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -55,7 +52,6 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
-import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
@@ -74,7 +70,7 @@ import org.jspecify.annotations.Nullable;
  * <p>Thread: any but the loop's.
  */
 public final class BucketSession implements AutoCloseable {
-  public static final int MAX_CONCURRENT_REQUESTS = 256;
+  public static final int MAX_CONCURRENT_REQUESTS = CommandEnvironment.MAX_CONCURRENT_REQUESTS;
   private static final long OUTAGE_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(30);
   private static final long REFUSAL_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(2);
   private static final long MIN_SILENCE_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(3);
@@ -95,20 +91,21 @@ public final class BucketSession implements AutoCloseable {
   }
 
   private final S3Config config;
-  private final S3Store s3Store;
-  private final CoreLoop loop;
+  private final CommandEnvironment environment = CommandEnvironment.getCurrent();
+  private final StoreConnection connection;
+  private final Scheduler loop;
   private final BlobCache port;
   private final BucketClient bucket;
   private final HistoryStore store;
   private volatile BucketHistories histories;
   private volatile @Nullable String outage;
 
-  private BucketSession(S3Config config, S3Store s3Store, CoreLoop loop, Bucket source) {
+  private BucketSession(S3Config config, StoreConnection connection, Bucket source) {
     this.config = config;
-    this.s3Store = s3Store;
-    this.loop = loop;
-    this.port = new BlobCache(source, loop);
-    var random = new SecureRandom();
+    this.connection = connection;
+    this.loop = connection.loop();
+    this.port = new BlobCache(source, loop::execute);
+    var random = environment.getRandom();
     bucket =
         new BucketClient(
             port, loop, random, MAX_CONCURRENT_REQUESTS, BucketClient.Urgency.BACKGROUND);
@@ -118,15 +115,8 @@ public final class BucketSession implements AutoCloseable {
   }
 
   public static BucketSession openPossiblyEmpty(S3Config config) {
-    loadCodecsInBackground();
-    var s3Store = new S3Store(config, "cli");
-    CoreLoop loop = CoreLoop.start("cli");
-    return new BucketSession(
-        config,
-        s3Store,
-        loop,
-        new UploadLimiter(
-            s3Store.openBucket("cli", MAX_CONCURRENT_REQUESTS, loop), loop::getMonotonicNanos));
+    StoreConnection connection = CommandEnvironment.getCurrent().openStore(config);
+    return new BucketSession(config, connection, connection.bucket());
   }
 
   /**
@@ -148,7 +138,8 @@ public final class BucketSession implements AutoCloseable {
    * either session closes both.
    */
   public BucketSession createView(UnaryOperator<Bucket> decorator) {
-    return new BucketSession(config, s3Store, loop, new LoopBucket(decorator.apply(port), loop));
+    return new BucketSession(
+        config, connection, new LoopBucket(decorator.apply(port), loop::execute));
   }
 
   /**
@@ -161,7 +152,7 @@ public final class BucketSession implements AutoCloseable {
 
   /** Returns the time that a node with the default {@code --check-clock} would use here. */
   public long getStoreMillis() {
-    return s3Store.getClock().getWallMillis();
+    return connection.storeClock().getAsLong();
   }
 
   public S3Config getConfig() {
@@ -226,7 +217,7 @@ public final class BucketSession implements AutoCloseable {
   private Map<IncarnationId, Liveness> watchLeases(List<Lease> leases, Duration timeout) {
     return await(
         callback ->
-            new LivenessProbe(bucket, loop, new SecureRandom(), timeout, callback)
+            new LivenessProbe(bucket, loop, environment.getRandom(), timeout, callback)
                 .watchLeases(leases));
   }
 
@@ -275,7 +266,7 @@ public final class BucketSession implements AutoCloseable {
 
   /** Runs an operation on the loop, and waits for its result. */
   public <T> T await(Consumer<Consumer<T>> operation) {
-    return waitForResult(loop.startOperation(operation));
+    return waitForResult(startOperation(operation));
   }
 
   /** Like {@link #await}, for an operation without a result. */
@@ -286,7 +277,7 @@ public final class BucketSession implements AutoCloseable {
   public <T> T waitForResult(CompletableFuture<T> result) {
     while (true) {
       try {
-        return result.get(1, TimeUnit.SECONDS);
+        return environment.waitFor(result, Duration.ofSeconds(1));
       } catch (TimeoutException e) {
         if (outage != null) {
           throw new OperatorException(outage, e);
@@ -518,7 +509,7 @@ public final class BucketSession implements AutoCloseable {
   }
 
   public CompletableFuture<Bucket.Page> listPage(String prefix, String startAfter) {
-    return loop.startOperation(callback -> bucket.listPage(prefix, startAfter, callback));
+    return startOperation(callback -> bucket.listPage(prefix, startAfter, callback));
   }
 
   public CompletableFuture<Bucket.Page> listHeads(String startAfter) {
@@ -532,17 +523,13 @@ public final class BucketSession implements AutoCloseable {
 
   @Override
   public void close() {
-    s3Store.close();
-    loop.close();
+    connection.closer().run();
   }
 
-  /** Their first use takes as long as that of the S3 client, and would otherwise follow it. */
-  private static void loadCodecsInBackground() {
-    var envelope = new Envelope("sample", "TNXX", 0);
-    Thread.ofPlatform()
-        .daemon()
-        .start(() -> ClusterIdentity.decode(Json.encode(new ClusterIdentity(new UUID(0, 0), 1))));
-    Thread.ofPlatform().daemon().start(() -> envelope.unwrap("", envelope.wrap(new ByteWriter())));
+  private <T> CompletableFuture<T> startOperation(Consumer<Consumer<T>> operation) {
+    var result = new CompletableFuture<T>();
+    loop.execute(() -> operation.accept(result::complete));
+    return result;
   }
 
   private void checkNotEmpty() {

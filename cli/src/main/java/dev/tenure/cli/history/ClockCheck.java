@@ -1,6 +1,7 @@
 package dev.tenure.cli.history;
 
 import dev.tenure.cli.common.BucketSession;
+import dev.tenure.cli.common.CommandEnvironment;
 import dev.tenure.core.storage.history.HistoryPoint;
 import org.jspecify.annotations.Nullable;
 
@@ -16,7 +17,8 @@ final class ClockCheck {
 
   /** {@code remedy} ends the message of the {@link BucketSession.HistoryException}. */
   static void checkOffset(BucketSession session, String remedy) {
-    long offsetSeconds = (session.getStoreMillis() - System.currentTimeMillis()) / 1000;
+    long offsetSeconds =
+        (session.getStoreMillis() - CommandEnvironment.getCurrent().getWallMillis()) / 1000;
     if (Math.abs(offsetSeconds) >= 60) {
       throw new BucketSession.HistoryException(
           "the store's clock, which may have stamped the writes, differs from this machine's by %d s; %s"

@@ -2,6 +2,7 @@ package dev.tenure.cli.history;
 
 import dev.tenure.api.Position;
 import dev.tenure.cli.common.BucketSession;
+import dev.tenure.cli.common.CommandEnvironment;
 import dev.tenure.cli.common.Output;
 import dev.tenure.cli.scan.MemoryBudget;
 import dev.tenure.cli.scan.ObjectScan;
@@ -93,7 +94,8 @@ public final class CollectCommand implements Callable<Integer> {
           callback -> new HistoryCollector(session.getStore()).fenceUploads(key, stored, callback));
     }
     // Either clock may have stamped the writes.
-    long nowMillis = Math.min(System.currentTimeMillis(), session.getStoreMillis());
+    long nowMillis =
+        Math.min(CommandEnvironment.getCurrent().getWallMillis(), session.getStoreMillis());
     return retention == null || !isReleased(session, stored.head())
         ? stored.head()
         : cutHistory(session, key, stored, nowMillis - retention.toMillis());

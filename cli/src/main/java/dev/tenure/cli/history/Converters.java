@@ -1,5 +1,6 @@
 package dev.tenure.cli.history;
 
+import dev.tenure.cli.common.CommandEnvironment;
 import dev.tenure.core.storage.history.HistoryPoint;
 import java.time.Duration;
 import picocli.CommandLine.ITypeConverter;
@@ -16,7 +17,8 @@ final class Converters {
   /** Returns {@code text} if it is a position, or a time that is not in the future. */
   static String requirePastPoint(String optionName, String text) {
     if (HistoryPoint.parse(text) instanceof HistoryPoint.AtTime(long timeMillis)
-        && timeMillis > System.currentTimeMillis() + Duration.ofMinutes(1).toMillis()) {
+        && timeMillis
+            > CommandEnvironment.getCurrent().getWallMillis() + Duration.ofMinutes(1).toMillis()) {
       throw new IllegalArgumentException(optionName + " is in the future: " + text);
     }
     return text;

@@ -2,6 +2,7 @@ package dev.tenure.cli.history;
 
 import dev.tenure.api.ObjectId;
 import dev.tenure.cli.admin.AdminClient;
+import dev.tenure.cli.common.CommandEnvironment;
 import dev.tenure.node.admin.ObjectCommandRequest;
 import dev.tenure.node.config.AdminTokenOption;
 import java.net.URI;
@@ -29,7 +30,7 @@ final class OwnerOptions {
     var path =
         new StringBuilder(
             ObjectCommandRequest.PATH + "?command=" + command + "&object=" + encode(id.toString()));
-    path.append("&now=").append(System.currentTimeMillis());
+    path.append("&now=").append(CommandEnvironment.getCurrent().getWallMillis());
     parameters.forEach(
         (name, value) -> path.append('&').append(name).append('=').append(encode(value)));
     return new AdminClient(adminUrl, token)

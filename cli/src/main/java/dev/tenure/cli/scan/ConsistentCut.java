@@ -3,6 +3,7 @@ package dev.tenure.cli.scan;
 import dev.tenure.api.ObjectId;
 import dev.tenure.api.Position;
 import dev.tenure.cli.common.BucketSession;
+import dev.tenure.cli.common.CommandEnvironment;
 import dev.tenure.core.cluster.lease.Lease;
 import dev.tenure.core.log.segment.SegmentReader;
 import dev.tenure.core.model.ObjectKey;
@@ -102,7 +103,7 @@ public final class ConsistentCut {
           logs.noteLag(object);
           inboxes.addSender(object);
         });
-    var point = new HistoryPoint.AtTime(System.currentTimeMillis());
+    var point = new HistoryPoint.AtTime(CommandEnvironment.getCurrent().getWallMillis());
     if (logs.isComplete()) {
       refreshLogs();
       visitObjects(

@@ -2,6 +2,7 @@ package dev.tenure.cli.scan;
 
 import dev.tenure.api.ObjectId;
 import dev.tenure.cli.common.BucketSession;
+import dev.tenure.cli.common.CommandEnvironment;
 import dev.tenure.core.model.ObjectKey;
 import dev.tenure.core.object.model.OutboxEntry;
 import dev.tenure.core.storage.history.LifecycleMarks;
@@ -9,7 +10,6 @@ import dev.tenure.core.storage.history.ObjectImporter.Source;
 import dev.tenure.core.storage.history.WakeUpEntry;
 import dev.tenure.core.storage.state.Operation;
 import dev.tenure.core.storage.state.StateView;
-import java.security.SecureRandom;
 import java.util.HashSet;
 import java.util.Iterator;
 import java.util.Optional;
@@ -19,7 +19,6 @@ import java.util.stream.Stream;
 /** Makes a cluster do a restored or imported object's pending work without a client. */
 public final class WakeUps {
   private static final long NO_WAKE_UP = Long.MAX_VALUE;
-  private static final SecureRandom RANDOM = new SecureRandom();
 
   private WakeUps() {}
 
@@ -58,7 +57,10 @@ public final class WakeUps {
   }
 
   public static void writeEntry(BucketSession cluster, WakeUpEntry entry) {
-    cluster.runOperation(onDone -> entry.write(cluster.getBucketClient(), RANDOM, onDone));
+    cluster.runOperation(
+        onDone ->
+            entry.write(
+                cluster.getBucketClient(), CommandEnvironment.getCurrent().getRandom(), onDone));
   }
 
   private static Stream<Operation> streamOperations(Source source) {

@@ -1,8 +1,7 @@
 package dev.tenure.cli.scan;
 
 import dev.tenure.cli.common.BucketSession;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
+import dev.tenure.cli.common.CommandEnvironment;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
@@ -15,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  * <p>Thread: one thread submits and closes.
  */
 public final class Workers implements AutoCloseable {
-  private final ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor();
+  private final CommandEnvironment environment = CommandEnvironment.getCurrent();
   private final Semaphore permits = new Semaphore(BucketSession.MAX_CONCURRENT_REQUESTS);
   private final AtomicReference<@Nullable Throwable> failure = new AtomicReference<>();
 
@@ -27,8 +26,11 @@ public final class Workers implements AutoCloseable {
 
   public void submit(Runnable task) {
     permits.acquireUninterruptibly();
-    throwFailure();
-    executor.execute(
+    if (failure.get() != null) {
+      permits.release();
+      throwFailure();
+    }
+    environment.startTask(
         () -> {
           try {
             task.run();
@@ -43,7 +45,8 @@ public final class Workers implements AutoCloseable {
   /** Waits for all tasks. */
   @Override
   public void close() {
-    executor.close();
+    permits.acquireUninterruptibly(BucketSession.MAX_CONCURRENT_REQUESTS);
+    permits.release(BucketSession.MAX_CONCURRENT_REQUESTS);
     throwFailure();
   }
 

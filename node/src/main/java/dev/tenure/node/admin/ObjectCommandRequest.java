@@ -30,7 +30,7 @@ public record ObjectCommandRequest(
   public record Answer(String object, String position) {}
 
   /** Parses {@code ?object=TYPE/NAME&command=COMMAND[&at=TIME|POSITION][&now=MILLIS]}. */
-  static ObjectCommandRequest parse(URI uri) {
+  public static ObjectCommandRequest parse(URI uri) {
     Map<String, List<String>> parameters = new QueryStringDecoder(uri).parameters();
     ObjectCommand command =
         switch (getParameter(parameters, "command")) {
