@@ -5,6 +5,7 @@ import dev.tenure.cli.common.Output;
 import dev.tenure.core.object.model.AlarmRetry;
 import dev.tenure.core.object.model.OutboxEntry;
 import dev.tenure.core.storage.history.CopyMarks;
+import dev.tenure.core.storage.history.ExportedEpochs;
 import dev.tenure.core.storage.history.ObjectImporter;
 import dev.tenure.core.storage.history.Pins;
 import dev.tenure.core.storage.state.AppliedWork;
@@ -71,8 +72,8 @@ final class ObjectEncoder implements Closeable {
         "hostState",
         Stream.concat(
                 HostStateExport.createBatches(state, ObjectImporter.PRINCIPAL).stream()
-                    .map(ObjectEncoder::removePins),
-                object.epochs().createBatch().stream())
+                    .map(ObjectEncoder::removeHistoryKeys),
+                object.epochs().createBatch(state).stream())
             .iterator(),
         batch -> generator.writeBinary(ObjectParser.HOST_STATE_ENVELOPE.wrap(batch.encode())));
     if (!beforeDeletion.isEmpty()) {
@@ -85,13 +86,14 @@ final class ObjectEncoder implements Closeable {
   }
 
   /** An export has no history for a pin to refer to. */
-  private static OperationBatch removePins(OperationBatch batch) {
+  private static OperationBatch removeHistoryKeys(OperationBatch batch) {
     return new OperationBatch(
         batch.principal(),
         batch.operations().stream()
             .filter(
                 operation ->
                     !(operation instanceof Operation.SystemPut put && put.key().equals(Pins.KEY)))
+            .filter(operation -> !ExportedEpochs.isImportKey(operation))
             .toList());
   }
 

@@ -9,6 +9,7 @@ import dev.tenure.cli.common.ObjectIdConverter;
 import dev.tenure.cli.common.Output;
 import dev.tenure.core.model.ObjectKey;
 import dev.tenure.core.object.model.PurgeMarks;
+import dev.tenure.core.object.salvage.PositionRange;
 import dev.tenure.core.storage.history.BucketHistories.StoredObject;
 import dev.tenure.core.storage.history.Head;
 import dev.tenure.core.storage.history.LostWrites;
@@ -70,17 +71,30 @@ public final class SalvageCommand implements Callable<Integer> {
       description = "With --apply, also overwrite what has changed since the loss.")
   private boolean isForced;
 
+  @Option(
+      names = "--position",
+      paramLabel = "POSITION[-LAST]",
+      description = "Only the write at this position, or those of this range. It may be repeated.")
+  private List<String> positions = new ArrayList<>();
+
+  private List<PositionRange> selection = List.of();
+
   @Override
   public Integer call() throws InterruptedException {
     if (isForced && !appliesWrites) {
       throw new IllegalArgumentException("--force needs --apply");
     }
+    if (id == null && (appliesWrites || !positions.isEmpty())) {
+      throw new IllegalArgumentException(
+          (appliesWrites ? "--apply" : "--position") + " needs a TYPE/NAME");
+    }
+    selection = positions.stream().map(PositionRange::parse).toList();
     try (var session = BucketSession.open(bucket)) {
       if (appliesWrites) {
-        if (id == null) {
-          throw new IllegalArgumentException("--apply needs a TYPE/NAME");
-        }
-        owner.runCommand(id, isForced ? "force-salvage" : "salvage", Map.of());
+        owner.runCommand(
+            Objects.requireNonNull(id),
+            (isForced ? "force-salvage" : "salvage") + (selection.isEmpty() ? "" : "-positions"),
+            selection.isEmpty() ? Map.of() : Map.of("positions", String.join(",", positions)));
       }
       return listWrites(session);
     }
@@ -104,7 +118,7 @@ public final class SalvageCommand implements Callable<Integer> {
             exitCode = 1;
           } else if (appliesWrites && item.status == Status.KEPT) {
             printError(
-                "%s: the write %s is not applied, because its alarm or task may have run again"
+                "%s: the write %s is not applied, because its alarm or task may have run again; --position with --force applies it"
                     .formatted(item.object, item.write.position()));
             exitCode = 1;
           }
@@ -136,13 +150,22 @@ public final class SalvageCommand implements Callable<Integer> {
       return List.of();
     }
     ObjectState state = session.readState(object, null);
-    var lostWrites = new LostWrites(session.getReader(), object.history(), object.head().claim());
-    List<WriteRecord> lost = session.read(callback -> lostWrites.selectLost(records, callback));
-    Set<Position> lostPositions = lost.stream().map(WriteRecord::position).collect(toSet());
+    LostWrites lost =
+        session.read(
+            callback ->
+                LostWrites.select(
+                    session.getReader(),
+                    object.history(),
+                    object.head().claim(),
+                    records,
+                    callback));
+    Set<Position> lostPositions =
+        lost.records().stream().map(WriteRecord::position).collect(toSet());
     var items = new ArrayList<Item>();
     for (WriteRecord record : records) {
       Position position = record.position();
       if (position.epoch() > object.head().claim().deletedEpoch()
+          && PositionRange.isSelected(selection, position)
           && !PurgeMarks.isPurged(state, record)) {
         boolean isApplied =
             !lostPositions.contains(position) || SalvageMarks.isApplied(state, record);

@@ -7,6 +7,7 @@ import dev.tenure.api.Position;
 import dev.tenure.cli.common.BucketSession;
 import dev.tenure.core.cluster.ClusterIdentity;
 import dev.tenure.core.model.ObjectKey;
+import dev.tenure.core.object.lifecycle.ObjectCommand.Result;
 import dev.tenure.core.object.model.OutboxEntry;
 import dev.tenure.core.storage.history.EpochTable;
 import dev.tenure.core.storage.history.ExportedEpochs;
@@ -17,6 +18,7 @@ import dev.tenure.core.storage.history.WakeUpEntry;
 import dev.tenure.core.storage.state.AppliedWork;
 import dev.tenure.core.storage.state.Operation;
 import dev.tenure.core.storage.state.OperationBatch;
+import dev.tenure.core.storage.state.StateSnapshot;
 import dev.tenure.node.probe.BucketMarkers;
 import dev.tenure.testing.ExpectedFailure;
 import java.io.IOException;
@@ -54,7 +56,9 @@ class ResumedCreationTest extends MessageFixtureTest {
   void recognizesAnImportThatThePreviousReleaseWroteWithTheEpochTable() {
     var exported = new Position(1, 1);
     OperationBatch table =
-        new ExportedEpochs(new EpochTable(List.of(exported))).createBatch().orElseThrow();
+        new ExportedEpochs(new EpochTable(List.of(exported)))
+            .createBatch(StateSnapshot.EMPTY)
+            .orElseThrow();
     var values =
         new OperationBatch(ObjectImporter.PRINCIPAL, List.of(new Operation.Put("a", new byte[1])));
     var outcomes = new ArrayList<ObjectImporter.Outcome>();

@@ -2,6 +2,7 @@ package dev.tenure.node.admin;
 
 import dev.tenure.api.ObjectId;
 import dev.tenure.core.object.lifecycle.ObjectCommand;
+import dev.tenure.core.object.salvage.PositionRange;
 import dev.tenure.core.storage.history.HistoryPoint;
 import dev.tenure.node.probe.CheckResult;
 import dev.tenure.node.probe.StartupProbe;
@@ -14,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -45,14 +47,24 @@ public record ObjectCommandRequest(
           case "force-delete" -> new ObjectCommand.Delete();
           case "salvage" -> new ObjectCommand.ApplySalvage(false);
           case "force-salvage" -> new ObjectCommand.ApplySalvage(true);
+          case "salvage-positions" ->
+              new ObjectCommand.ApplySalvage(false, parseSelection(parameters));
+          case "force-salvage-positions" ->
+              new ObjectCommand.ApplySalvage(true, parseSelection(parameters));
           default ->
               throw new IllegalArgumentException(
-                  "command must be restore, purge, delete, force-delete, salvage or force-salvage");
+                  "command must be restore, purge, delete, force-delete, salvage, force-salvage, salvage-positions or force-salvage-positions");
         };
     return new ObjectCommandRequest(
         ObjectId.parse(getParameter(parameters, "object")),
         command,
         parameters.containsKey("now") ? Long.valueOf(getParameter(parameters, "now")) : null);
+  }
+
+  private static List<PositionRange> parseSelection(Map<String, List<String>> parameters) {
+    return Stream.of(getParameter(parameters, "positions").split(",", -1))
+        .map(PositionRange::parse)
+        .toList();
   }
 
   /**

@@ -14,6 +14,7 @@ import dev.tenure.core.model.ObjectKey;
 import dev.tenure.core.object.actor.Application;
 import dev.tenure.core.object.lifecycle.ObjectCommand;
 import dev.tenure.core.object.model.ObjectDefinition;
+import dev.tenure.core.object.salvage.PositionRange;
 import dev.tenure.core.storage.history.History;
 import dev.tenure.core.storage.history.HistoryPoint;
 import dev.tenure.core.storage.history.HistoryReader;
@@ -25,6 +26,7 @@ import dev.tenure.simulation.objects.BucketAccess;
 import dev.tenure.testing.ExpectedFailure;
 import dev.tenure.wire.Limits;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicLong;
@@ -135,6 +137,30 @@ class KeptSalvageTest {
                 new HistoryReader(access.store)
                     .readRecords(history, startSequence, 1 << 20, callback));
     assertThat(retained.getFirst().operations()).anyMatch(LifecycleMarks::isErasureRequest);
+  }
+
+  @Test
+  void appliesOnlyTheSelectedWritesAndKeepsTheOthers() {
+    objects.post(FIRST, "put a 0");
+    var lost = new ArrayList<Position>();
+    DataDirectory disk =
+        objects.loseWrites(
+            FIRST,
+            () ->
+                List.of("append a 1", "append a 2", "put b old")
+                    .forEach(script -> lost.add(objects.post(FIRST, script).position())));
+    objects.post(FIRST, "put b new");
+    objects.returnDisk(disk);
+    var second = new PositionRange(lost.get(1), lost.get(1));
+
+    assertThat(
+            objects.executeCommand(FIRST, new ObjectCommand.ApplySalvage(false, List.of(second))))
+        .isInstanceOf(ObjectCommand.Done.class);
+
+    assertThat(objects.get(FIRST, "get").body()).isEqualTo("a=02 b=new");
+    assertThat(applySalvage(false)).isInstanceOf(ObjectCommand.Failed.class);
+    assertThat(applySalvage(true)).isInstanceOf(ObjectCommand.Done.class);
+    assertThat(objects.get(FIRST, "get").body()).isEqualTo("a=021 b=old");
   }
 
   @Test

@@ -23,7 +23,6 @@ import dev.tenure.core.storage.state.OperationBatch;
 import dev.tenure.simulation.fleet.DataDirectory;
 import dev.tenure.simulation.fleet.SimulatedNode;
 import dev.tenure.simulation.port.BucketStore;
-import dev.tenure.testing.ExpectedFailure;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -134,15 +133,30 @@ class OldSalvageTest {
   }
 
   @Test
-  @ExpectedFailure(message = "a=1 b=2 f=x")
-  void appliesTheLostRunOfAnAlarmWhoseDeletionHasExpired() {
+  void appliesTheLostRunOfAnAlarmWhoseDeletionHasExpiredByItsPosition() {
     ObjectFleet objects = importDueAlarm(Duration.ofSeconds(20));
     assertThat(objects.post(FIRST, "cancel charge;get").body()).isEmpty();
     expireHistory(objects);
 
     assertThat(applySalvage(objects, true)).isInstanceOf(ObjectCommand.Done.class);
+    SalvageSegments.forceKeptRecord(objects);
 
     assertThat(objects.get(FIRST, "get").body()).isEqualTo("a=1 b=2 f=x");
+  }
+
+  @Test
+  void forcedRunKeepsALaterAlarmOfTheSameName() {
+    ObjectFleet objects = startFleet(Duration.ofSeconds(20), Duration.ofSeconds(30));
+    objects.post(FIRST, "alarm charge 4");
+    DataDirectory disk = objects.loseWrites(FIRST, () -> objects.runFor(Duration.ofSeconds(2)));
+    objects.post(FIRST, "alarm charge 600");
+    keepAndExpire(objects, disk);
+
+    SalvageSegments.forceKeptRecord(objects);
+
+    assertThat(objects.get(FIRST, "get").body()).isEqualTo("b=2 f=xx");
+    objects.runFor(Duration.ofMinutes(10));
+    assertThat(objects.get(FIRST, "get").body()).isEqualTo("b=2 f=xxx");
   }
 
   /** The state is the same as after an expired second run. */

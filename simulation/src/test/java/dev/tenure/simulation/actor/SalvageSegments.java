@@ -1,6 +1,7 @@
 package dev.tenure.simulation.actor;
 
 import static dev.tenure.simulation.actor.ObjectFleet.FIRST;
+import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tenure.api.Position;
 import dev.tenure.api.Principal;
@@ -9,6 +10,8 @@ import dev.tenure.core.log.LogEntry;
 import dev.tenure.core.log.segment.Segment;
 import dev.tenure.core.model.IncarnationId;
 import dev.tenure.core.model.ObjectKey;
+import dev.tenure.core.object.lifecycle.ObjectCommand;
+import dev.tenure.core.object.salvage.PositionRange;
 import dev.tenure.core.storage.history.History;
 import dev.tenure.core.storage.history.HistoryReader;
 import dev.tenure.core.storage.history.SalvageMarks;
@@ -46,6 +49,19 @@ final class SalvageSegments {
     List<WriteRecord> records =
         access.read(callback -> new SalvageStore(access.store).readObjectWrites(key, callback));
     return records.stream().filter(record -> !SalvageMarks.isApplied(state, record)).toList();
+  }
+
+  /** Applies the only kept record by its position, twice, which must leave none. */
+  static void forceKeptRecord(ObjectFleet objects) {
+    List<WriteRecord> kept = listKeptRecords(objects);
+    assertThat(kept).as("the kept records").hasSize(1);
+    var range = new PositionRange(kept.getFirst().position(), kept.getFirst().position());
+    for (int attempt = 0; attempt < 2; attempt++) {
+      assertThat(
+              objects.executeCommand(FIRST, new ObjectCommand.ApplySalvage(true, List.of(range))))
+          .isInstanceOf(ObjectCommand.Done.class);
+    }
+    assertThat(listKeptRecords(objects)).as("the kept records afterwards").isEmpty();
   }
 
   static WriteRecord createRecord(Position position, Operation... operations) {

@@ -1,6 +1,7 @@
 package dev.tenure.core.object.lifecycle;
 
 import dev.tenure.api.Position;
+import dev.tenure.core.object.salvage.PositionRange;
 import dev.tenure.core.storage.history.Fields;
 import dev.tenure.core.storage.history.HistoryPoint;
 import dev.tenure.wire.ByteReader;
@@ -29,8 +30,14 @@ public sealed interface ObjectCommand {
   /**
    * Applies the salvaged records that the object kept. Only if {@code isForced} may they overwrite
    * newer writes.
+   *
+   * @param selection empty for all of them
    */
-  record ApplySalvage(boolean isForced) implements ObjectCommand {}
+  record ApplySalvage(boolean isForced, List<PositionRange> selection) implements ObjectCommand {
+    public ApplySalvage(boolean isForced) {
+      this(isForced, List.of());
+    }
+  }
 
   sealed interface Result {}
 
@@ -47,7 +54,12 @@ public sealed interface ObjectCommand {
       case DeliverSalvage(List<byte[]> records) ->
           Fields.writeList(
               writer.writeByte(3), records, (record, target) -> target.writeBytes(record));
-      case ApplySalvage(boolean isForced) -> writer.writeByte(4).writeBoolean(isForced);
+      case ApplySalvage(boolean isForced, var selection) when selection.isEmpty() ->
+          writer.writeByte(4).writeBoolean(isForced);
+      // A node that ignored a trailing selection would apply every write.
+      case ApplySalvage(boolean isForced, var selection) ->
+          Fields.writeList(
+              writer.writeByte(6).writeBoolean(isForced), selection, PositionRange::write);
       case RequestDeletion _ -> writer.writeByte(5);
     }
   }
@@ -62,6 +74,8 @@ public sealed interface ObjectCommand {
       // Peer protocol 3 neither writes nor reads the field.
       case 4 -> new ApplySalvage(reader.hasRemaining() && reader.readBoolean());
       case 5 -> new RequestDeletion();
+      case 6 ->
+          new ApplySalvage(reader.readBoolean(), Fields.readList(reader, PositionRange::read));
       default -> throw new MalformedDataException("unknown object command tag " + tag);
     };
   }

@@ -139,13 +139,13 @@ public final class ObjectCommands<R extends ResidentObject> {
                   callback,
                   sequence ->
                       purges.purgeThrough(object, point, sequence, deadlineNanos, callback)));
-      case ObjectCommand.ApplySalvage(boolean isForced) ->
+      case ObjectCommand.ApplySalvage apply ->
           editRunner.startOrJoin(
               object,
               command,
               deadlineNanos,
               callback,
-              (deadline, onResult) -> salvage.startSalvage(object, isForced, deadline, onResult));
+              (deadline, onResult) -> salvage.startSalvage(object, apply, deadline, onResult));
       case ObjectCommand.DeliverSalvage(List<byte[]> records) ->
           host.urgentStore()
               .compute(

@@ -14,9 +14,13 @@ import dev.tenure.core.object.ownership.ClaimedObject;
 import dev.tenure.core.object.ownership.HostContext;
 import dev.tenure.core.object.ownership.ObjectEraser;
 import dev.tenure.core.object.ownership.ResidentObject;
-import dev.tenure.core.storage.history.History;
-import dev.tenure.core.storage.history.HistoryReader;
+import dev.tenure.core.object.salvage.PositionRange;
+import dev.tenure.core.object.salvage.SalvageEdit;
+import dev.tenure.core.object.salvage.SalvageLoad;
+import dev.tenure.core.object.salvage.SalvagedCopies;
+import dev.tenure.core.storage.history.HistoryResult;
 import dev.tenure.core.storage.history.LostWrites;
+import dev.tenure.core.storage.state.StateSnapshot;
 import dev.tenure.core.storage.state.WriteRecord;
 import dev.tenure.wire.ErrorCode;
 import dev.tenure.wire.HostError;
@@ -48,7 +52,7 @@ final class SalvageCommands<R extends ResidentObject> {
 
   void deliverSalvage(
       ClaimedObject<R> object, List<WriteRecord> records, Consumer<Result> callback) {
-    List<WriteRecord> missing = selectLost(object, records);
+    List<WriteRecord> missing = selectUnerased(object, records);
     var outcome = new Pending<Result>();
     outcome.await(callback);
     Runnable onDone = () -> outcome.complete(new Done(object.getLastPosition()));
@@ -73,57 +77,49 @@ final class SalvageCommands<R extends ResidentObject> {
   }
 
   void startSalvage(
-      ClaimedObject<R> object, boolean isForced, LongSupplier deadline, Consumer<Result> callback) {
-    var load = new SalvageLoad(host, object.getId());
-    Consumer<Result> onResult = callback.andThen(_ -> load.close());
-    load.readWrites(
-        withValue(onResult, writes -> applySalvage(object, writes, isForced, deadline, onResult)));
-  }
-
-  private void applySalvage(
       ClaimedObject<R> object,
-      List<WriteRecord> writes,
-      boolean isForced,
+      ObjectCommand.ApplySalvage command,
       LongSupplier deadline,
       Consumer<Result> callback) {
-    new LostWrites(new HistoryReader(host.urgentStore()), object.getHistory(), object.getClaim())
-        .selectLost(
-            writes,
-            withValue(
-                callback, lost -> applyLostWrites(object, lost, isForced, deadline, callback)));
+    var load = new SalvageLoad(host, object.getId(), command.selection());
+    Consumer<Result> onResult = callback.andThen(_ -> load.close());
+    Consumer<HistoryResult<LostWrites>> onSelected =
+        withValue(onResult, lost -> applyLostWrites(object, lost, command, deadline, onResult));
+    load.readWrites(
+        withValue(
+            onResult,
+            writes -> object.selectLostWrites(selectUnerased(object, writes), onSelected)));
   }
 
   private void applyLostWrites(
       ClaimedObject<R> object,
-      List<WriteRecord> lost,
-      boolean isForced,
+      LostWrites lost,
+      ObjectCommand.ApplySalvage command,
       LongSupplier deadline,
       Consumer<Result> callback) {
-    if (lost.isEmpty()) {
-      callback.accept(
-          new Failed(
-              HostError.of(
-                  ErrorCode.NOT_FOUND, "object " + object.getId() + " has no salvaged writes")));
-    } else {
-      SalvagedCopies.mergePieces(
-          object,
-          lost,
-          withValue(
-              callback,
-              merged ->
-                  object.captureSnapshot(
-                      state ->
-                          runSalvageEdit(
-                              object,
-                              new SalvageEdit(
-                                  merged,
-                                  object.getHistory(),
-                                  state,
-                                  object.getClaim().appliedWork(),
-                                  isForced),
-                              deadline,
-                              callback))));
+    List<PositionRange> selection = command.selection();
+    if (lost.records().stream()
+        .noneMatch(record -> PositionRange.isSelected(selection, record.position()))) {
+      String message =
+          "object %s has no salvaged writes%s"
+              .formatted(object.getId(), selection.isEmpty() ? "" : " at " + selection);
+      callback.accept(new Failed(HostError.of(ErrorCode.NOT_FOUND, message)));
+      return;
     }
+    Consumer<SalvagedCopies.Merged> onMerged =
+        merged ->
+            object.captureSnapshot(
+                state -> {
+                  var edit =
+                      new SalvageEdit(
+                          merged,
+                          state.orElse(StateSnapshot.EMPTY),
+                          object.getClaim().appliedWork(),
+                          command.isForced(),
+                          selection);
+                  runSalvageEdit(object, edit, deadline, callback);
+                });
+    SalvagedCopies.mergePieces(object, lost, withValue(callback, onMerged));
   }
 
   private void runSalvageEdit(
@@ -147,12 +143,10 @@ final class SalvageCommands<R extends ResidentObject> {
         object, withValue(callback, _ -> editRunner.prepareStop(object, deadline, applyEdit)));
   }
 
-  /** Drops the records that are in the history after all, or are from before a deletion. */
-  private static List<WriteRecord> selectLost(ClaimedObject<?> object, List<WriteRecord> records) {
-    History history = object.getHistory();
+  private static List<WriteRecord> selectUnerased(
+      ClaimedObject<?> object, List<WriteRecord> records) {
     return records.stream()
         .filter(record -> record.position().epoch() > object.getClaim().deletedEpoch())
-        .filter(record -> !history.isKnownToContain(record.position()))
         .toList();
   }
 }

@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
 /** The system keys of a purge: its request, and its limit, which outlasts the request. */
 public final class PurgeMarks {
   /** The highest position through which a purge was requested. No write up to it is salvaged. */
-  static final String LIMIT_KEY = "purged";
+  public static final String LIMIT_KEY = "purged";
 
   /** The sequence through which a purge has kept stored answers, because of the enabled format. */
   public static final String KEPT_REPLIES_KEY = "kept-replies";
@@ -110,7 +110,7 @@ public final class PurgeMarks {
   /**
    * Returns the operations that remove the records through {@code sequence}, and the earlier pins.
    */
-  static List<Operation.SystemPut> createHistoryRequest(StateView state, long sequence) {
+  public static List<Operation.SystemPut> createHistoryRequest(StateView state, long sequence) {
     var operations = new ArrayList<Operation.SystemPut>();
     var pins = Pins.loadPins(state);
     if (pins.values().removeIf(position -> position.sequence() < sequence)) {
@@ -123,7 +123,7 @@ public final class PurgeMarks {
   }
 
   /** The result is empty if the limit has reached {@code position}. */
-  static Optional<Operation.SystemPut> createLimit(StateView state, Position position) {
+  public static Optional<Operation.SystemPut> createLimit(StateView state, Position position) {
     return isCovered(position, state.getSystemValue(LIMIT_KEY))
         ? Optional.empty()
         : Optional.of(

@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  */
 public record PurgeTime(long epoch, long timeMillis) {
   /** Holds the purge times that no other one covers. */
-  static final String KEY = "purged-times";
+  public static final String KEY = "purged-times";
 
   /** Returns the operation that adds {@code added} to the purge times of {@code state}. */
   public static Operation.SystemPut createOperation(StateView state, List<PurgeTime> added) {
@@ -36,7 +36,7 @@ public record PurgeTime(long epoch, long timeMillis) {
     return new Operation.SystemPut(KEY, writer.toByteArray());
   }
 
-  static List<PurgeTime> decodeAll(byte @Nullable [] value) {
+  public static List<PurgeTime> decodeAll(byte @Nullable [] value) {
     return value == null
         ? List.of()
         : Fields.readList(

@@ -22,6 +22,7 @@ import dev.tenure.core.storage.history.HistoryResult;
 import dev.tenure.core.storage.history.HistoryResult.Failure;
 import dev.tenure.core.storage.history.HistoryResult.Success;
 import dev.tenure.core.storage.history.LifecycleMarks;
+import dev.tenure.core.storage.history.LostWrites;
 import dev.tenure.core.storage.history.Manifest;
 import dev.tenure.core.storage.history.RestoredState;
 import dev.tenure.core.storage.history.StoredHead;
@@ -225,6 +226,12 @@ public final class ClaimedObject<R extends ResidentObject> implements OwnedObjec
   @Override
   public void findSurvivingPosition(Position position, Consumer<HistoryResult<Position>> callback) {
     reader.findSurvivingPosition(position, callback);
+  }
+
+  @Override
+  public void selectLostWrites(
+      List<WriteRecord> salvaged, Consumer<HistoryResult<LostWrites>> callback) {
+    reader.selectLostWrites(salvaged, callback);
   }
 
   @Override

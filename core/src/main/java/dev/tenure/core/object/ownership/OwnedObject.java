@@ -7,6 +7,7 @@ import dev.tenure.core.model.ObjectKey;
 import dev.tenure.core.storage.history.Claim;
 import dev.tenure.core.storage.history.HistoryPoint;
 import dev.tenure.core.storage.history.HistoryResult;
+import dev.tenure.core.storage.history.LostWrites;
 import dev.tenure.core.storage.history.RestoredState;
 import dev.tenure.core.storage.state.ObjectState;
 import dev.tenure.core.storage.state.WriteRecord;
@@ -95,6 +96,9 @@ public interface OwnedObject {
    * runs inside the call unless the epoch is older than the head's epoch table.
    */
   void findSurvivingPosition(Position position, Consumer<HistoryResult<Position>> callback);
+
+  /** Finds the {@code salvaged} writes that the history lacks. */
+  void selectLostWrites(List<WriteRecord> salvaged, Consumer<HistoryResult<LostWrites>> callback);
 
   /** Returns an estimate of the bytes of the records after {@code sequence}. */
   long estimateBytesAfter(long sequence);

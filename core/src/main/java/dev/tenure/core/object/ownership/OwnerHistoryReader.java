@@ -10,6 +10,7 @@ import dev.tenure.core.storage.history.HistoryReader;
 import dev.tenure.core.storage.history.HistoryResult;
 import dev.tenure.core.storage.history.HistoryResult.Failure;
 import dev.tenure.core.storage.history.HistoryResult.Success;
+import dev.tenure.core.storage.history.LostWrites;
 import dev.tenure.core.storage.history.RestoredState;
 import dev.tenure.core.storage.state.ObjectState;
 import dev.tenure.core.storage.state.WriteRecord;
@@ -44,6 +45,13 @@ record OwnerHistoryReader(Ownership<?> ownership, Checkpointer checkpointer, Ret
             callback.accept(result);
           }
         });
+  }
+
+  void selectLostWrites(List<WriteRecord> salvaged, Consumer<HistoryResult<LostWrites>> callback) {
+    read(
+        (history, next) ->
+            LostWrites.select(createReader(), history, getHead().claim(), salvaged, next),
+        callback);
   }
 
   void readRecords(

@@ -3,20 +3,20 @@ package dev.tenure.core.object.turn;
 import dev.tenure.api.Principal;
 import dev.tenure.api.Salvage;
 import dev.tenure.api.Write;
-import dev.tenure.core.object.model.NewerChanges;
 import dev.tenure.core.object.model.PurgeMarks;
-import dev.tenure.core.object.model.SalvageReplay;
+import dev.tenure.core.object.salvage.NewerChanges;
+import dev.tenure.core.object.salvage.SalvageReplay;
 import dev.tenure.core.storage.history.CopyMarks;
 import dev.tenure.core.storage.history.LifecycleMarks;
 import dev.tenure.core.storage.history.SalvageMarks;
 import dev.tenure.core.storage.history.SalvageOrigin;
-import dev.tenure.core.storage.state.AppliedWork;
 import dev.tenure.core.storage.state.ObjectState;
 import dev.tenure.core.storage.state.Operation;
 import dev.tenure.core.storage.state.StateView;
 import dev.tenure.core.storage.state.WriteRecord;
 import dev.tenure.wire.ErrorCode;
 import java.util.List;
+import java.util.Set;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -25,28 +25,17 @@ import org.slf4j.LoggerFactory;
  *
  * <p>Invariant: each record that this writes ends with the {@link SalvageMarks} of what has been
  * delivered, so a repeated delivery skips it.
- *
- * @param checkedSequence the history since the loss has been searched through it
- * @param isChanged whether that search has found a write of a key, or has failed for good
  */
-public record SalvageWork(
-    Check check, long survivingSequence, long checkedSequence, boolean isChanged) implements Work {
+public record SalvageWork(Check check, NewerChanges changes) implements Work {
 
   private static final Logger LOGGER = LoggerFactory.getLogger(SalvageWork.class);
 
-  /**
-   * The search for writes since the loss of {@code records}. Thread: the shard, but for its
-   * accessors.
-   */
+  /** The search for writes since the loss. Thread: the shard, but for {@link #onDone}. */
   public interface Check {
-    List<WriteRecord> records();
-
-    NewerChanges changes();
-
     Runnable onDone();
 
-    /** Continues the check with the records after {@code checkedSequence}. */
-    void scanHistory(long survivingSequence, long checkedSequence, boolean isChanged);
+    /** Adds the later records of the history to {@code changes}, and queues the work again. */
+    void scanHistory(NewerChanges changes);
 
     /** Starts again after a delay, unless the object stops first. */
     void retryLater();
@@ -55,12 +44,12 @@ public record SalvageWork(
   @Override
   public void run(ObjectRuntime runtime) {
     ObjectState state = runtime.getState();
-    List<WriteRecord> records = check.records();
+    List<WriteRecord> records = changes.getLostWrites().records();
     Runnable onDone = check.onDone();
-    var marks = new SalvageMarks(state, records.getFirst().position().epoch());
+    long epoch = records.getFirst().position().epoch();
+    var marks = new SalvageMarks(state, epoch);
     List<WriteRecord> fresh =
         records.stream()
-            .filter(record -> record.position().sequence() > survivingSequence)
             .filter(record -> !marks.isDelivered(record.position().sequence()))
             .filter(record -> !PurgeMarks.isPurged(state, record))
             .toList();
@@ -69,24 +58,21 @@ public record SalvageWork(
       return;
     }
     long lastSequence =
-        check.changes().needsHistory()
-            ? state.getPosition().sequence()
-            : runtime.getLastKeyWriteSequence();
+        changes.needsHistory() ? state.getPosition().sequence() : runtime.getLastKeyWriteSequence();
     // The writes since the check may all be salvage, such as that of another disk.
-    if (!isChanged && lastSequence > checkedSequence) {
-      runtime.emit(_ -> check.scanHistory(survivingSequence, checkedSequence, isChanged));
+    if (!changes.isObjectChanged() && lastSequence > changes.getScannedSequence()) {
+      runtime.emit(_ -> check.scanHistory(changes));
       return;
     }
     List<WriteRecord> run = takeRun(state, fresh);
     if (SalvageMarks.isRepeat(state, run.getFirst())) {
-      new Reapply(
-              check.changes(), isChanged, run, 0, survivingSequence, actor -> actor.enqueue(this))
-          .run(runtime);
+      new Reapply(changes, run, 0, actor -> actor.enqueue(this)).run(runtime);
       return;
     }
     // A part of a copy, and what follows it, is delivered separately and kept.
     int wholeCount = CopyMarks.countWholeRecords(run);
     List<WriteRecord> part = wholeCount == 0 ? run : run.subList(0, wholeCount);
+    long survivingSequence = changes.getLostWrites().getSurvivingSequence(state, epoch);
     deliver(
         runtime,
         part,
@@ -117,11 +103,11 @@ public record SalvageWork(
       boolean isWhole,
       Effect next) {
     int schemaVersion = runtime.getDefinition().schemaVersion();
-    boolean hasPinConflict = fresh.stream().anyMatch(check.changes()::hasPinConflict);
+    boolean hasPinConflict = fresh.stream().anyMatch(changes::hasPinConflict);
     var salvage =
         new Delivered(
             fresh,
-            !isChanged
+            !changes.isObjectChanged()
                 && !hasPinConflict
                 && isNextToApply
                 && fresh.stream().allMatch(record -> record.schemaVersion() == schemaVersion));
@@ -140,9 +126,9 @@ public record SalvageWork(
         reapplies);
     if (reapplies) {
       transaction.commit();
-      new Reapply(check.changes(), isChanged, fresh, 0, survivingSequence, next).run(runtime);
+      new Reapply(changes, fresh, 0, next).run(runtime);
     } else {
-      keepRecords(runtime.getState(), transaction, fresh, survivingSequence);
+      keepRecords(runtime.getState(), transaction, fresh, changes);
       runtime.emit(next);
     }
   }
@@ -162,11 +148,12 @@ public record SalvageWork(
       StateView state,
       HandlerTransaction transaction,
       List<WriteRecord> records,
-      long survivingSequence) {
+      NewerChanges changes) {
+    SalvageOrigin origin = SalvageOrigin.create(records, false);
     SalvageMarks.writeMarks(
         state,
-        List.of(SalvageOrigin.create(records, false)),
-        survivingSequence,
+        List.of(origin),
+        changes.getLostWrites().getSurvivingSequence(state, origin.epoch()),
         transaction::applyUnchecked);
     transaction.commit();
   }
@@ -211,73 +198,59 @@ public record SalvageWork(
   }
 
   /**
-   * Writes one record again. If the object cannot tell whether it is a repeat, has no room for it,
-   * or has repeated it with another result, that record and the rest are kept for the operator.
+   * Writes one record again. If it has an obstacle, or was repeated with another result, that
+   * record and the rest are kept for the operator.
    */
-  private record Reapply(
-      NewerChanges changes,
-      boolean isChanged,
-      List<WriteRecord> records,
-      int index,
-      long survivingSequence,
-      Effect next)
+  private record Reapply(NewerChanges changes, List<WriteRecord> records, int index, Effect next)
       implements Work.WithoutHandler {
     @Override
     public void run(ObjectRuntime runtime) {
       WriteRecord record = records.get(index);
       ObjectState state = runtime.getState();
       HandlerTransaction transaction = runtime.begin(Principal.named(record.principal()), false);
-      AppliedWork beforeDeletion = runtime.getAppliedBeforeDeletion();
-      if (SalvageReplay.hasForgottenMessage(state, beforeDeletion, record)
-          || isRepeatedWithoutChange(state, beforeDeletion, record)
-          || (SalvageReplay.exceedsValueLimit(state, record)
-              && !SalvageReplay.isRepeated(state, beforeDeletion, changes, record))) {
+      var replay =
+          new SalvageReplay(
+              state, runtime.getAppliedBeforeDeletion(), changes, record, runtime.getEpoch());
+      Set<SalvageReplay.Obstacle> obstacles = replay.findObstacles();
+      if (!obstacles.isEmpty() || (needsChange(state, record) && replay.isRepeated())) {
         LOGGER.warn(
-            "salvaged writes are kept for the operator, because a message is too old to be told from a repeat, a repeat had another effect, or a value would be too large: object={}, position={}",
+            "salvaged writes are kept for the operator: object={}, position={}, reason={}",
             runtime.getObjectId(),
-            record.position());
+            record.position(),
+            obstacles.isEmpty() ? "a repeat had another effect" : obstacles);
         if (CopyMarks.hasPartialCopy(state)) {
           CopyMarks.ROLLBACK.forEach(transaction::applyUnchecked);
         }
-        keepRecords(state, transaction, records.subList(index, records.size()), survivingSequence);
+        keepRecords(state, transaction, records.subList(index, records.size()), changes);
         runtime.emit(next);
         return;
       }
-      new SalvageReplay(
-              state,
-              beforeDeletion,
-              changes,
-              record,
-              runtime.getEpoch(),
-              operation -> applyOperation(transaction, operation))
-          .writeOperations(survivingSequence);
+      replay.writeOperations(operation -> applyOperation(transaction, operation));
       transaction.commit();
       changes.addReplay(record.position(), state.getPosition().sequence());
       runtime.getOutput().addBytes(record.encode().length);
       // The instance may cache keys that have just changed under it.
       runtime.getInstanceHolder().discard();
       if (index + 1 < records.size()) {
-        runtime
-            .getOutput()
-            .setFollowUp(
-                new Reapply(changes, isChanged, records, index + 1, survivingSequence, next));
+        runtime.getOutput().setFollowUp(new Reapply(changes, records, index + 1, next));
       } else {
         runtime.emit(next);
       }
     }
 
-    /** The later records may then depend on values or alarms that the object has never had. */
-    private boolean isRepeatedWithoutChange(
-        StateView state, AppliedWork beforeDeletion, WriteRecord record) {
-      return !isChanged
+    /**
+     * Whether a repeat of {@code record} with the same result would have changed the object. The
+     * later records may then depend on values or alarms that the object has never had.
+     */
+    private boolean needsChange(StateView state, WriteRecord record) {
+      return !changes.isObjectChanged()
           && record.operations().stream()
               .anyMatch(
                   operation ->
                       operation instanceof Operation.KeyOperation
                           || (operation instanceof Operation.SetAlarm
                               && !changes.isSuperseded(record, operation)))
-          && !SalvageMarks.isApplied(state, record)
-          && SalvageReplay.isRepeated(state, beforeDeletion, changes, record);
+          && !SalvageMarks.isApplied(state, record);
     }
 
     private static void applyOperation(HandlerTransaction transaction, Operation operation) {

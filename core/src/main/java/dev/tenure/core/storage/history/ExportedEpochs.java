@@ -3,8 +3,10 @@ package dev.tenure.core.storage.history;
 import dev.tenure.api.Position;
 import dev.tenure.core.storage.state.Operation;
 import dev.tenure.core.storage.state.OperationBatch;
+import dev.tenure.core.storage.state.StateView;
 import dev.tenure.wire.ByteReader;
 import dev.tenure.wire.ByteWriter;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 
@@ -49,27 +51,52 @@ public record ExportedEpochs(EpochTable table) {
     return operation instanceof Operation.SystemPut put && put.key().equals(KEY);
   }
 
-  /** Returns the element of the host state; empty for a history without writes. */
-  public Optional<OperationBatch> createBatch() {
+  /**
+   * Returns the element of the host state; empty for a history without writes. It includes the
+   * epochs of an import into {@code state} that the table continues.
+   */
+  public Optional<OperationBatch> createBatch(StateView state) {
     if (equals(NONE)) {
       return Optional.empty();
     }
+    ImportedEpochs imported = ImportedEpochs.read(state);
+    var firstPositions = new ArrayList<>(table.firstPositions());
+    if (firstPositions.getFirst().sequence() == imported.last().sequence() + 1) {
+      firstPositions.addAll(0, imported.table().firstPositions());
+    }
     var writer = new ByteWriter();
-    table.write(writer);
+    new EpochTable(firstPositions).write(writer);
     return Optional.of(
         new OperationBatch(
             ObjectImporter.PRINCIPAL, List.of(new Operation.SystemPut(KEY, writer.toByteArray()))));
   }
 
-  /** Returns the position before which the export does not say which writes it has. */
-  Position getFirstKnownPosition(Position exported) {
-    return equals(NONE) ? exported : table.firstPositions().getFirst();
+  /** Returns the {@code batches} of an import, with {@link ImportedEpochs} as first operation. */
+  public List<OperationBatch> addToImport(List<OperationBatch> batches, Position exported) {
+    if (exported.epoch() == 0 || exported.sequence() == 0) {
+      return batches;
+    }
+    var imported =
+        new ImportedEpochs(equals(NONE) ? new EpochTable(List.of(exported)) : table, exported);
+    var result = new ArrayList<OperationBatch>();
+    for (OperationBatch batch : batches) {
+      // Format 4 exports the key of an earlier import like any other.
+      if (result.isEmpty() || batch.operations().stream().anyMatch(ExportedEpochs::isImportKey)) {
+        var operations = new ArrayList<>(batch.operations());
+        operations.removeIf(ExportedEpochs::isImportKey);
+        if (result.isEmpty()) {
+          operations.addFirst(imported.createOperation());
+        }
+        result.add(new OperationBatch(batch.principal(), operations));
+      } else {
+        result.add(batch);
+      }
+    }
+    return result;
   }
 
-  /** Returns the last sequence that the table shows for {@code epoch}, or 0. */
-  long findLastSequence(long epoch, Position exported) {
-    Position last =
-        table.findSurvivingPosition(new Position(epoch, exported.sequence()), exported.sequence());
-    return last != null && last.epoch() == epoch ? last.sequence() : 0;
+  /** Whether {@code operation} stores {@link ImportedEpochs}. */
+  public static boolean isImportKey(Operation operation) {
+    return operation instanceof Operation.SystemPut put && put.key().equals(ImportedEpochs.KEY);
   }
 }

@@ -1,74 +1,118 @@
 package dev.tenure.core.storage.history;
 
-import static dev.tenure.core.storage.history.HistoryResult.chain;
-
 import dev.tenure.api.Position;
-import dev.tenure.core.storage.history.HistoryResult.Failure;
 import dev.tenure.core.storage.history.HistoryResult.Success;
+import dev.tenure.core.storage.state.StateView;
 import dev.tenure.core.storage.state.WriteRecord;
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 
 /**
- * Tells the salvaged writes that an object has lost from those that its history has too, also if
- * they are older than the epoch table.
+ * The salvaged writes that an object's history lacks, and where each of their epochs left it.
  *
- * <p>Thread: the event loop.
+ * @param records in the order of their writes
  */
-public record LostWrites(HistoryReader reader, History history, Claim claim) {
+public record LostWrites(List<WriteRecord> records, Map<Long, Fork> forksByEpoch) {
   /**
-   * Drops the {@code records} that are in the history, or are from before a deletion. They are in
-   * the order of their writes.
+   * @param surviving the last write in the history that is not after the epoch's lost writes
+   * @param firstSequence that of the epoch's first lost write
    */
-  public void selectLost(
-      List<WriteRecord> records, Consumer<HistoryResult<List<WriteRecord>>> callback) {
-    List<WriteRecord> undeleted =
-        records.stream()
-            .filter(record -> record.position().epoch() > claim.deletedEpoch())
-            .toList();
-    var endsByEpoch = new TreeMap<Long, Position>();
-    undeleted.forEach(record -> endsByEpoch.put(record.position().epoch(), record.position()));
-    Parallel.<Position, Position>map(
-        List.copyOf(endsByEpoch.values()),
+  public record Fork(Position surviving, long firstSequence) {}
+
+  /** Selects from {@code salvaged}, which is in the order of its writes. Thread: the event loop. */
+  public static void select(
+      HistoryReader reader,
+      History history,
+      Claim claim,
+      List<WriteRecord> salvaged,
+      Consumer<HistoryResult<LostWrites>> callback) {
+    var recordsByEpoch = new TreeMap<Long, List<WriteRecord>>();
+    for (WriteRecord record : salvaged) {
+      recordsByEpoch.computeIfAbsent(record.position().epoch(), _ -> new ArrayList<>()).add(record);
+    }
+    var lost = new LostWrites(new ArrayList<>(), new HashMap<>());
+    Parallel.<List<WriteRecord>, Position>map(
+        List.copyOf(recordsByEpoch.values()),
         1,
-        this::findSurvivingPosition,
-        chain(
-            callback,
-            surviving ->
-                callback.accept(
-                    new Success<>(
-                        undeleted.stream()
-                            .filter(record -> !isInHistory(record.position(), surviving))
-                            .toList()))));
+        (records, onDone) ->
+            findSurvivingPosition(
+                reader,
+                history,
+                claim,
+                records.getLast().position(),
+                HistoryResult.chain(
+                    onDone,
+                    surviving -> {
+                      lost.addEpoch(records, surviving);
+                      onDone.accept(new Success<>(surviving));
+                    })),
+        HistoryResult.chain(callback, _ -> callback.accept(new Success<>(lost))));
   }
 
-  private void findSurvivingPosition(Position end, Consumer<HistoryResult<Position>> callback) {
+  /** Returns the sequence after which the history has the writes that followed the loss. */
+  public long getForkSequence(long epoch) {
+    Fork fork = Objects.requireNonNull(forksByEpoch.get(epoch));
+    return Math.min(fork.surviving.sequence(), fork.firstSequence - 1);
+  }
+
+  /** Returns the sequence of the last write of {@code state} before a lost epoch; 0 if unknown. */
+  public long getSurvivingSequence(StateView state, long epoch) {
+    Fork fork = Objects.requireNonNull(forksByEpoch.get(epoch));
+    Position surviving =
+        fork.surviving.sequence() == 0
+            ? ImportedEpochs.read(state).findLastWrite(epoch)
+            : fork.surviving;
+    // The writes of an earlier epoch may have the sequences of the lost ones.
+    return surviving.epoch() == epoch || surviving.sequence() < fork.firstSequence
+        ? surviving.sequence()
+        : 0;
+  }
+
+  private void addEpoch(List<WriteRecord> salvaged, Position surviving) {
+    for (WriteRecord record : salvaged) {
+      Position position = record.position();
+      if (SalvageStore.WRITE_ORDER.compare(position, surviving) > 0) {
+        records.add(record);
+        forksByEpoch.putIfAbsent(position.epoch(), new Fork(surviving, position.sequence()));
+      }
+    }
+  }
+
+  /** Only the start of the history and the loss entries still name writes before that start. */
+  private static void findSurvivingPosition(
+      HistoryReader reader,
+      History history,
+      Claim claim,
+      Position end,
+      Consumer<HistoryResult<Position>> callback) {
+    if (end.epoch() <= claim.deletedEpoch()) {
+      callback.accept(new Success<>(Position.START));
+      return;
+    }
+    Position lastExpired =
+        Stream.concat(
+                Stream.of(history.manifest().getStart().position())
+                    .filter(start -> start.epoch() == end.epoch()),
+                claim.losses().stream()
+                    .filter(
+                        loss -> loss.covers(end) || loss.survivingPosition().epoch() == end.epoch())
+                    .map(LossEntry::survivingPosition))
+            .max(SalvageStore.WRITE_ORDER)
+            .orElse(Position.START);
     reader.findSurvivingPosition(
         history,
         end,
         result ->
             callback.accept(
-                result instanceof Failure<Position> failure
+                result instanceof HistoryResult.Failure<Position> failure
                         && failure.cause() == HistoryResult.Cause.EXPIRED
-                    ? new Success<>(findLastExpiredWrite(end.epoch()))
+                    ? new Success<>(lastExpired)
                     : result));
-  }
-
-  /** Only the start of the history and the loss entries still name writes before that start. */
-  private Position findLastExpiredWrite(long epoch) {
-    return Stream.concat(
-            Stream.of(history.manifest().getStart().position()),
-            claim.losses().stream().map(LossEntry::survivingPosition))
-        .filter(position -> position.epoch() == epoch)
-        .max(SalvageStore.WRITE_ORDER)
-        .orElse(Position.START);
-  }
-
-  private static boolean isInHistory(Position position, List<Position> surviving) {
-    return surviving.stream()
-        .anyMatch(
-            last -> last.epoch() == position.epoch() && last.sequence() >= position.sequence());
   }
 }

@@ -8,16 +8,15 @@ import dev.tenure.core.cluster.ClusterIdentity;
 import dev.tenure.core.model.ObjectKey;
 import dev.tenure.core.storage.history.HistoryResult.Success;
 import dev.tenure.core.storage.state.AppliedWork;
-import dev.tenure.core.storage.state.ObjectState;
 import dev.tenure.core.storage.state.Operation;
 import dev.tenure.core.storage.state.OperationBatch;
+import dev.tenure.core.storage.state.StateSnapshot;
 import dev.tenure.core.storage.state.WriteRecord;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 
 /**
  * Creates objects directly in the bucket, each with one CAS of its head. It never changes an object
@@ -62,37 +61,9 @@ public final class ObjectImporter {
           Long.MAX_VALUE);
     }
 
-    /**
-     * Keeps the salvaged writes of {@code salvagedEpochs}, which ascend. Those that the export has
-     * count as applied, and those that it may have as unknown.
-     */
+    /** Keeps the salvaged writes of {@code salvagedEpochs}, which ascend. */
     public Source withSalvage(List<Long> salvagedEpochs) {
-      var state = new ObjectState();
-      createRecords(this, new Position(1, 1), 0).forEach(state::apply);
-      var operations = new ArrayList<Operation>();
-      Position firstKnown = epochs.getFirstKnownPosition(exportedPosition);
-      for (long epoch : salvagedEpochs) {
-        if (epoch < firstKnown.epoch() && firstKnown.sequence() > 1) {
-          operations.addAll(
-              SalvageMarks.createUnknownMarks(
-                  state, new Position(epoch, firstKnown.sequence() - 1)));
-        } else if (epoch < exportedPosition.epoch()) {
-          operations.addAll(
-              SalvageMarks.createAppliedMarks(
-                  state, new Position(epoch, epochs.findLastSequence(epoch, exportedPosition))));
-        }
-      }
-      // The last operation makes the exported position the origin of the import.
-      operations.addAll(SalvageMarks.createAppliedMarks(state, exportedPosition));
-      var marks = new OperationBatch(PRINCIPAL, operations);
-      return new Source(
-          id,
-          schemaVersion,
-          exportedPosition,
-          Stream.concat(batches.stream(), Stream.of(marks)).toList(),
-          appliedWork,
-          epochs,
-          Math.min(firstSalvagedEpoch, salvagedEpochs.getFirst()));
+      return withSalvageFrom(Math.min(firstSalvagedEpoch, salvagedEpochs.getFirst()));
     }
 
     /** Keeps the writes from {@code firstEpoch} on that are salvaged after the import. */
@@ -242,7 +213,9 @@ public final class ObjectImporter {
       return;
     }
     long tableBytes =
-        source.epochs().createBatch().stream().mapToLong(OperationBatch::estimateBytes).sum();
+        source.epochs().createBatch(StateSnapshot.EMPTY).stream()
+            .mapToLong(OperationBatch::estimateBytes)
+            .sum();
     long maxBytes = 3 * (source.getByteCount() + tableBytes) + 1024L * source.batches().size();
     new HistoryReader(store)
         .readRecords(
@@ -252,7 +225,16 @@ public final class ObjectImporter {
             chain(callback, records -> store.compute(() -> compare(source, records), callback)));
   }
 
-  private static Outcome compare(Source source, List<WriteRecord> records) {
+  private static Outcome compare(Source source, List<WriteRecord> stored) {
+    List<WriteRecord> records =
+        stored.stream()
+            .map(
+                record ->
+                    record.withOperations(
+                        record.operations().stream()
+                            .filter(each -> !ExportedEpochs.isImportKey(each))
+                            .toList()))
+            .toList();
     WriteRecord first = records.getFirst();
     var batches = new ArrayList<>(source.batches());
     // The previous release imports the epoch table of an export as a record.
@@ -279,6 +261,10 @@ public final class ObjectImporter {
   }
 
   private static List<WriteRecord> createRecords(Source source, Position first, long timeMillis) {
-    return HostWrites.createRecords(first, timeMillis, source.schemaVersion(), source.batches());
+    return HostWrites.createRecords(
+        first,
+        timeMillis,
+        source.schemaVersion(),
+        source.epochs().addToImport(source.batches(), source.exportedPosition()));
   }
 }

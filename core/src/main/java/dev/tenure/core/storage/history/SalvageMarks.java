@@ -6,7 +6,6 @@ import dev.tenure.core.storage.state.StateView;
 import dev.tenure.core.storage.state.WriteRecord;
 import dev.tenure.wire.ByteReader;
 import dev.tenure.wire.ByteWriter;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
@@ -38,6 +37,10 @@ public final class SalvageMarks {
         SequenceRanges.decode(
             Math.min(lastDelivered, firstKept - 1),
             state.getSystemValue(deliveredKey + UNAPPLIED_SUFFIX));
+    Position imported = ImportedEpochs.read(state).findLastWrite(epoch);
+    if (imported.epoch() == epoch) {
+      addPrefix(imported.sequence());
+    }
   }
 
   /** Returns the key of the new id of a salvaged outbox entry whose {@code id} was taken. */
@@ -53,10 +56,15 @@ public final class SalvageMarks {
         || isRepeat(state, record);
   }
 
-  /** Whether an import may have applied {@code record}, and its export did not say so. */
+  /**
+   * Whether an import may have applied {@code record}, and its export did not say so. An import of
+   * format 4 stored that for each epoch.
+   */
   public static boolean isPossiblyImported(StateView state, WriteRecord record) {
     Position position = record.position();
-    return position.sequence() <= getSequence(state, PREFIX + position.epoch() + UNKNOWN_SUFFIX, 0)
+    long unknownSequence = getSequence(state, PREFIX + position.epoch() + UNKNOWN_SUFFIX, 0);
+    return (position.sequence() <= unknownSequence
+            || ImportedEpochs.read(state).isUnknown(position))
         && !isApplied(state, record);
   }
 
@@ -85,35 +93,13 @@ public final class SalvageMarks {
       Consumer<Operation> transaction) {
     for (SalvageOrigin origin : origins) {
       var marks = new SalvageMarks(state, origin.epoch());
-      if (origin.equals(origins.getLast())) {
-        marks.addRange(1, survivingSequence, true);
+      if (origin.equals(origins.getLast()) && marks.delivered.getLast() == 0) {
+        marks.addPrefix(survivingSequence);
       }
       marks.addRange(origin.firstSequence(), origin.lastSequence(), origin.isApplied());
       marks.store(state, transaction);
     }
     transaction.accept(SalvageOrigin.createOperation(origins));
-  }
-
-  /** Returns the operations that mark the writes of its epoch through {@code last} as applied. */
-  static List<Operation> createAppliedMarks(StateView state, Position last) {
-    var operations = new ArrayList<Operation>();
-    if (last.sequence() > 0) {
-      var marks = new SalvageMarks(state, last.epoch());
-      marks.addRange(1, last.sequence(), true);
-      marks.store(state, operations::add);
-    }
-    return operations;
-  }
-
-  /**
-   * Returns the operations that mark the writes of its epoch through {@code last} as possibly
-   * imported; none if the exported {@code state} has marks of that epoch.
-   */
-  static List<Operation> createUnknownMarks(StateView state, Position last) {
-    String key = PREFIX + last.epoch();
-    return state.getSystemValue(key) != null || state.getSystemValue(key + UNKNOWN_SUFFIX) != null
-        ? List.of()
-        : List.of(new Operation.SystemPut(key + UNKNOWN_SUFFIX, encodeSequence(last.sequence())));
   }
 
   public boolean isDelivered(long sequence) {
@@ -131,6 +117,10 @@ public final class SalvageMarks {
   public boolean isNextToApply(long survivingSequence, long sequence) {
     return applied.getLast() < sequence
         && applied.containsRange(survivingSequence + 1, sequence - 1);
+  }
+
+  private void addPrefix(long lastSequence) {
+    addRange(1, lastSequence, true);
   }
 
   private void addRange(long first, long last, boolean isApplied) {

@@ -1,12 +1,9 @@
-package dev.tenure.core.object.lifecycle;
+package dev.tenure.core.object.salvage;
 
 import dev.tenure.api.Position;
-import dev.tenure.core.object.model.NewerChanges;
 import dev.tenure.core.object.model.PurgeMarks;
-import dev.tenure.core.object.model.SalvageReplay;
 import dev.tenure.core.object.ownership.OwnedObject;
 import dev.tenure.core.object.ownership.StateEdit;
-import dev.tenure.core.storage.history.History;
 import dev.tenure.core.storage.history.HistoryResult;
 import dev.tenure.core.storage.history.HostWrites;
 import dev.tenure.core.storage.history.LifecycleMarks;
@@ -24,8 +21,7 @@ import dev.tenure.wire.HostError;
 import dev.tenure.wire.Limits;
 import dev.tenure.wire.Outcome;
 import java.util.ArrayList;
-import java.util.HashMap;
-import java.util.HashSet;
+import java.util.Collections;
 import java.util.Iterator;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -33,48 +29,49 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
 
 /**
- * Applies the salvaged records that an object has kept, as the object itself would: all of them, or
- * none if one has a conflict and the edit is not forced.
+ * Applies the salvaged records that an object has kept, as the object itself would: all that are
+ * selected, or none if one has a conflict and the edit is not forced.
  */
-final class SalvageEdit implements StateEdit {
+public final class SalvageEdit implements StateEdit {
   private static final String PRINCIPAL = "tenure:salvage";
+  private static final String FORCE_ADVICE = "; --force applies it anyway";
+
+  /** The work of such a record has probably run again, so only its position forces it. */
+  private static final Set<SalvageReplay.Obstacle> PROBABLE_REPEATS =
+      Set.of(SalvageReplay.Obstacle.EXPIRED_ALARM_RUN, SalvageReplay.Obstacle.UNIDENTIFIED_TASK);
 
   private final List<WriteRecord> records;
   private final Map<Position, HostError> mergeErrorsByPosition;
-  private final History history;
   private final AppliedWork beforeDeletion;
   private final boolean isForced;
-  private final SalvageConflicts conflicts;
-
-  /** The last write in the history before each lost epoch that is older than the epoch table. */
-  private final Map<Long, Position> oldSurvivingByEpoch = new HashMap<>();
-
+  private final List<PositionRange> selection;
+  private final NewerChanges changes;
   private volatile Optional<HostError> refusal = Optional.empty();
 
-  SalvageEdit(
+  /** {@code recentState} may be stale or empty; it only spares the search for applied records. */
+  public SalvageEdit(
       SalvagedCopies.Merged merged,
-      History history,
-      Optional<StateSnapshot> recentState,
+      StateView recentState,
       AppliedWork beforeDeletion,
-      boolean isForced) {
-    this.beforeDeletion = beforeDeletion;
-    this.records = merged.records();
+      boolean isForced,
+      List<PositionRange> selection) {
+    this.records =
+        merged.lost().records().stream()
+            .filter(record -> PositionRange.isSelected(selection, record.position()))
+            .filter(record -> isKept(recentState, record))
+            .toList();
     this.mergeErrorsByPosition = merged.errorsByPosition();
-    this.history = history;
+    this.beforeDeletion = beforeDeletion;
     this.isForced = isForced;
-    this.conflicts =
-        new SalvageConflicts(
-            records.stream()
-                .filter(record -> isKept(recentState.orElse(StateSnapshot.EMPTY), record))
-                .toList(),
-            isForced);
+    this.selection = selection;
+    this.changes = new NewerChanges(merged.lost(), records);
+    records.forEach(changes.getKeyConflicts()::trackOverwrites);
   }
 
   /** Returns why {@link #createRecords} has applied nothing. */
-  Optional<HostError> getRefusal() {
+  public Optional<HostError> getRefusal() {
     return refusal;
   }
 
@@ -85,33 +82,18 @@ final class SalvageEdit implements StateEdit {
 
   @Override
   public void readHistory(OwnedObject object, Consumer<HistoryResult<Boolean>> callback) {
-    Optional<Position> unresolved =
-        records.stream()
-            .map(WriteRecord::position)
-            .filter(position -> findSurvivingPosition(position) == null)
-            .findFirst();
-    if (unresolved.isPresent()) {
-      object.findSurvivingPosition(
-          unresolved.get(),
-          HistoryResult.chain(
-              callback,
-              surviving -> {
-                oldSurvivingByEpoch.put(unresolved.get().epoch(), surviving);
-                readHistory(object, callback);
-              }));
-      return;
-    }
-    conflicts.scanHistory(
-        object,
-        result ->
-            callback.accept(
-                result instanceof HistoryResult.Failure<Boolean> failure
-                        && failure.cause() == HistoryResult.Cause.EXPIRED
-                    ? new HistoryResult.Failure<>(
-                        failure.cause(),
-                        "cannot search for newer writes; --force accepts an expired history: "
-                            + failure.message())
-                    : result));
+    new ChangeScan(
+            object, changes, () -> changes.getKeyConflicts().isEmpty() && !changes.needsHistory())
+        .scanHistory(
+            result ->
+                callback.accept(
+                    changes.hasSkippedHistory() && !isForced
+                        ? new HistoryResult.Failure<>(
+                            HistoryResult.Cause.EXPIRED,
+                            "cannot search for newer writes; --force accepts an expired history:"
+                                + " startSequence="
+                                + object.getStartSequence())
+                        : result));
   }
 
   @Override
@@ -129,14 +111,20 @@ final class SalvageEdit implements StateEdit {
     if (refusal.isPresent()) {
       return rollback.iterator();
     }
-    var lostAlarmNames = new HashSet<String>();
     for (WriteRecord record : records) {
-      if (!isKept(state, record) || mayRepeatExpiredRun(state, record, lostAlarmNames)) {
+      if (!isKept(state, record)) {
+        continue;
+      }
+      var replay = new SalvageReplay(state, beforeDeletion, changes, record, epoch);
+      Set<SalvageReplay.Obstacle> obstacles = replay.findObstacles();
+      if (isForced && selection.isEmpty() && !Collections.disjoint(obstacles, PROBABLE_REPEATS)) {
         continue;
       }
       refusal =
           Optional.ofNullable(mergeErrorsByPosition.get(record.position()))
-              .or(() -> findConflict(state, record).map(reason -> createRefusal(record, reason)));
+              .or(
+                  () ->
+                      findConflict(replay, obstacles).map(reason -> createRefusal(record, reason)));
       if (refusal.isPresent()) {
         return rollback.iterator();
       }
@@ -146,36 +134,18 @@ final class SalvageEdit implements StateEdit {
       int schemaVersion = selectSchemaVersion(state, record);
       Transaction trial =
           state.beginTransaction(first, Math.max(0, timeMillis), record.principal(), schemaVersion);
-      new SalvageReplay(
-              state,
-              beforeDeletion,
-              conflicts.getChanges(),
-              record,
-              epoch,
-              operation -> {
-                trial.apply(operation);
-                operations.add(operation);
-              })
-          .writeOperations(findSurvivingSequence(record.position()));
+      replay.writeOperations(
+          operation -> {
+            trial.apply(operation);
+            operations.add(operation);
+          });
       List<OperationBatch> batches =
           splitIfOversized(new OperationBatch(record.principal(), operations), first, state);
       trial.rollBack();
       written.addAll(applyBatches(state, epoch, timeMillis, schemaVersion, batches));
-      conflicts.getChanges().addReplay(record.position(), state.getPosition().sequence());
+      changes.addReplay(record.position(), state.getPosition().sequence());
     }
     return written.iterator();
-  }
-
-  /** Returns the sequence of the last write before {@code lost} in the history, or 0 if unknown. */
-  private long findSurvivingSequence(Position lost) {
-    Position surviving =
-        conflicts.findExportedPosition(lost.epoch()).orElse(findSurvivingPosition(lost));
-    return surviving == null || surviving.sequence() >= lost.sequence() ? 0 : surviving.sequence();
-  }
-
-  private @Nullable Position findSurvivingPosition(Position lost) {
-    Position surviving = history.findSurvivingPosition(lost);
-    return surviving != null ? surviving : oldSurvivingByEpoch.get(lost.epoch());
   }
 
   /**
@@ -217,93 +187,84 @@ final class SalvageEdit implements StateEdit {
    * undid.
    */
   private Optional<HostError> findGap(StateView state) {
-    for (int index = 1; index < records.size(); index++) {
-      WriteRecord before = records.get(index - 1);
+    List<WriteRecord> lost = changes.getLostWrites().records();
+    for (int index = 1; index < lost.size(); index++) {
+      WriteRecord before = lost.get(index - 1);
       Position previous = before.position();
-      Position next = records.get(index).position();
+      Position next = lost.get(index).position();
       if (next.epoch() != previous.epoch()
-          && next.sequence() > Math.max(previous.sequence(), findSurvivingSequence(next)) + 1
+          && next.sequence()
+              > Math.max(
+                      previous.sequence(),
+                      changes.getLostWrites().getSurvivingSequence(state, next.epoch()))
+                  + 1
+          && PositionRange.isSelected(selection, previous)
           && isKept(state, before)
-          && isKept(state, records.get(index))) {
+          && isKept(state, lost.get(index))) {
         return Optional.of(
             createRefusal(
                 before,
-                "is followed by missing writes, which may have undone or purged it; --force applies it anyway"));
+                "is followed by missing writes, which may have undone or purged it"
+                    + FORCE_ADVICE));
       }
     }
     return Optional.empty();
   }
 
-  /**
-   * Whether {@code record} is the run or the retry of an alarm that may have fired again in the
-   * expired history. It then stays kept.
-   *
-   * @param lostAlarmNames the alarms that only earlier records of this edit have set; this adds
-   *     those of {@code record}
-   */
-  private boolean mayRepeatExpiredRun(
-      StateView state, WriteRecord record, Set<String> lostAlarmNames) {
-    if (!conflicts.hasSkippedHistory()
-        || SalvageReplay.isRepeated(state, beforeDeletion, conflicts.getChanges(), record)) {
-      return false;
-    }
-    String firedName = NewerChanges.findFiredAlarm(record);
-    if (firedName != null && !lostAlarmNames.remove(firedName)) {
-      return true;
-    }
-    for (Operation operation : record.operations()) {
-      if (operation instanceof Operation.SetAlarm alarm) {
-        if (!NewerChanges.isRetry(alarm)) {
-          lostAlarmNames.add(alarm.name());
-        } else if (!lostAlarmNames.contains(alarm.name())) {
-          return true;
-        }
-      }
-    }
-    return false;
-  }
-
-  private Optional<String> findConflict(StateView state, WriteRecord record) {
-    if (SalvageReplay.isUnmatchedResult(state, record, findSurvivingSequence(record.position()))) {
-      return isForced
-          ? Optional.empty()
-          : Optional.of(
-              "is the result of a task that cannot be identified; --force keeps it and applies the others");
-    }
-    if (SalvageReplay.isRepeated(state, beforeDeletion, conflicts.getChanges(), record)) {
+  private Optional<String> findConflict(
+      SalvageReplay replay, Set<SalvageReplay.Obstacle> obstacles) {
+    if (replay.isRepeated()) {
       return Optional.empty();
     }
-    if (SalvageReplay.exceedsValueLimit(state, record)) {
-      return Optional.of("would make a value larger than " + Limits.MAX_VALUE_BYTES + " bytes");
+    if (obstacles.contains(SalvageReplay.Obstacle.VALUE_LIMIT)) {
+      return Optional.of(SalvageReplay.Obstacle.VALUE_LIMIT.getDescription());
     }
-    return isForced
-        ? Optional.empty()
-        : findForcibleConflict(state, record).map(reason -> reason + "; --force applies it anyway");
+    if (erasesKeptWrites(replay.state(), replay.record())) {
+      return Optional.of(
+          "would delete the object, and erase the kept writes of a later epoch; select those with --position");
+    }
+    if (isForced) {
+      return Optional.empty();
+    }
+    return obstacles.stream()
+        .map(
+            obstacle ->
+                obstacle.getDescription()
+                    + (PROBABLE_REPEATS.contains(obstacle)
+                        ? "; --force applies the others, and with --position also this one"
+                        : FORCE_ADVICE))
+        .findFirst()
+        .or(
+            () ->
+                findForcibleConflict(replay.state(), replay.record())
+                    .map(reason -> reason + FORCE_ADVICE));
+  }
+
+  /** A later epoch may be that of another object of this name. */
+  private boolean erasesKeptWrites(StateView state, WriteRecord record) {
+    return record.operations().stream().anyMatch(LifecycleMarks::isDeletion)
+        && changes.getLostWrites().records().stream()
+            .anyMatch(
+                later ->
+                    later.position().epoch() > record.position().epoch() && isKept(state, later));
   }
 
   private Optional<String> findForcibleConflict(StateView state, WriteRecord record) {
-    if (SalvageMarks.isPossiblyImported(state, record)) {
-      return Optional.of("may be in the imported state, whose export does not list its epoch");
-    }
     if (record.schemaVersion() != selectSchemaVersion(state, record)
         && record.operations().stream().anyMatch(Operation.KeyOperation.class::isInstance)) {
       return Optional.of(
           "has schema version %d, and would not be migrated to the object's version %d"
               .formatted(record.schemaVersion(), state.getSchemaVersion()));
     }
-    if (record.operations().stream().anyMatch(LifecycleMarks::isDeletion)
-        && records.stream()
-            .anyMatch(
-                later ->
-                    later.position().epoch() > record.position().epoch() && isKept(state, later))) {
-      return Optional.of("would delete the object, and erase the kept writes of a later epoch");
-    }
-    if (conflicts.getChanges().purgesNewerWrite(record)) {
+    if (changes.purgesNewerWrite(record)) {
       return Optional.of("would purge the history of the writes since the loss");
     }
-    return SalvageReplay.hasForgottenMessage(state, beforeDeletion, record)
-        ? Optional.of("applies a message that is too old to be told from a repeat")
-        : conflicts.findConflict(record).map(label -> "would overwrite a newer change of " + label);
+    return changes.hasPinConflict(record)
+        ? Optional.of("would overwrite a newer change of the pins")
+        : changes
+            .getKeyConflicts()
+            .findConflict(record)
+            .map(key -> "would overwrite a newer change of key " + key);
   }
 
   /** An empty object that has no version yet takes that of {@code record}. */

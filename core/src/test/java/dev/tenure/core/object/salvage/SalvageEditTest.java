@@ -1,20 +1,15 @@
-package dev.tenure.core.object.lifecycle;
+package dev.tenure.core.object.salvage;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tenure.api.ObjectId;
 import dev.tenure.api.Position;
-import dev.tenure.core.model.ObjectKey;
-import dev.tenure.core.storage.history.Head;
-import dev.tenure.core.storage.history.History;
-import dev.tenure.core.storage.history.RecordBuffer;
+import dev.tenure.core.storage.history.LostWrites;
 import dev.tenure.core.storage.state.AppliedWork;
 import dev.tenure.core.storage.state.ObjectState;
 import dev.tenure.core.storage.state.Operation;
 import dev.tenure.core.storage.state.WriteRecord;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -32,18 +27,16 @@ class SalvageEditTest {
             new Operation.RemoveOutboxEntry(1));
     var state = new ObjectState();
     state.apply(surviving);
-    var buffer = new RecordBuffer(Head.ABSENT.manifest().getStart(), 1024);
-    buffer.add(surviving, surviving.encode());
-    var history =
-        new History(
-            ObjectKey.of(new ObjectId("test", "first")), Head.ABSENT.manifest(), buffer.getRuns());
+    var lostWrites =
+        new LostWrites(
+            List.of(lost), Map.of(epoch, new LostWrites.Fork(surviving.position(), sequence)));
 
     new SalvageEdit(
-            new SalvagedCopies.Merged(List.of(lost), Map.of()),
-            history,
-            Optional.empty(),
+            new SalvagedCopies.Merged(lostWrites, Map.of()),
+            state,
             AppliedWork.NONE,
-            false)
+            false,
+            List.of())
         .createRecords(state.snapshot(), 3, 0)
         .forEachRemaining(state::apply);
 

@@ -1,4 +1,4 @@
-package dev.tenure.core.object.lifecycle;
+package dev.tenure.core.object.salvage;
 
 import dev.tenure.api.Position;
 import dev.tenure.core.object.ownership.OwnedObject;
@@ -8,6 +8,7 @@ import dev.tenure.core.storage.history.HistoryResult;
 import dev.tenure.core.storage.history.HistoryResult.Cause;
 import dev.tenure.core.storage.history.HistoryResult.Failure;
 import dev.tenure.core.storage.history.HistoryResult.Success;
+import dev.tenure.core.storage.history.LostWrites;
 import dev.tenure.core.storage.history.RestoredState;
 import dev.tenure.core.storage.state.Operation;
 import dev.tenure.core.storage.state.WriteRecord;
@@ -25,15 +26,15 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Thread: the event loop.
  */
-final class SalvagedCopies {
+public final class SalvagedCopies {
   /**
    * @param errorsByPosition the records that cannot be applied, because their copy's leading pieces
    *     are neither salvaged nor in the history
    */
-  record Merged(List<WriteRecord> records, Map<Position, HostError> errorsByPosition) {}
+  public record Merged(LostWrites lost, Map<Position, HostError> errorsByPosition) {}
 
   private final OwnedObject object;
-  private final List<WriteRecord> records;
+  private final LostWrites lost;
   private final Consumer<HistoryResult<Merged>> callback;
   private final List<WriteRecord> mergedRecords = new ArrayList<>();
   private final List<Operation> pieceOperations = new ArrayList<>();
@@ -42,18 +43,19 @@ final class SalvagedCopies {
   private @Nullable HostError missingPiecesError;
 
   private SalvagedCopies(
-      OwnedObject object, List<WriteRecord> records, Consumer<HistoryResult<Merged>> callback) {
+      OwnedObject object, LostWrites lost, Consumer<HistoryResult<Merged>> callback) {
     this.object = object;
-    this.records = records;
+    this.lost = lost;
     this.callback = callback;
   }
 
-  static void mergePieces(
-      OwnedObject object, List<WriteRecord> records, Consumer<HistoryResult<Merged>> callback) {
-    new SalvagedCopies(object, records, callback).mergeRemaining();
+  public static void mergePieces(
+      OwnedObject object, LostWrites lost, Consumer<HistoryResult<Merged>> callback) {
+    new SalvagedCopies(object, lost, callback).mergeRemaining();
   }
 
   private void mergeRemaining() {
+    List<WriteRecord> records = lost.records();
     while (mergedRecords.size() < records.size()) {
       WriteRecord record = records.get(mergedRecords.size());
       CopyMarks.Role role = CopyMarks.getRole(record);
@@ -79,7 +81,9 @@ final class SalvagedCopies {
       }
       mergedRecords.add(record.withOperations(operations));
     }
-    callback.accept(new Success<>(new Merged(mergedRecords, errorsByPosition)));
+    callback.accept(
+        new Success<>(
+            new Merged(new LostWrites(mergedRecords, lost.forksByEpoch()), errorsByPosition)));
   }
 
   private void readSurvivingPieces(Position position) {

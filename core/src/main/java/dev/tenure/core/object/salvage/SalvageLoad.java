@@ -1,4 +1,4 @@
-package dev.tenure.core.object.lifecycle;
+package dev.tenure.core.object.salvage;
 
 import static dev.tenure.core.storage.history.HistoryResult.chain;
 
@@ -23,7 +23,7 @@ import java.util.function.Consumer;
  *
  * <p>Invariant: it waits only while it holds nothing. Thread: the event loop.
  */
-final class SalvageLoad {
+public final class SalvageLoad {
   /** A write is held decoded and in the edited state, and its keys in the conflict index. */
   private static final int COPY_COUNT = 3;
 
@@ -32,8 +32,17 @@ final class SalvageLoad {
 
   private static final long RECORD_BYTES = 1024;
 
+  /** A record that is not selected is held without its operations. */
+  private static final long UNSELECTED_RECORD_BYTES = 256;
+
   private record SizedWrite(WriteRecord record, long heapBytes) {
-    static SizedWrite decode(byte[] encoded) {
+    static SizedWrite decode(byte[] encoded, List<PositionRange> selection) {
+      WriteRecord.Stamp stamp = WriteRecord.peekStamp(encoded);
+      if (!PositionRange.isSelected(selection, stamp.position())) {
+        return new SizedWrite(
+            new WriteRecord(stamp.position(), stamp.timeMillis(), "", 0, List.of()),
+            UNSELECTED_RECORD_BYTES);
+      }
       WriteRecord record = WriteRecord.decode(encoded);
       return new SizedWrite(
           record,
@@ -45,29 +54,32 @@ final class SalvageLoad {
 
   private final HostContext<?> host;
   private final ObjectId id;
+  private final List<PositionRange> selection;
   private final TreeMap<Position, WriteRecord> writes = new TreeMap<>(SalvageStore.WRITE_ORDER);
   private Reservation reservation;
   private long requiredBytes;
 
-  SalvageLoad(HostContext<?> host, ObjectId id) {
+  public SalvageLoad(HostContext<?> host, ObjectId id, List<PositionRange> selection) {
+    this.selection = selection;
     this.host = host;
     this.id = id;
     this.reservation = new Reservation(host.node().memory().getBudget(), MemoryPurpose.HISTORY);
   }
 
   /** Reports the writes in position order and without repeats. */
-  void readWrites(Consumer<HistoryResult<List<WriteRecord>>> callback) {
+  public void readWrites(Consumer<HistoryResult<List<WriteRecord>>> callback) {
     requiredBytes = 0;
     host.salvageStore()
         .visitObjectRecords(
             ObjectKey.of(id),
-            records -> records.stream().map(SizedWrite::decode).toList(),
+            records ->
+                records.stream().map(record -> SizedWrite.decode(record, selection)).toList(),
             this::addWrites,
             chain(callback, _ -> finishRead(callback)));
   }
 
   /** Releases the memory. It follows the result of {@link #readWrites}. */
-  void close() {
+  public void close() {
     writes.clear();
     reservation.release();
   }

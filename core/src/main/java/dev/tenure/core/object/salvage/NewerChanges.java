@@ -1,8 +1,11 @@
-package dev.tenure.core.object.model;
+package dev.tenure.core.object.salvage;
 
 import dev.tenure.api.Position;
 import dev.tenure.api.Principal;
+import dev.tenure.core.storage.history.CopyMarks;
+import dev.tenure.core.storage.history.ImportedEpochs;
 import dev.tenure.core.storage.history.LifecycleMarks;
+import dev.tenure.core.storage.history.LostWrites;
 import dev.tenure.core.storage.history.Pins;
 import dev.tenure.core.storage.history.SalvageOrigin;
 import dev.tenure.core.storage.history.SalvageStore;
@@ -11,15 +14,19 @@ import dev.tenure.core.storage.state.StateView;
 import dev.tenure.core.storage.state.WriteRecord;
 import dev.tenure.wire.ByteReader;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.BinaryOperator;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * What the history since a loss has done to the alarms and pins that the lost records change, and
- * where it has the writes that their purges cover.
+ * What the history since a loss has done to the keys, alarms and pins that the lost records change,
+ * and where it has the writes that their purges cover.
  *
  * <p>Thread: the search of the history and the replay use it in turns.
  */
@@ -35,7 +42,25 @@ public final class NewerChanges {
   private final TreeMap<Position, Long> sequencesByOrigin = new TreeMap<>(SalvageStore.WRITE_ORDER);
   private long firstNewerKeyWriteSequence = Long.MAX_VALUE;
 
-  public NewerChanges(List<WriteRecord> lostRecords) {
+  private final LostWrites lostWrites;
+  private final KeyConflicts keyConflicts = new KeyConflicts();
+
+  /** The epochs of the lost records, and of the salvage that they repeat. */
+  private final Set<Long> lostEpochs = new HashSet<>();
+
+  /** The alarms that only replayed records have set, so that they cannot have fired since. */
+  private final Set<String> replayedAlarmNames = new HashSet<>();
+
+  /** An import has an epoch of its own, and is as old as its export. */
+  private final Map<Long, Position> exportsByImportEpoch = new HashMap<>();
+
+  private long scannedSequence = Long.MAX_VALUE;
+  private boolean hasSkippedHistory;
+  private boolean hasKeyWrite;
+
+  /** {@code lostRecords} are those of {@code lostWrites} that may be replayed. */
+  public NewerChanges(LostWrites lostWrites, List<WriteRecord> lostRecords) {
+    this.lostWrites = lostWrites;
     tracksPins = lostRecords.stream().anyMatch(NewerChanges::replacesPins);
     firstPurge =
         lostRecords.stream()
@@ -44,6 +69,10 @@ public final class NewerChanges {
             .findFirst()
             .orElse(null);
     for (WriteRecord record : lostRecords) {
+      long epoch = record.position().epoch();
+      scannedSequence = Math.min(scannedSequence, lostWrites.getForkSequence(epoch));
+      lostEpochs.add(epoch);
+      SalvageOrigin.listOrigins(record).forEach(origin -> lostEpochs.add(origin.epoch()));
       for (Operation operation : record.operations()) {
         String name = findAlarmName(operation);
         if (name != null) {
@@ -59,19 +88,55 @@ public final class NewerChanges {
     return tracksPins || !firingsByName.isEmpty();
   }
 
-  /** Adds a record of the history. A repeat changes nothing. */
-  public void addRecord(WriteRecord record) {
-    Position position = SalvageOrigin.getOriginalPosition(record);
+  public LostWrites getLostWrites() {
+    return lostWrites;
+  }
+
+  KeyConflicts getKeyConflicts() {
+    return keyConflicts;
+  }
+
+  /** Returns the sequence through which the history has been added or skipped. */
+  public long getScannedSequence() {
+    return scannedSequence;
+  }
+
+  /** Whether a key may have changed since the loss, other than by salvage of the same writes. */
+  public boolean isObjectChanged() {
+    return hasKeyWrite || hasSkippedHistory;
+  }
+
+  boolean hasSkippedHistory() {
+    return hasSkippedHistory;
+  }
+
+  /** Records that the history through {@code sequence} is expired or unreadable. */
+  public void skipHistory(long sequence) {
+    scannedSequence = sequence;
+    hasSkippedHistory = true;
+  }
+
+  /** Adds the next record of the history. */
+  void addRecord(WriteRecord record) {
+    long epoch = record.position().epoch();
+    ImportedEpochs.find(record).ifPresent(found -> exportsByImportEpoch.put(epoch, found.last()));
+    Position position =
+        exportsByImportEpoch.getOrDefault(epoch, SalvageOrigin.getOriginalPosition(record));
+    BinaryOperator<Position> selectNewer = BinaryOperator.maxBy(SalvageStore.WRITE_ORDER);
     boolean isFiring = findFiredAlarm(record) != null;
     for (Operation operation : record.operations()) {
+
       String name = findAlarmName(operation);
       if (name != null && !isRetry(operation)) {
         (isFiring ? firingsByName : replacementsByName)
-            .computeIfPresent(name, (_, last) -> isNewer(last, record) ? last : position);
-      } else if (isPinTable(operation) && !isNewer(pinChange, record)) {
-        pinChange = position;
+            .computeIfPresent(name, (_, last) -> selectNewer.apply(last, position));
+      } else if (isPinTable(operation)) {
+        pinChange = selectNewer.apply(pinChange, position);
       }
       isFiring = false;
+    }
+    if (!keyConflicts.isEmpty() && CopyMarks.getRole(record) != CopyMarks.Role.ROLLBACK) {
+      record.operations().forEach(operation -> keyConflicts.addChange(operation, position));
     }
     long sequence = record.position().sequence();
     List<SalvageOrigin> origins = SalvageOrigin.listOrigins(record);
@@ -79,10 +144,14 @@ public final class NewerChanges {
         .filter(SalvageOrigin::isApplied)
         .forEach(
             origin -> addReplay(new Position(origin.epoch(), origin.lastSequence()), sequence));
+    scannedSequence = sequence;
+    if (record.operations().stream().noneMatch(Operation.KeyOperation.class::isInstance)) {
+      return;
+    }
+    hasKeyWrite |= origins.stream().noneMatch(origin -> lostEpochs.contains(origin.epoch()));
     if (firstPurge != null
         && origins.isEmpty()
-        && SalvageStore.WRITE_ORDER.compare(position, firstPurge) > 0
-        && record.operations().stream().anyMatch(Operation.KeyOperation.class::isInstance)) {
+        && SalvageStore.WRITE_ORDER.compare(position, firstPurge) > 0) {
       firstNewerKeyWriteSequence = Math.min(firstNewerKeyWriteSequence, sequence);
     }
   }
@@ -95,7 +164,7 @@ public final class NewerChanges {
   }
 
   /** Whether a purge of earlier writes by {@code lost} would also erase a write since the loss. */
-  public boolean purgesNewerWrite(WriteRecord lost) {
+  boolean purgesNewerWrite(WriteRecord lost) {
     return findReplayedPurgeSequence(lost).orElse(0L) >= firstNewerKeyWriteSequence;
   }
 
@@ -134,6 +203,30 @@ public final class NewerChanges {
         && (state.getAlarm(name) == null || isNewer(replacementsByName.get(name), lost));
   }
 
+  /**
+   * Whether {@code lost} is the run or retry of an alarm that may have fired in skipped history.
+   */
+  boolean mayRepeatExpiredRun(WriteRecord lost) {
+    String firedName = findFiredAlarm(lost);
+    return hasSkippedHistory
+        && Stream.concat(
+                Stream.ofNullable(firedName),
+                lost.operations().stream()
+                    .filter(NewerChanges::isRetry)
+                    .map(NewerChanges::findAlarmName))
+            .anyMatch(name -> !replayedAlarmNames.contains(name));
+  }
+
+  /** Records the alarms that the replayed record {@code lost} has fired and set. */
+  void addReplayedAlarms(WriteRecord lost) {
+    replayedAlarmNames.remove(findFiredAlarm(lost));
+    for (Operation operation : lost.operations()) {
+      if (operation instanceof Operation.SetAlarm alarm) {
+        replayedAlarmNames.add(alarm.name());
+      }
+    }
+  }
+
   /** Whether {@code operation} of {@code lost} changes an alarm that a newer write has decided. */
   public boolean isSuperseded(WriteRecord lost, Operation operation) {
     String name = findAlarmName(operation);
@@ -148,7 +241,7 @@ public final class NewerChanges {
   }
 
   /** Returns the name of the alarm whose run wrote {@code record}, or null. */
-  public static @Nullable String findFiredAlarm(WriteRecord record) {
+  static @Nullable String findFiredAlarm(WriteRecord record) {
     return record.principal().equals(Principal.SYSTEM.name())
             && !record.operations().isEmpty()
             && record.operations().getFirst() instanceof Operation.DeleteAlarm(String name)
@@ -165,7 +258,7 @@ public final class NewerChanges {
   }
 
   /** Only an alarm whose handler has failed has a payload. */
-  public static boolean isRetry(Operation operation) {
+  private static boolean isRetry(Operation operation) {
     return operation instanceof Operation.SetAlarm alarm && alarm.payload().length > 0;
   }
 

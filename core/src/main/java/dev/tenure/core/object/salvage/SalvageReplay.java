@@ -1,6 +1,11 @@
-package dev.tenure.core.object.model;
+package dev.tenure.core.object.salvage;
 
 import dev.tenure.api.Position;
+import dev.tenure.core.object.model.InboxEntry;
+import dev.tenure.core.object.model.OutboxEntry;
+import dev.tenure.core.object.model.PurgeMarks;
+import dev.tenure.core.object.model.PurgeTime;
+import dev.tenure.core.object.model.SystemKeys;
 import dev.tenure.core.storage.history.CopyMarks;
 import dev.tenure.core.storage.history.LifecycleMarks;
 import dev.tenure.core.storage.history.Pins;
@@ -15,40 +20,85 @@ import dev.tenure.wire.ByteReader;
 import dev.tenure.wire.Limits;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.EnumSet;
 import java.util.HashMap;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Consumer;
 
 /**
- * Writes one salvaged {@code record} again in {@code epoch}, for the object or for its operator.
- *
- * @param transaction has the record's principal, and applies each operation to {@code state} at
- *     once
+ * The rules for writing one salvaged {@code record} again in {@code epoch}. An object's {@code
+ * onSalvage} and an operator's command both follow them.
  */
 public record SalvageReplay(
     StateView state,
     AppliedWork beforeDeletion,
     NewerChanges changes,
     WriteRecord record,
-    long epoch,
-    Consumer<Operation> transaction) {
+    long epoch) {
   private static final long NO_OUTBOX_ID = 0;
+
+  /** A reason to keep a record. Only an operator can override one. */
+  public enum Obstacle {
+    VALUE_LIMIT("would make a value larger than " + Limits.MAX_VALUE_BYTES + " bytes"),
+    POSSIBLY_IMPORTED("may be in the imported state, whose export does not list its epoch"),
+    FORGOTTEN_MESSAGE("applies a message that is too old to be told from a repeat"),
+    EXPIRED_ALARM_RUN("is the run of an alarm that may have fired again in the expired history"),
+    UNIDENTIFIED_TASK("is the result of a task that cannot be identified");
+
+    private final String description;
+
+    Obstacle(String description) {
+      this.description = description;
+    }
+
+    String getDescription() {
+      return description;
+    }
+  }
+
+  /** Returns the obstacles in the order of their declaration. */
+  public Set<Obstacle> findObstacles() {
+    var obstacles = EnumSet.noneOf(Obstacle.class);
+    if (isSkipped()) {
+      return obstacles;
+    }
+    for (Obstacle obstacle : Obstacle.values()) {
+      if (hasObstacle(obstacle)) {
+        obstacles.add(obstacle);
+      }
+    }
+    return obstacles;
+  }
+
+  private boolean hasObstacle(Obstacle obstacle) {
+    return switch (obstacle) {
+      case VALUE_LIMIT -> exceedsValueLimit();
+      case POSSIBLY_IMPORTED -> SalvageMarks.isPossiblyImported(state, record);
+      case FORGOTTEN_MESSAGE -> hasForgottenMessage();
+      case EXPIRED_ALARM_RUN -> changes.mayRepeatExpiredRun(record);
+      case UNIDENTIFIED_TASK -> record.operations().stream().anyMatch(this::isUnidentifiedRemoval);
+    };
+  }
 
   /**
    * Whether {@code record} has been repeated since its loss: by its client (R16), by another run of
    * its alarm or of the task whose result it applied, or by other salvage.
    */
-  public static boolean isRepeated(
-      StateView state, AppliedWork beforeDeletion, NewerChanges changes, WriteRecord record) {
+  public boolean isRepeated() {
     return SalvageMarks.isApplied(state, record)
         || changes.isFiredAgain(state, record)
-        || record.operations().stream()
-            .anyMatch(operation -> isResent(state, beforeDeletion, record, operation));
+        || record.operations().stream().anyMatch(this::isResent);
   }
 
-  /** Whether {@code record} applies a message that is too old to be told from a repeat. */
-  public static boolean hasForgottenMessage(
-      StateView state, AppliedWork beforeDeletion, WriteRecord record) {
+  /** Whether the record is a repeat, or only removes an outbox entry that cannot be identified. */
+  private boolean isSkipped() {
+    return isRepeated()
+        || (record.operations().stream().noneMatch(SalvageReplay::isHandlerEffect)
+            && hasObstacle(Obstacle.UNIDENTIFIED_TASK));
+  }
+
+  private boolean hasForgottenMessage() {
     return record.operations().stream()
         .anyMatch(
             operation ->
@@ -58,8 +108,7 @@ public record SalvageReplay(
                         .isForgotten(InboxEntry.decode(put.value()).order()));
   }
 
-  /** Whether the appends of {@code record} would make a value of {@code state} exceed its limit. */
-  public static boolean exceedsValueLimit(StateView state, WriteRecord record) {
+  private boolean exceedsValueLimit() {
     var lengthsByKey = new HashMap<String, Long>();
     var deletedRanges = new ArrayList<Operation.DeleteRange>();
     for (Operation operation : record.operations()) {
@@ -68,10 +117,11 @@ public record SalvageReplay(
         case Operation.Delete delete -> lengthsByKey.put(delete.key(), 0L);
         case Operation.DeleteRange range -> {
           deletedRanges.add(range);
-          lengthsByKey.keySet().removeIf(key -> containsKey(range, key));
+          lengthsByKey.keySet().removeIf(key -> KeyConflicts.containsKey(range, key));
         }
         case Operation.Append(String key, byte[] suffix) -> {
-          boolean isDeleted = deletedRanges.stream().anyMatch(range -> containsKey(range, key));
+          boolean isDeleted =
+              deletedRanges.stream().anyMatch(range -> KeyConflicts.containsKey(range, key));
           lengthsByKey.putIfAbsent(key, isDeleted ? 0 : Math.max(0L, state.getValueLength(key)));
           if (lengthsByKey.merge(key, (long) suffix.length, Long::sum) > Limits.MAX_VALUE_BYTES) {
             return true;
@@ -83,23 +133,6 @@ public record SalvageReplay(
     return false;
   }
 
-  private static boolean containsKey(Operation.DeleteRange range, String key) {
-    return key.compareTo(range.startKey()) >= 0
-        && (range.endKey() == null || key.compareTo(range.endKey()) < 0);
-  }
-
-  /**
-   * Whether {@code record} applied the result of a task that a gap keeps from being identified. The
-   * task may have run again, may be pending under any id, or may be lost.
-   */
-  public static boolean isUnmatchedResult(
-      StateView state, WriteRecord record, long survivingSequence) {
-    return followsGap(state, record, survivingSequence)
-        && removesUnmappedOutboxEntry(state, record)
-        && record.operations().stream().anyMatch(SalvageReplay::isHandlerEffect)
-        && !SalvageMarks.isApplied(state, record);
-  }
-
   private static boolean isHandlerEffect(Operation operation) {
     return switch (operation) {
       case Operation.RemoveOutboxEntry _, Operation.SystemDelete _ -> false;
@@ -109,62 +142,59 @@ public record SalvageReplay(
     };
   }
 
-  private static boolean followsGap(StateView state, WriteRecord record, long survivingSequence) {
+  private long getSurvivingSequence() {
+    return changes.getLostWrites().getSurvivingSequence(state, record.position().epoch());
+  }
+
+  private boolean followsGap() {
     Position position = record.position();
     return !new SalvageMarks(state, position.epoch())
-        .isRangeApplied(survivingSequence + 1, position.sequence() - 1);
+        .isRangeApplied(getSurvivingSequence() + 1, position.sequence() - 1);
   }
 
   /**
-   * Writes the operations, unless the record {@link #isRepeated}, and then the marks. One that
-   * {@link #isUnmatchedResult} is marked as kept.
+   * Writes the operations, unless the record {@link #isRepeated}, and then the marks.
+   *
+   * @param transaction has the record's principal, and applies each operation to {@code state} at
+   *     once
    */
-  public void writeOperations(long survivingSequence) {
-    if (isUnmatchedResult(state, record, survivingSequence)) {
-      SalvageMarks.writeMarks(
-          state,
-          List.of(SalvageOrigin.create(List.of(record), false)),
-          survivingSequence,
-          transaction);
-      return;
-    }
-    boolean followsGap = followsGap(state, record, survivingSequence);
-    if (isRepeated(state, beforeDeletion, changes, record)
-        || (followsGap && removesUnmappedOutboxEntry(state, record))) {
+  public void writeOperations(Consumer<Operation> transaction) {
+    if (isSkipped()) {
       if (CopyMarks.hasPartialCopy(state)) {
         CopyMarks.ROLLBACK.forEach(transaction);
       }
       for (Operation operation : record.operations()) {
         if (operation instanceof Operation.AddOutboxEntry entry) {
-          recordOutboxId(entry.id(), findOutboxId(entry), followsGap);
+          recordOutboxId(entry.id(), findOutboxId(entry), transaction);
         }
       }
     } else {
+      // The alarm that the record fired was due before the expired history, so one that has its
+      // name now is a later one.
+      boolean keepsAlarm =
+          NewerChanges.findFiredAlarm(record) != null && changes.mayRepeatExpiredRun(record);
       record.operations().stream()
-          .filter(operation -> !changes.isSuperseded(record, operation))
-          .forEach(operation -> writeOperation(operation, followsGap));
+          .skip(keepsAlarm ? 1 : 0)
+          .filter(each -> !changes.isSuperseded(record, each) && !isUnidentifiedRemoval(each))
+          .forEach(operation -> writeOperation(operation, transaction));
+      changes.addReplayedAlarms(record);
     }
     var origins = new ArrayList<>(SalvageOrigin.listOrigins(record));
     origins.add(SalvageOrigin.create(List.of(record), true));
-    SalvageMarks.writeMarks(state, origins, survivingSequence, transaction);
+    SalvageMarks.writeMarks(state, origins, getSurvivingSequence(), transaction);
   }
 
   /**
    * After a gap, such an id may be of an addition in the gap, and now of an unrelated entry. If it
    * is the right entry, it stays pending, and its delivery or task runs again.
    */
-  private static boolean removesUnmappedOutboxEntry(StateView state, WriteRecord record) {
-    return record.operations().stream()
-        .anyMatch(
-            operation ->
-                operation instanceof Operation.RemoveOutboxEntry(long id)
-                    && state.getSystemValue(
-                            SalvageMarks.getOutboxIdKey(record.position().epoch(), id))
-                        == null);
+  private boolean isUnidentifiedRemoval(Operation operation) {
+    return operation instanceof Operation.RemoveOutboxEntry(long id)
+        && state.getSystemValue(SalvageMarks.getOutboxIdKey(record.position().epoch(), id)) == null
+        && followsGap();
   }
 
-  private static boolean isResent(
-      StateView state, AppliedWork beforeDeletion, WriteRecord record, Operation operation) {
+  private boolean isResent(Operation operation) {
     return switch (operation) {
       case Operation.ClientMessage message -> {
         ClientWindow window = state.getClient(record.principal(), message.clientId());
@@ -176,24 +206,24 @@ public record SalvageReplay(
       case Operation.SystemPut put when put.key().startsWith(SystemKeys.INBOX_PREFIX) ->
           InboxEntry.load(state, beforeDeletion, put.key())
                   .isApplied(InboxEntry.decode(put.value()).order(), true)
-              && !hasForgottenMessage(state, beforeDeletion, record);
+              && !hasForgottenMessage();
       case Operation.RemoveOutboxEntry(long id) ->
-          !state.hasOutboxEntry(getOutboxId(state, record, id));
+          !isUnidentifiedRemoval(operation) && !state.hasOutboxEntry(getOutboxId(id));
       default -> false;
     };
   }
 
   /** Outbox ids may have been given out again since the loss. Other markers were transient. */
-  private void writeOperation(Operation operation, boolean followsGap) {
+  private void writeOperation(Operation operation, Consumer<Operation> transaction) {
     switch (operation) {
       case Operation.AddOutboxEntry entry -> {
         long newId = state.getNextOutboxId();
         byte[] payload = OutboxEntry.decode(entry).asSalvaged().encode();
         transaction.accept(new Operation.AddOutboxEntry(newId, payload));
-        recordOutboxId(entry.id(), newId, followsGap);
+        recordOutboxId(entry.id(), newId, transaction);
       }
       case Operation.RemoveOutboxEntry(long id) ->
-          transaction.accept(new Operation.RemoveOutboxEntry(getOutboxId(state, record, id)));
+          transaction.accept(new Operation.RemoveOutboxEntry(getOutboxId(id)));
       case Operation.SystemPut put when put.key().equals(LifecycleMarks.PURGE) -> {
         // The history has had other records since the loss, which a purge through this one
         // includes.
@@ -244,14 +274,14 @@ public record SalvageReplay(
   }
 
   /** The new id is stored, because the entry's removal may arrive in a later delivery. */
-  private void recordOutboxId(long id, long newId, boolean followsGap) {
-    if (newId != id || followsGap) {
+  private void recordOutboxId(long id, long newId, Consumer<Operation> transaction) {
+    if (newId != id || followsGap()) {
       transaction.accept(
           SystemKeys.putNumber(SalvageMarks.getOutboxIdKey(record.position().epoch(), id), newId));
     }
   }
 
-  private static long getOutboxId(StateView state, WriteRecord record, long id) {
+  private long getOutboxId(long id) {
     return SystemKeys.getNumber(
         state, SalvageMarks.getOutboxIdKey(record.position().epoch(), id), id);
   }
