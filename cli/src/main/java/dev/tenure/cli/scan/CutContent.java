@@ -17,6 +17,7 @@ import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.agrona.collections.Long2ObjectHashMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Passes objects to the visitor of a {@link ConsistentCut}, and records what the visitor got and
@@ -25,8 +26,17 @@ import org.agrona.collections.Long2ObjectHashMap;
  * <p>Thread: any, with one call at a time for each object.
  */
 final class CutContent {
-  /** The record of {@code dependent} that follows {@code previous} needs {@code cause}. */
-  record Dependency(MessageEvent cause, ObjectKey dependent, Position previous, long timeMillis) {
+  /**
+   * The record of {@code dependent} that follows {@code previous} needs {@code cause}.
+   *
+   * @param receipt a position of the counterpart that includes the cause, if the record states one
+   */
+  record Dependency(
+      MessageEvent cause,
+      ObjectKey dependent,
+      Position previous,
+      long timeMillis,
+      @Nullable Position receipt) {
     static Optional<Dependency> find(ObjectKey dependent, MessageReader.RecordedEvent recorded) {
       return recorded
           .event()
@@ -34,7 +44,11 @@ final class CutContent {
           .map(
               cause ->
                   new Dependency(
-                      cause, dependent, recorded.previous(), recorded.mark().timeMillis()));
+                      cause,
+                      dependent,
+                      recorded.previous(),
+                      recorded.mark().timeMillis(),
+                      recorded.receipt()));
     }
 
     ObjectKey getCounterpart() {

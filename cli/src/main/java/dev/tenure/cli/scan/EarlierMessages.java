@@ -144,7 +144,8 @@ final class EarlierMessages {
         .filter(filter)
         .map(event -> event.findCause().orElseThrow())
         .forEach(
-            cause -> dependencies.add(new Dependency(cause, key, Position.START, startMillis)));
+            cause ->
+                dependencies.add(new Dependency(cause, key, Position.START, startMillis, null)));
     reader.visitEvents(
         object,
         summary.start().position(),

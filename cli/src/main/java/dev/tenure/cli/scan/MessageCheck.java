@@ -318,10 +318,20 @@ final class MessageCheck {
       uncheckedKeys.add(key);
       return List.of();
     }
+    violations.removeIf(
+        dependency ->
+            dependency.receipt() != null
+                && !counterpart.hasWriteAfter(
+                    selected.position().sequence(), dependency.receipt()));
     Set<MessageEvent> unseenCauses =
-        violations.stream().map(Dependency::cause).collect(Collectors.toCollection(HashSet::new));
-    reader.visitLaterEvents(
-        counterpart, selected.position(), later -> unseenCauses.remove(later.event()));
+        violations.stream()
+            .filter(dependency -> dependency.receipt() == null)
+            .map(Dependency::cause)
+            .collect(Collectors.toCollection(HashSet::new));
+    if (!unseenCauses.isEmpty()) {
+      reader.visitLaterEvents(
+          counterpart, selected.position(), later -> unseenCauses.remove(later.event()));
+    }
     if (!unseenCauses.isEmpty()) {
       MessageState latest = reader.readLatestState(counterpart);
       violations.removeIf(
@@ -334,9 +344,9 @@ final class MessageCheck {
 
   /**
    * Whether the cause can follow the {@code latest} state in the log of the counterpart's owner.
-   * One that a deletion or a loss has removed cannot, and is no fault of the cut. If nothing else
-   * tells which came first, the time of the claim does, which is its epoch, and the sender is
-   * reported.
+   * One that a deletion or a loss has removed cannot, and is no fault of the cut. A removal by an
+   * earlier release has no receipt. If nothing else tells which came first, the time of the claim
+   * does, which is its epoch, and the sender is reported.
    */
   private boolean mayBeInLog(Dependency dependency, StoredObject counterpart, MessageState latest) {
     MessageEvent cause = dependency.cause();
@@ -345,7 +355,7 @@ final class MessageCheck {
       return false;
     }
     if (cause.kind() == MessageEvent.Kind.SEND) {
-      return cause.order().epoch() >= epoch;
+      return counterpart.mayHaveUnreadWrites(cause.order().epoch());
     }
     if (dependency.timeMillis() >= epoch
         || (!latest.mayInclude(cause) && hasWholeInbox(counterpart.head(), latest, dependency))) {

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import dev.tenure.api.ObjectId;
 import dev.tenure.api.Position;
 import dev.tenure.cli.common.BucketSession;
+import dev.tenure.core.object.model.DeliveryReceipt;
 import dev.tenure.core.object.model.InboxEntry;
 import dev.tenure.core.object.model.OutboxEntry;
 import dev.tenure.core.object.model.SystemKeys;
@@ -31,8 +32,13 @@ import org.jspecify.annotations.Nullable;
 final class MessageReader {
   private static final long PAGE_BYTES = 1 << 20;
 
-  /** An event in the record at {@code mark}, which follows {@code previous}. */
-  record RecordedEvent(MessageEvent event, Position previous, Mark mark) {}
+  /**
+   * An event in the record at {@code mark}, which follows {@code previous}.
+   *
+   * @param receipt the position in the record's {@link DeliveryReceipt}
+   */
+  record RecordedEvent(
+      MessageEvent event, Position previous, Mark mark, @Nullable Position receipt) {}
 
   private final BucketSession session;
   private final MemoryBudget memory = new MemoryBudget();
@@ -78,7 +84,11 @@ final class MessageReader {
         }
         for (MessageEvent event : decoder.decodeRecord(record)) {
           visitor.accept(
-              new RecordedEvent(event, previous, new Mark(record.position(), record.timeMillis())));
+              new RecordedEvent(
+                  event,
+                  previous,
+                  new Mark(record.position(), record.timeMillis()),
+                  DeliveryReceipt.findTargetPosition(record)));
         }
         previous = record.position();
       }

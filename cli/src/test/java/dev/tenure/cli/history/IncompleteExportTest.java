@@ -19,7 +19,6 @@ import dev.tenure.core.storage.history.ManifestWriter;
 import dev.tenure.core.storage.history.StoredHead;
 import dev.tenure.core.storage.state.Operation;
 import dev.tenure.core.storage.state.StateSnapshot;
-import dev.tenure.testing.ExpectedFailure;
 import java.util.List;
 import java.util.UUID;
 import java.util.stream.Collectors;
@@ -182,16 +181,23 @@ class IncompleteExportTest extends MessageFixtureTest {
     assertThat(findMainPosition(exportAfterMessageToReusedName())).isEqualTo("2.2");
   }
 
-  @Test
-  @ExpectedFailure(message = "the sender of an unapplied message")
-  void keepsAMessageToAReusedNameWhoseOwnerHasALaterClockInFormat3() {
-    assertThat(findMainPosition(exportAfterMessageToReusedName()))
-        .as("the sender of an unapplied message")
-        .isEqualTo("2.2");
+  /** Epoch 1 was deleted, and the log of epoch 100 is missing. The sender's stamp is irrelevant. */
+  @ParameterizedTest
+  @CsvSource({"100.1, 2, 2.2", "100.1, 200, 2.2", "1.2, 2, 3.3", "1.2, 200, 3.3"})
+  void keepsAMessageToAReusedNameOnlyIfItsReceiptIsInTheMissingLog(
+      String receipt, long timeMillis, String expected) {
+    eraseObject(SIDE, "delete");
+    claimObject(SIDE, 100, null);
+    removeMessage(MAIN, sendMessage(MAIN, SIDE, timeMillis), timeMillis, Position.parse(receipt));
+
+    Result result = run("export", "--allow-incomplete");
+
+    assertThat(findMainPosition(result)).isEqualTo(expected);
+    assertThat(result.errorOutput()).doesNotContain("has delivered a message");
   }
 
   @Test
-  void namesTheSenderOfAMessageToAReusedNameInFormat3() {
+  void namesTheSenderOfARemovalWithoutAReceiptInFormat3() {
     assertThat(exportAfterMessageToReusedName().errorOutput())
         .contains("board/main has delivered a message that its target lacks");
   }

@@ -7,6 +7,7 @@ import dev.tenure.core.bucket.Json;
 import dev.tenure.core.cluster.ClusterIdentity;
 import dev.tenure.core.cluster.lease.Lease;
 import dev.tenure.core.model.ObjectKey;
+import dev.tenure.core.object.model.DeliveryReceipt;
 import dev.tenure.core.object.model.InboxEntry;
 import dev.tenure.core.object.model.OutboxEntry;
 import dev.tenure.core.object.model.SystemKeys;
@@ -87,6 +88,15 @@ abstract class MessageFixtureTest extends BackupFixtureTest {
     appendRecord(message.target(), timeMillis, new Operation.SystemPut(inboxKey, entry.encode()));
   }
 
+  void removeMessage(
+      ObjectId sender, OutboxEntry.Delivery message, long timeMillis, Position receipt) {
+    appendRecord(
+        sender,
+        timeMillis,
+        new Operation.RemoveOutboxEntry(message.id()),
+        DeliveryReceipt.createOperation(receipt));
+  }
+
   /** Adds two records to the sender, and one to the target. */
   void deliverMessage(ObjectId sender, long senderMillis, ObjectId target, long targetMillis) {
     OutboxEntry.Delivery message = sendMessage(sender, target, senderMillis);
@@ -103,8 +113,8 @@ abstract class MessageFixtureTest extends BackupFixtureTest {
     checkSuccess(runRestore("test", sender.toString()));
   }
 
-  void appendRecord(ObjectId id, long timeMillis, Operation operation) {
-    var record = new WriteRecord(readNextPosition(id), timeMillis, "user", 1, List.of(operation));
+  void appendRecord(ObjectId id, long timeMillis, Operation... operations) {
+    var record = new WriteRecord(readNextPosition(id), timeMillis, "user", 1, List.of(operations));
     appendRecords(cluster, id, List.of(record));
   }
 

@@ -10,6 +10,7 @@ import dev.tenure.api.Position;
 import dev.tenure.core.cluster.ClusterIdentity;
 import dev.tenure.core.model.ObjectKey;
 import dev.tenure.core.object.lifecycle.ObjectCommand;
+import dev.tenure.core.object.model.DeliveryReceipt;
 import dev.tenure.core.object.model.OutboxEntry;
 import dev.tenure.core.storage.history.Claim;
 import dev.tenure.core.storage.history.Head;
@@ -19,6 +20,7 @@ import dev.tenure.core.storage.history.Takeovers;
 import dev.tenure.core.storage.state.AppliedWork;
 import dev.tenure.core.storage.state.Operation;
 import dev.tenure.core.storage.state.OperationBatch;
+import dev.tenure.core.storage.state.WriteRecord;
 import dev.tenure.simulation.port.BucketStore;
 import dev.tenure.testing.ExpectedFailure;
 import java.time.Duration;
@@ -57,9 +59,21 @@ class RecoveredOutboxTest {
   }
 
   @Test
-  @ExpectedFailure(message = "the target of the old message")
   void appliesAMessageThatPrecedes33InboxRanges() {
     checkMessageBeforeRanges(33);
+  }
+
+  @Test
+  void storesTheTargetsPositionWithARemoval() {
+    objects.post(SECOND, "put other 1");
+    objects.post(FIRST, "send second append log a");
+    objects.runFor(Duration.ofMinutes(5));
+
+    assertThat(objects.readHead(FIRST).manifest().inline().listEncodedRecords())
+        .map(WriteRecord::decode)
+        .last()
+        .extracting(DeliveryReceipt::findTargetPosition)
+        .isEqualTo(objects.readHead(SECOND).getLastPosition());
   }
 
   @Test

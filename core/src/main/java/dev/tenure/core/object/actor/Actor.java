@@ -316,9 +316,14 @@ public final class Actor implements ResidentObject, ObjectEndpoint, ActorHandle 
   public void callObject(
       ObjectId target,
       Invocation.Call call,
-      Consumer<byte[]> onAnswer,
-      Consumer<HostError> onError) {
-    host.callObject(target, call, onAnswer, onError);
+      Consumer<InvocationResult.Answered> onAnswer,
+      Consumer<InvocationResult.Failed> onFailure) {
+    host.callObject(target, call, onAnswer, onFailure);
+  }
+
+  @Override
+  public long getFirstEpoch() {
+    return host.getContext().identity().firstEpoch();
   }
 
   @Override

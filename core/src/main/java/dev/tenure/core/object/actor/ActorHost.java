@@ -22,7 +22,6 @@ import dev.tenure.core.session.SessionContext;
 import dev.tenure.core.session.endpoint.Invocation;
 import dev.tenure.core.session.endpoint.InvocationResult;
 import dev.tenure.core.session.endpoint.ObjectCaller;
-import dev.tenure.wire.HostError;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Map;
@@ -239,20 +238,19 @@ public final class ActorHost implements ResidentFactory<Actor>, ClusterListener 
     (batch.waitsForBarrier() ? barrierQueue : commitQueue).add(batch);
   }
 
-  /** Calls an object, and passes on the body of its answer or the error. */
   void callObject(
       ObjectId target,
       Invocation.Call call,
-      Consumer<byte[]> onAnswer,
-      Consumer<HostError> onError) {
+      Consumer<InvocationResult.Answered> onAnswer,
+      Consumer<InvocationResult.Failed> onFailure) {
     Objects.requireNonNull(caller, "the host has not started")
         .callObject(
             target,
             call,
             outcome -> {
               switch (outcome) {
-                case InvocationResult.Answered answered -> onAnswer.accept(answered.body());
-                case InvocationResult.Failed failed -> onError.accept(failed.error());
+                case InvocationResult.Answered answered -> onAnswer.accept(answered);
+                case InvocationResult.Failed failed -> onFailure.accept(failed);
                 case InvocationResult.Diverged _ ->
                     throw new InvariantViolationException("a call has no position: " + target);
               }

@@ -1,11 +1,13 @@
 package dev.tenure.core.object.actor;
 
 import dev.tenure.api.ObjectId;
+import dev.tenure.api.Position;
 import dev.tenure.core.memory.MemoryBudget;
 import dev.tenure.core.memory.MemoryPurpose;
 import dev.tenure.core.memory.Reservation;
 import dev.tenure.core.model.TaskLimiter;
 import dev.tenure.core.monitoring.TypeStatistics;
+import dev.tenure.core.object.model.DeliveryReceipt;
 import dev.tenure.core.object.model.ObjectDefinition;
 import dev.tenure.core.object.model.OutboxEntry;
 import dev.tenure.core.object.turn.ActorHandle;
@@ -13,6 +15,7 @@ import dev.tenure.core.object.turn.DeliveryWork;
 import dev.tenure.core.object.turn.HostWork;
 import dev.tenure.core.object.turn.Work;
 import dev.tenure.core.port.Cancellable;
+import dev.tenure.core.session.endpoint.InvocationResult;
 import dev.tenure.core.storage.state.Operation;
 import dev.tenure.core.storage.state.StateView;
 import dev.tenure.core.storage.state.WriteRecord;
@@ -23,6 +26,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -353,14 +357,15 @@ final class Outbox {
     }
     actor.callObject(
         target,
-        DeliveryWork.createCall(actor.getOwned(), batch),
-        body -> {
+        DeliveryWork.createCall(actor.getOwned(), actor.getFirstEpoch(), batch),
+        answer -> {
           onDone.run();
-          acknowledge(target, queue, DeliveryWork.decodeAppliedCount(body));
+          acknowledge(
+              target, queue, DeliveryWork.decodeAppliedCount(answer.body()), answer.position());
         },
-        error -> {
+        failure -> {
           onDone.run();
-          handleFailure(target, queue, failureCount + 1, error);
+          handleFailure(target, queue, failureCount + 1, failure);
         });
   }
 
@@ -378,8 +383,10 @@ final class Outbox {
     return batch;
   }
 
-  private void acknowledge(ObjectId target, ArrayDeque<OutboxEntry.Delivery> queue, int count) {
-    var removals = new Operation[count];
+  private void acknowledge(
+      ObjectId target, ArrayDeque<OutboxEntry.Delivery> queue, int count, Position targetPosition) {
+    var removals = new Operation[count + 1];
+    removals[count] = DeliveryReceipt.createOperation(targetPosition);
     for (int index = 0; index < count; index++) {
       byteCount -= measureEntry(queue.element());
       removals[index] = new Operation.RemoveOutboxEntry(queue.remove().id());
@@ -402,12 +409,19 @@ final class Outbox {
    * messages to another such object, or to itself, are dropped, since the wait could be a cycle.
    */
   private void handleFailure(
-      ObjectId target, ArrayDeque<OutboxEntry.Delivery> queue, int failureCount, HostError error) {
-    if (error.hasCode(ErrorCode.OBJECT_DELETED) && wakeUpTimer.isDeleted()) {
+      ObjectId target,
+      ArrayDeque<OutboxEntry.Delivery> queue,
+      int failureCount,
+      InvocationResult.Failed failure) {
+    if (failure.error().hasCode(ErrorCode.OBJECT_DELETED) && wakeUpTimer.isDeleted()) {
       actor.recordEvent("delivery_dropped");
-      acknowledge(target, queue, queue.size());
+      acknowledge(
+          target,
+          queue,
+          queue.size(),
+          Objects.requireNonNullElse(failure.position(), Position.START));
     } else {
-      retry(target, queue, failureCount, error);
+      retry(target, queue, failureCount, failure.error());
     }
   }
 

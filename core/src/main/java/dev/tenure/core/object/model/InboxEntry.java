@@ -16,7 +16,8 @@ import java.util.stream.Stream;
  *
  * <p>Invariant: a loss at the sender or at the receiver ends an epoch, and no range continues into
  * a new epoch of either. A lost message is therefore in no range, and salvage can tell it from a
- * repeat. Old ranges are dropped, and the gaps that declared losses have left between them stay.
+ * repeat. Old ranges are dropped, and the latest gaps that losses and deletions have left between
+ * them stay.
  *
  * @param order the message that the entry's record applied
  * @param receiverEpoch the epoch in which the last range was last extended
@@ -27,6 +28,10 @@ import java.util.stream.Stream;
 public record InboxEntry(
     Position order, long receiverEpoch, Position floor, List<Range> ranges, List<Gap> gaps) {
   static final int MAX_RANGE_COUNT = 32;
+
+  /** Each message stores the whole entry, and each reuse of its sender's name adds a gap. */
+  static final int MAX_GAP_COUNT = 256;
+
   static final InboxEntry EMPTY =
       new InboxEntry(Position.START, 0, Position.START, List.of(), List.of());
 
@@ -58,7 +63,7 @@ public record InboxEntry(
     }
   }
 
-  /** The last epochs that a declared loss has ended at the sender and at the receiver, or 0. */
+  /** The last epochs of the sender and of the receiver whose lost writes may return, or 0. */
   public record LostEpochs(long sender, long receiver) {
     public static final LostEpochs NONE = new LostEpochs(0, 0);
   }
@@ -199,7 +204,9 @@ public record InboxEntry(
         (lost.sender() >= Math.max(1, highest.epoch()) && message.epoch() > highest.epoch())
             || lost.receiver() >= Math.max(1, receiverEpoch);
     return followsLoss
-        ? Stream.concat(gaps.stream(), Stream.of(new Gap(highest, message))).toList()
+        ? Stream.concat(gaps.stream(), Stream.of(new Gap(highest, message)))
+            .skip(Math.max(0, gaps.size() + 1 - MAX_GAP_COUNT))
+            .toList()
         : gaps;
   }
 }

@@ -10,8 +10,8 @@ import dev.tenure.core.port.Scheduler;
 import dev.tenure.core.session.Session;
 import dev.tenure.core.session.SessionTable;
 import dev.tenure.core.session.endpoint.Invocation;
+import dev.tenure.core.session.endpoint.InvocationResult;
 import dev.tenure.core.storage.state.WriteRecord;
-import dev.tenure.wire.HostError;
 import java.util.List;
 import java.util.UUID;
 import java.util.function.Consumer;
@@ -37,14 +37,16 @@ public interface ActorHandle {
 
   ActorConfig getConfig();
 
+  /** Returns the lowest epoch of this cluster. */
+  long getFirstEpoch();
+
   void recordEvent(String eventName);
 
-  /** Calls an object, and passes on the body of its answer or the error. */
   void callObject(
       ObjectId target,
       Invocation.Call call,
-      Consumer<byte[]> onAnswer,
-      Consumer<HostError> onError);
+      Consumer<InvocationResult.Answered> onAnswer,
+      Consumer<InvocationResult.Failed> onFailure);
 
   boolean isStopping();
 

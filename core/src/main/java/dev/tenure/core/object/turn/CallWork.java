@@ -32,14 +32,15 @@ record CallWork(Exchange exchange, ObjectId caller, boolean isReadOnly, byte[] p
             actor.callObject(
                 target,
                 call,
-                body -> {
+                answer -> {
+                  byte[] body = answer.body();
                   var reservation =
                       new Reservation(actor.getMemory().getBudget(), MemoryPurpose.OUTPUT);
                   reservation.resizeTo(MemoryBudget.getArrayBytes(body.length));
                   // No copy is needed, because a continuation starts at most once.
                   result.succeed(actor, () -> body, reservation);
                 },
-                error -> result.fail(actor, error)));
+                failure -> result.fail(actor, failure.error())));
   }
 
   static CallWork read(Exchange exchange, ByteReader reader) {

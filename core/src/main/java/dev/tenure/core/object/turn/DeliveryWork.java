@@ -35,9 +35,15 @@ public record DeliveryWork(
 
   record Item(UUID clusterId, Position order, byte[] payload, boolean isSalvaged) {}
 
-  public static Invocation.Call createCall(OwnedObject sender, List<OutboxEntry.Delivery> batch) {
+  /** An import or a recovery can return the messages of a deleted epoch, so it counts as lost. */
+  public static Invocation.Call createCall(
+      OwnedObject sender, long firstEpoch, List<OutboxEntry.Delivery> batch) {
     var writer = new ByteWriter().writeString(sender.getId().toString());
-    writer.writeVarint(EpochWork.getLastSalvageableEpoch(sender));
+    long deletedEpoch = sender.getClaim().deletedEpoch();
+    writer.writeVarint(
+        Math.max(
+            EpochWork.getLastSalvageableEpoch(sender),
+            deletedEpoch >= firstEpoch ? deletedEpoch : 0));
     batch.forEach(
         delivery ->
             writer

@@ -14,6 +14,7 @@ import dev.tenure.wire.HostError;
 import dev.tenure.wire.Outcome;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -69,11 +70,12 @@ final class ObjectCopy {
     if (actor.isStopping()) {
       reservation.release();
     } else {
+      Consumer<byte[]> onBody = position == null ? this::reserveMemory : this::addPiece;
       actor.callObject(
           source,
           CopySource.createCall(position, startKey),
-          position == null ? this::reserveMemory : this::addPiece,
-          this::fail);
+          answer -> onBody.accept(answer.body()),
+          failure -> fail(failure.error()));
     }
   }
 

@@ -2,6 +2,7 @@ package dev.tenure.core.storage.history;
 
 import static dev.tenure.core.storage.history.HistoryResult.chain;
 
+import dev.tenure.api.Position;
 import dev.tenure.core.log.segment.SegmentReader;
 import dev.tenure.core.model.IncarnationId;
 import dev.tenure.core.model.ObjectKey;
@@ -33,6 +34,22 @@ public final class BucketHistories {
   public record StoredObject(StoredHead stored, History history, boolean isComplete) {
     public Head head() {
       return stored.head();
+    }
+
+    /**
+     * Whether the committed write at {@code position} follows {@code sequence}, in this history or
+     * in the part of the owner's log that is not in the bucket. A deleted or lost write does not.
+     */
+    public boolean hasWriteAfter(long sequence, Position position) {
+      return position.sequence() > sequence
+          && !head().claim().explainsAbsence(position)
+          && (position.sequence() <= history.getLast().sequence()
+              || mayHaveUnreadWrites(position.epoch()));
+    }
+
+    /** Whether committed writes of {@code epoch} may follow this history. */
+    public boolean mayHaveUnreadWrites(long epoch) {
+      return !isComplete && epoch >= head().epoch();
     }
   }
 

@@ -67,6 +67,18 @@ class InboxEntryTest {
   }
 
   @Test
+  void keepsOnlyTheLatestGaps() {
+    for (int epoch = 1; epoch <= InboxEntry.MAX_GAP_COUNT + 2; epoch++) {
+      lostEpochs = new InboxEntry.LostEpochs(epoch - 1, 0);
+      addMessage(epoch, 6, 1);
+    }
+
+    assertThat(entry.gaps()).hasSize(InboxEntry.MAX_GAP_COUNT);
+    assertThat(listMissingIds(1)).isEmpty();
+    assertThat(listMissingIds(2)).containsExactly(7L, 8L);
+  }
+
+  @Test
   void readsAnEntryOfFormatVersion1() {
     entry = InboxEntry.decode(new byte[] {3, 6});
 
