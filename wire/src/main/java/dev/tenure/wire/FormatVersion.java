@@ -20,6 +20,9 @@ public final class FormatVersion {
   /** Adds the outcome of a Send that still tells, after a purge, whether it was applied. */
   public static final int ERASABLE_OUTCOME = 4;
 
+  /** Adds the erasure limit and the creation batch to heads, and stores salvage by object. */
+  public static final int ERASURE_LIMIT = 5;
+
   private FormatVersion() {}
 
   /** Returns {@code storedVersion}, or throws {@link MalformedDataException} if it is unknown. */

@@ -60,7 +60,7 @@ record Ancestry(Head previous, Mark last, byte[] lastRecord) {
    */
   private boolean wasReplaced(ClusterIdentity cluster, Head current) {
     long minEpoch = current.id() == null ? 0 : cluster.firstEpoch();
-    return current.claim().deletedEpoch() >= Math.max(last.position().epoch(), minEpoch)
+    return current.claim().baseEpoch() >= Math.max(last.position().epoch(), minEpoch)
         || current.claim().losses().stream()
             .filter(loss -> loss.incarnation().value().equals(cluster.clusterId()))
             .anyMatch(loss -> !previous.claim().losses().contains(loss));
@@ -69,7 +69,7 @@ record Ancestry(Head previous, Mark last, byte[] lastRecord) {
   private boolean containsLastWrite(BucketSession source, StoredObject current) {
     History history = current.history();
     Position position = last.position();
-    if (position.epoch() <= current.head().claim().deletedEpoch()) {
+    if (position.epoch() <= current.head().claim().baseEpoch()) {
       return false;
     }
     if (last.sequence() < history.manifest().getStart().sequence()) {

@@ -10,7 +10,6 @@ import dev.tenure.cli.scan.LoggedWrites;
 import dev.tenure.cli.scan.LostHeadOwners;
 import dev.tenure.cli.scan.PendingWakeUps;
 import dev.tenure.cli.scan.WakeUps;
-import dev.tenure.core.bucket.Json;
 import dev.tenure.core.cluster.ClusterIdentity;
 import dev.tenure.core.model.ObjectKey;
 import dev.tenure.core.object.model.PurgeMarks;
@@ -33,6 +32,7 @@ import dev.tenure.core.storage.history.WakeUpEntry;
 import dev.tenure.core.storage.state.ObjectState;
 import dev.tenure.core.storage.state.StateSnapshot;
 import dev.tenure.core.storage.state.WriteRecord;
+import dev.tenure.wire.FormatVersion;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -214,10 +214,7 @@ final class ObjectRecovery {
   /** Reads everything that {@link #copyHistory} needs. */
   private void checkSource(Head backedUp) {
     Manifest manifest = backedUp.manifest();
-    int enabledFormat =
-        Json.findFormatVersion(target.readKey(ClusterIdentity.KEY).orElseThrow().body())
-            .orElseThrow();
-    checkFormat("head", backedUp.getFormatVersion(), enabledFormat);
+    target.requireFormat(FormatVersion.ERASURE_LIMIT);
     SnapshotRef cut = manifest.cut();
     if (cut != null && !manifest.startsAtImport()) {
       readSnapshot(backedUp, cut);
@@ -226,7 +223,7 @@ final class ObjectRecovery {
     long sequence = manifest.getStart().sequence();
     while (sequence < manifest.getLast().sequence()) {
       List<RecordRun> runs = readRuns(backedUp, sequence);
-      runs.forEach(run -> checkFormat(run, enabledFormat));
+
       sequence = runs.getLast().last().sequence();
     }
   }
@@ -253,10 +250,12 @@ final class ObjectRecovery {
     long blobRevision =
         target.await(callback -> target.getStore().findLastBlobRevision(key, callback));
     baseRevision = Math.max(blobRevision, Math.max(head.revision(), backedUp.revision()));
-    if (head.claim().deletedEpoch() > backedUp.claim().deletedEpoch()) {
+    if (head.claim().baseEpoch() > backedUp.claim().baseEpoch()) {
       // Only the witness will show this deletion to a drain.
       target.runOperation(
-          onDone -> HeadWitness.of(head).store(target.getBucketClient(), key, onDone));
+          onDone ->
+              HeadWitness.of(head)
+                  .store(target.getBucketClient(), key, FormatVersion.ERASURE_LIMIT, onDone));
     }
     HeadWitness witness = target.readWitness(key);
     long lastEpoch = Math.max(head.epoch(), witness.epoch());
@@ -266,7 +265,8 @@ final class ObjectRecovery {
     newHead =
         createBase(backedUp, Manifest.EMPTY)
             .advance(copyHistory(backedUp, state), state.getSchemaVersion())
-            .forkInto(cluster.clusterId(), firstEpoch);
+            .forkInto(cluster.clusterId(), firstEpoch)
+            .raiseErasureLimit(head.erasureLimit().mergeWith(witness.erasureLimit()));
   }
 
   /** A restore of the whole cluster leaves the same head as a recovery, however long ago. */
@@ -309,23 +309,6 @@ final class ObjectRecovery {
         copy.inline(),
         original.epochs(),
         original.pinned().stream().map(pinned -> copySnapshot(backedUp, pinned)).toList());
-  }
-
-  /** The backup may be of another cluster, which has enabled a higher format. */
-  private static void checkFormat(RecordRun run, int enabledFormat) {
-    run.visitRecords(
-        item -> {
-          checkFormat("record", item.record().getFormatVersion(), enabledFormat);
-          return true;
-        });
-  }
-
-  private static void checkFormat(String part, int format, int enabledFormat) {
-    if (format > enabledFormat) {
-      throw new BucketSession.HistoryException(
-          "has a %s of format %d, but the cluster has format %d; run 'tenure enable-format %d' first"
-              .formatted(part, format, enabledFormat, format));
-    }
   }
 
   private SnapshotRef copySnapshot(Head backedUp, SnapshotRef snapshot) {

@@ -69,7 +69,7 @@ record SalvageRecovery(BucketSession target, SalvageStore salvage, ObjectScan sc
             head ->
                 PurgeMarks.createPurgeFilter(
                         target.readLatestState(new History(key, head.manifest())))
-                    .or(write -> write.position().epoch() <= head.claim().deletedEpoch()));
+                    .or(write -> write.position().epoch() <= head.claim().baseEpoch()));
     target.<List<Boolean>>read(callback -> salvage.eraseWrites(key, isErased, callback));
   }
 

@@ -11,6 +11,7 @@ import dev.tenure.core.cluster.lease.Lease;
 import dev.tenure.core.cluster.lease.Liveness;
 import dev.tenure.core.cluster.lease.LivenessProbe;
 import dev.tenure.core.cluster.startup.FormatGate;
+import dev.tenure.core.cluster.startup.FormatProposal;
 import dev.tenure.core.log.segment.SegmentReader;
 import dev.tenure.core.model.Countdown;
 import dev.tenure.core.model.IncarnationId;
@@ -174,6 +175,24 @@ public final class BucketSession implements AutoCloseable {
       throw new OperatorException(
           config.url()
               + " holds a cluster of an older release; upgrade its nodes first, or run this command with that release");
+    }
+  }
+
+  /** Enables a stored format if it is not enabled yet, or throws if a node does not support it. */
+  public void requireFormat(int formatVersion) {
+    if (readKey(ClusterIdentity.KEY).isEmpty()) {
+      // The first node on a prefix enables the latest format.
+      return;
+    }
+    List<String> obstacles =
+        await(
+            callback ->
+                FormatProposal.enableFormat(
+                    getBucketClient(), getStore().getRandom(), formatVersion, callback));
+    if (!obstacles.isEmpty()) {
+      throw new OperatorException(
+          "this command needs stored format %d, which cannot be enabled: %s"
+              .formatted(formatVersion, String.join("; ", obstacles)));
     }
   }
 

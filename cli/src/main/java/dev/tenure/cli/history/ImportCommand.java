@@ -14,7 +14,6 @@ import dev.tenure.cli.scan.PendingWakeUps;
 import dev.tenure.cli.scan.Progress;
 import dev.tenure.cli.scan.WakeUps;
 import dev.tenure.cli.scan.Workers;
-import dev.tenure.core.bucket.Json;
 import dev.tenure.core.cluster.ClusterIdentity;
 import dev.tenure.core.cluster.recovery.LossRecord;
 import dev.tenure.core.model.ObjectKey;
@@ -32,7 +31,6 @@ import dev.tenure.core.storage.state.WriteRecord;
 import dev.tenure.node.common.OperatorException;
 import dev.tenure.node.s3.BucketOptions;
 import dev.tenure.wire.FormatVersion;
-import dev.tenure.wire.SupportedVersions;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -86,7 +84,8 @@ public final class ImportCommand implements Callable<Integer> {
     }
     try (var session = BucketSession.openPossiblyEmpty(bucket.toConfig())) {
       session.checkWritable();
-      long objectCount = checkFile(path, readEnabledFormat(session));
+      long objectCount = checkFile(path);
+      session.requireFormat(FormatVersion.ERASURE_LIMIT);
       var scan = new ObjectScan(session, output.getErr());
       if (importFile(path, objectCount, session, scan)) {
         wakeUps.writeEntries(session, scan);
@@ -105,15 +104,7 @@ public final class ImportCommand implements Callable<Integer> {
     }
   }
 
-  /** The first node on a prefix enables the highest format. */
-  private static int readEnabledFormat(BucketSession session) {
-    return session
-        .readKey(ClusterIdentity.KEY)
-        .flatMap(found -> Json.findFormatVersion(found.body()).stream().boxed().findFirst())
-        .orElse(SupportedVersions.LOCAL.maxFormat());
-  }
-
-  private long checkFile(Path path, int enabledFormat) throws IOException {
+  private long checkFile(Path path) throws IOException {
     double fileBytes = Files.size(path);
     var keyHashes = new LongHashSet();
     try (var reader = openFile(path);
@@ -122,11 +113,7 @@ public final class ImportCommand implements Callable<Integer> {
         if (!keyHashes.add(ObjectKey.of(source.get().id()).high())) {
           throw reader.createError("object " + source.get().id() + " occurs twice");
         }
-        if (!source.get().appliedWork().isEmpty() && enabledFormat < FormatVersion.APPLIED_WORK) {
-          throw reader.createError(
-              "\"appliedWork\" needs format %1$d, but the cluster has format %2$d; run 'tenure enable-format %1$d' first"
-                  .formatted(FormatVersion.APPLIED_WORK, enabledFormat));
-        }
+
         hasPendingWork |= WakeUps.findEntry(source.get()).isPresent();
         progress.countObject(reader.getByteOffset() / fileBytes);
       }
@@ -252,7 +239,7 @@ public final class ImportCommand implements Callable<Integer> {
       return source;
     }
     Head head = session.readHead(key).head();
-    long deletedEpoch = Math.max(head.claim().deletedEpoch(), witness.deletedEpoch());
+    long deletedEpoch = Math.max(head.claim().baseEpoch(), witness.baseEpoch());
     // A later claim hides the loss of a head whose witness has no write, so any epoch counts.
     return witness.epoch() > deletedEpoch ? source.withSalvageFrom(deletedEpoch + 1) : source;
   }
@@ -278,7 +265,7 @@ public final class ImportCommand implements Callable<Integer> {
     ObjectKey key = ObjectKey.of(source.id());
     Predicate<WriteRecord.Stamp> isPurged = PurgeMarks.createPurgeFilter(source.batches());
     List<WriteRecord> writes = session.read(callback -> salvage.readObjectWrites(key, callback));
-    long deletedEpoch = session.readHead(key).head().claim().deletedEpoch();
+    long deletedEpoch = session.readHead(key).head().claim().baseEpoch();
     List<Long> epochs =
         writes.stream()
             .filter(write -> !isPurged.test(write.toStamp()))

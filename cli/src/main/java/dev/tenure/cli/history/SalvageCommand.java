@@ -164,7 +164,7 @@ public final class SalvageCommand implements Callable<Integer> {
     var items = new ArrayList<Item>();
     for (WriteRecord record : records) {
       Position position = record.position();
-      if (position.epoch() > object.head().claim().deletedEpoch()
+      if (position.epoch() > object.head().claim().baseEpoch()
           && PositionRange.isSelected(selection, position)
           && !PurgeMarks.isPurged(state, record)) {
         boolean isApplied =

@@ -187,7 +187,7 @@ public final class ConsistentCut {
    */
   public static Position findRetainedPosition(Head head, Position position) {
     Position start = head.manifest().getStart().position();
-    if (position.epoch() <= head.claim().deletedEpoch()
+    if (position.epoch() <= head.claim().baseEpoch()
         || (head.manifest().startsAtImport() && position.equals(start))) {
       return Position.START;
     }

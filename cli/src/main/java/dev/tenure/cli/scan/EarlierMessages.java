@@ -61,7 +61,7 @@ final class EarlierMessages {
    */
   Selection addObject(StoredObject object, Selection selection) {
     ObjectKey key = object.history().objectKey();
-    long deletedEpoch = object.head().claim().deletedEpoch();
+    long deletedEpoch = object.head().claim().baseEpoch();
     // Each new head has firstEpoch - 1. A restored one has a lower value, deleted or not.
     if (deletedEpoch > 0 && deletedEpoch != firstEpoch - 1) {
       hasPossibleDeletion = true;

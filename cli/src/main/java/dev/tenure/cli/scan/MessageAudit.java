@@ -157,6 +157,6 @@ public final class MessageAudit {
     }
     return claim.owner() != null
         || !claim.losses().isEmpty()
-        || claim.deletedEpoch() >= cluster.orElseThrow().firstEpoch();
+        || claim.baseEpoch() >= cluster.orElseThrow().firstEpoch();
   }
 }

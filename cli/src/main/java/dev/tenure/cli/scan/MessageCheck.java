@@ -374,7 +374,7 @@ final class MessageCheck {
     InboxEntry previous = latest.getInbox().get(dependency.cause().inboxKey());
     if (previous != null
         && previous.receiverEpoch()
-            > Math.max(Math.max(lostEpoch, claim.deletedEpoch()), firstEpoch - 1)) {
+            > Math.max(Math.max(lostEpoch, claim.baseEpoch()), firstEpoch - 1)) {
       return true;
     }
     // An older deletion may precede the format in which a tombstone keeps its inbox.
@@ -384,6 +384,6 @@ final class MessageCheck {
             && dependency.timeMillis() >= claim.epoch() - MAX_SKEW_MILLIS;
     return lostEpoch < firstEpoch
         && dependency.cause().order().epoch() >= firstEpoch
-        && (claim.deletedEpoch() < firstEpoch || hasDeletedInbox);
+        && (claim.baseEpoch() < firstEpoch || hasDeletedInbox);
   }
 }

@@ -102,7 +102,7 @@ final class MessageState {
    * state does not name the targets of such messages.
    */
   boolean mayHaveRemoved(Position after, Position through) {
-    if (after.epoch() <= claim.deletedEpoch() && claim.deletedEpoch() > 0) {
+    if (after.epoch() <= claim.baseEpoch() && claim.baseEpoch() > 0) {
       return true;
     }
     if (after.epoch() != epoch) {
@@ -147,7 +147,7 @@ final class MessageState {
   }
 
   private boolean isSent(Position order) {
-    return order.epoch() <= claim.deletedEpoch()
+    return order.epoch() <= claim.baseEpoch()
         || order.epoch() < epoch
         || (order.epoch() == epoch && order.sequence() < nextOutboxId);
   }

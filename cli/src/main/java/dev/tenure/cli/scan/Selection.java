@@ -20,7 +20,7 @@ record Selection(Position position, long deletedEpoch, long minLaterEpoch) {
   static Selection create(Head head, Position position) {
     boolean endsEpoch = head.owner() == null && position.equals(head.getLastPosition());
     return new Selection(
-        position, head.claim().deletedEpoch(), position.epoch() + (endsEpoch ? 1 : 0));
+        position, head.claim().baseEpoch(), position.epoch() + (endsEpoch ? 1 : 0));
   }
 
   /** Selects the {@code last} position of an object without an owner, whose head was not read. */
@@ -32,7 +32,7 @@ record Selection(Position position, long deletedEpoch, long minLaterEpoch) {
 
   /** Whether {@code object} was deleted since. An import or a recovery may have followed. */
   boolean isDeletedIn(StoredObject object) {
-    long currentEpoch = object.head().claim().deletedEpoch();
+    long currentEpoch = object.head().claim().baseEpoch();
     return position.sequence() == 0
         ? currentEpoch > deletedEpoch
         : currentEpoch >= position.epoch()

@@ -26,6 +26,8 @@ import dev.tenure.core.storage.history.Takeovers;
 import dev.tenure.core.storage.state.Operation;
 import dev.tenure.core.storage.state.WriteRecord;
 import dev.tenure.wire.ByteWriter;
+import dev.tenure.wire.FormatVersion;
+import dev.tenure.wire.SupportedVersions;
 import java.io.IOException;
 import java.util.List;
 import java.util.Random;
@@ -90,7 +92,9 @@ abstract class BackupFixtureTest extends EmulatedBucketTest {
 
   void storeWitness(HeadWitness witness) {
     try (BucketSession session = openSession("test")) {
-      session.runOperation(onDone -> witness.store(session.getBucketClient(), LARGE_KEY, onDone));
+      session.runOperation(
+          onDone ->
+              witness.store(session.getBucketClient(), LARGE_KEY, FormatVersion.BASELINE, onDone));
     }
   }
 
@@ -148,7 +152,8 @@ abstract class BackupFixtureTest extends EmulatedBucketTest {
         null,
         new Segment(incarnation, 0, Segment.Kind.DATA, run).encode());
     session.writeKey(Lease.getKey(incarnation), null, lease.encode());
-    session.writeKey(MemberKeys.getKey(lease.getMember()), null, new byte[1]);
+    session.writeKey(
+        MemberKeys.getKey(lease.getMember()), null, Json.encode(SupportedVersions.LOCAL));
     return incarnation;
   }
 

@@ -19,6 +19,7 @@ import dev.tenure.core.storage.history.HeadWitness;
 import dev.tenure.core.storage.history.HistoryKeys;
 import dev.tenure.core.storage.history.LossReport;
 import dev.tenure.testing.ExpectedFailure;
+import dev.tenure.wire.FormatVersion;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -61,12 +62,14 @@ class RecoveryAfterLossTest extends BackupFixtureTest {
     Path file = Files.writeString(directory.resolve("large.jsonl"), createLine("large", "new"));
     try (BucketSession session = openSession("test")) {
       var witness = new HeadWitness(5, Position.START, null, 3);
-      session.runOperation(onDone -> witness.store(session.getBucketClient(), LARGE_KEY, onDone));
+      session.runOperation(
+          onDone ->
+              witness.store(session.getBucketClient(), LARGE_KEY, FormatVersion.BASELINE, onDone));
 
       checkSuccess(run("import", file.toString()));
       checkSuccess(run("import", file.toString()));
 
-      assertThat(session.readHead(LARGE_KEY).head().claim().deletedEpoch()).isEqualTo(3);
+      assertThat(session.readHead(LARGE_KEY).head().claim().baseEpoch()).isEqualTo(3);
     }
   }
 

@@ -1,16 +1,22 @@
 package dev.tenure.core.cluster;
 
+import dev.tenure.core.port.Scheduler;
 import dev.tenure.wire.FormatVersion;
+import dev.tenure.wire.SupportedVersions;
 
 /**
- * The highest stored format that this node may write. A writer of a layout above {@link
- * FormatVersion#BASELINE} asks here first, and otherwise writes the earlier layout.
+ * The highest stored format that this node may write. An operation that needs a later one waits for
+ * it in {@link #requireLatest}.
  *
  * <p>Invariant: the version never falls, and never exceeds that of {@code cluster.json}. Thread:
  * the log's loop raises it, and any thread reads it.
  */
 public final class EnabledFormat {
+  /** The period at which the loops exchange the requirement and the version. */
+  public static final long POLL_NANOS = 250_000_000;
+
   private volatile int version = FormatVersion.BASELINE;
+  private volatile boolean isLatestRequired;
 
   public int getVersion() {
     return version;
@@ -18,5 +24,29 @@ public final class EnabledFormat {
 
   public void raiseVersion(int enabledVersion) {
     version = Math.max(version, enabledVersion);
+  }
+
+  public boolean isLatest() {
+    return version >= SupportedVersions.LOCAL.maxFormat();
+  }
+
+  /** Whether an operation waits in {@link #requireLatest}. */
+  public boolean isLatestAwaited() {
+    return isLatestRequired && !isLatest();
+  }
+
+  /**
+   * Runs {@code onEnabled} once the latest format of this release is enabled, at once if it is.
+   * This node enables it as soon as every member supports it, which can take any time.
+   *
+   * @param scheduler that of the calling loop
+   */
+  public void requireLatest(Scheduler scheduler, Runnable onEnabled) {
+    if (isLatest()) {
+      onEnabled.run();
+    } else {
+      isLatestRequired = true;
+      scheduler.schedule(POLL_NANOS, () -> requireLatest(scheduler, onEnabled));
+    }
   }
 }

@@ -66,7 +66,7 @@ final class NoSilentLossInvariant implements Invariant {
   void checkDivergence(String clientName, Claim claim, long firstEpoch) {
     Execution newest = newestByClient.get(clientName);
     if (claim.losses().isEmpty()
-        && claim.deletedEpoch() < firstEpoch
+        && claim.baseEpoch() < firstEpoch
         && (newest == null || !budget.isClosedAfterRollback(newest.getLogId()))) {
       throw new Violation(
           "P4", "%s was told of a divergence without a loss entry or a deletion", clientName);

@@ -4,9 +4,11 @@ import dev.tenure.core.bucket.ConditionalWriter;
 import dev.tenure.core.bucket.Json;
 import dev.tenure.core.cluster.ClusterContext;
 import dev.tenure.core.cluster.ClusterIdentity;
+import dev.tenure.core.cluster.EnabledFormat;
 import dev.tenure.core.model.RandomIds;
 import dev.tenure.core.port.Bucket;
 import dev.tenure.wire.SupportedVersions;
+import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
 import org.slf4j.Logger;
@@ -23,9 +25,11 @@ public final class FormatGate {
   private static final Logger LOGGER = LoggerFactory.getLogger(FormatGate.class);
   private static final int MAX_FORMAT = SupportedVersions.LOCAL.maxFormat();
   private static final int POLLS_PER_LEASE = 3;
+  private static final long ENABLE_RETRY_NANOS = 2_000_000_000;
 
   private final ClusterContext context;
   private final Consumer<String> onRefused;
+  private List<String> loggedObstacles = List.of();
 
   /** {@code onRefused} gets a message for the operator, and must end the process. */
   public FormatGate(ClusterContext context, Consumer<String> onRefused) {
@@ -53,11 +57,42 @@ public final class FormatGate {
             found -> found.ifPresentOrElse(stored -> checkFormat(stored, onAdmitted), onAdmitted));
   }
 
-  /** Follows {@code cluster.json} for as long as this release has a format that is not enabled. */
+  /**
+   * Follows {@code cluster.json} for as long as this release has a format that is not enabled, and
+   * enables that format once an operation waits for it.
+   */
   public void schedulePoll() {
-    if (context.enabledFormat().getVersion() < MAX_FORMAT) {
-      context.scheduler().schedule(context.config().getLeaseNanos() / POLLS_PER_LEASE, this::poll);
+    schedulePoll(context.getNowNanos());
+  }
+
+  private void schedulePoll(long lastPollNanos) {
+    if (!context.enabledFormat().isLatest()) {
+      context.scheduler().schedule(EnabledFormat.POLL_NANOS, () -> pollIfDue(lastPollNanos));
     }
+  }
+
+  private void pollIfDue(long lastPollNanos) {
+    long elapsedNanos = context.getNowNanos() - lastPollNanos;
+    if (context.enabledFormat().isLatestAwaited()
+        && (loggedObstacles.isEmpty() || elapsedNanos >= ENABLE_RETRY_NANOS)) {
+      FormatProposal.enableFormat(
+          context.leaseBucket(), context.random(), MAX_FORMAT, this::handleObstacles);
+    } else if (elapsedNanos >= context.config().getLeaseNanos() / POLLS_PER_LEASE) {
+      poll();
+    } else {
+      schedulePoll(lastPollNanos);
+    }
+  }
+
+  private void handleObstacles(List<String> obstacles) {
+    if (!obstacles.isEmpty() && !obstacles.equals(loggedObstacles)) {
+      LOGGER.warn(
+          "deletions, purges and salvage wait for a stored format: formatVersion={}, obstacles={}",
+          MAX_FORMAT,
+          obstacles);
+    }
+    loggedObstacles = obstacles;
+    poll();
   }
 
   private void poll() {

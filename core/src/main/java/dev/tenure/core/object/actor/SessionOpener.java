@@ -128,7 +128,7 @@ final class SessionOpener {
   /** A client that has seen no write has no position by which it would diverge. */
   private boolean wasSavedBeforeDeletion() {
     SavedConnection saved = work.savedState();
-    return saved != null && saved.position().epoch() <= actor.getOwned().getClaim().deletedEpoch();
+    return saved != null && saved.position().epoch() <= actor.getOwned().getClaim().baseEpoch();
   }
 
   private void checkMirrors(List<ClientFrame.Mirror> mirrors, int index) {

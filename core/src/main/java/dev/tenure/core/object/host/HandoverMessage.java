@@ -7,7 +7,6 @@ import dev.tenure.core.model.IncarnationId;
 import dev.tenure.core.storage.history.Fields;
 import dev.tenure.core.storage.history.Head;
 import dev.tenure.core.storage.history.StoredHead;
-import dev.tenure.core.storage.state.AppliedWork;
 import dev.tenure.wire.ByteReader;
 import dev.tenure.wire.ByteWriter;
 import dev.tenure.wire.FormatVersion;
@@ -49,7 +48,7 @@ sealed interface HandoverMessage {
       case Prepare prepare ->
           prepare
               .head
-              .withAppliedWork(AppliedWork.NONE)
+              .toBaselineFormat()
               .write(
                   writer
                       .writeByte(3)

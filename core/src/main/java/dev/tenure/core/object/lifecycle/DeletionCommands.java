@@ -201,7 +201,7 @@ final class DeletionCommands<R extends ResidentObject> {
 
   private static boolean isDeletedSince(HistoryResult<StoredHead> current, Head earlier) {
     return current instanceof Success<StoredHead>(StoredHead stored)
-        && stored.head().claim().deletedEpoch() >= earlier.epoch();
+        && stored.head().claim().baseEpoch() >= earlier.epoch();
   }
 
   void reportDeletion(ClaimedObject<R> object, Consumer<Result> callback) {

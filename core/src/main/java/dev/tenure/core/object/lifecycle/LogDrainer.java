@@ -254,7 +254,7 @@ public final class LogDrainer {
               case Success<StoredHead>(StoredHead stored)
                   when !hasEarlierSalvage
                       && damagedReadCount < MIN_DAMAGED_READ_COUNT
-                      && stored.head().claim().deletedEpoch() < epochEnds.getFirst().epoch() ->
+                      && stored.head().claim().baseEpoch() < epochEnds.getFirst().epoch() ->
                   next.run();
               case Success<StoredHead>(StoredHead stored) ->
                   eraseSalvage(stored.head(), _ -> false, next);

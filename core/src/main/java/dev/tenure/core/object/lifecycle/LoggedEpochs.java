@@ -34,7 +34,7 @@ record LoggedEpochs(
         witness -> {
           if (epochEnds.isEmpty()
               || (surviving.sequence() == 0
-                  && epochEnds.getLast().epoch() <= witness.deletedEpoch())) {
+                  && epochEnds.getLast().epoch() <= witness.baseEpoch())) {
             callback.accept(List.of());
           } else {
             extendSelection(witness, epochEnds.size() - 1, callback);

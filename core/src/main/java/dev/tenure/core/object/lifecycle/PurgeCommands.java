@@ -13,13 +13,13 @@ import dev.tenure.core.object.lifecycle.ObjectCommand.Done;
 import dev.tenure.core.object.lifecycle.ObjectCommand.Failed;
 import dev.tenure.core.object.lifecycle.ObjectCommand.Result;
 import dev.tenure.core.object.model.PurgeRequest;
-import dev.tenure.core.object.model.PurgeTime;
 import dev.tenure.core.object.ownership.ClaimedObject;
 import dev.tenure.core.object.ownership.HostContext;
 import dev.tenure.core.object.ownership.ObjectEraser;
 import dev.tenure.core.object.ownership.ResidentObject;
 import dev.tenure.core.storage.history.HistoryPoint;
 import dev.tenure.core.storage.history.LossReport;
+import dev.tenure.core.storage.history.PurgeTime;
 import java.util.function.Consumer;
 
 /**

@@ -2,12 +2,12 @@ package dev.tenure.core.object.lifecycle;
 
 import dev.tenure.api.Position;
 import dev.tenure.core.object.model.PurgeRequest;
-import dev.tenure.core.object.model.PurgeTime;
 import dev.tenure.core.object.ownership.ClaimedObject;
 import dev.tenure.core.object.ownership.HostContext;
 import dev.tenure.core.storage.history.HistoryPoint;
 import dev.tenure.core.storage.history.HistoryResult;
 import dev.tenure.core.storage.history.LossReport;
+import dev.tenure.core.storage.history.PurgeTime;
 import dev.tenure.core.storage.history.SalvageStore;
 import dev.tenure.core.storage.state.WriteRecord.Stamp;
 import java.util.Comparator;
@@ -66,7 +66,7 @@ final class PurgeLimits {
                 callback.accept(request.filter(_ -> firstWrite.get().timeMillis() <= timeMillis));
               } else {
                 // A drain may yet salvage the writes of a lost head, unless they were deleted.
-                long deletedEpoch = object.getClaim().deletedEpoch();
+                long deletedEpoch = object.getClaim().baseEpoch();
                 LossReport.findNodeReport(
                     host.node().objectBucket(),
                     object.getKey(),

@@ -146,7 +146,7 @@ final class SalvageCommands<R extends ResidentObject> {
   private static List<WriteRecord> selectUnerased(
       ClaimedObject<?> object, List<WriteRecord> records) {
     return records.stream()
-        .filter(record -> record.position().epoch() > object.getClaim().deletedEpoch())
+        .filter(record -> record.position().epoch() > object.getClaim().baseEpoch())
         .toList();
   }
 }

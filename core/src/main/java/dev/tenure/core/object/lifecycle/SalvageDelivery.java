@@ -60,7 +60,7 @@ public final class SalvageDelivery {
   private void handleHead(Head head) {
     ObjectId id = head.id();
     Runnable deliver = id == null ? onDone : () -> deliverBatch(id);
-    if (head.claim().deletedEpoch() < host.node().identity().firstEpoch()) {
+    if (head.claim().baseEpoch() < host.node().identity().firstEpoch()) {
       deliver.run();
     } else {
       ObjectEraser.eraseRemains(host, objectKey, _ -> deliver.run());

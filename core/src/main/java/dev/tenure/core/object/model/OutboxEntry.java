@@ -33,8 +33,7 @@ public sealed interface OutboxEntry {
       implements OutboxEntry {
     /** Like salvage, a recovery or an import can return a message behind later ones of the name. */
     public boolean mayFollowLaterMessages(Claim sender) {
-      return isSalvaged
-          || order.epoch() <= Math.max(sender.getLastLostEpoch(), sender.deletedEpoch());
+      return isSalvaged || order.epoch() <= Math.max(sender.getLastLostEpoch(), sender.baseEpoch());
     }
   }
 

@@ -3,6 +3,7 @@ package dev.tenure.core.object.model;
 import dev.tenure.api.Position;
 import dev.tenure.core.storage.history.LifecycleMarks;
 import dev.tenure.core.storage.history.Pins;
+import dev.tenure.core.storage.history.PurgeTime;
 import dev.tenure.core.storage.history.SalvageStore;
 import dev.tenure.core.storage.state.Operation;
 import dev.tenure.core.storage.state.OperationBatch;

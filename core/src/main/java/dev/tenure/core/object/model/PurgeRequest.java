@@ -1,6 +1,7 @@
 package dev.tenure.core.object.model;
 
 import dev.tenure.api.Position;
+import dev.tenure.core.storage.history.PurgeTime;
 import org.jspecify.annotations.Nullable;
 
 /**

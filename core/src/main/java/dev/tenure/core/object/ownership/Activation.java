@@ -383,7 +383,7 @@ public final class Activation<R extends ResidentObject> {
   private void watchDeletion(StoredHead stored, Pending<Boolean> isResolved) {
     watchHead(
         isResolved,
-        head -> head.claim().deletedEpoch() >= stored.head().epoch(),
+        head -> head.claim().baseEpoch() >= stored.head().epoch(),
         _ -> {
           if (!isCancelled) {
             isCancelled = true;

@@ -1,6 +1,7 @@
 package dev.tenure.core.object.ownership;
 
 import dev.tenure.core.bucket.BucketClient;
+import dev.tenure.core.cluster.EnabledFormat;
 import dev.tenure.core.cluster.NodeContext;
 import dev.tenure.core.model.ObjectKey;
 import dev.tenure.core.model.TaskLimiter;
@@ -21,12 +22,14 @@ public final class WitnessWriter {
   private static final int MAX_CONCURRENT_WRITES = 64;
 
   private final BucketClient bucket;
+  private final EnabledFormat enabledFormat;
   private final TaskLimiter limiter;
   private final Map<ObjectKey, HeadWitness> queuedWitnesses = new HashMap<>();
   private int pendingCount;
 
   WitnessWriter(NodeContext node) {
     bucket = node.backgroundBucket();
+    enabledFormat = node.enabledFormat();
     limiter = new TaskLimiter(node.getShardShare(MAX_CONCURRENT_WRITES));
   }
 
@@ -41,6 +44,7 @@ public final class WitnessWriter {
                 .store(
                     bucket,
                     objectKey,
+                    enabledFormat.getVersion(),
                     () -> {
                       pendingCount--;
                       onEnded.run();

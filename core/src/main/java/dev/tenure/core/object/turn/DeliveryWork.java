@@ -39,7 +39,7 @@ public record DeliveryWork(
   public static Invocation.Call createCall(
       OwnedObject sender, long firstEpoch, List<OutboxEntry.Delivery> batch) {
     var writer = new ByteWriter().writeString(sender.getId().toString());
-    long deletedEpoch = sender.getClaim().deletedEpoch();
+    long deletedEpoch = sender.getClaim().baseEpoch();
     writer.writeVarint(
         Math.max(
             EpochWork.getLastSalvageableEpoch(sender),

@@ -17,8 +17,9 @@ import org.jspecify.annotations.Nullable;
  * The part of a head that says who owns the object, and how earlier owners ended.
  *
  * @param owner null once released
- * @param deletedEpoch no write up to it is in the history: the epoch of the last deletion, or the
- *     one before an import or before the cluster's first
+ * @param baseEpoch no write up to it is in the history: the epoch of the last deletion, or the one
+ *     before an import or before the cluster's first. It judges positions, and erases nothing; see
+ *     {@link ErasureLimit}.
  * @param losses all since the last deletion, because an evicted one would look undeclared
  * @param indexedWakeUpMillis the time of a wake-up entry that exists, or {@link Long#MAX_VALUE}
  * @param appliedWork what the deleted objects of this name have applied
@@ -26,7 +27,7 @@ import org.jspecify.annotations.Nullable;
 public record Claim(
     @Nullable IncarnationId owner,
     long epoch,
-    long deletedEpoch,
+    long baseEpoch,
     List<LossEntry> losses,
     Takeovers takeovers,
     long indexedWakeUpMillis,
@@ -36,22 +37,22 @@ public record Claim(
   public Claim(
       @Nullable IncarnationId owner,
       long epoch,
-      long deletedEpoch,
+      long baseEpoch,
       List<LossEntry> losses,
       Takeovers takeovers,
       long indexedWakeUpMillis) {
-    this(owner, epoch, deletedEpoch, losses, takeovers, indexedWakeUpMillis, AppliedWork.NONE);
+    this(owner, epoch, baseEpoch, losses, takeovers, indexedWakeUpMillis, AppliedWork.NONE);
   }
 
-  void write(ByteWriter writer) {
+  void write(ByteWriter writer, int formatVersion) {
     Fields.writeOptional(writer, owner, (value, target) -> target.writeUuid(value.value()));
-    writer.writeVarint(epoch).writeVarint(deletedEpoch);
+    writer.writeVarint(epoch).writeVarint(baseEpoch);
     Fields.writeList(writer, losses, LossEntry::write);
     writer
         .writeVarint(takeovers.count())
         .writeVarint(takeovers.lastMillis())
         .writeVarint(indexedWakeUpMillis);
-    if (!appliedWork.isEmpty()) {
+    if (formatVersion >= FormatVersion.APPLIED_WORK) {
       appliedWork.write(writer);
     }
   }
@@ -74,7 +75,7 @@ public record Claim(
    * deletion or a declared loss can have removed it.
    */
   public Position findSurvivingPosition(Position position) {
-    if (position.epoch() <= deletedEpoch) {
+    if (position.epoch() <= baseEpoch) {
       return Position.START;
     }
     return losses.stream()
@@ -98,7 +99,7 @@ public record Claim(
 
   /** Whether a deletion or a declared loss has removed {@code position} from the history. */
   public boolean explainsAbsence(Position position) {
-    return position.epoch() <= deletedEpoch
+    return position.epoch() <= baseEpoch
         || losses.stream()
             .anyMatch(loss -> loss.covers(position) || loss.coversEpoch(position.epoch()));
   }
@@ -111,14 +112,14 @@ public record Claim(
   Claim raiseEpoch(@Nullable IncarnationId newOwner, long minEpoch) {
     long newEpoch = Math.max(epoch + 1, minEpoch);
     return new Claim(
-        newOwner, newEpoch, deletedEpoch, losses, takeovers, indexedWakeUpMillis, appliedWork);
+        newOwner, newEpoch, baseEpoch, losses, takeovers, indexedWakeUpMillis, appliedWork);
   }
 
   Claim skipEpochsThrough(long lastEpoch) {
     return new Claim(
         owner,
         Math.max(epoch, lastEpoch),
-        Math.max(deletedEpoch, lastEpoch),
+        Math.max(baseEpoch, lastEpoch),
         losses,
         takeovers,
         indexedWakeUpMillis,
@@ -126,15 +127,14 @@ public record Claim(
   }
 
   Claim release() {
-    return new Claim(
-        null, epoch, deletedEpoch, losses, takeovers, indexedWakeUpMillis, appliedWork);
+    return new Claim(null, epoch, baseEpoch, losses, takeovers, indexedWakeUpMillis, appliedWork);
   }
 
   Claim resetTakeoversIfAhead(long nowMillis) {
     return new Claim(
         owner,
         epoch,
-        deletedEpoch,
+        baseEpoch,
         losses,
         takeovers.resetIfAhead(nowMillis),
         indexedWakeUpMillis,
@@ -145,7 +145,7 @@ public record Claim(
     return new Claim(
         null,
         epoch,
-        deletedEpoch,
+        baseEpoch,
         losses,
         takeovers.add(nowMillis, epoch),
         indexedWakeUpMillis,
@@ -156,7 +156,7 @@ public record Claim(
     var all = new ArrayList<>(losses);
     all.add(new LossEntry(requireNonNull(owner), epoch, survivingPosition));
     return new Claim(
-        owner, epoch, deletedEpoch, List.copyOf(all), takeovers, indexedWakeUpMillis, appliedWork);
+        owner, epoch, baseEpoch, List.copyOf(all), takeovers, indexedWakeUpMillis, appliedWork);
   }
 
   /**
@@ -167,7 +167,7 @@ public record Claim(
     return new Claim(
             new IncarnationId(clusterId),
             Math.max(epoch, lastEpoch),
-            deletedEpoch,
+            baseEpoch,
             losses,
             Takeovers.NONE,
             Long.MAX_VALUE,
@@ -177,11 +177,11 @@ public record Claim(
   }
 
   Claim withIndexedWakeUp(long timeMillis) {
-    return new Claim(owner, epoch, deletedEpoch, losses, takeovers, timeMillis, appliedWork);
+    return new Claim(owner, epoch, baseEpoch, losses, takeovers, timeMillis, appliedWork);
   }
 
   Claim withAppliedWork(AppliedWork work) {
-    return new Claim(owner, epoch, deletedEpoch, losses, takeovers, indexedWakeUpMillis, work);
+    return new Claim(owner, epoch, baseEpoch, losses, takeovers, indexedWakeUpMillis, work);
   }
 
   Claim delete() {

@@ -20,9 +20,17 @@ import org.jspecify.annotations.Nullable;
  *
  * @param id null for a tombstone, and for {@link #ABSENT}
  * @param schemaVersion the highest schema version of any write
+ * @param batchId the last import or recovery that created an object of this name. It outlasts a
+ *     purge and a deletion.
  */
 public record Head(
-    long revision, @Nullable ObjectId id, Claim claim, int schemaVersion, Manifest manifest) {
+    long revision,
+    @Nullable ObjectId id,
+    Claim claim,
+    int schemaVersion,
+    Manifest manifest,
+    ErasureLimit erasureLimit,
+    @Nullable UUID batchId) {
   /** Stands for the head of an object that was never activated. */
   public static final Head ABSENT = new Head(0, null, Claim.NONE, 0, Manifest.EMPTY);
 
@@ -30,6 +38,36 @@ public record Head(
 
   /** That of a new object's tombstone after its claim and one checkpoint. */
   private static final long MAX_SINGLE_EPOCH_REVISION = 3;
+
+  /** Creates a head as the formats before {@link FormatVersion#ERASURE_LIMIT} store it. */
+  public Head(
+      long revision, @Nullable ObjectId id, Claim claim, int schemaVersion, Manifest manifest) {
+    this(
+        revision,
+        id,
+        claim,
+        schemaVersion,
+        manifest,
+        ErasureLimit.ofDeletion(claim.baseEpoch()),
+        null);
+  }
+
+  public HeadState getState() {
+    if (id != null) {
+      return new HeadState.Live(id);
+    }
+    return revision == 0
+        ? new HeadState.Absent()
+        : new HeadState.Tombstone(revision <= MAX_SINGLE_EPOCH_REVISION);
+  }
+
+  public boolean isLive() {
+    return getState() instanceof HeadState.Live;
+  }
+
+  public boolean isTombstone() {
+    return getState() instanceof HeadState.Tombstone;
+  }
 
   public @Nullable IncarnationId owner() {
     return claim.owner();
@@ -67,20 +105,40 @@ public record Head(
   /** Returns the next revision, which holds {@code newManifest} and has the same claim. */
   public Head advance(Manifest newManifest, int addedSchemaVersion) {
     return new Head(
-        revision + 1, id, claim, Math.max(schemaVersion, addedSchemaVersion), newManifest);
+        revision + 1,
+        id,
+        claim,
+        Math.max(schemaVersion, addedSchemaVersion),
+        newManifest,
+        erasureLimit,
+        batchId);
   }
 
   /** Returns an equal head above {@code blobRevision}, for which blobs up to that are garbage. */
   public Head advancePast(long blobRevision) {
-    return new Head(Math.max(revision, blobRevision) + 1, id, claim, schemaVersion, manifest);
+    return new Head(
+        Math.max(revision, blobRevision) + 1,
+        id,
+        claim,
+        schemaVersion,
+        manifest,
+        erasureLimit,
+        batchId);
   }
 
-  /** Returns the next revision, which keeps only the epoch and the applied work. */
+  /** Returns the next revision, which erases every epoch so far. */
   public Head createTombstone() {
     // The second revision may have begun a second epoch, unless it has a write of its epoch.
     boolean skipsRevision =
         revision + 1 == MAX_SINGLE_EPOCH_REVISION && getLastPosition().epoch() != epoch();
-    return new Head(revision + (skipsRevision ? 2 : 1), null, claim.delete(), 0, Manifest.EMPTY);
+    return new Head(
+        revision + (skipsRevision ? 2 : 1),
+        null,
+        claim.delete(),
+        0,
+        Manifest.EMPTY,
+        erasureLimit.mergeWith(ErasureLimit.ofDeletion(epoch())),
+        batchId);
   }
 
   /**
@@ -100,12 +158,18 @@ public record Head(
    */
   public Head withNewEpoch(ObjectId objectId, @Nullable IncarnationId newOwner, long minEpoch) {
     return new Head(
-        revision, objectId, claim.raiseEpoch(newOwner, minEpoch), schemaVersion, manifest);
+        revision,
+        objectId,
+        claim.raiseEpoch(newOwner, minEpoch),
+        schemaVersion,
+        manifest,
+        erasureLimit,
+        batchId);
   }
 
   /**
-   * Makes a head without writes treat all epochs up to that of {@code exported} as deleted, and
-   * continue its sequence. The imported state replaces the applied work.
+   * Makes a head without writes start after the epoch of {@code exported}, and continue its
+   * sequence. The imported state replaces the applied work.
    */
   Head continueAfter(Position exported) {
     SnapshotRef start =
@@ -117,7 +181,9 @@ public record Head(
         id,
         claim.skipEpochsThrough(exported.epoch()).withAppliedWork(AppliedWork.NONE),
         schemaVersion,
-        Manifest.createStartingAt(start));
+        Manifest.createStartingAt(start),
+        erasureLimit,
+        batchId);
   }
 
   public Head withIndexedWakeUp(long timeMillis) {
@@ -128,8 +194,25 @@ public record Head(
     return withClaim(claim.withAppliedWork(work));
   }
 
+  public Head raiseErasureLimit(ErasureLimit limit) {
+    return new Head(
+        revision, id, claim, schemaVersion, manifest, erasureLimit.mergeWith(limit), batchId);
+  }
+
+  public Head withBatchId(@Nullable UUID newBatchId) {
+    return new Head(revision, id, claim, schemaVersion, manifest, erasureLimit, newBatchId);
+  }
+
+  /** Drops the fields of later formats, for a reader that needs only the claim and the history. */
+  public Head toBaselineFormat() {
+    return new Head(revision, id, claim.withAppliedWork(AppliedWork.NONE), schemaVersion, manifest);
+  }
+
   /** Returns the lowest format that has the layout of {@link #write}. */
   public int getFormatVersion() {
+    if (batchId != null || !erasureLimit.equals(ErasureLimit.ofDeletion(claim.baseEpoch()))) {
+      return FormatVersion.ERASURE_LIMIT;
+    }
     return claim.appliedWork().isEmpty() ? FormatVersion.BASELINE : FormatVersion.APPLIED_WORK;
   }
 
@@ -150,7 +233,7 @@ public record Head(
 
   /** Returns the head that a backup holds: this revision without an owner, and with its tail. */
   public Head createBackupCopy(Manifest withTail) {
-    return new Head(revision, id, claim.release(), schemaVersion, withTail);
+    return new Head(revision, id, claim.release(), schemaVersion, withTail, erasureLimit, batchId);
   }
 
   /**
@@ -168,6 +251,7 @@ public record Head(
   public Head skipEpochsBelow(long firstEpoch) {
     return epoch() + 1 < firstEpoch && getLastPosition().sequence() == 0
         ? withClaim(claim.skipEpochsThrough(firstEpoch - 1))
+            .raiseErasureLimit(ErasureLimit.ofDeletion(firstEpoch - 1))
         : this;
   }
 
@@ -195,8 +279,13 @@ public record Head(
   /** Writes the fields without the envelope of the stored form. */
   public void write(ByteWriter writer) {
     Fields.writeOptional(writer.writeVarint(revision), id, Fields::writeObjectId);
-    claim.write(writer);
+    int formatVersion = getFormatVersion();
+    claim.write(writer, formatVersion);
     manifest.write(writer.writeVarint(schemaVersion));
+    if (formatVersion >= FormatVersion.ERASURE_LIMIT) {
+      erasureLimit.write(writer);
+      Fields.writeOptional(writer, batchId, (value, target) -> target.writeUuid(value));
+    }
   }
 
   public static Head read(ByteReader reader) {
@@ -211,10 +300,20 @@ public record Head(
       throw new MalformedDataException(
           "write %s is beyond epoch %d".formatted(head.getLastPosition(), head.epoch()));
     }
-    return head;
+    if (reader.getFormatVersion() < FormatVersion.ERASURE_LIMIT) {
+      return head;
+    }
+    return new Head(
+        head.revision,
+        head.id,
+        head.claim,
+        head.schemaVersion,
+        head.manifest,
+        ErasureLimit.read(reader),
+        Fields.readOptional(reader, ByteReader::readUuid));
   }
 
   private Head withClaim(Claim newClaim) {
-    return new Head(revision, id, newClaim, schemaVersion, manifest);
+    return new Head(revision, id, newClaim, schemaVersion, manifest, erasureLimit, batchId);
   }
 }

@@ -1,5 +1,6 @@
 package dev.tenure.core.storage.history;
 
+import dev.tenure.api.ObjectId;
 import dev.tenure.api.Position;
 import dev.tenure.core.bucket.BucketClient;
 import dev.tenure.core.bucket.ConditionalWriter;
@@ -9,6 +10,7 @@ import dev.tenure.core.model.ObjectKey;
 import dev.tenure.core.port.Bucket;
 import dev.tenure.wire.ByteReader;
 import dev.tenure.wire.ByteWriter;
+import dev.tenure.wire.FormatVersion;
 import dev.tenure.wire.MalformedDataException;
 import java.util.Optional;
 import java.util.function.Consumer;
@@ -19,18 +21,28 @@ import org.jspecify.annotations.Nullable;
  * so a head that is missing or behind it was lost or rolled back. It may lag, or be missing.
  *
  * @param owner that of the head, so that a command finds it without the head
- * @param deletedEpoch the highest {@link Claim#deletedEpoch} of the heads so far; negative if the
- *     stored witness has none
+ * @param baseEpoch the highest {@link Claim#baseEpoch} of the heads so far; negative if the stored
+ *     witness has none
+ * @param erasureLimit the highest of the heads so far. Like {@code id} and {@code epochs}, it is
+ *     stored from {@link FormatVersion#ERASURE_LIMIT} on.
+ * @param id null for a tombstone
+ * @param epochs the epoch table of the history that ends at {@code lastPosition}
  */
 public record HeadWitness(
-    long epoch, Position lastPosition, @Nullable IncarnationId owner, long deletedEpoch) {
+    long epoch,
+    Position lastPosition,
+    @Nullable IncarnationId owner,
+    long baseEpoch,
+    ErasureLimit erasureLimit,
+    @Nullable ObjectId id,
+    EpochTable epochs) {
   public static final String PREFIX = "witnesses/";
   public static final HeadWitness ABSENT = of(Head.ABSENT);
 
   /** A damaged witness still shows that the object had a head. */
   private static final HeadWitness DAMAGED = new HeadWitness(1, Position.START, null);
 
-  private static final Envelope ENVELOPE = new Envelope("witness", "TNHW", 64);
+  private static final Envelope ENVELOPE = new Envelope("witness", "TNHW", 1 << 20);
 
   private static final long UNKNOWN_EPOCH = -1;
   private static final int OWNER_BYTES = 16;
@@ -39,9 +51,20 @@ public record HeadWitness(
     this(epoch, lastPosition, owner, UNKNOWN_EPOCH);
   }
 
+  public HeadWitness(
+      long epoch, Position lastPosition, @Nullable IncarnationId owner, long baseEpoch) {
+    this(epoch, lastPosition, owner, baseEpoch, ErasureLimit.NONE, null, EpochTable.EMPTY);
+  }
+
   public static HeadWitness of(Head head) {
     return new HeadWitness(
-        head.epoch(), head.getLastPosition(), head.owner(), head.claim().deletedEpoch());
+        head.epoch(),
+        head.getLastPosition(),
+        head.owner(),
+        head.claim().baseEpoch(),
+        head.erasureLimit(),
+        head.id(),
+        head.manifest().epochs());
   }
 
   /** Returns the object of a witness's key; empty for a key that Tenure did not write. */
@@ -58,9 +81,27 @@ public record HeadWitness(
     read(store.getBucket(), objectKey, callback);
   }
 
+  /** Reads the higher of the head's and the witness's limit. A damaged key contributes nothing. */
+  public static void readErasureLimit(
+      HistoryStore store, ObjectKey objectKey, Consumer<ErasureLimit> callback) {
+    store.readHead(
+        objectKey,
+        result ->
+            read(
+                store,
+                objectKey,
+                witness ->
+                    callback.accept(
+                        result instanceof HistoryResult.Success<StoredHead>(StoredHead stored)
+                            ? witness.erasureLimit.mergeWith(stored.head().erasureLimit())
+                            : witness.erasureLimit)));
+  }
+
   /** If this witness was read after {@code head}, the head may merely be stale. */
   public boolean isAheadOf(Head head) {
-    return epoch > head.epoch() || head.findUnexplainedLoss(lastPosition) != null;
+    return epoch > head.epoch()
+        || head.findUnexplainedLoss(lastPosition) != null
+        || !head.erasureLimit().includes(erasureLimit);
   }
 
   /** Whether the key is missing or damaged, so that {@link #owner} says nothing. */
@@ -70,23 +111,36 @@ public record HeadWitness(
 
   /** Whether no deletion or import lies between {@code earlierEpoch} and {@code laterEpoch}. */
   public boolean excludesDeletion(long earlierEpoch, long laterEpoch) {
-    return deletedEpoch != UNKNOWN_EPOCH && deletedEpoch < earlierEpoch && laterEpoch <= epoch;
+    return baseEpoch != UNKNOWN_EPOCH && baseEpoch < earlierEpoch && laterEpoch <= epoch;
   }
 
-  /** Stores this witness, unless the bucket has one that is as far. */
-  public void store(BucketClient bucket, ObjectKey objectKey, Runnable onDone) {
-    bucket.get(PREFIX + objectKey, found -> replace(bucket, PREFIX + objectKey, found, onDone));
+  /**
+   * Stores this witness, unless the bucket has one that is as far.
+   *
+   * @param enabledFormat the highest format that the caller knows to be enabled
+   */
+  public void store(BucketClient bucket, ObjectKey objectKey, int enabledFormat, Runnable onDone) {
+    String key = PREFIX + objectKey;
+    bucket.get(key, found -> replace(bucket, key, enabledFormat, found, onDone));
   }
 
   /** Like {@link #store}, without the read, for an object that probably has no witness. */
   void create(BucketClient bucket, ObjectKey objectKey, Runnable onDone) {
-    replace(bucket, PREFIX + objectKey, Optional.empty(), onDone);
+    replace(bucket, PREFIX + objectKey, FormatVersion.ERASURE_LIMIT, Optional.empty(), onDone);
   }
 
   private void replace(
-      BucketClient bucket, String key, Optional<Bucket.Found> found, Runnable onDone) {
+      BucketClient bucket,
+      String key,
+      int enabledFormat,
+      Optional<Bucket.Found> found,
+      Runnable onDone) {
     HeadWitness stored = decode(found);
     HeadWitness merged = mergeWith(stored);
+    // A stored witness of the later format shows that it is enabled, before this node knows that.
+    if (enabledFormat < FormatVersion.ERASURE_LIMIT && stored.hasBaselineFormat()) {
+      merged = merged.toBaselineFormat();
+    }
     if (merged.equals(stored)) {
       onDone.run();
       return;
@@ -99,40 +153,56 @@ public record HeadWitness(
             () -> {},
             outcome -> {
               if (outcome instanceof ConditionalWriter.Superseded(Bucket.Found current)) {
-                replace(bucket, key, Optional.of(current), onDone);
+                replace(bucket, key, enabledFormat, Optional.of(current), onDone);
               } else {
                 onDone.run();
               }
             });
   }
 
-  /** Within an epoch, the sequence only rises and a release is final. */
+  /** Within an epoch, the sequence only rises, and a release or a deletion is final. */
   private HeadWitness mergeWith(HeadWitness stored) {
-    if (epoch != stored.epoch) {
-      return epoch > stored.epoch ? withDeletionsOf(stored) : stored.withDeletionsOf(this);
+    if (epoch < stored.epoch) {
+      return stored.mergeWith(this);
     }
+    boolean isSameEpoch = epoch == stored.epoch;
+    HeadWitness furthest =
+        isSameEpoch && stored.lastPosition.sequence() > lastPosition.sequence() ? stored : this;
+    ErasureLimit limit = stored.erasureLimit.mergeWith(erasureLimit);
+    ObjectId knownId = id == null ? stored.id : id;
     return new HeadWitness(
         epoch,
-        lastPosition.sequence() > stored.lastPosition.sequence()
-            ? lastPosition
-            : stored.lastPosition,
-        stored.owner == null ? null : owner,
-        Math.max(deletedEpoch, stored.deletedEpoch));
+        furthest.lastPosition,
+        isSameEpoch && stored.owner == null ? null : owner,
+        baseEpoch == UNKNOWN_EPOCH && !isSameEpoch
+            ? UNKNOWN_EPOCH
+            : Math.max(baseEpoch, stored.baseEpoch),
+        limit,
+        epoch <= limit.deletedEpoch() ? null : knownId,
+        furthest.epochs.equals(EpochTable.EMPTY) && isSameEpoch ? stored.epochs : furthest.epochs);
   }
 
-  /** A head that is recovered from a backup does not have the deletions since that backup. */
-  private HeadWitness withDeletionsOf(HeadWitness earlier) {
-    return deletedEpoch == UNKNOWN_EPOCH
-        ? this
-        : new HeadWitness(epoch, lastPosition, owner, Math.max(deletedEpoch, earlier.deletedEpoch));
+  private HeadWitness toBaselineFormat() {
+    return new HeadWitness(epoch, lastPosition, owner, baseEpoch);
+  }
+
+  private boolean hasBaselineFormat() {
+    return equals(toBaselineFormat());
   }
 
   private byte[] encode() {
     var writer = new ByteWriter().writeVarint(epoch).writePosition(lastPosition);
+    if (!hasBaselineFormat()) {
+      Fields.writeOptional(writer, owner, (value, target) -> target.writeUuid(value.value()));
+      erasureLimit.write(writer.writeVarint(baseEpoch - UNKNOWN_EPOCH));
+      Fields.writeOptional(writer, id, Fields::writeObjectId);
+      epochs.write(writer);
+      return ENVELOPE.wrap(writer, FormatVersion.ERASURE_LIMIT);
+    }
     if (owner != null) {
       writer.writeUuid(owner.value());
     }
-    return ENVELOPE.wrap(deletedEpoch == UNKNOWN_EPOCH ? writer : writer.writeVarint(deletedEpoch));
+    return ENVELOPE.wrap(baseEpoch == UNKNOWN_EPOCH ? writer : writer.writeVarint(baseEpoch));
   }
 
   private static HeadWitness decode(Optional<Bucket.Found> found) {
@@ -141,6 +211,16 @@ public record HeadWitness(
     }
     try {
       ByteReader reader = ENVELOPE.unwrap(PREFIX, found.get().body());
+      if (reader.getFormatVersion() >= FormatVersion.ERASURE_LIMIT) {
+        return new HeadWitness(
+            reader.readVarint(),
+            reader.readPosition(),
+            Fields.readOptional(reader, source -> new IncarnationId(source.readUuid())),
+            reader.readVarint() + UNKNOWN_EPOCH,
+            ErasureLimit.read(reader),
+            Fields.readOptional(reader, Fields::readObjectId),
+            EpochTable.read(reader));
+      }
       return new HeadWitness(
           reader.readVarint(),
           reader.readPosition(),

@@ -159,6 +159,10 @@ public final class HistoryStore {
         callback);
   }
 
+  public RandomGenerator getRandom() {
+    return random;
+  }
+
   LoadLimit getLoadLimit() {
     return loadLimit;
   }

@@ -91,7 +91,7 @@ public record LostWrites(List<WriteRecord> records, Map<Long, Fork> forksByEpoch
       Claim claim,
       Position end,
       Consumer<HistoryResult<Position>> callback) {
-    if (end.epoch() <= claim.deletedEpoch()) {
+    if (end.epoch() <= claim.baseEpoch()) {
       callback.accept(new Success<>(Position.START));
       return;
     }

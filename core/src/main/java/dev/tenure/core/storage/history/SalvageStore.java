@@ -185,7 +185,7 @@ public final class SalvageStore {
       Head head,
       Predicate<WriteRecord.Stamp> isObsolete,
       Consumer<HistoryResult<List<Boolean>>> callback) {
-    long deletedEpoch = head.claim().deletedEpoch();
+    long deletedEpoch = head.claim().baseEpoch();
     findSegmentKeys(
         objectKey,
         chain(
@@ -213,7 +213,7 @@ public final class SalvageStore {
         result ->
             callback.accept(
                 result instanceof Success<StoredHead>(StoredHead stored) && stored.etag() != null
-                    ? Math.min(maxEpoch, stored.head().claim().deletedEpoch())
+                    ? Math.min(maxEpoch, stored.head().claim().baseEpoch())
                     : maxEpoch));
   }
 

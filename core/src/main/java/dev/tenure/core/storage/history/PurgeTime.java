@@ -1,6 +1,5 @@
-package dev.tenure.core.object.model;
+package dev.tenure.core.storage.history;
 
-import dev.tenure.core.storage.history.Fields;
 import dev.tenure.core.storage.state.Operation;
 import dev.tenure.core.storage.state.StateView;
 import dev.tenure.core.storage.state.WriteRecord;
@@ -21,27 +20,34 @@ public record PurgeTime(long epoch, long timeMillis) {
 
   /** Returns the operation that adds {@code added} to the purge times of {@code state}. */
   public static Operation.SystemPut createOperation(StateView state, List<PurgeTime> added) {
-    var times = new ArrayList<>(decodeAll(state.getSystemValue(KEY)));
-    for (PurgeTime time : added) {
-      if (times.stream().noneMatch(stored -> stored.coversPurge(time))) {
-        times.removeIf(time::coversPurge);
-        times.add(time);
-      }
-    }
     var writer = new ByteWriter();
     Fields.writeList(
-        writer,
-        times,
-        (time, target) -> target.writeVarint(time.epoch).writeVarint(time.timeMillis));
+        writer, mergeAll(decodeAll(state.getSystemValue(KEY)), added), PurgeTime::write);
     return new Operation.SystemPut(KEY, writer.toByteArray());
   }
 
   public static List<PurgeTime> decodeAll(byte @Nullable [] value) {
-    return value == null
-        ? List.of()
-        : Fields.readList(
-            new ByteReader(value),
-            reader -> new PurgeTime(reader.readVarint(), reader.readVarint()));
+    return value == null ? List.of() : Fields.readList(new ByteReader(value), PurgeTime::read);
+  }
+
+  /** Returns the times of both lists that no other one covers. */
+  static List<PurgeTime> mergeAll(List<PurgeTime> stored, List<PurgeTime> added) {
+    var times = new ArrayList<>(stored);
+    for (PurgeTime time : added) {
+      if (times.stream().noneMatch(other -> other.coversPurge(time))) {
+        times.removeIf(time::coversPurge);
+        times.add(time);
+      }
+    }
+    return List.copyOf(times);
+  }
+
+  void write(ByteWriter writer) {
+    writer.writeVarint(epoch).writeVarint(timeMillis);
+  }
+
+  static PurgeTime read(ByteReader reader) {
+    return new PurgeTime(reader.readVarint(), reader.readVarint());
   }
 
   /**
@@ -52,7 +58,7 @@ public record PurgeTime(long epoch, long timeMillis) {
     return lostEpoch < epoch && epoch <= timeMillis;
   }
 
-  boolean coversWrite(WriteRecord.Stamp write) {
+  public boolean coversWrite(WriteRecord.Stamp write) {
     return write.position().epoch() < epoch && write.timeMillis() <= timeMillis;
   }
 
