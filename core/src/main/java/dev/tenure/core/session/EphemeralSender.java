@@ -1,5 +1,6 @@
 package dev.tenure.core.session;
 
+import dev.tenure.core.memory.ChargedQueue;
 import dev.tenure.core.memory.MemoryAccount;
 import dev.tenure.core.memory.MemoryPurpose;
 import dev.tenure.wire.ClientFrame;
@@ -15,12 +16,11 @@ import java.util.List;
 final class EphemeralSender {
   static final int MAX_CHANNEL_COUNT = 16;
 
-  private final MemoryAccount memory;
   private final List<String> channels = new ArrayList<>(1);
-  private final List<ClientFrame.Ephemeral> heldFrames = new ArrayList<>(0);
+  private final ChargedQueue<ClientFrame.Ephemeral> heldFrames;
 
   EphemeralSender(MemoryAccount memory) {
-    this.memory = memory;
+    heldFrames = new ChargedQueue<>(memory, MemoryPurpose.FEED, frame -> frame.payload().length);
   }
 
   /** Returns false if {@code channel} is one too many. */
@@ -31,23 +31,20 @@ final class EphemeralSender {
 
   void holdFrame(ClientFrame.Ephemeral frame) {
     dropHeldFrame(frame.channel());
-    if (memory.tryReserve(MemoryPurpose.FEED, frame.payload().length)) {
-      heldFrames.add(frame);
+    if (heldFrames.hasRoomFor(frame)) {
+      heldFrames.addLast(frame);
     }
   }
 
   void dropHeldFrame(String channel) {
-    for (int index = 0; index < heldFrames.size(); index++) {
-      if (heldFrames.get(index).channel().equals(channel)) {
-        memory.release(MemoryPurpose.FEED, heldFrames.remove(index).payload().length);
-        return;
-      }
+    if (!heldFrames.isEmpty()) {
+      heldFrames.removeFirstMatch(frame -> frame.channel().equals(channel));
     }
   }
 
   List<ClientFrame.Ephemeral> takeHeldFrames() {
-    List<ClientFrame.Ephemeral> taken = List.copyOf(heldFrames);
-    taken.forEach(frame -> dropHeldFrame(frame.channel()));
+    List<ClientFrame.Ephemeral> taken = heldFrames.toList();
+    heldFrames.clear();
     return taken;
   }
 }

@@ -3,7 +3,7 @@ package dev.tenure.core.session;
 import dev.tenure.api.Position;
 import dev.tenure.api.Principal;
 import dev.tenure.api.Request;
-import dev.tenure.core.memory.MemoryAccount;
+import dev.tenure.core.memory.ChargedQueue;
 import dev.tenure.core.memory.MemoryPurpose;
 import dev.tenure.core.session.endpoint.EncodedFrame;
 import dev.tenure.core.session.endpoint.PlainMessage;
@@ -19,7 +19,6 @@ import dev.tenure.wire.HostError;
 import dev.tenure.wire.Limits;
 import dev.tenure.wire.Outcome;
 import dev.tenure.wire.ServerFrame;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -63,9 +62,8 @@ public final class Session implements SessionInput {
   private @Nullable LongConsumer activationCallback;
   private ConnectionState state = ConnectionState.INITIAL;
   private List<ClientFrame.Mirror> mirrors = List.of();
-  private @Nullable List<ClientFrame> heldInput = new ArrayList<>(0);
+  private @Nullable ChargedQueue<ClientFrame> heldInput;
   private @Nullable EphemeralSender ephemerals;
-  private long heldBytes;
   private boolean isAccepted;
   private boolean hasEndedSubscription;
   private volatile boolean isEnded;
@@ -89,6 +87,12 @@ public final class Session implements SessionInput {
         attachment.hello() != null && attachment.hello().acceptsErasedReplies();
     this.principal = attachment.principal();
     this.relay = relay;
+    heldInput =
+        new ChargedQueue<>(
+            table.context.memory(),
+            MemoryPurpose.MAILBOX::selectBySize,
+            Session::getHeapBytes,
+            _ -> {});
     writer = new SessionWriter(table.context, table.objectId, output);
     removeFromCensus =
         table.context.census().addSocket(table.objectId, relay.getProcessId(), isPlain());
@@ -146,7 +150,7 @@ public final class Session implements SessionInput {
 
   /** Queues the open with {@code offerOpen}, and then the frames that were held. */
   public void open(BooleanSupplier offerOpen, List<ClientFrame.Mirror> validMirrors) {
-    List<ClientFrame> held = heldInput;
+    ChargedQueue<ClientFrame> held = heldInput;
     if (isEnded || held == null) {
       return;
     }
@@ -156,8 +160,7 @@ public final class Session implements SessionInput {
     }
     heldInput = null;
     mirrors = validMirrors;
-    releaseHeldBytes();
-    held.forEach(this::handleFrame);
+    held.drain(this::handleFrame);
   }
 
   public void accept(Position position) {
@@ -393,28 +396,21 @@ public final class Session implements SessionInput {
   }
 
   /** The gateway's reservation does not cover {@code frame}, because it may be another node's. */
-  private void holdFrame(List<ClientFrame> held, ClientFrame frame) {
-    long byteCount =
-        HELD_FRAME_OVERHEAD_BYTES
-            + switch (frame) {
-              case ClientFrame.Send send -> send.payload().length;
-              case ClientFrame.Query request -> request.payload().length;
-              default -> 0;
-            };
-    MemoryAccount memory = table.context.memory();
-    if (held.size() < MAX_HELD_FRAME_COUNT
-        && memory.hasRoomFor(MemoryPurpose.MAILBOX.selectBySize(byteCount), byteCount)) {
-      memory.addBytes(MemoryPurpose.MAILBOX, byteCount);
-      heldBytes += byteCount;
-      held.add(frame);
+  private void holdFrame(ChargedQueue<ClientFrame> held, ClientFrame frame) {
+    if (held.size() < MAX_HELD_FRAME_COUNT && held.hasRoomFor(frame)) {
+      held.addLast(frame);
     } else {
       fail(handler.createOverloadError());
     }
   }
 
-  private void releaseHeldBytes() {
-    table.context.memory().release(MemoryPurpose.MAILBOX, heldBytes);
-    heldBytes = 0;
+  private static long getHeapBytes(ClientFrame frame) {
+    return HELD_FRAME_OVERHEAD_BYTES
+        + switch (frame) {
+          case ClientFrame.Send send -> send.payload().length;
+          case ClientFrame.Query request -> request.payload().length;
+          default -> 0;
+        };
   }
 
   private void end(SessionEnd cause, @Nullable SessionEvent lastEvent) {
@@ -437,8 +433,7 @@ public final class Session implements SessionInput {
     if (heldInput == null) {
       handler.handleEnded(this, cause);
     } else {
-      heldInput.clear();
-      releaseHeldBytes();
+      heldInput.close();
     }
   }
 }

@@ -7,6 +7,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tenure.api.Connection;
 import dev.tenure.api.Position;
+import dev.tenure.api.Principal;
+import dev.tenure.core.session.routing.SessionRequest;
+import dev.tenure.simulation.fleet.SimulatedNode;
 import dev.tenure.wire.ChangeOperation;
 import dev.tenure.wire.ClientFrame;
 import dev.tenure.wire.ServerFrame;
@@ -18,6 +21,8 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What the subscribers of a crowded object share, and what each of them receives. */
 class FeedTest {
@@ -186,6 +191,33 @@ class FeedTest {
           .containsExactlyInAnyOrderElementsOf(
               listIds(sockets.stream().filter(other -> !other.equals(socket)).toList()));
     }
+  }
+
+  /** The two indexes cover both directions between the object's shard and the other one. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void boundsACursorFloodBetweenShards(int senderShardIndex) {
+    SimulatedNode owner = fleet.findOwner(FIRST);
+    var sockets = new ArrayList<TestSocket>();
+    for (int shardIndex = 0; shardIndex < 2; shardIndex++) {
+      var hello = new ClientFrame.Hello("client" + shardIndex, "", Position.START, 0, 0, List.of());
+      var request = new SessionRequest(FIRST, Principal.named("user"), "", "", hello);
+      sockets.add(new TestSocket(fleet, owner, request, shardIndex));
+      sockets.getLast().waitFor(ServerFrame.Synced.class);
+    }
+    TestSocket sender = sockets.get(senderShardIndex);
+    TestSocket receiver = sockets.get(1 - senderShardIndex);
+    long idleBytes = new HeapWalk(fleet.world, owner).getByteCount();
+
+    for (int count = 0; count < 100_000; count++) {
+      sender.write(new ClientFrame.Ephemeral("cursor", new byte[8]));
+    }
+
+    assertThat(new HeapWalk(fleet.world, owner).getByteCount()).isLessThan(idleBytes + (1 << 20));
+    assertThat(sender.send("append s/log x")).isInstanceOf(ServerFrame.Confirm.class);
+    sender.write(new ClientFrame.Ephemeral("cursor", new byte[1]));
+    receiver.waitFor(ServerFrame.EphemeralFrom.class, cursor -> cursor.payload().length == 1);
+    assertThat(readLog(receiver.frames)).isEqualTo("x");
   }
 
   @Test

@@ -53,13 +53,28 @@ final class TestSocket implements ClientSocket {
       ObjectId objectId,
       Principal principal,
       ClientFrame.Hello hello) {
+    this(
+        fleet,
+        gateway,
+        new SessionRequest(objectId, principal, "", "", hello),
+        gateway.getCore().getShard(objectId).getContext().shardIndex());
+  }
+
+  /** Opens a socket on the shard at {@code shardIndex}, which need not be its object's. */
+  TestSocket(ObjectFleet fleet, SimulatedNode gateway, SessionRequest request, int shardIndex) {
+    ClientFrame.Hello hello = request.hello();
     this.fleet = fleet;
-    this.loop = gateway.getLoop(objectId);
+    this.loop = gateway.getLoop().getShardLoops().get(shardIndex);
     this.nextNumber = hello == null ? 1 : hello.confirmedThrough() + 1;
-    var request = new SessionRequest(objectId, principal, "", "", hello);
     loop.runTask(
         () ->
-            session = gateway.getCore().getShard(objectId).getRouter().openSession(request, this));
+            session =
+                gateway
+                    .getCore()
+                    .getShards()
+                    .get(shardIndex)
+                    .getRouter()
+                    .openSession(request, this));
   }
 
   void write(ClientFrame frame) {

@@ -1,11 +1,11 @@
 package dev.tenure.core.object.actor;
 
+import dev.tenure.core.memory.ChargedQueue;
 import dev.tenure.core.memory.MemoryAccount;
 import dev.tenure.core.memory.MemoryBudget;
 import dev.tenure.core.memory.MemoryPurpose;
 import dev.tenure.core.object.model.ActorConfig;
 import dev.tenure.core.object.turn.Work;
-import java.util.ArrayDeque;
 import java.util.Arrays;
 
 /**
@@ -19,14 +19,14 @@ final class Mailbox {
   private final ActorConfig config;
   private final ActorCounters counters;
   private final MemoryAccount memory;
-  private ArrayDeque<Work> items = new ArrayDeque<>(2);
-  private long byteCount;
+  private ChargedQueue<Work> items;
   private boolean hasGrown;
 
   Mailbox(ActorConfig config, ActorCounters counters, MemoryAccount memory) {
     this.config = config;
     this.counters = counters;
     this.memory = memory;
+    items = createQueue();
   }
 
   /**
@@ -35,27 +35,24 @@ final class Mailbox {
    */
   boolean hasCapacity(Work work) {
     return items.size() < config.maxMailboxCount()
-        && byteCount < config.maxMailboxBytes()
+        && getByteCount() < config.maxMailboxBytes()
         && ((items.isEmpty() && !memory.getBudget().isOverLimit()) || hasMemoryFor(work));
   }
 
   private boolean hasMemoryFor(Work work) {
-    MemoryPurpose purpose = selectPurpose(work);
+    MemoryPurpose purpose = MemoryPurpose.MAILBOX.selectBySize(getHeapBytes(work));
     boolean isPipelined =
         purpose == MemoryPurpose.SMALL_INPUT && items.size() >= MemoryBudget.MAX_UNPIPELINED_COUNT;
-    return !(isPipelined && memory.getBudget().isHalfFull(purpose))
-        && memory.hasRoomFor(purpose, work.getByteCount());
+    return !(isPipelined && memory.getBudget().isHalfFull(purpose)) && items.hasRoomFor(work);
   }
 
   void add(Work work) {
-    items.add(work);
-    updateByteCount(work, 1);
+    items.addLast(work);
   }
 
   /** Puts {@code work} in front of all other items. */
   void addFirst(Work work) {
     items.addFirst(work);
-    updateByteCount(work, 1);
   }
 
   /** Puts {@code batch} from {@code startIndex} on in front of all other items. */
@@ -71,15 +68,14 @@ final class Mailbox {
   Work[] take(int maxCount, long maxBytes) {
     hasGrown |= items.size() > maxCount;
     var batch = new Work[Math.min(maxCount, items.size())];
-    long startBytes = byteCount;
+    long startBytes = getByteCount();
     int count = 0;
-    while (count < batch.length && startBytes - byteCount < maxBytes) {
-      batch[count] = items.remove();
-      updateByteCount(batch[count++], -1);
+    while (count < batch.length && startBytes - getByteCount() < maxBytes) {
+      batch[count++] = items.removeFirst();
     }
     if (hasGrown && items.isEmpty()) {
       hasGrown = false;
-      items = new ArrayDeque<>(2);
+      items = createQueue();
     }
     return count == batch.length ? batch : Arrays.copyOf(batch, count);
   }
@@ -89,7 +85,7 @@ final class Mailbox {
   }
 
   long getByteCount() {
-    return byteCount;
+    return items.getByteCount();
   }
 
   int getItemCount() {
@@ -106,15 +102,15 @@ final class Mailbox {
     }
   }
 
-  private static MemoryPurpose selectPurpose(Work work) {
-    return MemoryPurpose.MAILBOX.selectBySize(work.getByteCount());
+  private static long getHeapBytes(Work work) {
+    return MemoryBudget.getArrayBytes(work.getByteCount()) + ITEM_OVERHEAD_BYTES;
   }
 
-  private void updateByteCount(Work work, int sign) {
-    long difference =
-        sign * (MemoryBudget.getArrayBytes(work.getByteCount()) + ITEM_OVERHEAD_BYTES);
-    byteCount += difference;
-    counters.mailboxBytes += difference;
-    memory.addBytes(selectPurpose(work), difference);
+  private ChargedQueue<Work> createQueue() {
+    return new ChargedQueue<>(
+        memory,
+        MemoryPurpose.MAILBOX::selectBySize,
+        Mailbox::getHeapBytes,
+        difference -> counters.mailboxBytes += difference);
   }
 }

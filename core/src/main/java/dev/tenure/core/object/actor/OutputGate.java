@@ -1,5 +1,6 @@
 package dev.tenure.core.object.actor;
 
+import dev.tenure.core.memory.ChargedQueue;
 import dev.tenure.core.memory.MemoryPurpose;
 import dev.tenure.core.memory.Reservation;
 import dev.tenure.core.model.InvariantViolationException;
@@ -7,7 +8,6 @@ import dev.tenure.core.monitoring.Stage;
 import dev.tenure.core.object.turn.Effect;
 import dev.tenure.wire.ErrorCode;
 import dev.tenure.wire.HostError;
-import java.util.ArrayDeque;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -32,9 +32,8 @@ final class OutputGate {
   private final ActorHost host;
   private final long maxHeldBytes;
 
-  private final ArrayDeque<Batch> batches = new ArrayDeque<>(2);
+  private final ChargedQueue<Batch> batches;
   private long requiredOffset = NO_OFFSET;
-  private long heldBytes;
   private @Nullable Runnable onEmpty;
 
   /** The effects of one turn. {@code threshold} is a log offset or a barrier id. */
@@ -73,12 +72,23 @@ final class OutputGate {
       isOpen = true;
       releaseOpenBatches();
     }
+
+    private void releaseReservation() {
+      if (reservation != null) {
+        reservation.release();
+      }
+    }
   }
 
   OutputGate(Actor actor, ActorHost host) {
     this.actor = actor;
     this.host = host;
-
+    this.batches =
+        new ChargedQueue<>(
+            host.getContext().memory(),
+            _ -> MemoryPurpose.OUTPUT,
+            batch -> batch.byteCount,
+            difference -> host.countGatedOutput(Math.abs(difference), Long.signum(difference)));
     this.maxHeldBytes = host.getConfig().maxMailboxBytes();
   }
 
@@ -102,16 +112,13 @@ final class OutputGate {
             : new Batch(effects, false, requiredOffset);
     batch.byteCount = payloadBytes + (long) effects.size() * EFFECT_OVERHEAD_BYTES;
     batch.turnEndNanos = turnEndNanos;
-    heldBytes += batch.byteCount;
-    host.getContext().memory().addBytes(MemoryPurpose.OUTPUT, batch.byteCount);
-    host.countGatedOutput(batch.byteCount, 1);
-    batches.add(batch);
+    batches.addLast(batch);
     host.addToGateQueue(batch);
   }
 
   /** Releases {@code reservation} with the latest batch. */
   void holdUntilOpen(Reservation reservation) {
-    Batch last = batches.peekLast();
+    Batch last = batches.isEmpty() ? null : batches.getLast();
     if (last == null || last.reservation != null) {
       reservation.release();
     } else {
@@ -127,7 +134,7 @@ final class OutputGate {
 
   /** Reads take no log capacity, so this is what stops them while no barrier completes. */
   boolean isFull() {
-    return heldBytes > maxHeldBytes;
+    return batches.getByteCount() > maxHeldBytes;
   }
 
   int getBatchCount() {
@@ -144,21 +151,22 @@ final class OutputGate {
   }
 
   void discard() {
-    batches.forEach(this::releaseMemory);
-    batches.clear();
+    batches.drain(Batch::releaseReservation);
     onEmpty = null;
   }
 
   /** An effect may stop the object, so its batch stays queued until all of them have run. */
   private void releaseOpenBatches() {
-    for (Batch batch = batches.peek(); batch != null && batch.isOpen; batch = batches.peek()) {
+    while (!batches.isEmpty() && batches.getFirst().isOpen) {
+      Batch batch = batches.getFirst();
       batch.isOpen = false;
       for (int index = 0; index < batch.effects.size(); index++) {
         releaseEffect(batch.effects.get(index));
       }
-      batches.poll();
       boolean wasFull = isFull();
-      releaseMemory(batch);
+      if (!batches.isEmpty()) {
+        batches.removeFirst().releaseReservation();
+      }
       if (wasFull) {
         actor.getRunner().requestTurn();
       }
@@ -189,16 +197,6 @@ final class OutputGate {
       actor.recordEvent("host_code_failed");
       actor.getSessions().failAll(HostError.of(ErrorCode.INTERNAL_ERROR, message));
       actor.getOwned().release();
-    }
-  }
-
-  private void releaseMemory(Batch batch) {
-    heldBytes -= batch.byteCount;
-    host.getContext().memory().release(MemoryPurpose.OUTPUT, batch.byteCount);
-    host.countGatedOutput(batch.byteCount, -1);
-    batch.byteCount = 0;
-    if (batch.reservation != null) {
-      batch.reservation.release();
     }
   }
 }

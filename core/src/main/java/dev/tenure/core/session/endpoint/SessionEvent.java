@@ -2,12 +2,19 @@ package dev.tenure.core.session.endpoint;
 
 import dev.tenure.wire.HostError;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What an object tells the gateway of one socket. Each event takes effect after everything that the
  * object had published through the socket's {@link Relay} when it was sent.
  */
 public sealed interface SessionEvent {
+  /** Returns the output that this event carries, if any. */
+  default @Nullable EncodedFrame findFrame() {
+    SessionEvent content = this instanceof TransferPiece(Frame piece) ? piece : this;
+    return content instanceof Frame output ? output.frame() : null;
+  }
+
   /**
    * Output for this socket. The gateway closes the socket after Diverged.
    *

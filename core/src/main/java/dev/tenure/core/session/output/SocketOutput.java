@@ -2,11 +2,13 @@ package dev.tenure.core.session.output;
 
 import dev.tenure.api.ObjectId;
 import dev.tenure.api.Position;
+import dev.tenure.core.memory.ChargedQueue;
+import dev.tenure.core.memory.MemoryPurpose;
 import dev.tenure.core.session.endpoint.EncodedFrame;
+import dev.tenure.core.session.endpoint.FrameWeigher;
 import dev.tenure.core.session.endpoint.SessionEvent;
 import dev.tenure.core.session.output.OutputStage.Urgency;
 import dev.tenure.wire.ServerFrameCodec;
-import java.util.ArrayDeque;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -56,16 +58,21 @@ public final class SocketOutput implements OutputStage.Producer, Feed.Consumer {
   /** {@code feedOffset} is where the feed ended when {@code event} arrived. */
   private record QueuedEvent(SessionEvent event, long feedOffset, long sampleStartNanos) {}
 
+  private static final FrameWeigher<QueuedEvent> EVENT_WEIGHER =
+      new FrameWeigher<>(queued -> queued.event().findFrame());
+  private static final FrameWeigher<SessionEvent> TRANSFER_WEIGHER =
+      new FrameWeigher<>(SessionEvent::findFrame);
+
   private final OutputContext context;
   private final OutputSocket socket;
   private final Listener listener;
   private final OutputStage.Handle handle;
   private final long connectionId;
   private final boolean isPlain;
-  private final ArrayDeque<QueuedEvent> events = new ArrayDeque<>(2);
+  private final ChargedQueue<QueuedEvent> events;
 
   /** The pieces and ends of transfers. */
-  private final ArrayDeque<SessionEvent> transferEvents = new ArrayDeque<>(0);
+  private final ChargedQueue<SessionEvent> transferEvents;
 
   private Feed.@Nullable Reader reader;
   private List<String> prefixes = List.of();
@@ -91,6 +98,8 @@ public final class SocketOutput implements OutputStage.Producer, Feed.Consumer {
     this.listener = listener;
     this.connectionId = connectionId;
     this.isPlain = isPlain;
+    events = new ChargedQueue<>(context.memory(), MemoryPurpose.SOCKET, EVENT_WEIGHER);
+    transferEvents = new ChargedQueue<>(context.memory(), MemoryPurpose.SOCKET, TRANSFER_WEIGHER);
     handle = context.stage().addProducer(objectId, this);
   }
 
@@ -107,24 +116,23 @@ public final class SocketOutput implements OutputStage.Producer, Feed.Consumer {
         && !tryAdmitAnswer(frame)) {
       return;
     }
-    SessionEvent content = event instanceof SessionEvent.TransferPiece(var piece) ? piece : event;
+    EncodedFrame added = event.findFrame();
     if (context.isOverLimit(eventBytes, isBlocked())
-        || (content instanceof SessionEvent.Frame(EncodedFrame added, boolean _)
-            && context.lacksRoomFor(added))) {
+        || (added != null && context.lacksRoomFor(added))) {
       handleOverflow(eventBytes);
       return;
     }
     countEvent(event, 1);
     if (event instanceof SessionEvent.TransferPiece
         || event instanceof SessionEvent.TransferEnded) {
-      transferEvents.add(event);
+      transferEvents.addLast(event);
       requestRun(Urgency.BULK);
     } else {
       long sampleStartNanos =
           event instanceof SessionEvent.Frame(EncodedFrame frame, boolean _)
               ? context.delays().startSample(frame)
               : DelaySampler.NOT_SAMPLED;
-      events.add(
+      events.addLast(
           new QueuedEvent(event, reader == null ? 0 : reader.getEndOffset(), sampleStartNanos));
       requestRun(getUrgency(event));
     }
@@ -233,9 +241,8 @@ public final class SocketOutput implements OutputStage.Producer, Feed.Consumer {
   }
 
   private boolean isWaitingForPiece() {
-    QueuedEvent first = events.peek();
-    return first != null
-        && first.event() instanceof SessionEvent.TransferStarted
+    return !events.isEmpty()
+        && events.getFirst().event() instanceof SessionEvent.TransferStarted
         && transferEvents.isEmpty();
   }
 
@@ -243,7 +250,7 @@ public final class SocketOutput implements OutputStage.Producer, Feed.Consumer {
   private long pullFrames(long maxBytes) {
     long pulledBytes = 0;
     while (pulledBytes < maxBytes && !isClosed) {
-      QueuedEvent next = events.peek();
+      QueuedEvent next = events.isEmpty() ? null : events.getFirst();
       pulledBytes +=
           pullFeed(next == null ? Long.MAX_VALUE : next.feedOffset(), maxBytes - pulledBytes);
       if (next == null || pulledBytes >= maxBytes || isWaitingForPiece()) {
@@ -280,15 +287,15 @@ public final class SocketOutput implements OutputStage.Producer, Feed.Consumer {
   }
 
   private SessionEvent takeEvent() {
-    SessionEvent event = events.element().event();
+    SessionEvent event = events.getFirst().event();
     if (event instanceof SessionEvent.TransferStarted) {
-      SessionEvent part = transferEvents.remove();
+      SessionEvent part = transferEvents.removeFirst();
       countEvent(part, -1);
       if (part instanceof SessionEvent.TransferPiece) {
         return part;
       }
     }
-    confirmStartNanos = Math.min(confirmStartNanos, events.remove().sampleStartNanos());
+    confirmStartNanos = Math.min(confirmStartNanos, events.removeFirst().sampleStartNanos());
     countEvent(event, -1);
     return event;
   }
@@ -314,10 +321,8 @@ public final class SocketOutput implements OutputStage.Producer, Feed.Consumer {
   }
 
   private void discard() {
-    events.forEach(queued -> countEvent(queued.event(), -1));
-    events.clear();
-    transferEvents.forEach(event -> countEvent(event, -1));
-    transferEvents.clear();
+    events.drain(queued -> countEvent(queued.event(), -1));
+    transferEvents.drain(event -> countEvent(event, -1));
     leaveFeed();
   }
 
@@ -333,17 +338,12 @@ public final class SocketOutput implements OutputStage.Producer, Feed.Consumer {
   private void countEvent(SessionEvent event, int sign) {
     eventBytes += (long) sign * EVENT_WEIGHT;
     answerCount += getUrgency(event) == Urgency.ANSWER ? sign : 0;
-    SessionEvent content = event instanceof SessionEvent.TransferPiece(var piece) ? piece : event;
-    if (content instanceof SessionEvent.Frame(EncodedFrame frame, boolean _)) {
+    EncodedFrame frame = event.findFrame();
+    if (frame != null) {
       // The owner bounds the pieces, by waiting until they are taken.
       eventBytes += event instanceof SessionEvent.Frame ? (long) sign * frame.getLength() : 0;
       if (frame.getType() == ServerFrameCodec.ANSWER) {
         queryAnswerBytes += (long) sign * frame.getLength();
-      }
-      if (sign > 0) {
-        context.retainFrame(frame);
-      } else {
-        context.releaseFrame(frame);
       }
     }
   }

@@ -1,6 +1,7 @@
 package dev.tenure.core.session.routing;
 
 import dev.tenure.api.Position;
+import dev.tenure.core.memory.ChargedQueue;
 import dev.tenure.core.memory.MemoryBudget;
 import dev.tenure.core.port.Cancellable;
 import dev.tenure.core.session.endpoint.EncodedFrame;
@@ -16,10 +17,6 @@ import dev.tenure.wire.Limits;
 import dev.tenure.wire.Outcome;
 import dev.tenure.wire.ServerFrame;
 import dev.tenure.wire.ServerFrameCodec;
-import java.util.ArrayDeque;
-import java.util.Deque;
-import java.util.Iterator;
-import java.util.List;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -45,8 +42,8 @@ final class FramedSession extends GatewaySession {
   private static final long MIN_IDLE_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(1000);
   private static final long MAX_IDLE_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(2500);
 
-  private final Deque<Send> sends = new ArrayDeque<>(2);
-  private final Deque<Query> queries = new ArrayDeque<>(1);
+  private final ChargedQueue<Send> sends = createInputQueue(Send::payload);
+  private final ChargedQueue<Query> queries = createInputQueue(Query::payload);
 
   /** Null while none of {@link #queries} has had its answer discarded. */
   private @Nullable DeferredQueries deferredQueries;
@@ -172,7 +169,6 @@ final class FramedSession extends GatewaySession {
     }
     confirmedThrough = Math.max(confirmedThrough, send.confirmedThrough());
     sends.addLast(send);
-    addHeldBytes(InputBudget.getCost(send.payload()));
     forwardIfAttached(send);
     expediteAttachment();
   }
@@ -218,7 +214,6 @@ final class FramedSession extends GatewaySession {
       return;
     }
     queries.addLast(query);
-    addHeldBytes(InputBudget.getCost(query.payload()));
     forwardIfAttached(query);
     expediteAttachment();
   }
@@ -318,7 +313,7 @@ final class FramedSession extends GatewaySession {
       deferredQueries = null;
     } else {
       deferredQueries
-          .takeRepeatable(queries, getAnswerRoomBytes())
+          .takeRepeatable(queries.toList(), getAnswerRoomBytes())
           .forEach(this::forwardIfAttached);
     }
   }
@@ -349,7 +344,7 @@ final class FramedSession extends GatewaySession {
       interruptedThrough = 0;
     }
     while (!sends.isEmpty() && sends.getFirst().number() <= number) {
-      addHeldBytes(-InputBudget.getCost(sends.removeFirst().payload()));
+      sends.removeFirst();
     }
     markAnswered();
     if (overloadSample != null && overloadSample.number() <= number) {
@@ -365,19 +360,13 @@ final class FramedSession extends GatewaySession {
     retryFromNumber = Math.min(retryFromNumber, fromNumber);
     overloadSample = null;
     while (!sends.isEmpty() && sends.getLast().number() >= fromNumber) {
-      addHeldBytes(-InputBudget.getCost(sends.removeLast().payload()));
+      sends.removeLast();
     }
   }
 
   private void releaseQuery(long id) {
-    for (Iterator<Query> iterator = queries.iterator(); iterator.hasNext(); ) {
-      Query query = iterator.next();
-      if (query.id() == id) {
-        iterator.remove();
-        addHeldBytes(-InputBudget.getCost(query.payload()));
-        markAnswered();
-        return;
-      }
+    if (queries.removeFirstMatch(query -> query.id() == id) != null) {
+      markAnswered();
     }
   }
 
@@ -408,12 +397,12 @@ final class FramedSession extends GatewaySession {
       target.handleFrame(activation);
     }
     // A local object can end the attachment inside the call, which delivers its queued answers.
-    for (Send send : List.copyOf(sends)) {
+    for (Send send : sends.toList()) {
       if (retryFromNumber == NO_RETRY || send.number() < retryFromNumber) {
         target.handleFrame(send);
       }
     }
-    List.copyOf(queries).forEach(target::handleFrame);
+    queries.toList().forEach(target::handleFrame);
   }
 
   @Override
@@ -467,9 +456,8 @@ final class FramedSession extends GatewaySession {
   @Override
   void handleEnded() {
     mobility.handleEnded();
-    // Their reservation ends here, but a lookup or a link can still refer to this session.
-    sends.clear();
-    queries.clear();
+    sends.close();
+    queries.close();
     deferredQueries = null;
   }
 

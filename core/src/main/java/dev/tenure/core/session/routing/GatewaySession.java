@@ -2,6 +2,7 @@ package dev.tenure.core.session.routing;
 
 import dev.tenure.api.Position;
 import dev.tenure.api.Principal;
+import dev.tenure.core.memory.ChargedQueue;
 import dev.tenure.core.memory.MemoryBudget;
 import dev.tenure.core.memory.MemoryPurpose;
 import dev.tenure.core.session.endpoint.EncodedFrame;
@@ -48,7 +49,6 @@ abstract sealed class GatewaySession extends RoutedWork
   private boolean isClosed;
   private boolean isReading = true;
   private long heldBytes;
-  private long heldSmallBytes;
 
   /** Receives the events of one attachment, until it ends. */
   private final class Attachment implements SessionOutput {
@@ -246,17 +246,15 @@ abstract sealed class GatewaySession extends RoutedWork
     }
   }
 
-  /** Accounts for input that is held or, if negative, released, and applies read backpressure. */
-  final void addHeldBytes(long byteCount) {
-    if (isClosed) {
-      return;
-    }
-    heldBytes += byteCount;
-    heldSmallBytes +=
-        InputBudget.selectPurpose(byteCount) == MemoryPurpose.SMALL_INPUT ? byteCount : 0;
-    context.inputBudget.add(byteCount);
+  /** Returns a queue of unanswered input, which applies read backpressure. */
+  final <T> ChargedQueue<T> createInputQueue(Function<T, byte[]> getPayload) {
+    return context.inputBudget.createQueue(getPayload, this::updateBackpressure);
+  }
+
+  private void updateBackpressure(long addedBytes) {
+    heldBytes += addedBytes;
     boolean shouldRead = heldBytes < MAX_HELD_BYTES && !isInputWindowFull();
-    if (shouldRead != isReading) {
+    if (shouldRead != isReading && !isClosed) {
       isReading = shouldRead;
       socket.setReading(shouldRead);
     }
@@ -304,7 +302,6 @@ abstract sealed class GatewaySession extends RoutedWork
     output.close();
     context.sessions.remove(this);
     handleEnded();
-    context.inputBudget.releaseAll(heldBytes, heldSmallBytes);
     countSavedState(-1);
     SessionInput attached = upstream;
     upstream = null;

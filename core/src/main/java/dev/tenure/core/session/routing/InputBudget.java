@@ -1,10 +1,13 @@
 package dev.tenure.core.session.routing;
 
+import dev.tenure.core.memory.ChargedQueue;
 import dev.tenure.core.memory.MemoryAccount;
 import dev.tenure.core.memory.MemoryBudget;
 import dev.tenure.core.memory.MemoryPurpose;
 import dev.tenure.wire.ErrorCode;
 import dev.tenure.wire.HostError;
+import java.util.function.Function;
+import java.util.function.LongConsumer;
 
 /**
  * Counts the client input that a gateway holds for resending, so that overload is refused at the
@@ -58,16 +61,19 @@ final class InputBudget {
     memory.addBytes(selectPurpose(cost), cost);
   }
 
-  /**
-   * Releases items that cost {@code totalBytes}, of which the small ones cost {@code smallBytes}.
-   */
-  void releaseAll(long totalBytes, long smallBytes) {
-    usedBytes -= totalBytes;
-    memory.release(MemoryPurpose.REQUEST, totalBytes - smallBytes);
-    memory.release(MemoryPurpose.SMALL_INPUT, smallBytes);
+  /** Returns a queue of input that counts here. {@code onResized} gets each change of its bytes. */
+  <T> ChargedQueue<T> createQueue(Function<T, byte[]> getPayload, LongConsumer onResized) {
+    return new ChargedQueue<>(
+        memory,
+        InputBudget::selectPurpose,
+        item -> getCost(getPayload.apply(item)),
+        difference -> {
+          usedBytes += difference;
+          onResized.accept(difference);
+        });
   }
 
-  static MemoryPurpose selectPurpose(long cost) {
+  private static MemoryPurpose selectPurpose(long cost) {
     return MemoryPurpose.REQUEST.selectBySize(Math.abs(cost));
   }
 

@@ -1,15 +1,13 @@
 package dev.tenure.core.session.routing;
 
+import dev.tenure.core.memory.ChargedQueue;
 import dev.tenure.core.memory.MemoryBudget;
 import dev.tenure.core.memory.MemoryPurpose;
 import dev.tenure.core.session.output.OutputStage;
 import dev.tenure.core.session.routing.LinkHeader.Kind;
 import dev.tenure.wire.ByteReader;
 import dev.tenure.wire.ByteWriter;
-import java.util.ArrayDeque;
-import java.util.Deque;
 import java.util.Objects;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,15 +28,19 @@ final class LinkStream {
   private static final int MIN_SEGMENT_CAPACITY = 512;
   private static final int PROBE_AFTER_TICKS = 3;
 
-  private record Segment(LinkHeader header, ByteWriter packet) {}
+  private record Segment(LinkHeader header, ByteWriter packet) {
+    long getHeapBytes() {
+      return MemoryBudget.getArrayBytes(packet.getBuffer().length);
+    }
+  }
 
   private final RoutingContext context;
   private final LinkTransport transport;
   private final boolean isGateway;
   private final long gatewayId;
   private final int windowBytes;
-  private final Deque<Segment> inFlight = new ArrayDeque<>();
-  private final Deque<Segment> queued = new ArrayDeque<>();
+  private final ChargedQueue<Segment> inFlight;
+  private final ChargedQueue<Segment> queued;
   private final Runnable flushTask = this::flush;
   private final OutputStage.Handle delayedFlush;
   private long ownerId;
@@ -75,6 +77,9 @@ final class LinkStream {
     this.isGateway = isGateway;
     this.gatewayId = gatewayId;
     this.ownerId = ownerId;
+    MemoryPurpose purpose = isGateway ? MemoryPurpose.REQUEST : MemoryPurpose.OUTPUT;
+    inFlight = new ChargedQueue<>(context.memory, purpose, Segment::getHeapBytes);
+    queued = new ChargedQueue<>(context.memory, purpose, Segment::getHeapBytes);
     windowBytes = context.config.linkWindowBytes();
     delayedFlush = context.output.stage().addProducer(this, this::flush);
   }
@@ -123,7 +128,6 @@ final class LinkStream {
       delayedFlush.markFlushed();
       segmentCapacity = MIN_SEGMENT_CAPACITY + (size < getSegmentBytes() ? size : 0);
       backlogBytes += size;
-      countSegment(openSegment, 1);
       queued.addLast(openSegment);
       transmitQueued();
     }
@@ -148,7 +152,7 @@ final class LinkStream {
     releaseSegments(header.acknowledged());
     if (header.kind() == Kind.GAP) {
       context.events.recordEvent("link_retransmitted");
-      inFlight.forEach(segment -> transport.send(path, segment.packet()));
+      inFlight.toList().forEach(segment -> transport.send(path, segment.packet()));
     }
     transmitQueued();
     if (header.kind() == Kind.DATA && header.sequence() == receivedSequence + 1) {
@@ -171,7 +175,6 @@ final class LinkStream {
 
   private void releaseSegments(long acknowledged) {
     while (!inFlight.isEmpty() && inFlight.getFirst().header().sequence() <= acknowledged) {
-      countSegment(inFlight.getFirst(), -1);
       int size = inFlight.removeFirst().packet().size();
       inFlightBytes -= size;
       backlogBytes -= size;
@@ -204,12 +207,6 @@ final class LinkStream {
     transport.send(candidate, createHeader(Kind.PATH_PROBE, 0).write(new ByteWriter()));
   }
 
-  private void countSegment(Segment segment, int sign) {
-    context.memory.addBytes(
-        isGateway ? MemoryPurpose.REQUEST : MemoryPurpose.OUTPUT,
-        sign * MemoryBudget.getArrayBytes(segment.packet().getBuffer().length));
-  }
-
   private void markAcknowledged(long sequence) {
     acknowledgedSequence = Math.max(acknowledgedSequence, sequence);
     if (acknowledgedSequence == receivedSequence) {
@@ -227,9 +224,8 @@ final class LinkStream {
     sendControl(Kind.RESET);
     isClosed = true;
     delayedFlush.close();
-    Stream.concat(inFlight.stream(), queued.stream()).forEach(segment -> countSegment(segment, -1));
-    inFlight.clear();
-    queued.clear();
+    inFlight.close();
+    queued.close();
   }
 
   /** Returns the size at which a segment is closed early, and at which one is acknowledged. */

@@ -1,5 +1,6 @@
 package dev.tenure.core.session.routing;
 
+import dev.tenure.core.memory.ChargedQueue;
 import dev.tenure.core.memory.MemoryAccount;
 import dev.tenure.core.memory.MemoryBudget;
 import dev.tenure.core.memory.MemoryPurpose;
@@ -7,11 +8,6 @@ import dev.tenure.core.session.endpoint.InvocationResult;
 import dev.tenure.wire.ByteWriter;
 import dev.tenure.wire.ErrorCode;
 import dev.tenure.wire.HostError;
-import java.util.ArrayDeque;
-import java.util.Deque;
-import java.util.LinkedHashMap;
-import java.util.Map;
-import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -35,47 +31,43 @@ final class OutcomeSender {
       this.id = id;
       this.answered = answered;
     }
+
+    long getHeapBytes() {
+      return MemoryBudget.getArrayBytes(answered.body().length);
+    }
   }
 
   private final LinkStream stream;
-  private final Deque<Transfer> transfers = new ArrayDeque<>();
-  private final Map<Long, Transfer> offers = new LinkedHashMap<>();
-  private final MemoryAccount memory;
-  private boolean isClosed;
+  private final ChargedQueue<Transfer> offers;
+  private final ChargedQueue<Transfer> transfers;
 
   OutcomeSender(LinkStream stream, MemoryAccount memory) {
     this.stream = stream;
-    this.memory = memory;
+    offers = new ChargedQueue<>(memory, MemoryPurpose.OUTPUT, Transfer::getHeapBytes);
+    transfers = new ChargedQueue<>(memory, MemoryPurpose.OUTPUT, Transfer::getHeapBytes);
   }
 
   void send(long id, InvocationResult outcome) {
     if (!(outcome instanceof InvocationResult.Answered answered)
         || answered.body().length <= stream.getSegmentBytes()) {
       writeOutcome(id, outcome);
-    } else if (!isClosed) {
-      var transfer = new Transfer(id, answered);
-      offers.put(id, transfer);
-      countBody(transfer, 1);
+    } else {
+      offers.addLast(new Transfer(id, answered));
       stream.beginMessage(OwnerMessage.BODY_OFFER, id).writeInt(answered.body().length);
     }
   }
 
   /** A gateway that declines has answered its client itself. */
   void handleDecision(long id, boolean isAccepted) {
-    Transfer transfer = offers.remove(id);
+    Transfer transfer = offers.removeFirstMatch(offer -> offer.id == id);
     if (transfer != null && isAccepted) {
       transfers.addLast(transfer);
-    } else if (transfer != null) {
-      countBody(transfer, -1);
     }
   }
 
   void close() {
-    isClosed = true;
-    Stream.concat(offers.values().stream(), transfers.stream())
-        .forEach(transfer -> countBody(transfer, -1));
-    offers.clear();
-    transfers.clear();
+    offers.close();
+    transfers.close();
   }
 
   /** Continues the transfers in turn, as far as the link's backlog allows. */
@@ -94,7 +86,6 @@ final class OutcomeSender {
       if (transfer.sentBytes < body.length) {
         transfers.addLast(transfer);
       } else {
-        countBody(transfer, -1);
         writeOutcome(transfer.id, LinkCodec.replaceBody(transfer.answered, new byte[0]));
       }
     }
@@ -110,10 +101,5 @@ final class OutcomeSender {
       LOGGER.error(error.message(), e);
       writeOutcome(id, new InvocationResult.Failed(error, null));
     }
-  }
-
-  private void countBody(Transfer transfer, int sign) {
-    memory.addBytes(
-        MemoryPurpose.OUTPUT, sign * MemoryBudget.getArrayBytes(transfer.answered.body().length));
   }
 }

@@ -1,12 +1,10 @@
 package dev.tenure.core.session.routing;
 
+import dev.tenure.core.memory.ChargedQueue;
 import dev.tenure.core.port.Cancellable;
 import dev.tenure.core.session.endpoint.PlainMessage;
 import dev.tenure.core.session.endpoint.SessionInput;
 import dev.tenure.wire.ClientFrame;
-import java.util.ArrayDeque;
-import java.util.Deque;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,7 +16,7 @@ import org.jspecify.annotations.Nullable;
 final class PlainSession extends GatewaySession {
   private static final int MAX_UNACKNOWLEDGED_MESSAGES = 256;
 
-  private final Deque<PlainMessage> unacknowledged = new ArrayDeque<>(2);
+  private final ChargedQueue<PlainMessage> unacknowledged = createInputQueue(PlainMessage::payload);
   private final Runnable removeFromMover;
 
   /** Null until the client closes before its messages have been forwarded. */
@@ -46,7 +44,6 @@ final class PlainSession extends GatewaySession {
       return;
     }
     unacknowledged.addLast(message);
-    addHeldBytes(InputBudget.getCost(message.payload()));
     SessionInput upstream = getUpstream();
     if (upstream != null) {
       upstream.handlePlainMessage(message);
@@ -55,9 +52,8 @@ final class PlainSession extends GatewaySession {
 
   @Override
   void acknowledgePlainMessage() {
-    PlainMessage message = unacknowledged.pollFirst();
-    if (message != null) {
-      addHeldBytes(-InputBudget.getCost(message.payload()));
+    if (!unacknowledged.isEmpty()) {
+      unacknowledged.removeFirst();
     }
   }
 
@@ -68,7 +64,7 @@ final class PlainSession extends GatewaySession {
 
   @Override
   void forwardHeldInput(SessionInput target) {
-    List.copyOf(unacknowledged).forEach(target::handlePlainMessage);
+    unacknowledged.toList().forEach(target::handlePlainMessage);
     if (closeTimer != null) {
       end();
     }
@@ -95,8 +91,7 @@ final class PlainSession extends GatewaySession {
     if (closeTimer != null) {
       closeTimer.cancel();
     }
-    // Their reservation ends here, but a lookup of the object can still refer to this session.
-    unacknowledged.clear();
+    unacknowledged.close();
   }
 
   @Override

@@ -126,7 +126,7 @@ final class RoutingContext {
   }
 
   private ShardPeer toPeer() {
-    return new ShardPeer(scheduler, directory, output);
+    return new ShardPeer(scheduler, directory, memory);
   }
 
   boolean isLocal(Member member) {

@@ -2,26 +2,27 @@ package dev.tenure.core.session.routing;
 
 import dev.tenure.api.ObjectId;
 import dev.tenure.api.Principal;
+import dev.tenure.core.memory.ChargedQueue;
+import dev.tenure.core.memory.MemoryPurpose;
 import dev.tenure.core.model.Member;
 import dev.tenure.core.object.ownership.ObjectDirectory.Hints;
-import dev.tenure.core.port.Scheduler;
 import dev.tenure.core.session.endpoint.EncodedFrame;
+import dev.tenure.core.session.endpoint.FrameWeigher;
 import dev.tenure.core.session.endpoint.Invocation;
 import dev.tenure.core.session.endpoint.InvocationResult;
 import dev.tenure.core.session.endpoint.ObjectEndpoint;
 import dev.tenure.core.session.endpoint.PlainMessage;
 import dev.tenure.core.session.endpoint.Relay;
 import dev.tenure.core.session.endpoint.SessionAttachment;
+import dev.tenure.core.session.endpoint.SessionEvent;
 import dev.tenure.core.session.endpoint.SessionInput;
 import dev.tenure.core.session.endpoint.SessionOutput;
 import dev.tenure.core.session.output.FeedTable;
 import dev.tenure.wire.ClientFrame;
 import dev.tenure.wire.HostError;
-import java.util.ArrayList;
-import java.util.List;
 import java.util.Objects;
 import java.util.UUID;
-import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -32,40 +33,99 @@ import org.jspecify.annotations.Nullable;
  * <p>Thread: the sockets' shard. What it hands to an object runs on that object's shard.
  */
 final class ShardLink implements EndpointDirectory {
-  /** The tasks of one loop for the other. */
+  /** Approximates the heap of a task with a decoded frame, without its payload. */
+  private static final int INPUT_OVERHEAD_BYTES = 192;
+
+  /** The gateway holds and charges all input but ephemeral frames, until its answer. */
+  private static final ChargedQueue.Weigher<Runnable> INPUT_WEIGHER =
+      task ->
+          INPUT_OVERHEAD_BYTES
+              + (task instanceof InputTask(Input _, ClientFrame.Ephemeral frame)
+                  ? frame.payload().length
+                  : 0L);
+
+  private static final FrameWeigher<Runnable> OUTPUT_WEIGHER =
+      new FrameWeigher<>(
+          task ->
+              switch (task) {
+                case PublishTask publication -> publication.frame();
+                case EventTask delivery -> delivery.event().findFrame();
+                default -> null;
+              });
+
+  private record InputTask(Input input, ClientFrame frame) implements Runnable {
+    @Override
+    public void run() {
+      input.getTarget().handleFrame(frame);
+    }
+  }
+
+  private record PublishTask(FeedTable feeds, long feedId, EncodedFrame frame, long excludedId)
+      implements Runnable {
+    @Override
+    public void run() {
+      feeds.publishFrame(feedId, frame, excludedId);
+    }
+  }
+
+  private record EventTask(SessionOutput output, SessionEvent event) implements Runnable {
+    @Override
+    public void run() {
+      output.sendEvent(event);
+    }
+  }
+
+  /** The tasks of one loop for the other. Thread: the source. */
   private static final class Direction {
-    private static final int MAX_QUEUED_BATCH_COUNT = 256;
+    /** The backlog at which ephemeral frames are dropped, in small reservations: up to 512 KiB. */
+    private static final int MAX_BACKLOG_FACTOR = 8;
 
-    private final AtomicInteger queuedBatchCount = new AtomicInteger();
-    private final Scheduler source;
-    private final Scheduler target;
-    private List<Runnable> batch = new ArrayList<>();
+    /** The bytes of the batches that the target has not finished. */
+    private final AtomicLong flushedBytes = new AtomicLong();
 
-    Direction(Scheduler source, Scheduler target) {
+    private final ShardPeer source;
+    private final ShardPeer target;
+    private final MemoryPurpose purpose;
+    private final ChargedQueue.Weigher<Runnable> weigher;
+    private ChargedQueue<Runnable> batch;
+
+    Direction(
+        ShardPeer source,
+        ShardPeer target,
+        MemoryPurpose purpose,
+        ChargedQueue.Weigher<Runnable> weigher) {
       this.source = source;
       this.target = target;
+      this.purpose = purpose;
+      this.weigher = weigher;
+      batch = new ChargedQueue<>(source.memory(), purpose, weigher);
     }
 
     void post(Runnable task) {
       if (batch.isEmpty()) {
-        source.defer(this::flush);
+        source.scheduler().defer(this::flush);
       }
-      batch.add(task);
+      batch.addLast(task);
     }
 
     private void flush() {
-      List<Runnable> tasks = batch;
-      batch = new ArrayList<>();
-      queuedBatchCount.incrementAndGet();
-      target.execute(
-          () -> {
-            queuedBatchCount.decrementAndGet();
-            tasks.forEach(Runnable::run);
-          });
+      ChargedQueue<Runnable> tasks = batch;
+      batch = new ChargedQueue<>(source.memory(), purpose, weigher);
+      long byteCount = tasks.getByteCount();
+      flushedBytes.addAndGet(byteCount);
+      target
+          .scheduler()
+          .execute(
+              () -> {
+                tasks.setAccount(target.memory());
+                tasks.drain(Runnable::run);
+                flushedBytes.addAndGet(-byteCount);
+              });
     }
 
     boolean isBehind() {
-      return queuedBatchCount.get() > MAX_QUEUED_BATCH_COUNT;
+      return flushedBytes.get() + batch.getByteCount()
+          > MAX_BACKLOG_FACTOR * source.memory().getBudget().getSmallBytes();
     }
   }
 
@@ -77,8 +137,8 @@ final class ShardLink implements EndpointDirectory {
   /** {@code feeds} belongs to the shard of {@code sockets}. */
   ShardLink(ShardPeer sockets, ShardPeer objects, FeedTable feeds) {
     homeDirectory = objects.directory();
-    toObjects = new Direction(sockets.scheduler(), objects.scheduler());
-    toSockets = new Direction(objects.scheduler(), sockets.scheduler());
+    toObjects = new Direction(sockets, objects, MemoryPurpose.FEED, INPUT_WEIGHER);
+    toSockets = new Direction(objects, sockets, MemoryPurpose.SOCKET, OUTPUT_WEIGHER);
     relay =
         new Relay() {
           @Override
@@ -88,15 +148,9 @@ final class ShardLink implements EndpointDirectory {
 
           @Override
           public void publishFrame(long feedId, EncodedFrame frame, long excludedId) {
-            if (frame.isEphemeral() && toSockets.isBehind()) {
-              return;
+            if (!(frame.isEphemeral() && toSockets.isBehind())) {
+              toSockets.post(new PublishTask(feeds, feedId, frame, excludedId));
             }
-            objects.output().retainFrame(frame);
-            toSockets.post(
-                () -> {
-                  feeds.publishFrame(feedId, frame, excludedId);
-                  sockets.output().releaseFrame(frame);
-                });
           }
         };
   }
@@ -144,7 +198,7 @@ final class ShardLink implements EndpointDirectory {
     public SessionInput attachSession(
         SessionAttachment attachment, SessionOutput output, Relay feeds) {
       var input = new Input();
-      SessionOutput forwarder = event -> toSockets.post(() -> output.sendEvent(event));
+      SessionOutput forwarder = event -> toSockets.post(new EventTask(output, event));
       toObjects.post(() -> input.target = target.attachSession(attachment, forwarder, relay));
       return input;
     }
@@ -162,9 +216,8 @@ final class ShardLink implements EndpointDirectory {
 
     @Override
     public void handleFrame(ClientFrame frame) {
-      // The gateway has charged every other frame, until its answer.
       if (!(frame instanceof ClientFrame.Ephemeral && toObjects.isBehind())) {
-        toObjects.post(() -> getTarget().handleFrame(frame));
+        toObjects.post(new InputTask(this, frame));
       }
     }
 
