@@ -22,7 +22,7 @@ public sealed interface HistoryResult<T> {
           switch (cause) {
             case NOT_IN_HISTORY, EXPIRED -> ErrorCode.NOT_FOUND;
             case NO_MEMORY -> ErrorCode.OVERLOADED;
-            case MOVED, UNREADABLE -> ErrorCode.UNAVAILABLE;
+            case MOVED, UNREADABLE, CONFLICT -> ErrorCode.UNAVAILABLE;
             case DAMAGED -> ErrorCode.CORRUPT_DATA;
           },
           message);
@@ -40,6 +40,8 @@ public sealed interface HistoryResult<T> {
     MOVED,
     /** Reads of a blob keep failing although {@link LoadLimit#bucketProbe} succeeds. */
     UNREADABLE,
+    /** The object has an owner, writes or a new head, which a command must not replace. */
+    CONFLICT,
     /** A bucket object is missing, corrupt, or of a newer format. */
     DAMAGED
   }

@@ -1,0 +1,104 @@
+package dev.tenure.core.storage.history;
+
+import static dev.tenure.core.storage.history.HistoryResult.chain;
+
+import dev.tenure.core.cluster.ClusterIdentity;
+import dev.tenure.core.model.ObjectKey;
+import dev.tenure.core.storage.history.HistoryResult.Cause;
+import dev.tenure.core.storage.history.HistoryResult.Failure;
+import dev.tenure.core.storage.history.HistoryResult.Success;
+import java.util.function.Consumer;
+
+/**
+ * Gives a name a history that no owner has written: that of an import, a recovery or a repair. It
+ * needs no node, and may run beside a cluster.
+ *
+ * <p>Invariants: one CAS replaces the head for which {@link OwnerResolver} found no owner. The new
+ * head is above the old one, its witness and its blobs, and keeps their erasure limit (R18).
+ *
+ * <p>Thread: the event loop.
+ */
+public record HeadInstaller(HistoryStore store, ClusterIdentity cluster, OwnerResolver owners) {
+  /**
+   * A name without an owner.
+   *
+   * @param baseRevision the revision for which the new history's blobs are uploaded
+   * @param firstEpoch the epoch of the new head, which no earlier head of the name has had
+   */
+  public record Target(ObjectKey key, HeadStatus status, long baseRevision, long firstEpoch) {
+    public Head getHead() {
+      return status.stored().head();
+    }
+
+    public Target raiseFirstEpoch(long minEpoch) {
+      return new Target(key, status, baseRevision, Math.max(firstEpoch, minEpoch));
+    }
+  }
+
+  /** Fails with {@link Cause#CONFLICT} if the object has an owner or a tail. It writes nothing. */
+  public void prepareTarget(ObjectKey key, Consumer<HistoryResult<Target>> callback) {
+    owners.resolveOwner(
+        key, chain(callback, resolution -> prepareTarget(key, resolution, callback)));
+  }
+
+  void prepareTarget(
+      ObjectKey key,
+      OwnerResolver.Resolution resolution,
+      Consumer<HistoryResult<Target>> callback) {
+    HeadStatus status = resolution.status();
+    Consumer<Long> onBlobRevision =
+        revision -> callback.accept(new Success<>(createTarget(key, status, revision)));
+    if (resolution instanceof OwnerResolver.Owned owned) {
+      callback.accept(new Failure<>(Cause.CONFLICT, owned.reason()));
+    } else if (status instanceof HeadStatus.Damaged) {
+      store.findLastBlobRevision(key, onBlobRevision);
+    } else {
+      onBlobRevision.accept(Head.ABSENT.revision());
+    }
+  }
+
+  /** Installs the history of {@code content}, and declares every later write as lost. */
+  public void installFork(
+      Target target, Head content, Consumer<HistoryResult<StoredHead>> callback) {
+    installHead(target, content.forkInto(cluster.clusterId(), target.firstEpoch() + 1), callback);
+  }
+
+  /**
+   * Writes {@code content}, whose epoch is at least that of {@code target}, and then its witness.
+   * Fails with {@link Cause#CONFLICT} if the head has changed, possibly after this write (R4).
+   */
+  void installHead(Target target, Head content, Consumer<HistoryResult<StoredHead>> callback) {
+    Head previous = target.getHead();
+    Head next =
+        content
+            .withBatchId(content.batchId() == null ? previous.batchId() : content.batchId())
+            .raiseErasureLimit(previous.erasureLimit())
+            .raiseErasureLimit(target.status().witness().erasureLimit())
+            // The time exceeds the revision of a lost head, which its blobs may not show.
+            .advancePast(Math.max(target.baseRevision(), store.getScheduler().getWallMillis()));
+    store.writeHead(
+        target.key(),
+        target.status().stored(),
+        next,
+        result -> {
+          if (result instanceof HistoryStore.Written(StoredHead written)) {
+            HeadWitness.of(next)
+                .create(
+                    store.getBucket(), target.key(), () -> callback.accept(new Success<>(written)));
+          } else {
+            callback.accept(
+                new Failure<>(
+                    Cause.CONFLICT,
+                    "was opened, deleted or collected in the cluster during this command; stop its clients, and run this again"));
+          }
+        });
+  }
+
+  private Target createTarget(ObjectKey key, HeadStatus status, long blobRevision) {
+    Head head = status.stored().head();
+    long lastEpoch = Math.max(head.epoch(), status.witness().epoch());
+    long minEpoch = Math.max(cluster.firstEpoch(), store.getScheduler().getWallMillis());
+    return new Target(
+        key, status, Math.max(head.revision(), blobRevision), Math.max(lastEpoch + 1, minEpoch));
+  }
+}

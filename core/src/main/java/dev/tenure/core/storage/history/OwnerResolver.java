@@ -1,0 +1,180 @@
+package dev.tenure.core.storage.history;
+
+import static dev.tenure.core.storage.history.HistoryResult.chain;
+
+import dev.tenure.api.Position;
+import dev.tenure.core.cluster.lease.Lease;
+import dev.tenure.core.cluster.membership.MemberKeys;
+import dev.tenure.core.log.segment.SegmentReader;
+import dev.tenure.core.model.Countdown;
+import dev.tenure.core.model.IncarnationId;
+import dev.tenure.core.model.Member;
+import dev.tenure.core.model.ObjectKey;
+import dev.tenure.core.model.Pending;
+import dev.tenure.core.storage.history.HistoryResult.Success;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Decides from the bucket alone whether a node owns an object, or a log holds a tail for it. That
+ * is possible for each log that is not drained, if the head or the witness of a damaged head names
+ * it, or if it has a record that the head lacks.
+ *
+ * <p>Invariant: a head is read after the logs, and after each lease that counts as drained. A
+ * running cluster therefore causes no finding, and a result includes all that a drain has stored.
+ *
+ * <p>Thread: the event loop.
+ */
+public final class OwnerResolver {
+  public sealed interface Resolution {
+    HeadStatus status();
+  }
+
+  /** Only a claim, which changes the head, can add a write. */
+  public record Unowned(HeadStatus status) implements Resolution {}
+
+  /** {@code reason} continues a sentence about the object, and names the operator's next step. */
+  public record Owned(HeadStatus status, String reason) implements Resolution {}
+
+  private final HistoryStore store;
+  private final SegmentReader segments;
+  private final Map<ObjectKey, Map<IncarnationId, Position>> lastPositions = new LinkedHashMap<>();
+
+  /** The logs that were not drained at the first call, with the names of their nodes. */
+  private final Map<IncarnationId, String> nodeNames = new LinkedHashMap<>();
+
+  private final Set<IncarnationId> drainedLogs = new HashSet<>();
+  private @Nullable Pending<Boolean> logsRead;
+
+  /** It reads the logs once, at the first call. See {@link SegmentReader} for the timeout. */
+  public OwnerResolver(HistoryStore store, long logTimeoutMillis) {
+    this.store = store;
+    this.segments = new SegmentReader(store.getBucket(), store.getScheduler(), logTimeoutMillis);
+  }
+
+  public void resolveOwner(ObjectKey key, Consumer<HistoryResult<Resolution>> callback) {
+    awaitLogs(
+        () ->
+            new HeadCheck(store, key)
+                .classifyHead(chain(callback, status -> checkCandidates(key, status, callback))));
+  }
+
+  /** Reports the objects that have a record in a log which is not drained. */
+  public void listLoggedObjects(Consumer<List<ObjectKey>> callback) {
+    awaitLogs(() -> callback.accept(List.copyOf(lastPositions.keySet())));
+  }
+
+  /** Finds a log with a write that is neither in {@code head} nor in its owner's tail. */
+  public void findLogAheadOf(ObjectKey key, Head head, Consumer<Optional<IncarnationId>> callback) {
+    awaitLogs(() -> callback.accept(streamLogsAheadOf(key, head).findFirst()));
+  }
+
+  private void checkCandidates(
+      ObjectKey key, HeadStatus status, Consumer<HistoryResult<Resolution>> callback) {
+    IncarnationId log =
+        streamCandidates(key, status)
+            .filter(candidate -> !drainedLogs.contains(candidate))
+            .findFirst()
+            .orElse(null);
+    if (log == null) {
+      callback.accept(new Success<>(new Unowned(status)));
+      return;
+    }
+    Consumer<HistoryResult<Lease>> onLease =
+        result -> {
+          if (result instanceof Success<Lease>(Lease lease)
+              && lease.state() == Lease.State.DRAINED) {
+            drainedLogs.add(log);
+            resolveOwner(key, callback);
+          } else {
+            callback.accept(new Success<>(new Owned(status, describeOwner(key, status, log))));
+          }
+        };
+    store
+        .getBucket()
+        .get(Lease.getKey(log), found -> store.compute(() -> Lease.decode(log, found), onLease));
+  }
+
+  /** An idle owner's log has no record, so without a head and a witness any node may be it. */
+  private Stream<IncarnationId> streamCandidates(ObjectKey key, HeadStatus status) {
+    Head head = status.stored().head();
+    Stream<IncarnationId> named =
+        Stream.concat(streamLogsAheadOf(key, head), Stream.ofNullable(head.owner()));
+    if (status instanceof HeadStatus.Intact) {
+      return named;
+    }
+    HeadWitness witness = status.witness();
+    return Stream.concat(
+        named,
+        witness.isUnknown() ? nodeNames.keySet().stream() : Stream.ofNullable(witness.owner()));
+  }
+
+  private Stream<IncarnationId> streamLogsAheadOf(ObjectKey key, Head head) {
+    return lastPositions.getOrDefault(key, Map.of()).entrySet().stream()
+        .filter(
+            last ->
+                !(last.getKey().equals(head.owner()) && head.epoch() == last.getValue().epoch()))
+        .filter(last -> head.findUnexplainedLoss(last.getValue()) != null)
+        .map(Map.Entry::getKey);
+  }
+
+  private String describeOwner(ObjectKey key, HeadStatus status, IncarnationId log) {
+    String advice =
+        ", although its head is missing, damaged or out of date. A node that runs the object stores"
+            + " the head again when it releases it, and the drain of a dead node's log salvages its"
+            + " writes; run this again afterwards if that is still necessary";
+    if (streamLogsAheadOf(key, status.stored().head()).anyMatch(log::equals)) {
+      return "has confirmed writes in log " + log + advice;
+    } else if (status instanceof HeadStatus.Intact) {
+      return "is open on a node; stop its clients, and run this again after the node's idle timeout";
+    } else if (status.witness().isUnknown()) {
+      return "has a damaged head and no valid witness, so any node may run it. Send the object a"
+          + " request, which makes the nodes search for its owner, and run this again";
+    }
+    return "is open on node " + nodeNames.getOrDefault(log, log.toString()) + advice;
+  }
+
+  private void awaitLogs(Runnable onRead) {
+    if (logsRead == null) {
+      var isRead = new Pending<Boolean>();
+      logsRead = isRead;
+      store
+          .getBucket()
+          .listAll(
+              MemberKeys.PREFIX,
+              entries ->
+                  Countdown.runAll(
+                      entries.stream()
+                          .flatMap(entry -> MemberKeys.parseKey(entry.key()).stream())
+                          .toList(),
+                      this::readLog,
+                      () -> isRead.complete(true)));
+    }
+    logsRead.await(_ -> onRead.run());
+  }
+
+  /** A damaged log is not drained, so it blocks the objects whose head or witness names it. */
+  private void readLog(Member member, Runnable onRead) {
+    IncarnationId log = member.incarnation();
+    nodeNames.put(log, member.peer().name());
+    segments.readLog(
+        log,
+        result -> {
+          if (result instanceof SegmentReader.Records records) {
+            for (ObjectKey key : records.index().getObjectKeys()) {
+              lastPositions
+                  .computeIfAbsent(key, _ -> new LinkedHashMap<>(2))
+                  .put(log, records.index().getLastPosition(key));
+            }
+          }
+          onRead.run();
+        });
+  }
+}
