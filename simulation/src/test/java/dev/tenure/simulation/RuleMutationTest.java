@@ -228,7 +228,7 @@ class RuleMutationTest {
             LossScenarioTest.class,
             "appliesSalvageFromADiskThatReturnsLate",
             "was not salvaged",
-            new Patch("cluster.recovery.Salvage", ".uploadRun(0);", ".onDone.run();")));
+            new Patch("cluster.recovery.Salvage", ".recordLoss();", ".onDone.run();")));
   }
 
   static List<Mutation> listShardMutations() {

@@ -7,12 +7,14 @@ import dev.tenure.core.bucket.Envelope;
 import dev.tenure.core.cluster.recovery.LossRecord;
 import dev.tenure.core.storage.history.HistoryConfig;
 import dev.tenure.core.storage.history.LossReport;
+import dev.tenure.core.storage.history.SalvageBlob;
 import dev.tenure.wire.MalformedDataException;
 import java.util.Collection;
 import java.util.HashSet;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
 
 /**
  * Copies keys into one bucket, and checks each one's checksum on the way.
@@ -83,7 +85,8 @@ final class BlobCopier {
 
   /** Lists the loss records and salvaged writes, but not what clients have reported. */
   static List<String> listLossKeys(BucketSession source) {
-    return source.listKeys(LossRecord.PREFIX).stream()
+    return Stream.of(LossRecord.PREFIX, SalvageBlob.PREFIX)
+        .flatMap(prefix -> source.listKeys(prefix).stream())
         .filter(key -> !key.startsWith(LossReport.PREFIX))
         .toList();
   }

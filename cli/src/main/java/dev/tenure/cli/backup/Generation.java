@@ -12,7 +12,8 @@ import java.util.stream.Collectors;
  * @param layoutVersion 1 if its objects are under {@code heads/} and {@code history/}
  * @param timeMillis when the run began, by the command's clock
  * @param catalogKeys the parts of the {@link Catalog}
- * @param lossKeys for each key of the cluster under {@code losses/}, that of its copy
+ * @param lossKeys for each key of the cluster under {@code losses/} and {@code salvage/}, that of
+ *     its copy
  * @param warnings why confirmed writes may be missing
  */
 public record Generation(

@@ -4,12 +4,15 @@ import dev.tenure.api.Position;
 import dev.tenure.cli.common.BucketSession;
 import dev.tenure.cli.common.CommandEnvironment;
 import dev.tenure.cli.scan.ObjectScan;
+import dev.tenure.cli.scan.Workers;
 import dev.tenure.core.model.ObjectKey;
 import dev.tenure.core.storage.history.BucketHistories.StoredObject;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
-import java.util.TreeMap;
+import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
@@ -80,17 +83,27 @@ final class ObjectBackup {
 
   /** Copies the loss records and salvaged writes, and returns {@link Generation#lossKeys}. */
   Map<String, String> copyLosses(BucketSession source, ObjectScan scan) {
-    var lossKeys = new TreeMap<String, String>();
-    for (String key : BlobCopier.listLossKeys(source)) {
-      scan.runChecked(
-          key,
-          () -> {
-            String storedKey = BackupKeys.createCatalogKey(generation);
-            copier.createKey(storedKey, BlobCopier.readChecked(source, key, key));
-            lossKeys.put(key, storedKey);
-          });
+    var lossKeys = new ConcurrentSkipListMap<String, String>();
+    var visitedKeys = new HashSet<String>();
+    // An erasure replaces a key of salvaged writes with others, which the next listing has.
+    for (List<String> keys;
+        !(keys = BlobCopier.listLossKeys(source).stream().filter(visitedKeys::add).toList())
+            .isEmpty(); ) {
+      Workers.runAll(keys, key -> scan.runChecked(key, () -> copyLossKey(source, key, lossKeys)));
     }
     return lossKeys;
+  }
+
+  private void copyLossKey(BucketSession source, String key, Map<String, String> lossKeys) {
+    String storedKey = BackupKeys.createCatalogKey(generation);
+    try {
+      copier.createKey(storedKey, BlobCopier.readChecked(source, key, key));
+      lossKeys.put(key, storedKey);
+    } catch (BucketSession.HistoryException e) {
+      if (source.readKey(key).isPresent()) {
+        throw e;
+      }
+    }
   }
 
   long getCopiedCount() {

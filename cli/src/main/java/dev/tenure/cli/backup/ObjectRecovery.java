@@ -3,7 +3,6 @@ package dev.tenure.cli.backup;
 import static java.util.Objects.requireNonNull;
 
 import dev.tenure.api.ObjectId;
-import dev.tenure.api.Position;
 import dev.tenure.cli.common.BucketSession;
 import dev.tenure.cli.common.CommandEnvironment;
 import dev.tenure.cli.scan.LoggedWrites;
@@ -40,7 +39,6 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -148,12 +146,13 @@ final class ObjectRecovery {
     target.<List<Boolean>>read(callback -> salvage.eraseWrites(key, isObsolete, callback));
   }
 
-  /** Returns a test for the salvaged writes that are not obsolete, and not in {@code salvage}. */
-  Predicate<WriteRecord.Stamp> readMissingFilter(SalvageStore salvage) {
-    List<WriteRecord> stored = target.read(callback -> salvage.readObjectWrites(key, callback));
-    Set<Position> positions =
-        stored.stream().map(WriteRecord::position).collect(Collectors.toSet());
-    return readObsoleteFilter().or(write -> positions.contains(write.position())).negate();
+  /** Follows {@link #writeHead}. The deletion before a recovery has erased the {@code records}. */
+  void recoverSalvage(SalvageStore salvage, List<byte[]> records) {
+    Predicate<WriteRecord.Stamp> isObsolete = readObsoleteFilter();
+    List<byte[]> lost =
+        records.stream().filter(record -> !isObsolete.test(WriteRecord.peekStamp(record))).toList();
+    long epoch = (newHead == null ? existing.head() : newHead).epoch();
+    target.runOperation(onStored -> salvage.storeRecovered(key, lost, epoch, onStored));
   }
 
   StoredGeneration getGeneration() {

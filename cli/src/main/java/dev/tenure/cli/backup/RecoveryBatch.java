@@ -100,7 +100,7 @@ final class RecoveryBatch {
 
   private void recoverSalvage(Set<RecoveredObject> created) {
     var salvage = new SalvageStore(target.getStore());
-    Predicate<ObjectKey> hasSalvage = target.await(salvage::readObjectFilter);
+    Predicate<ObjectKey> hasSalvage = target.await(salvage::listObjectKeys)::contains;
     recoveries.forEach(
         (object, recovery) -> {
           if (created.contains(object) && hasSalvage.test(recovery.getKey())) {
@@ -110,8 +110,20 @@ final class RecoveryBatch {
     recoveries.entrySet().stream()
         .filter(entry -> created.contains(entry.getKey()))
         .map(Map.Entry::getValue)
-        .collect(Collectors.groupingBy(ObjectRecovery::getGeneration))
-        .forEach(new SalvageRecovery(target, salvage, scan)::recoverWrites);
+        .collect(
+            Collectors.groupingBy(
+                ObjectRecovery::getGeneration,
+                Collectors.toMap(ObjectRecovery::getKey, recovery -> recovery)))
+        .forEach(
+            (generation, recoveriesByKey) ->
+                generation.visitSalvage(
+                    scan,
+                    (key, records) -> {
+                      ObjectRecovery recovery = recoveriesByKey.get(key);
+                      if (recovery != null) {
+                        recovery.recoverSalvage(salvage, records);
+                      }
+                    }));
   }
 
   /** Returns whether {@code phase} succeeded for every object. */

@@ -7,14 +7,17 @@ import dev.tenure.cli.common.BucketSession;
 import dev.tenure.cli.common.CommandEnvironment;
 import dev.tenure.cli.scan.ConsistentCut;
 import dev.tenure.cli.scan.ObjectScan;
+import dev.tenure.core.cluster.recovery.LossRecord;
 import dev.tenure.core.model.ObjectKey;
 import dev.tenure.core.storage.history.BucketHistories.StoredObject;
 import dev.tenure.core.storage.history.History;
 import dev.tenure.core.storage.history.HistoryKeys;
 import dev.tenure.core.storage.history.HistoryPoint;
+import dev.tenure.core.storage.history.SalvageBlob;
 import dev.tenure.core.storage.history.StoredHead;
 import java.util.Collection;
 import java.util.Collections;
+import java.util.List;
 import java.util.Map;
 import java.util.function.BiConsumer;
 import java.util.stream.Collectors;
@@ -130,6 +133,18 @@ final class StoredGeneration {
   static void checkVersionKeys(BucketSession backup, ObjectKey key, Catalog.Item item) {
     backup.checkKeysExist(
         BackupKeys.getBlobPrefix(key), ObjectVersion.read(backup, key, item).listStoredKeys());
+  }
+
+  /** Passes {@code visitor} the encoded salvaged records of each object, in any number of parts. */
+  void visitSalvage(ObjectScan scan, BiConsumer<ObjectKey, List<byte[]>> visitor) {
+    visitLosses(
+        scan,
+        (key, body) -> {
+          if (!key.endsWith(LossRecord.KEY_SUFFIX)) {
+            BucketSession.decodeBody(body, bytes -> SalvageBlob.decodeRecords(key, bytes))
+                .forEach(visitor);
+          }
+        });
   }
 
   /** Passes {@code visitor} the cluster's key and the body of each loss record and salvage. */

@@ -8,6 +8,7 @@ import dev.tenure.core.cluster.lease.Lease;
 import dev.tenure.core.cluster.recovery.LossRecord;
 import dev.tenure.core.port.Bucket;
 import dev.tenure.core.storage.history.HistoryKeys;
+import dev.tenure.core.storage.history.SalvageBlob;
 import dev.tenure.core.storage.history.WakeUpEntry;
 import dev.tenure.node.common.OperatorException;
 import dev.tenure.node.probe.BucketOrigin;
@@ -32,7 +33,7 @@ import picocli.CommandLine.Option;
 final class CopyComparison {
   /** The blobs are covered by the replay of these heads. */
   private static final List<String> COMPARED_PREFIXES =
-      List.of(HistoryKeys.HEAD_PREFIX, WakeUpEntry.PREFIX, LossRecord.PREFIX);
+      List.of(HistoryKeys.HEAD_PREFIX, WakeUpEntry.PREFIX, LossRecord.PREFIX, SalvageBlob.PREFIX);
 
   @Option(
       names = "--original-endpoint",

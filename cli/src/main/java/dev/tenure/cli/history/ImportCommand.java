@@ -22,6 +22,7 @@ import dev.tenure.core.object.model.PurgeMarks;
 import dev.tenure.core.storage.history.Head;
 import dev.tenure.core.storage.history.HeadWitness;
 import dev.tenure.core.storage.history.HistoryConfig;
+import dev.tenure.core.storage.history.LossReader;
 import dev.tenure.core.storage.history.ObjectImporter;
 import dev.tenure.core.storage.history.ObjectImporter.Outcome;
 import dev.tenure.core.storage.history.ObjectImporter.Source;
@@ -134,7 +135,7 @@ public final class ImportCommand implements Callable<Integer> {
     var owners = new LostHeadOwners(session);
     var loggedWrites = new LoggedWrites(session, ConsistentCut.LOG_TIMEOUT_MILLIS);
     var salvage = new SalvageStore(session.getStore());
-    Predicate<ObjectKey> hasSalvage = session.await(salvage::readObjectFilter);
+    Predicate<ObjectKey> hasSalvage = session.await(salvage::listObjectKeys)::contains;
     Consumer<Source> checkLostHead =
         source -> {
           ObjectKey key = ObjectKey.of(source.id());
@@ -145,7 +146,7 @@ public final class ImportCommand implements Callable<Integer> {
             owners.checkHead(head, witness);
           }
         };
-    boolean hasDeclaredLoss = mayHaveDeclaredLoss(session, salvage);
+    boolean hasDeclaredLoss = mayHaveDeclaredLoss(session);
     Consumer<Source> importObject =
         exported -> {
           Source source = hasDeclaredLoss ? keepLateWrites(session, exported) : exported;
@@ -221,9 +222,9 @@ public final class ImportCommand implements Callable<Integer> {
     }
   }
 
-  private static boolean mayHaveDeclaredLoss(BucketSession session, SalvageStore salvage) {
+  private static boolean mayHaveDeclaredLoss(BucketSession session) {
     try {
-      List<LossRecord> losses = session.read(salvage::readLossRecords);
+      List<LossRecord> losses = session.read(new LossReader(session.getStore())::readLossRecords);
       return losses.stream().anyMatch(loss -> loss.verdict() == Verdict.POSSIBLE_LOSS);
     } catch (BucketSession.HistoryException _) {
       // An unreadable record may have any verdict.

@@ -8,8 +8,8 @@ import dev.tenure.cli.scan.Workers;
 import dev.tenure.core.cluster.recovery.LossRecord;
 import dev.tenure.core.model.IncarnationId;
 import dev.tenure.core.model.ObjectKey;
+import dev.tenure.core.storage.history.LossReader;
 import dev.tenure.core.storage.history.LossReport;
-import dev.tenure.core.storage.history.SalvageStore;
 import dev.tenure.node.s3.BucketOptions;
 import java.util.Collection;
 import java.util.Comparator;
@@ -51,7 +51,7 @@ public final class LossesCommand implements Runnable {
   @Override
   public void run() {
     try (var session = BucketSession.open(bucket)) {
-      var store = new SalvageStore(session.getStore());
+      var store = new LossReader(session.getStore());
       List<LossRecord> declared = session.read(store::readLossRecords);
       Map<String, LossReport> reportsByKey = session.read(store::readLossReports);
       List<ReportedLoss> reported = resolveNames(session, reportsByKey.values());

@@ -9,7 +9,6 @@ import dev.tenure.cli.common.Output;
 import dev.tenure.cli.scan.MemoryBudget;
 import dev.tenure.cli.scan.MessageAudit;
 import dev.tenure.cli.scan.ObjectScan;
-import dev.tenure.core.cluster.recovery.LossRecord;
 import dev.tenure.core.storage.history.BucketHistories.StoredObject;
 import dev.tenure.core.storage.history.History;
 import dev.tenure.core.storage.history.HistoryVerifier;
@@ -113,9 +112,9 @@ public final class VerifyCommand implements Callable<Integer> {
                 key, object -> verify(session, object, state -> audit.addObject(object, state))));
     StaleHeadScan.reportStaleHeads(session, scan);
     audit.reportMissingCauses(scan, output.getErr());
-    scan.runChecked(
-        LossRecord.PREFIX,
-        () -> session.read(new SalvageStore(session.getStore())::verifySegments));
+    session
+        .await(new SalvageStore(session.getStore())::findDamage)
+        .forEach(error -> scan.addError("salvage", error));
     isComparedWithOriginal = original.checkCopy(session, scan, output.getErr());
     if (isComparedWithOriginal && scan.getErrorCount() == 0) {
       session.runOperation(

@@ -29,10 +29,13 @@ import dev.tenure.wire.ByteWriter;
 import dev.tenure.wire.FormatVersion;
 import dev.tenure.wire.SupportedVersions;
 import java.io.IOException;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Random;
 import java.util.UUID;
 import java.util.stream.Stream;
+import java.util.zip.ZipEntry;
+import java.util.zip.ZipInputStream;
 import org.jspecify.annotations.Nullable;
 
 /** Backs up the prefix {@code test}, which no node runs on, to {@code backup}. */
@@ -53,6 +56,21 @@ abstract class BackupFixtureTest extends EmulatedBucketTest {
     createClusterIdentity("test");
     run("import", writeBoards("boards.jsonl", 20, "v").toString());
     appendValue("first");
+  }
+
+  /** Stores each entry of a resource as a key. Its first directory is the bucket's prefix. */
+  void uploadArchive(String resourceName) throws IOException {
+    var sessions = new HashMap<String, BucketSession>();
+    try (var zip = new ZipInputStream(getClass().getResourceAsStream(resourceName))) {
+      for (ZipEntry entry = zip.getNextEntry(); entry != null; entry = zip.getNextEntry()) {
+        String[] parts = entry.getName().split("/", 2);
+        sessions
+            .computeIfAbsent(parts[0], this::openSession)
+            .writeKey(parts[1], null, zip.readAllBytes());
+      }
+    } finally {
+      sessions.values().forEach(BucketSession::close);
+    }
   }
 
   void createClusterIdentity(String bucketPrefix) {

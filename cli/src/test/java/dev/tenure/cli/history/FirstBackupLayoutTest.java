@@ -14,8 +14,6 @@ import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Predicate;
-import java.util.zip.ZipEntry;
-import java.util.zip.ZipInputStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -31,14 +29,7 @@ class FirstBackupLayoutTest extends BackupFixtureTest {
 
   @BeforeEach
   void uploadFixture() throws IOException {
-    try (var zip = new ZipInputStream(getClass().getResourceAsStream("backup-layout-1.zip"))) {
-      for (ZipEntry entry = zip.getNextEntry(); entry != null; entry = zip.getNextEntry()) {
-        String[] parts = entry.getName().split("/", 2);
-        try (BucketSession session = openSession(parts[0])) {
-          session.writeKey(parts[1], null, zip.readAllBytes());
-        }
-      }
-    }
+    uploadArchive("backup-layout-1.zip");
   }
 
   /**

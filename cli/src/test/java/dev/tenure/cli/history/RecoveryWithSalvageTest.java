@@ -18,11 +18,13 @@ import dev.tenure.core.model.ObjectKey;
 import dev.tenure.core.model.Verdict;
 import dev.tenure.core.object.model.PurgeMarks;
 import dev.tenure.core.port.Bucket;
+import dev.tenure.core.storage.history.ErasureLimit;
 import dev.tenure.core.storage.history.Head;
 import dev.tenure.core.storage.history.HeadWitness;
 import dev.tenure.core.storage.history.HistoryKeys;
 import dev.tenure.core.storage.history.LossReport;
-import dev.tenure.core.storage.history.SalvageStore;
+import dev.tenure.core.storage.history.SalvageBlob;
+import dev.tenure.core.storage.history.StoredHead;
 import dev.tenure.core.storage.state.Operation;
 import dev.tenure.core.storage.state.StateSnapshot;
 import dev.tenure.core.storage.state.WriteRecord;
@@ -303,7 +305,7 @@ class RecoveryWithSalvageTest extends BackupFixtureTest {
     assertThat(readHistory("test", "board/large")).isEqualTo(history);
     checkWriteIsKept();
     checkSuccess(runRestore("test", "board/large"));
-    assertThat(listKeys("losses/")).hasSize(1);
+    assertThat(listKeys(SalvageBlob.PREFIX)).hasSize(1);
     checkSuccess(run("verify"));
   }
 
@@ -348,6 +350,9 @@ class RecoveryWithSalvageTest extends BackupFixtureTest {
       Operation limit = PurgeMarks.createRequest(StateSnapshot.EMPTY, position).getFirst();
       appendRecords(
           session, LARGE, List.of(new WriteRecord(position, 1, "user", 1, List.of(limit))));
+      StoredHead stored = session.readHead(LARGE_KEY);
+      Head purged = stored.head().raiseErasureLimit(new ErasureLimit(0, position, List.of()));
+      session.writeKey(HEAD_KEY, stored.etag(), purged.encode(LARGE_KEY, UUID.randomUUID()));
     }
   }
 
@@ -364,11 +369,7 @@ class RecoveryWithSalvageTest extends BackupFixtureTest {
             openSession("test").createView(bucket -> interceptSalvageWrite(bucket, erasure))) {
       assertThat(RecoveryRunner.recoverObjects(backup, target, List.of(LARGE))).isEmpty();
 
-      List<WriteRecord> salvaged =
-          target.read(
-              callback ->
-                  new SalvageStore(target.getStore()).readObjectWrites(LARGE_KEY, callback));
-      assertThat(salvaged).isEmpty();
+      assertThat(listKeys(SalvageBlob.PREFIX)).isEmpty();
       return target.readHead(LARGE_KEY).head();
     }
   }
@@ -378,7 +379,7 @@ class RecoveryWithSalvageTest extends BackupFixtureTest {
       @Override
       public void putConditionally(
           String key, @Nullable String expectedEtag, byte[] body, Consumer<PutResult> callback) {
-        if (key.startsWith("losses/") && expectedEtag == null) {
+        if (key.startsWith(SalvageBlob.PREFIX) && expectedEtag == null) {
           beforeWrite.run();
         }
         super.putConditionally(key, expectedEtag, body, callback);

@@ -5,7 +5,7 @@ import dev.tenure.core.model.IncarnationId;
 import dev.tenure.core.model.ObjectKey;
 import java.util.List;
 
-/** Moves the records of closed logs into objects. Both methods retry until they succeed. */
+/** Moves the records of closed logs into objects. All methods retry until they succeed. */
 public interface LogConsumer {
   /**
    * An object with records in a log.
@@ -19,6 +19,9 @@ public interface LogConsumer {
    * record of its tail.
    */
   void drainObjects(IncarnationId incarnation, List<LoggedObject> objects, Runnable onDone);
+
+  /** Stores records that were found beyond a closed end in the bucket, unless they are erased. */
+  void storeSalvage(ObjectKey objectKey, List<byte[]> records, Runnable onDone);
 
   /**
    * Delivers records that were found beyond a closed end (R11), in log order. Deliveries repeat and

@@ -122,13 +122,26 @@ public final class ShardSet implements LogConsumer {
   }
 
   @Override
+  public void storeSalvage(ObjectKey objectKey, List<byte[]> records, Runnable onDone) {
+    runOnShard(
+        objectKey, (host, onStored) -> host.storeSalvage(objectKey, records, onStored), onDone);
+  }
+
+  @Override
   public void deliverSalvage(ObjectKey objectKey, List<byte[]> records, Runnable onDone) {
+    runOnShard(
+        objectKey,
+        (host, onDelivered) -> host.deliverSalvage(objectKey, records, onDelivered),
+        onDone);
+  }
+
+  private void runOnShard(
+      ObjectKey objectKey, BiConsumer<LogConsumer, Runnable> operation, Runnable onDone) {
     shards
         .get(objectKey.getShardIndex(shards.size()))
         .<Boolean>call(
             logLoop,
-            (shard, reply) ->
-                shard.getObjectHost().deliverSalvage(objectKey, records, () -> reply.accept(true)),
+            (shard, reply) -> operation.accept(shard.getObjectHost(), () -> reply.accept(true)),
             _ -> onDone.run());
   }
 

@@ -5,8 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tenure.api.Position;
 import dev.tenure.core.cluster.recovery.LossRecord;
-import dev.tenure.core.log.RecordIndex;
-import dev.tenure.core.log.segment.Segment;
 import dev.tenure.core.memory.MemoryBudget;
 import dev.tenure.core.memory.MemoryPurpose;
 import dev.tenure.core.model.ObjectKey;
@@ -19,11 +17,11 @@ import dev.tenure.core.storage.history.HistoryKeys;
 import dev.tenure.core.storage.history.HistoryPoint;
 import dev.tenure.core.storage.history.HistoryResult;
 import dev.tenure.core.storage.history.ObjectImporter;
+import dev.tenure.core.storage.history.SalvageBlob;
 import dev.tenure.core.storage.history.SalvageStore;
 import dev.tenure.core.storage.state.AppliedWork;
 import dev.tenure.core.storage.state.Operation;
 import dev.tenure.core.storage.state.OperationBatch;
-import dev.tenure.core.storage.state.WriteRecord;
 import dev.tenure.simulation.fleet.SimulatedNode;
 import dev.tenure.simulation.objects.BucketAccess;
 import dev.tenure.simulation.port.BucketStore;
@@ -466,7 +464,7 @@ class DrainSalvageTest {
 
   private Position loseHeadAndDelayDrain() {
     Position lost = writeInNewEpoch("put secret 1");
-    objects.setUnavailablePrefix(LossRecord.PREFIX + objects.readHead(FIRST).owner() + "/salvage-");
+    objects.setUnavailablePrefix(SalvageBlob.PREFIX + KEY + "/" + lost.epoch());
     objects.findOwner(FIRST).kill();
     bucket.replaceKeys(HEAD_KEY, Map.of());
     return lost;
@@ -493,6 +491,7 @@ class DrainSalvageTest {
     killOwnerAndDrain(Map.of());
     if (!hasSalvage) {
       bucket.replaceKeys(LossRecord.PREFIX, Map.of());
+      bucket.replaceKeys(SalvageBlob.PREFIX, Map.of());
     }
     objects.get(FIRST, "get");
     List<String> blobKeys = List.copyOf(bucket.listKeys("history/" + KEY));
@@ -619,7 +618,7 @@ class DrainSalvageTest {
     }
     fleet.waitUntil("the log is drained", () -> fleet.getEventCount("log_drained") == 1);
 
-    assertThat(listSalvagedPositions(store))
+    assertThat(SalvageSegments.listStoredPositions(store))
         .contains(last)
         .doesNotContain(new Position(last.epoch(), 1));
     assertThat(fleet.readLossReports()).isNotEmpty();
@@ -650,15 +649,6 @@ class DrainSalvageTest {
   }
 
   private List<Position> listSalvagedPositions() {
-    return listSalvagedPositions(bucket);
-  }
-
-  private static List<Position> listSalvagedPositions(BucketStore bucket) {
-    return bucket.listKeys(LossRecord.PREFIX).stream()
-        .filter(key -> key.contains("/salvage-"))
-        .map(key -> new RecordIndex(Segment.decode(key, bucket.getBody(key)).run().entries()))
-        .flatMap(index -> index.getRecords(KEY).stream())
-        .map(WriteRecord::peekPosition)
-        .toList();
+    return SalvageSegments.listStoredPositions(bucket);
   }
 }

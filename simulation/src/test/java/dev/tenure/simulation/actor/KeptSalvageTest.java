@@ -8,8 +8,6 @@ import dev.tenure.api.Alarm;
 import dev.tenure.api.ObjectContext;
 import dev.tenure.api.ObjectId;
 import dev.tenure.api.Position;
-import dev.tenure.core.log.RecordIndex;
-import dev.tenure.core.log.segment.Segment;
 import dev.tenure.core.model.ObjectKey;
 import dev.tenure.core.object.actor.Application;
 import dev.tenure.core.object.lifecycle.ObjectCommand;
@@ -19,16 +17,15 @@ import dev.tenure.core.storage.history.History;
 import dev.tenure.core.storage.history.HistoryPoint;
 import dev.tenure.core.storage.history.HistoryReader;
 import dev.tenure.core.storage.history.LifecycleMarks;
+import dev.tenure.core.storage.history.SalvageBlob;
 import dev.tenure.core.storage.state.WriteRecord;
 import dev.tenure.simulation.fleet.DataDirectory;
 import dev.tenure.simulation.fleet.SimulatedNode;
 import dev.tenure.simulation.objects.BucketAccess;
-import dev.tenure.testing.ExpectedFailure;
 import dev.tenure.wire.Limits;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -313,7 +310,7 @@ class KeptSalvageTest {
     DataDirectory disk = objects.loseWrites(FIRST, () -> objects.post(FIRST, "put a secret"));
     objects.post(FIRST, "clear");
     objects.returnDisk(disk);
-    listSegmentKeys().forEach(objects::setUnavailablePrefix);
+    listSalvageKeys().forEach(objects::setUnavailablePrefix);
     SimulatedNode owner = objects.findOwner(FIRST);
     var host = owner.getCore().getShard(FIRST).getObjectHost();
     var purge = new ObjectCommand.Purge(new HistoryPoint.AtSequence(Long.MAX_VALUE));
@@ -360,50 +357,22 @@ class KeptSalvageTest {
   }
 
   @Test
-  void deletesAnUnrelatedObjectAlthoughASalvageSegmentIsDamaged() {
+  void deletesObjectsAlthoughTheSalvageOfOneIsDamaged() {
     objects.returnDisk(objects.loseWrites(FIRST, () -> objects.post(FIRST, "put a 1")));
-    listSegmentKeys().forEach(objects.fleet.getBucket()::corruptBody);
-    objects.post(SECOND, "put a 1");
-
-    assertThat(objects.executeCommand(SECOND, new ObjectCommand.Delete()))
-        .isInstanceOf(ObjectCommand.Done.class);
-    assertThat(objects.executeCommand(FIRST, new ObjectCommand.Delete()))
-        .isInstanceOfSatisfying(
-            ObjectCommand.Failed.class,
-            failed ->
-                assertThat(failed.error().message()).contains("put the key back or delete it"));
-  }
-
-  /** The previous release and {@code restore-backup} store no index. */
-  @Test
-  void erasureStoresTheMissingIndexOfASalvageSegment() {
-    storeSalvageWithoutIndex();
-    deleteWrittenObject(SECOND);
-    listSegmentKeys().forEach(objects.fleet.getBucket()::corruptBody);
-    objects.fleet.getNodes().forEach(SimulatedNode::kill);
-    objects.fleet.getNodes().forEach(SimulatedNode::start);
-    objects.waitUntilSettled();
+    assertThat(listSalvageKeys()).isNotEmpty();
+    listSalvageKeys().forEach(objects.fleet.getBucket()::corruptBody);
 
     assertThat(deleteWrittenObject(SECOND)).isInstanceOf(ObjectCommand.Done.class);
-    assertThat(deleteWrittenObject(FIRST)).isInstanceOf(ObjectCommand.Failed.class);
+    assertThat(deleteWrittenObject(FIRST)).isInstanceOf(ObjectCommand.Done.class);
+
+    assertThat(listSalvageKeys()).isEmpty();
   }
 
   @Test
-  @ExpectedFailure(message = "the deletion beside a damaged segment without an index")
-  void deletesAnUnrelatedObjectBesideADamagedSegmentWithoutAnIndex() {
-    storeSalvageWithoutIndex();
-    listSegmentKeys().forEach(objects.fleet.getBucket()::corruptBody);
-
-    assertThat(deleteWrittenObject(SECOND))
-        .as("the deletion beside a damaged segment without an index")
-        .isInstanceOf(ObjectCommand.Done.class);
-  }
-
-  @Test
-  void deletionsOfOtherObjectsDoNotReadASalvageSegmentAgain() {
+  void deletionsOfOtherObjectsReadNoSalvage() {
     objects.returnDisk(objects.loseWrites(FIRST, () -> objects.post(FIRST, "put a 1")));
     deleteOtherObjects();
-    listSegmentKeys().forEach(objects::setUnavailablePrefix);
+    listSalvageKeys().forEach(objects::setUnavailablePrefix);
 
     deleteOtherObjects();
   }
@@ -415,11 +384,6 @@ class KeptSalvageTest {
       assertThat(objects.executeCommand(id, new ObjectCommand.Delete()))
           .isInstanceOf(ObjectCommand.Done.class);
     }
-  }
-
-  private void storeSalvageWithoutIndex() {
-    objects.returnDisk(objects.loseWrites(FIRST, () -> objects.post(FIRST, "put a 1")));
-    objects.fleet.getBucket().replaceKeys("salvage-indexes/", Map.of());
   }
 
   private ObjectCommand.Result deleteWrittenObject(ObjectId id) {
@@ -435,18 +399,11 @@ class KeptSalvageTest {
     return objects.executeCommand(FIRST, new ObjectCommand.ApplySalvage(isForced));
   }
 
-  private List<String> listSegmentKeys() {
-    return objects.fleet.getBucket().listKeys("losses/").stream()
-        .filter(key -> key.contains("/salvage-"))
-        .toList();
+  private List<String> listSalvageKeys() {
+    return objects.fleet.getBucket().listKeys(SalvageBlob.PREFIX);
   }
 
   private int countSalvagedWrites() {
-    return listSegmentKeys().stream()
-        .map(key -> Segment.decode(key, objects.fleet.getBucket().getBody(key)))
-        .mapToInt(
-            segment ->
-                new RecordIndex(segment.run().entries()).getRecords(ObjectKey.of(FIRST)).size())
-        .sum();
+    return SalvageSegments.listStoredPositions(objects.fleet.getBucket()).size();
   }
 }

@@ -208,8 +208,14 @@ class LostHeadErasureTest {
     objects.runFor(Duration.ofSeconds(15));
 
     bucket.replaceKeys(HEAD_KEY, head);
-    SalvageSegments.storeRecords(
-        objects, SalvageSegments.createRecord(new Position(last.epoch(), last.sequence() + 1)));
+    byte[] record =
+        SalvageSegments.createRecord(new Position(last.epoch(), last.sequence() + 1)).encode();
+    long recoveryEpoch = objects.world.getWallMillis();
+    new BucketAccess(bucket)
+        .runOperation(
+            (store, onStored) ->
+                new SalvageStore(store)
+                    .storeRecovered(KEY, List.of(record), recoveryEpoch, onStored));
     objects.setUnavailablePrefix(null);
     objects.runFor(Duration.ofSeconds(30));
 

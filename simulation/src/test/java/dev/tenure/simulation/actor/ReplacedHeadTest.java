@@ -5,8 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tenure.api.Position;
 import dev.tenure.core.cluster.lease.Lease;
-import dev.tenure.core.cluster.recovery.LossRecord;
-import dev.tenure.core.log.RecordIndex;
 import dev.tenure.core.log.segment.Segment;
 import dev.tenure.core.model.ObjectKey;
 import dev.tenure.core.object.lifecycle.ObjectCommand;
@@ -15,7 +13,6 @@ import dev.tenure.core.storage.history.Head;
 import dev.tenure.core.storage.history.HistoryKeys;
 import dev.tenure.core.storage.history.LossReport;
 import dev.tenure.core.storage.history.WakeUpEntry;
-import dev.tenure.core.storage.state.WriteRecord;
 import dev.tenure.simulation.fleet.SimulatedNode;
 import dev.tenure.simulation.port.BucketFaults;
 import dev.tenure.simulation.port.BucketStore;
@@ -279,14 +276,6 @@ class ReplacedHeadTest {
     assertThat(objects.readLossReports())
         .extracting(LossReport::position)
         .containsExactly(new Position(lost.epoch(), 0));
-    assertThat(
-            bucket.listKeys(LossRecord.PREFIX).stream()
-                .filter(key -> key.contains("/salvage-"))
-                .map(
-                    key ->
-                        new RecordIndex(Segment.decode(key, bucket.getBody(key)).run().entries()))
-                .flatMap(index -> index.getRecords(KEY).stream())
-                .map(record -> WriteRecord.decode(record).position()))
-        .contains(lost);
+    assertThat(SalvageSegments.listStoredPositions(bucket)).contains(lost);
   }
 }

@@ -7,6 +7,7 @@ import dev.tenure.api.Position;
 import dev.tenure.core.memory.MemoryBudget;
 import dev.tenure.core.memory.MemoryPurpose;
 import dev.tenure.core.object.lifecycle.ObjectCommand;
+import dev.tenure.core.storage.history.SalvageBlob;
 import dev.tenure.core.storage.state.Operation;
 import dev.tenure.core.storage.state.WriteRecord;
 import dev.tenure.simulation.fleet.SimulatedNode;
@@ -70,7 +71,7 @@ class SalvageMemoryTest {
   @Test
   @ExpectedFailure(message = "overloaded")
   void appliesManySmallOperations() {
-    objects.fleet.getBucket().replaceKeys("losses/", Map.of());
+    objects.fleet.getBucket().replaceKeys(SalvageBlob.PREFIX, Map.of());
     Position last = objects.post(FIRST, "put a 1").position();
     Operation[] operations =
         IntStream.range(0, 200)

@@ -5,38 +5,45 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tenure.api.Position;
 import dev.tenure.api.Principal;
-import dev.tenure.core.log.EntryRun;
-import dev.tenure.core.log.LogEntry;
-import dev.tenure.core.log.segment.Segment;
-import dev.tenure.core.model.IncarnationId;
 import dev.tenure.core.model.ObjectKey;
 import dev.tenure.core.object.lifecycle.ObjectCommand;
 import dev.tenure.core.object.salvage.PositionRange;
 import dev.tenure.core.storage.history.History;
 import dev.tenure.core.storage.history.HistoryReader;
+import dev.tenure.core.storage.history.SalvageBlob;
 import dev.tenure.core.storage.history.SalvageMarks;
 import dev.tenure.core.storage.history.SalvageStore;
 import dev.tenure.core.storage.state.ObjectState;
 import dev.tenure.core.storage.state.Operation;
 import dev.tenure.core.storage.state.WriteRecord;
 import dev.tenure.simulation.objects.BucketAccess;
-import dev.tenure.wire.ByteWriter;
+import dev.tenure.simulation.port.BucketStore;
 import java.util.List;
-import java.util.UUID;
+import java.util.stream.Stream;
 
 /** Stores and reads the salvaged records of {@link ObjectFleet#FIRST} in the bucket. */
 final class SalvageSegments {
   private SalvageSegments() {}
 
   static void storeRecords(ObjectFleet objects, WriteRecord... records) {
-    var batch = new ByteWriter();
-    for (WriteRecord record : records) {
-      LogEntry.writeRecord(batch, ObjectKey.of(FIRST), record.encode());
-    }
-    var entries = new EntryRun(0, List.of(new LogEntry(batch.getBuffer(), 0, batch.size())));
-    var log = new IncarnationId(new UUID(1, 1));
-    byte[] segment = new Segment(log, 0, Segment.Kind.DATA, entries).encode();
-    objects.fleet.getBucket().put("losses/" + log + "/salvage-0-1", null, segment);
+    new BucketAccess(objects.fleet.getBucket())
+        .runOperation(
+            (store, onStored) ->
+                new SalvageStore(store)
+                    .storeRecords(
+                        ObjectKey.of(FIRST),
+                        Stream.of(records).map(WriteRecord::encode).toList(),
+                        onStored));
+  }
+
+  /** Returns the positions of all stored records, also of those that the erasure limit hides. */
+  static List<Position> listStoredPositions(BucketStore bucket) {
+    ObjectKey objectKey = ObjectKey.of(FIRST);
+    return bucket.listKeys(SalvageBlob.PREFIX + objectKey).stream()
+        .flatMap(key -> SalvageBlob.decodeRecords(key, bucket.getBody(key)).get(objectKey).stream())
+        .map(WriteRecord::peekPosition)
+        .sorted(SalvageStore.WRITE_ORDER)
+        .toList();
   }
 
   /** Returns the salvaged records that the state in the head does not mark as applied. */

@@ -27,6 +27,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 
 /** Runs the core's history classes against a simulated bucket, outside any node. */
@@ -55,6 +56,10 @@ public final class BucketAccess {
     world.getQueue().runUntil(() -> !results.isEmpty(), Duration.ofHours(1).toNanos());
     assertThat(results).hasSize(1);
     return results.getFirst();
+  }
+
+  public void runOperation(BiConsumer<HistoryStore, Runnable> operation) {
+    this.<Boolean>await(callback -> operation.accept(store, () -> callback.accept(true)));
   }
 
   public <T> T read(Consumer<Consumer<HistoryResult<T>>> operation) {

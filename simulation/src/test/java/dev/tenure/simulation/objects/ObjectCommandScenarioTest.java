@@ -18,7 +18,6 @@ import dev.tenure.core.storage.history.HistoryPoint;
 import dev.tenure.core.storage.history.LossEntry;
 import dev.tenure.core.storage.history.SalvageStore;
 import dev.tenure.core.storage.history.StoredHead;
-import dev.tenure.core.storage.state.WriteRecord;
 import dev.tenure.simulation.fleet.DataDirectory;
 import dev.tenure.simulation.fleet.SimulatedClient;
 import dev.tenure.simulation.fleet.SimulatedNode;
@@ -27,6 +26,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -148,9 +148,9 @@ class ObjectCommandScenarioTest {
 
     notes.execute(ID, new Delete());
 
-    Map<ObjectKey, List<WriteRecord>> salvaged =
-        notes.access.read(new SalvageStore(notes.access.store)::readSalvagedWrites);
-    assertThat(salvaged).containsOnlyKeys(ObjectKey.of(OTHER_ID));
+    Set<ObjectKey> salvaged =
+        notes.access.await(new SalvageStore(notes.access.store)::listObjectKeys);
+    assertThat(salvaged).containsExactly(ObjectKey.of(OTHER_ID));
   }
 
   /** Loses every disk during a bucket outage, writes again, and then brings the disks back. */

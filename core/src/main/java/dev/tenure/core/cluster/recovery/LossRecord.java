@@ -4,6 +4,7 @@ import dev.tenure.core.bucket.ConditionalWriter;
 import dev.tenure.core.bucket.Json;
 import dev.tenure.core.cluster.ClusterContext;
 import dev.tenure.core.cluster.lease.Lease;
+import dev.tenure.core.log.EntryRun;
 import dev.tenure.core.model.IncarnationId;
 import dev.tenure.core.model.Peer;
 import dev.tenure.core.model.Verdict;
@@ -20,8 +21,9 @@ import org.slf4j.LoggerFactory;
  * States that a log may lack acknowledged writes from {@code endOffset} on (R10, R11).
  *
  * @param verdict COMPLETE if the loss was found only later, on a disk that returned
- * @param salvageKeys segments with entries beyond {@code endOffset}. The list only grows, which
- *     makes each version's body unique.
+ * @param salvageKeys the ranges of entries beyond {@code endOffset} that were salvaged; until
+ *     format 4, the keys of their segments. The list only grows, which makes each version's body
+ *     unique.
  */
 public record LossRecord(
     IncarnationId incarnation,
@@ -34,7 +36,7 @@ public record LossRecord(
 
   public static final String PREFIX = "losses/";
 
-  /** Ends the key of a loss record. The other keys under {@link #PREFIX} are segments. */
+  /** Ends the key of a loss record. */
   public static final String KEY_SUFFIX = "/record.json";
 
   private static final Logger LOGGER = LoggerFactory.getLogger(LossRecord.class);
@@ -57,6 +59,10 @@ public record LossRecord(
         closure.endOffset(),
         missingDisks.stream().map(Peer::diskId).toList(),
         salvageKeys);
+  }
+
+  static String describeRun(EntryRun run) {
+    return run.startOffset() + "-" + run.getEndOffset();
   }
 
   /** Creates the record, or adds its salvage keys to the one that exists. */

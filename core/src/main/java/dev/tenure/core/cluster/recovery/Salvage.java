@@ -5,11 +5,11 @@ import dev.tenure.core.cluster.LogConsumer;
 import dev.tenure.core.cluster.lease.Lease;
 import dev.tenure.core.log.EntryRun;
 import dev.tenure.core.log.RecordIndex;
-import dev.tenure.core.log.segment.Segment;
 import dev.tenure.core.model.Countdown;
 import dev.tenure.core.model.ObjectKey;
 import dev.tenure.core.model.Verdict;
 import java.util.List;
+import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -19,6 +19,8 @@ import org.slf4j.LoggerFactory;
  */
 final class Salvage {
   private static final Logger LOGGER = LoggerFactory.getLogger(Salvage.class);
+
+  private static final int MAX_CONCURRENT_OBJECTS = 16;
 
   private final ClusterContext cluster;
   private final Lease lease;
@@ -51,47 +53,42 @@ final class Salvage {
             .mergeEntries(closed.incarnation(), endOffset)
             .getRuns(endOffset, context.cluster().config().maxSegmentBytes());
     if (provesLoss || (closed.getClosure().verdict() == Verdict.POSSIBLE_LOSS && !runs.isEmpty())) {
-      new Salvage(context.cluster(), closed, consumer, runs, onDone).uploadRun(0);
+      new Salvage(context.cluster(), closed, consumer, runs, onDone).recordLoss();
     } else {
       onDone.run();
     }
   }
 
-  private String getKey(EntryRun run) {
-    return "%s%s/salvage-%s-%s"
-        .formatted(LossRecord.PREFIX, lease.incarnation(), run.startOffset(), run.getEndOffset());
+  /** The loss is recorded first, because the records may have to wait for a format. */
+  private void recordLoss() {
+    Supplier<RecordIndex> indexRecords =
+        () -> new RecordIndex(runs.stream().flatMap(run -> run.entries().stream()).toList());
+    storeLossRecord(
+        List.of(), () -> cluster.scheduler().runInBackground(indexRecords, this::storeRecords));
   }
 
-  private void uploadRun(int runIndex) {
-    if (runIndex == runs.size()) {
-      List<String> keys = runs.stream().map(this::getKey).toList();
-      LOGGER.error("salvaged writes beyond the end of log {}: {}", lease.incarnation(), keys);
-      cluster.events().recordEvent("salvage_uploaded");
-      LossRecord.create(lease, lease.getClosure(), cluster, List.of(), keys)
-          .store(cluster, this::deliverRecords);
-      return;
-    }
-    EntryRun run = runs.get(runIndex);
-    cluster
-        .scheduler()
-        .runInBackground(
-            () ->
-                new SalvageIndex.Upload(
-                    new Segment(lease.incarnation(), 0, Segment.Kind.DATA, run)),
-            upload ->
-                upload.store(cluster.recoveryBucket(), getKey(run), () -> uploadRun(runIndex + 1)));
+  private void storeRecords(RecordIndex index) {
+    Countdown.<ObjectKey>runAll(
+        index.getObjectKeys(),
+        MAX_CONCURRENT_OBJECTS,
+        (key, onStored) -> consumer.storeSalvage(key, index.getRecords(key), onStored),
+        () -> {
+          List<String> ranges = runs.stream().map(LossRecord::describeRun).toList();
+          LOGGER.error("salvaged writes beyond the end of log {}: {}", lease.incarnation(), ranges);
+          cluster.events().recordEvent("salvage_uploaded");
+          storeLossRecord(ranges, () -> deliverRecords(index));
+        });
   }
 
-  private void deliverRecords() {
-    cluster
-        .scheduler()
-        .runInBackground(
-            () -> new RecordIndex(runs.stream().flatMap(run -> run.entries().stream()).toList()),
-            index ->
-                Countdown.<ObjectKey>runAll(
-                    index.getObjectKeys(),
-                    (key, onDelivered) ->
-                        consumer.deliverSalvage(key, index.getRecords(key), onDelivered),
-                    onDone));
+  private void storeLossRecord(List<String> ranges, Runnable onStored) {
+    LossRecord.create(lease, lease.getClosure(), cluster, List.of(), ranges)
+        .store(cluster, onStored);
+  }
+
+  private void deliverRecords(RecordIndex index) {
+    Countdown.<ObjectKey>runAll(
+        index.getObjectKeys(),
+        (key, onDelivered) -> consumer.deliverSalvage(key, index.getRecords(key), onDelivered),
+        onDone);
   }
 }

@@ -21,6 +21,7 @@ import dev.tenure.core.object.ownership.ActivationConfig;
 import dev.tenure.core.object.ownership.ClaimedObject;
 import dev.tenure.core.object.ownership.HostContext;
 import dev.tenure.core.object.ownership.Locator;
+import dev.tenure.core.object.ownership.LossReporter;
 import dev.tenure.core.object.ownership.ObjectDirectory;
 import dev.tenure.core.object.ownership.ObjectEraser;
 import dev.tenure.core.object.ownership.OwnerSearch;
@@ -283,6 +284,11 @@ public final class ObjectHost<R extends ResidentObject>
   @Override
   public void drainObjects(IncarnationId incarnation, List<LoggedObject> objects, Runnable onDone) {
     drainer.drainObjects(incarnation, objects, onDone);
+  }
+
+  @Override
+  public void storeSalvage(ObjectKey objectKey, List<byte[]> records, Runnable onDone) {
+    new LossReporter(host, objectKey).salvageRecords(records, onDone);
   }
 
   @Override

@@ -4,7 +4,6 @@ import dev.tenure.api.Position;
 import dev.tenure.core.bucket.ConditionalWriter;
 import dev.tenure.core.cluster.Cluster;
 import dev.tenure.core.cluster.LogConsumer.LoggedObject;
-import dev.tenure.core.cluster.recovery.LossRecord;
 import dev.tenure.core.memory.MemoryBudget;
 import dev.tenure.core.memory.MemoryPurpose;
 import dev.tenure.core.model.Countdown;
@@ -16,7 +15,6 @@ import dev.tenure.core.object.ownership.LoadMemory;
 import dev.tenure.core.object.ownership.LossReporter;
 import dev.tenure.core.object.ownership.ObjectEraser;
 import dev.tenure.core.object.ownership.Takeover;
-import dev.tenure.core.port.Bucket;
 import dev.tenure.core.storage.history.Head;
 import dev.tenure.core.storage.history.History;
 import dev.tenure.core.storage.history.HistoryKeys;
@@ -30,7 +28,6 @@ import dev.tenure.core.storage.state.WriteRecord;
 import dev.tenure.core.storage.state.WriteRecord.Stamp;
 import java.util.List;
 import java.util.Objects;
-import java.util.TreeSet;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
@@ -75,23 +72,16 @@ public final class LogDrainer {
   /** An earlier attempt, on any node, may have salvaged records whose head is back now. */
   private void listSalvageAndDrain(
       IncarnationId incarnation, List<LoggedObject> objects, Runnable onDone) {
-    host.node()
-        .backgroundBucket()
-        .listAll(
-            LossRecord.PREFIX + incarnation + "/",
-            entries -> {
-              var keys = new TreeSet<>(entries.stream().map(Bucket.Entry::key).toList());
-              Countdown.runAll(
-                  objects,
-                  host.node().getShardShare(MAX_CONCURRENT_OBJECTS),
-                  (object, onDrained) -> {
-                    String prefix = SalvageStore.getKeyPrefix(incarnation, object.key());
-                    boolean hasSalvage =
-                        Objects.requireNonNullElse(keys.ceiling(prefix), "").startsWith(prefix);
-                    new ObjectDrain(incarnation, object, hasSalvage, onDrained).readHead();
-                  },
-                  onDone);
-            });
+    host.salvageStore()
+        .listObjectKeys(
+            keys ->
+                Countdown.runAll(
+                    objects,
+                    host.node().getShardShare(MAX_CONCURRENT_OBJECTS),
+                    (object, onDrained) ->
+                        new ObjectDrain(incarnation, object, keys.contains(object.key()), onDrained)
+                            .readHead(),
+                    onDone));
   }
 
   private final class ObjectDrain {
@@ -306,9 +296,8 @@ public final class LogDrainer {
     private void eraseSalvage(Head head, Predicate<Stamp> isPurged, Runnable next) {
       var history = new History(objectKey, head.manifest());
       host.salvageStore()
-          .eraseDeletedWrites(
+          .eraseWrites(
               objectKey,
-              head,
               isPurged.or(write -> history.isKnownToContain(write.position())),
               _ -> next.run());
     }
@@ -368,7 +357,7 @@ public final class LogDrainer {
                 if (records.isEmpty()) {
                   next.run();
                 } else {
-                  reporter.salvageRecords(incarnation, records, next);
+                  reporter.salvageRecords(records, next);
                 }
               });
     }

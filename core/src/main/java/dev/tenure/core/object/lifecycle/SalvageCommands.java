@@ -85,10 +85,7 @@ final class SalvageCommands<R extends ResidentObject> {
     Consumer<Result> onResult = callback.andThen(_ -> load.close());
     Consumer<HistoryResult<LostWrites>> onSelected =
         withValue(onResult, lost -> applyLostWrites(object, lost, command, deadline, onResult));
-    load.readWrites(
-        withValue(
-            onResult,
-            writes -> object.selectLostWrites(selectUnerased(object, writes), onSelected)));
+    load.readWrites(withValue(onResult, writes -> object.selectLostWrites(writes, onSelected)));
   }
 
   private void applyLostWrites(
@@ -146,7 +143,7 @@ final class SalvageCommands<R extends ResidentObject> {
   private static List<WriteRecord> selectUnerased(
       ClaimedObject<?> object, List<WriteRecord> records) {
     return records.stream()
-        .filter(record -> record.position().epoch() > object.getClaim().baseEpoch())
+        .filter(record -> !object.getHead().erasureLimit().covers(record.toStamp()))
         .toList();
   }
 }

@@ -3,7 +3,6 @@ package dev.tenure.core.object.lifecycle;
 import dev.tenure.api.ObjectId;
 import dev.tenure.core.model.ObjectKey;
 import dev.tenure.core.object.ownership.HostContext;
-import dev.tenure.core.object.ownership.ObjectEraser;
 import dev.tenure.core.storage.history.CopyMarks;
 import dev.tenure.core.storage.history.Head;
 import dev.tenure.core.storage.history.HistoryResult;
@@ -59,11 +58,10 @@ public final class SalvageDelivery {
 
   private void handleHead(Head head) {
     ObjectId id = head.id();
-    Runnable deliver = id == null ? onDone : () -> deliverBatch(id);
-    if (head.claim().baseEpoch() < host.node().identity().firstEpoch()) {
-      deliver.run();
+    if (id == null) {
+      onDone.run();
     } else {
-      ObjectEraser.eraseRemains(host, objectKey, _ -> deliver.run());
+      deliverBatch(id);
     }
   }
 

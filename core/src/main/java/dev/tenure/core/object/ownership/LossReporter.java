@@ -1,14 +1,10 @@
 package dev.tenure.core.object.ownership;
 
 import dev.tenure.api.Position;
-import dev.tenure.core.cluster.recovery.SalvageIndex;
-import dev.tenure.core.model.IncarnationId;
 import dev.tenure.core.model.ObjectKey;
 import dev.tenure.core.model.Pending;
 import dev.tenure.core.storage.history.Head;
 import dev.tenure.core.storage.history.LossReport;
-import dev.tenure.core.storage.history.SalvageStore;
-import dev.tenure.core.storage.state.WriteRecord;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -78,21 +74,12 @@ public final class LossReporter {
     storeReport(new Position(lostEpoch, 0), Position.START, evidence).await(_ -> onDone.run());
   }
 
-  /**
-   * Keeps committed records that no head has for the operator, as one salvage segment.
-   *
-   * @param records encoded, at least one, in order
-   */
-  public void salvageRecords(IncarnationId incarnation, List<byte[]> records, Runnable onStored) {
-    String key =
-        SalvageStore.getKeyPrefix(incarnation, objectKey)
-            + WriteRecord.peekPosition(records.getFirst())
-            + "-"
-            + WriteRecord.peekPosition(records.getLast());
-    host.scheduler()
-        .runInBackground(
-            () -> SalvageIndex.Upload.create(incarnation, objectKey, records),
-            upload -> upload.store(host.node().backgroundBucket(), key, onStored));
+  /** Keeps the encoded {@code records} that no head has, once the cluster's format allows that. */
+  public void salvageRecords(List<byte[]> records, Runnable onStored) {
+    host.node()
+        .enabledFormat()
+        .requireLatest(
+            host.scheduler(), () -> host.salvageStore().storeRecords(objectKey, records, onStored));
   }
 
   /** Reports lost writes through {@code lastPosition}. {@code onStored} has no timeout. */

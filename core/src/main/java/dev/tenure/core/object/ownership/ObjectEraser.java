@@ -28,6 +28,7 @@ import dev.tenure.core.storage.state.ObjectState;
 import dev.tenure.core.storage.state.StateSnapshot;
 import dev.tenure.core.storage.state.WriteRecord;
 import dev.tenure.wire.ByteWriter;
+import java.util.Comparator;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
@@ -136,12 +137,13 @@ public final class ObjectEraser {
                 callback.accept(result);
               });
         };
-    salvage.findSegmentKeys(
+    salvage.findFirstStamp(
         object.getKey(),
+        Comparator.comparingLong(WriteRecord.Stamp::timeMillis),
         chain(
             callback,
-            keys -> {
-              if (!keys.isEmpty()) {
+            first -> {
+              if (first.isPresent()) {
                 long sequence = object.getHead().getLastPosition().sequence();
                 object.readState(
                     new HistoryPoint.AtSequence(sequence), chain(callback, eraseWrites));
@@ -214,9 +216,7 @@ public final class ObjectEraser {
                 Parallel.<HistoryCollector.Collected, List<Boolean>, Head>join(
                     next ->
                         new HistoryCollector(store).collectGarbage(objectKey, stored.head(), next),
-                    next ->
-                        host.salvageStore()
-                            .eraseDeletedWrites(objectKey, stored.head(), _ -> false, next),
+                    next -> host.salvageStore().eraseWrites(objectKey, next),
                     onResult,
                     (_, _) -> onResult.accept(new Success<>(stored.head())))));
   }

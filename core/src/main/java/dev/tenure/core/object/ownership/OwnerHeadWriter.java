@@ -117,9 +117,7 @@ record OwnerHeadWriter(Ownership<?> ownership, HistoryStore store, ObjectKey obj
                         .scheduler()
                         .runInBackground(
                             run::listEncodedRecords,
-                            records ->
-                                reporter.salvageRecords(
-                                    ownership.getLog().getIncarnation(), records, onStored)),
+                            records -> reporter.salvageRecords(records, onStored)),
                 onDone);
     ownership.waitForCommit(
         lastOffset,

@@ -221,7 +221,7 @@ public final class SalvageEdit implements StateEdit {
     }
     if (erasesKeptWrites(replay.state(), replay.record())) {
       return Optional.of(
-          "would delete the object, and erase the kept writes of a later epoch; select those with --position");
+          "would delete the object, and erase the kept writes of a later epoch; remove it or them with --position and --discard");
     }
     if (isForced) {
       return Optional.empty();
