@@ -1,6 +1,6 @@
 # A memory shortage drops continuations, or leaves fields changed
 
-Open. The attempt below was undone.
+The attempt below was undone. [An allowance](decisions/turn-allowance.md) replaced it.
 
 - **Found by** independent tests of the core and the clients, by models.
 - **Symptom.** On a node over its budget, a [continuation that writes](memory-shortage-dropped-continuation.md) or a [read's `whenDone`](short-read-dropped-writing-continuations.md)

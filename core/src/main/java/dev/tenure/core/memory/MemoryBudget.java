@@ -41,6 +41,9 @@ public final class MemoryBudget {
    */
   private static final int ASSURED_INPUT_PERCENT = 15;
 
+  /** Covers a transaction of the largest size, with the values that its handler allocates. */
+  private static final long MAX_ALLOWANCE_BYTES = 48 << 20;
+
   private static final long LARGE_ARRAY_ALIGNMENT = 2 << 20;
   private static final long ARRAY_HEADER_BYTES = 16;
   private static final long MAX_HEAP_BYTES = Runtime.getRuntime().maxMemory();
@@ -192,7 +195,7 @@ public final class MemoryBudget {
 
   /** Whether memory that could not be refused exceeds the budget. */
   public boolean isOverLimit() {
-    return getLedger().getUnusedBytes() < 0;
+    return getUnusedBytes() < 0;
   }
 
   public boolean hasWaiters(MemoryPurpose purpose) {
@@ -249,6 +252,16 @@ public final class MemoryBudget {
   public long getStateBytes() {
     MemoryLedger current = getLedger();
     return current.getUsedBytes(MemoryPurpose.STATE) + current.getUsedBytes(MemoryPurpose.LOAD);
+  }
+
+  /** Returns the size of a reservation for {@link MemoryPurpose#ALLOWANCE}. */
+  public long getAllowanceBytes() {
+    return Math.min(MAX_ALLOWANCE_BYTES, limitBytes / 16);
+  }
+
+  /** Returns what no purpose holds, apart from the share of replication. It may be negative. */
+  public long getUnusedBytes() {
+    return getLedger().getUnusedBytes();
   }
 
   public long getLimitBytes() {

@@ -152,8 +152,19 @@ final class MemoryLedger {
         && (purpose.pool == MemoryPool.REPLICATION || byteCount <= getUnusedBytes());
   }
 
+  /**
+   * Allowances leave as much unused as they hold. One always fits: the heap beyond the budget has a
+   * reserve for it, because the replies that wait for continuations may be what fills the budget.
+   */
+  boolean fitsAllowance(long byteCount) {
+    long heldBytes = getUsedBytes(MemoryPurpose.ALLOWANCE);
+    return heldBytes == 0 || heldBytes + 2 * byteCount <= getUnusedBytes();
+  }
+
   boolean exceedsCeiling(MemoryPurpose purpose, long byteCount) {
-    return byteCount + getHeadroomBytes() > getBytesBelowCeiling(purpose);
+    return purpose == MemoryPurpose.ALLOWANCE
+        ? !fitsAllowance(byteCount)
+        : byteCount + getHeadroomBytes() > getBytesBelowCeiling(purpose);
   }
 
   private long getGuaranteedBytes(MemoryPool pool) {

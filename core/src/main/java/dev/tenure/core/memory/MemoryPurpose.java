@@ -53,7 +53,9 @@ public enum MemoryPurpose {
   /** Outbox deliveries in progress. They do not wait behind tasks, which may take minutes. */
   DELIVERY(MemoryPool.WORK),
   /** The buffers of a small state's load for which the share of states has no room. */
-  SMALL_LOAD(MemoryPool.WORK);
+  SMALL_LOAD(MemoryPool.WORK),
+  /** What a turn of an instance with waiting continuations reserves in advance. */
+  ALLOWANCE(MemoryPool.WORK);
 
   private static final int MAX_SMALL_INPUT_BYTES = 4 << 10;
 

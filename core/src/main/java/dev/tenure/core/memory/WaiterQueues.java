@@ -87,11 +87,13 @@ final class WaiterQueues {
 
   /** Whether a large reservation fits behind the waiters that precede {@code number}. */
   boolean fitsInOrder(MemoryLedger ledger, MemoryPurpose purpose, long byteCount, long number) {
+    if (purpose == MemoryPurpose.ALLOWANCE) {
+      return ledger.fitsAllowance(byteCount) && isNext(ledger, purpose, number);
+    }
     if (purpose == MemoryPurpose.SMALL_LOAD
         && ledger.getUsedBytes(purpose) <= ledger.getHeadroomBytes()) {
       // Small objects serve however full the node is, so one of their loads always runs.
-      Waiter first = findFirst(ledger, purpose);
-      return first == null || first.number() >= number;
+      return isNext(ledger, purpose, number);
     }
     boolean mayUseCommon = true;
     for (int index = 0; index < PURPOSES.size() && waiterCount.get() > 0; index++) {
@@ -117,6 +119,11 @@ final class WaiterQueues {
       }
     }
     return false;
+  }
+
+  private boolean isNext(MemoryLedger ledger, MemoryPurpose purpose, long number) {
+    Waiter first = findFirst(ledger, purpose);
+    return first == null || first.number() >= number;
   }
 
   private List<Waiter> getQueue(MemoryPurpose purpose) {

@@ -251,7 +251,6 @@ class MemoryShortageTest {
   }
 
   @Test
-  @ExpectedFailure(message = "the continuation's write")
   void runsAContinuationAfterOtherWritesUsedTheWholeBudget() {
     checkContinuationRuns(() -> reserveWholeBudget(MemoryPurpose.WRITE), true);
   }

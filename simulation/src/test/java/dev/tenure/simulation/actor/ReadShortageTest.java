@@ -12,7 +12,6 @@ import dev.tenure.api.Response;
 import dev.tenure.core.memory.MemoryBudget;
 import dev.tenure.core.memory.MemoryPurpose;
 import dev.tenure.core.memory.Reservation;
-import dev.tenure.testing.ExpectedFailure;
 import java.time.Duration;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
@@ -28,12 +27,19 @@ class ReadShortageTest {
       fleet.findOwner(FIRST).getCore().getContext().memory().getBudget();
   private final Reservation filled = new Reservation(budget, MemoryPurpose.HANDLER);
   private long filledBytes = budget.getCapacityBytes(MemoryPurpose.HANDLER);
+  private long broadcastCount = 1;
 
   private final class Reader extends ScriptedObject {
     private boolean isRefreshing;
 
     Reader(ObjectContext context) {
       super(context);
+    }
+
+    private void sendBroadcasts() {
+      for (int index = 0; index < broadcastCount; index++) {
+        context.broadcastToTag("nobody", new byte[LARGE_BYTES]);
+      }
     }
 
     private void pollTarget() {
@@ -56,7 +62,7 @@ class ReadShortageTest {
               .call(SECOND, toBytes("get"))
               .whenDone(
                   _ -> {
-                    context.broadcastToTag("nobody", new byte[LARGE_BYTES]);
+                    sendBroadcasts();
                     count.incrementAndGet();
                   },
                   _ -> {});
@@ -71,9 +77,7 @@ class ReadShortageTest {
         case "refresh" -> {
           fillPool();
           isRefreshing = true;
-          context
-              .call(SECOND, toBytes("get"))
-              .whenDone(_ -> context.broadcastToTag("nobody", new byte[LARGE_BYTES]), _ -> {});
+          context.call(SECOND, toBytes("get")).whenDone(_ -> sendBroadcasts(), _ -> {});
           context
               .call(SECOND, toBytes("get"))
               .whenDone(_ -> isRefreshing = false, _ -> isRefreshing = false);
@@ -91,7 +95,7 @@ class ReadShortageTest {
         case "flag-and-allocate" -> {
           boolean wasRefreshing = isRefreshing;
           isRefreshing = true;
-          context.broadcastToTag("nobody", new byte[LARGE_BYTES]);
+          sendBroadcasts();
           isRefreshing = wasRefreshing;
           yield Response.text(200, "done");
         }
@@ -131,13 +135,12 @@ class ReadShortageTest {
 
   @Test
   void droppedContinuationFailsItsRead() {
-    filledBytes = budget.getLimitBytes();
+    exceedBudgetAndAllowance();
 
     assertThat(submitCountAndWait().status()).isEqualTo(503);
   }
 
   @Test
-  @ExpectedFailure(message = "the count in the instance")
   void keepsTheInstanceOfAReadOnANodeThatIsOverItsBudget() {
     fleet.post(FIRST, "count-in-field");
     filledBytes = budget.getLimitBytes();
@@ -154,7 +157,7 @@ class ReadShortageTest {
   @ValueSource(booleans = {false, true})
   void fieldDoesNotOutliveADroppedContinuation(boolean isBudgetExhausted) {
     if (isBudgetExhausted) {
-      filledBytes = budget.getLimitBytes();
+      exceedBudgetAndAllowance();
     }
 
     assertThat(fleet.request(FIRST, "GET", "refresh", null, null).status()).isEqualTo(204);
@@ -170,7 +173,6 @@ class ReadShortageTest {
   }
 
   @Test
-  @ExpectedFailure(message = "the field after the shortage")
   void fieldDoesNotOutliveARolledBackReadWithoutAContinuation() {
     checkFieldAfterShortage("flag-and-allocate");
   }
@@ -180,6 +182,9 @@ class ReadShortageTest {
     fleet.post(FIRST, "poll");
     var output = new Reservation(budget, MemoryPurpose.OUTPUT);
     output.resizeTo(budget.getLimitBytes());
+    assertThat(fleet.get(FIRST, "flag-and-allocate").body())
+        .as("the read that takes the reserve")
+        .isEqualTo("done");
 
     var answers = fleet.submit(FIRST, "GET", "flag-and-allocate", null, null);
     fleet.runFor(Duration.ofSeconds(1));
@@ -209,6 +214,11 @@ class ReadShortageTest {
     var answers = fleet.submit(FIRST, "GET", "count", null, null);
     fleet.waitUntil("the read is answered", () -> !answers.isEmpty());
     return answers.getFirst();
+  }
+
+  private void exceedBudgetAndAllowance() {
+    filledBytes = budget.getLimitBytes();
+    broadcastCount = budget.getAllowanceBytes() / LARGE_BYTES + 1;
   }
 
   private void fillPool() {

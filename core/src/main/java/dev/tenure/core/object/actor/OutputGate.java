@@ -2,7 +2,6 @@ package dev.tenure.core.object.actor;
 
 import dev.tenure.core.memory.ChargedQueue;
 import dev.tenure.core.memory.MemoryPurpose;
-import dev.tenure.core.memory.Reservation;
 import dev.tenure.core.model.InvariantViolationException;
 import dev.tenure.core.monitoring.Stage;
 import dev.tenure.core.object.turn.Effect;
@@ -42,7 +41,7 @@ final class OutputGate {
     private final boolean waitsForBarrier;
     private final long threshold;
     private long byteCount;
-    private @Nullable Reservation reservation;
+    private @Nullable Runnable releaseTask;
     private boolean isOpen;
     private long turnEndNanos = NO_TURN;
 
@@ -73,9 +72,9 @@ final class OutputGate {
       releaseOpenBatches();
     }
 
-    private void releaseReservation() {
-      if (reservation != null) {
-        reservation.release();
+    private void releaseReservations() {
+      if (releaseTask != null) {
+        releaseTask.run();
       }
     }
   }
@@ -116,13 +115,12 @@ final class OutputGate {
     host.addToGateQueue(batch);
   }
 
-  /** Releases {@code reservation} with the latest batch. */
-  void holdUntilOpen(Reservation reservation) {
-    Batch last = batches.isEmpty() ? null : batches.getLast();
-    if (last == null || last.reservation != null) {
-      reservation.release();
+  /** Runs {@code releaseTask} when the latest batch has left or is discarded. */
+  void runAfterLastBatch(Runnable releaseTask) {
+    if (batches.isEmpty() || batches.getLast().releaseTask != null) {
+      releaseTask.run();
     } else {
-      last.reservation = reservation;
+      batches.getLast().releaseTask = releaseTask;
     }
   }
 
@@ -151,7 +149,7 @@ final class OutputGate {
   }
 
   void discard() {
-    batches.drain(Batch::releaseReservation);
+    batches.drain(Batch::releaseReservations);
     onEmpty = null;
   }
 
@@ -165,7 +163,7 @@ final class OutputGate {
       }
       boolean wasFull = isFull();
       if (!batches.isEmpty()) {
-        batches.removeFirst().releaseReservation();
+        batches.removeFirst().releaseReservations();
       }
       if (wasFull) {
         actor.getRunner().requestTurn();

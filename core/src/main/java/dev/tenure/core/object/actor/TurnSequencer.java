@@ -1,6 +1,5 @@
 package dev.tenure.core.object.actor;
 
-import dev.tenure.core.memory.Reservation;
 import dev.tenure.core.object.model.CrashMarker;
 import dev.tenure.core.object.model.ObjectDefinition;
 import dev.tenure.core.object.ownership.OwnedObject;
@@ -182,9 +181,9 @@ final class TurnSequencer implements ObjectTurn.Listener {
       sampler.sampleTurn(completed, arrivalNanos, lastTurnNanos, effects);
     }
     actor.getGate().submit(effects, inputBytes + output.getByteCount(), lastTurnNanos);
-    Reservation written = completed.takeWriteReservation();
-    if (written != null) {
-      actor.getGate().holdUntilOpen(written);
+    Runnable releaseTask = completed.takeReleaseTask();
+    if (releaseTask != null) {
+      actor.getGate().runAfterLastBatch(releaseTask);
     }
     turn = null;
     phase = Phase.IDLE;
@@ -211,7 +210,7 @@ final class TurnSequencer implements ObjectTurn.Listener {
   }
 
   private void waitForMemory(MemoryWait wait) {
-    boolean isInOrder = wait.work().getShortagePolicy() == Work.ShortagePolicy.WAIT_IN_ORDER;
+    boolean isInOrder = wait.isInOrder();
     phase = isInOrder ? Phase.WAITING_FOR_MEMORY : Phase.IDLE;
     host.recordEvent("handler_waited_for_memory");
     memoryWaitCount++;

@@ -58,6 +58,7 @@ record CallWork(Exchange exchange, ObjectId caller, boolean isReadOnly, byte[] p
             isReadOnly,
             object -> {
               byte[] reply = object.onCall(caller, runtime.getMemory().copyInput(payload));
+              runtime.getTransaction().markHandlerReturned();
               Bytes.checkSize("the reply", reply.length, Limits.MAX_MESSAGE_BYTES);
               runtime.getMemory().addOutput(reply.length);
               replies[0] = reply.clone();

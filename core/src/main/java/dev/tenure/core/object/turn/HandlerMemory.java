@@ -6,6 +6,7 @@ import dev.tenure.api.ObjectId;
 import dev.tenure.core.memory.MemoryBudget;
 import dev.tenure.core.memory.MemoryPurpose;
 import dev.tenure.core.memory.Reservation;
+import dev.tenure.core.port.Scheduler;
 import dev.tenure.core.storage.state.ObjectState;
 import dev.tenure.wire.ErrorCode;
 import dev.tenure.wire.HostError;
@@ -27,7 +28,7 @@ public final class HandlerMemory {
   static final ScopedValue<HandlerMemory> CURRENT = ScopedValue.newInstance();
 
   /** Unreserved reads last only while a handler runs, so they may be this much larger. */
-  private static final int SCRATCH_ALLOWANCE_FACTOR = 16;
+  private static final int UNRESERVED_SCRATCH_FACTOR = 16;
 
   /** A handler that lists its whole state as JSON needs about this multiple of it. */
   private static final int STATE_LISTING_FACTOR = 4;
@@ -41,16 +42,13 @@ public final class HandlerMemory {
   /** Exceeds what the host allocates for one small write, most of it briefly. */
   private static final long WRITE_GARBAGE_BYTES = 1024;
 
-  /** A continuation may exceed the budget while its purpose holds at most this part of it. */
-  private static final int OVERDRAFT_BUDGET_DIVISOR = 16;
-
   private static final long RETRYABLE_GROWTH_MILLIS = 15_000;
 
   private final ObjectId objectId;
   private final MemoryBudget budget;
   private final LongSupplier monotonicNanos;
   private ObjectState state;
-  private long allowanceBytes;
+  private long unreservedBytes;
   private long scratchBytes;
   private long coveredScratchBytes;
   private long applicationBytes;
@@ -64,10 +62,14 @@ public final class HandlerMemory {
   private long shortageMillis;
   private long lastRefusalMillis;
   private boolean hasOvercommit;
-  private boolean mayExceedPool;
+
+  /** Whether a shortage would discard the instance. Otherwise the work can wait for its memory. */
+  private boolean isInApplicationCode;
+
   private boolean isOverMemoryLimit;
   private @Nullable Reservation handlerReservation;
   private @Nullable Reservation writeReservation;
+  private volatile @Nullable TurnAllowance allowance;
   private @Nullable MemoryShortage shortage;
 
   HandlerMemory(
@@ -87,23 +89,36 @@ public final class HandlerMemory {
   }
 
   void beginTransaction() {
-    allowanceBytes = budget.getSmallBytes() / (budget.isOverLimit() ? 16 : 1);
-    coveredScratchBytes = SCRATCH_ALLOWANCE_FACTOR * allowanceBytes;
+    unreservedBytes = budget.getSmallBytes() / (budget.isOverLimit() ? 16 : 1);
+    coveredScratchBytes = UNRESERVED_SCRATCH_FACTOR * unreservedBytes;
     scratchBytes = 0;
     applicationBytes = 0;
     outputBytes = 0;
     writtenBytes = 0;
     writeCount = 0;
-    mayExceedPool = false;
     shortage = null;
   }
 
-  /**
-   * Lets the current transaction, which cannot run again, take any memory that the node has free,
-   * and an overdraft.
-   */
-  void allowExceedingPool() {
-    mayExceedPool = true;
+  /** Gives the turn an allowance unless it has one, and returns false if that needs a wait. */
+  boolean tryReserveAllowance() {
+    if (allowance != null) {
+      return true;
+    }
+    allowance = new TurnAllowance(budget, new Reservation(budget, MemoryPurpose.ALLOWANCE));
+    return allowance.tryReserve();
+  }
+
+  MemoryWait createAllowanceWait(Work work) {
+    return new MemoryWait(work, MemoryPurpose.ALLOWANCE, budget.getAllowanceBytes(), 0);
+  }
+
+  /** Thread: any. */
+  @Nullable TurnAllowance getAllowance() {
+    return allowance;
+  }
+
+  void beginHandler() {
+    isInApplicationCode = true;
   }
 
   /** Counts memory that the handler may or may not keep until it returns. */
@@ -112,7 +127,7 @@ public final class HandlerMemory {
     if (scratchBytes <= coveredScratchBytes) {
       return;
     }
-    long nextBytes = scratchBytes + SCRATCH_ALLOWANCE_FACTOR * allowanceBytes;
+    long nextBytes = scratchBytes + UNRESERVED_SCRATCH_FACTOR * unreservedBytes;
     if (!tryGrow(getHandlerReservation(), nextBytes + outputBytes)) {
       hasOvercommit = hasOvercommit || budget.tryStartOvercommit();
       if (!hasOvercommit) {
@@ -146,12 +161,14 @@ public final class HandlerMemory {
 
   /** Counts a copy that is made before the application's code starts. */
   void addInput(long byteCount) {
+    isInApplicationCode = false;
     try {
       addScratch(byteCount);
     } catch (MemoryShortage inputShortage) {
       inputShortage.precedesHandler = true;
       throw inputShortage;
     }
+    isInApplicationCode = true;
   }
 
   /** A handler that no node could serve is left to the heap's guard, which fails it for good. */
@@ -175,7 +192,7 @@ public final class HandlerMemory {
   /** Counts a message or a response, which outlives the handler. */
   void addOutput(long byteCount) {
     outputBytes += MemoryBudget.getArrayBytes(byteCount);
-    if (outputBytes > allowanceBytes && !tryGrow(getHandlerReservation(), outputBytes)) {
+    if (outputBytes > unreservedBytes && !tryGrow(getHandlerReservation(), outputBytes)) {
       long expectedBytes =
           coveredScratchBytes + (outputBytes > 2 * byteCount ? 4 : 1) * outputBytes;
       throw recordShortage(
@@ -189,13 +206,13 @@ public final class HandlerMemory {
   void addWrite(long byteCount) {
     writtenBytes += byteCount;
     writeCount++;
-    if (writtenBytes <= allowanceBytes) {
+    if (writtenBytes <= unreservedBytes) {
       return;
     }
     if (writeReservation == null) {
       writeReservation = new Reservation(budget, MemoryPurpose.WRITE);
     }
-    long stepBytes = mayExceedPool ? allowanceBytes : budget.getSmallBytes();
+    long stepBytes = allowance != null ? unreservedBytes : budget.getSmallBytes();
     long neededBytes = WRITE_COPY_COUNT * Math.ceilDiv(writtenBytes, stepBytes) * stepBytes;
     if (!tryGrow(writeReservation, neededBytes)) {
       // A transaction of several large writes may go on up to its limit.
@@ -283,6 +300,7 @@ public final class HandlerMemory {
 
   /** Returns the shortage of the handler that has just ended, even if the handler caught it. */
   @Nullable MemoryShortage endHandler() {
+    isInApplicationCode = false;
     if (hasOvercommit) {
       hasOvercommit = false;
       budget.endOvercommit();
@@ -302,6 +320,8 @@ public final class HandlerMemory {
     releaseAll();
     if (granted.getPurpose() == MemoryPurpose.WRITE) {
       writeReservation = granted;
+    } else if (granted.getPurpose() == MemoryPurpose.ALLOWANCE) {
+      allowance = new TurnAllowance(budget, granted);
     } else {
       handlerReservation = granted;
     }
@@ -312,21 +332,44 @@ public final class HandlerMemory {
     return handlerReservation != null || writeReservation != null;
   }
 
-  /** Hands over what lasts until the turn's writes are committed. Thread: the shard. */
-  @Nullable Reservation takeWriteReservation() {
-    Reservation taken = writeReservation;
+  /**
+   * Hands over the reservations that last until the turn's commit, as a task that releases them.
+   * Thread: the shard.
+   */
+  @Nullable Runnable takeReleaseTask(Scheduler scheduler) {
+    Reservation written = writeReservation;
+    TurnAllowance overdrawn = allowance;
     writeReservation = null;
-    return taken;
+    if (overdrawn == null || !overdrawn.isOverdrawn()) {
+      return written == null ? null : written::release;
+    }
+    allowance = null;
+    boolean hasLargeOutput = outputBytes > unreservedBytes;
+    return () -> {
+      if (written != null) {
+        written.release();
+      }
+      if (hasLargeOutput) {
+        overdrawn.releaseAfterOutput(scheduler);
+      } else {
+        overdrawn.release();
+      }
+    };
   }
 
   /** Ends a turn. Thread: the shard, once the turn's thread has returned. */
   void releaseAll() {
     endHandler();
     if (hasReservation()) {
-      Stream.of(handlerReservation, takeWriteReservation())
+      Stream.of(handlerReservation, writeReservation)
           .filter(Objects::nonNull)
           .forEach(Reservation::release);
       handlerReservation = null;
+      writeReservation = null;
+    }
+    if (allowance != null) {
+      allowance.release();
+      allowance = null;
     }
   }
 
@@ -337,20 +380,16 @@ public final class HandlerMemory {
   }
 
   private boolean tryGrow(Reservation reservation, long byteCount) {
-    if (reservation.tryGrowTo(byteCount)) {
-      return true;
-    }
-    long heldBytes = reservation.getByteCount();
-    if (!mayExceedPool || !budget.hasHeapRoom(byteCount - heldBytes)) {
-      return false;
-    }
-    reservation.resizeTo(byteCount);
-    long overdraftBytes = budget.getLimitBytes() / OVERDRAFT_BUDGET_DIVISOR;
-    if (budget.isOverLimit() && budget.getUsedBytes(reservation.getPurpose()) > overdraftBytes) {
-      reservation.resizeTo(heldBytes);
-      return false;
-    }
-    return true;
+    return (allowance == null || !isInApplicationCode)
+        ? reservation.tryGrowTo(byteCount)
+        : allowance.tryGrow(
+            reservation,
+            byteCount,
+            getByteCount(handlerReservation) + getByteCount(writeReservation));
+  }
+
+  private static long getByteCount(@Nullable Reservation reservation) {
+    return reservation == null ? 0 : reservation.getByteCount();
   }
 
   private boolean isRunaway() {

@@ -54,6 +54,7 @@ final class HandlerTransaction {
   private @Nullable List<Effect> restrictions;
   private int restrictionsBeforeWrite;
   private List<HostedConnection> changedConnections = List.of();
+  private List<PendingResult<?>> continuations = List.of();
   private @Nullable Pending<?> deferredResult;
   private @Nullable Pending<?> startedCopy;
   private @Nullable Object token;
@@ -68,7 +69,7 @@ final class HandlerTransaction {
   private boolean changesCopyMarker;
   private boolean hasCalls;
   private boolean hasHandlerWrite;
-  private int continuationCount;
+  private boolean hasReturnedFromRead;
   private int workFingerprint;
   private int alarmNameHash;
   private boolean deletesObject;
@@ -192,6 +193,9 @@ final class HandlerTransaction {
     for (int index = 0; index < outputs.size(); index++) {
       output.add(outputs.get(index));
     }
+    for (int index = 0; index < continuations.size(); index++) {
+      continuations.get(index).setWaiting(true);
+    }
     output.addBytes(writtenBytes + outputBytes + paddingBytes);
     if (deletesObject) {
       runtime.refuseAsDeleted();
@@ -221,7 +225,8 @@ final class HandlerTransaction {
     changesCopyMarker = false;
     hasCalls = false;
     hasHandlerWrite = false;
-    continuationCount = 0;
+    continuations = List.of();
+    hasReturnedFromRead = false;
     migration = Migration.NONE;
     deletesObject = false;
   }
@@ -260,7 +265,7 @@ final class HandlerTransaction {
 
   /** Whether the handler has attached a continuation that does not answer its request. */
   private boolean hasOtherContinuation() {
-    return continuationCount > (deferredResult == null ? 0 : 1);
+    return continuations.size() > (deferredResult == null ? 0 : 1);
   }
 
   void recordCopy(Pending<?> copy) {
@@ -273,9 +278,14 @@ final class HandlerTransaction {
    */
   boolean isCleanRefusal(Throwable thrown) {
     return thrown instanceof HostRefusedException
-        ? (isReadOnly && !hasOtherContinuation())
+        ? hasReturnedFromRead
             || (thrown instanceof MemoryShortage shortage && shortage.precedesHandler)
         : thrown instanceof RefusedException && !hasHandlerWrite && !hasKeyWrite;
+  }
+
+  /** Notes that only the answer remains, so a rollback of a read without output undoes nothing. */
+  void markHandlerReturned() {
+    hasReturnedFromRead = isReadOnly && outputBytes == 0 && changedConnections.isEmpty();
   }
 
   void recordCall() {
@@ -293,11 +303,13 @@ final class HandlerTransaction {
   }
 
   /** Returns the continuation's {@link Work#getChainFingerprint}. */
-  int recordContinuation() {
-    if (continuationCount++ == 0) {
+  int recordContinuation(PendingResult<?> result) {
+    if (continuations.isEmpty()) {
+      continuations = new ArrayList<>(1);
       workFingerprint = runtime.computeWorkFingerprint();
     }
-    return 31 * workFingerprint + continuationCount;
+    continuations.add(result);
+    return 31 * workFingerprint + continuations.size();
   }
 
   void deferResponse(Pending<?> result) {

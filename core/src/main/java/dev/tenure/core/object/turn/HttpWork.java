@@ -114,7 +114,9 @@ public record HttpWork(
         runtime.invoke(
             handlerName,
             object -> {
-              responses[0] = checkResponse(handler.apply(object), transaction);
+              Response response = handler.apply(object);
+              transaction.markHandlerReturned();
+              responses[0] = checkResponse(response, transaction);
               runtime.getMemory().addOutput(responses[0].body().length);
             });
 

@@ -24,7 +24,10 @@ final class InstanceHolder {
   private Generation generation = new Generation();
 
   /** Stands for one instance. */
-  static final class Generation {}
+  static final class Generation {
+    /** The committed continuations that have not run, and that nothing would repeat. */
+    int continuationCount;
+  }
 
   InstanceHolder(ObjectRuntime runtime, ObjectContext context) {
     this.runtime = runtime;
@@ -33,6 +36,10 @@ final class InstanceHolder {
 
   boolean isActivated() {
     return isActivated;
+  }
+
+  boolean hasContinuations() {
+    return generation.continuationCount > 0;
   }
 
   /** Returns a token that is replaced whenever the instance is discarded. */

@@ -8,9 +8,10 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Work that a {@link MemoryShortage} has ended, and that runs again once it holds the memory.
+ * Work that runs once it holds its {@link TurnAllowance}, or the memory of its {@link
+ * MemoryShortage}.
  *
- * @param waitCount how often the work has waited, this time included
+ * @param waitCount how often the work has waited after a shortage, this time included
  */
 public record MemoryWait(Work work, MemoryPurpose purpose, long byteCount, int waitCount) {
   static final int MAX_WAIT_COUNT = 3;
@@ -28,7 +29,18 @@ public record MemoryWait(Work work, MemoryPurpose purpose, long byteCount, int w
         purpose,
         byteCount,
         reservation -> finish.accept(new Granted(work, reservation, waitCount)),
-        error -> finish.accept(new Refused(work, Refusal.of(error))));
+        // Most work uses none of an allowance, so after the timeout it runs without one.
+        error ->
+            finish.accept(
+                purpose == MemoryPurpose.ALLOWANCE
+                    ? new Granted(work, new Reservation(memory.getBudget(), purpose), waitCount)
+                    : new Refused(work, Refusal.of(error))));
+  }
+
+  /** Whether the later items of the mailbox wait too. */
+  public boolean isInOrder() {
+    return purpose == MemoryPurpose.ALLOWANCE
+        || work.getShortagePolicy() == Work.ShortagePolicy.WAIT_IN_ORDER;
   }
 
   private interface Wrapper extends Work.WithoutHandler {

@@ -199,6 +199,11 @@ final class ObjectCopy {
     }
 
     @Override
+    public boolean mayRunApplicationCode() {
+      return index == pieces.size() - 1;
+    }
+
+    @Override
     public void refuse(ObjectRuntime runtime, Refusal refusal) {
       cancel();
       runtime.rollBackCopy();

@@ -148,7 +148,7 @@ public final class ObjectRuntime {
   void execute(Work work, int waitCount) {
     failsOnShortage = work.getShortagePolicy() == Work.ShortagePolicy.FAIL;
     try {
-      runOrActivate(work);
+      runOrActivate(work, waitCount);
     } catch (MemoryShortage shortage) {
       if (!shortage.isWorthWaiting() || waitCount == MemoryWait.MAX_WAIT_COUNT) {
         work.refuse(this, memory.createRefusal(shortage));
@@ -167,8 +167,14 @@ public final class ObjectRuntime {
     }
   }
 
-  private void runOrActivate(Work work) {
-    if (!work.runsHandler()) {
+  private void runOrActivate(Work work, int waitCount) {
+    if (instanceHolder.hasContinuations()
+        && work.mayRunApplicationCode()
+        && !memory.tryReserveAllowance()
+        && waitCount == 0) {
+      // Work that has waited after a shortage would lose that memory in another wait.
+      output.setMemoryWait(memory.createAllowanceWait(work));
+    } else if (!work.runsHandler()) {
       work.run(this);
     } else if (standingRefusal != null) {
       work.refuse(this, standingRefusal);
@@ -254,6 +260,7 @@ public final class ObjectRuntime {
     } else {
       long freedBytes = 0;
       current.enterHandler();
+      memory.beginHandler();
       try {
         long stateBytes = state.getByteSize();
         handler.accept(instanceHolder.getOrCreateInstance());

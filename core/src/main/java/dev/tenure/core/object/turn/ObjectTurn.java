@@ -2,7 +2,6 @@ package dev.tenure.core.object.turn;
 
 import dev.tenure.api.ObjectId;
 import dev.tenure.core.memory.MemoryPurpose;
-import dev.tenure.core.memory.Reservation;
 import dev.tenure.core.model.InvariantViolationException;
 import dev.tenure.core.port.Cancellable;
 import dev.tenure.core.port.Turn;
@@ -65,6 +64,7 @@ public final class ObjectTurn implements Turn {
   private @Nullable Throwable hostFailure;
   private @Nullable Runnable interruptThread;
   private Cancellable timer = Cancellable.NONE;
+  private Cancellable allowanceTimer = Cancellable.NONE;
   private boolean isAbandoned;
   private boolean isRuntimeDropped;
   private long runNanos;
@@ -116,6 +116,7 @@ public final class ObjectTurn implements Turn {
   @Override
   public void complete() {
     timer.cancel();
+    allowanceTimer.cancel();
     actor.getMemory().release(MemoryPurpose.MAILBOX.selectBySize(inputBytes), inputBytes);
     if (!isDetached()) {
       listener.handleLeftLoop();
@@ -219,8 +220,8 @@ public final class ObjectTurn implements Turn {
     return interruptThread != null;
   }
 
-  public @Nullable Reservation takeWriteReservation() {
-    return runtime.getMemory().takeWriteReservation();
+  public @Nullable Runnable takeReleaseTask() {
+    return runtime.getMemory().takeReleaseTask(actor.getScheduler());
   }
 
   public TurnOutput getOutput() {
@@ -272,6 +273,20 @@ public final class ObjectTurn implements Turn {
   private void startTimeout() {
     shouldEnd = true;
     timer = actor.getScheduler().schedule(getTimeoutNanos(), this::interrupt);
+    scheduleAllowanceCheck();
+  }
+
+  private void scheduleAllowanceCheck() {
+    allowanceTimer =
+        actor.getScheduler().schedule(TurnAllowance.IDLE_CHECK_NANOS, this::checkAllowance);
+  }
+
+  private void checkAllowance() {
+    TurnAllowance allowance = runtime.getMemory().getAllowance();
+    if (allowance != null) {
+      allowance.releaseIfIdle();
+      scheduleAllowanceCheck();
+    }
   }
 
   private void interrupt() {

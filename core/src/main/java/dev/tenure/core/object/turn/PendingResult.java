@@ -46,6 +46,9 @@ final class PendingResult<T> implements Pending<T> {
   /** Whether the application's code has run, and so may have changed its captured variables. */
   private boolean hasStarted;
 
+  /** Whether {@link #generation} counts the continuation. */
+  private boolean isWaiting;
+
   private PendingResult(ObjectRuntime runtime) {
     this.runtime = runtime;
     HandlerTransaction origin = runtime.getTransaction();
@@ -96,6 +99,13 @@ final class PendingResult<T> implements Pending<T> {
 
   void bindRequest(HttpWork deferredRequest) {
     request = deferredRequest;
+    // A read that loses its responder starts again.
+    setWaiting(!isReadOnly);
+  }
+
+  void setWaiting(boolean waiting) {
+    generation.continuationCount += Boolean.compare(waiting, isWaiting);
+    isWaiting = waiting;
   }
 
   /**
@@ -144,12 +154,14 @@ final class PendingResult<T> implements Pending<T> {
    * with {@code failure}, which is null if that continuation itself was refused.
    */
   void refuse(ObjectRuntime current, Refusal refusal, @Nullable HostError failure) {
+    setWaiting(false);
     if (request != null) {
       request.refuse(current, refusal.withUnknownOutcome());
     } else if (failure != null
         && refusal.error().hasCode(ErrorCode.OVERLOADED)
         && !hasStarted
         && !isOrphaned(current)) {
+      setWaiting(onFailure != null);
       current.getOutput().setFollowUp(createFailure(failure));
     }
   }
@@ -162,7 +174,7 @@ final class PendingResult<T> implements Pending<T> {
     }
     onSuccess = Objects.requireNonNull(successHandler);
     onFailure = failureHandler;
-    chainFingerprint = runtime.getTransaction().recordContinuation();
+    chainFingerprint = runtime.getTransaction().recordContinuation(this);
     senderFingerprint = runtime.getTransaction().getSenderFingerprint();
   }
 
@@ -173,17 +185,15 @@ final class PendingResult<T> implements Pending<T> {
     try {
       runContinuation(current, handler, error);
     } catch (MemoryShortage shortage) {
-      if (!isReadOnly || !hasStarted) {
+      if (!hasStarted) {
         throw shortage;
-      } else if (request == null) {
-        // It cannot run again, and may have left fields or shared variables partly updated.
-        current.getInstanceHolder().discard();
-      } else if (shortage.isWorthWaiting()) {
+      } else if (request != null && isReadOnly && shortage.isWorthWaiting()) {
         request.restart(current, null, shortage);
-      } else {
-        throw shortage;
+      } else if (request != null) {
+        refuse(current, current.getMemory().createRefusal(shortage), null);
       }
     }
+    setWaiting(false);
   }
 
   private void runContinuation(
@@ -200,7 +210,7 @@ final class PendingResult<T> implements Pending<T> {
             principal,
             isReadOnly,
             object -> {
-              var _ = applyHandler(handler, object);
+              var _ = handler.apply(object);
             });
       }
     } else if (abandonment != null) {
@@ -213,16 +223,8 @@ final class PendingResult<T> implements Pending<T> {
     } else if (request.shortage() != null && !current.getMemory().hasReservation()) {
       throw request.shortage();
     } else if (!request.repeatStoredAnswer(current)) {
-      request.respond(current, HANDLER_NAME, object -> applyHandler(handler, object));
+      request.respond(current, HANDLER_NAME, handler);
     }
-  }
-
-  /** A shortage discards the instance with its continuations, except in the responder of a read. */
-  private Response applyHandler(Function<DurableObject, Response> handler, DurableObject object) {
-    if (!isReadOnly || request == null) {
-      runtime.getMemory().allowExceedingPool();
-    }
-    return handler.apply(object);
   }
 
   private @Nullable Function<DurableObject, Response> selectHandler(

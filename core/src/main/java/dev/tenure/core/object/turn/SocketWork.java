@@ -120,6 +120,7 @@ public final class SocketWork {
               object -> {
                 byte[] reply =
                     object.onQuery(connection, runtime.getMemory().copyInput(query.payload()));
+                transaction.markHandlerReturned();
                 byte[] copy = Bytes.copyWithin("the reply", reply, Limits.MAX_VALUE_BYTES + 1024);
                 var answer = new ServerFrame.Answer(query.id(), runtime.getPosition(), copy);
                 transaction.addOutput(new Effect.Frame(session, answer, copy.length), copy.length);

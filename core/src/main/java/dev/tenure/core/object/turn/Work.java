@@ -60,6 +60,11 @@ public interface Work {
     return true;
   }
 
+  /** It is also true for an item that needs no activation, but ends in a continuation. */
+  default boolean mayRunApplicationCode() {
+    return runsHandler();
+  }
+
   /**
    * Returns the item that answers for this one after the host's own code has thrown in it, or null
    * if the object cannot continue without this item. Thread: the shard.

@@ -1,0 +1,92 @@
+package dev.tenure.core.object.turn;
+
+import dev.tenure.core.memory.MemoryBudget;
+import dev.tenure.core.memory.MemoryPurpose;
+import dev.tenure.core.memory.Reservation;
+import dev.tenure.core.port.Scheduler;
+import java.time.Duration;
+import java.util.concurrent.atomic.AtomicInteger;
+
+/**
+ * The memory that one turn reserves before its first handler, because a {@link MemoryShortage}
+ * would discard an instance with waiting continuations. See journal/decisions/turn-allowance.md.
+ *
+ * <p>Invariant: an overdrawn allowance is released only after the turn's writes and output, so the
+ * overdrafts of a full node do not add up.
+ *
+ * <p>Thread: the turn, except where a method says otherwise.
+ */
+final class TurnAllowance {
+  static final long IDLE_CHECK_NANOS = Duration.ofMillis(100).toNanos();
+
+  /** A handler that allocates much may pause this many checks for the collector. */
+  private static final int IDLE_CHECKS_AFTER_USE = 20;
+
+  private static final long OUTPUT_POLL_NANOS = Duration.ofMillis(20).toNanos();
+
+  private final MemoryBudget budget;
+  private final Reservation reservation;
+  private final AtomicInteger remainingIdleChecks = new AtomicInteger();
+  private boolean isOverdrawn;
+
+  /** {@code reservation} is empty if the wait for it has timed out. */
+  TurnAllowance(MemoryBudget budget, Reservation reservation) {
+    this.budget = budget;
+    this.reservation = reservation;
+  }
+
+  boolean tryReserve() {
+    return reservation.tryGrowTo(budget.getAllowanceBytes());
+  }
+
+  /**
+   * Grows {@code target} to {@code byteCount} from its pool, or else from this allowance and the
+   * node's unused memory. The turn's handlers hold {@code turnBytes} so far.
+   */
+  boolean tryGrow(Reservation target, long byteCount, long turnBytes) {
+    remainingIdleChecks.set(IDLE_CHECKS_AFTER_USE);
+    if (target.tryGrowTo(byteCount)) {
+      return true;
+    }
+    long addedBytes = byteCount - target.getByteCount();
+    if (!budget.hasHeapRoom(addedBytes)) {
+      return false;
+    }
+    long heldBytes = tryReserve() ? budget.getAllowanceBytes() : 0;
+    target.resizeTo(byteCount);
+    if (turnBytes + addedBytes > heldBytes && heldBytes + budget.getUnusedBytes() < 0) {
+      target.resizeTo(byteCount - addedBytes);
+      return false;
+    }
+    isOverdrawn = true;
+    return true;
+  }
+
+  boolean isOverdrawn() {
+    return isOverdrawn;
+  }
+
+  /**
+   * Keeps a blocked handler from delaying other objects. Thread: the shard, while the turn runs.
+   */
+  void releaseIfIdle() {
+    if (remainingIdleChecks.decrementAndGet() < 0) {
+      release();
+    }
+  }
+
+  /** Waits while output keeps the node over its budget. Thread: the shard, after the commit. */
+  void releaseAfterOutput(Scheduler scheduler) {
+    if (budget.isOverLimit()
+        && budget.getUsedBytes(MemoryPurpose.OUTPUT) > budget.getAllowanceBytes()) {
+      scheduler.schedule(OUTPUT_POLL_NANOS, () -> releaseAfterOutput(scheduler));
+    } else {
+      release();
+    }
+  }
+
+  /** Thread: any. */
+  void release() {
+    reservation.release();
+  }
+}

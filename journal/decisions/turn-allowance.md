@@ -1,0 +1,22 @@
+# A turn reserves an allowance while continuations wait
+
+- **Problem.** A shortage ends a handler halfway. A read then kept its instance, with the fields of its first run. Any other handler discarded the instance, which dropped all its
+  continuations. Three tests showed this, and [two](../memory-shortage-dropped-continuation.md) [attempts](../memory-shortage-discarded-instances.md) had been undone.
+- **Decision.** Every handler that ends halfway discards its instance. An instance with continuations reserves memory before its turn, so that a handler within that bound does not end so.
+
+| Option | Why not |
+|---|---|
+| Block the handler's thread until memory is free | Undone before: an object served nothing for 30 s. The simulation cannot run it. |
+| Check for free memory at the start, and reserve none | Large turns leave their shard after milliseconds, so a burst of them would be promised the same memory. Not built. |
+| Take the reserve out of the budget | The largest state would fall from 55% to 49% of the budget, so existing objects could stop loading. It stays beyond the budget, where two 16ths were before. |
+| Grant the reserve only while all output and writes are small | It needs no state, but replies that wait for memory count as output, and only their continuations free that memory. Not built. |
+
+A bound for each turn also bounds how many such turns run at once: about 7 with a heap of up to 1 GiB. Blocked handlers would occupy them all, so a turn loses an idle allowance.
+A wait that times out does not refuse the work, because most handlers use none of it.
+
+A read that has returned, and lacks memory only for its answer, keeps its instance. Running it again is like a second request.
+
+**Wrong guess.** The allowance at first also covered the host's copy of a handler's input, and the pieces of a copy. Three tests failed, and were right: such work has changed no field, and can wait.
+
+**Cost.** A read that lacks memory now repeats `onActivate`, and restarts the other GETs that wait in its instance. Beyond the allowance it drops continuations, which it did not before.
+A handler's need is unknown before it runs, so no finite reserve removes that case.

@@ -1,0 +1,133 @@
+package dev.tenure.simulation.actor;
+
+import static dev.tenure.simulation.actor.ObjectFleet.FIRST;
+import static dev.tenure.simulation.actor.ObjectFleet.SECOND;
+import static dev.tenure.simulation.actor.ObjectFleet.toBytes;
+import static dev.tenure.simulation.actor.ObjectFleet.toText;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tenure.api.ObjectContext;
+import dev.tenure.api.ObjectId;
+import dev.tenure.api.Request;
+import dev.tenure.api.Response;
+import dev.tenure.core.memory.MemoryBudget;
+import dev.tenure.core.memory.MemoryPurpose;
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Instances with waiting continuations, on nodes whose budget is used up. */
+class AllowanceTest {
+  private static final String LARGE_WRITE = "fill a 8000000;put a done";
+
+  private final ObjectFleet fleet = ObjectFleet.start(Caller::new);
+  private final MemoryBudget ownerBudget =
+      fleet.findOwner(FIRST).getCore().getContext().memory().getBudget();
+  private final List<MemoryBudget> budgets =
+      fleet.fleet.getNodes().stream()
+          .map(node -> node.getCore().getContext().memory().getBudget())
+          .toList();
+  private long peakWriteBytes;
+
+  private final class Caller extends ScriptedObject {
+    Caller(ObjectContext context) {
+      super(context);
+    }
+
+    @Override
+    public Response onRequest(Request request) {
+      switch (toText(request.body())) {
+        case "poll" -> pollTarget();
+        case "write-later" -> callTarget(this::writeLargeValue);
+        case "block" -> {
+          boolean hadAllowance = ownerBudget.getUsedBytes(MemoryPurpose.ALLOWANCE) > 0;
+          fleet.runFor(Duration.ofMillis(200));
+          return Response.text(
+              200, hadAllowance + " " + ownerBudget.getUsedBytes(MemoryPurpose.ALLOWANCE));
+        }
+        default -> {
+          return super.onRequest(request);
+        }
+      }
+      return Response.noContent();
+    }
+
+    private void writeLargeValue() {
+      runScript(toBytes(LARGE_WRITE), null);
+      for (MemoryBudget budget : budgets) {
+        peakWriteBytes = Math.max(peakWriteBytes, budget.getUsedBytes(MemoryPurpose.WRITE));
+      }
+    }
+
+    private void pollTarget() {
+      callTarget(this::pollTarget);
+    }
+
+    private void callTarget(Runnable continuation) {
+      context.call(SECOND, toBytes("get")).whenDone(_ -> continuation.run(), _ -> {});
+    }
+  }
+
+  @Test
+  void runsABurstOfWritingContinuationsWithinOneAllowance() {
+    List<ObjectId> ids =
+        IntStream.range(0, 18).mapToObj(index -> new ObjectId("test", "" + index)).toList();
+    addHandlerBytes(ownerBudget.getLimitBytes());
+
+    ids.forEach(id -> fleet.submit(id, "POST", "write-later", null, null));
+    fleet.runFor(Duration.ofSeconds(5));
+
+    assertThat(ids).map(id -> fleet.get(id, "get").body()).containsOnly("a=done");
+    assertThat(peakWriteBytes).isLessThanOrEqualTo(ownerBudget.getAllowanceBytes());
+    assertThat(budgets).allMatch(budget -> budget.getUsedBytes(MemoryPurpose.ALLOWANCE) == 0);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"GET, get", "POST, " + LARGE_WRITE})
+  void keepsTheInstanceThroughALargeHandlerBesideAContinuation(String method, String script) {
+    fleet.post(FIRST, "fill a 8000000;count-in-field");
+    fleet.post(FIRST, "poll");
+    addHandlerBytes(ownerBudget.getLimitBytes());
+
+    var answers = fleet.submit(FIRST, method, script, null, null);
+    fleet.runFor(Duration.ofMillis(300));
+    addHandlerBytes(-ownerBudget.getLimitBytes());
+    fleet.waitUntil("the request is answered", () -> !answers.isEmpty());
+
+    assertThat(answers.getFirst().status()).isEqualTo(200);
+    assertThat(fleet.post(FIRST, "count-in-field").body()).isEqualTo("2");
+  }
+
+  @Test
+  void waitsForTheReserveOnlyWithAContinuationAndUntilTheTimeout() {
+    fleet.post(FIRST, "write-later");
+    fleet.runFor(Duration.ofSeconds(1));
+    addHandlerBytes(ownerBudget.getLimitBytes());
+    ownerBudget.addBytes(MemoryPurpose.ALLOWANCE, ownerBudget.getAllowanceBytes());
+    fleet.post(FIRST, "put a 1");
+    assertThat(fleet.getEventCount("handler_waited_for_memory")).isZero();
+    fleet.post(FIRST, "poll");
+
+    var answers = fleet.submit(FIRST, "GET", "get", null, null);
+    fleet.runFor(Duration.ofSeconds(9));
+    assertThat(answers).isEmpty();
+    fleet.runFor(Duration.ofSeconds(2));
+
+    assertThat(answers).extracting(ObjectFleet.Answer::body).containsExactly("a=1");
+  }
+
+  @Test
+  void takesTheAllowanceFromABlockedHandler() {
+    fleet.post(FIRST, "poll");
+    fleet.findOwner(FIRST).getLoop().setSlowTurnRate(1);
+
+    assertThat(fleet.post(FIRST, "block").body()).isEqualTo("true 0");
+  }
+
+  private void addHandlerBytes(long difference) {
+    budgets.forEach(budget -> budget.addBytes(MemoryPurpose.HANDLER, difference));
+  }
+}
