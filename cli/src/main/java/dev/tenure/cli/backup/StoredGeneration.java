@@ -9,6 +9,7 @@ import dev.tenure.cli.scan.ConsistentCut;
 import dev.tenure.cli.scan.ObjectScan;
 import dev.tenure.core.cluster.recovery.LossRecord;
 import dev.tenure.core.model.ObjectKey;
+import dev.tenure.core.storage.history.BucketHistories.Extent;
 import dev.tenure.core.storage.history.BucketHistories.StoredObject;
 import dev.tenure.core.storage.history.History;
 import dev.tenure.core.storage.history.HistoryKeys;
@@ -112,7 +113,7 @@ final class StoredGeneration {
       throw new BucketSession.HistoryException(
           "is in the catalog, but missing: the backup is torn");
     }
-    return new StoredObject(stored, new History(key, stored.head().manifest()), true);
+    return new StoredObject(stored, new History(key, stored.head().manifest()), Extent.CLOSED);
   }
 
   /** Throws a {@link BucketSession.HistoryException} if the backup lacks a key of the object. */

@@ -13,7 +13,6 @@ import dev.tenure.core.cluster.lease.LivenessProbe;
 import dev.tenure.core.cluster.startup.FormatGate;
 import dev.tenure.core.cluster.startup.FormatProposal;
 import dev.tenure.core.log.segment.SegmentReader;
-import dev.tenure.core.model.Countdown;
 import dev.tenure.core.model.IncarnationId;
 import dev.tenure.core.model.ObjectKey;
 import dev.tenure.core.model.Peer;
@@ -21,6 +20,7 @@ import dev.tenure.core.port.Bucket;
 import dev.tenure.core.port.Scheduler;
 import dev.tenure.core.storage.history.BucketHistories;
 import dev.tenure.core.storage.history.BucketHistories.StoredObject;
+import dev.tenure.core.storage.history.CutHold;
 import dev.tenure.core.storage.history.Head;
 import dev.tenure.core.storage.history.HeadWitness;
 import dev.tenure.core.storage.history.History;
@@ -95,7 +95,7 @@ public final class BucketSession implements AutoCloseable {
   private final CommandEnvironment environment = CommandEnvironment.getCurrent();
   private final StoreConnection connection;
   private final Scheduler loop;
-  private final BlobCache port;
+  private final Bucket port;
   private final BucketClient bucket;
   private final HistoryStore store;
   private volatile BucketHistories histories;
@@ -105,7 +105,7 @@ public final class BucketSession implements AutoCloseable {
     this.config = config;
     this.connection = connection;
     this.loop = connection.loop();
-    this.port = new BlobCache(source, loop::execute);
+    this.port = source;
     var random = environment.getRandom();
     bucket =
         new BucketClient(
@@ -147,8 +147,9 @@ public final class BucketSession implements AutoCloseable {
    * Makes later reads of objects include every write that was confirmed before this call, or tell
    * that they may not. See {@link SegmentReader} for {@code logTimeoutMillis}.
    */
-  public void refreshLogs(long logTimeoutMillis) {
-    histories = new BucketHistories(store, logTimeoutMillis);
+  public BucketHistories refreshLogs(long logTimeoutMillis, @Nullable CutHold hold) {
+    histories = new BucketHistories(store, logTimeoutMillis, hold);
+    return histories;
   }
 
   /** Returns the time that a node with the default {@code --check-clock} would use here. */
@@ -437,32 +438,6 @@ public final class BucketSession implements AutoCloseable {
     return this.<ReachableBlobs>read(
             callback -> ReachableBlobs.findBlobs(store, objectKey, head.manifest(), callback))
         .getKeys();
-  }
-
-  /**
-   * Reads all blobs of {@code object} at once, and runs {@code task} with them in memory, also for
-   * the views of this session. One such call may run for each object.
-   */
-  public <T> T runWithCachedBlobs(StoredObject object, Supplier<T> task) {
-    List<String> keys = List.copyOf(listBlobs(object.history().objectKey(), object.head()));
-    try {
-      runOperation(
-          onDone ->
-              Countdown.runAll(
-                  keys,
-                  MAX_CONCURRENT_REQUESTS,
-                  (key, onRead) ->
-                      bucket.get(
-                          key,
-                          found -> {
-                            found.ifPresent(blob -> port.addBlob(key, blob));
-                            onRead.run();
-                          }),
-                  onDone));
-      return task.get();
-    } finally {
-      keys.forEach(port::removeBlob);
-    }
   }
 
   /** Returns the object's id, or the key of its head if that is a tombstone or cannot be read. */

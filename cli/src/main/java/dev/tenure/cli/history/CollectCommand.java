@@ -10,6 +10,7 @@ import dev.tenure.core.cluster.lease.Lease;
 import dev.tenure.core.model.IncarnationId;
 import dev.tenure.core.model.ObjectKey;
 import dev.tenure.core.storage.history.Head;
+import dev.tenure.core.storage.history.HeldHeads;
 import dev.tenure.core.storage.history.History;
 import dev.tenure.core.storage.history.HistoryCollector;
 import dev.tenure.core.storage.history.HistoryConfig;
@@ -131,6 +132,8 @@ public final class CollectCommand implements Callable<Integer> {
             memory.runWithin(
                 history.estimateRestoreBytes(), () -> rewriteHistory(session, key, head, sequence)),
             0);
+    session.runOperation(
+        onDone -> new HeldHeads(session.getStore()).preserveFinalHead(key, head, onDone));
     HistoryStore.WriteResult result =
         session.await(callback -> session.getStore().writeHead(key, stored, next, callback));
     if (result instanceof HistoryStore.Replaced) {

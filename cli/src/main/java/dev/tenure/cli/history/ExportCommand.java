@@ -74,6 +74,7 @@ public final class ExportCommand implements Callable<Integer> {
           "Export what the bucket holds, without waiting for the nodes' logs. Confirmed writes may be missing.")
   private boolean allowsIncomplete;
 
+  private volatile boolean hasDeletedObject;
   private final MemoryBudget memory = new MemoryBudget();
   private final RepeatedMessages repeatedMessages = new RepeatedMessages();
 
@@ -135,17 +136,21 @@ public final class ExportCommand implements Callable<Integer> {
 
   private Report export(BucketSession session, ExportBuffer buffer) throws IOException {
     var scan = new ObjectScan(session, output.getErr());
-    var cut =
-        new ConsistentCut(
-            session,
-            scan,
-            objects.getIds(),
-            allowsIncomplete ? SegmentReader.NO_WAIT : ConsistentCut.LOG_TIMEOUT_MILLIS);
+    long logTimeoutMillis =
+        allowsIncomplete ? SegmentReader.NO_WAIT : ConsistentCut.LOG_TIMEOUT_MILLIS;
+    var cut = new ConsistentCut(session, scan, objects.getIds(), logTimeoutMillis);
+    long firstEpoch = session.readFirstEpoch();
     ConsistentCut.Visitor visitor =
-        (object, position) -> exportObject(session, object, position, buffer);
+        (object, position) -> {
+          if (object.head().isTombstone()
+              || object.head().erasureLimit().deletedEpoch() >= firstEpoch) {
+            hasDeletedObject = true;
+          }
+          exportObject(session, object, position, buffer);
+        };
     if (point instanceof HistoryPoint.AtPosition(Position position)) {
       // The position is in the history or an error, so a lagging log does not matter.
-      cut.refreshLogs();
+      session.refreshLogs(logTimeoutMillis, null);
       scan.visit(
           objects.getIds(),
           "export",
@@ -176,9 +181,20 @@ public final class ExportCommand implements Callable<Integer> {
                       writeLine(session, object, sender.position(), sender.outboxIds(), buffer)));
     }
     warnings.forEach(line -> output.getErr().println("warning: " + Output.escape(line)));
+    if (point instanceof HistoryPoint.AtTime && hasDeletedObject) {
+      output
+          .getErr()
+          .println(
+              "note: an object that was deleted after --at is missing, and so are the messages that it had not delivered by then");
+    }
     boolean isAccepted = warnings.isEmpty() || allowsIncomplete;
     if (!isAccepted) {
-      output.getErr().println("the export is incomplete; run it again, or with --allow-incomplete");
+      boolean isRetryable = point == null || cut.hasIncompleteLog();
+      output
+          .getErr()
+          .printf(
+              "the export is incomplete; run it %s, or with --allow-incomplete%n",
+              isRetryable ? "again" : "with a later --at");
     }
     return new Report(
         isAccepted && scan.getErrorCount() == 0,

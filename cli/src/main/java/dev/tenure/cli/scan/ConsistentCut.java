@@ -4,28 +4,38 @@ import dev.tenure.api.ObjectId;
 import dev.tenure.api.Position;
 import dev.tenure.cli.common.BucketSession;
 import dev.tenure.cli.common.CommandEnvironment;
+import dev.tenure.core.bucket.Json;
+import dev.tenure.core.cluster.ClusterIdentity;
 import dev.tenure.core.cluster.lease.Lease;
 import dev.tenure.core.log.segment.SegmentReader;
+import dev.tenure.core.model.IncarnationId;
 import dev.tenure.core.model.ObjectKey;
+import dev.tenure.core.storage.history.BucketHistories;
 import dev.tenure.core.storage.history.BucketHistories.StoredObject;
+import dev.tenure.core.storage.history.CutHold;
 import dev.tenure.core.storage.history.Head;
 import dev.tenure.core.storage.history.HistoryPoint;
+import dev.tenure.core.storage.history.HoldKeys;
 import dev.tenure.core.storage.history.Mark;
+import dev.tenure.wire.FormatVersion;
 import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Function;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Selects one position in each object's history, such that no selected write follows from one that
  * is not selected.
  *
  * <p>It starts from one time, which is right for every kind of causality while the clocks agree.
- * Whatever the clocks say, it adds the writes that {@link CutBounds} requires. It then moves
- * objects until each message is in its sender's outbox or applied, and none is applied without
- * having been sent: forward by {@link CutExtension}, or, where the cut cannot grow, back by {@link
- * MessageCheck}.
+ * Whatever the clocks say, it adds the writes that {@link CutBounds} requires. {@link MessageCheck}
+ * then moves objects back until each message is in its sender's outbox or applied, and none is
+ * applied without having been sent. The writes that were confirmed at the creation of the {@link
+ * CutHold} are such a cut, so none of them is removed.
  *
  * <p>Thread: one thread makes one visit.
  */
@@ -39,6 +49,7 @@ public final class ConsistentCut {
    */
   private static final long MESSAGE_WINDOW_MILLIS = 10_000;
 
+  private static final int NO_CLUSTER = 0;
   private static final HistoryPoint NO_RECORDS = new HistoryPoint.AtSequence(0);
   private static final HistoryPoint ALL_RECORDS = new HistoryPoint.AtSequence(Long.MAX_VALUE);
 
@@ -57,9 +68,12 @@ public final class ConsistentCut {
   private final BucketSession session;
   private final ObjectScan scan;
   private final List<ObjectId> objects;
-  private final CutLogs logs;
+  private final long logTimeoutMillis;
+  private final int formatVersion;
+  private final Set<IncarnationId> incompleteLogs = new LinkedHashSet<>();
   private final MessageReader reader;
   private final List<String> defects = new ArrayList<>();
+  private @Nullable CutHold hold;
 
   /** An empty list of {@code objects} selects all. */
   public ConsistentCut(
@@ -67,7 +81,11 @@ public final class ConsistentCut {
     this.session = session;
     this.scan = scan;
     this.objects = objects;
-    this.logs = new CutLogs(session, logTimeoutMillis, objects.isEmpty());
+    this.logTimeoutMillis = logTimeoutMillis;
+    this.formatVersion =
+        session
+            .readKey(ClusterIdentity.KEY, body -> Json.findFormatVersion(body).orElse(NO_CLUSTER))
+            .orElse(NO_CLUSTER);
     this.reader = new MessageReader(session);
   }
 
@@ -80,51 +98,50 @@ public final class ConsistentCut {
   public void visitCurrent(UnchangedObjects unchanged, String label, Visitor visitor) {
     var content = new CutContent(session, reader, objects, visitor);
     if (objects.size() == 1) {
-      refreshLogs();
       Function<StoredObject, Position> selector =
-          object -> {
-            logs.noteLag(object);
-            return selectPosition(object, ALL_RECORDS, NO_RECORDS);
-          };
-      visitObjects(
-          unchanged,
-          label,
-          content,
-          object -> Selection.create(object.head(), selector.apply(object)),
-          selector);
+          object -> selectPosition(object, ALL_RECORDS, NO_RECORDS);
+      runUnderHold(
+          () ->
+              readWithFreshLogs(
+                  () ->
+                      visitObjects(
+                          unchanged,
+                          label,
+                          content,
+                          object -> Selection.create(object.head(), selector.apply(object)),
+                          selector)));
       return;
     }
     var bounds = new CutBounds(session, scan, objects, unchanged);
-    var inboxes = new DeletedInboxes(session);
     bounds.readEarlierPositions();
-    List<Lease> openLeases = refreshLogs();
-    bounds.readRequiredPositions(
-        object -> {
-          logs.noteLag(object);
-          inboxes.addSender(object);
-        });
+    runUnderHold(() -> visitWithinBounds(bounds, unchanged, label, content));
+  }
+
+  private void visitWithinBounds(
+      CutBounds bounds, UnchangedObjects unchanged, String label, CutContent content) {
+    List<Lease> openLeases = session.readOpenLeases();
+    readWithFreshLogs(bounds::readRequiredPositions);
     var point = new HistoryPoint.AtTime(CommandEnvironment.getCurrent().getWallMillis());
-    if (logs.isComplete()) {
-      refreshLogs();
-      visitObjects(
-          unchanged,
-          label,
-          content,
-          bounds::getEarlier,
-          object -> {
-            logs.noteLag(object);
-            if (bounds.getEarlier(object).isErasedIn(object)) {
-              inboxes.addSender(object);
-            }
-            return selectPosition(object, point, bounds.getRequired(object));
-          });
-      defects.addAll(
-          new CutExtension(session, scan, reader, content, bounds, logs, inboxes)
-              .raisePositions(label));
+    var earlier = new EarlierMessages(session, reader);
+    Function<StoredObject, Position> selector =
+        object -> {
+          Position position = selectPosition(object, point, bounds.getRequired(object));
+          if (object.isHeld()) {
+            bounds.dropRequired(object.history().objectKey());
+          }
+          return position;
+        };
+    boolean hasAllLogs = incompleteLogs.isEmpty();
+    if (hasAllLogs) {
+      readWithFreshLogs(
+          () -> visitObjects(unchanged, label, content, bounds::getEarlier, selector));
+      if (formatVersion < FormatVersion.ERASURE_LIMIT) {
+        // The removals of an earlier release have no receipt, so their causes must be readable.
+        session.refreshLogs(logTimeoutMillis, hold);
+      }
     } else {
-      session.refreshLogs(SegmentReader.NO_WAIT);
+      session.refreshLogs(SegmentReader.NO_WAIT, hold);
       long endMillis = computeEarliestEndMillis(openLeases, point);
-      var earlier = new EarlierMessages(session, reader);
       visitObjects(
           unchanged,
           label,
@@ -132,45 +149,59 @@ public final class ConsistentCut {
           object ->
               earlier.addObject(
                   object, findCheckedSelection(object, bounds.getEarlier(object), endMillis)),
-          object -> selectPosition(object, point, bounds.getRequired(object)));
-      defects.addAll(
-          new MessageCheck(session, scan, reader, content, earlier, point).lowerPositions(label));
+          selector);
+    }
+    var check = new MessageCheck(session, scan, reader, content, earlier, formatVersion);
+    defects.addAll(check.lowerPositions(label));
+    if (hasAllLogs) {
+      check.getLoweredKeys().forEach(bounds::dropRequired);
+      checkHold(content);
+    } else {
+      addErasureDefects(content);
     }
     defects.addAll(bounds.describeMissingWrites(content));
   }
 
   /** Visits the cut of the writes that their owners stamped up to {@code point}. */
   public void visitAt(HistoryPoint.AtTime point, String label, Visitor visitor) {
-    var content = new CutContent(session, reader, objects, visitor);
+    runUnderHold(
+        () -> visitStampedWrites(point, label, new CutContent(session, reader, objects, visitor)));
+  }
+
+  private void visitStampedWrites(HistoryPoint.AtTime point, String label, CutContent content) {
     var checkedAfter =
         new HistoryPoint.AtTime(
-            computeEarliestEndMillis(refreshLogs(), point) - MESSAGE_WINDOW_MILLIS);
+            computeEarliestEndMillis(session.readOpenLeases(), point) - MESSAGE_WINDOW_MILLIS);
     var earlier = new EarlierMessages(session, reader);
-    visitObjects(
-        (_, _) -> Optional.empty(),
-        label,
-        content,
-        object -> {
-          var checked =
-              Selection.create(object.head(), selectPosition(object, checkedAfter, NO_RECORDS));
-          return objects.size() == 1 ? checked : earlier.addObject(object, checked);
-        },
-        object -> {
-          logs.noteLag(object);
-          Mark selected = session.findPrefixEnd(object.history(), point);
-          return findRetainedPosition(object.head(), selected.position());
-        });
+    readWithFreshLogs(
+        () ->
+            visitObjects(
+                (_, _) -> Optional.empty(),
+                label,
+                content,
+                object -> {
+                  var checked =
+                      Selection.create(
+                          object.head(), selectPosition(object, checkedAfter, NO_RECORDS));
+                  return objects.size() == 1 ? checked : earlier.addObject(object, checked);
+                },
+                object -> {
+                  Mark selected = session.findPrefixEnd(object.history(), point);
+                  return findRetainedPosition(object.head(), selected.position());
+                }));
     if (objects.size() != 1) {
       // A complete log then has the cause of every visited record.
-      refreshLogs();
+      session.refreshLogs(logTimeoutMillis, hold);
       defects.addAll(
-          new MessageCheck(session, scan, reader, content, earlier, point).lowerPositions(label));
+          new MessageCheck(session, scan, reader, content, earlier, formatVersion)
+              .lowerPositions(label));
+      addErasureDefects(content);
     }
   }
 
-  /** Makes later reads wait for the writes confirmed so far, and returns the open leases. */
-  public List<Lease> refreshLogs() {
-    return logs.refreshLogs();
+  /** Whether a log was not in the bucket, which a later run may find there. */
+  public boolean hasIncompleteLog() {
+    return !incompleteLogs.isEmpty();
   }
 
   /**
@@ -178,7 +209,14 @@ public final class ConsistentCut {
    * and each object that lacks such writes or whose messages may not be exact.
    */
   public List<String> describeDefects() {
-    return Stream.concat(logs.describeLaggingLogs(), defects.stream()).toList();
+    return Stream.concat(
+            incompleteLogs.stream()
+                .map(
+                    "log %s is not known to be in the bucket, as when its node is dead or cannot upload; later writes of its objects may be missing"
+                        ::formatted),
+            defects.stream())
+        .distinct()
+        .toList();
   }
 
   /**
@@ -192,6 +230,65 @@ public final class ConsistentCut {
       return Position.START;
     }
     return position.sequence() < start.sequence() ? start : position;
+  }
+
+  private void runUnderHold(Runnable visit) {
+    if (formatVersion != NO_CLUSTER) {
+      long firstEpoch = session.readFirstEpoch();
+      hold =
+          session
+              .<Optional<CutHold>>await(
+                  callback -> CutHold.acquire(session.getStore(), firstEpoch, callback))
+              .orElse(null);
+    }
+    try {
+      visit.run();
+    } finally {
+      if (hold != null) {
+        session.runOperation(hold::release);
+      }
+    }
+  }
+
+  /** Under a hold, an erasure without a held head has removed only records from before the hold. */
+  private void checkHold(CutContent content) {
+    if (content.getErasedKeys().isEmpty()) {
+      return;
+    }
+    if (formatVersion < FormatVersion.ERASURE_LIMIT) {
+      defects.add(
+          "erasures are not delayed before 'tenure enable-format %d'"
+              .formatted(FormatVersion.ERASURE_LIMIT));
+    } else if (hold == null) {
+      defects.add(
+          "erasures were not delayed, because this command cannot write to %s in %s"
+              .formatted(HoldKeys.HOLD_PREFIX, session));
+    } else if (!session.await(hold::checkIntact)) {
+      defects.add("erasures were not delayed, because this command did not renew its hold in time");
+    } else {
+      return;
+    }
+    addErasureDefects(content);
+  }
+
+  private void addErasureDefects(CutContent content) {
+    content.getErasedKeys().stream()
+        .map(session::readObjectName)
+        .sorted()
+        .map(MessageCheck.ERASURE_DEFECT::formatted)
+        .forEach(defects::add);
+  }
+
+  /** Makes the reads of {@code pass} wait for the writes confirmed so far. */
+  private void readWithFreshLogs(Runnable pass) {
+    BucketHistories histories = session.refreshLogs(logTimeoutMillis, hold);
+    if (objects.isEmpty()) {
+      session.readOpenLeases().forEach(lease -> session.prefetchLog(lease.incarnation()));
+    }
+    pass.run();
+    incompleteLogs.addAll(
+        session.<List<IncarnationId>>await(
+            callback -> callback.accept(histories.listIncompleteLogs())));
   }
 
   private static long computeEarliestEndMillis(List<Lease> openLeases, HistoryPoint.AtTime end) {
@@ -226,7 +323,7 @@ public final class ConsistentCut {
         objects,
         (key, etag) -> {
           Optional<Position> known = unchanged.findPosition(key, etag);
-          known.ifPresent(position -> content.addUnchangedObject(key, position));
+          known.ifPresent(position -> content.addUnchangedObject(key, etag, position));
           return known.isEmpty();
         },
         label,

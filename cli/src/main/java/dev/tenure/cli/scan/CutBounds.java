@@ -27,7 +27,7 @@ import org.agrona.collections.Long2ObjectHashMap;
  * <p>Thread: any for the getters.
  */
 final class CutBounds {
-  /** Stands for all records of an object that could not be read. */
+  /** Selects all records of an object, and requires only the earlier ones. */
   private static final Position UNBOUNDED = new Position(Long.MAX_VALUE, Long.MAX_VALUE);
 
   /**
@@ -88,20 +88,19 @@ final class CutBounds {
   }
 
   /** Reads what has an owner or has changed. The session's logs must have been refreshed. */
-  void readRequiredPositions(Consumer<StoredObject> onObject) {
+  void readRequiredPositions() {
     visitObjects(
         this::mayHaveChanged,
         "read logs",
         key -> {
           StoredObject object = session.readObjectOrTombstone(key, Function.identity());
-          onObject.accept(object);
           setRequired(key, object.history().getLast().position());
         });
   }
 
-  /** Visits the objects that may have records which the first read lacks. */
-  void visitChangedObjects(String label, Consumer<ObjectKey> visitor) {
-    visitKeys(this::mayHaveChanged, label, visitor);
+  /** Accepts that the cut of an object ends between the instant and its required position. */
+  void dropRequired(ObjectKey key) {
+    setRequired(key, UNBOUNDED);
   }
 
   Selection getEarlier(StoredObject object) {
@@ -122,7 +121,7 @@ final class CutBounds {
       Position required =
           bounds.required().equals(UNBOUNDED) ? bounds.earlier().position() : bounds.required();
       Selection visited =
-          content.findVisited(bounds.key()).orElse(new Selection(Position.START, 0, 0));
+          content.findVisited(bounds.key()).orElse(new Selection(Position.START, 0));
       Stream.of(required, bounds.earlier().position())
           .filter(
               position ->

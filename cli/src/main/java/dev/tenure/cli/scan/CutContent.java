@@ -5,6 +5,7 @@ import dev.tenure.api.Position;
 import dev.tenure.cli.common.BucketSession;
 import dev.tenure.core.model.ObjectKey;
 import dev.tenure.core.storage.history.BucketHistories.StoredObject;
+import dev.tenure.core.storage.history.Mark;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -12,11 +13,10 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Function;
-import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.agrona.collections.Long2ObjectHashMap;
+import org.agrona.collections.LongHashSet;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,7 +27,8 @@ import org.jspecify.annotations.Nullable;
  */
 final class CutContent {
   /**
-   * The record of {@code dependent} that follows {@code previous} needs {@code cause}.
+   * The record of {@code dependent} at {@code mark}, which follows {@code previous}, needs {@code
+   * cause}.
    *
    * @param receipt a position of the counterpart that includes the cause, if the record states one
    */
@@ -35,7 +36,7 @@ final class CutContent {
       MessageEvent cause,
       ObjectKey dependent,
       Position previous,
-      long timeMillis,
+      Mark mark,
       @Nullable Position receipt) {
     static Optional<Dependency> find(ObjectKey dependent, MessageReader.RecordedEvent recorded) {
       return recorded
@@ -44,11 +45,15 @@ final class CutContent {
           .map(
               cause ->
                   new Dependency(
-                      cause,
-                      dependent,
-                      recorded.previous(),
-                      recorded.mark().timeMillis(),
-                      recorded.receipt()));
+                      cause, dependent, recorded.previous(), recorded.mark(), recorded.receipt()));
+    }
+
+    /** Returns an upper bound of the epoch in which the counterpart recorded the cause. */
+    long getLastCauseEpoch() {
+      if (cause.kind() == MessageEvent.Kind.SEND) {
+        return cause.order().epoch();
+      }
+      return receipt == null ? Long.MAX_VALUE - 1 : receipt.epoch();
     }
 
     ObjectKey getCounterpart() {
@@ -58,23 +63,20 @@ final class CutContent {
     }
   }
 
-  /** An object whose records after {@code previous} are in the cut, but were erased unread. */
-  record ErasedObject(Selection previous, boolean isDeleted, MessageState state) {}
-
   private final BucketSession session;
   private final long firstEpoch;
   private final MessageReader reader;
   private final ConsistentCut.Visitor visitor;
   private final Set<ObjectKey> namedKeys;
-  private final MemoryBudget blobMemory = new MemoryBudget();
 
   /** By the high half of the key, which keeps millions of objects small. */
   private final Long2ObjectHashMap<Selection> selections = new Long2ObjectHashMap<>();
 
   private final Map<ObjectKey, MessageState> states = new HashMap<>();
   private final Set<ObjectKey> failedKeys = ConcurrentHashMap.newKeySet();
-  private Map<ObjectKey, List<Dependency>> dependenciesByCounterpart = new HashMap<>();
-  private Map<ObjectKey, ErasedObject> erasedObjects = new HashMap<>();
+  private final Set<ObjectKey> erasedKeys = ConcurrentHashMap.newKeySet();
+  private final LongHashSet unchangedEmptyVersions = new LongHashSet();
+  private final List<Dependency> dependencies = new ArrayList<>();
 
   /** An empty list of {@code objects} selects all. */
   CutContent(
@@ -120,24 +122,26 @@ final class CutContent {
       ObjectKey key,
       Function<StoredObject, Selection> findChecked,
       Function<StoredObject, Position> selector) {
-    var isRetry = new AtomicBoolean();
     readObject(
-        key,
-        object -> {
-          Selection checked = findChecked.apply(object);
-          Supplier<Position> visit = () -> visitPosition(object, checked, selector.apply(object));
-          // The next purge may delete the blobs sooner than the visitor reads them.
-          boolean losesBlobs = isRetry.getAndSet(true) || checked.isErasedIn(object);
-          long byteCount =
-              object.history().estimateRestoreBytes() + object.history().estimateBytesAfter(0);
-          return losesBlobs && blobMemory.canHold(byteCount)
-              ? blobMemory.runWithin(byteCount, () -> session.runWithCachedBlobs(object, visit))
-              : visit.get();
-        });
+        key, object -> visitPosition(object, findChecked.apply(object), selector.apply(object)));
   }
 
-  synchronized void addUnchangedObject(ObjectKey key, Position last) {
+  synchronized void addUnchangedObject(ObjectKey key, String etag, Position last) {
     selections.put(key.high(), Selection.createUnchanged(last, firstEpoch));
+    if (last.sequence() == 0) {
+      unchangedEmptyVersions.add(ObjectScan.computeVersion(etag));
+    }
+  }
+
+  /** Notes that an erasure has removed unchecked records, unless an earlier cut has its result. */
+  synchronized void addErasedObject(StoredObject object) {
+    if (!unchangedEmptyVersions.contains(ObjectScan.computeReleasedVersion(object.stored()))) {
+      erasedKeys.add(object.history().objectKey());
+    }
+  }
+
+  Set<ObjectKey> getErasedKeys() {
+    return erasedKeys;
   }
 
   Selection getSelection(ObjectKey key) {
@@ -158,23 +162,11 @@ final class CutContent {
     return findState(key).filter(state -> state.includes(event)).isPresent();
   }
 
-  /** Returns the dependencies that visits have added since the last call, by counterpart. */
-  synchronized Map<ObjectKey, List<Dependency>> drainDependencies() {
-    Map<ObjectKey, List<Dependency>> drained = dependenciesByCounterpart;
-    dependenciesByCounterpart = new HashMap<>();
-    drained.keySet().removeIf(key -> !isCovered(key));
+  /** Returns the dependencies that visits have added since the last call. */
+  synchronized List<Dependency> drainDependencies() {
+    List<Dependency> drained = List.copyOf(dependencies);
+    dependencies.clear();
     return drained;
-  }
-
-  /** Returns the erased objects that were visited since the last call. */
-  synchronized Map<ObjectKey, ErasedObject> drainErasedObjects() {
-    Map<ObjectKey, ErasedObject> drained = erasedObjects;
-    erasedObjects = new HashMap<>();
-    return drained;
-  }
-
-  synchronized void addDependency(ObjectKey counterpart, Dependency dependency) {
-    dependenciesByCounterpart.computeIfAbsent(counterpart, _ -> new ArrayList<>()).add(dependency);
   }
 
   private Position visitPosition(StoredObject object, Selection checked, Position position) {
@@ -190,13 +182,12 @@ final class CutContent {
       states.remove(key);
       if (state != null) {
         states.put(key, state);
-        if (isErased) {
-          erasedObjects.put(key, new ErasedObject(checked, checked.isDeletedIn(object), state));
+        if (isErased && (checked.isDeletedIn(object) || state.hasUsedMessages())) {
+          addErasedObject(object);
         }
       }
       for (MessageReader.RecordedEvent recorded : events) {
-        Dependency.find(key, recorded)
-            .ifPresent(dependency -> addDependency(dependency.getCounterpart(), dependency));
+        Dependency.find(key, recorded).ifPresent(dependencies::add);
       }
     }
     return position;

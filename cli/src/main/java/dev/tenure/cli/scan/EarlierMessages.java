@@ -7,6 +7,7 @@ import dev.tenure.cli.common.BucketSession;
 import dev.tenure.cli.scan.CutContent.Dependency;
 import dev.tenure.core.model.ObjectKey;
 import dev.tenure.core.storage.history.BucketHistories.StoredObject;
+import dev.tenure.core.storage.history.Mark;
 import dev.tenure.core.storage.history.SalvageStore;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -41,17 +42,14 @@ final class EarlierMessages {
   private record Summary(Selection start, Position end, MessageState state) {}
 
   private final BucketSession session;
-  private final long firstEpoch;
   private final MessageReader reader;
   private final Map<ObjectKey, Summary> summaries = new ConcurrentHashMap<>();
   private final Map<ObjectKey, Set<HighestCause>> causesByCounterpart = new ConcurrentHashMap<>();
   private final Map<ObjectKey, MessageState> purgedStates = new ConcurrentHashMap<>();
   private final Set<ObjectKey> damagedKeys = ConcurrentHashMap.newKeySet();
-  private volatile boolean hasPossibleDeletion;
 
   EarlierMessages(BucketSession session, MessageReader reader) {
     this.session = session;
-    this.firstEpoch = session.readFirstEpoch();
     this.reader = reader;
   }
 
@@ -61,11 +59,6 @@ final class EarlierMessages {
    */
   Selection addObject(StoredObject object, Selection selection) {
     ObjectKey key = object.history().objectKey();
-    long deletedEpoch = object.head().claim().baseEpoch();
-    // Each new head has firstEpoch - 1. A restored one has a lower value, deleted or not.
-    if (deletedEpoch > 0 && deletedEpoch != firstEpoch - 1) {
-      hasPossibleDeletion = true;
-    }
     try {
       addSummary(object, selection.findRetainedSuccessor(object));
     } catch (BucketSession.HistoryException e) {
@@ -85,7 +78,7 @@ final class EarlierMessages {
   private void addSummary(StoredObject object, Position end) {
     ObjectKey key = object.history().objectKey();
     MessageState state = reader.readState(object, end);
-    if (!state.hasUsedOutbox() && state.getInbox().isEmpty()) {
+    if (!state.hasUsedMessages()) {
       return;
     }
     Position start = Selection.getFirstPosition(object);
@@ -121,10 +114,6 @@ final class EarlierMessages {
     return purgedStates.values().stream().anyMatch(MessageState::hasUsedOutbox);
   }
 
-  boolean hasPossibleDeletion() {
-    return hasPossibleDeletion;
-  }
-
   /** Whether summarized records of {@code object} were erased after {@link #addObject}. */
   boolean isErased(StoredObject object) {
     return getSummary(object).start().isErasedIn(object);
@@ -138,14 +127,13 @@ final class EarlierMessages {
     ObjectKey key = object.history().objectKey();
     Summary summary = getSummary(object);
     var dependencies = new ArrayList<Dependency>();
-    long startMillis = object.head().manifest().getStart().timeMillis();
+    Mark start = object.head().manifest().getStart();
     findPurgedState(key).stream()
         .flatMap(state -> listHighestApplications(key, state))
         .filter(filter)
         .map(event -> event.findCause().orElseThrow())
         .forEach(
-            cause ->
-                dependencies.add(new Dependency(cause, key, Position.START, startMillis, null)));
+            cause -> dependencies.add(new Dependency(cause, key, Position.START, start, null)));
     reader.visitEvents(
         object,
         summary.start().position(),

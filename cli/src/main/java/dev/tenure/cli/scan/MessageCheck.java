@@ -13,7 +13,8 @@ import dev.tenure.core.storage.history.Head;
 import dev.tenure.core.storage.history.HistoryPoint;
 import dev.tenure.core.storage.history.LossEntry;
 import dev.tenure.node.s3.StoreClock;
-import java.util.ArrayList;
+import dev.tenure.wire.FormatVersion;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -25,11 +26,11 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
- * Lowers the positions of a cut that cannot grow, because it is of a given time or a log is not in
- * the bucket, until it has the cause of each of its {@link MessageEvent}s.
+ * Lowers the positions of a cut until it has the cause of each of its {@link MessageEvent}s.
  *
- * <p>Invariant: a record is removed, with its successors, only if its cause is a later record of
- * the counterpart or can still be in the counterpart's log.
+ * <p>Invariant: a record is removed, with its successors, only if a held head lacks it, or if its
+ * cause follows the selection of the counterpart. Every consistent cut within the selections is
+ * therefore within the result.
  *
  * <p>Thread: one thread makes one call.
  */
@@ -48,16 +49,15 @@ final class MessageCheck {
 
   private final BucketSession session;
   private final long firstEpoch;
-  private final boolean keepsDeletedInboxes;
   private final ObjectScan scan;
   private final MessageReader reader;
   private final CutContent content;
   private final EarlierMessages earlier;
-  private final HistoryPoint.AtTime point;
+  private final boolean keepsDeletedInboxes;
   private final Map<ObjectKey, Set<Dependency>> dependenciesByCounterpart =
       new ConcurrentHashMap<>();
   private final Map<ObjectKey, Selection> loweredSelections = new ConcurrentHashMap<>();
-  private final Map<ObjectKey, Optional<MessageState>> senderStates = new ConcurrentHashMap<>();
+  private final Set<ObjectKey> pendingKeys = ConcurrentHashMap.newKeySet();
   private final Set<ObjectKey> uncheckedKeys = ConcurrentHashMap.newKeySet();
   private final Set<ObjectKey> undecidedKeys = ConcurrentHashMap.newKeySet();
   private final Set<ObjectKey> damagedKeys = ConcurrentHashMap.newKeySet();
@@ -68,46 +68,43 @@ final class MessageCheck {
       MessageReader reader,
       CutContent content,
       EarlierMessages earlier,
-      HistoryPoint.AtTime point) {
+      int formatVersion) {
     this.session = session;
     this.firstEpoch = session.readFirstEpoch();
-    this.keepsDeletedInboxes = new DeletedInboxes(session).isEnabled();
     this.scan = scan;
     this.reader = reader;
     this.content = content;
     this.earlier = earlier;
-    this.point = point;
+    this.keepsDeletedInboxes = formatVersion >= FormatVersion.APPLIED_WORK;
   }
 
-  /** Visits the lowered objects again, and describes those whose messages may not be exact. */
+  /**
+   * Visits the lowered objects again, and describes those whose messages may not be exact, apart
+   * from {@link CutContent#getErasedKeys}.
+   */
   List<String> lowerPositions(String label) {
-    content.drainDependencies().values().forEach(list -> list.forEach(this::addDependency));
-    Set<ObjectKey> pendingKeys = new HashSet<>(dependenciesByCounterpart.keySet());
+    content.drainDependencies().forEach(this::addDependency);
+    pendingKeys.addAll(dependenciesByCounterpart.keySet());
     pendingKeys.addAll(earlier.getCounterparts());
     while (!pendingKeys.isEmpty()) {
-      pendingKeys.removeIf(key -> !content.isCovered(key));
-      addEarlierDependencies(pendingKeys);
-      pendingKeys.retainAll(dependenciesByCounterpart.keySet());
-      var violations = new ConcurrentLinkedQueue<Dependency>();
-      scan.visitKeys(
-          pendingKeys,
-          CHECK_LABEL,
-          key -> violations.addAll(content.readObject(key, this::findViolations)));
-      pendingKeys = new HashSet<>();
-      for (Dependency violation : violations) {
-        ObjectKey key = violation.dependent();
-        Selection selected = getSelection(key);
-        Position previous = violation.previous();
-        if (previous.sequence() == 0 && earlier.findPurgedState(key).isPresent()) {
-          uncheckedKeys.add(key);
-        } else if (previous.sequence() < selected.position().sequence()) {
-          loweredSelections.put(
-              key, new Selection(previous, selected.deletedEpoch(), previous.epoch()));
-          pendingKeys.add(key);
-        }
+      while (!pendingKeys.isEmpty()) {
+        checkCounterparts();
       }
+      scan.visitKeys(
+          getLoweredKeys().stream()
+              .filter(
+                  key ->
+                      content.isCovered(key)
+                          && !getSelection(key).equals(content.getSelection(key)))
+              .toList(),
+          label,
+          key ->
+              content.visitObject(
+                  key,
+                  this::capSelection,
+                  object -> capSelection(object).findRetainedSuccessor(object)));
     }
-    if (earlier.hasPurgedSender() || earlier.hasPossibleDeletion()) {
+    if (earlier.hasPurgedSender()) {
       // A target may have been written or created between its visit and the sender's.
       if (content.getNamedKeys().isEmpty()) {
         scan.visit(List.of(), CHECK_LABEL, this::checkErasedSenders);
@@ -115,23 +112,6 @@ final class MessageCheck {
         scan.visitKeys(content.getNamedKeys(), CHECK_LABEL, this::checkErasedSenders);
       }
     }
-    scan.visitKeys(
-        loweredSelections.keySet(),
-        label,
-        key -> {
-          Selection lowered = getSelection(key);
-          content.visitObject(key, _ -> lowered, lowered::findRetainedSuccessor);
-        });
-    content
-        .drainErasedObjects()
-        .forEach(
-            (key, erased) -> {
-              if (erased.isDeleted()
-                  || erased.state().hasUsedOutbox()
-                  || !erased.state().getInbox().isEmpty()) {
-                uncheckedKeys.add(key);
-              }
-            });
     damagedKeys.addAll(earlier.getDamagedKeys());
     return Stream.of(
             describeObjects(uncheckedKeys, ERASURE_DEFECT),
@@ -140,6 +120,46 @@ final class MessageCheck {
         .flatMap(List::stream)
         .sorted()
         .toList();
+  }
+
+  Set<ObjectKey> getLoweredKeys() {
+    return loweredSelections.keySet();
+  }
+
+  private void checkCounterparts() {
+    Set<ObjectKey> keys =
+        pendingKeys.stream()
+            .filter(content::isCovered)
+            .collect(Collectors.toCollection(HashSet::new));
+    pendingKeys.clear();
+    addEarlierDependencies(keys);
+    keys.retainAll(dependenciesByCounterpart.keySet());
+    var violations = new ConcurrentLinkedQueue<Dependency>();
+    scan.visitKeys(
+        keys, CHECK_LABEL, key -> violations.addAll(content.readObject(key, this::findViolations)));
+    for (Dependency violation : violations) {
+      ObjectKey key = violation.dependent();
+      Selection selected = getSelection(key);
+      if (violation.previous().sequence() == 0 && earlier.findPurgedState(key).isPresent()) {
+        uncheckedKeys.add(key);
+      } else if (new HistoryPoint.AtPosition(selected.position()).includes(violation.mark())) {
+        lowerSelection(key, new Selection(violation.previous(), selected.deletedEpoch()));
+      }
+    }
+  }
+
+  private void lowerSelection(ObjectKey key, Selection selection) {
+    loweredSelections.put(key, selection);
+    pendingKeys.add(key);
+  }
+
+  /** A held head may appear after its object was selected. Only its records stay readable. */
+  private Selection capSelection(StoredObject object) {
+    ObjectKey key = object.history().objectKey();
+    if (getSelection(key).isCappedBy(object)) {
+      lowerSelection(key, Selection.create(object.head(), object.head().getLastPosition()));
+    }
+    return getSelection(key);
   }
 
   private List<String> describeObjects(Set<ObjectKey> keys, String format) {
@@ -251,8 +271,7 @@ final class MessageCheck {
           selected.position(),
           later -> {
             MessageEvent event = later.event();
-            if (event.kind() == MessageEvent.Kind.APPLICATION
-                && (isRemovalPurged(event) || isSendDeleted(event))) {
+            if (event.kind() == MessageEvent.Kind.APPLICATION && isRemovalPurged(event)) {
               senderKeys.add(event.getCounterpart());
             }
           });
@@ -267,79 +286,42 @@ final class MessageCheck {
         .isPresent();
   }
 
-  /**
-   * Whether a deletion has erased a send that may belong to the cut. A tombstone has no stamps, so
-   * only the epoch of the send, which is the time of a claim, can show that it follows the cut. An
-   * import or a recovery may have put the message into the outbox again.
-   */
-  private boolean isSendDeleted(MessageEvent application) {
-    ObjectKey senderKey = application.getCounterpart();
-    Position order = application.order();
-    long deletedEpoch = getSelection(senderKey).deletedEpoch();
-    return content.findVisited(senderKey).isPresent()
-        && deletedEpoch >= order.epoch()
-        && order.epoch() - MAX_SKEW_MILLIS <= point.timeMillis()
-        && content
-            .findState(senderKey)
-            .or(() -> earlier.findState(senderKey))
-            .or(() -> readSenderState(senderKey))
-            .filter(sender -> !sender.isRemoved(order))
-            .isEmpty();
-  }
-
-  /** The records of an import are no events, so a visit keeps no state for them. */
-  private Optional<MessageState> readSenderState(ObjectKey key) {
-    Selection selected = getSelection(key);
-    if (selected.position().sequence() == 0) {
-      return Optional.empty();
-    }
-    return senderStates.computeIfAbsent(
-        key,
-        _ ->
-            session.readObjectOrTombstone(
-                key,
-                sender ->
-                    selected.isErasedIn(sender)
-                        ? Optional.empty()
-                        : Optional.of(reader.readState(sender, selected.position()))));
-  }
-
   private List<Dependency> findViolations(StoredObject counterpart) {
     ObjectKey key = counterpart.history().objectKey();
-    Selection selected = getSelection(key);
-    var violations = new ArrayList<>(requireNonNull(dependenciesByCounterpart.get(key)));
-    if (!loweredSelections.containsKey(key)) {
-      violations.removeIf(dependency -> content.isKnownToInclude(key, dependency.cause()));
-    }
-    if (violations.isEmpty()) {
-      return violations;
+    Selection selected = capSelection(counterpart);
+    List<Dependency> candidates =
+        requireNonNull(dependenciesByCounterpart.get(key)).stream()
+            .filter(
+                each ->
+                    loweredSelections.containsKey(key)
+                        || !content.isKnownToInclude(key, each.cause()))
+            .filter(each -> each.getLastCauseEpoch() > selected.deletedEpoch())
+            .toList();
+    if (candidates.isEmpty()) {
+      return candidates;
     }
     if (selected.isErasedIn(counterpart)) {
-      uncheckedKeys.add(key);
-      return List.of();
+      content.addErasedObject(counterpart);
     }
-    violations.removeIf(
-        dependency ->
-            dependency.receipt() != null
-                && !counterpart.hasWriteAfter(
-                    selected.position().sequence(), dependency.receipt()));
-    Set<MessageEvent> unseenCauses =
-        violations.stream()
-            .filter(dependency -> dependency.receipt() == null)
-            .map(Dependency::cause)
-            .collect(Collectors.toCollection(HashSet::new));
-    if (!unseenCauses.isEmpty()) {
-      reader.visitLaterEvents(
-          counterpart, selected.position(), later -> unseenCauses.remove(later.event()));
-    }
-    if (!unseenCauses.isEmpty()) {
-      MessageState latest = reader.readLatestState(counterpart);
-      violations.removeIf(
-          dependency ->
-              unseenCauses.contains(dependency.cause())
-                  && !mayBeInLog(dependency, counterpart, latest));
-    }
-    return violations;
+    Position start = selected.findRetainedSuccessor(counterpart);
+    var laterEpochs = new HashMap<MessageEvent, Long>();
+    candidates.forEach(each -> laterEpochs.put(each.cause(), Long.MAX_VALUE));
+    reader.visitLaterEvents(
+        counterpart,
+        start,
+        later ->
+            laterEpochs.computeIfPresent(
+                later.event(), (_, epoch) -> Math.min(epoch, later.mark().position().epoch())));
+    MessageState latest = reader.readLatestState(counterpart);
+    // A record of a later epoch than the cause's only repeats it, by salvage.
+    return candidates.stream()
+        .filter(
+            each ->
+                requireNonNull(laterEpochs.get(each.cause())) <= each.getLastCauseEpoch()
+                    || (each.receipt() == null
+                        ? mayBeUnread(each, counterpart, latest)
+                        : counterpart.hasPositionAfter(start.sequence(), each.receipt())))
+        .toList();
   }
 
   /**
@@ -348,16 +330,20 @@ final class MessageCheck {
    * earlier release has no receipt. If nothing else tells which came first, the time of the claim
    * does, which is its epoch, and the sender is reported.
    */
-  private boolean mayBeInLog(Dependency dependency, StoredObject counterpart, MessageState latest) {
+  private boolean mayBeUnread(
+      Dependency dependency, StoredObject counterpart, MessageState latest) {
     MessageEvent cause = dependency.cause();
     long epoch = counterpart.head().epoch();
-    if (counterpart.isComplete() || latest.isDeleting() || latest.includes(cause)) {
+    if (latest.includes(cause)) {
       return false;
     }
     if (cause.kind() == MessageEvent.Kind.SEND) {
       return counterpart.mayHaveUnreadWrites(cause.order().epoch());
     }
-    if (dependency.timeMillis() >= epoch
+    if (counterpart.isComplete() || latest.isDeleting()) {
+      return false;
+    }
+    if (dependency.mark().timeMillis() >= epoch
         || (!latest.mayInclude(cause) && hasWholeInbox(counterpart.head(), latest, dependency))) {
       return true;
     }
@@ -381,7 +367,7 @@ final class MessageCheck {
     boolean hasDeletedInbox =
         keepsDeletedInboxes
             && !head.manifest().startsAtImport()
-            && dependency.timeMillis() >= claim.epoch() - MAX_SKEW_MILLIS;
+            && dependency.mark().timeMillis() >= claim.epoch() - MAX_SKEW_MILLIS;
     return lostEpoch < firstEpoch
         && dependency.cause().order().epoch() >= firstEpoch
         && (claim.baseEpoch() < firstEpoch || hasDeletedInbox);

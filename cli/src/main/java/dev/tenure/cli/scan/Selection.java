@@ -9,25 +9,20 @@ import dev.tenure.core.storage.history.Manifest;
  * A position of one object, with what shows later whether the records after it were erased.
  *
  * @param deletedEpoch that of the head, or that of a new one if the head was not read
- * @param minLaterEpoch the lowest epoch that a later record can have
  */
-record Selection(Position position, long deletedEpoch, long minLaterEpoch) {
+record Selection(Position position, long deletedEpoch) {
   /** Every new head treats the epochs below the cluster's {@code firstEpoch} as deleted. */
   static Selection createAbsent(long firstEpoch) {
-    return new Selection(Position.START, firstEpoch - 1, 0);
+    return new Selection(Position.START, firstEpoch - 1);
   }
 
   static Selection create(Head head, Position position) {
-    boolean endsEpoch = head.owner() == null && position.equals(head.getLastPosition());
-    return new Selection(
-        position, head.claim().baseEpoch(), position.epoch() + (endsEpoch ? 1 : 0));
+    return new Selection(position, head.claim().baseEpoch());
   }
 
   /** Selects the {@code last} position of an object without an owner, whose head was not read. */
   static Selection createUnchanged(Position last, long firstEpoch) {
-    return last.sequence() == 0
-        ? createAbsent(firstEpoch)
-        : new Selection(last, 0, last.epoch() + 1);
+    return last.sequence() == 0 ? createAbsent(firstEpoch) : new Selection(last, 0);
   }
 
   /** Whether {@code object} was deleted since. An import or a recovery may have followed. */
@@ -42,6 +37,15 @@ record Selection(Position position, long deletedEpoch, long minLaterEpoch) {
   /** Whether a purge or a deletion may have removed records after the position. */
   boolean isErasedIn(StoredObject object) {
     return isDeletedIn(object) || getFirstPosition(object).sequence() > position.sequence();
+  }
+
+  /** Whether {@code object} is a held head that ends before this selection. */
+  boolean isCappedBy(StoredObject object) {
+    Position last = object.history().getLast().position();
+    return object.isHeld()
+        && (deletedEpoch >= object.head().epoch()
+            || position.epoch() > last.epoch()
+            || position.sequence() > last.sequence());
   }
 
   /** Returns the position, or the earliest one that an erasure has left after it. */

@@ -6,6 +6,7 @@ import dev.tenure.api.ObjectId;
 import dev.tenure.api.Position;
 import dev.tenure.cli.common.BucketSession;
 import dev.tenure.core.model.ObjectKey;
+import dev.tenure.core.storage.history.BucketHistories.Extent;
 import dev.tenure.core.storage.history.BucketHistories.StoredObject;
 import dev.tenure.core.storage.history.Head;
 import dev.tenure.core.storage.history.History;
@@ -41,7 +42,8 @@ class HistoryStagingTest {
     var id = new ObjectId("board", "large");
     var history = new History(ObjectKey.of(id), Manifest.EMPTY, buffer.getRuns());
     var object =
-        new StoredObject(new StoredHead(Head.ABSENT.withNewEpoch(id, null, 1), ""), history, true);
+        new StoredObject(
+            new StoredHead(Head.ABSENT.withNewEpoch(id, null, 1), ""), history, Extent.CLOSED);
     Position last = history.getLast().position();
 
     try (var emulator =

@@ -3,6 +3,7 @@ package dev.tenure.cli.history;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tenure.api.ObjectId;
+import dev.tenure.api.Position;
 import dev.tenure.cli.common.BucketSession;
 import dev.tenure.cli.common.ForwardingBucket;
 import dev.tenure.cli.scan.ConsistentCut;
@@ -13,10 +14,11 @@ import dev.tenure.core.model.Verdict;
 import dev.tenure.core.object.model.OutboxEntry;
 import dev.tenure.core.port.Bucket;
 import dev.tenure.core.storage.history.BucketHistories.StoredObject;
+import dev.tenure.core.storage.history.Head;
 import dev.tenure.core.storage.history.HistoryKeys;
 import dev.tenure.core.storage.history.HistoryPoint;
+import dev.tenure.core.storage.history.HoldKeys;
 import dev.tenure.core.storage.state.Operation;
-import dev.tenure.testing.ExpectedFailure;
 import java.io.PrintWriter;
 import java.io.Writer;
 import java.util.Comparator;
@@ -26,6 +28,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
@@ -33,6 +36,8 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -49,79 +54,94 @@ class ErasureDuringCutTest extends MessageFixtureTest {
   /** Stands for a tombstone, which follows every record. */
   private static final long DELETED = Long.MAX_VALUE;
 
-  private final Map<ObjectKey, Long> visitedSequences = new ConcurrentHashMap<>();
-  private final AtomicReference<Runnable> onNextLogRefresh = new AtomicReference<>(() -> {});
+  private record Visit(Head head, Position position) {}
+
+  private final Map<ObjectKey, Visit> visits = new ConcurrentHashMap<>();
+  private final AtomicReference<Runnable> onNextLogRead = new AtomicReference<>(() -> {});
+  private final AtomicLong renewalCount = new AtomicLong();
   private int expectedErrorCount;
+  private boolean isReadOnly;
   private Runnable onListing = () -> {};
   private BiConsumer<BucketSession, StoredObject> onVisit = (_, _) -> {};
 
-  /** In format 3, nothing remains of a message between two deleted objects. */
-  static Stream<Object[]> listErasures() {
-    return Stream.of(
-            "3 none purge",
-            "3 none delete",
-            "3 purge purge",
-            "3 purge delete",
-            "3 delete purge",
-            "4 none purge",
-            "4 none delete",
-            "4 purge purge",
-            "4 purge delete",
-            "4 delete purge",
-            "4 delete delete")
-        .map(text -> text.split(" ", -1))
+  static Stream<Arguments> listErasures() {
+    return Stream.of("none", "purge", "delete")
         .flatMap(
-            parts ->
-                Stream.of(true, false)
-                    .map(
-                        isFirstSender ->
-                            new Object[] {parts[0], parts[1], parts[2], isFirstSender}));
+            first ->
+                Stream.of("purge", "delete")
+                    .flatMap(
+                        second ->
+                            Stream.of(true, false)
+                                .map(isFirstSender -> Arguments.of(first, second, isFirstSender))));
   }
 
   @ParameterizedTest
   @MethodSource("listErasures")
-  void includesBothEndsOfAMessageThatAnErasureHides(
-      int formatVersion, String firstErasure, String secondErasure, boolean isFirstSender) {
+  void keepsAMessageExactThatAnErasureHides(
+      String firstErasure, String secondErasure, boolean isFirstSender) {
+    createObjects(5);
+
+    assertThat(visitCutOfErasedMessage(firstErasure, secondErasure, isFirstSender)).isEmpty();
+
+    assertThat(List.of(getSequence(FIRST), getSequence(SECOND)))
+        .containsExactly(1L, isFirstSender ? 1L : 2L);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"3, purge", "3, delete", "4, purge", "4, delete"})
+  void reportsAMessageThatAnEarlierReleaseErases(int formatVersion, String erasure) {
     createObjects(formatVersion);
-    ObjectId sender = isFirstSender ? FIRST : SECOND;
-    ObjectId target = isFirstSender ? SECOND : FIRST;
+
+    assertThat(String.join("\n", visitCutOfErasedMessage(erasure, erasure, false)))
+        .contains("lost or repeated", "enable-format 5");
+  }
+
+  @Test
+  void reportsAnErasureAfterTheHoldHasExpired() {
+    createObjects(5);
+    onListing = () -> listKeys(HoldKeys.HOLD_PREFIX).forEach(key -> deleteKey("test", key));
+
+    assertThat(String.join("\n", visitCutOfErasedMessage("none", "delete", false)))
+        .contains("lost or repeated", "did not renew its hold");
+  }
+
+  @Test
+  void needsWriteAccessOnlyBesideAnErasure() {
+    createObjects(5);
+    isReadOnly = true;
+
+    assertThat(visitCut(() -> deliverMessage(FIRST, 2, SECOND, 2))).isEmpty();
+    assertThat(String.join("\n", visitCutOfErasedMessage("none", "delete", false)))
+        .contains("lost or repeated", "cannot write to holds/");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"purge", "delete"})
+  void acceptsAnErasureThatBeganBeforeTheHold(String erasure) {
+    createObjects(5);
+    deliverMessage(SECOND, 2, FIRST, 2);
+
+    assertThat(visitCut(() -> eraseWithoutHeldHead(SECOND, erasure))).isEmpty();
+  }
+
+  /** The head shows no erasure at the visit, because the purge stores the held head first. */
+  @Test
+  void goesBackToAHeldHeadThatAppearsAfterTheVisit() {
+    createObjects(5);
 
     List<String> defects =
         visitCut(
             () -> {
-              deliverMessage(sender, LATER_MILLIS, target, LATER_MILLIS);
-              eraseObject(FIRST, firstErasure);
-              eraseObject(SECOND, secondErasure);
+              storeHeldHead(FIRST);
+              deliverMessage(FIRST, 2, SECOND, 2);
+            },
+            () -> {
+              deliverMessage(FIRST, 2, SECOND, 2);
+              eraseObject(FIRST, "purge");
             });
 
     assertThat(defects).isEmpty();
-    assertThat(getSequence(target)).isGreaterThanOrEqualTo(2);
-    assertThat(getSequence(sender)).isGreaterThanOrEqualTo(getSequence(target) == DELETED ? 3 : 2);
-  }
-
-  /** The cut reads the target before the application, and the sender after its deletion. */
-  @ParameterizedTest
-  @ValueSource(booleans = {true, false})
-  void reportsASenderThatIsDeletedAfterTheVisitOfItsTarget(boolean isTargetListed) {
-    createObjects(4);
-    ObjectId target = isTargetListed ? FIRST : new ObjectId("account", "new");
-    var message = sendMessage(SECOND, target, 1);
-    eraseObject(SECOND, "delete");
-
-    try (BucketSession session = openSession("test")) {
-      var scan = new ObjectScan(session, new PrintWriter(Writer.nullWriter()));
-      var cut = new ConsistentCut(session, scan, List.of(), ConsistentCut.LOG_TIMEOUT_MILLIS);
-      cut.visitAt(
-          new HistoryPoint.AtTime(60_000),
-          "cut",
-          (object, _) -> {
-            if (FIRST.equals(object.head().id())) {
-              applyMessage(SECOND, message, 70_000);
-            }
-          });
-
-      assertThat(cut.describeDefects()).singleElement().asString().contains("purged or deleted");
-    }
+    assertThat(List.of(getSequence(FIRST), getSequence(SECOND))).containsExactly(1L, 1L);
   }
 
   /** Each new head counts the epochs below the cluster's first one as deleted. */
@@ -147,12 +167,12 @@ class ErasureDuringCutTest extends MessageFixtureTest {
 
   @Test
   void leavesTheTargetAloneWhileAPurgedSenderHoldsTheMessage() {
-    createObjects(4);
+    createObjects(5);
 
     List<String> defects =
         visitCut(
             () -> {
-              applyMessage(SECOND, sendMessage(SECOND, FIRST, LATER_MILLIS), LATER_MILLIS);
+              applyMessage(SECOND, sendMessage(SECOND, FIRST, 2), LATER_MILLIS);
               eraseObject(SECOND, "purge");
             });
 
@@ -164,7 +184,7 @@ class ErasureDuringCutTest extends MessageFixtureTest {
   @ParameterizedTest
   @ValueSource(strings = {"none", "purge", "delete"})
   void includesASenderThatIsErasedBetweenItsVisitAndItsCheck(String erasure) {
-    createObjects(4);
+    createObjects(5);
 
     List<String> defects =
         visitCut(
@@ -179,7 +199,7 @@ class ErasureDuringCutTest extends MessageFixtureTest {
 
   /** The target's epoch shows that its owner's clock is ahead. */
   @Test
-  void waitsForACauseThatHasNotReachedTheBucket() {
+  void waitsForTheCauseOfARemovalWithoutAReceipt() {
     createObjects(3);
     eraseObject(FIRST, "delete");
     claimObject(FIRST, LATER_MILLIS, new Lease.Closure(1, 1, 1, Verdict.COMPLETE));
@@ -189,37 +209,61 @@ class ErasureDuringCutTest extends MessageFixtureTest {
             () -> {
               OutboxEntry.Delivery message = sendMessage(SECOND, FIRST, 2);
               appendRecord(SECOND, 2, new Operation.RemoveOutboxEntry(message.id()));
-              onNextLogRefresh.set(() -> applyMessage(SECOND, message, LATER_MILLIS));
+              onNextLogRead.set(() -> applyMessage(SECOND, message, LATER_MILLIS));
             });
 
     assertThat(defects).isEmpty();
-    assertThat(List.of(getSequence(FIRST), getSequence(SECOND))).containsExactly(1L, 3L);
+    assertThat(List.of(getSequence(FIRST), getSequence(SECOND))).containsExactly(0L, 2L);
+  }
+
+  /** The first object has a running owner, whose record follows the cut's last read of its log. */
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void omitsARecordWhoseCauseIsNotUploadedYet(boolean isSecondSender) {
+    createObjects(5);
+    claimObject(FIRST, 100, null);
+
+    List<String> defects =
+        visitCut(
+            () -> {
+              if (isSecondSender) {
+                removeMessage(SECOND, sendMessage(SECOND, FIRST, 2), 2, new Position(100, 2));
+              } else {
+                applyMessage(
+                    FIRST,
+                    new OutboxEntry.Delivery(
+                        1, SECOND, CLUSTER_ID, new Position(100, 1), new byte[0], false),
+                    2);
+              }
+            });
+
+    assertThat(defects).isEmpty();
+    assertThat(getSequence(SECOND)).isEqualTo(isSecondSender ? 2 : 1);
   }
 
   @ParameterizedTest
   @ValueSource(strings = {"purge", "delete"})
   void followsAMessageThroughAnObjectThatExistedOnlyDuringTheCut(String senderErasure) {
-    createObjects(4);
+    createObjects(5);
     var relay = new ObjectId("account", "relay");
 
     List<String> defects =
         visitCut(
             () -> {
-              deliverMessage(SECOND, LATER_MILLIS, relay, LATER_MILLIS);
+              deliverMessage(SECOND, 2, relay, LATER_MILLIS);
               deliverMessage(relay, LATER_MILLIS, FIRST, LATER_MILLIS);
               eraseObject(relay, "delete");
               eraseObject(SECOND, senderErasure);
             });
 
     assertThat(defects).isEmpty();
-    assertThat(List.of(getSequence(FIRST), getSequence(SECOND)))
-        .containsExactly(2L, senderErasure.equals("purge") ? 3L : DELETED);
+    assertThat(List.of(getSequence(FIRST), getSequence(SECOND))).containsExactly(1L, 2L);
   }
 
   @ParameterizedTest
   @ValueSource(booleans = {true, false})
   void keepsTheWritesAfterAMessageOfADeletedObjectWhoseNameIsUsedAgain(boolean isFirstSender) {
-    createObjects(3);
+    createObjects(5);
     ObjectId sender = isFirstSender ? FIRST : SECOND;
     ObjectId target = isFirstSender ? SECOND : FIRST;
 
@@ -243,7 +287,7 @@ class ErasureDuringCutTest extends MessageFixtureTest {
 
   @Test
   void readsAnObjectThatIsPurgedDuringEveryVisit() {
-    createObjects(4);
+    createObjects(5);
     eraseObject(FIRST, "purge");
     onVisit =
         (session, object) -> {
@@ -258,14 +302,6 @@ class ErasureDuringCutTest extends MessageFixtureTest {
   }
 
   @Test
-  void reportsObjectsThatNeverHaveMatchingStates() {
-    assertThat(visitCutOfPurgingFanOut())
-        .isNotEmpty()
-        .allMatch(defect -> defect.contains("lost or repeated"));
-  }
-
-  @Test
-  @ExpectedFailure(message = "lost or repeated")
   void findsACutWhileASenderWithSeveralTargetsAndItsTargetKeepPurging() {
     assertThat(visitCutOfPurgingFanOut()).isEmpty();
   }
@@ -294,9 +330,8 @@ class ErasureDuringCutTest extends MessageFixtureTest {
 
   /** Each job answers after the next one has started, and then deletes itself. */
   @Test
-  @ExpectedFailure(message = "lost or repeated")
   void findsACutWhileShortLivedTargetsWithOverlappingLifetimesAnswer() {
-    createObjects(4);
+    createObjects(5);
     var jobCount = new AtomicInteger();
     deliverMessage(FIRST, 1, new ObjectId("account", "job0"), 1);
     Runnable replaceJob =
@@ -319,27 +354,26 @@ class ErasureDuringCutTest extends MessageFixtureTest {
   /** The purged sender has removed only the first of the target's two messages. */
   @ParameterizedTest
   @ValueSource(strings = {"purge", "delete"})
-  void includesAnErasedTargetWhoseFirstMessageAPurgedSenderHasRemoved(String erasure) {
+  void keepsAMessageToAnErasedTargetThatAPurgedSenderHasRemoved(String erasure) {
     continuesEpochs = true;
-    createObjects(4);
+    createObjects(5);
 
     List<String> defects =
         visitCut(
             () -> {
-              deliverMessage(SECOND, LATER_MILLIS, FIRST, LATER_MILLIS);
+              deliverMessage(SECOND, 2, FIRST, LATER_MILLIS);
               eraseObject(SECOND, "purge");
               deliverMessage(SECOND, LATER_MILLIS, FIRST, LATER_MILLIS);
               eraseObject(FIRST, erasure);
             });
 
     assertThat(defects).isEmpty();
-    assertThat(getSequence(FIRST)).isGreaterThanOrEqualTo(3);
-    assertThat(getSequence(SECOND)).isGreaterThanOrEqualTo(4);
+    assertThat(List.of(getSequence(FIRST), getSequence(SECOND))).containsExactly(1L, 2L);
   }
 
   @Test
   void findsACutWhileShortLivedPairsReuseTheSendersName() {
-    createObjects(4);
+    createObjects(5);
     var pairCount = new AtomicInteger();
     var sender = new ObjectId("account", "sender");
     onListing =
@@ -355,31 +389,30 @@ class ErasureDuringCutTest extends MessageFixtureTest {
   /** The new object is not in the listing of the visits, and is never read before its deletion. */
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void includesTheShortLivedSenderOfADeletedTarget(boolean hasSecondEpoch) {
-    createObjects(4);
+  void omitsTheMessageOfAShortLivedSenderToADeletedTarget(boolean hasSecondEpoch) {
+    createObjects(5);
     var sender = new ObjectId("account", "sender");
 
     List<String> defects =
         visitCut(() -> deliverAndDeleteBoth(sender, 100, SECOND, hasSecondEpoch));
 
     assertThat(defects).isEmpty();
-    assertThat(List.of(getSequence(sender), getSequence(SECOND))).containsOnly(DELETED);
+    assertThat(List.of(getSequence(sender), getSequence(SECOND))).containsExactly(0L, 1L);
   }
 
   @Test
-  void findsACutInFormat3WhileAFormerSenderPurgesBesideDeletions() {
-    assertThat(visitCutOfPurgesAndDeletionsInFormat3(false)).isEmpty();
+  void findsACutWhileAFormerSenderPurgesBesideDeletions() {
+    assertThat(visitCutOfPurgesAndDeletions(false)).isEmpty();
   }
 
   @Test
-  @ExpectedFailure(message = "before its messages were checked")
-  void findsACutInFormat3WhileAnActiveSenderPurgesBesideDeletions() {
-    assertThat(visitCutOfPurgesAndDeletionsInFormat3(true)).isEmpty();
+  void findsACutWhileAnActiveSenderPurgesBesideDeletions() {
+    assertThat(visitCutOfPurgesAndDeletions(true)).isEmpty();
   }
 
   @Test
   void visitsTheCounterpartOfADamagedObject() {
-    createObjects(4);
+    createObjects(5);
     appendRecord(FIRST, 1, new Operation.Put("large", new byte[100_000]));
     expectedErrorCount = 1;
 
@@ -395,7 +428,7 @@ class ErasureDuringCutTest extends MessageFixtureTest {
 
   @Test
   void reportsAnObjectWhoseHeadIsLostDuringTheCut() {
-    createObjects(4);
+    createObjects(5);
 
     List<String> defects =
         visitCut(() -> deleteKey("test", HistoryKeys.getHeadKey(ObjectKey.of(SECOND))));
@@ -406,10 +439,9 @@ class ErasureDuringCutTest extends MessageFixtureTest {
         .endsWith("lacks its confirmed writes through 1.1");
   }
 
-  @ParameterizedTest
-  @ValueSource(ints = {3, 4})
-  void acceptsTheErasureOfObjectsWithoutMessages(int formatVersion) {
-    createObjects(formatVersion);
+  @Test
+  void acceptsTheErasureOfObjectsWithoutMessages() {
+    createObjects(5);
 
     List<String> defects =
         visitCut(
@@ -422,30 +454,11 @@ class ErasureDuringCutTest extends MessageFixtureTest {
     assertThat(defects).isEmpty();
   }
 
-  @Test
-  @ExpectedFailure(message = "the target of a message that its sender no longer has")
-  void includesBothEndsOfAMessageBetweenDeletedObjectsInFormat3() {
-    createObjects(3);
-
-    List<String> defects =
-        visitCut(
-            () -> {
-              deliverMessage(SECOND, LATER_MILLIS, FIRST, LATER_MILLIS);
-              IDS_IN_LISTING_ORDER.forEach(id -> eraseObject(id, "delete"));
-            });
-
-    assertThat(defects).isEmpty();
-    assertThat(getSequence(SECOND)).isEqualTo(DELETED);
-    assertThat(getSequence(FIRST))
-        .as("the target of a message that its sender no longer has")
-        .isGreaterThanOrEqualTo(2);
-  }
-
-  /** A cut of a given time cannot grow, so it reports the conflict. */
   @ParameterizedTest
-  @ValueSource(strings = {"purge", "delete"})
-  void reportsASenderThatIsErasedDuringACutOfAGivenTime(String erasure) {
-    createObjects(4);
+  @CsvSource({"4, purge, 1", "4, delete, 1", "5, purge, 0", "5, delete, 0"})
+  void reportsASenderThatIsErasedDuringACutOfAGivenTimeUnlessItIsHeld(
+      int formatVersion, String erasure, int defectCount) {
+    createObjects(formatVersion);
     deliverMessage(FIRST, 3000, SECOND, 1000);
     try (BucketSession session = openSession("test")) {
       var scan = new ObjectScan(session, new PrintWriter(Writer.nullWriter()));
@@ -461,15 +474,24 @@ class ErasureDuringCutTest extends MessageFixtureTest {
           });
 
       assertThat(cut.describeDefects())
-          .singleElement()
-          .asString()
-          .contains("was purged or deleted");
+          .hasSize(defectCount)
+          .allMatch(defect -> defect.contains("was purged or deleted"));
     }
+  }
+
+  private List<String> visitCutOfErasedMessage(
+      String firstErasure, String secondErasure, boolean isFirstSender) {
+    return visitCut(
+        () -> {
+          deliverMessage(isFirstSender ? FIRST : SECOND, 2, isFirstSender ? SECOND : FIRST, 2);
+          eraseObject(FIRST, firstErasure);
+          eraseObject(SECOND, secondErasure);
+        });
   }
 
   private List<String> visitCutOfPurgingFanOut() {
     continuesEpochs = true;
-    createObjects(4);
+    createObjects(5);
     onListing =
         () -> {
           deliverMessage(SECOND, LATER_MILLIS, FIRST, LATER_MILLIS);
@@ -480,7 +502,7 @@ class ErasureDuringCutTest extends MessageFixtureTest {
   }
 
   private List<String> visitCutOfShortLivedTargets(String senderErasure) {
-    createObjects(4);
+    createObjects(5);
     var targetCount = new AtomicInteger();
     onListing =
         () -> {
@@ -497,7 +519,7 @@ class ErasureDuringCutTest extends MessageFixtureTest {
   }
 
   private List<String> visitCutOfShortLivedPairs(boolean hasSecondEpoch) {
-    createObjects(4);
+    createObjects(5);
     var pairCount = new AtomicInteger();
     onListing =
         () -> {
@@ -518,16 +540,17 @@ class ErasureDuringCutTest extends MessageFixtureTest {
       ObjectId sender, long epoch, ObjectId target, boolean hasSecondEpoch) {
     ObjectKey key = ObjectKey.of(sender);
     updateHead(key, head -> head.advancePast(0).withNewEpoch(sender, null, epoch - 1));
-    applyMessage(sender, sendMessage(sender, target, LATER_MILLIS), LATER_MILLIS);
-    updateHead(
-        key,
-        head -> (hasSecondEpoch ? head.withNewEpoch(sender, null, 0) : head).createTombstone());
+    applyMessage(sender, sendMessage(sender, target, LATER_MILLIS), 2);
+    if (hasSecondEpoch) {
+      updateHead(key, head -> head.advancePast(0).withNewEpoch(sender, null, 0));
+    }
+    eraseObject(sender, "delete");
     eraseObject(target, "delete");
   }
 
   @Test
-  void includesTheApplicationOfARecoveredMessageThatFollowsALaterOne() {
-    createObjects(4);
+  void keepsARecoveredMessageThatFollowsALaterOne() {
+    createObjects(5);
     OutboxEntry.Delivery recovered = sendMessage(SECOND, FIRST, 1);
     recoverAfterLaterMessage(SECOND, FIRST);
 
@@ -540,12 +563,12 @@ class ErasureDuringCutTest extends MessageFixtureTest {
             });
 
     assertThat(defects).isEmpty();
-    assertThat(getSequence(SECOND)).as("the removal").isEqualTo(3);
-    assertThat(getSequence(FIRST)).as("the application").isEqualTo(4);
+    assertThat(getSequence(SECOND)).as("before the removal").isEqualTo(2);
+    assertThat(getSequence(FIRST)).as("before the application").isEqualTo(3);
   }
 
-  private List<String> visitCutOfPurgesAndDeletionsInFormat3(boolean keepsSending) {
-    createObjects(3);
+  private List<String> visitCutOfPurgesAndDeletions(boolean keepsSending) {
+    createObjects(5);
     deliverMessage(FIRST, 1, SECOND, 1);
     var deletionCount = new AtomicInteger();
     onListing =
@@ -568,7 +591,18 @@ class ErasureDuringCutTest extends MessageFixtureTest {
   }
 
   private long getSequence(ObjectId id) {
-    return visitedSequences.getOrDefault(ObjectKey.of(id), 0L);
+    return getVisit(id).head().isTombstone() ? DELETED : getVisit(id).position().sequence();
+  }
+
+  private Visit getVisit(ObjectId id) {
+    return visits.getOrDefault(ObjectKey.of(id), new Visit(Head.ABSENT, Position.START));
+  }
+
+  private boolean isIncluded(ObjectId id, Position write) {
+    Visit visit = getVisit(id);
+    return write.epoch() <= visit.head().erasureLimit().deletedEpoch()
+        || (write.epoch() <= visit.position().epoch()
+            && write.sequence() <= visit.position().sequence());
   }
 
   private List<String> visitCut(Runnable betweenVisits) {
@@ -602,23 +636,52 @@ class ErasureDuringCutTest extends MessageFixtureTest {
           (object, position) -> {
             firstVisit.complete(true);
             onVisit.accept(session, object);
-            visitedSequences.put(
-                object.history().objectKey(),
-                object.head().id() == null ? DELETED : position.sequence());
+            visits.put(object.history().objectKey(), new Visit(object.head(), position));
           });
       assertThat(scan.getErrors()).hasSize(expectedErrorCount);
+      assertThat(listKeys(HoldKeys.HOLD_PREFIX)).isEmpty();
+      if (cut.describeDefects().isEmpty() && expectedErrorCount == 0) {
+        assertThat(dependencies)
+            .filteredOn(each -> isIncluded(each.dependent(), each.effect()))
+            .allMatch(each -> isIncluded(each.counterpart(), each.cause()));
+      }
       return cut.describeDefects();
     }
   }
 
   private Bucket interceptListings(Bucket bucket, Runnable beforeListing) {
     return new ForwardingBucket(bucket) {
+      // Each read of a lease finds it renewed.
+      @Override
+      public void get(String key, Consumer<GetResult> callback) {
+        if (!key.startsWith("leases/")) {
+          super.get(key, callback);
+          return;
+        }
+        onNextLogRead.getAndSet(() -> {}).run();
+        super.get(
+            key,
+            result -> {
+              Lease lease = Lease.decode(key, ((Found) result).body());
+              callback.accept(
+                  new Found(renewLease(lease, renewalCount.incrementAndGet(), 0).encode(), key));
+            });
+      }
+
+      @Override
+      public void putConditionally(
+          String key, @Nullable String etag, byte[] body, Consumer<PutResult> callback) {
+        if (isReadOnly) {
+          callback.accept(new Failure(403, "AccessDenied"));
+        } else {
+          super.putConditionally(key, etag, body, callback);
+        }
+      }
+
       @Override
       public void list(String prefix, String startAfter, Consumer<ListResult> callback) {
         if (prefix.equals(HistoryKeys.HEAD_PREFIX)) {
           beforeListing.run();
-        } else {
-          onNextLogRefresh.getAndSet(() -> {}).run();
         }
         super.list(prefix, startAfter, callback);
       }

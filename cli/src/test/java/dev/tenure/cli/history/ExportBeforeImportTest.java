@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tenure.api.ObjectId;
 import dev.tenure.core.cluster.ClusterIdentity;
 import dev.tenure.core.object.model.OutboxEntry;
-import dev.tenure.testing.ExpectedFailure;
 import java.time.Instant;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -36,7 +35,6 @@ class ExportBeforeImportTest extends MessageFixtureTest {
   }
 
   @Test
-  @ExpectedFailure(message = "board/sender was purged or deleted")
   void omitsASenderWhoseMessageWasAppliedLater() {
     applyMessage(SENDER, message, LATER_MILLIS);
 

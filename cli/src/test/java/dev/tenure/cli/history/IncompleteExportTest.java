@@ -120,6 +120,7 @@ class IncompleteExportTest extends MessageFixtureTest {
     Result result = run("export", "--at", "1970-01-01T01:00:00Z");
 
     assertThat(result.exitCode()).as(result.errorOutput()).isEqualTo(expectedExitCode);
+    assertThat(result.errorOutput()).doesNotContain("run it again");
     assertThat(result.errorOutput().contains("board/main was purged"))
         .isEqualTo(expectedExitCode == 1);
   }
@@ -127,14 +128,14 @@ class IncompleteExportTest extends MessageFixtureTest {
   /** The cut is at 3,600,000 ms. The name of the sender may be used again. */
   @ParameterizedTest
   @CsvSource({
-    "2, 2, false, 0",
-    "2, 3640000, false, 1",
-    "2, 3640000, true, 1",
-    "3640000, 3640000, false, 1",
-    "7200000, 7200000, false, 0"
+    "2, 2, false",
+    "2, 3640000, false",
+    "2, 3640000, true",
+    "3640000, 3640000, false",
+    "7200000, 7200000, false"
   })
-  void reportsADeletedSenderOnlyIfTheCutMaySplitItsMessage(
-      long sendMillis, long applicationMillis, boolean isNameReused, int expectedExitCode) {
+  void omitsADeletedSenderWithItsUndeliveredMessagesAndSaysSo(
+      long sendMillis, long applicationMillis, boolean isNameReused) {
     updateHead(ObjectKey.of(SIDE), head -> head.withNewEpoch(SIDE, null, sendMillis));
     deliverMessage(SIDE, sendMillis, MAIN, applicationMillis);
     eraseObject(SIDE, "delete");
@@ -144,9 +145,9 @@ class IncompleteExportTest extends MessageFixtureTest {
 
     Result result = run("export", "--at", "1970-01-01T01:00:00Z");
 
-    assertThat(result.exitCode()).as(result.errorOutput()).isEqualTo(expectedExitCode);
-    assertThat(result.errorOutput().contains("was purged or deleted"))
-        .isEqualTo(expectedExitCode == 1);
+    assertThat(findMainPosition(result)).isEqualTo(applicationMillis == 2 ? "2.2" : "1.1");
+    assertThat(result.output()).doesNotContain(SIDE.name());
+    assertThat(result.errorOutput()).contains("deleted after --at");
   }
 
   /** The sender's clock is behind the end of the target's log, which lacks the receipt. */
@@ -246,22 +247,7 @@ class IncompleteExportTest extends MessageFixtureTest {
       String key = Lease.getKey(requireNonNull(session.readHead(ObjectKey.of(id)).head().owner()));
       Bucket.Found found = session.readKey(key).orElseThrow();
       Lease lease = Lease.decode(key, found.body());
-      var updated =
-          new Lease(
-              lease.incarnation(),
-              lease.owner(),
-              lease.applicationVersion(),
-              lease.durationMillis(),
-              lease.state(),
-              lease.writerId(),
-              lease.counter(),
-              lease.ensemble(),
-              lease.settledCopyId(),
-              lease.floor(),
-              lease.uploaded(),
-              timeMillis,
-              lease.checkpointedEnd(),
-              null);
+      Lease updated = renewLease(lease, 0, timeMillis);
       session.writeKey(key, found.etag(), updated.encode());
     }
   }

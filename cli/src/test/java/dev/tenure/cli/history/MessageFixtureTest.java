@@ -13,6 +13,7 @@ import dev.tenure.core.object.model.OutboxEntry;
 import dev.tenure.core.object.model.SystemKeys;
 import dev.tenure.core.port.Bucket;
 import dev.tenure.core.storage.history.Head;
+import dev.tenure.core.storage.history.HeldHeads;
 import dev.tenure.core.storage.history.History;
 import dev.tenure.core.storage.history.HistoryConfig;
 import dev.tenure.core.storage.history.HistoryKeys;
@@ -25,6 +26,7 @@ import dev.tenure.wire.FormatVersion;
 import java.time.Duration;
 import java.util.List;
 import java.util.UUID;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterEach;
@@ -40,6 +42,14 @@ abstract class MessageFixtureTest extends BackupFixtureTest {
 
   /** Whether a record continues the epoch of its predecessor, as those of one owner do. */
   boolean continuesEpochs;
+
+  /**
+   * A cut that has {@code effect} of {@code dependent} must have {@code cause} of {@code
+   * counterpart}.
+   */
+  record Dependency(ObjectId dependent, Position effect, ObjectId counterpart, Position cause) {}
+
+  final List<Dependency> dependencies = new CopyOnWriteArrayList<>();
 
   private BucketSession cluster;
   private int formatVersion;
@@ -85,6 +95,9 @@ abstract class MessageFixtureTest extends BackupFixtureTest {
                 message.order(),
                 readNextPosition(message.target()).epoch(),
                 InboxEntry.LostEpochs.NONE);
+    dependencies.add(
+        new Dependency(
+            message.target(), readNextPosition(message.target()), sender, message.order()));
     appendRecord(message.target(), timeMillis, new Operation.SystemPut(inboxKey, entry.encode()));
   }
 
@@ -100,8 +113,14 @@ abstract class MessageFixtureTest extends BackupFixtureTest {
   /** Adds two records to the sender, and one to the target. */
   void deliverMessage(ObjectId sender, long senderMillis, ObjectId target, long targetMillis) {
     OutboxEntry.Delivery message = sendMessage(sender, target, senderMillis);
+    Position receipt = readNextPosition(target);
     applyMessage(sender, message, targetMillis);
-    appendRecord(sender, senderMillis, new Operation.RemoveOutboxEntry(message.id()));
+    dependencies.add(new Dependency(sender, readNextPosition(sender), target, receipt));
+    if (formatVersion >= FormatVersion.ERASURE_LIMIT) {
+      removeMessage(sender, message, senderMillis, receipt);
+    } else {
+      appendRecord(sender, senderMillis, new Operation.RemoveOutboxEntry(message.id()));
+    }
   }
 
   /** Recovers the current state of {@code sender} after a successor has sent to {@code target}. */
@@ -120,6 +139,23 @@ abstract class MessageFixtureTest extends BackupFixtureTest {
 
   /** {@code erasure} is "purge", "delete" or "none". */
   void eraseObject(ObjectId id, String erasure) {
+    if (formatVersion >= FormatVersion.ERASURE_LIMIT && !erasure.equals("none")) {
+      storeHeldHead(id);
+    }
+    eraseWithoutHeldHead(id, erasure);
+  }
+
+  void storeHeldHead(ObjectId id) {
+    ObjectKey key = ObjectKey.of(id);
+    Head head = cluster.readHead(key).head();
+    cluster.runOperation(
+        onDone -> new HeldHeads(cluster.getStore()).preserveFinalHead(key, head, onDone));
+  }
+
+  /**
+   * Acts as an earlier release does, or an owner that has listed the holds before there was one.
+   */
+  void eraseWithoutHeldHead(ObjectId id, String erasure) {
     ObjectKey key = ObjectKey.of(id);
     switch (erasure) {
       case "purge" -> updateHead(key, head -> purgeHistory(key, head));
@@ -136,6 +172,24 @@ abstract class MessageFixtureTest extends BackupFixtureTest {
         head ->
             head.advance(head.manifest(), 1)
                 .withNewEpoch(id, writeLog(cluster, key, new Position(1, 1), closure), minEpoch));
+  }
+
+  static Lease renewLease(Lease lease, long renewalCount, long uploadedMillis) {
+    return new Lease(
+        lease.incarnation(),
+        lease.owner(),
+        lease.applicationVersion(),
+        lease.durationMillis(),
+        lease.state(),
+        lease.writerId(),
+        lease.counter() + renewalCount,
+        lease.ensemble(),
+        lease.settledCopyId(),
+        lease.floor(),
+        lease.uploaded(),
+        uploadedMillis,
+        lease.checkpointedEnd(),
+        lease.closure());
   }
 
   private Position readNextPosition(ObjectId id) {

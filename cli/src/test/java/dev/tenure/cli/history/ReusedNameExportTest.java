@@ -92,8 +92,10 @@ class ReusedNameExportTest extends MessageFixtureTest {
     eraseObject(SENDER, "delete");
     createCluster(4, 10_000);
 
-    checkFailure(
-        run("export", "--at", Instant.ofEpochMilli(2000).toString()), "was purged or deleted");
+    Result export = run("export", "--at", Instant.ofEpochMilli(2000).toString());
+
+    checkSuccess(export);
+    assertThat(export.errorOutput()).contains("deleted after --at");
   }
 
   @Test

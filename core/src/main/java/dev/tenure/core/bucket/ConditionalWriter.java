@@ -99,6 +99,30 @@ public final class ConditionalWriter {
         });
   }
 
+  /** Sends one request. If that does not report success, it may still be applied at any time. */
+  public void writeOnce(
+      String key, @Nullable String expectedEtag, byte[] body, Consumer<Boolean> callback) {
+    client.<Boolean>run(
+        key,
+        BucketClient.NO_HEDGE,
+        (bucket, listener) ->
+            bucket.putConditionally(
+                key,
+                expectedEtag,
+                body,
+                result -> listener.succeed(result instanceof Bucket.Stored)),
+        callback);
+  }
+
+  /** Sends one request, which may fail. */
+  public void deleteOnce(String key, Runnable onDone) {
+    client.<Boolean>run(
+        key,
+        BucketClient.NO_HEDGE,
+        (bucket, listener) -> bucket.delete(key, _ -> listener.succeed(true)),
+        _ -> onDone.run());
+  }
+
   /** Whether {@code stored} is an envelope or a JSON document of any format version. */
   public static boolean isIntact(byte[] stored) {
     try {

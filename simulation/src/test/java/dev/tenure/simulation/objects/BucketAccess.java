@@ -50,7 +50,7 @@ public final class BucketAccess {
     reader = new HistoryReader(store);
   }
 
-  <T> T await(Consumer<Consumer<T>> operation) {
+  public <T> T await(Consumer<Consumer<T>> operation) {
     var results = new ArrayList<T>();
     operation.accept(results::add);
     world.getQueue().runUntil(() -> !results.isEmpty(), Duration.ofHours(1).toNanos());

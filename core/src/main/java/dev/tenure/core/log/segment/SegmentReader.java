@@ -95,7 +95,7 @@ public final class SegmentReader {
 
     void start() {
       if (firstLease.state() == Lease.State.DRAINED) {
-        finish(true);
+        finish(firstLease, true);
       } else {
         scanSegments(firstLease);
       }
@@ -142,9 +142,9 @@ public final class SegmentReader {
                         Segment.getPrefix(lease.incarnation()), getEndOffset(), expectedEnd)));
       } else if (lease.isClosed()
           || Math.max(getEndOffset(), lease.checkpointedEnd()) >= targetOffset) {
-        finish(true);
+        finish(lease.isClosed() ? lease : firstLease, true);
       } else if (hasPassed(deadlineNanos)) {
-        finish(false);
+        finish(firstLease, false);
       } else {
         pollLease(lease, callback, this::scanSegments);
       }
@@ -154,9 +154,9 @@ public final class SegmentReader {
       return firstLease.floor().offset() + entries.size();
     }
 
-    private void finish(boolean isComplete) {
+    private void finish(Lease lease, boolean isComplete) {
       scheduler.runInBackground(
-          () -> new Records(firstLease, new RecordIndex(entries), isComplete), callback::accept);
+          () -> new Records(lease, new RecordIndex(entries), isComplete), callback::accept);
     }
   }
 

@@ -31,6 +31,7 @@ import dev.tenure.core.object.ownership.ResidentObject;
 import dev.tenure.core.peer.Service;
 import dev.tenure.core.port.SlicedVisit;
 import dev.tenure.core.storage.history.HistoryResult;
+import dev.tenure.core.storage.history.HoldSweeper;
 import dev.tenure.wire.ByteReader;
 import dev.tenure.wire.ByteWriter;
 import dev.tenure.wire.ErrorCode;
@@ -132,6 +133,9 @@ public final class ObjectHost<R extends ResidentObject>
     OwnerSearch.registerHandler(
         host, this::findObject, id -> current != null && current.locator().isAcquiring(id));
     host.images().loadIndex();
+    if (host.node().shardIndex() == 0) {
+      new HoldSweeper(host.backgroundStore(), () -> current != null).scheduleSweep();
+    }
   }
 
   @Override

@@ -121,23 +121,6 @@ public record InboxEntry(
     return ranges.isEmpty() ? floor : ranges.getLast().getLast();
   }
 
-  /**
-   * Returns the order before the first range that ends above {@code after}, or {@code after} if
-   * that is higher. No message between the two has been applied.
-   */
-  public Position skipUnappliedOrders(Position after) {
-    if (ORDER.compare(after, floor) < 0) {
-      return after;
-    }
-    return ranges.stream()
-        .filter(range -> ORDER.compare(after, range.getLast()) < 0)
-        .findFirst()
-        .map(Range::first)
-        .filter(first -> ORDER.compare(after, first) < 0)
-        .map(first -> new Position(first.epoch(), first.sequence() - 1))
-        .orElse(after);
-  }
-
   /** Only a message that {@code isSalvaged} may follow a later one. */
   public boolean isApplied(Position message, boolean isSalvaged) {
     if (ORDER.compare(message, floor) <= 0) {
@@ -161,16 +144,6 @@ public record InboxEntry(
                 gap ->
                     gap.after().epoch() <= message.epoch()
                         && message.epoch() <= gap.before().epoch());
-  }
-
-  /**
-   * Whether an applied message may have been sent from {@code minEpoch} through {@code maxEpoch}.
-   */
-  public boolean overlapsSenderEpochs(long minEpoch, long maxEpoch) {
-    return (!floor.equals(Position.START) && minEpoch <= floor.epoch())
-        || ranges.stream()
-            .mapToLong(range -> range.first().epoch())
-            .anyMatch(epoch -> minEpoch <= epoch && epoch <= maxEpoch);
   }
 
   /** Returns the entry after {@code message}, which is not applied yet, in {@code epoch}. */

@@ -5,6 +5,7 @@ import dev.tenure.api.Principal;
 import dev.tenure.core.model.IncarnationId;
 import dev.tenure.core.model.TaskLimiter;
 import dev.tenure.core.storage.history.Head;
+import dev.tenure.core.storage.history.HeldHeads;
 import dev.tenure.core.storage.history.HistoryResult;
 import dev.tenure.core.storage.history.HostWrites;
 import dev.tenure.core.storage.history.LifecycleMarks;
@@ -195,7 +196,7 @@ final class HeadUpdates {
             onEnded.run();
             return;
           }
-          writePurge(sequence, erasesReplies, onEnded, callback);
+          preserveForHolds(onEnded, () -> writePurge(sequence, erasesReplies, onEnded, callback));
         });
   }
 
@@ -233,7 +234,7 @@ final class HeadUpdates {
     queue.submit(
         onEnded -> {
           if (!object.hasEnded()) {
-            writePurge(sequence, erasesReplies, onEnded, release);
+            preserveForHolds(onEnded, () -> writePurge(sequence, erasesReplies, onEnded, release));
           }
         });
   }
@@ -256,6 +257,47 @@ final class HeadUpdates {
           HistoryResult.<Boolean, Head>chain(
                   callback, _ -> ObjectEraser.erasePurged(host, object, callback))
               .accept(result);
+        });
+  }
+
+  /** Stores a head with every record so far for each hold (R20). */
+  private void preserveForHolds(Runnable onEnded, Runnable onPreserved) {
+    var heldHeads = new HeldHeads(host.backgroundStore());
+    heldHeads.listHolds(
+        holdIds -> {
+          if (object.hasEnded()) {
+            onEnded.run();
+          } else if (holdIds.isEmpty()) {
+            onPreserved.run();
+          } else {
+            checkpointBufferedRecords(
+                () ->
+                    heldHeads.preserveHead(holdIds, object.getKey(), object.getHead(), onPreserved),
+                onEnded);
+          }
+        });
+  }
+
+  private void checkpointBufferedRecords(Runnable onWritten, Runnable onFenced) {
+    if (checkpointer.getBufferedBytes() == 0) {
+      onWritten.run();
+      return;
+    }
+    checkpointer.writeCheckpoint(
+        new Checkpointer.Request(
+            host.urgentStore(),
+            null,
+            host.config().history().claimInlineBytes(),
+            planWakeUp(ResidentObject.NO_WAKE_UP),
+            UnaryOperator.identity(),
+            null),
+        isWritten -> {
+          if (isWritten) {
+            onWritten.run();
+          } else {
+            handleFenced();
+            onFenced.run();
+          }
         });
   }
 

@@ -3,6 +3,7 @@ package dev.tenure.core.object.ownership;
 import dev.tenure.api.ObjectId;
 import dev.tenure.api.Position;
 import dev.tenure.core.memory.MemoryPurpose;
+import dev.tenure.core.storage.history.HeldHeads;
 import dev.tenure.core.storage.history.History;
 import dev.tenure.core.storage.history.HistoryCollector;
 import dev.tenure.core.storage.history.HistoryResult;
@@ -31,7 +32,10 @@ record HistoryTrimmer(
     long baseRevision,
     History history,
     MemoryPurpose purpose) {
-  /** Cuts at an existing snapshot. After any failure, nothing is cut this time. */
+  /**
+   * Cuts at an existing snapshot. After any failure, or under a hold (R20), nothing is cut this
+   * time.
+   */
   void findRetentionCut(Duration retention, Consumer<Manifest> callback) {
     long timeMillis = host.scheduler().getWallMillis() - retention.toMillis();
     Manifest manifest = history.manifest();
@@ -39,11 +43,18 @@ record HistoryTrimmer(
         .findRetentionCut(
             history,
             timeMillis,
-            result ->
-                callback.accept(
-                    result instanceof Success<Optional<SnapshotRef>>(Optional<SnapshotRef> cut)
-                        ? cut.map(manifest::cutAt).orElse(manifest)
-                        : manifest));
+            result -> {
+              if (result instanceof Success<Optional<SnapshotRef>>(Optional<SnapshotRef> cut)
+                  && cut.isPresent()) {
+                new HeldHeads(store)
+                    .listHolds(
+                        holdIds ->
+                            callback.accept(
+                                holdIds.isEmpty() ? manifest.cutAt(cut.get()) : manifest));
+              } else {
+                callback.accept(manifest);
+              }
+            });
   }
 
   void keepPins(

@@ -7,6 +7,7 @@ import dev.tenure.core.object.model.OutboxEntry;
 import dev.tenure.core.object.model.SystemKeys;
 import dev.tenure.core.object.ownership.OwnedObject;
 import dev.tenure.core.session.endpoint.Invocation;
+import dev.tenure.core.session.endpoint.InvocationResult;
 import dev.tenure.core.storage.state.Operation;
 import dev.tenure.wire.ByteReader;
 import dev.tenure.wire.ByteWriter;
@@ -120,8 +121,7 @@ public record DeliveryWork(
       transaction.commit();
     }
     if (index + 1 < items.size()) {
-      exchange.emitPartialOutcome(
-          runtime, Exchange.createAnswer(encodeCount(index + 1), runtime.getPosition()));
+      exchange.emitPartialOutcome(runtime, createAnswer(runtime, index + 1));
       runtime
           .getOutput()
           .setFollowUp(new DeliveryWork(exchange, sender, lostEpochs, items, index + 1));
@@ -158,10 +158,16 @@ public record DeliveryWork(
   }
 
   private void answerCount(ObjectRuntime runtime, int count) {
-    answer(runtime, encodeCount(count));
+    exchange.emitOutcome(runtime, createAnswer(runtime, count));
   }
 
-  private static byte[] encodeCount(int count) {
-    return new ByteWriter().writeVarint(count).toByteArray();
+  /**
+   * The position has the current epoch, because a deleted predecessor may have applied the
+   * messages.
+   */
+  private static InvocationResult createAnswer(ObjectRuntime runtime, int count) {
+    return Exchange.createAnswer(
+        new ByteWriter().writeVarint(count).toByteArray(),
+        new Position(runtime.getEpoch(), runtime.getPosition().sequence()));
   }
 }

@@ -11,9 +11,12 @@ import dev.tenure.core.storage.history.HistoryResult.Cause;
 import dev.tenure.core.storage.history.HistoryResult.Failure;
 import dev.tenure.core.storage.history.HistoryResult.Success;
 import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Reads objects from the bucket alone, including the writes that are still only in segments. Each
@@ -25,31 +28,46 @@ import java.util.function.Consumer;
  * <p>Thread: the event loop.
  */
 public final class BucketHistories {
-  /**
-   * A head, and the history that it and its owner's segments hold.
-   *
-   * @param isComplete whether the history is known to have every write that was confirmed before
-   *     this instance was created
-   */
-  public record StoredObject(StoredHead stored, History history, boolean isComplete) {
+  /** What may follow a history that was read from the bucket. */
+  public enum Extent {
+    /** No write of its epoch: the object has no owner, or the owner's log is closed. */
+    CLOSED,
+    /** Only writes that were confirmed after the reader was created. */
+    OPEN,
+    /** Also earlier writes, which are in a part of the owner's log that the bucket lacks. */
+    INCOMPLETE,
+    /** Only writes that were confirmed after the creation of the hold whose head this is. */
+    HELD
+  }
+
+  /** A head, and the history that it and its owner's segments hold. */
+  public record StoredObject(StoredHead stored, History history, Extent extent) {
+    public boolean isComplete() {
+      return extent != Extent.INCOMPLETE;
+    }
+
+    public boolean isHeld() {
+      return extent == Extent.HELD;
+    }
+
     public Head head() {
       return stored.head();
     }
 
     /**
-     * Whether the committed write at {@code position} follows {@code sequence}, in this history or
-     * in the part of the owner's log that is not in the bucket. A deleted or lost write does not.
+     * Whether the object reached {@code position} after {@code sequence}, in this history or beyond
+     * its end. A deleted or lost position does not count.
      */
-    public boolean hasWriteAfter(long sequence, Position position) {
-      return position.sequence() > sequence
-          && !head().claim().explainsAbsence(position)
-          && (position.sequence() <= history.getLast().sequence()
-              || mayHaveUnreadWrites(position.epoch()));
+    public boolean hasPositionAfter(long sequence, Position position) {
+      if (position.epoch() > head().epoch() || position.sequence() > history.getLast().sequence()) {
+        return mayHaveUnreadWrites(position.epoch());
+      }
+      return position.sequence() > sequence && !head().claim().explainsAbsence(position);
     }
 
     /** Whether committed writes of {@code epoch} may follow this history. */
     public boolean mayHaveUnreadWrites(long epoch) {
-      return !isComplete && epoch >= head().epoch();
+      return extent != Extent.CLOSED && epoch >= head().epoch();
     }
   }
 
@@ -57,19 +75,56 @@ public final class BucketHistories {
   private final SegmentReader segments;
   private final Map<IncarnationId, Pending<SegmentReader.Result>> logs = new HashMap<>();
   private final Map<IncarnationId, Long> completionOrder = new HashMap<>();
+  private final Set<IncarnationId> incompleteLogs = new LinkedHashSet<>();
+  private final @Nullable CutHold hold;
 
   public BucketHistories(HistoryStore store) {
-    this(store, SegmentReader.NO_WAIT);
+    this(store, SegmentReader.NO_WAIT, null);
   }
 
-  /** Waits for each log's committed entries; see {@link SegmentReader} for the timeout. */
-  public BucketHistories(HistoryStore store, long logTimeoutMillis) {
+  /**
+   * Waits for each log's committed entries; see {@link SegmentReader} for the timeout. An object
+   * that is erased under {@code hold} is read as it was before that.
+   */
+  public BucketHistories(HistoryStore store, long logTimeoutMillis, @Nullable CutHold hold) {
+    this.hold = hold;
     this.store = store;
     this.segments = new SegmentReader(store.getBucket(), store.getScheduler(), logTimeoutMillis);
   }
 
   /** Reads an object. One that does not exist has a head without an id. */
   public void readObject(ObjectKey objectKey, Consumer<HistoryResult<StoredObject>> callback) {
+    if (hold == null) {
+      readCurrent(objectKey, callback);
+      return;
+    }
+    readCurrent(
+        objectKey,
+        chain(
+            callback,
+            current ->
+                hold.findHeldHead(
+                    objectKey,
+                    current.head(),
+                    chain(
+                        callback,
+                        held ->
+                            callback.accept(
+                                new Success<>(
+                                    held.map(head -> createHeldObject(objectKey, head))
+                                        .orElse(current)))))));
+  }
+
+  /** Returns the owners of the objects that were read without all of their confirmed writes. */
+  public List<IncarnationId> listIncompleteLogs() {
+    return List.copyOf(incompleteLogs);
+  }
+
+  private static StoredObject createHeldObject(ObjectKey objectKey, Head head) {
+    return createObject(objectKey, new StoredHead(head, null), Tail.EMPTY, Extent.HELD);
+  }
+
+  private void readCurrent(ObjectKey objectKey, Consumer<HistoryResult<StoredObject>> callback) {
     long completedLogCount = completionOrder.size();
     store.readHead(
         objectKey,
@@ -78,11 +133,12 @@ public final class BucketHistories {
             stored -> {
               IncarnationId owner = stored.head().owner();
               if (owner == null) {
-                callback.accept(new Success<>(createObject(objectKey, stored, Tail.EMPTY, true)));
+                callback.accept(
+                    new Success<>(createObject(objectKey, stored, Tail.EMPTY, Extent.CLOSED)));
               } else if (completionOrder.getOrDefault(owner, Long.MAX_VALUE) < completedLogCount) {
                 readLog(owner).await(log -> addTail(objectKey, stored, log, callback));
               } else {
-                readLog(owner).await(_ -> readObject(objectKey, callback));
+                readLog(owner).await(_ -> readCurrent(objectKey, callback));
               }
             }));
   }
@@ -114,6 +170,9 @@ public final class BucketHistories {
       Consumer<HistoryResult<StoredObject>> callback) {
     Head head = stored.head();
     int chunkBytes = HistoryConfig.createDefault().chunkBytes();
+    if (log instanceof SegmentReader.Records records && !records.isComplete()) {
+      incompleteLogs.add(records.lease().incarnation());
+    }
     switch (log) {
       case SegmentReader.Damaged(String reason) ->
           callback.accept(new Failure<>(Cause.DAMAGED, reason));
@@ -123,15 +182,22 @@ public final class BucketHistories {
                 List<byte[]> tail =
                     records.index().getTail(objectKey, head.getTailStart(), Long.MAX_VALUE);
                 return createObject(
-                    objectKey, stored, Tail.decode(head, tail, chunkBytes), records.isComplete());
+                    objectKey, stored, Tail.decode(head, tail, chunkBytes), findExtent(records));
               },
               callback);
     }
   }
 
+  private static Extent findExtent(SegmentReader.Records records) {
+    if (!records.isComplete()) {
+      return Extent.INCOMPLETE;
+    }
+    return records.lease().isClosed() ? Extent.CLOSED : Extent.OPEN;
+  }
+
   private static StoredObject createObject(
-      ObjectKey objectKey, StoredHead stored, Tail tail, boolean isComplete) {
+      ObjectKey objectKey, StoredHead stored, Tail tail, Extent extent) {
     return new StoredObject(
-        stored, new History(objectKey, stored.head().manifest(), tail.runs()), isComplete);
+        stored, new History(objectKey, stored.head().manifest(), tail.runs()), extent);
   }
 }

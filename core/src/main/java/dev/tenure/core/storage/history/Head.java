@@ -36,9 +36,6 @@ public record Head(
 
   private static final Envelope ENVELOPE = new Envelope("head", "TNHD", 64 << 20);
 
-  /** That of a new object's tombstone after its claim and one checkpoint. */
-  private static final long MAX_SINGLE_EPOCH_REVISION = 3;
-
   /** Creates a head as the formats before {@link FormatVersion#ERASURE_LIMIT} store it. */
   public Head(
       long revision, @Nullable ObjectId id, Claim claim, int schemaVersion, Manifest manifest) {
@@ -56,9 +53,7 @@ public record Head(
     if (id != null) {
       return new HeadState.Live(id);
     }
-    return revision == 0
-        ? new HeadState.Absent()
-        : new HeadState.Tombstone(revision <= MAX_SINGLE_EPOCH_REVISION);
+    return revision == 0 ? new HeadState.Absent() : new HeadState.Tombstone();
   }
 
   public boolean isLive() {
@@ -128,25 +123,14 @@ public record Head(
 
   /** Returns the next revision, which erases every epoch so far. */
   public Head createTombstone() {
-    // The second revision may have begun a second epoch, unless it has a write of its epoch.
-    boolean skipsRevision =
-        revision + 1 == MAX_SINGLE_EPOCH_REVISION && getLastPosition().epoch() != epoch();
     return new Head(
-        revision + (skipsRevision ? 2 : 1),
+        revision + 1,
         null,
         claim.delete(),
         0,
         Manifest.EMPTY,
         erasureLimit.mergeWith(ErasureLimit.ofDeletion(epoch())),
         batchId);
-  }
-
-  /**
-   * Whether this tombstone's revision shows that the name had no epoch before the last one. That
-   * holds for the tombstones of releases that know {@link FormatVersion#APPLIED_WORK}.
-   */
-  public boolean isSingleEpochTombstone() {
-    return id == null && revision > 0 && revision <= MAX_SINGLE_EPOCH_REVISION;
   }
 
   /**

@@ -35,23 +35,23 @@ public final class HistoryCollector {
 
   /**
    * Lists the object's blobs, and deletes those that {@code head} does not reach and that were
-   * uploaded for an earlier revision. {@code head} is any head that the bucket has held.
+   * uploaded for an earlier revision. {@code head} is any head that the bucket has held. The blobs
+   * of {@link HeldHeads} are left to the {@link HoldSweeper}.
    */
   public void collectGarbage(
       ObjectKey objectKey, Head head, Consumer<HistoryResult<Collected>> callback) {
-    ReachableBlobs.findBlobs(
-        store,
-        objectKey,
-        head.manifest(),
-        chain(
-            callback,
-            reachable ->
-                store
-                    .getBucket()
-                    .listAll(
-                        HistoryKeys.getBlobPrefix(objectKey),
-                        entries ->
-                            deleteUnreachable(entries, head, reachable.getKeys(), callback))));
+    Parallel.<ReachableBlobs, List<Bucket.Entry>, Collected>join(
+        next -> ReachableBlobs.findBlobs(store, objectKey, head.manifest(), next),
+        next ->
+            store
+                .getBucket()
+                .listAll(
+                    HistoryKeys.getBlobPrefix(objectKey),
+                    entries -> next.accept(new Success<>(entries))),
+        callback,
+        (reachable, entries) ->
+            deleteUnlessHeld(
+                objectKey, selectGarbage(entries, head, reachable.getKeys()), callback));
   }
 
   /**
@@ -114,20 +114,51 @@ public final class HistoryCollector {
                             .filter(base -> !base.equals(manifest.cut()))))));
   }
 
-  private void deleteUnreachable(
-      List<Bucket.Entry> entries,
-      Head head,
-      Set<String> reachableKeys,
+  private static List<Bucket.Entry> selectGarbage(
+      List<Bucket.Entry> entries, Head head, Set<String> reachableKeys) {
+    return entries.stream()
+        .filter(
+            entry ->
+                HistoryKeys.parseBlobKey(entry.key())
+                    .filter(id -> id.baseRevision() < head.revision())
+                    .isPresent())
+        .filter(entry -> !reachableKeys.contains(entry.key()))
+        .toList();
+  }
+
+  private void deleteUnlessHeld(
+      ObjectKey objectKey,
+      List<Bucket.Entry> garbage,
       Consumer<HistoryResult<Collected>> callback) {
-    List<Bucket.Entry> garbage =
-        entries.stream()
-            .filter(
-                entry ->
-                    HistoryKeys.parseBlobKey(entry.key())
-                        .filter(id -> id.baseRevision() < head.revision())
-                        .isPresent())
-            .filter(entry -> !reachableKeys.contains(entry.key()))
-            .toList();
+    if (garbage.isEmpty()) {
+      deleteBlobs(garbage, callback);
+      return;
+    }
+    Consumer<List<ReachableBlobs>> deleteOthers =
+        held ->
+            deleteBlobs(
+                garbage.stream()
+                    .filter(
+                        entry ->
+                            held.stream().noneMatch(blobs -> blobs.getKeys().contains(entry.key())))
+                    .toList(),
+                callback);
+    new HeldHeads(store)
+        .readHeads(
+            objectKey,
+            chain(
+                callback,
+                heads ->
+                    Parallel.<Head, ReachableBlobs>map(
+                        heads,
+                        1,
+                        (head, next) ->
+                            ReachableBlobs.findBlobs(store, objectKey, head.manifest(), next),
+                        chain(callback, deleteOthers))));
+  }
+
+  private void deleteBlobs(
+      List<Bucket.Entry> garbage, Consumer<HistoryResult<Collected>> callback) {
     var collected =
         new Collected(garbage.size(), garbage.stream().mapToLong(Bucket.Entry::size).sum());
     deleteKeys(

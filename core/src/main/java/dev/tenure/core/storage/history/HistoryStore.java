@@ -128,9 +128,16 @@ public final class HistoryStore {
           LOGGER.error("the bucket has lost a head, which is written again: key={}", key);
           events.recordEvent("head_recreated");
         };
-    runOffLoop(
-        () -> head.encode(objectKey, writerId),
-        body -> writer.writeOrRecreate(key, expected.etag(), body, onMissing, onOutcome));
+    Runnable write =
+        () ->
+            runOffLoop(
+                () -> head.encode(objectKey, writerId),
+                body -> writer.writeOrRecreate(key, expected.etag(), body, onMissing, onOutcome));
+    if (head.isTombstone() && expected.head().isLive()) {
+      new HeldHeads(this).preserveFinalHead(objectKey, expected.head(), write);
+    } else {
+      write.run();
+    }
   }
 
   /** Finds the highest head revision that the object's blobs were uploaded for; 0 if none. */
@@ -171,7 +178,7 @@ public final class HistoryStore {
     return bucket;
   }
 
-  Scheduler getScheduler() {
+  public Scheduler getScheduler() {
     return scheduler;
   }
 

@@ -92,6 +92,10 @@ public record Manifest(
     return new Manifest(newCut, remaining, snapshot, permanentSnapshot, inline, epochs, pinned);
   }
 
+  Manifest withoutTemporarySnapshot() {
+    return new Manifest(cut, index, permanentSnapshot, permanentSnapshot, inline, epochs, pinned);
+  }
+
   Manifest withPinned(List<SnapshotRef> snapshots) {
     return new Manifest(cut, index, snapshot, permanentSnapshot, inline, epochs, snapshots);
   }

@@ -1,0 +1,120 @@
+package dev.tenure.core.storage.history;
+
+import dev.tenure.core.bucket.ConditionalWriter;
+import dev.tenure.core.bucket.Json;
+import dev.tenure.core.model.ObjectKey;
+import dev.tenure.core.model.RandomIds;
+import dev.tenure.core.port.Cancellable;
+import dev.tenure.core.storage.history.HistoryResult.Success;
+import java.time.Duration;
+import java.util.Optional;
+import java.util.UUID;
+import java.util.function.Consumer;
+
+/**
+ * Makes erasures keep the histories that one backup or export reads (R20), and renews itself until
+ * it is released.
+ *
+ * <p>Invariant: one request creates the key, and no other can. If the key exists, it has therefore
+ * existed ever since, whatever the clocks say.
+ *
+ * <p>Thread: the event loop.
+ */
+public final class CutHold {
+  private static final long RENEWAL_NANOS = Duration.ofSeconds(10).toNanos();
+  private static final long RETRY_NANOS = Duration.ofMillis(50).toNanos();
+  private static final int MAX_ATTEMPT_COUNT = 8;
+
+  /** {@code nonce} changes the ETag, by which {@link HoldSweeper} sees a renewal. */
+  record Body(UUID nonce) {}
+
+  private final HistoryStore store;
+  private final ConditionalWriter writer;
+  private final long firstEpoch;
+  private final UUID id;
+  private Cancellable timer = Cancellable.NONE;
+
+  private CutHold(HistoryStore store, long firstEpoch) {
+    this.store = store;
+    this.writer = new ConditionalWriter(store.getBucket());
+    this.firstEpoch = firstEpoch;
+    this.id = RandomIds.createId(store.getRandom());
+  }
+
+  /** Creates a hold in the cluster with {@code firstEpoch}, unless the bucket accepts no write. */
+  public static void acquire(
+      HistoryStore store, long firstEpoch, Consumer<Optional<CutHold>> callback) {
+    new CutHold(store, firstEpoch).createKey(1, callback);
+  }
+
+  /** Reports whether every erasure since the creation of the hold has seen it. */
+  public void checkIntact(Consumer<Boolean> callback) {
+    store.getBucket().get(getKey(), found -> callback.accept(found.isPresent()));
+  }
+
+  /** Ends the hold. If the bucket fails, the hold expires instead. */
+  public void release(Runnable onDone) {
+    timer.cancel();
+    writer.deleteOnce(getKey(), onDone);
+  }
+
+  /** Reads the head that an erasure before {@code current} has stored for this hold. */
+  void findHeldHead(
+      ObjectKey objectKey, Head current, Consumer<HistoryResult<Optional<Head>>> callback) {
+    if (current.isTombstone()
+        || current.erasureLimit().deletedEpoch() >= firstEpoch
+        || current.manifest().getStart().sequence() > 0) {
+      new HeldHeads(store).readHead(id, objectKey, callback);
+    } else {
+      callback.accept(new Success<>(Optional.empty()));
+    }
+  }
+
+  /** A failed request may be applied later, so each attempt has an id of its own. */
+  private void createKey(int attemptNumber, Consumer<Optional<CutHold>> callback) {
+    writer.writeOnce(
+        getKey(),
+        null,
+        createBody(),
+        isStored -> {
+          if (isStored) {
+            scheduleRenewal();
+            callback.accept(Optional.of(this));
+            return;
+          }
+          release(() -> {});
+          if (attemptNumber == MAX_ATTEMPT_COUNT) {
+            callback.accept(Optional.empty());
+          } else {
+            store
+                .getScheduler()
+                .schedule(
+                    RETRY_NANOS,
+                    () -> new CutHold(store, firstEpoch).createKey(attemptNumber + 1, callback));
+          }
+        });
+  }
+
+  private void scheduleRenewal() {
+    timer = store.getScheduler().schedule(RENEWAL_NANOS, this::renewKey);
+  }
+
+  private void renewKey() {
+    scheduleRenewal();
+    store
+        .getBucket()
+        .get(
+            getKey(),
+            found ->
+                found.ifPresent(
+                    stored -> writer.writeOnce(getKey(), stored.etag(), createBody(), _ -> {})));
+  }
+
+  private byte[] createBody() {
+    return Json.encode(new Body(RandomIds.createId(store.getRandom())));
+  }
+
+  private String getKey() {
+    return HoldKeys.getHoldKey(id);
+  }
+}

@@ -1,0 +1,58 @@
+# Holds for consistent cuts
+
+## Problem
+
+`backup` and `export` read objects at different times. If a purge or deletion removed records in between, the cut had to infer
+their messages from inboxes, outboxes and tombstone fingerprints, move the other ends forward, and wait for the logs again. Four
+expected-failure tests in `ErasureDuringCutTest` showed that this does not converge under steady erasures, and that it missed a
+message between two deleted objects in format 3. Each earlier fix had added one more inference, down to encoding "this name had one
+epoch" in a tombstone's revision.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| More inference | A state does not name the targets of its removed messages, so a purging sender with several targets stays undecidable. |
+| Erasures wait for the command | A deleted name would be unusable for as long as a backup takes. |
+| Keep every replaced head | No ordering rule, but the reader must join several histories, and an object that purges each second keeps a snapshot for each. |
+| **Keep the first replaced head** | One history for each object, one more LIST for each erasure, and one for each node and minute. Chosen (R20). |
+
+Only the last was built. Positions now only go down, so the pass that raised them is gone, with its 12 rounds of log waits.
+
+## Details that matter
+
+- **The order is: commit the request, list the holds, checkpoint.** A head from before the listing can lack a write that was confirmed
+  before the hold. So the purge of a running object cannot use the hook in `HistoryStore.writeHead`, which serves all deletions.
+- **A former owner must not store its head.** Its CAS would fail, but its held head would already have capped the object. It reads the head first.
+- **A held head drops its temporary snapshot,** because checkpoints delete those without a listing.
+- **Expiry needs no clock for safety.** A node deletes the hold before anything ignores it, and the command checks at its end that the key
+  exists. A repeated create could land late and bring the key back, so each attempt has a new id.
+- **Without a hold the commands still work,** for read-only credentials, and fail only if they meet an erasure.
+
+`tools/model/holds.pml` passes with 3.3 million states, and its nine mutations fail.
+
+## Receipts
+
+A removal from an outbox stores the position at which the target answered. It is a system key rather than a new operation, so
+it needs no enabled format, and the previous release reads it.
+
+Two wrong guesses. The target's last write is not enough: a reused name that skips a repeat has no write, so the answer carries the
+current epoch. And a log that is complete as of the last wait can still lack a cause, because the other end's head is read later.
+An old test caught that; only a closed log is final.
+
+## Cost
+
+An object that is erased during the run is included as of before the erasure, which can be some seconds earlier than the others.
+Messages stay exact. A client's writes to it and then to another object need not.
+
+## `export --at` and deleted senders
+
+The command exited with 1 if a deleted object's message was applied after the time, because a tombstone cannot tell whether it was sent
+before. No rerun could help, and it mistook imported senders for deleted ones. Moving the target forward would be wrong for a later send.
+But the export lacks the sender's whole state anyway, and its outbox is a part of that. So it now succeeds with a note.
+
+## Gaps for deleted senders
+
+An import can return a message from behind more than 32 later epochs of its sender. The target now records a gap at each deletion of the
+sender, as it does for a loss. Unbounded, that would grow with each reuse of a name, in an entry that every message stores again. It keeps 256.
+Beyond that a bounded entry must forget.
