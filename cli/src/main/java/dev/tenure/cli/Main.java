@@ -20,6 +20,7 @@ import dev.tenure.cli.history.InspectCommand;
 import dev.tenure.cli.history.ListCommand;
 import dev.tenure.cli.history.LossesCommand;
 import dev.tenure.cli.history.PurgeCommand;
+import dev.tenure.cli.history.RepairCommand;
 import dev.tenure.cli.history.RestoreCommand;
 import dev.tenure.cli.history.SalvageCommand;
 import dev.tenure.cli.history.VerifyCommand;
@@ -90,6 +91,7 @@ public final class Main {
           PurgeCommand.class,
           DeleteCommand.class,
           SalvageCommand.class,
+          RepairCommand.class,
           CollectCommand.class,
           BackupCommand.class,
           RestoreBackupCommand.class,

@@ -260,9 +260,14 @@ final class StatusReport {
                         loss.endOffset(),
                         loss.salvageKeys().size(),
                         loss.incarnation())));
+    if (hasUnverifiedPositions(fleet)) {
+      lines.add(
+          "Unverified positions from clients: %s. 'tenure losses' lists them."
+              .formatted(fleet.unverifiedPositionCount()));
+    }
     if (mayHaveReportedLosses(fleet)) {
       lines.add(
-          "Losses reported by nodes or clients: %s. 'tenure losses' lists them."
+          "Losses reported by nodes: %s. 'tenure losses' lists them."
               .formatted(
                   Objects.toString(
                       fleet.reportedLossCount(), "not counted by this node's release")));
@@ -272,6 +277,10 @@ final class StatusReport {
 
   private static boolean mayHaveReportedLosses(FleetStatus fleet) {
     return !Objects.equals(fleet.reportedLossCount(), 0);
+  }
+
+  private static boolean hasUnverifiedPositions(FleetStatus fleet) {
+    return Objects.requireNonNullElse(fleet.unverifiedPositionCount(), 0) > 0;
   }
 
   private void addDisks(FleetStatus fleet) {
@@ -284,7 +293,11 @@ final class StatusReport {
                     List.of(disk.diskId(), disk.nodeName(), String.join(", ", disk.reasons()))));
     if (fleet.errors().isEmpty()) {
       lines.add(
-          (fleet.losses().isEmpty() && !mayHaveReportedLosses(fleet) ? "No loss is declared. " : "")
+          (fleet.losses().isEmpty()
+                      && !mayHaveReportedLosses(fleet)
+                      && !hasUnverifiedPositions(fleet)
+                  ? "No loss is declared. "
+                  : "")
               + (fleet.neededDisks().isEmpty() ? "Every disk" : "Every other disk")
               + " of this cluster is safe to discard.");
       lines.add(

@@ -22,6 +22,8 @@ import dev.tenure.core.storage.history.BucketHistories;
 import dev.tenure.core.storage.history.BucketHistories.StoredObject;
 import dev.tenure.core.storage.history.CutHold;
 import dev.tenure.core.storage.history.Head;
+import dev.tenure.core.storage.history.HeadCheck;
+import dev.tenure.core.storage.history.HeadStatus;
 import dev.tenure.core.storage.history.HeadWitness;
 import dev.tenure.core.storage.history.History;
 import dev.tenure.core.storage.history.HistoryCollector;
@@ -320,6 +322,19 @@ public final class BucketSession implements AutoCloseable {
     return await(callback -> HeadWitness.read(store, objectKey, callback));
   }
 
+  public HeadStatus classifyHead(ObjectKey objectKey) {
+    return read(new HeadCheck(store, objectKey)::classifyHead);
+  }
+
+  /** Like {@link #readHead}, and throws if the bucket has lost the head or rolled it back. */
+  public StoredHead readIntactHead(ObjectKey objectKey) {
+    return switch (classifyHead(objectKey)) {
+      case HeadStatus.Intact intact -> intact.stored();
+      case HeadStatus.Damaged damaged ->
+          throw new HistoryException(damaged.describe(damaged.findId()));
+    };
+  }
+
   public StoredHead readHead(ObjectKey objectKey) {
     return read(callback -> store.readHead(objectKey, callback));
   }
@@ -440,11 +455,13 @@ public final class BucketSession implements AutoCloseable {
         .getKeys();
   }
 
-  /** Returns the object's id, or the key of its head if that is a tombstone or cannot be read. */
+  /** Returns the object's id, or the key of its head if it is deleted or its name is lost. */
   public String readObjectName(ObjectKey objectKey) {
     HistoryResult<StoredHead> result = await(callback -> store.readHead(objectKey, callback));
     ObjectId id =
-        result instanceof Success<StoredHead>(StoredHead stored) ? stored.head().id() : null;
+        result instanceof Success<StoredHead>(StoredHead stored) && stored.etag() != null
+            ? stored.head().id()
+            : readWitness(objectKey).id();
     return Objects.toString(id, HistoryKeys.getHeadKey(objectKey));
   }
 

@@ -82,7 +82,7 @@ public final class CollectCommand implements Callable<Integer> {
     HistoryCollector.Collected collected =
         session.retryWhileHeadChanges(
             key,
-            () -> session.readHead(key),
+            () -> session.readIntactHead(key),
             StoredHead::head,
             stored -> session.collectGarbage(key, updateHead(session, key, stored)));
     blobCount.addAndGet(collected.blobCount());

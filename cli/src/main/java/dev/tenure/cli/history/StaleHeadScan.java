@@ -7,11 +7,15 @@ import dev.tenure.cli.scan.Workers;
 import dev.tenure.core.log.segment.SegmentReader;
 import dev.tenure.core.model.ObjectKey;
 import dev.tenure.core.storage.history.Head;
+import dev.tenure.core.storage.history.HeadCheck;
+import dev.tenure.core.storage.history.HeadStatus;
 import dev.tenure.core.storage.history.HeadWitness;
 import dev.tenure.core.storage.history.HistoryKeys;
 import dev.tenure.core.storage.history.HistoryResult;
 import dev.tenure.core.storage.history.StoredHead;
 import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -27,6 +31,7 @@ final class StaleHeadScan {
   private final BucketSession session;
   private final ObjectScan errors;
   private final Workers workers;
+  private final Set<ObjectKey> reportedKeys = ConcurrentHashMap.newKeySet();
   private @Nullable ObjectKey listedKey;
   private long listedRevision;
 
@@ -44,7 +49,9 @@ final class StaleHeadScan {
       scan.checkListedBlobs();
       session.visitEntries(
           HeadWitness.PREFIX,
-          entry -> HeadWitness.parseKey(entry.key()).ifPresent(scan::checkWitness));
+          entry ->
+              HeadWitness.parseKey(entry.key())
+                  .ifPresent(key -> scan.checkHead(key, _ -> Optional.empty())));
       scan.checkLogs(new LoggedWrites(session, SegmentReader.NO_WAIT));
     }
   }
@@ -76,36 +83,33 @@ final class StaleHeadScan {
     }
   }
 
-  private void checkWitness(ObjectKey key) {
-    workers.submit(
-        () -> {
-          HeadWitness witness =
-              session.await(callback -> HeadWitness.read(session.getStore(), key, callback));
-          reportIfStale(
-              key,
-              head ->
-                  Optional.ofNullable(head.findUnexplainedLoss(witness.lastPosition()))
-                      .map(_ -> "the head that " + HeadWitness.PREFIX + key + " records"));
-        });
-  }
-
   private void checkHead(ObjectKey key, Function<Head, Optional<String>> findEvidence) {
     workers.submit(() -> reportIfStale(key, findEvidence));
   }
 
-  /** A damaged head is reported by the replay. */
+  /** A head that cannot be decoded is reported by the replay. */
   private void reportIfStale(ObjectKey key, Function<Head, Optional<String>> findEvidence) {
-    HistoryResult<StoredHead> result =
-        session.await(callback -> session.getStore().readHead(key, callback));
-    if (result instanceof HistoryResult.Success<StoredHead>(StoredHead stored)) {
-      findEvidence
-          .apply(stored.head())
-          .map(
-              evidence ->
-                  stored.etag() == null
-                      ? "is missing, but " + evidence + " holds its history"
-                      : "is out of date: " + evidence + " holds later writes")
-          .ifPresent(message -> errors.addError(HistoryKeys.getHeadKey(key), message));
+    HistoryResult<HeadStatus> result =
+        session.await(new HeadCheck(session.getStore(), key)::classifyHead);
+    if (!(result instanceof HistoryResult.Success<HeadStatus>(HeadStatus status))) {
+      return;
+    }
+    StoredHead stored = status.stored();
+    Optional<String> message =
+        switch (status) {
+          case HeadStatus.Damaged damaged ->
+              Optional.of(damaged.describe(damaged.findId())).filter(_ -> !damaged.isUnreadable());
+          case HeadStatus.Intact _ ->
+              findEvidence
+                  .apply(stored.head())
+                  .map(
+                      evidence ->
+                          stored.etag() == null
+                              ? "is missing, but " + evidence + " holds its history"
+                              : "is out of date: " + evidence + " holds later writes");
+        };
+    if (message.isPresent() && reportedKeys.add(key)) {
+      errors.addError(HistoryKeys.getHeadKey(key), message.get());
     }
   }
 }

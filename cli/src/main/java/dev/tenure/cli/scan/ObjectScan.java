@@ -108,7 +108,7 @@ public final class ObjectScan {
   }
 
   private void visitExisting(ObjectId id, Consumer<ObjectKey> visitor) {
-    Head head = session.readHead(ObjectKey.of(id)).head();
+    Head head = session.readIntactHead(ObjectKey.of(id)).head();
     if (head.id() == null) {
       throw new BucketSession.HistoryException(
           head.revision() == 0 ? "does not exist" : "was deleted");

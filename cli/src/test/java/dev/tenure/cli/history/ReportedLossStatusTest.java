@@ -29,8 +29,14 @@ class ReportedLossStatusTest extends EmulatedBucketTest {
 
     assertThat(run("status").output())
         .doesNotContain("No loss")
-        .contains("Losses reported by nodes or clients: 1");
-    assertThat(run("status", "--json").parseJson().get("reportedLossCount").asInt()).isOne();
+        .contains(
+            sequence == 0 ? "Losses reported by nodes: 1" : "Unverified positions from clients: 1");
+    assertThat(
+            run("status", "--json")
+                .parseJson()
+                .get(sequence == 0 ? "reportedLossCount" : "unverifiedPositionCount")
+                .asInt())
+        .isOne();
 
     run("losses", "--clear-reported");
     assertThat(run("status").output()).contains("No loss is declared");

@@ -64,7 +64,7 @@ class StaleHeadTest extends BackupFixtureTest {
       session.deleteKey(headKey);
     }
 
-    checkFailure(run("verify"), headKey + ": is missing");
+    checkFailure(run("verify"), headKey + " is missing");
   }
 
   @Test

@@ -17,8 +17,6 @@ import java.util.stream.Stream;
  * What the bucket says about the fleet.
  *
  * @param leases of the incarnations that are listed in {@code members/}
- * @param reportedLossCount the reports of lost writes by nodes and clients, which {@code losses}
- *     omits
  * @param registeredNodes the nodes that are expected to run
  * @param errors what could not be read; the other lists are complete only if this is empty
  * @param liveness of the owners of those leases that were probed
@@ -26,7 +24,7 @@ import java.util.stream.Stream;
 public record BucketStatus(
     List<Lease> leases,
     List<LossRecord> losses,
-    int reportedLossCount,
+    ReportedLosses reports,
     List<RegisteredNode> registeredNodes,
     List<String> errors,
     Map<IncarnationId, Liveness> liveness) {
@@ -46,17 +44,16 @@ public record BucketStatus(
       List<LossRecord> losses,
       List<RegisteredNode> registeredNodes,
       List<String> errors) {
-    this(leases, losses, 0, registeredNodes, errors, Map.of());
+    this(leases, losses, ReportedLosses.NONE, registeredNodes, errors, Map.of());
   }
 
   public BucketStatus withLiveness(Map<IncarnationId, Liveness> results) {
-    return new BucketStatus(leases, losses, reportedLossCount, registeredNodes, errors, results);
+    return new BucketStatus(leases, losses, reports, registeredNodes, errors, results);
   }
 
   BucketStatus withError(String error) {
     List<String> allErrors = Stream.concat(errors.stream(), Stream.of(error)).distinct().toList();
-    return new BucketStatus(
-        leases, losses, reportedLossCount, registeredNodes, allErrors, liveness);
+    return new BucketStatus(leases, losses, reports, registeredNodes, allErrors, liveness);
   }
 
   /** Returns the owners of the active leases, except those that a probe has found to be down. */

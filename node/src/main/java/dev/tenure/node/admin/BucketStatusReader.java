@@ -1,21 +1,34 @@
 package dev.tenure.node.admin;
 
+import dev.tenure.api.ObjectId;
 import dev.tenure.core.bucket.BucketClient;
 import dev.tenure.core.cluster.ClusterIdentity;
 import dev.tenure.core.cluster.lease.Lease;
 import dev.tenure.core.cluster.membership.MemberKeys;
 import dev.tenure.core.cluster.recovery.LossRecord;
+import dev.tenure.core.model.ObjectKey;
 import dev.tenure.core.port.Bucket;
 import dev.tenure.core.port.Cancellable;
 import dev.tenure.core.port.Scheduler;
+import dev.tenure.core.storage.history.HeadCheck;
+import dev.tenure.core.storage.history.HeadStatus;
+import dev.tenure.core.storage.history.HistoryKeys;
+import dev.tenure.core.storage.history.HistoryResult;
+import dev.tenure.core.storage.history.HistoryResult.Success;
+import dev.tenure.core.storage.history.HistoryStore;
 import dev.tenure.core.storage.history.LossReport;
+import dev.tenure.node.admin.ReportedLosses.DamagedObject;
 import dev.tenure.wire.MalformedDataException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
+import java.util.SplittableRandom;
 import java.util.UUID;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -28,6 +41,10 @@ import org.jspecify.annotations.Nullable;
  * <p>Thread: the loop.
  */
 public final class BucketStatusReader {
+  /** Each costs up to five requests. */
+  private static final int MAX_CHECKED_OBJECTS = 100;
+
+  private final HistoryStore store;
   private final BucketClient bucket;
   private final Consumer<BucketStatus> callback;
   private final List<Cancellable> operations = new ArrayList<>();
@@ -35,10 +52,17 @@ public final class BucketStatusReader {
   private final List<LossRecord> losses = new ArrayList<>();
   private final List<RegisteredNode> nodes = new ArrayList<>();
   private final List<String> errors = new ArrayList<>();
-  private int reportedLossCount;
+  private final Set<ObjectKey> reportedObjects = new HashSet<>();
+  private final List<DamagedObject> damagedObjects = new ArrayList<>();
+  private int nodeReportCount;
+  private int clientReportCount;
+  private boolean isFinished;
   private int pendingCount;
 
-  private BucketStatusReader(BucketClient bucket, Consumer<BucketStatus> callback) {
+  private BucketStatusReader(
+      BucketClient bucket, Scheduler scheduler, Consumer<BucketStatus> callback) {
+    // Only writes use the random generator.
+    this.store = new HistoryStore(bucket, scheduler, new SplittableRandom());
     this.bucket = bucket;
     this.callback = callback;
   }
@@ -50,7 +74,7 @@ public final class BucketStatusReader {
       @Nullable UUID expectedClusterId,
       Duration timeout,
       Consumer<BucketStatus> callback) {
-    var reader = new BucketStatusReader(bucket, callback);
+    var reader = new BucketStatusReader(bucket, scheduler, callback);
     reader.operations.add(scheduler.schedule(timeout.toNanos(), reader::handleTimeout));
     reader.checkCluster(expectedClusterId);
     reader.listKeys(MemberKeys.PREFIX, reader::readLease);
@@ -85,9 +109,27 @@ public final class BucketStatusReader {
 
   private void readLoss(String key) {
     if (key.startsWith(LossReport.PREFIX)) {
-      reportedLossCount++;
+      LossReport.parseNodeKey(key).ifPresentOrElse(this::addNodeReport, () -> clientReportCount++);
     } else if (key.endsWith(LossRecord.KEY_SUFFIX)) {
       decodeObject(key, body -> losses.add(LossRecord.decode(key, body)), () -> {});
+    }
+  }
+
+  private void addNodeReport(ObjectKey objectKey) {
+    nodeReportCount++;
+    if (reportedObjects.add(objectKey) && reportedObjects.size() <= MAX_CHECKED_OBJECTS) {
+      this.<HistoryResult<HeadStatus>>startOperation(
+          done -> {
+            new HeadCheck(store, objectKey).classifyHead(done);
+            return Cancellable.NONE;
+          },
+          result -> {
+            if (result instanceof Success<HeadStatus>(HeadStatus.Damaged damaged)) {
+              ObjectId id = damaged.findId();
+              String object = Objects.toString(id, HistoryKeys.getHeadKey(objectKey));
+              damagedObjects.add(new DamagedObject(object, damaged.describe(id)));
+            }
+          });
     }
   }
 
@@ -119,7 +161,7 @@ public final class BucketStatusReader {
         start.apply(
             result -> {
               onResult.accept(result);
-              if (--pendingCount == 0) {
+              if (--pendingCount == 0 && !isFinished) {
                 finish();
               }
             }));
@@ -132,9 +174,16 @@ public final class BucketStatusReader {
   }
 
   private void finish() {
+    isFinished = true;
     operations.forEach(Cancellable::cancel);
     leases.sort(Comparator.comparing((Lease lease) -> lease.owner().name()));
     losses.sort(Comparator.comparingLong(LossRecord::timeMillis));
-    callback.accept(new BucketStatus(leases, losses, reportedLossCount, nodes, errors, Map.of()));
+    var reports =
+        new ReportedLosses(
+            nodeReportCount,
+            clientReportCount,
+            damagedObjects.stream().sorted(Comparator.comparing(DamagedObject::object)).toList(),
+            Math.max(0, reportedObjects.size() - MAX_CHECKED_OBJECTS));
+    callback.accept(new BucketStatus(leases, losses, reports, nodes, errors, Map.of()));
   }
 }

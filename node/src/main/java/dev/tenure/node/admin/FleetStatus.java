@@ -15,7 +15,9 @@ import tools.jackson.databind.JsonNode;
  * @param nodes each answering node's {@link NodeStatus}, as JSON, because its version may differ
  * @param unreachableNodes the names of members that did not answer
  * @param unspreadLogOwners the nodes whose logs are in fewer zones than the active nodes allow
- * @param reportedLossCount null in the document of an earlier release
+ * @param reportedLossCount the reports of nodes. It and the next two are null in the document of an
+ *     earlier release.
+ * @param unverifiedPositionCount the reports of clients
  * @param neededDisks if {@code errors} is empty, every other disk is safe to discard
  */
 public record FleetStatus(
@@ -26,6 +28,8 @@ public record FleetStatus(
     List<String> unspreadLogOwners,
     List<LossRecord> losses,
     @Nullable Integer reportedLossCount,
+    @Nullable Integer unverifiedPositionCount,
+    @Nullable List<ReportedLosses.DamagedObject> damagedObjects,
     List<BucketStatus.NeededDisk> neededDisks,
     List<String> errors) {
 
@@ -72,7 +76,9 @@ public record FleetStatus(
         bucket.leases().stream().map(LeaseSummary::create).toList(),
         bucket.findUnspreadLogOwners(),
         bucket.losses(),
-        bucket.reportedLossCount(),
+        bucket.reports().nodeReportCount(),
+        bucket.reports().clientReportCount(),
+        bucket.reports().damagedObjects(),
         bucket.findNeededDisks(),
         bucket.errors());
   }

@@ -168,6 +168,13 @@ final class HealthAssessor {
   private List<String> listProblems() {
     var problems = new ArrayList<String>();
     bucket.errors().forEach(error -> problems.add("This report is incomplete: " + error));
+    ReportedLosses reports = bucket.reports();
+    reports.damagedObjects().forEach(each -> problems.add(each.object() + ": " + each.message()));
+    if (reports.uncheckedCount() > 0) {
+      problems.add(
+          "%d more objects have a reported loss, and may be damaged; run 'tenure repair --all', and then 'tenure losses --clear-reported'"
+              .formatted(reports.uncheckedCount()));
+    }
     nodeNamesByProblem.forEach(
         (problem, names) -> {
           String subject =

@@ -2,12 +2,16 @@ package dev.tenure.core.storage.history;
 
 import dev.tenure.core.bucket.Envelope;
 import dev.tenure.core.model.ObjectKey;
+import dev.tenure.core.storage.state.PartHeader;
 import dev.tenure.core.storage.state.SnapshotDecoder;
 import dev.tenure.core.storage.state.SnapshotEncoder;
 import dev.tenure.wire.ByteReader;
 import dev.tenure.wire.ByteWriter;
+import dev.tenure.wire.FormatVersion;
 import dev.tenure.wire.MalformedDataException;
 import java.util.List;
+import java.util.Optional;
+import java.util.function.Consumer;
 import java.util.function.Function;
 
 /**
@@ -31,16 +35,27 @@ final class BlobCodec {
   }
 
   static RecordRun decodeChunk(ObjectKey objectKey, IndexEntry entry, byte[] stored) {
+    return decodeChunk(
+        objectKey,
+        entry.id(),
+        stored,
+        run -> {
+          run.previous().checkEquals(entry.previous(), "predecessor");
+          run.last().checkEquals(entry.last(), "last record");
+        });
+  }
+
+  static RecordRun decodeChunk(
+      ObjectKey objectKey, BlobId id, byte[] stored, Consumer<RecordRun> validator) {
     return decode(
         CHUNK,
-        HistoryKeys.getEntryKey(objectKey, entry),
+        HistoryKeys.getChunkKey(objectKey, id),
         objectKey,
         stored,
         reader -> {
-          checkId(reader, entry.id());
+          checkId(reader, id);
           RecordRun run = RecordRun.read(reader);
-          run.previous().checkEquals(entry.previous(), "predecessor");
-          run.last().checkEquals(entry.last(), "last record");
+          validator.accept(run);
           return run;
         });
   }
@@ -82,21 +97,7 @@ final class BlobCodec {
       byte[] stored,
       SnapshotDecoder decoder) {
     String key = HistoryKeys.getPartKey(objectKey, snapshot.id(), partIndex);
-    ByteReader part =
-        decode(
-            PART,
-            key,
-            objectKey,
-            stored,
-            reader -> {
-              checkId(reader, snapshot.id());
-              long storedIndex = reader.readVarint();
-              if (storedIndex != partIndex) {
-                throw new MalformedDataException("it holds part " + storedIndex);
-              }
-              return reader.readSlice(
-                  reader.getFormatVersion() >= 2 ? reader.getRemaining() : reader.readLength());
-            });
+    ByteReader part = unwrapPart(objectKey, snapshot.id(), partIndex, stored);
     return () -> {
       try {
         decoder.addPart(part);
@@ -107,6 +108,37 @@ final class BlobCodec {
         throw addKeyToMessage(PART, key, e);
       }
     };
+  }
+
+  /**
+   * Describes the snapshot whose part 0 is {@code stored}, with estimated sizes; empty for a delta.
+   */
+  static Optional<SnapshotRef> findFullSnapshot(ObjectKey objectKey, BlobId id, byte[] stored) {
+    ByteReader part = unwrapPart(objectKey, id, 0, stored);
+    PartHeader header = PartHeader.read(part, FormatVersion.requireReadable(part.readByte()));
+    var mark = new Mark(header.getPosition(), header.getTimeMillis());
+    int partCount = Math.toIntExact(header.partCount());
+    return header.baseSequence() == 0
+        ? Optional.of(new SnapshotRef(id, mark, partCount, (long) partCount * part.getRemaining()))
+        : Optional.empty();
+  }
+
+  private static ByteReader unwrapPart(
+      ObjectKey objectKey, BlobId id, int partIndex, byte[] stored) {
+    return decode(
+        PART,
+        HistoryKeys.getPartKey(objectKey, id, partIndex),
+        objectKey,
+        stored,
+        reader -> {
+          checkId(reader, id);
+          long storedIndex = reader.readVarint();
+          if (storedIndex != partIndex) {
+            throw new MalformedDataException("it holds part " + storedIndex);
+          }
+          return reader.readSlice(
+              reader.getFormatVersion() >= 2 ? reader.getRemaining() : reader.readLength());
+        });
   }
 
   /** Unwraps content that starts with {@code objectKey}, and parses all the rest of it. */

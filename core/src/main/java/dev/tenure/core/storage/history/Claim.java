@@ -126,6 +126,17 @@ public record Claim(
         appliedWork);
   }
 
+  Claim withBaseEpoch(long newBaseEpoch) {
+    return new Claim(
+        owner,
+        Math.max(epoch, newBaseEpoch),
+        newBaseEpoch,
+        losses,
+        takeovers,
+        indexedWakeUpMillis,
+        appliedWork);
+  }
+
   Claim release() {
     return new Claim(null, epoch, baseEpoch, losses, takeovers, indexedWakeUpMillis, appliedWork);
   }

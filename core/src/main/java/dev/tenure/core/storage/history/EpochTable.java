@@ -26,6 +26,12 @@ public record EpochTable(List<Position> firstPositions) {
     return new EpochTable(List.copyOf(positions.subList(startIndex, positions.size())));
   }
 
+  /** Adds {@code epoch} as the one after {@code last}, whose own start the table may lack. */
+  EpochTable addSuccessor(Position last, long epoch) {
+    EpochTable table = last.sequence() == 0 ? this : add(last, Integer.MAX_VALUE);
+    return table.add(new Position(epoch, last.sequence() + 1), Integer.MAX_VALUE);
+  }
+
   /**
    * Returns the last write that is not after {@code position} in epoch or in sequence, in a history
    * that ends at {@code lastSequence}; or null if that write is older than the table.

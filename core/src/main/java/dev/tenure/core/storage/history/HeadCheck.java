@@ -52,9 +52,10 @@ public record HeadCheck(HistoryStore store, ObjectKey objectKey) {
                         onListing.run();
                         store.findLastBlobRevision(
                             objectKey,
-                            revision -> confirmStatus(read, witness, revision, callback));
+                            revision ->
+                                confirmStatus(read, witness, revision, onListing, callback));
                       } else {
-                        confirmStatus(read, witness, 0, callback);
+                        confirmStatus(read, witness, 0, onListing, callback);
                       }
                     })));
   }
@@ -63,6 +64,7 @@ public record HeadCheck(HistoryStore store, ObjectKey objectKey) {
       HeadRead firstRead,
       HeadWitness witness,
       long blobRevision,
+      Runnable onListing,
       Consumer<HistoryResult<HeadStatus>> callback) {
     HeadStatus status = getStatus(firstRead, witness, blobRevision);
     if (status instanceof Intact) {
@@ -71,7 +73,14 @@ public record HeadCheck(HistoryStore store, ObjectKey objectKey) {
       readHead(
           chain(
               callback,
-              read -> callback.accept(new Success<>(getStatus(read, witness, blobRevision)))));
+              read -> {
+                if (getStatus(read, witness, blobRevision) instanceof Damaged damaged) {
+                  callback.accept(new Success<>(damaged));
+                } else {
+                  // The witness may have changed too.
+                  classifyHead(onListing, callback);
+                }
+              }));
     }
   }
 

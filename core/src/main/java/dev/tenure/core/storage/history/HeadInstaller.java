@@ -2,11 +2,13 @@ package dev.tenure.core.storage.history;
 
 import static dev.tenure.core.storage.history.HistoryResult.chain;
 
+import dev.tenure.api.Position;
 import dev.tenure.core.cluster.ClusterIdentity;
 import dev.tenure.core.model.ObjectKey;
 import dev.tenure.core.storage.history.HistoryResult.Cause;
 import dev.tenure.core.storage.history.HistoryResult.Failure;
 import dev.tenure.core.storage.history.HistoryResult.Success;
+import java.util.List;
 import java.util.function.Consumer;
 
 /**
@@ -60,7 +62,25 @@ public record HeadInstaller(HistoryStore store, ClusterIdentity cluster, OwnerRe
   /** Installs the history of {@code content}, and declares every later write as lost. */
   public void installFork(
       Target target, Head content, Consumer<HistoryResult<StoredHead>> callback) {
-    installHead(target, content.forkInto(cluster.clusterId(), target.firstEpoch() + 1), callback);
+    Head fork = content.forkInto(cluster.clusterId(), target.firstEpoch() + 1);
+    salvageWritesAfter(
+        target,
+        content.getLastPosition(),
+        chain(callback, _ -> installHead(target, fork, callback)));
+  }
+
+  /** Keeps a damaged object's writes after {@code end}, whose blobs the new head makes garbage. */
+  void salvageWritesAfter(
+      Target target, Position end, Consumer<HistoryResult<List<Boolean>>> callback) {
+    if (target.status() instanceof HeadStatus.Intact && !target.getHead().isLive()) {
+      callback.accept(new Success<>(List.of()));
+      return;
+    }
+    var remains = new HistoryRemains(store, target.key(), target.status());
+    owners.salvageLoggedRecords(
+        target.key(),
+        target.getHead(),
+        () -> remains.readRemains(List.of(), () -> remains.salvageWritesAfter(end, callback)));
   }
 
   /**

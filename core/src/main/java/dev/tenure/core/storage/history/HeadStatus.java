@@ -1,5 +1,9 @@
 package dev.tenure.core.storage.history;
 
+import dev.tenure.api.ObjectId;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
 /** What {@link HeadCheck} has found. Damage is derived at each check, and never stored (R18). */
 public sealed interface HeadStatus {
   /** Returns what a CAS replaces: {@link Head#ABSENT} with an ETag if the head is unreadable. */
@@ -16,5 +20,19 @@ public sealed interface HeadStatus {
    *
    * @param reason names the bucket keys
    */
-  record Damaged(StoredHead stored, HeadWitness witness, String reason) implements HeadStatus {}
+  record Damaged(StoredHead stored, HeadWitness witness, String reason) implements HeadStatus {
+    public boolean isUnreadable() {
+      return stored.etag() != null && stored.head().equals(Head.ABSENT);
+    }
+
+    /** Returns null if neither the head nor the witness has it. */
+    public @Nullable ObjectId findId() {
+      return witness.id() != null ? witness.id() : stored.head().id();
+    }
+
+    public String describe(@Nullable ObjectId id) {
+      return "the object is damaged: %s; put its latest head back, or run 'tenure repair %s'"
+          .formatted(reason, Objects.toString(id, "TYPE/NAME"));
+    }
+  }
 }

@@ -100,7 +100,7 @@ public record HeadWitness(
   /** If this witness was read after {@code head}, the head may merely be stale. */
   public boolean isAheadOf(Head head) {
     return epoch > head.epoch()
-        || head.findUnexplainedLoss(lastPosition) != null
+        || (epoch == head.epoch() && head.findUnexplainedLoss(lastPosition) != null)
         || !head.erasureLimit().includes(erasureLimit);
   }
 
@@ -109,9 +109,36 @@ public record HeadWitness(
     return equals(ABSENT) || equals(DAMAGED);
   }
 
+  /** Whether it shows how far the heads have come, unlike one that has replaced a lost witness. */
+  boolean isFromHead() {
+    return epoch > DAMAGED.epoch && baseEpoch != UNKNOWN_EPOCH;
+  }
+
   /** Whether no deletion or import lies between {@code earlierEpoch} and {@code laterEpoch}. */
   public boolean excludesDeletion(long earlierEpoch, long laterEpoch) {
     return baseEpoch != UNKNOWN_EPOCH && baseEpoch < earlierEpoch && laterEpoch <= epoch;
+  }
+
+  /** Returns the witness of an object that no node runs. It is never {@link #isUnknown}. */
+  public HeadWitness withoutOwner(ObjectId objectId) {
+    return isUnknown()
+        ? new HeadWitness(DAMAGED.epoch, lastPosition, null, 0, erasureLimit, objectId, epochs)
+        : new HeadWitness(epoch, lastPosition, null, baseEpoch, erasureLimit, objectId, epochs);
+  }
+
+  /**
+   * Adds the committed write at {@code position}, which the log of {@code writer} may still hold.
+   */
+  public HeadWitness extendTo(Position position, @Nullable IncarnationId writer) {
+    boolean startsEpoch = position.epoch() == epoch && lastPosition.epoch() < epoch;
+    return new HeadWitness(
+        position.epoch(),
+        position,
+        writer,
+        isFromHead() ? baseEpoch : UNKNOWN_EPOCH,
+        erasureLimit,
+        id,
+        startsEpoch ? epochs.addSuccessor(lastPosition, epoch) : epochs);
   }
 
   /**
@@ -126,7 +153,11 @@ public record HeadWitness(
 
   /** Like {@link #store}, without the read, for an object that probably has no witness. */
   void create(BucketClient bucket, ObjectKey objectKey, Runnable onDone) {
-    replace(bucket, PREFIX + objectKey, FormatVersion.ERASURE_LIMIT, Optional.empty(), onDone);
+    create(bucket, objectKey, FormatVersion.ERASURE_LIMIT, onDone);
+  }
+
+  public void create(BucketClient bucket, ObjectKey objectKey, int enabledFormat, Runnable onDone) {
+    replace(bucket, PREFIX + objectKey, enabledFormat, Optional.empty(), onDone);
   }
 
   private void replace(

@@ -33,7 +33,13 @@ public final class HistoryKeys {
   }
 
   static String getEntryKey(ObjectKey objectKey, IndexEntry entry) {
-    return getBlobKey(objectKey, entry.id(), entry.isChunk() ? "chunk" : "index");
+    return entry.isChunk()
+        ? getChunkKey(objectKey, entry.id())
+        : getBlobKey(objectKey, entry.id(), "index");
+  }
+
+  static String getChunkKey(ObjectKey objectKey, BlobId id) {
+    return getBlobKey(objectKey, id, "chunk");
   }
 
   static String getPartKey(ObjectKey objectKey, BlobId snapshotId, int partIndex) {

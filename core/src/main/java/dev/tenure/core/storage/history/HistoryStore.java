@@ -258,8 +258,7 @@ public final class HistoryStore {
     }
   }
 
-  private <T> void readBlob(
-      String key, Function<byte[], T> decoder, Consumer<HistoryResult<T>> callback) {
+  <T> void readBlob(String key, Function<byte[], T> decoder, Consumer<HistoryResult<T>> callback) {
     Consumer<Optional<Found>> onAnswer =
         found -> {
           if (found.isPresent()) {

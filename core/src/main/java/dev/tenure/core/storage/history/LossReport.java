@@ -9,8 +9,10 @@ import dev.tenure.core.model.ObjectKey;
 import dev.tenure.core.port.Bucket;
 import dev.tenure.wire.MalformedDataException;
 import java.util.Locale;
+import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.LongPredicate;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
 /**
@@ -28,11 +30,9 @@ public record LossReport(
   public static final int SLOT_COUNT = 1024;
   public static final int MAX_SLOTS_PER_OBJECT = 4;
 
-  private static final Pattern NODE_KEY_EPOCH = Pattern.compile("-([0-9]{1,18})[.]json$");
+  private static final Pattern NODE_KEY = Pattern.compile(PREFIX + "([0-9a-f]{32})-[0-9]+[.]json");
 
-  public static LossReport decode(String key, byte[] stored) {
-    return Json.decode(key, stored, LossReport.class);
-  }
+  private static final Pattern NODE_KEY_EPOCH = Pattern.compile("-([0-9]{1,18})[.]json$");
 
   /** Finds whether a node has reported a loss of the object in an epoch that {@code isSelected}. */
   public static void findNodeReport(
@@ -50,6 +50,20 @@ public record LossReport(
                         epoch -> epoch.find() && isSelected.test(Long.parseLong(epoch.group(1))))));
   }
 
+  public static LossReport decode(String key, byte[] stored) {
+    return Json.decode(key, stored, LossReport.class);
+  }
+
+  static String getNodeKey(String objectKey, long epoch) {
+    return PREFIX + objectKey + "-" + epoch + ".json";
+  }
+
+  /** Returns the object of a node's report; empty for any other key. */
+  public static Optional<ObjectKey> parseNodeKey(String key) {
+    Matcher matcher = NODE_KEY.matcher(key);
+    return matcher.matches() ? Optional.of(ObjectKey.parse(matcher.group(1))) : Optional.empty();
+  }
+
   public boolean isFoundByNode() {
     return position.sequence() == 0;
   }
@@ -59,7 +73,7 @@ public record LossReport(
    */
   public void store(BucketClient bucket, Runnable onDone) {
     var writer = new ConditionalWriter(bucket);
-    String nodeKey = PREFIX + objectKey + "-" + position.epoch() + ".json";
+    String nodeKey = getNodeKey(objectKey, position.epoch());
     if (isFoundByNode()) {
       writer.createOrRepair(nodeKey, Json.encode(this), _ -> onDone.run());
     } else {

@@ -12,10 +12,14 @@ import dev.tenure.core.model.Member;
 import dev.tenure.core.model.ObjectKey;
 import dev.tenure.core.model.Pending;
 import dev.tenure.core.storage.history.HistoryResult.Success;
+import dev.tenure.core.storage.state.WriteRecord;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
@@ -50,6 +54,7 @@ public final class OwnerResolver {
   /** The logs that were not drained at the first call, with the names of their nodes. */
   private final Map<IncarnationId, String> nodeNames = new LinkedHashMap<>();
 
+  private final Set<IncarnationId> incompleteLogs = new LinkedHashSet<>();
   private final Set<IncarnationId> drainedLogs = new HashSet<>();
   private @Nullable Pending<Boolean> logsRead;
 
@@ -74,6 +79,32 @@ public final class OwnerResolver {
   /** Finds a log with a write that is neither in {@code head} nor in its owner's tail. */
   public void findLogAheadOf(ObjectKey key, Head head, Consumer<Optional<IncarnationId>> callback) {
     awaitLogs(() -> callback.accept(streamLogsAheadOf(key, head).findFirst()));
+  }
+
+  /**
+   * Stores the records of earlier owners that {@code head} lacks, before their floors pass them.
+   */
+  void salvageLoggedRecords(ObjectKey key, Head head, Runnable onDone) {
+    var reader = new SegmentReader(store.getBucket(), store.getScheduler(), SegmentReader.NO_WAIT);
+    Countdown.runAll(
+        streamLogsAheadOf(key, head).toList(),
+        1,
+        (log, onStored) ->
+            reader.readLog(
+                log,
+                result ->
+                    new SalvageStore(store)
+                        .storeRecords(key, selectMissingRecords(result, key, head), onStored)),
+        onDone);
+  }
+
+  private static List<byte[]> selectMissingRecords(
+      SegmentReader.Result log, ObjectKey key, Head head) {
+    return log instanceof SegmentReader.Records records
+        ? records.index().getRecords(key).stream()
+            .filter(record -> head.findUnexplainedLoss(WriteRecord.peekPosition(record)) != null)
+            .toList()
+        : List.of();
   }
 
   private void checkCandidates(
@@ -105,15 +136,20 @@ public final class OwnerResolver {
   /** An idle owner's log has no record, so without a head and a witness any node may be it. */
   private Stream<IncarnationId> streamCandidates(ObjectKey key, HeadStatus status) {
     Head head = status.stored().head();
-    Stream<IncarnationId> named =
-        Stream.concat(streamLogsAheadOf(key, head), Stream.ofNullable(head.owner()));
-    if (status instanceof HeadStatus.Intact) {
-      return named;
-    }
     HeadWitness witness = status.witness();
-    return Stream.concat(
-        named,
-        witness.isUnknown() ? nodeNames.keySet().stream() : Stream.ofNullable(witness.owner()));
+    var candidates = new ArrayList<>(streamLogsAheadOf(key, head).toList());
+    IncarnationId owner = head.owner();
+    if (status instanceof HeadStatus.Damaged) {
+      // The writer of an epoch that the witness has passed, or has ended, adds no record.
+      Map<IncarnationId, Position> positions = lastPositions.getOrDefault(key, Map.of());
+      candidates.removeIf(
+          log -> Objects.requireNonNull(positions.get(log)).epoch() <= witness.epoch());
+      owner = witness.epoch() >= head.epoch() ? witness.owner() : owner;
+      if (!witness.isFromHead()) {
+        candidates.addAll(witness.isUnknown() ? nodeNames.keySet() : incompleteLogs);
+      }
+    }
+    return Stream.concat(candidates.stream(), Stream.ofNullable(owner));
   }
 
   private Stream<IncarnationId> streamLogsAheadOf(ObjectKey key, Head head) {
@@ -167,6 +203,9 @@ public final class OwnerResolver {
     segments.readLog(
         log,
         result -> {
+          if (!(result instanceof SegmentReader.Records read && read.isComplete())) {
+            incompleteLogs.add(log);
+          }
           if (result instanceof SegmentReader.Records records) {
             for (ObjectKey key : records.index().getObjectKeys()) {
               lastPositions

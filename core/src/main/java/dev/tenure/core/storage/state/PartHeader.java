@@ -1,5 +1,6 @@
 package dev.tenure.core.storage.state;
 
+import dev.tenure.api.Position;
 import dev.tenure.wire.ByteReader;
 import dev.tenure.wire.ByteWriter;
 import dev.tenure.wire.FormatVersion;
@@ -9,7 +10,7 @@ import dev.tenure.wire.FormatVersion;
  *
  * @param baseSequence the sequence of the state that a delta applies to; 0 in a full snapshot
  */
-record PartHeader(StateView.Header state, long index, long partCount, long baseSequence) {
+public record PartHeader(StateView.Header state, long index, long partCount, long baseSequence) {
   void write(ByteWriter writer) {
     writer.writeByte(FormatVersion.BASELINE).writePosition(state.position());
     writer.writeVarint(state.timeMillis()).writeVarint(state.schemaVersion());
@@ -18,7 +19,7 @@ record PartHeader(StateView.Header state, long index, long partCount, long baseS
   }
 
   /** Reads the fields that follow {@code formatVersion}. */
-  static PartHeader read(ByteReader reader, int formatVersion) {
+  public static PartHeader read(ByteReader reader, int formatVersion) {
     return new PartHeader(
         new StateView.Header(
             reader.readPosition(),
@@ -28,6 +29,14 @@ record PartHeader(StateView.Header state, long index, long partCount, long baseS
         reader.readVarint(),
         reader.readVarint(),
         formatVersion >= 2 ? reader.readVarint() : 0);
+  }
+
+  public Position getPosition() {
+    return state.position();
+  }
+
+  public long getTimeMillis() {
+    return state.timeMillis();
   }
 
   boolean isLast() {

@@ -1,0 +1,183 @@
+package dev.tenure.cli.history;
+
+import dev.tenure.api.ObjectId;
+import dev.tenure.cli.common.BucketSession;
+import dev.tenure.cli.common.ObjectIdConverter;
+import dev.tenure.cli.common.Output;
+import dev.tenure.cli.scan.ConsistentCut;
+import dev.tenure.cli.scan.ObjectScan;
+import dev.tenure.cli.scan.Workers;
+import dev.tenure.core.cluster.ClusterIdentity;
+import dev.tenure.core.model.ObjectKey;
+import dev.tenure.core.storage.history.HeadInstaller;
+import dev.tenure.core.storage.history.HeadStatus;
+import dev.tenure.core.storage.history.HeadWitness;
+import dev.tenure.core.storage.history.HistoryConfig;
+import dev.tenure.core.storage.history.HistoryKeys;
+import dev.tenure.core.storage.history.ObjectRepair;
+import dev.tenure.core.storage.history.OwnerResolver;
+import dev.tenure.node.s3.BucketOptions;
+import dev.tenure.wire.FormatVersion;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.UUID;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ConcurrentSkipListMap;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.ArgGroup;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** Rebuilds the objects whose heads or blobs the bucket has lost (R18). */
+@Command(
+    name = "repair",
+    description =
+        "Rebuild damaged objects from what the bucket still has. It is safe beside a running cluster.")
+public final class RepairCommand implements Callable<Integer> {
+  private record ObjectReport(
+      String object, String outcome, String position, String lastKnownPosition) {}
+
+  private record Report(List<ObjectReport> objects, List<ObjectScan.ObjectError> errors) {}
+
+  static final class Targets {
+    @Parameters(
+        paramLabel = "TYPE/NAME",
+        arity = "1..*",
+        converter = ObjectIdConverter.class,
+        description = "The objects to repair.")
+    List<ObjectId> ids = new ArrayList<>();
+
+    @Option(names = "--all", description = "Repair every object whose head is damaged.")
+    boolean selectsAll;
+  }
+
+  @Mixin private BucketOptions bucket = new BucketOptions();
+  @Mixin private Output output = new Output();
+
+  @ArgGroup(multiplicity = "1")
+  private Targets targets = new Targets();
+
+  @Option(
+      names = "--accept-loss",
+      description =
+          "Also repair an object whose last writes are missing. Its lost head cannot be put back afterwards.")
+  private boolean acceptsLoss;
+
+  private final Map<String, ObjectRepair.Result> resultsByObject = new ConcurrentSkipListMap<>();
+
+  @Override
+  public Integer call() {
+    try (var session = BucketSession.open(bucket)) {
+      session.checkWritable();
+      session.requireFormat(FormatVersion.ERASURE_LIMIT);
+      var scan = new ObjectScan(session, output.getErr());
+      HeadInstaller installer = createInstaller(session);
+      if (targets.selectsAll) {
+        scan.visitKeys(
+            listObjectKeys(session),
+            "repair",
+            key -> {
+              if (session.classifyHead(key) instanceof HeadStatus.Damaged damaged) {
+                repairObject(session, installer, scan, key, damaged.findId());
+              }
+            });
+      } else {
+        Workers.runAll(
+            new LinkedHashSet<>(targets.ids),
+            id -> repairObject(session, installer, scan, ObjectKey.of(id), id));
+      }
+      printReport(scan);
+      return scan.getExitCode();
+    }
+  }
+
+  private static HeadInstaller createInstaller(BucketSession session) {
+    ClusterIdentity cluster =
+        session.readClusterIdentity().orElse(new ClusterIdentity(new UUID(0, 0), 1));
+    return new HeadInstaller(
+        session.getStore(),
+        cluster,
+        new OwnerResolver(session.getStore(), ConsistentCut.LOG_TIMEOUT_MILLIS));
+  }
+
+  private static Set<ObjectKey> listObjectKeys(BucketSession session) {
+    var keys = new LinkedHashSet<ObjectKey>();
+    session.visitEntries(
+        HistoryKeys.HEAD_PREFIX,
+        entry -> HistoryKeys.parseHeadKey(entry.key()).ifPresent(keys::add));
+    session.visitEntries(
+        HeadWitness.PREFIX, entry -> HeadWitness.parseKey(entry.key()).ifPresent(keys::add));
+    session.visitEntries(
+        HistoryKeys.BLOB_PREFIX,
+        entry -> HistoryKeys.parseObjectOfBlob(entry.key()).ifPresent(keys::add));
+    return keys;
+  }
+
+  /** Repairs run one at a time, because the size of an object without a head is unknown. */
+  private synchronized void repairObject(
+      BucketSession session,
+      HeadInstaller installer,
+      ObjectScan scan,
+      ObjectKey key,
+      @Nullable ObjectId id) {
+    String object = Objects.toString(id, HistoryKeys.getHeadKey(key));
+    var repair =
+        new ObjectRepair(session.getStore(), HistoryConfig.createDefault(), installer, key, id);
+    scan.runChecked(
+        object,
+        () -> {
+          ObjectRepair.Result result =
+              session.read(callback -> repair.repairObject(acceptsLoss, callback));
+          resultsByObject.put(object, result);
+          if (result.outcome() == ObjectRepair.Outcome.LOSS_NOT_ACCEPTED) {
+            scan.addError(
+                object,
+                describeLoss(result)
+                    + "; put the lost keys back, recover it from a backup, or give --accept-loss");
+          }
+        });
+  }
+
+  private void printReport(ObjectScan scan) {
+    var objects = new ArrayList<ObjectReport>();
+    var lines = new ArrayList<String>();
+    resultsByObject.forEach(
+        (object, result) -> {
+          objects.add(
+              new ObjectReport(
+                  object,
+                  result.outcome().name(),
+                  result.position().toString(),
+                  result.lastKnownPosition().toString()));
+          lines.add(object + ": " + describeResult(result));
+        });
+    if (lines.isEmpty() && scan.getErrorCount() == 0) {
+      lines.add("no head is damaged");
+    }
+    output.print(new Report(objects, scan.getErrors()), lines.toArray(String[]::new));
+  }
+
+  private static String describeResult(ObjectRepair.Result result) {
+    return switch (result.outcome()) {
+      case INTACT -> "not damaged";
+      case REPAIRED -> "repaired with all writes through " + result.position();
+      case DELETED -> "was deleted, and is marked as deleted again";
+      case REPAIRED_WITH_LOSS ->
+          "repaired, but " + describeLoss(result) + "; 'tenure salvage' lists any that were kept";
+      case LOSS_NOT_ACCEPTED -> "not repaired";
+    };
+  }
+
+  private static String describeLoss(ObjectRepair.Result result) {
+    return result.position().equals(result.lastKnownPosition())
+        ? "nothing shows whether writes followed " + result.position()
+        : "writes are missing between %s and %s"
+            .formatted(result.position(), result.lastKnownPosition());
+  }
+}

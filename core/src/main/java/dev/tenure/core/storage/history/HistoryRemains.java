@@ -1,0 +1,251 @@
+package dev.tenure.core.storage.history;
+
+import static dev.tenure.core.storage.history.HistoryResult.chain;
+
+import dev.tenure.api.Position;
+import dev.tenure.core.bucket.Envelope;
+import dev.tenure.core.model.Countdown;
+import dev.tenure.core.model.ObjectKey;
+import dev.tenure.core.storage.history.HistoryResult.Success;
+import dev.tenure.core.storage.state.WriteRecord;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+
+/**
+ * An index of what the bucket has of a damaged object: the remaining head, the witness, every
+ * readable chunk and full snapshot, and the salvaged writes. It retains no chunk's records.
+ *
+ * <p>Thread: the event loop.
+ */
+final class HistoryRemains {
+  private static final int MAX_CONCURRENT_READS = 8;
+
+  interface RecordSource {
+    void readRecords(Consumer<HistoryResult<List<WriteRecord>>> callback);
+  }
+
+  /**
+   * Consecutive records of one epoch.
+   *
+   * @param wholeSequence the last sequence that is not inside a restore or an import, or 0
+   */
+  record Range(
+      Position first, Position last, long wholeSequence, boolean isSalvaged, RecordSource source) {
+    void readRecords(Consumer<HistoryResult<List<WriteRecord>>> callback) {
+      source.readRecords(
+          chain(
+              callback,
+              all -> callback.accept(new Success<>(all.stream().filter(this::contains).toList()))));
+    }
+
+    private boolean contains(WriteRecord record) {
+      return SalvageStore.WRITE_ORDER.compare(first, record.position()) <= 0
+          && SalvageStore.WRITE_ORDER.compare(record.position(), last) <= 0;
+    }
+  }
+
+  private record DecodedRun(Mark previous, List<WriteRecord> records) {
+    DecodedRun(RecordRun run) {
+      this(run.previous(), run.listEncodedRecords().stream().map(WriteRecord::decode).toList());
+    }
+  }
+
+  private final HistoryStore store;
+  private final ObjectKey objectKey;
+  private final Head head;
+  private final HeadWitness witness;
+  private final ErasureLimit erasureLimit;
+  private final List<Range> ranges = new ArrayList<>();
+  private final List<SnapshotRef> snapshots = new ArrayList<>();
+  private final NavigableMap<Long, Position> predecessors = new TreeMap<>();
+
+  HistoryRemains(HistoryStore store, ObjectKey objectKey, HeadStatus status) {
+    this.store = store;
+    this.objectKey = objectKey;
+    head = status.stored().head();
+    witness = status instanceof HeadStatus.Intact ? HeadWitness.of(head) : status.witness();
+    erasureLimit = head.erasureLimit().mergeWith(witness.erasureLimit());
+  }
+
+  /** {@code salvagedWrites} are in the order of their positions. */
+  void readRemains(List<WriteRecord> salvagedWrites, Runnable onDone) {
+    addEpochs(head.manifest().epochs(), head.getLastPosition(), head.epoch());
+    addEpochs(witness.epochs(), witness.lastPosition(), witness.epoch());
+    var inline = new DecodedRun(head.manifest().inline());
+    addRun(inline, callback -> callback.accept(new Success<>(inline.records())));
+    addRanges(salvagedWrites, true, callback -> callback.accept(new Success<>(salvagedWrites)));
+    store
+        .getBucket()
+        .listAll(
+            HistoryKeys.getBlobPrefix(objectKey),
+            entries ->
+                Countdown.runAll(
+                    entries,
+                    MAX_CONCURRENT_READS,
+                    (entry, onRead) -> addBlob(entry.key(), onRead),
+                    onDone));
+  }
+
+  /** Stores the checkpointed writes after {@code end} as salvage, apart from unfinished imports. */
+  void salvageWritesAfter(Position end, Consumer<HistoryResult<List<Boolean>>> onDone) {
+    List<Range> laterRanges =
+        ranges.stream()
+            .filter(
+                range ->
+                    !range.isSalvaged() && SalvageStore.WRITE_ORDER.compare(range.last(), end) > 0)
+            .filter(range -> range.wholeSequence() > 0 && range.last().epoch() > getBaseEpoch())
+            .toList();
+    Parallel.<Range, Boolean>map(
+        laterRanges,
+        1,
+        (range, callback) ->
+            range.readRecords(
+                chain(
+                    callback,
+                    records ->
+                        new SalvageStore(store)
+                            .storeRecords(
+                                objectKey,
+                                records.stream()
+                                    .filter(
+                                        record ->
+                                            SalvageStore.WRITE_ORDER.compare(record.position(), end)
+                                                > 0)
+                                    .map(WriteRecord::encode)
+                                    .toList(),
+                                () -> callback.accept(new Success<>(true))))),
+        onDone);
+  }
+
+  Head getHead() {
+    return head;
+  }
+
+  HeadWitness getWitness() {
+    return witness;
+  }
+
+  /** Epochs through it are of earlier objects of the name, unless a later one follows them. */
+  long getBaseEpoch() {
+    return Math.max(witness.baseEpoch(), head.claim().baseEpoch());
+  }
+
+  List<Range> getRanges() {
+    return ranges;
+  }
+
+  /** Returns the full snapshots, and the empty states at which imports start. */
+  List<SnapshotRef> getSnapshots() {
+    return snapshots;
+  }
+
+  /** Returns the end of the history at the start of each epoch for which that is proven. */
+  NavigableMap<Long, Position> getPredecessors() {
+    return predecessors;
+  }
+
+  private void addBlob(String key, Runnable onDone) {
+    BlobId id = HistoryKeys.parseBlobKey(key).orElse(null);
+    if (id != null && key.equals(HistoryKeys.getChunkKey(objectKey, id))) {
+      RecordSource source =
+          callback -> store.readBlob(key, stored -> decodeChunk(id, stored).records(), callback);
+      store.readBlob(
+          key,
+          stored -> decodeChunk(id, stored),
+          skipIfDamaged(run -> addRun(run, source), onDone));
+    } else if (id != null && key.equals(HistoryKeys.getPartKey(objectKey, id, 0))) {
+      store.readBlob(
+          key,
+          stored -> BlobCodec.findFullSnapshot(objectKey, id, stored),
+          result -> {
+            if (result instanceof Success<Optional<SnapshotRef>>(var found) && found.isPresent()) {
+              addIfReadable(found.get(), onDone);
+            } else {
+              onDone.run();
+            }
+          });
+    } else {
+      onDone.run();
+    }
+  }
+
+  private void addIfReadable(SnapshotRef snapshot, Runnable onDone) {
+    Parallel.<String, Integer>map(
+        snapshot.listPartKeys(objectKey),
+        1,
+        (key, onRead) ->
+            store.readBlob(key, stored -> Envelope.checkIntegrity(stored).getRemaining(), onRead),
+        skipIfDamaged(_ -> snapshots.add(snapshot), onDone));
+  }
+
+  private DecodedRun decodeChunk(BlobId id, byte[] stored) {
+    return new DecodedRun(BlobCodec.decodeChunk(objectKey, id, stored, _ -> {}));
+  }
+
+  private static <T> Consumer<HistoryResult<T>> skipIfDamaged(
+      Consumer<T> onValue, Runnable onDone) {
+    return result -> {
+      if (result instanceof Success<T>(T value)) {
+        onValue.accept(value);
+      }
+      onDone.run();
+    };
+  }
+
+  private void addEpochs(EpochTable table, Position lastPosition, long claimedEpoch) {
+    long previousEpoch = 0;
+    for (Position first : table.firstPositions()) {
+      if (previousEpoch > 0 || first.sequence() == 1) {
+        predecessors.put(first.epoch(), new Position(previousEpoch, first.sequence() - 1));
+      }
+      previousEpoch = first.epoch();
+    }
+    if (claimedEpoch > lastPosition.epoch()) {
+      predecessors.put(claimedEpoch, lastPosition);
+    }
+  }
+
+  private void addRun(DecodedRun run, RecordSource source) {
+    Position previous = run.previous().position();
+    SnapshotRef importStart = SnapshotRef.createEmpty(previous);
+    if (previous.sequence() > 0 && run.previous().equals(importStart.mark())) {
+      snapshots.add(importStart);
+    }
+    for (WriteRecord record : run.records()) {
+      if (record.position().epoch() > previous.epoch()) {
+        predecessors.put(record.position().epoch(), previous);
+      }
+      previous = record.position();
+    }
+    addRanges(
+        run.records().stream()
+            .dropWhile(record -> erasureLimit.isPurged(record.toStamp()))
+            .toList(),
+        false,
+        source);
+  }
+
+  private void addRanges(List<WriteRecord> records, boolean isSalvaged, RecordSource source) {
+    Position expected = Position.START;
+    for (WriteRecord record : records) {
+      Position position = record.position();
+      if (position.sequence() == 1) {
+        predecessors.put(position.epoch(), Position.START);
+      }
+      Range earlier =
+          position.equals(expected)
+              ? ranges.removeLast()
+              : new Range(position, position, 0, isSalvaged, source);
+      boolean isPartial =
+          RestoreMarks.leavesPartialRestore(record)
+              || record.principal().equals(ObjectImporter.PRINCIPAL);
+      long wholeSequence = isPartial ? earlier.wholeSequence() : position.sequence();
+      ranges.add(new Range(earlier.first(), position, wholeSequence, isSalvaged, source));
+      expected = new Position(position.epoch(), position.sequence() + 1);
+    }
+  }
+}

@@ -1,0 +1,208 @@
+package dev.tenure.core.storage.history;
+
+import static dev.tenure.core.storage.history.HistoryResult.chain;
+
+import dev.tenure.api.ObjectId;
+import dev.tenure.api.Position;
+import dev.tenure.core.model.ObjectKey;
+import dev.tenure.core.storage.history.HeadInstaller.Target;
+import dev.tenure.core.storage.history.HistoryResult.Failure;
+import dev.tenure.core.storage.history.HistoryResult.Success;
+import dev.tenure.core.storage.state.ObjectState;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Gives a damaged object a head with as much of its history as the bucket still has (R18).
+ *
+ * <p>Invariant: nothing is deleted before the one CAS of the head, so an interrupted repair can be
+ * repeated, and the lost head can still be put back.
+ *
+ * <p>Thread: the event loop.
+ */
+public final class ObjectRepair {
+  public enum Outcome {
+    INTACT,
+    REPAIRED,
+    /** The lost head was a tombstone, and so is the new one. */
+    DELETED,
+    REPAIRED_WITH_LOSS,
+    /** The object stays damaged. */
+    LOSS_NOT_ACCEPTED
+  }
+
+  /**
+   * @param position the end of the history that the repair installs
+   * @param lastKnownPosition the end of the lost history, as far as anything shows it
+   */
+  public record Result(Outcome outcome, Position position, Position lastKnownPosition) {}
+
+  private final HistoryStore store;
+  private final HistoryConfig config;
+  private final HeadInstaller installer;
+  private final ObjectKey objectKey;
+  private final @Nullable ObjectId id;
+
+  /** Without an {@code id}, it can only replace a lost tombstone. */
+  public ObjectRepair(
+      HistoryStore store,
+      HistoryConfig config,
+      HeadInstaller installer,
+      ObjectKey objectKey,
+      @Nullable ObjectId id) {
+    this.store = store;
+    this.config = config;
+    this.installer = installer;
+    this.objectKey = objectKey;
+    this.id = id;
+  }
+
+  public void repairObject(boolean acceptsLoss, Consumer<HistoryResult<Result>> callback) {
+    Consumer<Target> repairIfDamaged =
+        target ->
+            runIfDamaged(
+                target.status(), callback, () -> planRepair(target, acceptsLoss, callback));
+    // The first check spares an intact object the refusal because of its owner.
+    Runnable prepareTarget =
+        () -> installer.prepareTarget(objectKey, chain(callback, repairIfDamaged));
+    new HeadCheck(store, objectKey)
+        .classifyHead(chain(callback, status -> runIfDamaged(status, callback, prepareTarget)));
+  }
+
+  private void runIfDamaged(
+      HeadStatus status, Consumer<HistoryResult<Result>> callback, Runnable next) {
+    if (status instanceof HeadStatus.Damaged) {
+      next.run();
+      return;
+    }
+    Head head = status.stored().head();
+    var intact = new Result(Outcome.INTACT, head.getLastPosition(), head.getLastPosition());
+    new HistoryReader(store)
+        .readLatestState(
+            new History(objectKey, head.manifest()),
+            result -> {
+              switch (result) {
+                case Failure<ObjectState>(var cause, _) when cause == HistoryResult.Cause.DAMAGED ->
+                    next.run();
+                case Failure<ObjectState> failure -> callback.accept(failure.retype());
+                case Success<ObjectState> _ when status.stored().etag() == null ->
+                    callback.accept(
+                        new Failure<>(HistoryResult.Cause.NOT_IN_HISTORY, "does not exist"));
+                case Success<ObjectState> _ -> callback.accept(new Success<>(intact));
+              }
+            });
+  }
+
+  private void planRepair(
+      Target target, boolean acceptsLoss, Consumer<HistoryResult<Result>> callback) {
+    var remains = new HistoryRemains(store, objectKey, target.status());
+    Runnable runPlan = () -> runPlan(target, remains, acceptsLoss, callback);
+    Runnable readRemains =
+        () ->
+            new SalvageStore(store)
+                .readObjectWrites(
+                    objectKey, chain(callback, salvaged -> remains.readRemains(salvaged, runPlan)));
+    installer.owners().salvageLoggedRecords(objectKey, target.getHead(), readRemains);
+  }
+
+  private void runPlan(
+      Target target,
+      HistoryRemains remains,
+      boolean acceptsLoss,
+      Consumer<HistoryResult<Result>> callback) {
+    var plan = new RepairPlan(remains);
+    Consumer<Outcome> report =
+        outcome ->
+            callback.accept(
+                new Success<>(
+                    new Result(outcome, plan.getChain().end(), plan.getLastKnownPosition())));
+    Head remaining = target.status().stored().head();
+    if (plan.isDeleted()) {
+      installHead(
+          target,
+          plan,
+          remaining.createTombstone().skipEpochsBelow(plan.getLostEpoch() + 1),
+          chain(callback, _ -> report.accept(Outcome.DELETED)));
+    } else if (id == null) {
+      callback.accept(
+          new Failure<>(
+              HistoryResult.Cause.DAMAGED,
+              "is damaged, and the bucket no longer has its name; run 'tenure repair TYPE/NAME'"));
+    } else if (!plan.isComplete() && !acceptsLoss) {
+      report.accept(Outcome.LOSS_NOT_ACCEPTED);
+    } else {
+      Outcome outcome = plan.isComplete() ? Outcome.REPAIRED : Outcome.REPAIRED_WITH_LOSS;
+      Consumer<HistoryResult<Head>> onInstalled = chain(callback, _ -> report.accept(outcome));
+      var copier = new ChainCopier(store, config, objectKey, target.baseRevision(), plan);
+      Runnable copyChain =
+          () ->
+              copier.copyChain(
+                  chain(callback, copy -> installCopy(target, plan, copy, onInstalled)));
+      if (plan.dropsRemainingHead()) {
+        remains.salvageWritesAfter(Position.START, chain(callback, _ -> copyChain.run()));
+      } else {
+        copyChain.run();
+      }
+    }
+  }
+
+  /** A node keeps the wake-up entry of a damaged object, so it can precede the head. */
+  private void installCopy(
+      Target target,
+      RepairPlan plan,
+      ChainCopier.Copy copy,
+      Consumer<HistoryResult<Head>> callback) {
+    ObjectState state = copy.state();
+    var content =
+        new Head(
+            target.baseRevision(),
+            id,
+            plan.createClaim(),
+            state.getSchemaVersion(),
+            copy.manifest(),
+            target.status().stored().head().erasureLimit(),
+            target.status().stored().head().batchId());
+    Runnable install = () -> installHead(target, plan, content, callback);
+    if (state.scanAlarms().hasNext()
+        || state.scanOutbox(0).hasNext()
+        || LifecycleMarks.hasPendingErasure(state)) {
+      new WakeUpEntry(objectKey, WakeUpEntry.AT_ONCE)
+          .write(store.getBucket(), store.getRandom(), install);
+    } else {
+      install.run();
+    }
+  }
+
+  private void installHead(
+      Target target, RepairPlan plan, Head content, Consumer<HistoryResult<Head>> callback) {
+    Consumer<HistoryResult<StoredHead>> onInstalled =
+        chain(callback, stored -> eraseReplacedData(plan, stored.head(), callback));
+    if (content.isTombstone()) {
+      installer.installHead(target, content, onInstalled);
+    } else {
+      installer.installFork(
+          target.raiseFirstEpoch(plan.getLastKnownPosition().epoch() + 1), content, onInstalled);
+    }
+  }
+
+  private void eraseReplacedData(
+      RepairPlan plan, Head head, Consumer<HistoryResult<Head>> callback) {
+    Runnable finish = () -> callback.accept(new Success<>(head));
+    Parallel.<HistoryCollector.Collected, List<Boolean>, Head>join(
+        next -> new HistoryCollector(store).collectGarbage(objectKey, head, next),
+        next ->
+            new SalvageStore(store)
+                .eraseWrites(objectKey, write -> plan.getChain().contains(write.position()), next),
+        callback,
+        (_, _) -> {
+          if (plan.isComplete()) {
+            store
+                .getBucket()
+                .delete(LossReport.getNodeKey(objectKey.toString(), plan.getLostEpoch()), finish);
+          } else {
+            finish.run();
+          }
+        });
+  }
+}
