@@ -86,11 +86,11 @@ final class ObjectBackup {
     var lossKeys = new ConcurrentSkipListMap<String, String>();
     var visitedKeys = new HashSet<String>();
     // An erasure replaces a key of salvaged writes with others, which the next listing has.
-    for (List<String> keys;
-        !(keys = BlobCopier.listLossKeys(source).stream().filter(visitedKeys::add).toList())
-            .isEmpty(); ) {
+    List<String> keys;
+    do {
+      keys = BlobCopier.listLossKeys(source).stream().filter(visitedKeys::add).toList();
       Workers.runAll(keys, key -> scan.runChecked(key, () -> copyLossKey(source, key, lossKeys)));
-    }
+    } while (!keys.isEmpty());
     return lossKeys;
   }
 

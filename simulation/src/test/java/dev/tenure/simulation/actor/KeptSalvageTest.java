@@ -18,6 +18,8 @@ import dev.tenure.core.storage.history.HistoryPoint;
 import dev.tenure.core.storage.history.HistoryReader;
 import dev.tenure.core.storage.history.LifecycleMarks;
 import dev.tenure.core.storage.history.SalvageBlob;
+import dev.tenure.core.storage.history.SalvageStore;
+import dev.tenure.core.storage.state.Operation;
 import dev.tenure.core.storage.state.WriteRecord;
 import dev.tenure.simulation.fleet.DataDirectory;
 import dev.tenure.simulation.fleet.SimulatedNode;
@@ -158,6 +160,55 @@ class KeptSalvageTest {
     assertThat(applySalvage(false)).isInstanceOf(ObjectCommand.Failed.class);
     assertThat(applySalvage(true)).isInstanceOf(ObjectCommand.Done.class);
     assertThat(objects.get(FIRST, "get").body()).isEqualTo("a=021 b=old");
+  }
+
+  /**
+   * Without its head and witness, a deleted object's writes are salvaged beside its successor's.
+   */
+  @Test
+  void appliesTheWritesOfASuccessorOnceTheDeletedObjectIsDiscarded() {
+    long epoch = objects.post(FIRST, "put b 1").position().epoch();
+    List<Position> deleted = List.of(new Position(epoch - 2, 1), new Position(epoch - 2, 2));
+    var successor = new Position(epoch - 1, 1);
+    WriteRecord[] records = {
+      SalvageSegments.createRecord(deleted.getFirst(), new Operation.Put("secret", new byte[1])),
+      SalvageSegments.createRecord(
+          deleted.getLast(), new Operation.SystemPut(LifecycleMarks.DELETED, new byte[0])),
+      SalvageSegments.createRecord(successor, new Operation.Put("a", ObjectFleet.toBytes("1")))
+    };
+    SalvageSegments.storeRecords(objects, records);
+    assertThat(applySalvage(true))
+        .isInstanceOfSatisfying(
+            ObjectCommand.Failed.class,
+            failed -> assertThat(failed.error().message()).contains("would delete the object"));
+
+    var access = new BucketAccess(objects.fleet.getBucket());
+    access.<List<Boolean>>read(
+        callback ->
+            new SalvageStore(access.store).discardWrites(ObjectKey.of(FIRST), deleted, callback));
+    SalvageSegments.storeRecords(objects, records);
+
+    assertThat(SalvageSegments.listStoredPositions(objects.fleet.getBucket()))
+        .containsExactly(successor);
+    assertThat(applySalvage(false)).isInstanceOf(ObjectCommand.Done.class);
+    assertThat(objects.get(FIRST, "get").body()).isEqualTo("a=1 b=1");
+  }
+
+  @Test
+  void deliversNoWriteThatWasDiscardedBeforeItsDiskReturned() {
+    objects.post(FIRST, "put a 0");
+    var lost = new ArrayList<Position>();
+    DataDirectory disk =
+        objects.loseWrites(FIRST, () -> lost.add(objects.post(FIRST, "put a 1").position()));
+    var access = new BucketAccess(objects.fleet.getBucket());
+    access.<List<Boolean>>read(
+        callback ->
+            new SalvageStore(access.store).discardWrites(ObjectKey.of(FIRST), lost, callback));
+
+    objects.returnDisk(disk);
+
+    assertThat(objects.get(FIRST, "get").body()).isEqualTo("a=0");
+    assertThat(countSalvagedWrites()).isZero();
   }
 
   @Test

@@ -28,6 +28,8 @@ import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** An operator applies writes that are older than the epoch table or the start of the history. */
 class OldSalvageTest {
@@ -82,8 +84,9 @@ class OldSalvageTest {
     assertThat(objects.get(FIRST, "get").body()).isEqualTo("b=2 f=x");
   }
 
-  @Test
-  void keepsAnAlarmThatWasSetAfterAnExpiredSecondRun() {
+  @ParameterizedTest
+  @CsvSource({"false,b=2 f=x", "true,b=2 f=xx"})
+  void keepsAnAlarmThatWasSetAfterAnExpiredSecondRun(boolean forcesRun, String expectedState) {
     ObjectFleet objects = startFleet(Duration.ofSeconds(20), Duration.ofSeconds(30));
     objects.post(FIRST, "alarm charge 4");
     DataDirectory disk = objects.loseWrites(FIRST, () -> objects.runFor(Duration.ofSeconds(2)));
@@ -92,9 +95,12 @@ class OldSalvageTest {
 
     assertThat(applySalvage(objects, true)).isInstanceOf(ObjectCommand.Done.class);
 
-    assertThat(objects.get(FIRST, "get").body()).isEqualTo("b=2 f=x");
+    if (forcesRun) {
+      SalvageSegments.forceKeptRecord(objects);
+    }
+    assertThat(objects.get(FIRST, "get").body()).isEqualTo(expectedState);
     objects.runFor(Duration.ofMinutes(10));
-    assertThat(objects.get(FIRST, "get").body()).isEqualTo("b=2 f=xx");
+    assertThat(objects.get(FIRST, "get").body()).isEqualTo(expectedState + "x");
   }
 
   @Test
@@ -142,21 +148,6 @@ class OldSalvageTest {
     SalvageSegments.forceKeptRecord(objects);
 
     assertThat(objects.get(FIRST, "get").body()).isEqualTo("a=1 b=2 f=x");
-  }
-
-  @Test
-  void forcedRunKeepsALaterAlarmOfTheSameName() {
-    ObjectFleet objects = startFleet(Duration.ofSeconds(20), Duration.ofSeconds(30));
-    objects.post(FIRST, "alarm charge 4");
-    DataDirectory disk = objects.loseWrites(FIRST, () -> objects.runFor(Duration.ofSeconds(2)));
-    objects.post(FIRST, "alarm charge 600");
-    keepAndExpire(objects, disk);
-
-    SalvageSegments.forceKeptRecord(objects);
-
-    assertThat(objects.get(FIRST, "get").body()).isEqualTo("b=2 f=xx");
-    objects.runFor(Duration.ofMinutes(10));
-    assertThat(objects.get(FIRST, "get").body()).isEqualTo("b=2 f=xxx");
   }
 
   /** The state is the same as after an expired second run. */

@@ -61,7 +61,14 @@ public final class SalvageDelivery {
     if (id == null) {
       onDone.run();
     } else {
-      deliverBatch(id);
+      host.salvageStore()
+          .selectUnerased(
+              objectKey,
+              remainingRecords,
+              records -> {
+                remainingRecords = records;
+                deliverBatch(id);
+              });
     }
   }
 

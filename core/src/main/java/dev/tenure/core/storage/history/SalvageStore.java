@@ -140,6 +140,12 @@ public final class SalvageStore {
         () -> eraseWrites(objectKey, callback));
   }
 
+  /** Reports the encoded {@code records} that are neither erased nor discarded. */
+  public void selectUnerased(
+      ObjectKey objectKey, List<byte[]> records, Consumer<List<byte[]>> callback) {
+    readFilter(objectKey, filter -> callback.accept(filter.selectUnerased(records, 0)));
+  }
+
   /** Reads the salvaged writes of one object, in position order and without repeats. */
   public void readObjectWrites(
       ObjectKey objectKey, Consumer<HistoryResult<List<WriteRecord>>> callback) {
