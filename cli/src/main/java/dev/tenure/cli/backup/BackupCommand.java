@@ -160,8 +160,8 @@ public final class BackupCommand implements Callable<Integer> {
         "check keys",
         key -> {
           try {
-            StoredGeneration.checkVersionKeys(
-                backup, key, Objects.requireNonNull(catalog.getItems().get(key)));
+            new BackupLayout.Current(backup)
+                .checkKeys(key, Objects.requireNonNull(catalog.getItems().get(key)));
           } catch (BucketSession.HistoryException e) {
             scan.addError(
                 source.readObjectName(key), "the backup's copy is damaged: " + e.getMessage());

@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.function.Function;
 
 /**
  * The cut of one generation: each object, tombstones included, with its position and its {@link
@@ -23,21 +24,15 @@ import java.util.concurrent.ConcurrentSkipListMap;
 final class Catalog {
   private static final int PART_ENTRY_COUNT = 100_000;
   private static final Envelope ENVELOPE = new Envelope("catalog part", "TNBG", 16 << 20);
-  private static final Envelope FIRST_LAYOUT_ENVELOPE =
-      new Envelope("catalog part", "TNBC", 16 << 20);
 
   /**
    * One object.
    *
    * @param headVersion the {@link ObjectScan#computeReleasedVersion} of the cluster's head, if that
    *     ends at {@code position}; otherwise {@link ObjectScan#NO_VERSION}
-   * @param generation the one that uploaded the version, whose key has {@code nonce}; 0 in layout 1
+   * @param generation the one that uploaded the version, whose key has {@code nonce}
    */
-  record Item(Position position, long headVersion, long generation, long nonce) {
-    boolean hasFirstLayout() {
-      return generation == 0;
-    }
-  }
+  record Item(Position position, long headVersion, long generation, long nonce) {}
 
   private final NavigableMap<ObjectKey, Item> items =
       new ConcurrentSkipListMap<>(
@@ -46,20 +41,25 @@ final class Catalog {
 
   /** Throws a {@link BucketSession.HistoryException} if a part is missing or damaged. */
   static Catalog read(BucketSession backup, Generation generation) {
+    return read(
+        backup,
+        generation,
+        ENVELOPE,
+        reader ->
+            new Item(
+                reader.readPosition(), reader.readLong(), reader.readVarint(), reader.readLong()));
+  }
+
+  static Catalog read(
+      BucketSession backup,
+      Generation generation,
+      Envelope envelope,
+      Function<ByteReader, Item> itemReader) {
     var catalog = new Catalog();
-    boolean hasFirstLayout = generation.hasFirstLayout();
-    Envelope envelope = hasFirstLayout ? FIRST_LAYOUT_ENVELOPE : ENVELOPE;
     for (String key : generation.catalogKeys()) {
       ByteReader reader = backup.readRequiredKey(key, stored -> envelope.unwrap(key, stored));
       while (reader.hasRemaining()) {
-        ObjectKey objectKey = ObjectKey.read(reader);
-        Position position = reader.readPosition();
-        long headVersion = reader.readLong();
-        catalog.items.put(
-            objectKey,
-            hasFirstLayout
-                ? new Item(position, ObjectScan.NO_VERSION, 0, 0)
-                : new Item(position, headVersion, reader.readVarint(), reader.readLong()));
+        catalog.items.put(ObjectKey.read(reader), itemReader.apply(reader));
       }
     }
     return catalog;

@@ -86,7 +86,8 @@ final class CatalogBuilder {
   }
 
   private Optional<Catalog.Item> findReusableItem(ObjectKey key) {
-    return Optional.ofNullable(previousItems.get(key))
+    return Optional.ofNullable(previous)
+        .flatMap(generation -> generation.findSharedItem(key))
         .filter(_ -> !policy.repairsBackup() && !policy.replacedKeys().contains(key));
   }
 
@@ -117,7 +118,7 @@ final class CatalogBuilder {
     ancestry.checkDescendant(source, cluster, object);
   }
 
-  /** Carries items over. One of layout 1 is copied, because its keys expire with its generation. */
+  /** Carries items over, and copies those that cannot be shared. */
   private void keepObjects(List<ObjectKey> keys, LongHashSet listedHashes, ObjectScan scan) {
     if (previous == null) {
       return;
@@ -128,7 +129,7 @@ final class CatalogBuilder {
         "keep",
         key -> {
           Catalog.Item item = requireNonNull(previousItems.get(key));
-          if (item.hasFirstLayout()) {
+          if (previous.findSharedItem(key).isEmpty()) {
             previous.visitObject(
                 key,
                 (object, position) ->

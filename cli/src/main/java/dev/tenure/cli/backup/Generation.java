@@ -9,7 +9,7 @@ import java.util.stream.Collectors;
 /**
  * One completed run of a backup.
  *
- * @param layoutVersion 1 if its objects are under {@code heads/} and {@code history/}
+ * @param layoutVersion selects the decoder of its keys
  * @param timeMillis when the run began, by the command's clock
  * @param catalogKeys the parts of the {@link Catalog}
  * @param lossKeys for each key of the cluster under {@code losses/} and {@code salvage/}, that of

@@ -51,7 +51,7 @@ final class ObjectBackup {
             ? ObjectScan.computeReleasedVersion(object.stored())
             : ObjectScan.NO_VERSION;
     Map<String, Long> storedBlobs = new HashMap<>();
-    if (base != null && !base.hasFirstLayout()) {
+    if (base != null) {
       ObjectVersion previous = ObjectVersion.read(backup, key, base);
       if (base.position().equals(position)
           && previous.head().revision() == object.head().revision()

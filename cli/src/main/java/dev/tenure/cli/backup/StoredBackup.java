@@ -67,7 +67,7 @@ public final class StoredBackup {
   /** Checks that the generations before the latest lack no key. It reads none of their blobs. */
   public void checkEarlierGenerations(ObjectScan scan) {
     Map<ObjectKey, Catalog.Item> laterItems =
-        Catalog.read(backup, getGenerations().getLast()).getItems();
+        new StoredGeneration(backup, getGenerations().getLast()).getItems();
     for (Generation generation : getGenerations().reversed().subList(1, getGenerations().size())) {
       try {
         laterItems = checkKeys(new StoredGeneration(backup, generation), laterItems, scan);

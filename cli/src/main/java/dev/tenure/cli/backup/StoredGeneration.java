@@ -11,8 +11,8 @@ import dev.tenure.core.cluster.recovery.LossRecord;
 import dev.tenure.core.model.ObjectKey;
 import dev.tenure.core.storage.history.BucketHistories.Extent;
 import dev.tenure.core.storage.history.BucketHistories.StoredObject;
+import dev.tenure.core.storage.history.Head;
 import dev.tenure.core.storage.history.History;
-import dev.tenure.core.storage.history.HistoryKeys;
 import dev.tenure.core.storage.history.HistoryPoint;
 import dev.tenure.core.storage.history.SalvageBlob;
 import dev.tenure.core.storage.history.StoredHead;
@@ -20,8 +20,8 @@ import java.util.Collection;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.BiConsumer;
-import java.util.stream.Collectors;
 
 /**
  * Reads one generation of a backup.
@@ -31,6 +31,7 @@ import java.util.stream.Collectors;
 final class StoredGeneration {
   private final BucketSession backup;
   private final Generation generation;
+  private final BackupLayout layout;
   private final Catalog catalog;
   private final BucketSession session;
 
@@ -38,11 +39,12 @@ final class StoredGeneration {
   StoredGeneration(BucketSession backup, Generation generation) {
     this.backup = backup;
     this.generation = generation;
-    this.catalog = Catalog.read(backup, generation);
-    this.session =
+    this.layout =
         generation.hasFirstLayout()
-            ? backup
-            : backup.createView(bucket -> new GenerationBucket(bucket, catalog));
+            ? new FirstBackupLayout(backup)
+            : new BackupLayout.Current(backup);
+    this.catalog = layout.readCatalog(generation);
+    this.session = layout.openView(catalog);
   }
 
   Generation getGeneration() {
@@ -51,6 +53,11 @@ final class StoredGeneration {
 
   Map<ObjectKey, Catalog.Item> getItems() {
     return Collections.unmodifiableMap(catalog.getItems());
+  }
+
+  /** Returns the object's item, if the next generation may refer to it. */
+  Optional<Catalog.Item> findSharedItem(ObjectKey key) {
+    return Optional.ofNullable(catalog.getItems().get(key)).filter(_ -> layout.canShareItems());
   }
 
   /** Returns a session on which the generation has the layout of a cluster's bucket. */
@@ -104,36 +111,15 @@ final class StoredGeneration {
 
   /** Reads an object of the catalog. In layout 1, its history may be longer than the cut. */
   StoredObject readObject(ObjectKey key) {
-    Catalog.Item item = requireNonNull(catalog.getItems().get(key));
-    StoredHead stored =
-        item.hasFirstLayout()
-            ? backup.readHead(key)
-            : new StoredHead(ObjectVersion.read(backup, key, item).head(), "");
-    if (stored.etag() == null) {
-      throw new BucketSession.HistoryException(
-          "is in the catalog, but missing: the backup is torn");
-    }
-    return new StoredObject(stored, new History(key, stored.head().manifest()), Extent.CLOSED);
+    Head head = layout.readHead(key, requireNonNull(catalog.getItems().get(key)));
+    return new StoredObject(
+        new StoredHead(head, null), new History(key, head.manifest()), Extent.CLOSED);
   }
 
   /** Throws a {@link BucketSession.HistoryException} if the backup lacks a key of the object. */
   void checkKeys(ObjectKey key) {
-    Catalog.Item item = requireNonNull(catalog.getItems().get(key));
-    if (item.hasFirstLayout()) {
-      visitObject(
-          key,
-          (object, _) ->
-              backup.checkKeysExist(
-                  HistoryKeys.getBlobPrefix(key), backup.listBlobs(key, object.head())));
-    } else {
-      checkVersionKeys(backup, key, item);
-    }
-  }
-
-  /** Like {@link #checkKeys}, for an item of the current layout that need not be published. */
-  static void checkVersionKeys(BucketSession backup, ObjectKey key, Catalog.Item item) {
-    backup.checkKeysExist(
-        BackupKeys.getBlobPrefix(key), ObjectVersion.read(backup, key, item).listStoredKeys());
+    layout.checkKeys(key, requireNonNull(catalog.getItems().get(key)));
+    visitObject(key, (_, _) -> {});
   }
 
   /** Passes {@code visitor} the encoded salvaged records of each object, in any number of parts. */
@@ -150,14 +136,12 @@ final class StoredGeneration {
 
   /** Passes {@code visitor} the cluster's key and the body of each loss record and salvage. */
   void visitLosses(ObjectScan scan, BiConsumer<String, byte[]> visitor) {
-    Map<String, String> storedKeys =
-        generation.hasFirstLayout()
-            ? BlobCopier.listLossKeys(backup).stream()
-                .collect(Collectors.toMap(key -> key, key -> key))
-            : generation.lossKeys();
-    storedKeys.forEach(
-        (key, storedKey) ->
-            scan.runChecked(
-                key, () -> visitor.accept(key, BlobCopier.readChecked(backup, storedKey, key))));
+    layout
+        .listLossKeys(generation)
+        .forEach(
+            (key, storedKey) ->
+                scan.runChecked(
+                    key,
+                    () -> visitor.accept(key, BlobCopier.readChecked(backup, storedKey, key))));
   }
 }
