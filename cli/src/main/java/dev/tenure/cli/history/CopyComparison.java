@@ -33,7 +33,12 @@ import picocli.CommandLine.Option;
 final class CopyComparison {
   /** The blobs are covered by the replay of these heads. */
   private static final List<String> COMPARED_PREFIXES =
-      List.of(HistoryKeys.HEAD_PREFIX, WakeUpEntry.PREFIX, LossRecord.PREFIX, SalvageBlob.PREFIX);
+      List.of(
+          Lease.PREFIX,
+          HistoryKeys.HEAD_PREFIX,
+          WakeUpEntry.PREFIX,
+          LossRecord.PREFIX,
+          SalvageBlob.PREFIX);
 
   @Option(
       names = "--original-endpoint",
@@ -65,11 +70,15 @@ final class CopyComparison {
    */
   boolean checkCopy(BucketSession copy, ObjectScan scan, PrintWriter errorOutput) {
     var origin = new BucketOrigin(copy.getBucketClient(), copy.getConfig().url());
-    copy.await(origin::findDefect).ifPresent(defect -> scan.addError(ClusterIdentity.KEY, defect));
     if (endpoint == null && !copy.<Boolean>await(origin::detectCopy)) {
       return false;
     }
+    long earlierErrorCount = scan.getErrorCount();
     Optional<String> obstacle = compareWithOriginal(copy, scan);
+    if (obstacle.isPresent() || scan.getErrorCount() > earlierErrorCount) {
+      copy.await(origin::findDefect)
+          .ifPresent(defect -> scan.addError(ClusterIdentity.KEY, defect));
+    }
     if (obstacle.isPresent()) {
       String message =
           "%s may lack confirmed writes, because it is a copy and cannot be compared with its original: %s"

@@ -5,17 +5,22 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tenure.api.ObjectId;
 import dev.tenure.cli.common.BucketSession;
 import dev.tenure.core.cluster.ClusterIdentity;
+import dev.tenure.core.cluster.lease.Lease;
 import dev.tenure.core.model.ObjectKey;
+import dev.tenure.core.port.Bucket;
 import dev.tenure.core.storage.history.HistoryKeys;
 import dev.tenure.emulator.Emulator;
 import dev.tenure.node.probe.BucketOrigin;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
+import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Predicate;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * Reads what commit 879ae66 wrote. {@code backup} is a backup of a running node with the boards
@@ -111,6 +116,39 @@ class FirstBackupLayoutTest extends BackupFixtureTest {
 
     assertThat(adoptPrefix("whole")).isEmpty();
     assertThat(adoptPrefix("without-head")).isPresent();
+  }
+
+  /** As in a replica, or after a repeated sync, the keys are older than the last renewal. */
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void acceptsACopyWithOldKeysThatEqualsItsOriginal(boolean keepsTimes) {
+    try (BucketSession session = openSession("test")) {
+      String key = session.listKeys(Lease.PREFIX).getFirst();
+      Bucket.Found found = session.readKey(key).orElseThrow();
+      Lease renewed =
+          MessageFixtureTest.renewLease(
+              Lease.decode(key, found.body()), 1, MessageFixtureTest.LATER_MILLIS);
+      copyCluster("stale-lease", _ -> true);
+      session.writeKey(key, found.etag(), renewed.encode());
+    }
+    copyCluster("replica", _ -> true);
+    if (keepsTimes) {
+      try (BucketSession replica = openSession("replica")) {
+        long anchorMillis = replica.listEntries("cluster.anchor").getFirst().modifiedMillis();
+        String origin = "s3://tenure/test " + Instant.ofEpochSecond(anchorMillis / 1000);
+        replica.deleteKey(BucketOrigin.ORIGIN_KEY);
+        replica.writeKey(BucketOrigin.ORIGIN_KEY, null, origin.getBytes(StandardCharsets.UTF_8));
+      }
+    }
+    assertThat(adoptPrefix("replica"))
+        .get()
+        .asString()
+        .contains(keepsTimes ? "run 'tenure verify'" : "copied while its cluster was running");
+
+    checkSuccess(runOnPrefix("replica", "verify"));
+
+    assertThat(adoptPrefix("replica")).isEmpty();
+    checkFailure(runOnPrefix("stale-lease", "verify"), "the copy is torn");
   }
 
   @Test

@@ -27,10 +27,10 @@ import java.util.stream.Stream;
  * late.
  *
  * <p>The store stamps {@link #ANCHOR_KEY} with a time, and {@link #ORIGIN_KEY} holds that time and
- * the URL. A copy changes one of the two. It is torn if it has no lease, or if one of its leases is
- * open, or was written after the oldest key of the copy. The first condition detects leases that
- * were copied early, and the second those that were copied after a shutdown. A torn copy can lack
- * both signs, so a node also needs the {@link #VERIFIED_KEY} of a comparison with the original.
+ * the URL. A copy changes one of the two. A node starts on it only with the {@link #VERIFIED_KEY}
+ * of a comparison with the original. Without a comparison, it counts as torn if it has no lease, or
+ * if one of its leases is open, or was written after the oldest key was copied. A replica that
+ * keeps the modification times cannot show the last.
  *
  * <p>Thread: the loop.
  */
@@ -147,14 +147,10 @@ public final class BucketOrigin {
 
   private void adoptCopy(
       Optional<byte[]> actual, Bucket.Found origin, Consumer<Optional<String>> callback) {
-    bucket.get(
-        VERIFIED_KEY,
-        verified -> {
-          // Another node that adopts a copy without an anchor may have added one.
-          if (verified.isPresent()
-              && Stream.of(actual, Optional.<byte[]>empty())
-                  .anyMatch(
-                      body -> Arrays.equals(verified.get().body(), encodeVerification(body)))) {
+    checkVerified(
+        actual,
+        isVerified -> {
+          if (isVerified) {
             markAsOriginal(actual, Optional.of(origin), callback);
           } else {
             callback.accept(
@@ -164,6 +160,19 @@ public final class BucketOrigin {
                         .formatted(url, ORIGIN_KEY)));
           }
         });
+  }
+
+  /** Another node that adopts a copy without an anchor may have added one. */
+  private void checkVerified(Optional<byte[]> actual, Consumer<Boolean> callback) {
+    bucket.get(
+        VERIFIED_KEY,
+        verified ->
+            callback.accept(
+                verified.isPresent()
+                    && Stream.of(actual, Optional.<byte[]>empty())
+                        .anyMatch(
+                            body ->
+                                Arrays.equals(verified.get().body(), encodeVerification(body)))));
   }
 
   /** It names this prefix, so a copy of a verified copy is not verified. */
@@ -203,7 +212,9 @@ public final class BucketOrigin {
             onWhole.accept(actual, stored);
             return;
           }
-          detectRunningCluster(
+          detectTornCopy(
+              actual,
+              stored.get(),
               wasRunning ->
                   bucket.get(
                       ORIGIN_KEY,
@@ -253,9 +264,35 @@ public final class BucketOrigin {
         .getBytes(StandardCharsets.UTF_8);
   }
 
-  /** Reports whether a node may have run since the copying began. */
-  private void detectRunningCluster(Consumer<Boolean> callback) {
-    findLastLeaseMillis(leaseMillis -> detectOlderKey(leaseMillis, "", callback));
+  /** Reports whether a node may have run since the copying began, unless the copy is verified. */
+  private void detectTornCopy(
+      Optional<byte[]> actual, Bucket.Found origin, Consumer<Boolean> callback) {
+    boolean keepsTimes =
+        actual
+            .map(BucketOrigin::parseAnchorTime)
+            .equals(Optional.of(parseAnchorTime(origin.body())));
+    LongConsumer onLastLease =
+        leaseMillis -> {
+          if (keepsTimes) {
+            callback.accept(leaseMillis == Long.MAX_VALUE);
+          } else {
+            detectOlderKey(leaseMillis, "", callback);
+          }
+        };
+    checkVerified(
+        actual,
+        isVerified -> {
+          if (isVerified) {
+            callback.accept(false);
+          } else {
+            findLastLeaseMillis(onLastLease);
+          }
+        });
+  }
+
+  private static String parseAnchorTime(byte[] origin) {
+    String text = new String(origin, StandardCharsets.UTF_8);
+    return text.substring(text.lastIndexOf(' ') + 1);
   }
 
   /** Reports whether a key after {@code startAfter} was stored before {@code leaseMillis}. */
