@@ -169,6 +169,7 @@ public final class Node implements AdminBackend {
                         ports.leaseBucket(),
                         ports.scheduler(),
                         ports.random(),
+                        config.getMaxFormat(),
                         onResult));
     return switch (result.join()) {
       case DiskIdentity.Loaded loaded -> loaded;
@@ -382,7 +383,9 @@ public final class Node implements AdminBackend {
         config.getName(),
         config.getZone(),
         Objects.requireNonNullElse(Node.class.getPackage().getImplementationVersion(), ""),
-        SupportedVersions.LOCAL,
+        current == null
+            ? SupportedVersions.LOCAL
+            : current.core().getContext().config().getSupportedVersions(),
         current == null ? null : current.core().getContext().enabledFormat().getVersion(),
         jar.getApplication().getVersion(),
         readiness == Readiness.READY,

@@ -6,7 +6,7 @@ package dev.tenure.wire;
  */
 public final class FormatVersion {
   /**
-   * The version that may always be written. It never rises: a new layout raises {@link
+   * The version of the unchanged layouts. It never rises: a new layout raises {@link
    * SupportedVersions#maxFormat}, and is written only in a cluster that has enabled it.
    */
   public static final int BASELINE = 2;
@@ -22,6 +22,9 @@ public final class FormatVersion {
 
   /** Adds the erasure limit and the creation batch to heads, and stores salvage by object. */
   public static final int ERASURE_LIMIT = 5;
+
+  /** That of the previous release. A starting node enables it, so no writer checks for it. */
+  public static final int MIN_ENABLED = 4;
 
   private FormatVersion() {}
 

@@ -8,7 +8,7 @@ package dev.tenure.wire;
  */
 public record SupportedVersions(int minPeerProtocol, int maxPeerProtocol, int maxFormat) {
   /** Those of this release. */
-  public static final SupportedVersions LOCAL = new SupportedVersions(3, 4, 5);
+  public static final SupportedVersions LOCAL = new SupportedVersions(4, 4, 5);
 
   public boolean supportsPeerProtocol(int version) {
     return minPeerProtocol <= version && version <= maxPeerProtocol;

@@ -1,18 +1,15 @@
 package dev.tenure.cli.admin;
 
 import dev.tenure.cli.common.BucketSession;
-import dev.tenure.cli.common.CommandEnvironment;
 import dev.tenure.cli.common.Output;
 import dev.tenure.core.bucket.Json;
 import dev.tenure.core.cluster.ClusterIdentity;
-import dev.tenure.core.cluster.membership.MemberVersions;
 import dev.tenure.core.cluster.startup.FormatProposal;
 import dev.tenure.core.port.Bucket;
 import dev.tenure.node.admin.BucketStatus;
 import dev.tenure.node.common.OperatorException;
 import dev.tenure.node.s3.BucketOptions;
 import dev.tenure.wire.SupportedVersions;
-import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.stream.Stream;
@@ -41,21 +38,15 @@ public final class EnableFormatCommand implements Callable<Integer> {
   public Integer call() {
     try (var session = BucketSession.open(bucket)) {
       session.checkWritable();
-      ClusterIdentity cluster =
-          session
-              .readClusterIdentity()
-              .orElseThrow(() -> new OperatorException(session + " holds no cluster"));
+      if (session.readClusterIdentity().isEmpty()) {
+        throw new OperatorException(session + " holds no cluster");
+      }
       Bucket.Found current = session.readKey(ClusterIdentity.KEY).orElseThrow();
       int previous = Json.findFormatVersion(current.body()).orElseThrow();
       checkVersion(previous);
       if (version > previous) {
-        // The second check finds the nodes that have joined since the first.
         checkNodes(session, session.probeBucketStatus(_ -> true));
-        String proposalEtag = storeProposal(session, current);
-        checkNodes(session, session.readBucketStatus());
-        if (!session.writeKey(ClusterIdentity.KEY, proposalEtag, Json.encode(cluster, version))) {
-          throw createConflictError();
-        }
+        session.requireFormat(version);
       }
       output.print(
           new Result(previous, version),
@@ -80,20 +71,16 @@ public final class EnableFormatCommand implements Callable<Integer> {
 
   /** A node that is down counts as an obstacle, because it may return with any release. */
   private void checkNodes(BucketSession session, BucketStatus status) {
-    List<MemberVersions> members =
-        session.await(callback -> MemberVersions.readAll(session.getBucketClient(), callback));
+    List<String> memberObstacles =
+        session.await(
+            callback -> FormatProposal.findObstacles(session.getBucketClient(), version, callback));
 
     List<String> obstacles =
         Stream.of(
                 status.errors().stream(),
                 status.findUndecidedPeers().stream()
                     .map(peer -> peer.name() + " " + BucketStatus.UNDECIDED_REASON),
-                members.stream()
-                    .filter(entry -> !entry.supportsFormat(version))
-                    .map(
-                        entry ->
-                            entry.member().peer().name()
-                                + " does not support it, so upgrade that node, or if it is upgraded, wait until its earlier log is drained"),
+                memberObstacles.stream(),
                 status.findDownNodes().stream()
                     .map(node -> node.name() + " is down, so start it or run 'tenure forget-node'"))
             .flatMap(messages -> messages)
@@ -104,24 +91,5 @@ public final class EnableFormatCommand implements Callable<Integer> {
       throw new OperatorException(
           "cannot enable format %d: %s".formatted(version, String.join("; ", obstacles)));
     }
-  }
-
-  /** Returns the ETag of the proposal. */
-  private String storeProposal(BucketSession session, Bucket.Found current) {
-    byte[] proposal =
-        FormatProposal.replaceProposal(
-            current.body(), version, CommandEnvironment.getCurrent().createUuid());
-    session.writeKey(ClusterIdentity.KEY, current.etag(), proposal);
-    return session
-        .readKey(ClusterIdentity.KEY)
-        .filter(stored -> Arrays.equals(stored.body(), proposal))
-        .orElseThrow(this::createConflictError)
-        .etag();
-  }
-
-  private OperatorException createConflictError() {
-    return new OperatorException(
-        "cannot enable format %d: an older node has joined, or another command has changed %s; run this command again"
-            .formatted(version, ClusterIdentity.KEY));
   }
 }

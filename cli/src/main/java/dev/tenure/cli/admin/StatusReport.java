@@ -38,6 +38,7 @@ final class StatusReport {
     var report = new StatusReport();
     report.addProblems(fleet);
     report.addNodes(fleet);
+    report.addRollback(fleet);
     report.addPlacement(fleet);
     report.addLeases(fleet);
     report.addRecoveries(fleet);
@@ -104,6 +105,27 @@ final class StatusReport {
         "Nodes",
         NODE_COLUMNS,
         fleet.health().nodes().stream().map(node -> createNodeRow(fleet, node)));
+  }
+
+  private void addRollback(FleetStatus fleet) {
+    int latestFormat = SupportedVersions.LOCAL.maxFormat();
+    int enabledFormat =
+        fleet.nodes().stream()
+            .mapToInt(node -> node.path("enabledFormat").asInt(0))
+            .max()
+            .orElse(0);
+    if (enabledFormat >= latestFormat) {
+      lines.add(
+          "Stored format %d is enabled, so a rollback to a release without it is not possible."
+              .formatted(enabledFormat));
+      lines.add("");
+    } else if (enabledFormat > 0) {
+      lines.add(
+          "A rollback is possible until stored format %d is enabled.".formatted(latestFormat));
+      lines.add(
+          "Deletion, purge, salvage, import, recovery and repair need it. The first of them enables it once every node supports it.");
+      lines.add("");
+    }
   }
 
   private void addPlacement(FleetStatus fleet) {

@@ -14,6 +14,7 @@ import dev.tenure.core.log.LogEntry;
 import dev.tenure.core.log.LogPoint;
 import dev.tenure.core.log.segment.Segment;
 import dev.tenure.core.model.IncarnationId;
+import dev.tenure.core.model.Member;
 import dev.tenure.core.model.ObjectKey;
 import dev.tenure.core.model.Peer;
 import dev.tenure.core.storage.history.Claim;
@@ -132,6 +133,16 @@ abstract class BackupFixtureTest extends EmulatedBucketTest {
                 .toArray(String[]::new));
     checkSuccess(result);
     return result.output();
+  }
+
+  /** Adds a member that lacks the latest format, and returns its key. */
+  String addEarlierMember(String bucketPrefix) {
+    var peer = new Peer(UUID.randomUUID(), UUID.randomUUID(), "old", "zone", "127.0.0.1:1", "");
+    String key = MemberKeys.getKey(new Member(new IncarnationId(UUID.randomUUID()), peer));
+    try (BucketSession session = openSession(bucketPrefix)) {
+      session.writeKey(key, null, Json.encode(new SupportedVersions(3, 4, 4)));
+    }
+    return key;
   }
 
   /** Adds a member whose log has one record. */

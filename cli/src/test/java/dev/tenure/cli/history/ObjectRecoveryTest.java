@@ -165,7 +165,7 @@ class ObjectRecoveryTest extends BackupFixtureTest {
   }
 
   @Test
-  void recoversARecordOfFormat3OnlyIntoAClusterThatHasEnabledIt() {
+  void recoversOnlyIntoAClusterWhoseNodesSupportTheLatestFormat() {
     try (BucketSession session = openSession("test")) {
       var erasure = new Operation.EraseReplies(1);
       appendRecords(
@@ -174,9 +174,10 @@ class ObjectRecoveryTest extends BackupFixtureTest {
     checkSuccess(runBackup());
     createClusterIdentity("other");
 
-    checkFailure(runRestore("other", "board/large"), "run 'tenure enable-format 3' first");
+    String memberKey = addEarlierMember("other");
+    checkFailure(runRestore("other", "board/large"), "old does not support it");
     assertThat(listKeys("other", HEAD_KEY)).isEmpty();
-    checkSuccess(runOnPrefix("other", "enable-format", "3"));
+    deleteKey("other", memberKey);
     checkSuccess(runRestore("other", "board/large"));
 
     assertThat(readHistory("other", "board/large")).isEqualTo(readHistory("test", "board/large"));

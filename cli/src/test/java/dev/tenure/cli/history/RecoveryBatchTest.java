@@ -45,7 +45,8 @@ class RecoveryBatchTest extends MessageFixtureTest {
     checkSuccess(runBackup());
     createClusterIdentity("other");
 
-    checkFailure(runRestore("other", "board/large", "board/failing"), "enable-format 3");
+    addEarlierMember("other");
+    checkFailure(runRestore("other", "board/large", "board/failing"), "old does not support it");
 
     assertThat(listKeys("other", HistoryKeys.BLOB_PREFIX)).isEmpty();
   }

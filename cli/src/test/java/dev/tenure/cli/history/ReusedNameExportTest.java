@@ -139,7 +139,8 @@ class ReusedNameExportTest extends MessageFixtureTest {
           ClusterIdentity.KEY, null, Json.encode(new ClusterIdentity(CLUSTER_ID, 1), 3));
     }
 
-    checkFailure(exportAndImport(), "run 'tenure enable-format 4' first");
+    addEarlierMember("imported");
+    checkFailure(exportAndImport(), "old does not support it");
 
     assertThat(listKeys("imported", HistoryKeys.HEAD_PREFIX)).isEmpty();
   }

@@ -1,5 +1,6 @@
 package dev.tenure.core.cluster;
 
+import dev.tenure.wire.SupportedVersions;
 import java.time.Duration;
 
 /**
@@ -10,6 +11,7 @@ import java.time.Duration;
  * @param targetLogBytes objects checkpoint so that the log above the floor stays below this
  * @param targetLogAge the same for the age of the oldest record above the floor
  * @param maxLogBytes writes stop while the log above the floor exceeds this.
+ * @param maxFormat no higher stored format is enabled while this node is a member
  */
 public record ClusterConfig(
     String applicationVersion,
@@ -21,7 +23,8 @@ public record ClusterConfig(
     long targetLogBytes,
     Duration targetLogAge,
     long maxLogBytes,
-    int journalFileBytes) {
+    int journalFileBytes,
+    int maxFormat) {
 
   /**
    * The default of {@code --lease-duration}. It covers a renewal interval, an outage of 30 s, and
@@ -49,7 +52,29 @@ public record ClusterConfig(
         Math.min(256L << 20, maxLogBytes / 4),
         Duration.ofMinutes(10),
         maxLogBytes,
-        32 << 20);
+        32 << 20,
+        SupportedVersions.LOCAL.maxFormat());
+  }
+
+  public ClusterConfig withMaxFormat(int newMaxFormat) {
+    return new ClusterConfig(
+        applicationVersion,
+        leaseDuration,
+        recoveryGrace,
+        suspicionTimeout,
+        segmentInterval,
+        maxSegmentBytes,
+        targetLogBytes,
+        targetLogAge,
+        maxLogBytes,
+        journalFileBytes,
+        newMaxFormat);
+  }
+
+  /** Returns the versions that this node announces. */
+  public SupportedVersions getSupportedVersions() {
+    SupportedVersions release = SupportedVersions.LOCAL;
+    return new SupportedVersions(release.minPeerProtocol(), release.maxPeerProtocol(), maxFormat);
   }
 
   /** Returns the memory for the copies of other logs. */

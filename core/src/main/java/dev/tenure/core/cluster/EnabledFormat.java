@@ -3,6 +3,8 @@ package dev.tenure.core.cluster;
 import dev.tenure.core.port.Scheduler;
 import dev.tenure.wire.FormatVersion;
 import dev.tenure.wire.SupportedVersions;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.BooleanSupplier;
 
 /**
  * The highest stored format that this node may write. An operation that needs a later one waits for
@@ -15,8 +17,8 @@ public final class EnabledFormat {
   /** The period at which the loops exchange the requirement and the version. */
   public static final long POLL_NANOS = 250_000_000;
 
-  private volatile int version = FormatVersion.BASELINE;
-  private volatile boolean isLatestRequired;
+  private volatile int version = FormatVersion.MIN_ENABLED;
+  private final AtomicBoolean isLatestRequested = new AtomicBoolean();
 
   public int getVersion() {
     return version;
@@ -30,9 +32,18 @@ public final class EnabledFormat {
     return version >= SupportedVersions.LOCAL.maxFormat();
   }
 
-  /** Whether an operation waits in {@link #requireLatest}. */
-  public boolean isLatestAwaited() {
-    return isLatestRequired && !isLatest();
+  /** Returns whether an operation has requested the latest format since the previous call. */
+  public boolean takeRequest() {
+    return isLatestRequested.getAndSet(false);
+  }
+
+  /** Returns {@link #isLatest}. If that is false, this node tries once to enable the format. */
+  public boolean requestLatest() {
+    boolean isLatest = isLatest();
+    if (!isLatest) {
+      isLatestRequested.set(true);
+    }
+    return isLatest;
   }
 
   /**
@@ -42,11 +53,18 @@ public final class EnabledFormat {
    * @param scheduler that of the calling loop
    */
   public void requireLatest(Scheduler scheduler, Runnable onEnabled) {
-    if (isLatest()) {
+    requireLatest(scheduler, () -> true, onEnabled);
+  }
+
+  /** Like {@link #requireLatest(Scheduler, Runnable)}, but it waits only while {@code isNeeded}. */
+  public void requireLatest(Scheduler scheduler, BooleanSupplier isNeeded, Runnable onEnabled) {
+    if (!isNeeded.getAsBoolean()) {
+      return;
+    }
+    if (requestLatest()) {
       onEnabled.run();
     } else {
-      isLatestRequired = true;
-      scheduler.schedule(POLL_NANOS, () -> requireLatest(scheduler, onEnabled));
+      scheduler.schedule(POLL_NANOS, () -> requireLatest(scheduler, isNeeded, onEnabled));
     }
   }
 }

@@ -17,6 +17,8 @@ import dev.tenure.node.gateway.GatewayConfig;
 import dev.tenure.node.gateway.OriginPolicy;
 import dev.tenure.node.heap.ProcessMemory;
 import dev.tenure.node.s3.S3Config;
+import dev.tenure.wire.FormatVersion;
+import dev.tenure.wire.SupportedVersions;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Files;
@@ -154,6 +156,14 @@ public final class NodeConfig {
           limitBytes,
           "from 1MiB to the heap size of " + (heapBytes >> 20) + "MiB");
     }
+    if (options.maxFormat != null) {
+      int latestFormat = SupportedVersions.LOCAL.maxFormat();
+      require(
+          options.maxFormat >= FormatVersion.MIN_ENABLED && options.maxFormat <= latestFormat,
+          "--max-format",
+          options.maxFormat,
+          "from %d to %d".formatted(FormatVersion.MIN_ENABLED, latestFormat));
+    }
     require(options.maxConnections > 0, "--max-connections", options.maxConnections, "positive");
     long maxObjectBytes = options.maxObjectSize.bytes();
     require(maxObjectBytes >= 1024, "--max-object-state", maxObjectBytes, "at least 1KiB");
@@ -200,15 +210,21 @@ public final class NodeConfig {
     return new HostEnvironment(settings, secrets);
   }
 
+  public int getMaxFormat() {
+    return Objects.requireNonNullElse(options.maxFormat, SupportedVersions.LOCAL.maxFormat());
+  }
+
   public CoreConfig createCoreConfig(String applicationVersion, long diskBytes) {
     long heapBytes = Runtime.getRuntime().maxMemory();
     return new CoreConfig(
         ClusterConfig.create(
-            applicationVersion,
-            options.leaseDuration,
-            options.recoveryGrace,
-            // A recovering node holds about five logs at the limit, and each object its records.
-            Math.min(MAX_LOG_BYTES, heapBytes / 16)),
+                applicationVersion,
+                options.leaseDuration,
+                options.recoveryGrace,
+                // A recovering node holds about five logs at the limit, and each object its
+                // records.
+                Math.min(MAX_LOG_BYTES, heapBytes / 16))
+            .withMaxFormat(getMaxFormat()),
         ActivationConfig.create(
             options.idleTimeout,
             options.retention,

@@ -191,6 +191,13 @@ public final class NodeOptions {
   Duration recoveryGrace;
 
   @Option(
+      names = "--max-format",
+      paramLabel = "VERSION",
+      description =
+          "Keeps a rollback possible: no higher stored format is enabled while this node runs, and deletions, purges and salvage wait. Default: the latest.")
+  @Nullable Integer maxFormat;
+
+  @Option(
       names = "--idle-timeout",
       defaultValue = "60s",
       showDefaultValue = ALWAYS,

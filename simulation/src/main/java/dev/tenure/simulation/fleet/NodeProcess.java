@@ -64,6 +64,7 @@ final class NodeProcess {
         bucket,
         loop,
         random,
+        fleet.getConfig().cluster().maxFormat(),
         result -> {
           switch (result) {
             case DiskIdentity.Loaded(DiskIdentity identity, ClusterIdentity cluster) ->

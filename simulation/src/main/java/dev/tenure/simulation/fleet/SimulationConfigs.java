@@ -8,6 +8,7 @@ import dev.tenure.core.object.ownership.ActivationConfig;
 import dev.tenure.core.session.routing.RoutingConfig;
 import dev.tenure.core.storage.history.HistoryConfig;
 import dev.tenure.simulation.port.World;
+import dev.tenure.wire.SupportedVersions;
 import java.time.Duration;
 
 /** Configurations with timeouts and sizes so small that a short run reaches every threshold. */
@@ -57,7 +58,8 @@ public final class SimulationConfigs {
             targetLogBytes,
             cluster.targetLogAge(),
             maxLogBytes,
-            256 << 10),
+            256 << 10,
+            cluster.maxFormat()),
         ActivationConfig.createDefault(),
         ActorConfig.createDefault(),
         RoutingConfig.createDefault());
@@ -75,7 +77,8 @@ public final class SimulationConfigs {
         targetLogBytes,
         Duration.ofSeconds(drawOneOf(world, 2, 10, 600)),
         4L * targetLogBytes,
-        drawOneOf(world, 8 << 10, 32 << 10));
+        drawOneOf(world, 8 << 10, 32 << 10),
+        SupportedVersions.LOCAL.maxFormat());
   }
 
   private static ActivationConfig drawActivationConfig(World world) {

@@ -190,7 +190,8 @@ class DamagedLastSegmentTest {
             /* targetLogBytes= */ 1,
             cluster.targetLogAge(),
             /* maxLogBytes= */ 100,
-            cluster.journalFileBytes());
+            cluster.journalFileBytes(),
+            cluster.maxFormat());
     objects.fleet.setConfig(
         new CoreConfig(minimal, config.activation(), config.actor(), config.routing()));
   }

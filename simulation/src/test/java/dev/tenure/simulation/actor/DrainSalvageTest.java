@@ -238,7 +238,6 @@ class DrainSalvageTest {
   }
 
   @Test
-  @ExpectedFailure(message = "the salvage of a lost head")
   void keepsNoPurgedWriteOfALostHead() {
     Position purged = writeInNewEpoch("put secret 1");
     writeInNewEpoch("clear;put a 1;purge");
@@ -333,7 +332,6 @@ class DrainSalvageTest {
   }
 
   @Test
-  @ExpectedFailure(message = "secret=1")
   void appliesNoValueThatWasPurgedInAGap() {
     writeInNewEpoch("put secret 1");
     Position purge = writeInNewEpoch("clear;purge");
@@ -387,7 +385,6 @@ class DrainSalvageTest {
   }
 
   @Test
-  @ExpectedFailure(message = "the salvage after a purge")
   void keepsNoWriteThatWasPurgedBeforeADrainWithoutMemory() {
     purgeAndDrainWithoutMemory();
 
@@ -421,7 +418,6 @@ class DrainSalvageTest {
   }
 
   @Test
-  @ExpectedFailure(message = "the salvage after a purge")
   void keepsNoWriteThatAnObjectWithoutWritesHasPurgedBeforeTheDrain() {
     checkWholePurgeBeforeDrain();
   }
@@ -441,7 +437,6 @@ class DrainSalvageTest {
   }
 
   @Test
-  @ExpectedFailure(message = "the salvage after a purge")
   void keepsNoWriteOfANewObjectThatWasPurgedByTimeBeforeTheDrain() {
     checkPurgeByTimeBeforeDrain();
   }
@@ -582,11 +577,12 @@ class DrainSalvageTest {
   private void checkErasureAfterHeadRepair(int closedLogCount, Runnable beforeRepair) {
     Position purged = writeInNewEpoch("put secret 1");
     writeInNewEpoch("clear;put a 1;purge");
-    writeInNewEpoch("put b 2");
+    Position later = writeInNewEpoch("put b 2");
     objects.findOwner(FIRST).kill();
     Map<String, byte[]> intactHead = bucket.copyKeys(HEAD_KEY);
     bucket.corruptBody(HEAD_KEY);
-    objects.waitUntil("the write is salvaged", () -> listSalvagedPositions().contains(purged));
+    objects.waitUntil("the write is salvaged", () -> listSalvagedPositions().contains(later));
+    assertThat(listSalvagedPositions()).doesNotContain(purged);
 
     beforeRepair.run();
     bucket.replaceKeys(HEAD_KEY, intactHead);

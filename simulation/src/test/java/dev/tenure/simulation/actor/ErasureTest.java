@@ -14,8 +14,6 @@ import dev.tenure.api.Position;
 import dev.tenure.api.Request;
 import dev.tenure.api.Response;
 import dev.tenure.core.bucket.Envelope;
-import dev.tenure.core.bucket.Json;
-import dev.tenure.core.cluster.ClusterIdentity;
 import dev.tenure.core.cluster.recovery.LossRecord;
 import dev.tenure.core.object.lifecycle.ObjectCommand;
 import dev.tenure.core.object.model.ActorConfig;
@@ -27,7 +25,6 @@ import dev.tenure.simulation.actor.ObjectFleet.Answer;
 import dev.tenure.simulation.fleet.SimulatedNode;
 import dev.tenure.simulation.port.BucketFaults;
 import dev.tenure.simulation.port.BucketStore;
-import dev.tenure.testing.ExpectedFailure;
 import dev.tenure.wire.ByteReader;
 import dev.tenure.wire.FormatVersion;
 import dev.tenure.wire.ServerFrame;
@@ -175,35 +172,35 @@ class ErasureTest {
   }
 
   @Test
-  @ExpectedFailure(message = "the stored answer after the purge")
-  void handlerPurgeErasesStoredRepliesBeforeTheFormatIsEnabled() {
+  void handlerPurgeEnablesItsFormatAndErasesStoredReplies() {
     String script = PUT_SECRET + ";get";
-    purgeWithoutReplyErasure(script);
+    StoredFormats.restartWithFormat(objects, FormatVersion.BASELINE, FormatVersion.ERASURE_LIMIT);
+    objects.request(FIRST, "POST", script, "key", null);
 
+    assertThat(objects.post(FIRST, "erase").status()).isEqualTo(200);
+
+    objects.waitUntil("the purge is done", () -> objects.getEventCount("history_purged") > 0);
+    assertThat(findCopies()).doesNotContain("heads", "history");
     assertThat(objects.request(FIRST, "POST", script, "key", null).body())
-        .as("the stored answer after the purge")
+        .contains("reply_erased")
         .doesNotContain(SECRET);
   }
 
-  private void purgeWithoutReplyErasure(String script) {
-    restartWithFormat(FormatVersion.REPLY_ERASURE - 1);
+  @Test
+  void handlerPurgeFinishesWithoutAClientOnceEveryNodeSupportsItsFormat() {
+    String script = PUT_SECRET + ";get";
+    StoredFormats.restartWithFormat(objects, FormatVersion.MIN_ENABLED, FormatVersion.MIN_ENABLED);
     objects.request(FIRST, "POST", script, "key", null);
     assertThat(objects.post(FIRST, "erase").status()).isEqualTo(200);
+    objects.runFor(Duration.ofMinutes(2));
+    assertThat(objects.getEventCount("history_purged")).isZero();
+
+    StoredFormats.restartOneByOne(objects, FormatVersion.ERASURE_LIMIT);
+
     objects.waitUntil("the purge is done", () -> objects.getEventCount("history_purged") > 0);
-  }
-
-  @Test
-  void handlerPurgeErasesStoredRepliesOnceTheFormatIsEnabled() {
-    String script = PUT_SECRET + ";get";
-    purgeWithoutReplyErasure(script);
-
-    restartWithFormat(FormatVersion.REPLY_ERASURE);
-    assertThat(objects.get(FIRST, "get").body()).isEmpty();
-    objects.runFor(Duration.ofSeconds(30));
-
     assertThat(findCopies()).doesNotContain("heads", "history");
     assertThat(objects.request(FIRST, "POST", script, "key", null).body())
-        .as("the stored answer after the purge")
+        .contains("reply_erased")
         .doesNotContain(SECRET);
   }
 
@@ -362,16 +359,6 @@ class ErasureTest {
         ActivationConfig.create(idleTimeout, Duration.ofMinutes(1), 1 << 30, 1 << 30),
         ActorConfig.createDefault(),
         ObjectDefinition.fromClass(Document.class, HostEnvironment.EMPTY));
-  }
-
-  private void restartWithFormat(int format) {
-    BucketStore bucket = objects.fleet.getBucket();
-    var identity = ClusterIdentity.decode(bucket.getBody(ClusterIdentity.KEY));
-    objects.fleet.getNodes().forEach(SimulatedNode::kill);
-    bucket.put(
-        ClusterIdentity.KEY, bucket.getEtag(ClusterIdentity.KEY), Json.encode(identity, format));
-    objects.fleet.getNodes().forEach(SimulatedNode::start);
-    objects.waitUntilSettled();
   }
 
   private String readTitleAt(Position position) {

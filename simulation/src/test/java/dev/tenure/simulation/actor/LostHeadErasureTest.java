@@ -118,13 +118,11 @@ class LostHeadErasureTest {
   }
 
   @Test
-  @ExpectedFailure(message = "the blobs after the purge")
   void purgesTheChunksByTime() {
     checkPurgeByTime(() -> {});
   }
 
   @Test
-  @ExpectedFailure(message = "the blobs after the purge")
   void purgesTheChunksByATimeBeforeTheLastEpoch() {
     checkPurgeByTime(this::writeChunk);
   }
@@ -144,7 +142,6 @@ class LostHeadErasureTest {
   }
 
   @Test
-  @ExpectedFailure(message = "the blobs after the deletion")
   void deletesTheChunksAboveARolledBackHead() {
     writeChunk();
     Map<String, byte[]> earlierHead = bucket.copyKeys(HEAD_KEY);

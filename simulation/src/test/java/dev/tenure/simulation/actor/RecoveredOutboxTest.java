@@ -93,8 +93,7 @@ class RecoveredOutboxTest {
   }
 
   @Test
-  @ExpectedFailure(message = "the target after the repeat")
-  void skipsAMessageThatATargetHasAppliedBeforeATombstoneWithoutAppliedWork() {
+  void deliversAMessageAgainAfterAnEarlierReleasesTombstoneWithoutAppliedWork() {
     checkDeletedTarget(false);
   }
 
@@ -111,9 +110,8 @@ class RecoveredOutboxTest {
     openSender();
 
     assertThat(objects.get(SECOND, "get").body())
-        .startsWith("log=b")
         .as("the target after the repeat")
-        .isEqualTo("log=b");
+        .isEqualTo(keepsAppliedWork ? "log=b" : "log=ba");
   }
 
   private void checkMessageBeforeRanges(int rangeCount) {

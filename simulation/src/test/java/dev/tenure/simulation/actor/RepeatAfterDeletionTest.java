@@ -11,20 +11,16 @@ import dev.tenure.api.ObjectId;
 import dev.tenure.api.Position;
 import dev.tenure.api.Request;
 import dev.tenure.api.Response;
-import dev.tenure.core.bucket.Json;
 import dev.tenure.core.cluster.ClusterIdentity;
 import dev.tenure.core.model.ObjectKey;
 import dev.tenure.core.object.lifecycle.ObjectCommand;
-import dev.tenure.core.storage.history.Head;
 import dev.tenure.core.storage.history.HistoryKeys;
 import dev.tenure.simulation.actor.ObjectFleet.Answer;
 import dev.tenure.simulation.fleet.SimulatedNode;
 import dev.tenure.simulation.port.BucketStore;
-import dev.tenure.testing.ExpectedFailure;
 import dev.tenure.wire.FormatVersion;
 import dev.tenure.wire.ServerFrame;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -173,17 +169,10 @@ class RepeatAfterDeletionTest {
   }
 
   @Test
-  void continuesABatchAndWritesNoNewLayoutBeforeTheFormatIsEnabled() {
+  void continuesABatchWhoseDeletionEnablesTheFormat() {
     restartWithoutAppliedWork();
 
     checkBatchWithDeletion();
-    fleet.connect(FIRST, "client").send("close;get");
-    waitUntilReleased();
-
-    Head head = fleet.readHead(FIRST);
-    var versions = new ArrayList<>(List.of(head.getFormatVersion()));
-    head.manifest().inline().visitRecords(item -> versions.add(item.record().getFormatVersion()));
-    assertThat(versions).hasSizeGreaterThan(2).containsOnly(FormatVersion.BASELINE);
   }
 
   @Test
@@ -201,7 +190,6 @@ class RepeatAfterDeletionTest {
   }
 
   @Test
-  @ExpectedFailure(message = "the inbox of the tombstone")
   void keepsTheInboxIfTheFormatIsEnabledDuringTheDeletion() {
     BucketStore bucket = fleet.fleet.getBucket();
     byte[] enabled = bucket.getBody(ClusterIdentity.KEY);
@@ -223,7 +211,6 @@ class RepeatAfterDeletionTest {
   }
 
   @Test
-  @ExpectedFailure(message = "the state after the repeat")
   void refusesAnIdempotencyKeyOfADeletedObjectBeforeTheFormatIsEnabled() {
     restartWithoutAppliedWork();
     fleet.request(FIRST, "POST", "put a 1", "key", null);
@@ -232,14 +219,20 @@ class RepeatAfterDeletionTest {
   }
 
   @Test
-  @ExpectedFailure(message = "the state after the repeat")
-  void refusesAnIdempotencyKeyFromADamagedChunkOfADeletedObject() {
-    fleet.request(FIRST, "POST", "fill a 100000;put a 1", "key", null);
+  void forgetsOnlyTheIdempotencyKeysOfADamagedChunk() {
+    fleet.request(FIRST, "POST", "fill a 100000;put a 1", "in-chunk", null);
+    waitUntilReleased();
+    fleet.request(FIRST, "POST", "put b 1", "inline", null);
     waitUntilReleased();
     BucketStore bucket = fleet.fleet.getBucket();
     bucket.listKeys(HistoryKeys.BLOB_PREFIX).forEach(bucket::corruptBody);
 
-    checkRepeatAfterDeletion("fill a 100000;put a 1", "key");
+    assertThat(fleet.executeCommand(FIRST, new ObjectCommand.Delete()))
+        .isInstanceOf(ObjectCommand.Done.class);
+
+    checkRefused(fleet.request(FIRST, "POST", "put b 1", "inline", null));
+    fleet.request(FIRST, "POST", "fill a 100000;put a 1", "in-chunk", null);
+    assertThat(fleet.get(FIRST, "get").body()).isEqualTo("a=1");
   }
 
   private void checkRepeatAfterDeletion(String script, String idempotencyKey) {
@@ -253,15 +246,8 @@ class RepeatAfterDeletionTest {
   }
 
   private void restartWithoutAppliedWork() {
-    BucketStore bucket = fleet.fleet.getBucket();
-    var identity = ClusterIdentity.decode(bucket.getBody(ClusterIdentity.KEY));
-    fleet.fleet.getNodes().forEach(SimulatedNode::kill);
-    bucket.put(
-        ClusterIdentity.KEY,
-        bucket.getEtag(ClusterIdentity.KEY),
-        Json.encode(identity, FormatVersion.APPLIED_WORK - 1));
-    fleet.fleet.getNodes().forEach(SimulatedNode::start);
-    fleet.waitUntilSettled();
+    StoredFormats.restartWithFormat(
+        fleet, FormatVersion.APPLIED_WORK - 1, FormatVersion.ERASURE_LIMIT);
   }
 
   private void waitUntilReleased() {

@@ -19,10 +19,6 @@ import java.util.function.Consumer;
  */
 public record MemberVersions(Member member, Optional<SupportedVersions> versions) {
 
-  static byte[] encodeLocalVersions() {
-    return Json.encode(SupportedVersions.LOCAL);
-  }
-
   /** Reads the versions of every incarnation that is not yet drained. */
   public static void readAll(BucketClient bucket, Consumer<List<MemberVersions>> callback) {
     var results = new ArrayList<MemberVersions>();

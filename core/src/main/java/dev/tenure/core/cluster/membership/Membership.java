@@ -1,6 +1,7 @@
 package dev.tenure.core.cluster.membership;
 
 import dev.tenure.core.bucket.ConditionalWriter;
+import dev.tenure.core.bucket.Json;
 import dev.tenure.core.cluster.BucketGuard;
 import dev.tenure.core.cluster.ClusterContext;
 import dev.tenure.core.cluster.lease.Lease;
@@ -70,7 +71,7 @@ public final class Membership {
         .write(
             MemberKeys.getKey(member),
             null,
-            MemberVersions.encodeLocalVersions(),
+            Json.encode(context.config().getSupportedVersions()),
             _ -> {
               localMember = member;
               String leaseKey = Lease.getKey(member.incarnation());

@@ -8,8 +8,8 @@ import dev.tenure.core.model.RandomIds;
 import dev.tenure.core.port.Bucket;
 import dev.tenure.core.port.Disk;
 import dev.tenure.core.port.Scheduler;
+import dev.tenure.wire.FormatVersion;
 import dev.tenure.wire.MalformedDataException;
-import dev.tenure.wire.SupportedVersions;
 import java.util.Optional;
 import java.util.UUID;
 import java.util.function.Consumer;
@@ -32,18 +32,19 @@ public record DiskIdentity(UUID clusterId, UUID diskId) {
 
   /**
    * Reads the identity of {@code journalDisk}, or gives an empty disk one. It creates the cluster
-   * in an empty bucket, and waits for as long as the bucket is unavailable.
+   * with {@code maxFormat} in an empty bucket, and waits for as long as the bucket is unavailable.
    */
   public static void load(
       Disk journalDisk,
       Bucket bucket,
       Scheduler scheduler,
       RandomGenerator random,
+      int maxFormat,
       Consumer<Result> callback) {
     var client =
         new BucketClient(
             bucket, scheduler, random, MAX_CONCURRENT_REQUESTS, BucketClient.Urgency.HEDGED);
-    new Loader(journalDisk, client, scheduler, random, callback).readDisk();
+    new Loader(journalDisk, client, scheduler, random, maxFormat, callback).readDisk();
   }
 
   private record Loader(
@@ -51,8 +52,8 @@ public record DiskIdentity(UUID clusterId, UUID diskId) {
       BucketClient bucket,
       Scheduler scheduler,
       RandomGenerator random,
+      int maxFormat,
       Consumer<Result> callback) {
-
     void readDisk() {
       disk.readFile(
           FILE_NAME,
@@ -90,7 +91,7 @@ public record DiskIdentity(UUID clusterId, UUID diskId) {
           Json.encode(
               new ClusterIdentity(
                   RandomIds.createId(random), Math.max(1, scheduler.getWallMillis())),
-              SupportedVersions.LOCAL.maxFormat());
+              maxFormat);
       new ConditionalWriter(bucket).write(ClusterIdentity.KEY, null, body, _ -> readCluster(null));
     }
 
@@ -115,13 +116,16 @@ public record DiskIdentity(UUID clusterId, UUID diskId) {
           });
     }
 
-    /** Raises a cluster of format 1 to the baseline, after which its release refuses to start. */
+    /** Raises an older cluster to the lowest format that this release writes. */
     private void finishLoading(
         @Nullable DiskIdentity stored, ClusterIdentity cluster, Bucket.Found found) {
-      if (Json.hasOlderVersion(found.body())) {
+      if (Json.findFormatVersion(found.body()).orElseThrow() < FormatVersion.MIN_ENABLED) {
         new ConditionalWriter(bucket)
             .write(
-                ClusterIdentity.KEY, found.etag(), Json.encode(cluster), _ -> readCluster(stored));
+                ClusterIdentity.KEY,
+                found.etag(),
+                Json.encode(cluster, FormatVersion.MIN_ENABLED),
+                _ -> readCluster(stored));
       } else if (stored == null) {
         writeDisk(cluster);
       } else {

@@ -73,8 +73,8 @@ public final class FormatGate {
 
   private void pollIfDue(long lastPollNanos) {
     long elapsedNanos = context.getNowNanos() - lastPollNanos;
-    if (context.enabledFormat().isLatestAwaited()
-        && (loggedObstacles.isEmpty() || elapsedNanos >= ENABLE_RETRY_NANOS)) {
+    if ((loggedObstacles.isEmpty() || elapsedNanos >= ENABLE_RETRY_NANOS)
+        && context.enabledFormat().takeRequest()) {
       FormatProposal.enableFormat(
           context.leaseBucket(), context.random(), MAX_FORMAT, this::handleObstacles);
     } else if (elapsedNanos >= context.config().getLeaseNanos() / POLLS_PER_LEASE) {
@@ -85,6 +85,9 @@ public final class FormatGate {
   }
 
   private void handleObstacles(List<String> obstacles) {
+    if (!obstacles.isEmpty()) {
+      context.events().recordEvent("format_awaited");
+    }
     if (!obstacles.isEmpty() && !obstacles.equals(loggedObstacles)) {
       LOGGER.warn(
           "deletions, purges and salvage wait for a stored format: formatVersion={}, obstacles={}",
@@ -110,7 +113,7 @@ public final class FormatGate {
     Optional<String> refusal = findRefusal(stored.body());
     if (refusal.isPresent()) {
       onRefused.accept(refusal.get());
-    } else if (FormatProposal.readProposedVersion(stored.body()) > MAX_FORMAT) {
+    } else if (FormatProposal.readProposedVersion(stored.body()) > context.config().maxFormat()) {
       byte[] withdrawal =
           FormatProposal.replaceProposal(
               stored.body(), FormatProposal.NONE, RandomIds.createId(context.random()));

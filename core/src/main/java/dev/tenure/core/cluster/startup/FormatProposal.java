@@ -87,7 +87,7 @@ public final class FormatProposal {
                     .map(
                         entry ->
                             entry.member().peer().name()
-                                + " does not support it, so upgrade that node, or if it is upgraded, wait until its earlier log is drained")
+                                + " does not support it, so upgrade that node and remove its --max-format, or if that is done, wait until its earlier log is drained")
                     .distinct()
                     .sorted()
                     .toList()));

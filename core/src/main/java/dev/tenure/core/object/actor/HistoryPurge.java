@@ -3,10 +3,8 @@ package dev.tenure.core.object.actor;
 import dev.tenure.core.object.model.PurgeRequest;
 import dev.tenure.core.object.turn.ActorHandle;
 import dev.tenure.core.object.turn.PurgeWork;
-import dev.tenure.wire.FormatVersion;
 import dev.tenure.wire.HostError;
 import dev.tenure.wire.Outcome;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -24,15 +22,14 @@ import org.slf4j.LoggerFactory;
  */
 final class HistoryPurge {
   private static final Logger LOGGER = LoggerFactory.getLogger(HistoryPurge.class);
-  private static final long FORMAT_POLL_NANOS = Duration.ofSeconds(10).toNanos();
 
-  private record Waiter(long sequence, Consumer<Optional<HostError>> callback) {}
+  private record Waiter(PurgeRequest request, Consumer<Optional<HostError>> callback) {}
 
   private final ActorHandle actor;
   private final List<Waiter> waiters = new ArrayList<>();
-  private long requestedSequence;
+  private PurgeRequest requested = PurgeRequest.NONE;
   private boolean isRunning;
-  private boolean isWaitingForFormat;
+  private boolean isInFirstAttempt;
   private int failureCount;
 
   HistoryPurge(ActorHandle actor) {
@@ -41,116 +38,84 @@ final class HistoryPurge {
 
   /** Commits an operator's request, and reports the error of its first attempt, if any. */
   void requestPurge(PurgeRequest request, Consumer<Optional<HostError>> callback) {
-    waiters.add(new Waiter(request.sequence(), callback));
-    // A request for sequence 0 ends with its commit.
-    actor.enqueue(new PurgeWork.Request(request, _ -> notifyWaiters(0, Optional.empty())));
+    waiters.add(new Waiter(request, callback));
+    actor.enqueue(new PurgeWork.Request(request));
   }
 
   /** Takes the request of the last completed turn. */
-  void setRequestedSequence(long sequence) {
-    requestedSequence = sequence;
+  void setRequest(PurgeRequest request) {
+    requested = request;
     startIfRequested();
   }
 
-  /** Repeats a purge that kept stored answers, once the cluster can erase them. */
-  void requestRepetition() {
-    if (actor.isStopping()) {
-      return;
-    }
-    if (actor.getOwned().getEnabledFormat() >= FormatVersion.REPLY_ERASURE) {
-      actor.enqueue(new PurgeWork.Repetition());
-    } else if (!isWaitingForFormat) {
-      isWaitingForFormat = true;
-      actor
-          .getScheduler()
-          .schedule(
-              FORMAT_POLL_NANOS,
-              () -> {
-                isWaitingForFormat = false;
-                requestRepetition();
-              });
-    }
-  }
-
   boolean isRequested() {
-    return requestedSequence > 0;
+    return requested.sequence() > 0;
   }
 
-  /** A release would restart the purge. One that has failed is left to the wake-up index. */
+  /**
+   * A release would restart the purge. One that waits or has failed is left to the wake-up index.
+   */
   boolean isBusy() {
-    return isRunning && failureCount == 0;
+    return isInFirstAttempt;
   }
 
   private void startIfRequested() {
     if (isRequested() && !isRunning) {
       isRunning = true;
-      runPurge();
+      actor.getOwned().requireLatestFormat(this::runPurge);
     }
   }
 
   private void runPurge() {
-    long sequence = requestedSequence;
-    int format = actor.getOwned().getEnabledFormat();
-    boolean erasesReplies = format >= FormatVersion.REPLY_ERASURE;
-    actor.enqueue(
-        new PurgeWork.ReplyErasure(
-            sequence,
-            erasesReplies,
-            keepsReplies -> purgeHistory(sequence, erasesReplies, keepsReplies)));
+    PurgeRequest request = requested;
+    isInFirstAttempt = failureCount == 0;
+    actor.enqueue(new PurgeWork.ReplyErasure(request.sequence(), _ -> purgeHistory(request)));
   }
 
-  private void purgeHistory(long sequence, boolean erasesReplies, boolean keepsReplies) {
+  private void purgeHistory(PurgeRequest request) {
     if (actor.isStopping()) {
       return;
     }
     actor
         .getOwned()
         .purgeHistory(
-            sequence,
-            erasesReplies,
+            request,
             error -> {
               if (error.isEmpty() && actor.isStopping()) {
-                finishPurge(sequence, keepsReplies);
+                finishPurge(request);
               } else if (error.isEmpty()) {
-                actor.enqueue(
-                    new PurgeWork.Completion(sequence, _ -> finishPurge(sequence, keepsReplies)));
+                actor.enqueue(new PurgeWork.Completion(request, _ -> finishPurge(request)));
               } else {
-                retryPurge(sequence, error.get());
+                retryPurge(request, error.get());
               }
             });
   }
 
-  private void finishPurge(long sequence, boolean keepsReplies) {
+  private void finishPurge(PurgeRequest request) {
     actor.recordEvent("history_purged");
     isRunning = false;
+    isInFirstAttempt = false;
     failureCount = 0;
-    notifyWaiters(sequence, keepsReplies ? Optional.of(reportKeptReplies()) : Optional.empty());
+    notifyWaiters(request, Optional.empty());
     startIfRequested();
   }
 
-  private HostError reportKeptReplies() {
-    String message =
-        "the history of %s is purged, but its stored answers are kept; run 'tenure enable-format %d', and purge again"
-            .formatted(actor.getOwned().getId(), FormatVersion.REPLY_ERASURE);
-    LOGGER.warn("{}", message);
-    actor.recordEvent("replies_kept");
-    return new HostError("replies_kept", Outcome.UNKNOWN, message, 0);
-  }
-
-  private void retryPurge(long sequence, HostError error) {
+  private void retryPurge(PurgeRequest request, HostError error) {
 
     LOGGER.error("cannot purge the history of {}: {}", actor.getOwned().getId(), error.message());
     actor.recordEvent("purge_failed");
+    isInFirstAttempt = false;
     // A stale owner may miss a blob that its successor has deleted.
     if (!actor.isStopping()) {
       actor.submitOutput(
-          _ -> notifyWaiters(sequence, Optional.of(error.withOutcome(Outcome.UNKNOWN))));
+          _ -> notifyWaiters(request, Optional.of(error.withOutcome(Outcome.UNKNOWN))));
     }
     actor.scheduleRetry(++failureCount, this::runPurge);
   }
 
-  private void notifyWaiters(long sequence, Optional<HostError> error) {
-    List<Waiter> served = waiters.stream().filter(waiter -> waiter.sequence() <= sequence).toList();
+  private void notifyWaiters(PurgeRequest request, Optional<HostError> error) {
+    List<Waiter> served =
+        waiters.stream().filter(waiter -> request.includes(waiter.request())).toList();
     waiters.removeAll(served);
     served.forEach(waiter -> waiter.callback().accept(error));
   }

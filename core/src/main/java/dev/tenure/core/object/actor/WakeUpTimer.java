@@ -1,6 +1,7 @@
 package dev.tenure.core.object.actor;
 
 import dev.tenure.core.object.model.PurgeMarks;
+import dev.tenure.core.object.model.PurgeRequest;
 import dev.tenure.core.object.ownership.ResidentObject;
 import dev.tenure.core.object.turn.ActorHandle;
 import dev.tenure.core.object.turn.AlarmWork;
@@ -25,6 +26,7 @@ final class WakeUpTimer {
   private long alarmMillis = ResidentObject.NO_WAKE_UP;
   private boolean hasOutboxEntries;
   private boolean isDeleted;
+  private boolean isErasureDue;
   private boolean isErasing;
   private Cancellable timer = Cancellable.NONE;
   private boolean isArmed;
@@ -42,19 +44,17 @@ final class WakeUpTimer {
       alarmMillis = nextMillis;
       arm();
     }
-    long purgeSequence = PurgeMarks.getRequestedSequence(state);
-    if (purgeSequence > 0 || purge != null) {
-      getPurge().setRequestedSequence(purgeSequence);
-      actor.getSessions().getSubscriptions().handlePurge(purgeSequence);
+    PurgeRequest request = PurgeMarks.getRequest(state);
+    if (request.sequence() > 0 || purge != null) {
+      getPurge().setRequest(request);
+      actor.getSessions().getSubscriptions().handlePurge(request.sequence());
     }
-    if (PurgeMarks.needsRepetition(state)) {
-      getPurge().requestRepetition();
-    }
+
     hasOutboxEntries = state.scanOutbox(0).hasNext();
     isDeleted = state.getSystemValue(LifecycleMarks.DELETED) != null;
-    if (!isErasing && !hasOutboxEntries && isDeleted) {
-      isErasing = true;
-      actor.getScheduler().defer(this::eraseAfterOutput);
+    if (!isErasureDue && !hasOutboxEntries && isDeleted) {
+      isErasureDue = true;
+      actor.getOwned().requireLatestFormat(this::startErasure);
     }
   }
 
@@ -81,7 +81,7 @@ final class WakeUpTimer {
 
   /** A resident object empties its outbox itself, so the index is only the fallback for that. */
   long getNextWakeUpMillis() {
-    if (!hasOutboxEntries && !isErasing && (purge == null || !purge.isRequested())) {
+    if (!hasOutboxEntries && !isDeleted && (purge == null || !purge.isRequested())) {
       return alarmMillis;
     }
     long delayMillis = 2 * actor.getConfig().wakeUpScanInterval().toMillis();
@@ -90,6 +90,11 @@ final class WakeUpTimer {
 
   void stop() {
     timer.cancel();
+  }
+
+  private void startErasure() {
+    isErasing = true;
+    actor.getScheduler().defer(this::eraseAfterOutput);
   }
 
   private void eraseAfterOutput() {

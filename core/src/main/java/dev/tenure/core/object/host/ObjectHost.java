@@ -123,13 +123,18 @@ public final class ObjectHost<R extends ResidentObject>
     ObjectEraser.registerHandler(host);
     host.factory()
         .setDeletionHandler(
-            (key, revision, maxEpoch, callback) ->
+            (key, revision, maxEpoch, callback) -> {
+              if (host.node().enabledFormat().requestLatest()) {
                 ObjectEraser.finishDeletion(
                     host,
                     key,
                     revision,
                     maxEpoch,
-                    result -> callback.accept(result instanceof HistoryResult.Success<?>)));
+                    result -> callback.accept(result instanceof HistoryResult.Success<?>));
+              } else {
+                callback.accept(false);
+              }
+            });
     OwnerSearch.registerHandler(
         host, this::findObject, id -> current != null && current.locator().isAcquiring(id));
     host.images().loadIndex();

@@ -1,7 +1,6 @@
 package dev.tenure.core.object.lifecycle;
 
 import static dev.tenure.core.object.lifecycle.CommandResults.createUnknown;
-import static dev.tenure.core.object.lifecycle.CommandResults.toResult;
 import static dev.tenure.core.object.lifecycle.CommandResults.withValue;
 
 import dev.tenure.api.ObjectId;
@@ -20,9 +19,10 @@ import dev.tenure.core.object.ownership.OwnerSearch;
 import dev.tenure.core.object.ownership.ResidentObject;
 import dev.tenure.core.object.ownership.Tombstones;
 import dev.tenure.core.storage.history.Head;
+import dev.tenure.core.storage.history.HeadCheck;
+import dev.tenure.core.storage.history.HeadStatus;
 import dev.tenure.core.storage.history.HistoryCollector;
-import dev.tenure.core.storage.history.HistoryResult;
-import dev.tenure.core.storage.history.HistoryResult.Failure;
+import dev.tenure.core.storage.history.HistoryKeys;
 import dev.tenure.core.storage.history.HistoryResult.Success;
 import dev.tenure.core.storage.history.HistoryStore;
 import dev.tenure.core.storage.history.StoredHead;
@@ -52,166 +52,211 @@ final class DeletionCommands<R extends ResidentObject> {
     this.objectFinder = objectFinder;
   }
 
-  /** Deletes the object of the head in {@code result} by force, or finishes its erasure. */
-  void deleteAtHead(
-      ObjectId id,
-      long deadlineNanos,
-      HistoryResult<StoredHead> result,
-      Consumer<Result> callback) {
-    if (router.isExpired(deadlineNanos)) {
-      callback.accept(createUnknown(id));
-      return;
-    }
-
-    switch (result) {
-      case Failure<StoredHead> failure -> callback.accept(toResult(failure));
-      case Success<StoredHead>(StoredHead stored) when stored.head().id() != null ->
-          deleteByForce(id, stored, deadlineNanos, callback);
-      case Success<StoredHead>(StoredHead stored) when stored.etag() != null ->
-          new HistoryCollector(host.urgentStore())
-              .fenceUploads(ObjectKey.of(id), stored, _ -> eraseRemains(id, callback));
-      case Success<StoredHead> _ -> callback.accept(CommandResults.createNotFound(id));
-    }
+  /** Deletes the object without its handler, or finishes its erasure. */
+  void deleteByForce(
+      ObjectId id, HeadStatus status, long deadlineNanos, Consumer<Result> callback) {
+    new ForcedDeletion(id, deadlineNanos, callback).handleStatus(status);
   }
 
-  /** The head of an object that was idle when its owner crashed goes on naming that owner. */
-  private void deleteByForce(
-      ObjectId id, StoredHead stored, long deadlineNanos, Consumer<Result> callback) {
+  /** Reports the result of a deletion that {@code object} runs itself. */
+  void reportDeletion(ClaimedObject<R> object, Consumer<Result> callback) {
+    object.awaitEnding(
+        ending ->
+            ending
+                .lastHead()
+                .filter(stored -> stored.head().isTombstone())
+                .ifPresentOrElse(
+                    tombstone -> eraseRemains(object.getId(), tombstone, callback),
+                    () -> callback.accept(createUnknown(object.getId()))));
+  }
+
+  /** {@code stored} is the tombstone, or the head of a later object of the name. */
+  void eraseRemains(ObjectId id, StoredHead stored, Consumer<Result> callback) {
     ObjectKey key = ObjectKey.of(id);
-    Head head = stored.head();
-    IncarnationId owner = head.owner();
-    Runnable deleteHere =
-        () ->
-            Tombstones.buildTombstone(
+    Consumer<Head> erase =
+        head ->
+            ObjectEraser.eraseRemains(
                 host,
                 key,
                 head,
-                null,
-                tombstone -> deleteUnowned(id, stored, deadlineNanos, tombstone, callback));
-    Runnable deleteOnOwner = () -> deleteOnOwner(id, deadlineNanos, callback);
-    if (owner == null) {
-      deleteHere.run();
-      return;
+                withValue(callback, _ -> callback.accept(new Done(Position.START))));
+    if (stored.head().isTombstone()) {
+      new HistoryCollector(host.urgentStore()).fenceUploads(key, stored, erase);
+    } else {
+      erase.accept(stored.head());
     }
-    // The result is empty if the log cannot be closed.
-    var resolved = new Pending<Optional<Cluster.Resolution>>();
-    resolved.await(
-        resolution -> {
-          if (resolution.isEmpty()) {
-            deleteHere.run();
-          } else if (resolution.get() instanceof Cluster.Closed) {
-            new TailProbe(host, owner)
-                .findReadableTail(
-                    key, head, hasTail -> (hasTail ? deleteOnOwner : deleteHere).run());
-          } else {
-            deleteOnOwner.run();
-          }
-        });
-    new RecoveryProbe(host, owner, () -> resolved.isComplete() || router.isExpired(deadlineNanos))
-        .awaitBlockedRecovery(() -> resolved.complete(Optional.empty()));
-    host.cluster()
-        .resolveIncarnation(owner, resolution -> resolved.complete(Optional.of(resolution)));
   }
 
-  /** The activation of a damaged object fails, after it has moved the tail into an unowned head. */
-  private void deleteOnOwner(ObjectId id, long deadlineNanos, Consumer<Result> callback) {
-    var command = new ObjectCommand.Delete();
-    router.route(
-        id,
-        1,
-        command,
-        deadlineNanos,
-        result -> {
-          if (!(result instanceof Failed(HostError error)
-              && error.hasCode(ErrorCode.CORRUPT_DATA))) {
-            callback.accept(result);
-            return;
-          }
-          host.urgentStore()
-              .readHead(
-                  ObjectKey.of(id),
-                  current -> {
-                    if (current instanceof Success<StoredHead>(StoredHead stored)
-                        && stored.head().id() != null
-                        && stored.head().owner() == null) {
-                      deleteAtHead(id, deadlineNanos, current, callback);
-                    } else {
-                      callback.accept(result);
-                    }
-                  });
-        });
-  }
+  private final class ForcedDeletion {
+    private final ObjectId id;
+    private final ObjectKey key;
+    private final long deadlineNanos;
+    private final Consumer<Result> callback;
 
-  void deleteWithoutHead(ObjectId id, long deadlineNanos, Consumer<Result> callback) {
-    var command = new ObjectCommand.Delete();
-    if (objectFinder.apply(id) != null) {
-      router.route(id, 1, command, deadlineNanos, callback);
-      return;
-    }
-    OwnerSearch.findOwnerOfLostHead(
-        host,
-        id,
-        owner ->
-            owner.ifPresentOrElse(
-                member -> router.forward(member, id, 2, command, deadlineNanos, callback),
-                () ->
-                    new HeadlessDeletion(host, ObjectKey.of(id))
-                        .writeTombstone(
-                            result -> deleteAtHead(id, deadlineNanos, result, callback))),
-        silent -> callback.accept(new Failed(OwnerSearch.createSilenceError(id, silent))));
-  }
-
-  /** Needs no activation, so it also deletes an object that is damaged or of a retired type. */
-  private void deleteUnowned(
-      ObjectId id,
-      StoredHead stored,
-      long deadlineNanos,
-      Head tombstone,
-      Consumer<Result> callback) {
-    if (router.isExpired(deadlineNanos)) {
-      callback.accept(createUnknown(id));
-      return;
+    ForcedDeletion(ObjectId id, long deadlineNanos, Consumer<Result> callback) {
+      this.id = id;
+      this.key = ObjectKey.of(id);
+      this.deadlineNanos = deadlineNanos;
+      this.callback = callback;
     }
 
-    ObjectKey key = ObjectKey.of(id);
-    // Only a deleted epoch of this cluster tells a deletion from a lost head, once the name is
-    // reused.
-    long firstEpoch = host.node().identity().firstEpoch();
-    host.urgentStore()
-        .writeHead(
-            key,
-            stored,
-            tombstone.skipEpochsBelow(firstEpoch + 1),
-            result -> {
-              if (result instanceof HistoryStore.Replaced(HistoryResult<StoredHead> current)
-                  && !isDeletedSince(current, stored.head())) {
-                deleteAtHead(id, deadlineNanos, current, callback);
-              } else {
-                eraseRemains(id, callback);
-              }
-            });
-  }
+    private void readStatus(Consumer<HeadStatus> next) {
+      new HeadCheck(host.urgentStore(), key).classifyHead(withValue(callback, next));
+    }
 
-  private void eraseRemains(ObjectId id, Consumer<Result> callback) {
-    ObjectEraser.eraseRemains(
-        host,
-        ObjectKey.of(id),
-        withValue(callback, _ -> callback.accept(new Done(Position.START))));
-  }
+    void handleStatus(HeadStatus status) {
+      Head head = status.stored().head();
+      IncarnationId owner = head.owner();
+      if (router.isExpired(deadlineNanos)) {
+        callback.accept(createUnknown(id));
+      } else if (!isCurrent(status)) {
+        searchOwner(status);
+      } else if (head.isTombstone()) {
+        eraseRemains(id, status.stored(), callback);
+      } else if (owner == null) {
+        deleteUnowned(status);
+      } else {
+        resolveOwner(status, owner);
+      }
+    }
 
-  private static boolean isDeletedSince(HistoryResult<StoredHead> current, Head earlier) {
-    return current instanceof Success<StoredHead>(StoredHead stored)
-        && stored.head().claim().baseEpoch() >= earlier.epoch();
-  }
+    /** Whether the head names the object's owner, epoch and revision. */
+    private static boolean isCurrent(HeadStatus status) {
+      return status instanceof HeadStatus.Intact && status.stored().etag() != null;
+    }
 
-  void reportDeletion(ClaimedObject<R> object, Consumer<Result> callback) {
-    object.awaitEnding(
-        ending -> {
-          if (ending.lastHead().filter(stored -> stored.head().id() == null).isPresent()) {
-            eraseRemains(object.getId(), callback);
-          } else {
-            callback.accept(createUnknown(object.getId()));
-          }
-        });
+    private void searchOwner(HeadStatus status) {
+      if (objectFinder.apply(id) != null) {
+        deleteOnOwner();
+        return;
+      }
+      OwnerSearch.findOwnerOfLostHead(
+          host,
+          id,
+          owner ->
+              owner.ifPresentOrElse(
+                  member ->
+                      router.forward(
+                          member, id, 2, new ObjectCommand.Delete(), deadlineNanos, callback),
+                  () -> deleteIfStored(status)),
+          silent -> callback.accept(new Failed(OwnerSearch.createSilenceError(id, silent))));
+    }
+
+    /** An interrupted creation leaves blobs without a head. */
+    private void deleteIfStored(HeadStatus status) {
+      host.node()
+          .objectBucket()
+          .listPage(
+              HistoryKeys.getBlobPrefix(key),
+              "",
+              page -> {
+                if (status instanceof HeadStatus.Intact && page.entries().isEmpty()) {
+                  callback.accept(CommandResults.createNotFound(id));
+                } else {
+                  deleteUnowned(status);
+                }
+              });
+    }
+
+    /** The head of an object that was idle when its owner crashed goes on naming that owner. */
+    private void resolveOwner(HeadStatus status, IncarnationId owner) {
+      Runnable deleteHere = () -> deleteUnowned(status);
+      Runnable deleteOnOwner = this::deleteOnOwner;
+      // The result is empty if the log cannot be closed.
+      var resolved = new Pending<Optional<Cluster.Resolution>>();
+      resolved.await(
+          resolution -> {
+            if (resolution.isEmpty()) {
+              deleteHere.run();
+            } else if (resolution.get() instanceof Cluster.Closed) {
+              new TailProbe(host, owner)
+                  .findReadableTail(
+                      key,
+                      status.stored().head(),
+                      hasTail -> (hasTail ? deleteOnOwner : deleteHere).run());
+            } else {
+              deleteOnOwner.run();
+            }
+          });
+      new RecoveryProbe(host, owner, () -> resolved.isComplete() || router.isExpired(deadlineNanos))
+          .awaitBlockedRecovery(() -> resolved.complete(Optional.empty()));
+      host.cluster()
+          .resolveIncarnation(owner, resolution -> resolved.complete(Optional.of(resolution)));
+    }
+
+    /**
+     * The activation of a damaged object fails, after it has moved the tail into an unowned head.
+     */
+    private void deleteOnOwner() {
+      router.route(
+          id,
+          1,
+          new ObjectCommand.Delete(),
+          deadlineNanos,
+          result -> {
+            if (!(result instanceof Failed(HostError error)
+                && error.hasCode(ErrorCode.CORRUPT_DATA))) {
+              callback.accept(result);
+              return;
+            }
+            readStatus(
+                status -> {
+                  if (status.stored().head().isLive() && status.stored().head().owner() == null) {
+                    handleStatus(status);
+                  } else {
+                    callback.accept(result);
+                  }
+                });
+          });
+    }
+
+    /** Needs no activation, so it also deletes an object that is damaged or of a retired type. */
+    private void deleteUnowned(HeadStatus status) {
+      Tombstones.buildTombstone(
+          host,
+          key,
+          status.stored().head(),
+          null,
+          tombstone -> {
+            if (router.isExpired(deadlineNanos)) {
+              callback.accept(createUnknown(id));
+            } else {
+              writeTombstone(status.stored(), coverUnknownEpochs(tombstone, status));
+            }
+          });
+    }
+
+    /**
+     * The current time exceeds the epoch and the revision of a lost head (R18). Only a deleted
+     * epoch of this cluster tells a deletion from a lost head, once the name is reused.
+     */
+    private Head coverUnknownEpochs(Head tombstone, HeadStatus status) {
+      Head covering = tombstone.skipEpochsBelow(host.node().identity().firstEpoch() + 1);
+      long lastEpoch = Math.max(host.scheduler().getWallMillis(), status.witness().epoch());
+      return isCurrent(status)
+          ? covering
+          : covering
+              .skipEpochsBelow(lastEpoch + 1)
+              .advancePast(lastEpoch)
+              .raiseErasureLimit(status.witness().erasureLimit());
+    }
+
+    private void writeTombstone(StoredHead expected, Head tombstone) {
+      host.urgentStore()
+          .writeHead(
+              key,
+              expected,
+              tombstone,
+              result -> {
+                switch (result) {
+                  case HistoryStore.Written(StoredHead written) ->
+                      eraseRemains(id, written, callback);
+                  case HistoryStore.Replaced(Success<StoredHead>(StoredHead current))
+                      when current.head().erasureLimit().includes(tombstone.erasureLimit()) ->
+                      eraseRemains(id, current, callback);
+                  case HistoryStore.Replaced _ -> readStatus(this::handleStatus);
+                }
+              });
+    }
   }
 }

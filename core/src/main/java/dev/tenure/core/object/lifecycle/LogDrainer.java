@@ -4,16 +4,12 @@ import dev.tenure.api.Position;
 import dev.tenure.core.bucket.ConditionalWriter;
 import dev.tenure.core.cluster.Cluster;
 import dev.tenure.core.cluster.LogConsumer.LoggedObject;
-import dev.tenure.core.memory.MemoryBudget;
-import dev.tenure.core.memory.MemoryPurpose;
 import dev.tenure.core.model.Countdown;
 import dev.tenure.core.model.IncarnationId;
 import dev.tenure.core.model.ObjectKey;
 import dev.tenure.core.model.Verdict;
 import dev.tenure.core.object.ownership.HostContext;
-import dev.tenure.core.object.ownership.LoadMemory;
 import dev.tenure.core.object.ownership.LossReporter;
-import dev.tenure.core.object.ownership.ObjectEraser;
 import dev.tenure.core.object.ownership.Takeover;
 import dev.tenure.core.storage.history.Head;
 import dev.tenure.core.storage.history.History;
@@ -93,9 +89,6 @@ public final class LogDrainer {
     private final boolean hasEarlierSalvage;
     private int damagedReadCount;
     private boolean isSalvaged;
-
-    /** The revision of the last head whose state was found damaged. */
-    private long damagedRevision = -1;
 
     ObjectDrain(
         IncarnationId incarnation,
@@ -238,57 +231,8 @@ public final class LogDrainer {
           result -> {
             switch (result) {
               case Failure<StoredHead> failure -> retryLater(failure.message());
-              case Success<StoredHead>(StoredHead stored)
-                  when mayHaveLaterPurge(stored.head()) && canLoadState(stored.head()) ->
-                  erasePurgedSalvage(stored.head(), next);
-              case Success<StoredHead>(StoredHead stored)
-                  when !hasEarlierSalvage
-                      && damagedReadCount < MIN_DAMAGED_READ_COUNT
-                      && stored.head().claim().baseEpoch() < epochEnds.getFirst().epoch() ->
-                  next.run();
               case Success<StoredHead>(StoredHead stored) ->
-                  eraseSalvage(stored.head(), _ -> false, next);
-            }
-          });
-    }
-
-    private boolean mayHaveLaterPurge(Head head) {
-      return head.id() != null
-          && head.getLastPosition().epoch() > epochEnds.getFirst().epoch()
-          && ObjectEraser.mayBePurged(
-              new History(objectKey, head.manifest()), epochEnds.getFirst());
-    }
-
-    /** A wait for the memory would delay the large reservations of other objects. */
-    private boolean canLoadState(Head head) {
-      MemoryBudget budget = host.node().memory().getBudget();
-      long stateBytes = new History(objectKey, head.manifest()).estimateRestoreBytes();
-      return budget.canReserve(
-          MemoryPurpose.HISTORY, stateBytes + LoadMemory.getBufferBytes(budget, stateBytes));
-    }
-
-    /**
-     * A blob may be missing because the head has changed. Lasting damage does not block the drain:
-     * it needs a deletion, which erases the salvage. Neither does a state that outgrows the memory.
-     */
-    private void erasePurgedSalvage(Head head, Runnable next) {
-      ObjectEraser.readPurgeFilter(
-          host,
-          Objects.requireNonNull(head.id()),
-          new History(objectKey, head.manifest()),
-          result -> {
-            switch (result) {
-              case Success<Predicate<Stamp>>(var isPurged) -> eraseSalvage(head, isPurged, next);
-              case Failure<Predicate<Stamp>> failure -> {
-                boolean isDamaged = failure.cause() == HistoryResult.Cause.DAMAGED;
-                if (failure.cause() == HistoryResult.Cause.NO_MEMORY
-                    || (isDamaged && damagedRevision == head.revision())) {
-                  eraseSalvage(head, _ -> false, next);
-                } else {
-                  damagedRevision = isDamaged ? head.revision() : -1;
-                  retryLater(failure.message(), () -> eraseObsoleteSalvage(next));
-                }
-              }
+                  eraseSalvage(stored.head(), stored.head().erasureLimit()::isPurged, next);
             }
           });
     }

@@ -1,10 +1,10 @@
 package dev.tenure.core.object.lifecycle;
 
 import static dev.tenure.core.object.lifecycle.CommandResults.createUnknown;
-import static dev.tenure.core.object.lifecycle.CommandResults.toResult;
 import static dev.tenure.core.object.lifecycle.CommandResults.withValue;
 
 import dev.tenure.api.ObjectId;
+import dev.tenure.core.cluster.EnabledFormat;
 import dev.tenure.core.model.ObjectKey;
 import dev.tenure.core.model.Pending;
 import dev.tenure.core.object.lifecycle.ObjectCommand.Failed;
@@ -14,13 +14,16 @@ import dev.tenure.core.object.ownership.HostContext;
 import dev.tenure.core.object.ownership.ObjectDirectory;
 import dev.tenure.core.object.ownership.ResidentObject;
 import dev.tenure.core.port.Cancellable;
+import dev.tenure.core.storage.history.Head;
+import dev.tenure.core.storage.history.HeadCheck;
+import dev.tenure.core.storage.history.HeadStatus;
 import dev.tenure.core.storage.history.HistoryPoint;
-import dev.tenure.core.storage.history.HistoryResult;
-import dev.tenure.core.storage.history.HistoryResult.Failure;
-import dev.tenure.core.storage.history.HistoryResult.Success;
-import dev.tenure.core.storage.history.StoredHead;
 import dev.tenure.core.storage.state.WriteRecord;
+import dev.tenure.wire.ErrorCode;
+import dev.tenure.wire.HostError;
+import dev.tenure.wire.SupportedVersions;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -31,6 +34,8 @@ import org.jspecify.annotations.Nullable;
  * <p>Thread: the object's shard.
  */
 public final class ObjectCommands<R extends ResidentObject> {
+  private static final long FORMAT_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(20);
+
   private final HostContext<R> host;
   private final CommandRouter<R> router;
   private final EditRunner<R> editRunner;
@@ -72,40 +77,62 @@ public final class ObjectCommands<R extends ResidentObject> {
           timeout.cancel();
           callback.accept(result);
         });
-    host.urgentStore()
-        .readHead(
-            ObjectKey.of(id),
-            result -> {
-              boolean hasHead =
-                  result instanceof Success<StoredHead>(StoredHead stored) && stored.etag() != null;
-              if (command instanceof ObjectCommand.Delete && !hasHead) {
-                deletions.deleteWithoutHead(id, deadlineNanos, outcome::complete);
-              } else {
-                handleHead(id, command, deadlineNanos, result, outcome::complete);
-              }
-            });
+    requireFormat(
+        command,
+        outcome::complete,
+        () ->
+            new HeadCheck(host.urgentStore(), ObjectKey.of(id))
+                .classifyHead(
+                    withValue(
+                        outcome::complete,
+                        status ->
+                            handleHead(id, command, deadlineNanos, status, outcome::complete))));
+  }
+
+  /** Refuses an erasure if its stored format cannot be enabled in time. */
+  private void requireFormat(
+      ObjectCommand command, Consumer<Result> onRefused, Runnable onEnabled) {
+    EnabledFormat format = host.node().enabledFormat();
+    if (!needsFormat(command)) {
+      onEnabled.run();
+      return;
+    }
+    var isEnabled = new Pending<Boolean>();
+    host.scheduler().schedule(FORMAT_TIMEOUT_NANOS, () -> isEnabled.complete(false));
+    format.requireLatest(
+        host.scheduler(), () -> !isEnabled.isComplete(), () -> isEnabled.complete(true));
+    String message =
+        "a deletion or a purge needs stored format %1$d, which could not be enabled; 'tenure enable-format %1$d' names the obstacles"
+            .formatted(SupportedVersions.LOCAL.maxFormat());
+    Runnable refuse =
+        () -> onRefused.accept(new Failed(HostError.of(ErrorCode.UNAVAILABLE, message)));
+    isEnabled.await(result -> (result ? onEnabled : refuse).run());
+  }
+
+  private boolean needsFormat(ObjectCommand command) {
+    return !host.node().enabledFormat().isLatest()
+        && (command instanceof ObjectCommand.Delete
+            || command instanceof ObjectCommand.RequestDeletion
+            || command instanceof ObjectCommand.Purge);
   }
 
   private void handleHead(
       ObjectId id,
       ObjectCommand command,
       long deadlineNanos,
-      HistoryResult<StoredHead> result,
+      HeadStatus status,
       Consumer<Result> callback) {
+    Head head = status.stored().head();
     if (router.isExpired(deadlineNanos)) {
       callback.accept(createUnknown(id));
-      return;
-    }
-
-    switch (result) {
-      case Failure<StoredHead> failure -> callback.accept(toResult(failure));
-      case Success<StoredHead>(StoredHead stored)
-          when command instanceof ObjectCommand.Delete
-              || (command instanceof ObjectCommand.RequestDeletion && stored.head().id() == null) ->
-          deletions.deleteAtHead(id, deadlineNanos, result, callback);
-      case Success<StoredHead>(StoredHead stored) when stored.head().id() == null ->
-          callback.accept(CommandResults.createNotFound(id));
-      case Success<StoredHead> _ -> router.route(id, 1, command, deadlineNanos, callback);
+    } else if (command instanceof ObjectCommand.Delete) {
+      deletions.deleteByForce(id, status, deadlineNanos, callback);
+    } else if (head.isLive() || status instanceof HeadStatus.Damaged) {
+      router.route(id, 1, command, deadlineNanos, callback);
+    } else if (head.isTombstone() && command instanceof ObjectCommand.RequestDeletion) {
+      deletions.eraseRemains(id, status.stored(), callback);
+    } else {
+      callback.accept(CommandResults.createNotFound(id));
     }
   }
 
@@ -114,6 +141,14 @@ public final class ObjectCommands<R extends ResidentObject> {
       ObjectCommand command,
       long deadlineNanos,
       Consumer<Result> callback) {
+    if (needsFormat(command)) {
+      // The object may move during the wait.
+      requireFormat(
+          command,
+          callback,
+          () -> router.route(object.getId(), 1, command, deadlineNanos, callback));
+      return;
+    }
     switch (command) {
       case ObjectCommand.Restore(HistoryPoint point) ->
           editRunner.startOrJoin(

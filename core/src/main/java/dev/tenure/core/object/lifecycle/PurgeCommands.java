@@ -3,11 +3,9 @@ package dev.tenure.core.object.lifecycle;
 import static dev.tenure.core.object.lifecycle.CommandResults.createMoved;
 import static dev.tenure.core.object.lifecycle.CommandResults.createUnknown;
 import static dev.tenure.core.object.lifecycle.CommandResults.withValue;
-import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
 import dev.tenure.api.Position;
-import dev.tenure.core.model.ObjectKey;
 import dev.tenure.core.model.Pending;
 import dev.tenure.core.object.lifecycle.ObjectCommand.Done;
 import dev.tenure.core.object.lifecycle.ObjectCommand.Failed;
@@ -17,9 +15,11 @@ import dev.tenure.core.object.ownership.ClaimedObject;
 import dev.tenure.core.object.ownership.HostContext;
 import dev.tenure.core.object.ownership.ObjectEraser;
 import dev.tenure.core.object.ownership.ResidentObject;
+import dev.tenure.core.storage.history.ErasureLimit;
 import dev.tenure.core.storage.history.HistoryPoint;
-import dev.tenure.core.storage.history.LossReport;
+import dev.tenure.core.storage.history.Mark;
 import dev.tenure.core.storage.history.PurgeTime;
+import java.util.List;
 import java.util.function.Consumer;
 
 /**
@@ -43,111 +43,91 @@ final class PurgeCommands<R extends ResidentObject> {
       long sequence,
       long deadlineNanos,
       Consumer<Result> callback) {
+    if (router.isExpired(deadlineNanos)) {
+      callback.accept(createUnknown(object.getId()));
+      return;
+    }
     boolean isWhole = point.equals(new HistoryPoint.AtSequence(Long.MAX_VALUE));
-    var limit = new Position(object.getEpoch(), sequence);
-    HistoryPoint limitPoint = isWhole ? new HistoryPoint.AtTime(Long.MAX_VALUE) : point;
-    Consumer<Position> purgeBeforePoint =
-        position ->
-            PurgeLimits.findLimits(
-                host,
+    List<PurgeTime> times =
+        point instanceof HistoryPoint.AtTime(long timeMillis)
+            ? List.of(new PurgeTime(object.getEpoch(), Math.max(0, timeMillis)))
+            : List.of();
+    var last = new Position(object.getEpoch(), sequence);
+    Mark start = object.getHistory().manifest().getStart();
+    Consumer<Position> purgeThrough =
+        limit ->
+            purgeHistory(
                 object,
-                limitPoint,
-                position,
-                request -> {
-                  if (request.isEmpty()
-                      && limitPoint instanceof HistoryPoint.AtTime(long timeMillis)) {
-                    var done = new Done(object.getLastPosition());
-                    var time = new PurgeTime(object.getEpoch(), Math.max(0, timeMillis));
-                    eraseLostHistory(object.getKey(), time, callback, () -> callback.accept(done));
-                  } else if (request.isEmpty()) {
-                    callback.accept(new Done(object.getLastPosition()));
-                  } else if (object.isRunning()) {
-                    purge(object, request.get(), deadlineNanos, callback);
-                  } else {
-                    callback.accept(createMoved(object.getId()));
-                  }
-                });
-    if (sequence > 0 && isWhole) {
-      purge(object, PurgeRequest.createThrough(limit), deadlineNanos, callback);
-    } else if (sequence > 0
-        && (sequence < object.getStartSequence() || sequence == object.getImportedSequence())) {
+                new PurgeRequest(sequence, new ErasureLimit(0, limit, times)),
+                deadlineNanos,
+                callback);
+    if (sequence == 0 && isWhole) {
+      purgeLostWrites(object, new PurgeTime(object.getEpoch(), Long.MAX_VALUE), callback);
+    } else if (sequence == 0 && !times.isEmpty()) {
+      purgeLostWrites(object, times.getFirst(), callback);
+    } else if (sequence == 0) {
+      callback.accept(new Done(object.getLastPosition()));
+    } else if (isWhole) {
+      purgeThrough.accept(last);
+    } else if (!times.isEmpty() && sequence <= start.sequence()) {
+      // The start of the history may be later than the time, and so may lost writes before it.
+      purgeThrough.accept(Position.START);
+    } else if (sequence < start.sequence() || sequence == object.getImportedSequence()) {
       // The record is gone, and an unknown epoch must not cover later writes.
-      long startEpoch = object.getHistory().manifest().getStart().position().epoch();
       long epoch =
-          point instanceof HistoryPoint.AtPosition(Position named) && named.epoch() < startEpoch
+          point instanceof HistoryPoint.AtPosition(Position named)
+                  && named.epoch() < start.position().epoch()
               ? Math.max(1, named.epoch())
               : 1;
-      purgeBeforePoint.accept(
+      purgeThrough.accept(
           requireNonNullElse(
-              object.getHistory().findSurvivingPosition(limit), new Position(epoch, sequence)));
-    } else if (sequence > 0) {
-      object.findSurvivingPosition(limit, withValue(callback, purgeBeforePoint));
-    } else if (isWhole && object.getClaim().takeovers().count() > 0) {
-      // Every write may have been lost, so the purge goes through the record of its own request.
-      long nextSequence = object.getLastPosition().sequence() + 1;
-      purge(
-          object,
-          PurgeRequest.createThrough(new Position(object.getEpoch(), nextSequence)),
-          deadlineNanos,
-          callback);
+              object.getHistory().findSurvivingPosition(last), new Position(epoch, sequence)));
     } else {
-      purgeBeforePoint.accept(Position.START);
+      object.findSurvivingPosition(last, withValue(callback, purgeThrough));
     }
   }
 
-  private void purge(
+  private void purgeHistory(
       ClaimedObject<R> object,
       PurgeRequest request,
       long deadlineNanos,
       Consumer<Result> callback) {
     if (router.isExpired(deadlineNanos)) {
       callback.accept(createUnknown(object.getId()));
-      return;
+    } else if (!object.isRunning()) {
+      callback.accept(createMoved(object.getId()));
+    } else {
+      Consumer<Result> report = reportOnce(object, callback);
+      object
+          .getResident()
+          .requestPurge(
+              request,
+              error ->
+                  report.accept(
+                      error.isPresent()
+                          ? new Failed(error.get())
+                          : new Done(object.getLastPosition())));
     }
+  }
 
+  /** The history has no write before {@code time}, so the purge adds no record to it. */
+  private void purgeLostWrites(ClaimedObject<R> object, PurgeTime time, Consumer<Result> callback) {
+    Consumer<Result> report = reportOnce(object, callback);
+    object.storeErasureLimit(
+        new ErasureLimit(0, Position.START, List.of(time)),
+        head ->
+            ObjectEraser.eraseRemains(
+                host,
+                object.getKey(),
+                head,
+                withValue(report, _ -> report.accept(new Done(object.getLastPosition())))));
+  }
+
+  /** Passes on the first result, or an unknown outcome if the claim ends before it. */
+  private static Consumer<Result> reportOnce(ClaimedObject<?> object, Consumer<Result> callback) {
     var outcome = new Pending<Result>();
     outcome.await(callback);
     object.awaitEnding(_ -> outcome.complete(createUnknown(object.getId())));
-    Runnable onPurged = () -> outcome.complete(new Done(object.getLastPosition()));
-    Runnable eraseSalvage =
-        () ->
-            ObjectEraser.erasePurgedSalvage(
-                host, object, Position.START, withValue(outcome::complete, _ -> onPurged.run()));
-    object
-        .getResident()
-        .requestPurge(
-            request,
-            error -> {
-              if (error.isPresent()) {
-                outcome.complete(new Failed(error.get()));
-              } else if (request.sequence() > 0) {
-                onPurged.run();
-              } else {
-                object.checkpoint(
-                    ResidentObject.NO_WAKE_UP,
-                    () ->
-                        eraseLostHistory(
-                            object.getKey(),
-                            requireNonNull(request.time()),
-                            outcome::complete,
-                            eraseSalvage));
-              }
-            });
-  }
-
-  /** A lost head can be put back, so its blobs stay unless all its writes precede the time. */
-  private void eraseLostHistory(
-      ObjectKey key, PurgeTime time, Consumer<Result> onFailure, Runnable next) {
-    Runnable eraseBlobs =
-        () -> ObjectEraser.eraseRemains(host, key, withValue(onFailure, _ -> next.run()));
-    if (time.timeMillis() == Long.MAX_VALUE) {
-      eraseBlobs.run();
-    } else {
-      LossReport.findNodeReport(
-          host.node().objectBucket(),
-          key,
-          time::followsEpoch,
-          isReported -> (isReported ? eraseBlobs : next).run());
-    }
+    return outcome::complete;
   }
 }

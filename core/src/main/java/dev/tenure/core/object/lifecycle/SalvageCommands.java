@@ -5,7 +5,6 @@ import static dev.tenure.core.object.lifecycle.CommandResults.createUnknown;
 import static dev.tenure.core.object.lifecycle.CommandResults.withValue;
 
 import dev.tenure.api.ObjectId;
-import dev.tenure.api.Position;
 import dev.tenure.core.model.Pending;
 import dev.tenure.core.object.lifecycle.ObjectCommand.Done;
 import dev.tenure.core.object.lifecycle.ObjectCommand.Failed;
@@ -18,6 +17,7 @@ import dev.tenure.core.object.salvage.PositionRange;
 import dev.tenure.core.object.salvage.SalvageEdit;
 import dev.tenure.core.object.salvage.SalvageLoad;
 import dev.tenure.core.object.salvage.SalvagedCopies;
+import dev.tenure.core.storage.history.ErasureLimit;
 import dev.tenure.core.storage.history.HistoryResult;
 import dev.tenure.core.storage.history.LostWrites;
 import dev.tenure.core.storage.state.StateSnapshot;
@@ -58,18 +58,24 @@ final class SalvageCommands<R extends ResidentObject> {
     Runnable onDone = () -> outcome.complete(new Done(object.getLastPosition()));
     Runnable onDelivered =
         () -> {
-          if (records.isEmpty()
-              || !ObjectEraser.mayBePurged(object.getHistory(), records.getFirst().position())) {
+          // The limit of an earlier release's purge may be only in the state so far.
+          if (missing.size() == records.size()) {
             onDone.run();
           } else {
-            ObjectEraser.erasePurgedSalvage(
-                host, object, Position.START, withValue(outcome::complete, _ -> onDone.run()));
+            object.storeErasureLimit(
+                ErasureLimit.NONE,
+                head ->
+                    ObjectEraser.eraseSalvage(
+                        host,
+                        object.getKey(),
+                        head,
+                        withValue(outcome::complete, _ -> onDone.run())));
           }
         };
+    object.awaitEnding(_ -> outcome.complete(createUnknown(object.getId())));
     if (missing.isEmpty()) {
       onDelivered.run();
     } else if (object.isRunning()) {
-      object.awaitEnding(_ -> outcome.complete(createUnknown(object.getId())));
       object.getResident().deliverSalvage(missing, onDelivered);
     } else {
       outcome.complete(createMoved(object.getId()));
@@ -143,7 +149,7 @@ final class SalvageCommands<R extends ResidentObject> {
   private static List<WriteRecord> selectUnerased(
       ClaimedObject<?> object, List<WriteRecord> records) {
     return records.stream()
-        .filter(record -> !object.getHead().erasureLimit().covers(record.toStamp()))
+        .filter(record -> !object.getErasureLimit().covers(record.toStamp()))
         .toList();
   }
 }

@@ -1,10 +1,10 @@
 package dev.tenure.core.object.model;
 
 import dev.tenure.api.Position;
+import dev.tenure.core.storage.history.ErasureLimit;
 import dev.tenure.core.storage.history.LifecycleMarks;
 import dev.tenure.core.storage.history.Pins;
 import dev.tenure.core.storage.history.PurgeTime;
-import dev.tenure.core.storage.history.SalvageStore;
 import dev.tenure.core.storage.state.Operation;
 import dev.tenure.core.storage.state.OperationBatch;
 import dev.tenure.core.storage.state.StateView;
@@ -12,7 +12,6 @@ import dev.tenure.core.storage.state.WriteRecord;
 import dev.tenure.wire.ByteReader;
 import dev.tenure.wire.ByteWriter;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Predicate;
@@ -23,52 +22,61 @@ public final class PurgeMarks {
   /** The highest position through which a purge was requested. No write up to it is salvaged. */
   public static final String LIMIT_KEY = "purged";
 
-  /** The sequence through which a purge has kept stored answers, because of the enabled format. */
-  public static final String KEPT_REPLIES_KEY = "kept-replies";
+  /** The sequence of an earlier release's purge that kept stored answers, and is to be repeated. */
+  private static final String KEPT_REPLIES_KEY = "kept-replies";
 
   private PurgeMarks() {}
 
-  /** Returns the value of {@link #KEPT_REPLIES_KEY}, or 0. */
-  public static long getKeptRepliesSequence(StateView state) {
-    return SystemKeys.getNumber(state, KEPT_REPLIES_KEY, 0);
-  }
-
-  /** Whether a purge has kept answers, and no other erasure is in progress. */
-  public static boolean needsRepetition(StateView state) {
-    return getKeptRepliesSequence(state) > 0 && !LifecycleMarks.hasPendingErasure(state);
-  }
-
   /** Returns the sequence through which {@code state} requests a purge, or 0. */
   public static long getRequestedSequence(StateView state) {
-    return SystemKeys.getNumber(state, LifecycleMarks.PURGE, 0);
+    return Math.max(
+        SystemKeys.getNumber(state, LifecycleMarks.PURGE, 0),
+        SystemKeys.getNumber(state, KEPT_REPLIES_KEY, 0));
+  }
+
+  /** Returns the purge that {@code state} requests. */
+  public static PurgeRequest getRequest(StateView state) {
+    long sequence = getRequestedSequence(state);
+    return sequence == 0 ? PurgeRequest.NONE : new PurgeRequest(sequence, getLimit(state));
+  }
+
+  /** Returns the operations that remove the request of a purge. */
+  public static List<Operation> createCompletion() {
+    return List.of(
+        new Operation.SystemDelete(LifecycleMarks.PURGE),
+        new Operation.SystemDelete(KEPT_REPLIES_KEY));
+  }
+
+  /** Returns the limit of the purges that {@code state} has requested so far. */
+  public static ErasureLimit getLimit(StateView state) {
+    return decodeLimit(state.getSystemValue(LIMIT_KEY), state.getSystemValue(PurgeTime.KEY));
+  }
+
+  /** Returns the limit of the state that the {@code batches} of an export build. */
+  public static ErasureLimit getLimit(List<OperationBatch> batches) {
+    return decodeLimit(findValue(batches, LIMIT_KEY), findValue(batches, PurgeTime.KEY));
   }
 
   /** Whether a purge covers {@code record}, which may have been lost. */
   public static boolean isPurged(StateView state, WriteRecord record) {
-    return createPurgeFilter(state).test(record.toStamp());
-  }
-
-  /** Whether a purge has stored the position through which it covers salvaged writes. */
-  public static boolean hasLimit(StateView state) {
-    return state.getSystemValue(LIMIT_KEY) != null;
+    return getLimit(state).isPurged(record.toStamp());
   }
 
   /** Returns {@link #isPurged}, without a reference to {@code state}. */
   public static Predicate<WriteRecord.Stamp> createPurgeFilter(StateView state) {
-    return createFilter(state.getSystemValue(LIMIT_KEY), state.getSystemValue(PurgeTime.KEY));
+    return getLimit(state)::isPurged;
   }
 
   /** Returns {@link #isPurged} for the state that the {@code batches} of an export build. */
   public static Predicate<WriteRecord.Stamp> createPurgeFilter(List<OperationBatch> batches) {
-    return createFilter(findValue(batches, LIMIT_KEY), findValue(batches, PurgeTime.KEY));
+    return getLimit(batches)::isPurged;
   }
 
-  private static Predicate<WriteRecord.Stamp> createFilter(
-      byte @Nullable [] limit, byte @Nullable [] encodedTimes) {
-    List<PurgeTime> times = PurgeTime.decodeAll(encodedTimes);
-    return write ->
-        isCovered(write.position(), limit)
-            || times.stream().anyMatch(time -> time.coversWrite(write));
+  private static ErasureLimit decodeLimit(byte @Nullable [] position, byte @Nullable [] times) {
+    return new ErasureLimit(
+        0,
+        position == null ? Position.START : new ByteReader(position).readPosition(),
+        PurgeTime.decodeAll(times));
   }
 
   private static byte @Nullable [] findValue(List<OperationBatch> batches, String key) {
@@ -82,11 +90,6 @@ public final class PurgeMarks {
     return null;
   }
 
-  private static boolean isCovered(Position position, byte @Nullable [] limit) {
-    return limit != null
-        && SalvageStore.WRITE_ORDER.compare(position, new ByteReader(limit).readPosition()) <= 0;
-  }
-
   /** Returns the operations that request a purge through {@code position}. */
   public static List<Operation.SystemPut> createRequest(StateView state, Position position) {
     return createRequest(state, PurgeRequest.createThrough(position));
@@ -95,16 +98,12 @@ public final class PurgeMarks {
   /** Returns the operations that store {@code request}; none for what {@code state} has. */
   public static List<Operation.SystemPut> createRequest(StateView state, PurgeRequest request) {
     var operations = new ArrayList<Operation.SystemPut>();
-    if (request.time() != null) {
-      Operation.SystemPut times = PurgeTime.createOperation(state, List.of(request.time()));
-      if (!Arrays.equals(times.value(), state.getSystemValue(PurgeTime.KEY))) {
-        operations.add(times);
-      }
+    List<PurgeTime> times = request.limit().purgeTimes();
+    if (!times.isEmpty()) {
+      operations.add(PurgeTime.createOperation(state, times));
     }
-    if (request.sequence() > 0) {
-      createLimit(state, request.salvageLimit()).ifPresent(operations::add);
-      operations.addAll(createHistoryRequest(state, request.sequence()));
-    }
+    createLimit(state, request.limit().purgedPosition()).ifPresent(operations::add);
+    operations.addAll(createHistoryRequest(state, request.sequence()));
     return operations;
   }
 
@@ -125,7 +124,7 @@ public final class PurgeMarks {
 
   /** The result is empty if the limit has reached {@code position}. */
   public static Optional<Operation.SystemPut> createLimit(StateView state, Position position) {
-    return isCovered(position, state.getSystemValue(LIMIT_KEY))
+    return getLimit(state).isPurgedThrough(position)
         ? Optional.empty()
         : Optional.of(
             new Operation.SystemPut(

@@ -7,7 +7,9 @@ import dev.tenure.core.memory.MemoryPurpose;
 import dev.tenure.core.model.InvariantViolationException;
 import dev.tenure.core.model.ObjectKey;
 import dev.tenure.core.model.Pending;
+import dev.tenure.core.object.model.PurgeRequest;
 import dev.tenure.core.storage.history.EditUploader;
+import dev.tenure.core.storage.history.ErasureLimit;
 import dev.tenure.core.storage.history.Head;
 import dev.tenure.core.storage.history.History;
 import dev.tenure.core.storage.history.HistoryCollector;
@@ -74,6 +76,7 @@ final class Checkpointer {
   private long firstUploadingOffset = NO_OFFSET;
   private long lastOffset = -1;
   private int schemaVersion;
+  private ErasureLimit purgeLimit = ErasureLimit.NONE;
   private MemoryPurpose historyPurpose = MemoryPurpose.HISTORY;
   private long stateBytes;
   private @Nullable Pending<Boolean> headWrite;
@@ -111,6 +114,24 @@ final class Checkpointer {
     encoded.truncateAndShrink(0);
     firstBufferedOffset = Math.min(firstBufferedOffset, lastOffset);
     return lastOffset;
+  }
+
+  /** The next checkpoint stores the limit, if its format is enabled. */
+  void raisePurgeLimit(ErasureLimit limit) {
+    purgeLimit = purgeLimit.mergeWith(limit);
+  }
+
+  ErasureLimit getErasureLimit() {
+    return stored.head().erasureLimit().mergeWith(purgeLimit);
+  }
+
+  /** Whether a checkpoint would add records to the head, or raise its erasure limit. */
+  boolean hasUnstoredChanges() {
+    return getBufferedBytes() > 0 || !stored.head().erasureLimit().includes(getStorableLimit());
+  }
+
+  private ErasureLimit getStorableLimit() {
+    return ownership.getHost().node().enabledFormat().isLatest() ? purgeLimit : ErasureLimit.NONE;
   }
 
   StoredHead getStoredHead() {
@@ -191,12 +212,14 @@ final class Checkpointer {
     buffer = new RecordBuffer(buffer.getLast(), config.chunkBytes());
     firstBufferedOffset = NO_OFFSET;
     int loggedSchemaVersion = schemaVersion;
+    ErasureLimit loggedLimit = getStorableLimit();
     ObjIntConsumer<Manifest> writeHead =
         (manifest, editSchemaVersion) -> {
           Head head =
               stored
                   .head()
                   .advance(manifest, Math.max(loggedSchemaVersion, editSchemaVersion))
+                  .raiseErasureLimit(loggedLimit)
                   .withIndexedWakeUp(request.wakeUp().indexedMillis());
           replaceHead(request.store(), changeOwner(request, head), callback);
         };
@@ -215,22 +238,21 @@ final class Checkpointer {
   }
 
   /**
-   * Removes the checkpointed records through {@code sequence}. The value is false if another writer
-   * has the head.
+   * Removes the checkpointed records of {@code request}, and raises the erasure limit. The value is
+   * false if another writer has the head.
    */
-  void writePurge(long sequence, boolean erasesReplies, Consumer<HistoryResult<Boolean>> callback) {
+  void writePurge(PurgeRequest request, Consumer<HistoryResult<Boolean>> callback) {
     HistoryStore store = ownership.getHost().backgroundStore();
     Head head = stored.head();
     createTrimmer(store, head.manifest())
         .purgeThrough(
-            Math.min(sequence, head.getLastPosition().sequence()),
-            erasesReplies,
+            Math.min(request.sequence(), head.getLastPosition().sequence()),
             HistoryResult.chain(
                 callback,
                 manifest ->
                     replaceHead(
                         store,
-                        head.advance(manifest, 0),
+                        head.advance(manifest, 0).raiseErasureLimit(request.limit()),
                         isWritten -> callback.accept(new Success<>(isWritten)))));
   }
 
@@ -314,7 +336,7 @@ final class Checkpointer {
   }
 
   private void deleteDroppedBlobs(Manifest before, Head head) {
-    if (head.id() == null) {
+    if (head.isTombstone()) {
       return;
     }
     var collector = new HistoryCollector(ownership.getHost().backgroundStore());

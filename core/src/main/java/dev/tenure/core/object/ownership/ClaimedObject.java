@@ -12,9 +12,11 @@ import dev.tenure.core.model.IncarnationId;
 import dev.tenure.core.model.ObjectKey;
 import dev.tenure.core.model.Pending;
 import dev.tenure.core.object.model.PurgeMarks;
+import dev.tenure.core.object.model.PurgeRequest;
 import dev.tenure.core.object.ownership.HeadUpdates.ReleaseKind;
 import dev.tenure.core.port.Cancellable;
 import dev.tenure.core.storage.history.Claim;
+import dev.tenure.core.storage.history.ErasureLimit;
 import dev.tenure.core.storage.history.Head;
 import dev.tenure.core.storage.history.History;
 import dev.tenure.core.storage.history.HistoryPoint;
@@ -56,11 +58,11 @@ public final class ClaimedObject<R extends ResidentObject> implements OwnedObjec
   public record Ending(Optional<StoredHead> lastHead) {}
 
   /** What is kept of a dropped state. */
-  private record LastMarks(boolean isDeleted, long purgeSequence, int schemaVersion) {
+  private record LastMarks(boolean isDeleted, PurgeRequest purge, int schemaVersion) {
     LastMarks(ObjectState state) {
       this(
           state.getSystemValue(LifecycleMarks.DELETED) != null,
-          PurgeMarks.getRequestedSequence(state),
+          PurgeMarks.getRequest(state),
           state.getSchemaVersion());
     }
   }
@@ -100,6 +102,10 @@ public final class ClaimedObject<R extends ResidentObject> implements OwnedObjec
     var retention = new Retention(host, this);
     this.checkpointer =
         new Checkpointer(ownership, id, key, stored, state.getByteSize(), retention);
+    if (PurgeMarks.getRequestedSequence(state) == 0) {
+      // The head of an earlier format lacks the limit of its finished purges.
+      checkpointer.raisePurgeLimit(PurgeMarks.getLimit(state));
+    }
     this.updates = new HeadUpdates(this, checkpointer, host);
     this.reader = new OwnerHistoryReader(ownership, checkpointer, retention);
     this.loadMeter = new LoadMeter(host.scheduler().getMonotonicNanos());
@@ -141,8 +147,8 @@ public final class ClaimedObject<R extends ResidentObject> implements OwnedObjec
   }
 
   @Override
-  public int getEnabledFormat() {
-    return host.node().enabledFormat().getVersion();
+  public void requireLatestFormat(Runnable onEnabled) {
+    host.node().enabledFormat().requireLatest(host.scheduler(), this::isRunning, onEnabled);
   }
 
   @Override
@@ -215,6 +221,7 @@ public final class ClaimedObject<R extends ResidentObject> implements OwnedObjec
 
     long bufferedBytes = checkpointer.getBufferedBytes();
     long offset = checkpointer.append(record, getState().getByteSize());
+
     memory.handleWrite(
         getState().getHeapBytes(),
         record.operations().size(),
@@ -266,8 +273,7 @@ public final class ClaimedObject<R extends ResidentObject> implements OwnedObjec
   }
 
   @Override
-  public void purgeHistory(
-      long sequence, boolean erasesReplies, Consumer<Optional<HostError>> callback) {
+  public void purgeHistory(PurgeRequest request, Consumer<Optional<HostError>> callback) {
     Consumer<HistoryResult<Head>> report =
         purged ->
             reader.checkDamage(
@@ -278,8 +284,7 @@ public final class ClaimedObject<R extends ResidentObject> implements OwnedObjec
                             ? Optional.of(failure.toError())
                             : Optional.empty()));
     updates.runPurge(
-        sequence,
-        erasesReplies,
+        request,
         result -> {
           if (result instanceof Failure<Head> failure
               && canRetryWithoutState(failure)
@@ -287,9 +292,8 @@ public final class ClaimedObject<R extends ResidentObject> implements OwnedObjec
             stopAndDropState(
                 marks ->
                     updates.purgeAndRelease(
-                        sequence,
-                        erasesReplies,
-                        marks.purgeSequence() == sequence,
+                        request,
+                        request.includes(marks.purge()),
                         marks.schemaVersion(),
                         purged -> {
                           if (purged instanceof Failure<Head>) {
@@ -333,6 +337,23 @@ public final class ClaimedObject<R extends ResidentObject> implements OwnedObjec
     stop(
         ResidentObject.StopReason.DELETED,
         () -> updates.writeTombstone(state == null ? null : state.snapshot()));
+  }
+
+  /** Returns the limit of the head, with the finished purges that it does not have yet. */
+  public ErasureLimit getErasureLimit() {
+    return checkpointer.getErasureLimit();
+  }
+
+  /**
+   * Raises the erasure limit to {@code purged}, and reports the head that stores it. It reports
+   * nothing if the object stops first.
+   */
+  public void storeErasureLimit(ErasureLimit purged, Consumer<Head> callback) {
+    requireLatestFormat(
+        () -> {
+          checkpointer.raisePurgeLimit(purged);
+          checkpoint(ResidentObject.NO_WAKE_UP, () -> callback.accept(getHead()));
+        });
   }
 
   /** Releases the object, and adds the records of {@code edit} in the same CAS. */

@@ -4,12 +4,12 @@ import dev.tenure.api.Position;
 import dev.tenure.api.Principal;
 import dev.tenure.core.model.IncarnationId;
 import dev.tenure.core.model.TaskLimiter;
+import dev.tenure.core.object.model.PurgeMarks;
+import dev.tenure.core.object.model.PurgeRequest;
 import dev.tenure.core.storage.history.Head;
 import dev.tenure.core.storage.history.HeldHeads;
 import dev.tenure.core.storage.history.HistoryResult;
 import dev.tenure.core.storage.history.HostWrites;
-import dev.tenure.core.storage.history.LifecycleMarks;
-import dev.tenure.core.storage.state.Operation;
 import dev.tenure.core.storage.state.OperationBatch;
 import dev.tenure.core.storage.state.StateSnapshot;
 import dev.tenure.core.storage.state.WriteRecord;
@@ -148,8 +148,7 @@ final class HeadUpdates {
   void writeTombstone(@Nullable StateSnapshot last) {
     submitLastWrite(
         () -> {
-          if (checkpointer.getBufferedBytes() == 0
-              || !Tombstones.keepsAppliedWork(host, object.getHead())) {
+          if (checkpointer.getBufferedBytes() == 0) {
             replaceWithTombstone(last);
             return;
           }
@@ -188,7 +187,7 @@ final class HeadUpdates {
   }
 
   /** Queues a checkpoint and a purge. It reports nothing if the object stops first. */
-  void runPurge(long sequence, boolean erasesReplies, Consumer<HistoryResult<Head>> callback) {
+  void runPurge(PurgeRequest request, Consumer<HistoryResult<Head>> callback) {
     runCheckpoint(ResidentObject.NO_WAKE_UP, _ -> {});
     queue.submit(
         onEnded -> {
@@ -196,7 +195,7 @@ final class HeadUpdates {
             onEnded.run();
             return;
           }
-          preserveForHolds(onEnded, () -> writePurge(sequence, erasesReplies, onEnded, callback));
+          preserveForHolds(onEnded, () -> writePurge(request, onEnded, callback));
         });
   }
 
@@ -207,18 +206,14 @@ final class HeadUpdates {
    *     the request
    */
   void purgeAndRelease(
-      long sequence,
-      boolean erasesReplies,
+      PurgeRequest request,
       boolean isLastRequest,
       int schemaVersion,
       Consumer<HistoryResult<Head>> callback) {
     Consumer<HistoryResult<Head>> release =
         result -> {
           callback.accept(result);
-          var batch =
-              new OperationBatch(
-                  Principal.SYSTEM.name(),
-                  List.of(new Operation.SystemDelete(LifecycleMarks.PURGE)));
+          var batch = new OperationBatch(Principal.SYSTEM.name(), PurgeMarks.createCompletion());
           var position = new Position(object.getEpoch(), object.getLastPosition().sequence() + 1);
           writeRelease(
               ReleaseKind.URGENT,
@@ -234,19 +229,15 @@ final class HeadUpdates {
     queue.submit(
         onEnded -> {
           if (!object.hasEnded()) {
-            preserveForHolds(onEnded, () -> writePurge(sequence, erasesReplies, onEnded, release));
+            preserveForHolds(onEnded, () -> writePurge(request, onEnded, release));
           }
         });
   }
 
   private void writePurge(
-      long sequence,
-      boolean erasesReplies,
-      Runnable onEnded,
-      Consumer<HistoryResult<Head>> callback) {
+      PurgeRequest request, Runnable onEnded, Consumer<HistoryResult<Head>> callback) {
     checkpointer.writePurge(
-        sequence,
-        erasesReplies,
+        request,
         result -> {
           if (result.equals(new HistoryResult.Success<>(false))) {
             handleFenced();
@@ -255,7 +246,8 @@ final class HeadUpdates {
           }
           onEnded.run();
           HistoryResult.<Boolean, Head>chain(
-                  callback, _ -> ObjectEraser.erasePurged(host, object, callback))
+                  callback,
+                  _ -> ObjectEraser.eraseRemains(host, object.getKey(), object.getHead(), callback))
               .accept(result);
         });
   }
@@ -312,7 +304,10 @@ final class HeadUpdates {
 
   private void handleDeleted(boolean isWritten) {
     host.recordEvent("object_deleted");
-    ObjectEraser.eraseRemains(host, object.getKey(), _ -> {});
+    // After a replaced head, the wake-up entry erases the remains.
+    if (isWritten) {
+      ObjectEraser.eraseRemains(host, object.getKey(), object.getHead(), _ -> {});
+    }
     object.end(isWritten);
   }
 
@@ -327,7 +322,7 @@ final class HeadUpdates {
     }
     WakeUpPlan wakeUp = planWakeUp(firedMillis);
     if (!isForced
-        && checkpointer.getBufferedBytes() == 0
+        && !checkpointer.hasUnstoredChanges()
         && snapshot.isEmpty()
         && !wakeUp.writesEntry()
         && wakeUp.indexedMillis() == object.getClaim().indexedWakeUpMillis()) {

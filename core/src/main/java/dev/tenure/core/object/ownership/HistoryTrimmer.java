@@ -62,9 +62,8 @@ record HistoryTrimmer(
     runRewriter((rewriter, next) -> rewriter.keepPins(shortened, pins, next), callback);
   }
 
-  void purgeThrough(
-      long sequence, boolean erasesReplies, Consumer<HistoryResult<Manifest>> callback) {
-    runRewriter((rewriter, next) -> rewriter.purgeThrough(sequence, erasesReplies, next), callback);
+  void purgeThrough(long sequence, Consumer<HistoryResult<Manifest>> callback) {
+    runRewriter((rewriter, next) -> rewriter.purgeThrough(sequence, true, next), callback);
   }
 
   private void runRewriter(

@@ -4,6 +4,7 @@ import dev.tenure.api.ObjectId;
 import dev.tenure.api.Position;
 import dev.tenure.core.cluster.ReplicatedLog;
 import dev.tenure.core.model.ObjectKey;
+import dev.tenure.core.object.model.PurgeRequest;
 import dev.tenure.core.storage.history.Claim;
 import dev.tenure.core.storage.history.HistoryPoint;
 import dev.tenure.core.storage.history.HistoryResult;
@@ -36,8 +37,8 @@ public interface OwnedObject {
 
   ReplicatedLog getLog();
 
-  /** Returns the highest stored format that the object may write. */
-  int getEnabledFormat();
+  /** Runs {@code onEnabled} once the latest stored format is enabled, unless the object stops. */
+  void requireLatestFormat(Runnable onEnabled);
 
   /** Returns the state. It is not available between a hibernation and {@link #loadState}. */
   ObjectState getState();
@@ -121,14 +122,17 @@ public interface OwnedObject {
   void checkpoint(long firedMillis, Runnable onDone);
 
   /**
-   * Erases the history through {@code sequence}, and reports why not, if it fails. It reports
-   * nothing if the object stops first.
+   * Carries out {@code request}, and reports why not, if it fails. It reports nothing if the object
+   * stops first.
    */
-  void purgeHistory(long sequence, boolean erasesReplies, Consumer<Optional<HostError>> callback);
+  void purgeHistory(PurgeRequest request, Consumer<Optional<HostError>> callback);
 
   /** Starts a release (R14), which calls {@link ResidentObject#stop}. */
   void release();
 
-  /** Stops the object, replaces its head with a tombstone, and erases its history. */
+  /**
+   * Stops the object, replaces its head with a tombstone, and erases its history. The latest format
+   * must be enabled.
+   */
   void delete();
 }

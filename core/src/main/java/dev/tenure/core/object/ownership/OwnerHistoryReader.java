@@ -168,7 +168,7 @@ record OwnerHistoryReader(Ownership<?> ownership, Checkpointer checkpointer, Ret
 
   /** Work that waited for the bucket can start a read after this claim has written a tombstone. */
   private <T> boolean failIfDeleted(Consumer<HistoryResult<T>> callback) {
-    boolean isDeleted = getHead().id() == null;
+    boolean isDeleted = getHead().isTombstone();
     if (isDeleted) {
       callback.accept(new Failure<>(HistoryResult.Cause.MOVED, "the object has been deleted"));
     }

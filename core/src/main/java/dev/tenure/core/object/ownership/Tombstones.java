@@ -1,7 +1,5 @@
 package dev.tenure.core.object.ownership;
 
-import dev.tenure.core.bucket.Json;
-import dev.tenure.core.cluster.ClusterIdentity;
 import dev.tenure.core.memory.MemoryAccount;
 import dev.tenure.core.memory.MemoryPurpose;
 import dev.tenure.core.model.ObjectKey;
@@ -12,7 +10,6 @@ import dev.tenure.core.storage.history.History;
 import dev.tenure.core.storage.state.AppliedWork;
 import dev.tenure.core.storage.state.AppliedWorkBuilder;
 import dev.tenure.core.storage.state.StateSnapshot;
-import dev.tenure.wire.FormatVersion;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -20,12 +17,6 @@ import org.jspecify.annotations.Nullable;
 /** Builds tombstones, which keep what their object has applied (R16). Thread: the event loop. */
 public final class Tombstones {
   private Tombstones() {}
-
-  /** A head that has applied work shows that the format is enabled, before this node knows it. */
-  static boolean keepsAppliedWork(HostContext<?> host, Head head) {
-    return Math.max(host.node().enabledFormat().getVersion(), head.getFormatVersion())
-        >= FormatVersion.APPLIED_WORK;
-  }
 
   /**
    * Builds the tombstone that replaces {@code head}.
@@ -38,32 +29,7 @@ public final class Tombstones {
       Head head,
       @Nullable StateSnapshot last,
       Consumer<Head> callback) {
-    if (keepsAppliedWork(host, head)) {
-      buildWithAppliedWork(host, objectKey, head, last, callback);
-      return;
-    }
-    // A backup relies on the format from its enabling on, which precedes this node's next poll.
-    host.node()
-        .objectBucket()
-        .get(
-            ClusterIdentity.KEY,
-            found -> {
-              int version =
-                  found.map(stored -> Json.findFormatVersion(stored.body()).orElse(0)).orElse(0);
-              if (version >= FormatVersion.APPLIED_WORK) {
-                buildWithAppliedWork(host, objectKey, head, last, callback);
-              } else {
-                callback.accept(head.createTombstone());
-              }
-            });
-  }
 
-  private static void buildWithAppliedWork(
-      HostContext<?> host,
-      ObjectKey objectKey,
-      Head head,
-      @Nullable StateSnapshot last,
-      Consumer<Head> callback) {
     long nowMillis = host.scheduler().getWallMillis();
     Supplier<AppliedWorkBuilder> createBuilder =
         () -> SystemKeys.createAppliedWorkBuilder(head.claim().appliedWork(), nowMillis);

@@ -10,7 +10,6 @@ import dev.tenure.core.storage.state.StoredResponses;
 import dev.tenure.wire.ByteReader;
 import dev.tenure.wire.ByteWriter;
 import dev.tenure.wire.ErrorCode;
-import dev.tenure.wire.FormatVersion;
 import dev.tenure.wire.HostError;
 import dev.tenure.wire.MalformedDataException;
 import dev.tenure.wire.Outcome;
@@ -31,10 +30,9 @@ sealed interface HttpAnswer {
   record Refused(Refusal refusal) implements HttpAnswer {}
 
   /** Encodes this as the answer to {@code request}. */
-  default byte[] encode(Invocation.Http request, int enabledFormat) {
-    boolean keepsStatus = enabledFormat >= FormatVersion.ERASABLE_OUTCOME;
-    int layoutTag = keepsStatus ? StoredResponses.ERASABLE_TAG : StoredResponses.DIGEST_TAG;
-    ByteWriter writer = RequestFingerprint.write(request, layoutTag, new ByteWriter());
+  default byte[] encode(Invocation.Http request) {
+    ByteWriter writer =
+        RequestFingerprint.write(request, StoredResponses.ERASABLE_TAG, new ByteWriter());
     switch (this) {
       case Responded(Response response) -> {
         writer.writeByte(RESPONSE_TAG).writeVarint(response.status());
@@ -43,7 +41,7 @@ sealed interface HttpAnswer {
         writer.writeBytes(response.body());
       }
       case Refused(Refusal refusal) -> {
-        boolean isUnknown = keepsStatus && refusal.error().outcome() == Outcome.UNKNOWN;
+        boolean isUnknown = refusal.error().outcome() == Outcome.UNKNOWN;
         refusal.writeTo(writer.writeByte(isUnknown ? UNKNOWN_OUTCOME_TAG : REFUSAL_TAG));
       }
     }

@@ -138,8 +138,7 @@ public record HttpWork(
     }
     HttpAnswer answer = refusal == null ? createAnswer(responses[0]) : createRefusedAnswer(refusal);
     if (key != null) {
-      transaction.applyUnchecked(
-          new Operation.IdempotentRequest(key, answer.encode(http, runtime.getEnabledFormat())));
+      transaction.applyUnchecked(new Operation.IdempotentRequest(key, answer.encode(http)));
     }
     transaction.commit();
     if (refusal == null) {
@@ -161,8 +160,7 @@ public record HttpWork(
       String key = getKey();
       if (key != null && (hasApplied || isFinal)) {
         HandlerTransaction transaction = runtime.begin(http.principal(), false);
-        transaction.applyUnchecked(
-            new Operation.IdempotentRequest(key, answer.encode(http, runtime.getEnabledFormat())));
+        transaction.applyUnchecked(new Operation.IdempotentRequest(key, answer.encode(http)));
         transaction.commit();
       }
       exchange.emitOutcome(runtime, answer.toOutcome(runtime.getPosition()));

@@ -23,7 +23,6 @@ import java.util.Objects;
 import java.util.UUID;
 import java.util.function.Consumer;
 import java.util.function.Function;
-import java.util.function.IntSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -48,7 +47,6 @@ public final class ObjectRuntime {
   private final ObjectId objectId;
   private final UUID clusterId;
   private final long epoch;
-  private final IntSupplier enabledFormat;
   private final AppliedWork appliedBeforeDeletion;
 
   private final ObjectDefinition definition;
@@ -92,7 +90,6 @@ public final class ObjectRuntime {
     this.objectId = owned.getId();
     this.clusterId = clusterId;
     this.epoch = owned.getEpoch();
-    this.enabledFormat = owned::getEnabledFormat;
     this.appliedBeforeDeletion = owned.getClaim().appliedWork();
     this.fences =
         new ConnectionFences(
@@ -427,10 +424,6 @@ public final class ObjectRuntime {
 
   AppliedWork getAppliedBeforeDeletion() {
     return appliedBeforeDeletion;
-  }
-
-  int getEnabledFormat() {
-    return enabledFormat.getAsInt();
   }
 
   public ObjectState getState() {

@@ -6,7 +6,6 @@ import dev.tenure.core.storage.state.StoredOutcome;
 import dev.tenure.core.storage.state.StoredReplies;
 import dev.tenure.wire.ByteReader;
 import dev.tenure.wire.ByteWriter;
-import dev.tenure.wire.FormatVersion;
 import java.util.zip.CRC32;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
@@ -38,16 +37,9 @@ record SendOutcome(
 
   /** The most common outcome, a success without a reply, is the checksum alone. */
   static byte[] encode(
-      byte[] payload,
-      HostedConnection connection,
-      byte[] reply,
-      @Nullable Refusal refusal,
-      int enabledFormat) {
+      byte[] payload, HostedConnection connection, byte[] reply, @Nullable Refusal refusal) {
     boolean hasContent = refusal != null || connection.hasUncommittedState() || reply.length > 0;
-    int tag =
-        hasContent && enabledFormat >= FormatVersion.ERASABLE_OUTCOME
-            ? StoredReplies.ERASABLE_OUTCOME_TAG
-            : StoredReplies.OUTCOME_TAG;
+    int tag = hasContent ? StoredReplies.ERASABLE_OUTCOME_TAG : StoredReplies.OUTCOME_TAG;
     var writer = new ByteWriter(1 + Long.BYTES).writeByte(tag).writeLong(computeChecksum(payload));
     if (!hasContent) {
       return writer.getBuffer();

@@ -163,8 +163,7 @@ public record SendWork(Session session, ClientFrame.Send send) implements Work {
       HostedConnection connection,
       Incoming message,
       @Nullable Refusal refusal) {
-    return SendOutcome.encode(
-        send.payload(), connection, message.reply, refusal, runtime.getEnabledFormat());
+    return SendOutcome.encode(send.payload(), connection, message.reply, refusal);
   }
 
   private static String describeFullState(ObjectRuntime runtime) {

@@ -34,10 +34,13 @@ public record ErasureLimit(long deletedEpoch, Position purgedPosition, List<Purg
 
   /** Returns the lowest limit that includes both. */
   public ErasureLimit mergeWith(ErasureLimit other) {
-    return new ErasureLimit(
-        Math.max(deletedEpoch, other.deletedEpoch),
-        isPurgedThrough(other.purgedPosition) ? purgedPosition : other.purgedPosition,
-        PurgeTime.mergeAll(purgeTimes, other.purgeTimes));
+    var merged =
+        new ErasureLimit(
+            Math.max(deletedEpoch, other.deletedEpoch),
+            isPurgedThrough(other.purgedPosition) ? purgedPosition : other.purgedPosition,
+            PurgeTime.mergeAll(purgeTimes, other.purgeTimes));
+    // Resident objects share an unchanged limit.
+    return merged.equals(this) ? this : merged;
   }
 
   /** Whether no component of {@code other} is above this limit. */
@@ -55,7 +58,7 @@ public record ErasureLimit(long deletedEpoch, Position purgedPosition, List<Purg
         reader.readVarint(), reader.readPosition(), Fields.readList(reader, PurgeTime::read));
   }
 
-  private boolean isPurgedThrough(Position position) {
+  public boolean isPurgedThrough(Position position) {
     return position.epoch() == purgedPosition.epoch()
         ? position.sequence() <= purgedPosition.sequence()
         : position.epoch() < purgedPosition.epoch();

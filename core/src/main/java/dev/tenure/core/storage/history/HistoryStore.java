@@ -108,11 +108,7 @@ public final class HistoryStore {
    */
   public void writeHead(
       ObjectKey objectKey, StoredHead expected, Head head, Consumer<WriteResult> callback) {
-    if (head.revision() <= expected.head().revision()) {
-      throw new InvariantViolationException(
-          "head revision must rise: objectKey=%s, oldRevision=%d, newRevision=%d"
-              .formatted(objectKey, expected.head().revision(), head.revision()));
-    }
+    HeadTransitions.checkTransition(objectKey, expected.head(), head);
     UUID writerId = RandomIds.createId(random);
     Consumer<ConditionalWriter.Outcome> onOutcome =
         outcome -> {

@@ -50,15 +50,7 @@ public record PurgeTime(long epoch, long timeMillis) {
     return new PurgeTime(reader.readVarint(), reader.readVarint());
   }
 
-  /**
-   * Whether every write through {@code lostEpoch} precedes the time. An epoch is at least the time
-   * of its claim, and only the start of a later one bounds the times of its writes.
-   */
-  public boolean followsEpoch(long lostEpoch) {
-    return lostEpoch < epoch && epoch <= timeMillis;
-  }
-
-  public boolean coversWrite(WriteRecord.Stamp write) {
+  boolean coversWrite(WriteRecord.Stamp write) {
     return write.position().epoch() < epoch && write.timeMillis() <= timeMillis;
   }
 

@@ -8,7 +8,7 @@ import dev.tenure.api.Response;
 import dev.tenure.core.session.endpoint.Invocation;
 import dev.tenure.core.session.endpoint.InvocationResult;
 import dev.tenure.core.storage.state.StoredOutcome;
-import dev.tenure.wire.FormatVersion;
+import dev.tenure.core.storage.state.StoredResponses;
 import java.util.HexFormat;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -19,9 +19,10 @@ class HttpAnswerTest {
   private static final Invocation.Http FIRST = createRequest("POST", "/Aa", "n=1&token=a", 1);
 
   @ParameterizedTest
-  @ValueSource(ints = {FormatVersion.BASELINE, FormatVersion.ERASABLE_OUTCOME})
-  void repeatsAnAnswerOnlyForTheSameMethodPathQueryAndBody(int enabledFormat) {
-    byte[] stored = new HttpAnswer.Responded(Response.noContent()).encode(FIRST, enabledFormat);
+  @ValueSource(ints = {StoredResponses.DIGEST_TAG, StoredResponses.ERASABLE_TAG})
+  void repeatsAnAnswerOnlyForTheSameMethodPathQueryAndBody(int layoutTag) {
+    byte[] stored = new HttpAnswer.Responded(Response.noContent()).encode(FIRST);
+    stored[Integer.BYTES] = (byte) layoutTag;
 
     assertThat(answerRepeat(stored, createRequest("POST", "/Aa", "token=b&n=1", 1)))
         .isInstanceOf(InvocationResult.Answered.class);

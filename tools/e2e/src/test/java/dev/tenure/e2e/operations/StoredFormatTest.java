@@ -79,21 +79,21 @@ class StoredFormatTest {
   }
 
   @ParameterizedTest
-  @ValueSource(ints = {1, 2})
-  void recoversEveryWriteAndErasesRepliesOnlyInFormat3(int formatVersion)
+  @ValueSource(ints = {1, 2, 3, 4})
+  void recoversEveryWriteAndErasesReplies(int formatVersion)
       throws IOException, InterruptedException {
     checkRecovery(formatVersion);
-    checkReplyErasure();
+    checkReplyErasure(formatVersion);
   }
 
   @Test
-  void recoversEveryWriteOfFormat3AndEnablesFormat4() throws IOException, InterruptedException {
+  void recoversEveryWriteOfFormat3AndEnablesFormat5() throws IOException, InterruptedException {
     checkRecovery(3);
 
     Polling.waitUntil(
         "the earlier release's logs are drained",
         TIMEOUT,
-        () -> cluster.runBucketCommand("enable-format", "4").exitCode() == 0);
+        () -> cluster.runBucketCommand("enable-format", "5").exitCode() == 0);
 
     assertThat(sendRequest("POST", "small", "/counters/votes", "Idempotency-Key", "once"))
         .isEqualTo("1");
@@ -121,24 +121,24 @@ class StoredFormatTest {
     assertThat(cluster.runBucketCommand("losses", "--json").requireSuccess().parseJson()).isEmpty();
   }
 
-  private void checkReplyErasure() {
+  private void checkReplyErasure(int formatVersion) {
     String adminUrl = cluster.getNodes().getFirst().getAdminUrl().toString();
     String[] purge = {"purge", "board/small", "--before", "now", "--admin-url", adminUrl};
     Supplier<String> repeat =
         () -> sendRequest("POST", "small", "/counters/votes", "Idempotency-Key", "once");
 
-    CommandResult partial = cluster.runCommand(purge);
-    assertThat(partial.exitCode()).isEqualTo(1);
-    assertThat(partial.errorOutput()).contains("replies_kept", "enable-format 3");
     assertThat(repeat.get()).isEqualTo("1");
+    assertThat(cluster.runCommand("status", "--admin-url", adminUrl).output())
+        .contains("A rollback is possible");
 
     Polling.waitUntil(
         "the earlier release's logs are drained",
         TIMEOUT,
-        () -> cluster.runBucketCommand("enable-format", "3").exitCode() == 0);
-    Polling.waitUntil(
-        "the owner has adopted format 3", TIMEOUT, () -> cluster.runCommand(purge).exitCode() == 0);
-    assertThat(repeat.get()).contains("deduplication_expired");
+        () -> cluster.runCommand(purge).exitCode() == 0);
+
+    assertThat(cluster.runCommand("status", "--admin-url", adminUrl).output())
+        .contains("is not possible");
+    assertThat(repeat.get()).contains(formatVersion < 4 ? "deduplication_expired" : "reply_erased");
     assertThat(sendRequest("GET", "small", "/counters/votes")).isEqualTo("2");
     cluster.runBucketCommand("verify").requireSuccess();
   }

@@ -1,0 +1,88 @@
+package dev.tenure.core.storage.history;
+
+import dev.tenure.api.ObjectId;
+import dev.tenure.core.model.InvariantViolationException;
+import dev.tenure.core.model.ObjectKey;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Checks each head write. {@link HistoryStore#writeHead} calls it, and nothing else writes a head.
+ *
+ * <p>The revision rises. The epoch and the erasure limit do not fall, and a batch id is only
+ * replaced by another. The transitions are:
+ *
+ * <ul>
+ *   <li>absent or tombstone to live: a claim, or a creation without an owner;
+ *   <li>live to live: a claim, a checkpoint or a release, which keep the writes, or a creation in a
+ *       higher epoch and without an owner, which replaces them;
+ *   <li>any state to tombstone: a deletion, which erases every epoch so far.
+ * </ul>
+ */
+final class HeadTransitions {
+  private HeadTransitions() {}
+
+  /**
+   * Throws an {@link InvariantViolationException} unless {@code after} may replace {@code before}.
+   */
+  static void checkTransition(ObjectKey objectKey, Head before, Head after) {
+    String violation = findViolation(objectKey, before, after);
+    if (violation != null) {
+      throw new InvariantViolationException(
+          "illegal head transition: %s: objectKey=%s, before={%s}, after={%s}"
+              .formatted(violation, objectKey, describeHead(before), describeHead(after)));
+    }
+  }
+
+  private static @Nullable String findViolation(ObjectKey objectKey, Head before, Head after) {
+    if (after.revision() <= before.revision()) {
+      return "the revision must rise";
+    } else if (after.epoch() < before.epoch()) {
+      return "the epoch must not fall";
+    } else if (!after.erasureLimit().includes(before.erasureLimit())) {
+      return "the erasure limit must not fall";
+    } else if (before.batchId() != null && after.batchId() == null) {
+      return "the batch id must not be removed";
+    }
+    return switch (after.getState()) {
+      case HeadState.Absent _ -> "a head must not be removed";
+      case HeadState.Live(ObjectId id) when !ObjectKey.of(id).equals(objectKey) ->
+          "the name must match the key";
+      case HeadState.Live _ -> findLiveViolation(before, after);
+      case HeadState.Tombstone _ -> findTombstoneViolation(after);
+    };
+  }
+
+  private static @Nullable String findLiveViolation(Head before, Head after) {
+    boolean isNewEpoch = after.epoch() > before.epoch();
+    if (after.owner() != null && !isNewEpoch && !after.owner().equals(before.owner())) {
+      return "a new owner needs a higher epoch";
+    } else if (after.owner() != null && after.epoch() <= after.erasureLimit().deletedEpoch()) {
+      return "an owner's epoch must not be deleted";
+    }
+    boolean isCreation = isNewEpoch && after.owner() == null;
+    return !isCreation && after.getLastPosition().sequence() < before.getLastPosition().sequence()
+        ? "the last sequence must not fall"
+        : null;
+  }
+
+  private static @Nullable String findTombstoneViolation(Head after) {
+    if (after.owner() != null || after.getLastPosition().sequence() > 0) {
+      return "a tombstone must have no owner and no write";
+    }
+    return after.erasureLimit().deletedEpoch() < after.epoch()
+        ? "a tombstone must erase its epoch"
+        : null;
+  }
+
+  private static String describeHead(Head head) {
+    return "state=%s, revision=%d, epoch=%d, owner=%s, lastPosition=%s, erasureLimit=%s, batchId=%s"
+        .formatted(
+            head.getState(),
+            head.revision(),
+            head.epoch(),
+            head.owner(),
+            head.getLastPosition(),
+            head.erasureLimit(),
+            head.batchId());
+  }
+}
