@@ -37,6 +37,7 @@
     <maven.compiler.release>25</maven.compiler.release>
     <!-- bin/test-long runs these. -->
     <excludedGroups>long</excludedGroups>
+    <test.javaOptions/>
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
     <errorprone.arguments>-Xplugin:ErrorProne -XepOpt:NullAway:AnnotatedPackages=dev.tenure -Xep:ArrayRecordComponent:OFF</errorprone.arguments>
   </properties>
@@ -208,7 +209,7 @@
           <artifactId>maven-surefire-plugin</artifactId>
           <version>3.6.1</version>
           <configuration>
-            <argLine>--enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow</argLine>
+            <argLine>--enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow ${test.javaOptions}</argLine>
             <failIfNoSpecifiedTests>false</failIfNoSpecifiedTests>
             <systemPropertyVariables>
               <aws.disableEc2Metadata>true</aws.disableEc2Metadata>

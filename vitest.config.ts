@@ -1,3 +1,4 @@
+import { availableParallelism } from 'node:os';
 import { defineConfig } from 'vitest/config';
 
 export default defineConfig({
@@ -13,7 +14,7 @@ export default defineConfig({
       ...(process.env.LONG_TESTS === '1' ? [] : ['**/yjs-small-heap.test.ts']),
     ],
     // The end-to-end tests each start a cluster of JVMs.
-    fileParallelism: false,
+    maxWorkers: Math.ceil(availableParallelism() / 8),
     testTimeout: 120_000,
     hookTimeout: 180_000,
     expect: { poll: { timeout: 60_000 } },

@@ -13,6 +13,8 @@
   <properties>
     <!-- One test JVM for five cores, and at least one. -->
     <forkCount>0.2C</forkCount>
+    <!-- These tests end before the optimizing compiler has repaid its CPU time. -->
+    <test.javaOptions>-XX:TieredStopAtLevel=1</test.javaOptions>
   </properties>
 
   <dependencies>

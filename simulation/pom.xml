@@ -11,8 +11,8 @@
   <description>The core on a seeded network, disk, clock and bucket.</description>
 
   <properties>
-    <!-- One test JVM for five cores, and at least one. -->
-    <forkCount>0.2C</forkCount>
+    <!-- One test JVM for three cores, and at least one. -->
+    <forkCount>0.34C</forkCount>
   </properties>
 
   <dependencies>

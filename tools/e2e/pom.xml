@@ -11,8 +11,10 @@
   <description>Tests that run real processes.</description>
 
   <properties>
-    <!-- One test JVM for five cores, and at least one. Each class has its own ports and directory. -->
-    <forkCount>0.2C</forkCount>
+    <!-- One test JVM for four cores, and at least one. Each class has its own ports and directory. -->
+    <forkCount>0.25C</forkCount>
+    <!-- These tests end before the optimizing compiler has repaid its CPU time. -->
+    <test.javaOptions>-XX:TieredStopAtLevel=1</test.javaOptions>
     <!-- The slow packages come first, so that all JVMs finish at about the same time. -->
     <surefire.runOrder>reversealphabetical</surefire.runOrder>
   </properties>

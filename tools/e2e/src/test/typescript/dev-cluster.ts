@@ -1,7 +1,7 @@
 import { spawn, type ChildProcess } from 'node:child_process';
 import { once } from 'node:events';
 import { existsSync, mkdtempSync, readFileSync, rmSync } from 'node:fs';
-import { createServer } from 'node:net';
+import { createServer, type Server } from 'node:net';
 import { tmpdir } from 'node:os';
 import { join, resolve } from 'node:path';
 import { afterEach, vi } from 'vitest';
@@ -119,21 +119,34 @@ export class DevCluster {
   }
 }
 
-/** Searches below the ephemeral ports, which an outgoing connection could take at any time. */
+/**
+ * Returns the first of `PORT_COUNT` free ports. They lie below the ephemeral ports, which an outgoing
+ * connection could take at any time. A socket on the port after them reserves them against
+ * concurrent test files, until this process ends.
+ */
 export async function findFreePortRange(): Promise<number> {
-  for (let attempt = 0; attempt < 100; attempt++) {
-    const basePort = 28_000 + PORT_COUNT * Math.floor(Math.random() * 24);
-    const ports = Array.from({ length: PORT_COUNT }, (_, index) => basePort + index);
-    if ((await Promise.all(ports.map(isPortFree))).every(Boolean)) {
-      return basePort;
+  for (let basePort = 28_000; basePort < 32_000; basePort += PORT_COUNT + 1) {
+    if ((await bindPort(basePort + PORT_COUNT))?.unref() !== undefined) {
+      const ports = Array.from({ length: PORT_COUNT }, (_, index) => basePort + index);
+      if ((await Promise.all(ports.map(isPortFree))).every(Boolean)) {
+        return basePort;
+      }
     }
   }
   throw new Error(`found no ${PORT_COUNT} consecutive free ports from 28000`);
 }
 
-function isPortFree(port: number): Promise<boolean> {
+async function isPortFree(port: number): Promise<boolean> {
+  const server = await bindPort(port);
+  if (server !== undefined) {
+    await once(server.close(), 'close');
+  }
+  return server !== undefined;
+}
+
+function bindPort(port: number): Promise<Server | undefined> {
   return new Promise((resolve) => {
-    const server = createServer().on('error', () => resolve(false));
-    server.listen(port, '127.0.0.1', () => server.close(() => resolve(true)));
+    const server = createServer().on('error', () => resolve(undefined));
+    server.listen(port, '127.0.0.1', () => resolve(server));
   });
 }

@@ -41,10 +41,10 @@ async function connect(...options: Parameters<typeof createProvider>): Promise<W
 }
 
 async function expectFirstSync(room: string): Promise<WebsocketProvider> {
-  let isClosed = false;
-  const provider = createProvider(cluster.urls[2], room, () => (isClosed = true));
-  await expect.poll(() => provider.synced || isClosed).toBe(true);
-  expect(isClosed, 'closed before the first sync').toBe(false);
+  const closeReasons: string[] = [];
+  const provider = createProvider(cluster.urls[2], room, (reason) => closeReasons.push(reason));
+  await expect.poll(() => provider.synced || closeReasons.length > 0).toBe(true);
+  expect(closeReasons, 'closed before the first sync').toEqual([]);
   return provider;
 }
 

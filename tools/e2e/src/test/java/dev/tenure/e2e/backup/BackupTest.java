@@ -30,11 +30,14 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
 
 /**
  * Backs up a cluster under load and faults, and starts a second cluster from the backup beside it.
  */
 @Timeout(400)
+@Execution(ExecutionMode.CONCURRENT)
 class BackupTest {
   private static final String BACKUP_URL = "s3://tenure/backup";
   private static final String RESTORED_URL = "s3://tenure/restored";
