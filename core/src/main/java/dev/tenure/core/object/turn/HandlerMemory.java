@@ -108,8 +108,8 @@ public final class HandlerMemory {
     return allowance.tryReserve();
   }
 
-  MemoryWait createAllowanceWait(Work work) {
-    return new MemoryWait(work, MemoryPurpose.ALLOWANCE, budget.getAllowanceBytes(), 0);
+  long getAllowanceBytes() {
+    return budget.getAllowanceBytes();
   }
 
   /** Thread: any. */

@@ -54,7 +54,10 @@ final class HandlerTransaction {
   private @Nullable List<Effect> restrictions;
   private int restrictionsBeforeWrite;
   private List<HostedConnection> changedConnections = List.of();
-  private List<PendingResult<?>> continuations = List.of();
+
+  /** One task for each attached continuation, which runs at the commit. */
+  private List<Runnable> continuations = List.of();
+
   private @Nullable Pending<?> deferredResult;
   private @Nullable Pending<?> startedCopy;
   private @Nullable Object token;
@@ -194,7 +197,7 @@ final class HandlerTransaction {
       output.add(outputs.get(index));
     }
     for (int index = 0; index < continuations.size(); index++) {
-      continuations.get(index).setWaiting(true);
+      continuations.get(index).run();
     }
     output.addBytes(writtenBytes + outputBytes + paddingBytes);
     if (deletesObject) {
@@ -303,12 +306,12 @@ final class HandlerTransaction {
   }
 
   /** Returns the continuation's {@link Work#getChainFingerprint}. */
-  int recordContinuation(PendingResult<?> result) {
+  int recordContinuation(Runnable onCommitted) {
     if (continuations.isEmpty()) {
       continuations = new ArrayList<>(1);
       workFingerprint = runtime.computeWorkFingerprint();
     }
-    continuations.add(result);
+    continuations.add(onCommitted);
     return 31 * workFingerprint + continuations.size();
   }
 

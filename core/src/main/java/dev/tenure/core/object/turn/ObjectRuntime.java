@@ -6,6 +6,7 @@ import dev.tenure.api.ObjectId;
 import dev.tenure.api.Position;
 import dev.tenure.api.Principal;
 import dev.tenure.api.RefusedException;
+import dev.tenure.core.memory.MemoryPurpose;
 import dev.tenure.core.object.model.ActorConfig;
 import dev.tenure.core.object.model.ObjectDefinition;
 import dev.tenure.core.object.model.SystemKeys;
@@ -170,7 +171,8 @@ public final class ObjectRuntime {
         && !memory.tryReserveAllowance()
         && waitCount == 0) {
       // Work that has waited after a shortage would lose that memory in another wait.
-      output.setMemoryWait(memory.createAllowanceWait(work));
+      output.setMemoryWait(
+          new MemoryWait(work, MemoryPurpose.ALLOWANCE, memory.getAllowanceBytes(), 0));
     } else if (!work.runsHandler()) {
       work.run(this);
     } else if (standingRefusal != null) {

@@ -174,7 +174,7 @@ final class PendingResult<T> implements Pending<T> {
     }
     onSuccess = Objects.requireNonNull(successHandler);
     onFailure = failureHandler;
-    chainFingerprint = runtime.getTransaction().recordContinuation(this);
+    chainFingerprint = runtime.getTransaction().recordContinuation(() -> setWaiting(true));
     senderFingerprint = runtime.getTransaction().getSenderFingerprint();
   }
 
