@@ -1,10 +1,9 @@
 import type { Refresh } from './client-frames.js';
 import { TenureError } from './errors.js';
-import type { ClientOptions } from './options.js';
 import { FrameSocket, type SocketListener, type SocketOptions } from './socket.js';
 import { openRefreshStandby } from './standby-refresh.js';
+import type { IssuedToken, TokenSource } from './token-source.js';
 
-const TOKEN_TIMEOUT_MILLIS = 30_000;
 const MIN_REFRESH_DELAY_MILLIS = 100;
 const MAX_STANDBY_DELAY_MILLIS = 1000;
 const MAX_TIMER_MILLIS = 2 ** 31 - 1;
@@ -14,17 +13,7 @@ export interface AttemptListener extends Omit<SocketListener, 'onOpen'> {
   onOpen(socket: FrameSocket, token: string): void;
 }
 
-interface NumberedToken {
-  readonly token: string;
-  readonly number: number;
-  /** The value of `lastTokenNumber` when the provider answered. */
-  readonly numberAtAnswer: number;
-  readonly expiresAtMillis: number;
-}
-
 let lastSocketId = 0;
-/** Orders the tokens of all attempts. */
-let lastTokenNumber = 0;
 
 /** Ids follow the clock, because a later page may continue a stored client id. */
 function createSocketId(): number {
@@ -39,36 +28,33 @@ export class Attempt {
   clientId = '';
   readonly socketId = createSocketId();
   listener: AttemptListener;
-  readonly #token: ClientOptions['token'];
+  readonly #tokens: TokenSource;
   readonly #options: SocketOptions;
   #socket: FrameSocket | undefined;
   #refreshStandby: FrameSocket | undefined;
   #standbyTimer: ReturnType<typeof setTimeout> | undefined;
-  /** The timeout of the token provider, or the next refresh. */
-  #timer: ReturnType<typeof setTimeout> | undefined;
-  #lastToken: NumberedToken | undefined;
-  /** The last token of the attempt that this one has replaced. */
-  #replacedToken: NumberedToken | undefined;
+  #refreshTimer: ReturnType<typeof setTimeout> | undefined;
+  /** That of the Hello, or of the last Refresh. */
+  #sentToken: IssuedToken | undefined;
   #lastRefreshNumber = 0;
-  #isAwaitingToken = false;
   #isActivated = false;
   #isClosed = false;
 
-  constructor(options: SocketOptions, token: ClientOptions['token'], listener: AttemptListener) {
+  constructor(options: SocketOptions, tokens: TokenSource, listener: AttemptListener) {
     this.url = options.url;
     this.#options = options;
-    this.#token = token;
+    this.#tokens = tokens;
     this.listener = listener;
-    this.#requestToken((firstToken, expiresInMillis) => {
+    this.#requestToken((firstToken) => {
       const socket: FrameSocket = new FrameSocket(options, {
         isAwaitingAnswer: () => this.listener.isAwaitingAnswer(),
         onFrames: (frames) => this.listener.onFrames(frames),
         onSuspicionChanged: (isSuspected) => this.listener.onSuspicionChanged(isSuspected),
         onFailure: (error) => this.listener.onFailure(error),
         onOpen: () => {
-          const adopted = this.#adoptReplacedToken();
-          this.#scheduleRefresh(socket, adopted?.remainingMillis ?? expiresInMillis);
-          listener.onOpen(socket, adopted?.token ?? firstToken);
+          const issued = this.#selectNewestToken(firstToken);
+          this.#recordSentToken(socket, issued);
+          listener.onOpen(socket, issued.token);
         },
       });
       this.#socket = socket;
@@ -92,69 +78,46 @@ export class Attempt {
     }
   }
 
-  /**
-   * Sends the last token of `replaced`, if it was requested after this attempt's: in a Refresh, or
-   * in the Hello if the socket has not opened yet.
-   */
-  adoptNewerToken(replaced: Attempt): void {
-    this.#replacedToken = replaced.#lastToken;
+  /** Continues the refreshes of the attempt that this one replaces. An unsent Hello needs none. */
+  adoptNewerToken(): void {
     const socket = this.openSocket;
-    if (socket === undefined || this.#lastToken === undefined) {
-      return;
-    }
-    const adopted = this.#adoptReplacedToken();
-    if (adopted) {
-      clearTimeout(this.#timer);
-      this.#sendRefresh(socket, adopted.token, adopted.remainingMillis);
-      this.#scheduleRefresh(socket, adopted.remainingMillis);
-    } else if (this.#mayHaveOlderToken && !this.#isAwaitingToken) {
-      clearTimeout(this.#timer);
-      this.#scheduleRefresh(socket, this.#lastToken.expiresAtMillis - performance.now());
+    if (socket !== undefined && this.#sentToken !== undefined) {
+      this.#refreshToken(socket, this.#selectNewestToken(this.#sentToken));
     }
   }
 
   close(): void {
     this.#isClosed = true;
-    clearTimeout(this.#timer);
+    clearTimeout(this.#refreshTimer);
     this.#socket?.close();
     this.#cancelRefreshStandby();
   }
 
-  /** Returns undefined, and changes nothing, if that token is older or has expired. */
-  #adoptReplacedToken(): { token: string; remainingMillis: number } | undefined {
-    const candidate = this.#replacedToken;
-    if (candidate && candidate.number > (this.#lastToken?.number ?? 0)) {
-      const remainingMillis = candidate.expiresAtMillis - performance.now();
-      if (remainingMillis > 0) {
-        // After an overlap, the copy makes `#mayHaveOlderToken` true until the next answer.
-        const overlaps = candidate.number <= (this.#lastToken?.numberAtAnswer ?? 0);
-        this.#lastToken = overlaps ? { ...candidate } : candidate;
-        return { token: candidate.token, remainingMillis };
-      }
-    }
-    return undefined;
+  #selectNewestToken(ownToken: IssuedToken): IssuedToken {
+    const { lastToken = ownToken } = this.#tokens;
+    return lastToken.expiresAtMillis > performance.now() ? lastToken : ownToken;
   }
 
-  /** The provider may issue the tokens of overlapping requests in either order. */
-  get #mayHaveOlderToken(): boolean {
-    const [own, replaced] = [this.#lastToken, this.#replacedToken];
-    return own !== replaced && (own?.number ?? Infinity) <= (replaced?.numberAtAnswer ?? 0);
+  #refreshToken(socket: FrameSocket, issued: IssuedToken): void {
+    if (issued !== this.#sentToken) {
+      const { expiresAtMillis } = this.#sentToken ?? issued;
+      this.#sendRefresh(socket, issued.token, expiresAtMillis - performance.now());
+    }
+    this.#recordSentToken(socket, issued);
   }
 
-  #scheduleRefresh(socket: FrameSocket, expiresInMillis: number): void {
-    const delayMillis = this.#mayHaveOlderToken
-      ? 0
-      : Math.max(expiresInMillis * 0.8, MIN_REFRESH_DELAY_MILLIS);
-    if (delayMillis > MAX_TIMER_MILLIS) {
-      return;
+  /** Schedules the next refresh, or joins the request that another attempt has begun. */
+  #recordSentToken(socket: FrameSocket, issued: IssuedToken): void {
+    this.#sentToken = issued;
+    clearTimeout(this.#refreshTimer);
+    const requestNext = () => this.#requestToken((next) => this.#refreshToken(socket, next));
+    const remainingMillis = issued.expiresAtMillis - performance.now();
+    const delayMillis = Math.max(remainingMillis * 0.8, MIN_REFRESH_DELAY_MILLIS);
+    if (this.#tokens.isRequesting) {
+      requestNext();
+    } else if (delayMillis <= MAX_TIMER_MILLIS) {
+      this.#refreshTimer = setTimeout(requestNext, delayMillis);
     }
-    const expiresAtMillis = performance.now() + expiresInMillis;
-    this.#timer = setTimeout(() => {
-      this.#requestToken((token, nextExpiresInMillis) => {
-        this.#sendRefresh(socket, token, expiresAtMillis - performance.now());
-        this.#scheduleRefresh(socket, nextExpiresInMillis);
-      });
-    }, delayMillis);
   }
 
   /** Repeats the Refresh on a standby if it waits behind a large message, or many small ones. */
@@ -184,38 +147,15 @@ export class Attempt {
   }
 
   /** Calls `onToken` unless the attempt ends first. A failure or a timeout ends the attempt. */
-  #requestToken(onToken: (token: string, expiresInMillis: number) => void): void {
-    const failAttempt = (cause: unknown) => {
-      if (!this.#isClosed) {
-        const message = `connection attempt failed: ${String(cause)}`;
-        this.listener.onFailure(new TenureError('connection_failed', 'refused', message, 1));
-      }
-    };
-    this.#timer = setTimeout(
-      () => failAttempt(`the token provider did not answer in ${TOKEN_TIMEOUT_MILLIS} ms`),
-      TOKEN_TIMEOUT_MILLIS,
-    );
-    const token = this.#token ?? '';
-    const number = ++lastTokenNumber;
-    this.#isAwaitingToken = true;
-    Promise.resolve()
-      .then(() => (typeof token === 'string' ? token : token()))
-      .then((result) => {
+  #requestToken(onToken: (issued: IssuedToken) => void): void {
+    this.#tokens
+      .requestToken()
+      .then((issued) => this.#isClosed || onToken(issued))
+      .catch((cause: unknown) => {
         if (!this.#isClosed) {
-          clearTimeout(this.#timer);
-          const provided =
-            typeof result === 'string' ? { token: result, expiresInMillis: Infinity } : result;
-          const expiresAtMillis = performance.now() + provided.expiresInMillis;
-          this.#isAwaitingToken = false;
-          this.#lastToken = {
-            token: provided.token,
-            number,
-            numberAtAnswer: lastTokenNumber,
-            expiresAtMillis,
-          };
-          onToken(provided.token, provided.expiresInMillis);
+          const message = `connection attempt failed: ${String(cause)}`;
+          this.listener.onFailure(new TenureError('connection_failed', 'refused', message, 1));
         }
-      })
-      .catch(failAttempt);
+      });
   }
 }

@@ -2,6 +2,7 @@ import { BatchPacer } from './batch-pacer.js';
 import { copyPayload, encodeText, type Payload } from './bytes.js';
 import type { Hello } from './client-frames.js';
 import { Connector } from './connector.js';
+import { DELETION_CAUSE } from './deletions.js';
 import { Emitter } from './emitter.js';
 import { TenureError } from './errors.js';
 import type { ClientEvents, Owner, Participant, Status } from './events.js';
@@ -13,7 +14,7 @@ import {
   type Mirror,
   type MirrorContent,
 } from './mirror.js';
-import type { Erasure, OfflineStore } from './offline-store.js';
+import type { OfflineStore } from './offline-store.js';
 import type { ClientOptions } from './options.js';
 import { Participants } from './participants.js';
 import { PrincipalGuard } from './principal-guard.js';
@@ -21,12 +22,24 @@ import { QueryTable } from './query-table.js';
 import { formatPosition, START_POSITION, type Position } from './position.js';
 import type { FrameOfType, ServerFrame } from './server-frames.js';
 import type { FrameSocket } from './socket.js';
-import { decodeSuspendedWrites, encodeSuspendedWrites } from './suspended-writes.js';
+import {
+  decodeSuspendedWrites,
+  encodeSuspendedWrites,
+  type SuspendedWrites,
+} from './suspended-writes.js';
+import { TokenSource } from './token-source.js';
 import { WriteChain } from './write-chain.js';
-import type { AdoptedWrite, HeldWrite, QueueState, Result, WriteQueue } from './write-queue.js';
+import type {
+  AdoptedWrite,
+  HeldWrite,
+  HoldCause,
+  QueueState,
+  Result,
+  WriteQueue,
+} from './write-queue.js';
 
 /** After these errors, the user at the screen may not be allowed to see the mirrors. */
-const ACCESS_CODES = ['unauthorized', 'forbidden', 'object_deleted', 'principal_changed'];
+const ACCESS_CODES = ['unauthorized', 'forbidden', 'principal_changed'];
 /** This many writes are worth a packet, and do not wait for the Window's interval. */
 const FULL_BATCH_WRITE_COUNT = 8;
 const INTERVALS_PER_EPHEMERAL = 8;
@@ -45,6 +58,7 @@ export class TenureClient extends Emitter<ClientEvents> {
   readonly #store: OfflineStore | undefined;
   readonly #objectId: string;
   readonly #connector: Connector;
+  readonly #tokens: TokenSource;
   readonly #writes: WriteChain;
   readonly #principalGuard: PrincipalGuard;
   readonly #queries: QueryTable;
@@ -59,6 +73,7 @@ export class TenureClient extends Emitter<ClientEvents> {
   #intervalMillis = 0;
   #welcome: FrameOfType<'welcome'> | undefined;
   #position = START_POSITION;
+  #hasStarted = false;
   #hasHadWelcome = false;
   #hasLeftWritesInStore = false;
   #isFlushScheduled = false;
@@ -72,7 +87,8 @@ export class TenureClient extends Emitter<ClientEvents> {
     this.#objectId = `${options.type}/${options.name}`;
     this.#store = options.store;
     this.#principalGuard = new PrincipalGuard(options);
-    this.#connector = new Connector(options, {
+    this.#tokens = new TokenSource(options.token, () => this.#recordTokenExpiry());
+    this.#connector = new Connector(options, this.#tokens, {
       createHello: (token) => this.#createHello(token),
       hasPendingRequests: () => this.#writes.size + this.#queries.size > 0,
       getRefusalContext: () => ({
@@ -85,6 +101,7 @@ export class TenureClient extends Emitter<ClientEvents> {
       onDisconnect: (error) => this.#handleDisconnect(error),
     });
     this.resumedWrites = this.#loadState(options).map(({ answer }) => answer);
+    this.#hasStarted = true;
     this.#connector.start();
   }
 
@@ -214,12 +231,9 @@ export class TenureClient extends Emitter<ClientEvents> {
   }
 
   #loadState({ resume, store }: ClientOptions): AdoptedWrite[] {
-    if (resume !== undefined && store !== undefined) {
-      throw new TypeError('the options resume and store exclude each other');
-    }
-    if (resume !== undefined) {
-      return [resume].flat().flatMap((text) => this.#resumeWrites(text));
-    }
+    const suspended = [resume ?? []]
+      .flat()
+      .map((text) => decodeSuspendedWrites(text, this.#objectId));
     let loadedWrites: AdoptedWrite[] = [];
     store?.attach(this.#objectId, {
       configuredPrincipal: this.#principalGuard.configuredPrincipal,
@@ -227,24 +241,34 @@ export class TenureClient extends Emitter<ClientEvents> {
       getPosition: () => this.#position,
       getPrincipal: () => this.#principalGuard.boundPrincipal,
       isConnected: () => this.status === 'connected',
-      restoreMirror: (content) => this.#createMirror(content.prefix, content),
+      getGeneration: () => this.#writes.ownQueue.generation,
+      restoreMirror: (content) => {
+        this.#createMirror(content.prefix, content);
+        this.#writes.ownQueue.generation ??= content.generation;
+      },
+      dropQueues: (queues, cause) => this.#dropQueues(queues, cause),
+      closeAsDeleted: () =>
+        this.#terminate(new TenureError(DELETION_CAUSE.code, 'refused', DELETION_CAUSE.message)),
       adoptQueues: (states, isFirstAdoption, onAdded) =>
         (loadedWrites = this.#adoptQueues(states, isFirstAdoption, onAdded)),
       onSaved: () => this.#flush(),
     });
-    return loadedWrites.splice(0);
+    return [...loadedWrites, ...suspended.flatMap((writes) => this.#resumeWrites(writes))];
   }
 
-  #resumeWrites(text: string): AdoptedWrite[] {
-    const { queues, position } = decodeSuspendedWrites(text, this.#objectId);
+  /** Skips the queues that the store has supplied too. */
+  #resumeWrites({ queues, position }: SuspendedWrites): AdoptedWrite[] {
+    const storedIds = this.#store ? this.#writes.queues.map(({ clientId }) => clientId) : [];
     const uncheckedPosition = this.#mergePosition({ position });
-    return queues.flatMap((state) =>
-      this.#writes.adopt({
-        ...state,
-        position: state.position ?? uncheckedPosition,
-        isShared: true,
-      }),
-    );
+    return queues
+      .filter(({ clientId }) => !storedIds.includes(clientId))
+      .flatMap((state) =>
+        this.#writes.adopt({
+          ...state,
+          position: state.position ?? uncheckedPosition,
+          isShared: true,
+        }),
+      );
   }
 
   #adoptQueues(
@@ -264,7 +288,7 @@ export class TenureClient extends Emitter<ClientEvents> {
       }),
     );
     onAdded();
-    if (this.#hasHadWelcome) {
+    if (this.#hasStarted) {
       if (this.#writes.current !== previousQueue) {
         this.#connector.reconnectNow('sending the writes of a tab that has ended');
       }
@@ -276,6 +300,18 @@ export class TenureClient extends Emitter<ClientEvents> {
       }
     }
     return writes;
+  }
+
+  #dropQueues(queues: readonly WriteQueue[], { code, message }: HoldCause): void {
+    const isCurrent = queues.includes(this.#writes.current);
+    this.#writes.removeQueues(queues);
+    queues.forEach((queue) => queue.abandonAll(new TenureError(code, 'unknown', message)));
+    if (isCurrent) {
+      this.#connector.reconnectNow(message);
+    }
+    if (queues.some((queue) => queue.listHeldWrites().length > 0)) {
+      this.#announceHeldWrites();
+    }
   }
 
   /** Returns the queue's position if the check of this client's own would not cover it. */
@@ -381,6 +417,7 @@ export class TenureClient extends Emitter<ClientEvents> {
   }
 
   #createHello(token: string): Hello {
+    this.#store?.handleHello();
     const mirrors = presentMirrors(this.#mirrors.values());
     const queue = this.#writes.current;
     const lastPosition = queue.uncheckedPosition ?? this.#position;
@@ -500,11 +537,20 @@ export class TenureClient extends Emitter<ClientEvents> {
     this.#hasHadWelcome = true;
     this.#mirrors.forEach((mirror) => mirror.markUnsynced());
     this.#participants.awaitAnnouncements();
+    this.#writes.current.generation = this.#writes.ownQueue.generation = frame.deletedEpoch;
+    this.#store?.handleWelcome();
+    this.#recordTokenExpiry();
     if (!wasConnected) {
-      this.#store?.startAdoption();
       this.emit('status', { status: this.status });
     }
     this.emit('owner', { name: frame.ownerName, url: frame.ownerUrl });
+  }
+
+  #recordTokenExpiry(): void {
+    const { lastToken } = this.#tokens;
+    if (this.status === 'connected' && lastToken !== undefined) {
+      this.#store?.setTokenExpiry(lastToken.expiresAtMillis - performance.now());
+    }
   }
 
   #handleDivergence(survivingPosition: Position): void {
@@ -517,7 +563,7 @@ export class TenureClient extends Emitter<ClientEvents> {
       this.#position = START_POSITION;
       this.#writes.holdAll(error);
       this.#connector.reconnect(error);
-      this.#clearMirrors('mirrors');
+      this.#clearMirrors();
       if (hasWrites) {
         this.#announceHeldWrites();
       }
@@ -543,12 +589,12 @@ export class TenureClient extends Emitter<ClientEvents> {
     this.#connector.handleFailure(error);
     // The token provider is asked again, but nothing shows that the stored mirrors are permitted.
     if (error.code === 'unauthorized' && !this.#hasHadWelcome && this.status !== 'closed') {
-      this.#clearMirrors('mirrors');
+      this.#clearMirrors();
     }
   }
 
-  #clearMirrors(erasure: Erasure): void {
-    this.#store?.requestErasure(erasure);
+  #clearMirrors(): void {
+    this.#store?.requestMirrorErasure();
     this.#mirrors.forEach((mirror) => mirror.clear());
   }
 
@@ -577,6 +623,7 @@ export class TenureClient extends Emitter<ClientEvents> {
     if (this.status !== 'closed') {
       this.#closeController.abort(error.withOutcome('refused'));
       this.#connector.stop();
+      this.#tokens.cancelTimeout();
       const isDeleted = error.code === 'object_deleted';
       this.#hasLeftWritesInStore = this.#store !== undefined && !isDeleted;
       const holdsWrites = this.#writes.size > 0 && !this.#hasLeftWritesInStore;
@@ -585,10 +632,10 @@ export class TenureClient extends Emitter<ClientEvents> {
       } else {
         this.#writes.pendingQueues.forEach((queue) => queue.abandonAll(error));
       }
-      if (ACCESS_CODES.includes(error.code)) {
-        this.#clearMirrors(isDeleted ? 'object' : 'mirrors');
+      this.#store?.detach(isDeleted);
+      if (isDeleted || ACCESS_CODES.includes(error.code)) {
+        this.#clearMirrors();
       }
-      this.#store?.detach();
       this.#queries.failAll(error);
       this.#handleDisconnect(error);
       if (holdsWrites) {

@@ -7,6 +7,7 @@ import { RefusalPolicy, type RefusalContext } from './refusal-policy.js';
 import { RoundTripEstimate } from './round-trip-estimate.js';
 import type { FrameOfType, ServerFrame } from './server-frames.js';
 import type { FrameSocket } from './socket.js';
+import type { TokenSource } from './token-source.js';
 import { UrlSelector, type Destination } from './url-selector.js';
 
 export interface ConnectorListener {
@@ -43,6 +44,7 @@ const TOKEN_CODES = ['unauthorized', 'token_expired'];
  */
 export class Connector {
   readonly #options: ClientOptions;
+  readonly #tokens: TokenSource;
   readonly #listener: ConnectorListener;
   readonly #urlSelector: UrlSelector;
   readonly #refusalPolicy: RefusalPolicy;
@@ -61,7 +63,8 @@ export class Connector {
   #lastWriteAtMillis = performance.now();
   #welcomedAtMillis = Infinity;
 
-  constructor(options: ClientOptions, listener: ConnectorListener) {
+  constructor(options: ClientOptions, tokens: TokenSource, listener: ConnectorListener) {
+    this.#tokens = tokens;
     this.#options = options;
     this.#listener = listener;
     this.#urlSelector = new UrlSelector(options);
@@ -156,7 +159,7 @@ export class Connector {
   #createAttempt(destination: Destination, isMove: boolean, listener: AttemptListener): Attempt {
     const timeoutMillis = this.#options.livenessTimeoutMillis ?? 10_000;
     const socketOptions = { ...destination, isMove, timeoutMillis, roundTrip: this.#roundTrip };
-    return new Attempt(socketOptions, this.#options.token, listener);
+    return new Attempt(socketOptions, this.#tokens, listener);
   }
 
   /** Returns the listener of a primary attempt or a hedge. */
@@ -265,7 +268,7 @@ export class Connector {
           this.#move = undefined;
           this.#primary = attempt;
           attempt.listener = this.#createListener(() => attempt);
-          attempt.adoptNewerToken(primary);
+          attempt.adoptNewerToken();
           this.#listener.onMoved();
           attempt.listener.onFrames(frames);
         },
@@ -304,9 +307,7 @@ export class Connector {
 
   #promoteHedge(error: TenureError): void {
     const hedge = this.#hedge;
-    if (this.#primary !== undefined) {
-      hedge?.adoptNewerToken(this.#primary);
-    }
+    hedge?.adoptNewerToken();
     this.#hedge = undefined;
     this.stop();
     this.#primary = hedge;

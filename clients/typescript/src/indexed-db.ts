@@ -6,15 +6,14 @@ const TRANSACTION_TIMEOUT_MILLIS = 60_000;
 
 /** The keys start with the partition, which names one principal's copy of one object. */
 export interface Tables {
-  /** `[partition, clientId]` */
+  /**
+   * `[partition, clientId]`. String keys are outside every range of array keys, so earlier libraries
+   * ignore them: `discarded/CLIENT_ID`, `lease/LOCK_NAME` and `permit`.
+   */
   readonly queues: IDBObjectStore;
   /** `[partition, clientId, number]` */
   readonly writes: IDBObjectStore;
-  /**
-   * `[partition, prefix]`. Two kinds of string keys are outside every range of array keys, so earlier
-   * libraries ignore them: `sign-out/PRINCIPAL` has the id of the last sign-out, and
-   * `deleted/TYPE/NAME` has an array of the epochs that preceded a deletion.
-   */
+  /** `[partition, prefix]`, and `sign-out/PRINCIPAL` with the id of the last sign-out. */
   readonly mirrors: IDBObjectStore;
   /** `[partition, prefix, key]` */
   readonly entries: IDBObjectStore;
@@ -141,6 +140,13 @@ async function runTransaction<Value>(
   return (await Promise.all([runAction(), commit]))[0];
 }
 
+export function readValue<Value>(
+  table: IDBObjectStore,
+  key: IDBValidKey,
+): Promise<Value | undefined> {
+  return awaitRequest(table.get(key) as IDBRequest<Value | undefined>);
+}
+
 /** Returns the keys that start with `prefix`, in order. */
 export async function readKeys(table: IDBObjectStore, ...prefix: string[]): Promise<string[][]> {
   return (await awaitRequest(table.getAllKeys(createPrefixRange(...prefix)))) as string[][];
@@ -171,13 +177,4 @@ export function formatPartition({ principal, type, name }: Partition): string {
 export function parsePartition(partition: string): Partition {
   const [principal, type, name] = JSON.parse(partition) as [string, string, string];
   return { principal, type, name };
-}
-
-/** Deletes the rows of `tableNames` in `partition`. */
-export function erasePartition(
-  tables: Tables,
-  partition: string,
-  tableNames: readonly (keyof Tables)[],
-): void {
-  tableNames.forEach((name) => tables[name].delete(createPrefixRange(partition)));
 }

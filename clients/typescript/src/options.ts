@@ -45,7 +45,7 @@ export interface ClientOptions {
   readonly moveToOwner?: boolean;
   /** One or more results of `suspend()`, whose writes this client sends first. */
   readonly resume?: string | readonly string[] | undefined;
-  /** Keeps unconfirmed writes and mirrors across reloads and crashes. It excludes `resume`. */
+  /** Keeps unconfirmed writes and mirrors across reloads and crashes. */
   readonly store?: OfflineStore | undefined;
 }
 

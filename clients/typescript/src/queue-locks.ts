@@ -1,74 +1,93 @@
+import type { Tables } from './indexed-db.js';
+import { createRandomId } from './write-queue.js';
+
+const LOCK_PREFIX = 'tenure-client/queues/';
+const RUNNING_PREFIX = 'tenure-client/running/';
 /** A page that is being reloaded may release its lock a little after its successor has started. */
 const RELOAD_TIMEOUT_MILLIS = 500;
 
-/** Returns the names of the locks that any page of the origin holds. */
-export async function listHeldLocks(): Promise<string[]> {
-  const { held = [] } = await navigator.locks.query();
-  return held.map(({ name = '' }) => name);
+/** Names the lock of the queues that one client creates. They keep it when they are adopted. */
+export function createLockName(): string {
+  return LOCK_PREFIX + createRandomId();
 }
 
-/** The Web Locks of one store. The browser releases them when their tab ends. */
-export class QueueLocks {
-  readonly #releases = new Map<string, () => void>();
+/** `taken`: another page has the stored writes. `unknown`: it may have had them before an eviction. */
+export type LockLoss = 'taken' | 'unknown';
 
-  hasLock(name: string): boolean {
-    return this.#releases.has(name);
-  }
+/**
+ * Decides which page may change and send the stored queues of a lock name. A lock is *running*
+ * while the client that has created or resumed its queues runs.
+ */
+export interface QueueLocks {
+  /** After this time, the lock of an ended page is free, and that of a running client is listed. */
+  readonly detectionMillis: number;
+  /** Whether a page can lose a lock. It must then save periodically, and before it sends. */
+  readonly canExpire: boolean;
+  acquireIfFree(name: string): Promise<boolean>;
+  /** Holds exactly these locks, each of which is held already or new. */
+  setHeldLocks(names: ReadonlySet<string>, runningNames: ReadonlySet<string>): Promise<unknown>;
+  /** Returns those of `names` whose clients are known to have run after `sinceMillis`. */
+  selectRunning(names: readonly string[], sinceMillis: number): Promise<string[]>;
+  /** The fence: each save starts with it. */
+  findLostLocks?(tables: Tables): Promise<Map<string, LockLoss>>;
+  /** Each save ends with it. `names` are the locks that have stored queues. */
+  renewLocks?(tables: Tables, names: ReadonlySet<string>): void;
+}
 
-  /** Resolves with false if another client holds the lock, and rejects if locks are denied. */
-  acquireIfFree(name: string): Promise<boolean> {
-    return this.#requestLock(name, { ifAvailable: true });
-  }
+/** Web Locks, which the browser releases exactly when their page ends, and which need no quota. */
+export class WebLocks implements QueueLocks {
+  readonly detectionMillis = 2 * RELOAD_TIMEOUT_MILLIS;
+  readonly canExpire = false;
+  /** The locks that are held or requested, by name. */
+  readonly #requests = new Map<string, { isGranted: Promise<boolean>; release: () => void }>();
 
-  /** Like {@link acquireIfFree}, but waits for a page that is being unloaded. */
-  acquireAfterReload(name: string): Promise<boolean> {
-    if (this.#releases.has(name)) {
-      return Promise.resolve(false);
+  /** Rejects if the browser denies locks. */
+  async acquireIfFree(name: string): Promise<boolean> {
+    const request = this.#requests.get(name) ?? requestLock(name);
+    this.#requests.set(name, request);
+    const isGranted = await request.isGranted;
+    if (!isGranted && this.#requests.get(name) === request) {
+      this.#requests.delete(name);
     }
-    const signal = AbortSignal.timeout(RELOAD_TIMEOUT_MILLIS);
-    // On a busy machine, the timeout can precede the grant of a free lock.
-    return this.#requestLock(name, { signal }).catch(() => this.acquireIfFree(name));
+    return isGranted;
   }
 
-  /** Acquires `newName` if it is free, then releases `oldName`. Both can be released meanwhile. */
-  replaceLock(oldName: string, newName: string): void {
-    const released = new Promise<void>((release) => this.#releases.set(newName, release));
+  setHeldLocks(names: ReadonlySet<string>, runningNames: ReadonlySet<string>): Promise<unknown> {
+    const allNames = [...names, ...Array.from(runningNames, (name) => RUNNING_PREFIX + name)];
+    for (const [name, { release }] of this.#requests) {
+      if (!allNames.includes(name)) {
+        release();
+        this.#requests.delete(name);
+      }
+    }
+    const newNames = allNames.filter((name) => !this.#requests.has(name));
+    return Promise.all(newNames.map((name) => this.acquireIfFree(name)));
+  }
+
+  async selectRunning(names: readonly string[], sinceMillis: number): Promise<string[]> {
+    if (Date.now() - sinceMillis < RELOAD_TIMEOUT_MILLIS) {
+      return [];
+    }
+    const { held = [] } = await navigator.locks.query();
+    // The locks of earlier libraries have another prefix, and no second lock.
+    return names.filter((name) =>
+      held.some(
+        (lock) => lock.name === (name.startsWith(LOCK_PREFIX) ? RUNNING_PREFIX : '') + name,
+      ),
+    );
+  }
+}
+
+function requestLock(name: string) {
+  let release!: () => void;
+  const released = new Promise<void>((resolve) => (release = resolve));
+  const isGranted = new Promise<boolean>((resolve, reject) => {
     navigator.locks
-      .request(newName, { ifAvailable: true }, () => {
-        this.releaseLocks([oldName]);
-        return released;
+      .request(name, { ifAvailable: true }, (lock) => {
+        resolve(lock !== null);
+        return lock && released;
       })
-      .catch(() => this.releaseLocks([oldName]));
-  }
-
-  releaseLocks(names: Iterable<string> = this.#releases.keys()): void {
-    for (const name of names) {
-      this.#releases.get(name)?.();
-      this.#releases.delete(name);
-    }
-  }
-
-  /** Makes `target` the holder of the lock, which is never free in between. */
-  transferLock(name: string, target: QueueLocks): void {
-    const release = this.#releases.get(name);
-    if (release !== undefined) {
-      this.#releases.delete(name);
-      target.#releases.set(name, release);
-    }
-  }
-
-  transferAllLocks(target: QueueLocks): void {
-    this.#releases.forEach((_, name) => this.transferLock(name, target));
-  }
-
-  #requestLock(name: string, options: LockOptions): Promise<boolean> {
-    return new Promise((resolve, reject) => {
-      navigator.locks
-        .request(name, options, (lock) => {
-          resolve(lock !== null);
-          return lock && new Promise<void>((release) => this.#releases.set(name, release));
-        })
-        .catch(reject);
-    });
-  }
+      .catch(reject);
+  });
+  return { isGranted, release };
 }

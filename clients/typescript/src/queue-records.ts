@@ -1,10 +1,12 @@
 // The stored form of a write queue: a header and its payloads in IndexedDB, and while IndexedDB
 // fails or after its page was unloaded during a save, a correction in localStorage.
+import { isDeleted } from './deletions.js';
 import {
   awaitRequest,
   createPrefixRange,
   parsePartition,
   readKeys,
+  readValue,
   readValues,
   type Database,
   type Tables,
@@ -12,14 +14,24 @@ import {
 import { listKeySuffixes, readItem, writeItem } from './local-storage.js';
 import { parseWithPayloads, stringifyWithPayloads } from './payload-json.js';
 import type { Position } from './position.js';
-import type { HoldCause, QueueProgress, QueueState } from './write-queue.js';
+import {
+  createRandomId,
+  type HoldCause,
+  type QueueProgress,
+  type QueueState,
+} from './write-queue.js';
 
 const CORRECTION_KEY_PREFIX = 'tenure-client/correction/';
+const PERMIT_KEY = 'permit';
+const NO_PERMIT_CAUSE = {
+  code: 'store_failed',
+  message: 'the storage quota was full, and the write may have been discarded or resent',
+};
 
 /** The optional fields are absent in database version 1. */
 export interface QueueHeader {
   readonly clientId: string;
-  /** The Web Lock that the queue's client holds for as long as it runs. */
+  /** Only the page that holds this lock changes or sends the queue. */
   readonly lockName: string;
   /** Orders the queues. */
   readonly createdAtMillis: number;
@@ -30,6 +42,8 @@ export interface QueueHeader {
   readonly principal?: string | undefined;
   readonly configuredPrincipal?: string | undefined;
   readonly holdCause?: HoldCause | undefined;
+  readonly generation?: number | undefined;
+  readonly isShared?: boolean;
   /** The client ids of the queues under other locks that must be answered or held first. */
   readonly predecessorIds?: readonly string[];
 }
@@ -42,6 +56,8 @@ interface UnsavedWrites<Payload = Uint8Array> {
   readonly partition: string;
   /** Set if IndexedDB may lack the header too. Otherwise the writes are void without a stored one. */
   readonly header: QueueHeader | undefined;
+  /** See {@link obtainPermitId}. Earlier libraries store none. */
+  readonly permitId?: string;
   readonly afterNumber: number;
   readonly writes: readonly { payload: Payload }[];
 }
@@ -70,8 +86,38 @@ export interface UnsentObject {
   readonly sinceMillis: number;
 }
 
-/** Includes the headers that only a correction has, and deletes the corrections that are void. */
+/** Returns the queues of `partition`, except those of a deleted object. */
 export async function readQueueHeaders(tables: Tables, partition: string): Promise<QueueHeader[]> {
+  const headers = await readAllHeaders(tables, partition);
+  return headers.filter((header) => !isQueueDeleted(partition, header));
+}
+
+export async function eraseDeletedQueues(tables: Tables): Promise<void> {
+  for (const partition of await listPartitions(tables)) {
+    for (const header of await readAllHeaders(tables, partition)) {
+      if (isQueueDeleted(partition, header)) {
+        deleteQueueRecord(tables, partition, header.clientId);
+        writeCorrection(header.clientId, undefined);
+      }
+    }
+  }
+}
+
+/** The correction may have writes to a later generation than the header's. */
+function isQueueDeleted(partition: string, header: QueueHeader): boolean {
+  return (
+    isDeleted(partition, header.generation) &&
+    isDeleted(partition, (readCorrection(header.clientId) ?? header).generation)
+  );
+}
+
+async function listPartitions(tables: Tables): Promise<Set<string>> {
+  const partitions = (await readKeys(tables.queues)).map(([partition = '']) => partition);
+  return new Set([...partitions, ...listUnsavedWrites().map(({ partition }) => partition)]);
+}
+
+/** Includes the headers that only a correction has, and deletes the corrections that are void. */
+async function readAllHeaders(tables: Tables, partition: string): Promise<QueueHeader[]> {
   const headers = await readValues<QueueHeader>(tables.queues, partition);
   for (const { clientId, ...unsaved } of listUnsavedWrites()) {
     if (
@@ -81,7 +127,10 @@ export async function readQueueHeaders(tables: Tables, partition: string): Promi
       if (unsaved.header === undefined || (await hasTombstone(tables, clientId))) {
         writeCorrection(clientId, undefined);
       } else {
-        headers.push(unsaved.header);
+        const isPermitted = [undefined, await readValue(tables.queues, PERMIT_KEY)].includes(
+          unsaved.permitId,
+        );
+        headers.push({ ...unsaved.header, holdCause: isPermitted ? undefined : NO_PERMIT_CAUSE });
       }
     }
   }
@@ -93,7 +142,7 @@ export async function readQueueRecord(
   partition: string,
   header: QueueHeader,
 ): Promise<QueueRecord> {
-  const { clientId, confirmedThrough, firstSentAtMillis, holdCause } = header;
+  const { clientId, confirmedThrough, firstSentAtMillis, holdCause, generation } = header;
   const payloads = await readValues<Uint8Array>(tables.writes, partition, clientId);
   const lastNumber = confirmedThrough + payloads.length;
   const committed: QueueProgress = {
@@ -103,6 +152,7 @@ export async function readQueueRecord(
     lastNumber,
     firstSentAtMillis,
     holdCause,
+    generation,
     decisionCount: 0,
   };
   const correction = readCorrection(clientId);
@@ -111,8 +161,9 @@ export async function readQueueRecord(
   let pendingWrites = payloads
     .slice(corrected.confirmedThrough - confirmedThrough)
     .map((payload) => ({ payload }));
-  // A held header was saved later, and its writes may be renumbered.
-  const unsaved = holdCause === undefined ? correction?.unsaved : undefined;
+  // Held payloads were saved later, and may be renumbered.
+  const unsaved =
+    holdCause === undefined || payloads.length === 0 ? correction?.unsaved : undefined;
   const storedThrough = Math.max(lastNumber, corrected.confirmedThrough);
   if (unsaved !== undefined && unsaved.afterNumber <= storedThrough) {
     pendingWrites = pendingWrites.concat(unsaved.writes.slice(storedThrough - unsaved.afterNumber));
@@ -124,7 +175,8 @@ export async function readQueueRecord(
   });
   // The author of a version 1 header may have continued the queue without updating it. An adopter
   // may have completed it without seeing the header in the correction.
-  const isShared = header.sentThrough === undefined || unsaved?.header !== undefined;
+  const isShared =
+    header.isShared === true || header.sentThrough === undefined || unsaved?.header !== undefined;
   const { principal, configuredPrincipal } = header;
   const state = {
     ...corrected,
@@ -151,6 +203,7 @@ export function applyCorrection(
         sentThrough: Math.max(progress.sentThrough, correction.sentThrough),
         firstSentAtMillis: progress.firstSentAtMillis ?? correction.firstSentAtMillis,
         holdCause: progress.holdCause ?? correction.holdCause,
+        generation: correction.generation,
       };
 }
 
@@ -192,26 +245,41 @@ export function deleteQueueRecord(tables: Tables, partition: string, clientId: s
 }
 
 /**
- * Deletes the corrections of discarded queues. A browser crash can undo a removal from
- * localStorage, so each gets a tombstone. Delete the records first, which a full quota permits.
+ * Deletes the records and corrections of queues. A browser crash can undo a removal from
+ * localStorage, so each gets a tombstone. A full quota allows only deletions, so the permit is then
+ * deleted instead.
  */
-export async function discardCorrections(
+export async function discardQueueRecords(
   database: Database,
+  partition: string,
   clientIds: readonly string[],
 ): Promise<void> {
-  if (clientIds.length === 0) {
-    return;
+  const deleteRecords = (recordDiscard: (tables: Tables) => unknown) =>
+    database.runTransaction('readwrite', (tables) => {
+      clientIds.forEach((clientId) => deleteQueueRecord(tables, partition, clientId));
+      recordDiscard(tables);
+    });
+  if (clientIds.length > 0) {
+    await deleteRecords((tables) => writeTombstones(tables, clientIds)).catch(() =>
+      deleteRecords((tables) => tables.queues.delete(PERMIT_KEY)),
+    );
+    clientIds.forEach((clientId) => writeCorrection(clientId, undefined));
   }
-  try {
-    await database.runTransaction('readwrite', (tables) => writeTombstones(tables, clientIds));
-  } catch (error) {
-    if (
-      listUnsavedWrites().some(({ clientId, header }) => header && clientIds.includes(clientId))
-    ) {
-      throw error;
+}
+
+/**
+ * Returns the id of the database's permit, or an empty string if none can be stored. A queue that
+ * only localStorage has is pending while its permit exists, and held otherwise.
+ */
+export function obtainPermitId(database: Database): Promise<string> {
+  const obtainId = async ({ queues }: Tables) => {
+    let permitId = await readValue<string>(queues, PERMIT_KEY);
+    if (permitId === undefined) {
+      queues.put((permitId = createRandomId()), PERMIT_KEY);
     }
-  }
-  clientIds.forEach((clientId) => writeCorrection(clientId, undefined));
+    return permitId;
+  };
+  return database.runTransaction('readwrite', obtainId).catch(() => '');
 }
 
 /** No client may add a write to these queues afterwards. */
@@ -232,11 +300,9 @@ export async function listUnsentObjects(
   tables: Tables,
   principal: string,
 ): Promise<UnsentObject[]> {
-  const partitions = new Set((await readKeys(tables.queues)).map(([partition = '']) => partition));
   const unsaved = listUnsavedWrites().filter(({ header }) => header !== undefined);
-  unsaved.forEach(({ partition }) => partitions.add(partition));
   const objects: UnsentObject[] = [];
-  for (const partition of partitions) {
+  for (const partition of await listPartitions(tables)) {
     const { type, name, principal: author } = parsePartition(partition);
     if (author === principal) {
       const headers = await readQueueHeaders(tables, partition);

@@ -20,6 +20,8 @@ const BODY_READERS = {
     ownerUrl: body.readString(),
     /** Empty from a node that does not state it. */
     principal: body.hasRemaining() ? body.readString() : '',
+    /** The epoch of the name's last deletion, or 0. Undefined from a node that does not state it. */
+    deletedEpoch: body.hasRemaining() ? body.readVarint() : undefined,
   }),
   66: (body: ByteReader) => ({
     type: 'confirm' as const,

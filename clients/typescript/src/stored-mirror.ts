@@ -1,9 +1,9 @@
+import { isDeleted, precedesDeletion } from './deletions.js';
 import {
-  awaitRequest,
   createPrefixRange,
-  erasePartition,
   parsePartition,
   readKeys,
+  readValue,
   readValues,
   type Database,
   type Tables,
@@ -15,34 +15,55 @@ import type { Position } from './position.js';
 /** localStorage has an item for each principal whose mirrors are not erased yet. */
 const PENDING_SIGN_OUT_PREFIX = 'tenure-client/sign-out/';
 
-type MirrorHeader = Omit<MirrorContent, 'entries'>;
+/** Under which conditions a mirror may be shown. Earlier libraries store neither field. */
+interface MirrorAccess {
+  readonly generation?: number | undefined;
+  /** That of the token, as `Date.now()`. */
+  readonly expiresAtMillis?: number;
+}
 
-export async function readMirrors(tables: Tables, partition: string): Promise<MirrorContent[]> {
+export type LoadedMirror = MirrorContent & MirrorAccess;
+type MirrorHeader = Omit<LoadedMirror, 'entries'> & { readonly savedAtMillis?: number };
+
+export async function readMirrors(
+  tables: Tables,
+  partition: string,
+  includesExpired: boolean,
+): Promise<LoadedMirror[]> {
   const headers = await readValues<MirrorHeader>(tables.mirrors, partition);
+  const lastGeneration = Math.max(...headers.map(({ generation = -1 }) => generation));
   return Promise.all(
-    headers.map(async (header) => {
-      const entries = readValues<[string, Uint8Array]>(tables.entries, partition, header.prefix);
-      return { ...header, entries: new Map(await entries) };
-    }),
+    headers
+      .filter(({ generation = lastGeneration }) => generation === lastGeneration)
+      .filter(({ expiresAtMillis = Infinity }) => includesExpired || expiresAtMillis > Date.now())
+      .map(async (header) => {
+        const entries = readValues<[string, Uint8Array]>(tables.entries, partition, header.prefix);
+        return { ...header, entries: new Map(await entries) };
+      }),
   );
 }
 
-/** Deletes the mirrors of `partition`, or with `isForAllPrincipals` every mirror of its object. */
-export async function eraseMirrors(
+/** Deletes the mirrors of a partition, or that of one prefix. */
+export function eraseMirrors(
   tables: Tables,
-  partition: string,
-  isForAllPrincipals: boolean,
-): Promise<void> {
-  const { type, name } = parsePartition(partition);
-  for (const [other = ''] of await readKeys(tables.mirrors)) {
-    const object = parsePartition(other);
-    if (
-      other === partition ||
-      (isForAllPrincipals && object.type === type && object.name === name)
-    ) {
-      erasePartition(tables, other, ['mirrors', 'entries']);
+  ...key: [partition: string, ...prefix: string[]]
+): void {
+  tables.mirrors.delete(createPrefixRange(...key));
+  tables.entries.delete(createPrefixRange(...key));
+}
+
+/** Deletes every principal's mirrors that may be of a deleted object. */
+export async function eraseDeletedMirrors(tables: Tables): Promise<void> {
+  const [keys, headers] = await Promise.all([
+    readKeys(tables.mirrors),
+    readValues<MirrorHeader>(tables.mirrors),
+  ]);
+  headers.forEach(({ prefix, generation, savedAtMillis = 0 }, index) => {
+    const partition = keys[index]?.[0] ?? '';
+    if (isDeleted(partition, generation) || precedesDeletion(partition, savedAtMillis)) {
+      eraseMirrors(tables, partition, prefix);
     }
-  }
+  });
 }
 
 /** The key is a string, so no range of array keys includes it. */
@@ -50,33 +71,9 @@ function formatSignOutKey(principal: string): string {
   return `sign-out/${principal}`;
 }
 
-/** The key is a string too, and all principals share it. */
-function formatDeletionKey(partition: string): string {
-  const { type, name } = parsePartition(partition);
-  return `deleted/${type}/${name}`;
-}
-
-/** Returns the last epochs of the object's clients that have received `object_deleted`. */
-export async function readDeletedEpochs(tables: Tables, partition: string): Promise<number[]> {
-  const request = tables.mirrors.get(formatDeletionKey(partition));
-  return (await awaitRequest(request as IDBRequest<number[] | undefined>)) ?? [];
-}
-
-export async function recordDeletedEpoch(
-  tables: Tables,
-  partition: string,
-  { epoch, sequence }: Position,
-): Promise<void> {
-  const epochs = await readDeletedEpochs(tables, partition);
-  if (sequence > 0 && !epochs.includes(epoch)) {
-    tables.mirrors.put([...epochs, epoch], formatDeletionKey(partition));
-  }
-}
-
 /** Returns the id of the principal's last {@link erasePrincipalMirrors}, or 0. */
 export async function readSignOutId(tables: Tables, principal: string): Promise<number> {
-  const request = tables.mirrors.get(formatSignOutKey(principal)) as IDBRequest<number | undefined>;
-  return (await awaitRequest(request)) ?? 0;
+  return (await readValue<number>(tables.mirrors, formatSignOutKey(principal))) ?? 0;
 }
 
 /** Lets any page complete the sign-out, which another tab's transaction can delay. */
@@ -102,7 +99,7 @@ export async function erasePrincipalMirrors(database: Database, principal: strin
     tables.mirrors.put(signOutId, formatSignOutKey(principal));
     for (const [partition = ''] of await readKeys(tables.mirrors)) {
       if (parsePartition(partition).principal === principal) {
-        erasePartition(tables, partition, ['mirrors', 'entries']);
+        eraseMirrors(tables, partition);
       }
     }
   });
@@ -155,19 +152,17 @@ export class StoredMirror {
     this.#needsSave = true;
   }
 
-  /** Saves nothing if the mirror's position is in or before one of `deletedEpochs`. */
-  async save(tables: Tables, deletedEpochs: readonly number[]): Promise<void> {
+  /** Saves nothing if `getAccess` returns undefined. */
+  async save(tables: Tables, getAccess: () => MirrorAccess | undefined): Promise<void> {
     if (!this.#needsSave) {
       return;
     }
-    const request = tables.mirrors.get(this.#key) as IDBRequest<MirrorHeader | undefined>;
-    const stored = (await awaitRequest(request))?.position;
+    const { position: stored, expiresAtMillis = 0 } =
+      (await readValue<MirrorHeader>(tables.mirrors, this.#key)) ?? {};
+    const access = getAccess();
     const { prefix, position, entries, isSynced } = this.#mirror;
     this.#needsSave = false;
-    if (
-      position === undefined ||
-      (position.sequence > 0 && deletedEpochs.some((epoch) => position.epoch <= epoch))
-    ) {
+    if (position === undefined || access === undefined) {
       return;
     }
     // A higher epoch may be that of a cluster that no longer exists, so a live mirror replaces it.
@@ -180,9 +175,13 @@ export class StoredMirror {
     }
     let keys: Iterable<string> = this.#changedKeys;
     if (stored && comparePositions(stored, position) === 0) {
+      // A disconnected tab must not lower the expiry of a connected one.
+      if (!isSynced && (access.expiresAtMillis ?? 0) <= expiresAtMillis) {
+        return;
+      }
       keys = [];
     } else if (!stored || !this.#hasPassed(stored, position)) {
-      this.#deleteCopy(tables);
+      eraseMirrors(tables, ...this.#key);
       keys = entries.keys();
     }
     for (const key of keys) {
@@ -194,7 +193,8 @@ export class StoredMirror {
         tables.entries.put([key, value.slice()], [...this.#key, key]);
       }
     }
-    tables.mirrors.put({ prefix, position } satisfies MirrorHeader, this.#key);
+    const header: MirrorHeader = { prefix, position, ...access, savedAtMillis: Date.now() };
+    tables.mirrors.put(header, this.#key);
     this.#changedKeys.clear();
     this.#basePosition = position;
   }
@@ -203,11 +203,6 @@ export class StoredMirror {
   #hasPassed(stored: Position, current: Position): boolean {
     const order = this.#basePosition ? comparePositions(stored, this.#basePosition) : -1;
     return order === 0 || (order > 0 && stored.epoch === current.epoch);
-  }
-
-  #deleteCopy(tables: Tables): void {
-    tables.mirrors.delete(this.#key);
-    tables.entries.delete(createPrefixRange(...this.#key));
   }
 }
 

@@ -1,382 +1,500 @@
-import { readKeys, type Tables } from './indexed-db.js';
-import type { Position } from './position.js';
+import { DELETION_CAUSE, isDeleted, precedesDeletion } from './deletions.js';
+import { readKeys, type Database, type Tables } from './indexed-db.js';
+import { readItem, writeItem } from './local-storage.js';
+import { QueueCopy, type QueueSender } from './queue-copy.js';
+import { createLockName, type LockLoss, type QueueLocks } from './queue-locks.js';
 import {
-  applyCorrection,
-  deleteQueueRecord,
-  writeCorrection,
+  discardQueueRecords,
+  readQueueHeaders,
+  readQueueRecord,
   writeTombstones,
   type QueueHeader,
 } from './queue-records.js';
-import type { QueueProgress, QueueState, SendLimits, WriteQueue } from './write-queue.js';
+import {
+  createRandomId,
+  WriteQueue,
+  type HoldCause,
+  type QueueState,
+  type SendLimits,
+} from './write-queue.js';
 
-/** localStorage takes about 5 million characters, which the application shares. */
-const MAX_UNSAVED_BYTES = 1024 * 1024;
+/** The item changes with each `discardUnsentWrites` of its partition. */
+const DISCARD_KEY_PREFIX = 'tenure-client/discard/';
+const TAKEOVER_CAUSE = { code: 'taken_over', message: 'another tab has taken over the writes' };
 
-/** What a save reads from the client. */
-export interface QueueSource {
+/** A running client, as its page's stored queues see it. */
+export interface QueueClient extends QueueSender {
   readonly configuredPrincipal: string | undefined;
   listQueues(): readonly WriteQueue[];
-  getPosition(): Position;
-  getPrincipal(): string | undefined;
+  /**
+   * Continues the queues of ended clients. Calls `onAdded` before any event or Send for them.
+   * `isFirstAdoption`: the client has sent no write yet, and its own may build on theirs.
+   */
+  adoptQueues(states: readonly QueueState[], isFirstAdoption: boolean, onAdded: () => void): void;
+  /** Forgets `queues`, and fails their writes as `unknown`. */
+  dropQueues(queues: readonly WriteQueue[], cause: HoldCause): void;
 }
 
-/** What the store knows about one queue. A progress is undefined if there is no such copy. */
-interface Copy {
-  /** Undefined if all its writes were answered before this client adopted it. */
-  readonly queue: WriteQueue | undefined;
-  createdAtMillis: number;
-  committed?: QueueProgress;
-  /** What a successor would read: `committed` with its correction. */
-  corrected?: QueueProgress;
-  /** In the running transaction. */
-  saving?: QueueProgress;
-  /** In the last save, even if that failed. */
-  attempted?: QueueProgress;
-  /** Whether this client has put payloads into the correction. */
-  hasUnsavedWrites?: boolean;
-  /** Whether the adopted record had no `configuredPrincipal`. */
-  readonly isAuthorUnknown?: boolean;
+interface Author {
+  /** The lock of the queues that the client creates. */
+  lockName: string;
+  /** Those of the queues that it has resumed. */
+  resumedLockNames: string[];
+  predecessorIds: string[];
 }
 
-/** A stored record, or a closed client's queue, which may have no stored copy. */
-export interface AdoptedRecord extends Pick<Copy, 'committed' | 'corrected'> {
-  readonly header: Pick<QueueHeader, 'clientId' | 'createdAtMillis'>;
-  readonly state: QueueState;
-}
-
-/** Orders the queues that this page creates within one millisecond. */
-let lastCreatedAtMillis = 0;
+type Copy = QueueCopy<QueueClient>;
+type OrderedQueue = Pick<QueueHeader, 'clientId' | 'lockName' | 'predecessorIds'>;
 
 /**
- * The stored copies of one client's queues.
+ * The queues of one partition whose locks this page holds, and the clients that send them.
  *
- * Invariant: whatever a crash leaves is safe to continue. A write that a copy calls unsent has not
- * been sent, under any client id, and the object keeps the outcomes of all writes in a copy. Only
- * the holder of a copy's lock changes it.
+ * Invariant: a client's predecessors are the queues that its page knew to be ended when the client
+ * was created. Its own queues are neither sent nor adopted while a predecessor is pending in another
+ * client. An adopted queue never waits, so clients cannot wait for each other.
+ *
+ * The asynchronous methods must not overlap.
  */
 export class StoredQueues {
-  readonly lockName = `tenure-client/${crypto.randomUUID()}`;
+  /** From `pagehide` on, no transaction may complete, unless the back-forward cache restores the page. */
+  isUnloading = false;
   readonly #partition: string;
-  /** By client id. A queue stays here until the deletion of its copy has committed. */
+  readonly #database: Database;
+  readonly #locks: QueueLocks;
+  readonly #authors = new Map<QueueClient, Author>();
+  /** By client id. A queue stays here until it is released, or its deletion has committed. */
   readonly #copies = new Map<string, Copy>();
-  #hasDroppedQueues = false;
+  /** The former copies whose records {@link eraseDiscarded} has yet to delete. */
+  readonly #discarded = new Set<Copy>();
+  /** The discard item when each copy became idle. */
+  readonly #discardIds = new WeakMap<Copy, string | undefined>();
+  /** The locks that have no queue and no client yet. */
+  readonly #reservedLockNames = new Set<string>();
+  /** The pending queues that are stored and not here. */
+  readonly #foreignIds = new Set<string>();
+  /** The queues that this page has released. They precede its clients, whichever tab resumes them. */
+  readonly #releasedIds = new Set<string>();
+  /** Orders the queues that are created within one millisecond. */
+  #lastCreatedAtMillis = 0;
+  #hasPassedFence = false;
 
-  constructor(partition: string) {
+  constructor(partition: string, database: Database, locks: QueueLocks) {
     this.#partition = partition;
+    this.#database = database;
+    this.#locks = locks;
   }
 
   get isEmpty(): boolean {
-    return this.#copies.size === 0;
+    return this.#copies.size + this.#discarded.size === 0;
   }
 
-  /** False during a save, or if a copy has other numbers than its queue. */
-  get isTransferable(): boolean {
-    return (
-      !this.#hasUnsavedHoldChange() && ![...this.#copies.values()].some(({ saving }) => saving)
-    );
+  get hasIdleQueues(): boolean {
+    return this.#listCopies(undefined).length > 0;
   }
 
-  get hasAnsweredCopies(): boolean {
-    return [...this.#copies.values()].some(isAnswered);
+  /** Acquires the lock for a future client. */
+  async reserveLock(): Promise<string> {
+    const lockName = createLockName();
+    this.#reservedLockNames.add(lockName);
+    await this.#updateLocks();
+    return lockName;
   }
 
-  /** Takes over `records`, which the client continues among `queues`. */
-  addRecords(records: readonly AdoptedRecord[], queues: readonly WriteQueue[]): void {
-    for (const { header, committed, corrected, state } of records) {
-      const { clientId, createdAtMillis } = header;
-      const queue = queues.find((candidate) => candidate.clientId === clientId);
-      const isAuthorUnknown = state.configuredPrincipal === undefined;
-      this.#copies.set(clientId, { queue, createdAtMillis, committed, corrected, isAuthorUnknown });
+  /** Adds a client that follows the queues `endedIds` and all ended ones of this page. */
+  addClient(client: QueueClient, lockName: string, endedIds: string[], resumes: boolean): void {
+    const ownLockNames = Array.from(this.#authors.values(), (author) => author.lockName);
+    const localIds = [...this.#copies.values()]
+      .filter(({ origin }) => !ownLockNames.includes(origin.lockName))
+      .map(({ clientId }) => clientId);
+    const predecessorIds = [...new Set([...endedIds, ...localIds, ...this.#releasedIds])];
+    const author: Author = { lockName, resumedLockNames: [], predecessorIds };
+    this.#authors.set(client, author);
+    this.#reservedLockNames.delete(lockName);
+    if (resumes) {
+      this.handOverQueues(client, true);
+      author.resumedLockNames = this.#listCopies(client).map(({ origin }) => origin.lockName);
     }
+    void this.#updateLocks();
   }
 
-  /** Removes and returns the queues of a closed client, which another store must then save. */
-  transferQueues(source: QueueSource): AdoptedRecord[] {
-    const copies = [...this.#copies];
-    this.dropQueues();
-    return copies.map(([clientId, { queue, createdAtMillis, committed, corrected, ...copy }]) => ({
-      header: { clientId, createdAtMillis },
-      // The adopter counts from 0, and must still see that the stored payloads have old numbers.
-      committed: committed && {
-        ...committed,
-        decisionCount: committed.decisionCount - getProgress(queue).decisionCount,
-      },
-      corrected: corrected && { ...corrected, decisionCount: 0 },
-      state: {
-        ...(queue?.suspend() ?? { clientId, confirmedThrough: 0, writes: [] }),
-        position: queue?.uncheckedPosition ?? source.getPosition(),
-        principal: queue?.principal ?? source.getPrincipal(),
-        configuredPrincipal: copy.isAuthorUnknown ? undefined : source.configuredPrincipal,
-        isShared: queue?.isShared ?? false,
-      },
-    }));
+  /** Makes the client's queues idle. With `discardsOwn`, discards those that it has created. */
+  removeClient(client: QueueClient, discardsOwn: boolean): void {
+    this.#trackQueues();
+    for (const copy of this.#listCopies(client)) {
+      copy.detachSender();
+      this.#addIdleCopy(copy);
+      if (discardsOwn && copy.origin.lockName === this.#authors.get(client)?.lockName) {
+        this.#discardCopies([copy]);
+      }
+    }
+    this.#authors.delete(client);
+    void this.#updateLocks();
   }
 
-  /** Saves no queue of this closed client from now on. The stored copies stay, as after a crash. */
-  dropQueues(): void {
-    this.#hasDroppedQueues = true;
-    this.#copies.clear();
-  }
-
-  hasPendingQueue(clientId: string): boolean {
-    const progress = getProgress(this.#copies.get(clientId)?.queue);
-    return !isEmpty(progress) && progress.holdCause === undefined;
-  }
-
-  /** Returns the client ids of the copies, including those that `queues` still need. */
-  listClientIds(queues: readonly WriteQueue[]): string[] {
-    this.#trackQueues(queues);
-    return [...this.#copies.keys()];
-  }
-
-  needsSave(queues: readonly WriteQueue[]): boolean {
-    this.#trackQueues(queues);
-    return [...this.#copies.values()].some(
-      ({ queue, attempted }) => !isSameProgress(getProgress(queue), attempted),
+  /** Whether a predecessor of `client` may be pending in another client, or in none. */
+  isWaiting(client: QueueClient): boolean {
+    return (this.#authors.get(client)?.predecessorIds ?? []).some(
+      (id) => this.#isPending(id) && this.#copies.get(id)?.sender !== client,
     );
   }
 
   getSendLimits(queue: WriteQueue): SendLimits {
-    const { corrected, saving } = this.#copies.get(queue.clientId) ?? {};
-    let sendableThrough = Infinity;
-    for (const progress of [corrected, saving]) {
-      if (progress !== undefined && progress.sentThrough < progress.lastNumber) {
-        sendableThrough = Math.min(sendableThrough, progress.sentThrough);
-      }
-    }
-    if (this.#hasUnsavedHoldChange()) {
-      sendableThrough = 0;
-    }
-    const releasedThrough = (corrected ?? saving ?? queue.getProgress()).confirmedThrough;
-    return { releasedThrough, sendableThrough };
+    const limits = this.#copies.get(queue.clientId)?.getSendLimits() ?? {
+      releasedThrough: queue.getProgress().confirmedThrough,
+      sendableThrough: Infinity,
+    };
+    return this.#hasUnsavedHoldChange() ? { ...limits, sendableThrough: 0 } : limits;
   }
 
   /**
-   * Brings all copies up to date. {@link finishSave} must follow the transaction. Returns the client
-   * ids of the deleted held queues that still need a tombstone.
+   * Locks and reads the queues that no page has, and that wait for none of another page, unless
+   * `ignoresOrder`. They are then idle. Returns the headers of the other pages' queues.
    */
-  async save(
-    tables: Tables,
-    source: QueueSource,
-    predecessorIds: readonly string[],
-  ): Promise<string[]> {
-    // An eviction or another tab may have erased a copy, which then needs all its payloads again.
-    const storedKeys = await readKeys(tables.queues, this.#partition);
-    const storedIds = new Set(storedKeys.map(([, clientId]) => clientId));
-    this.#trackQueues(source.listQueues());
-    const decidedIds: string[] = [];
-    let hasPuts = false;
-    for (const [clientId, copy] of this.#copies) {
-      const progress = (copy.saving = copy.attempted = getProgress(copy.queue));
-      const isIncremental =
-        storedIds.has(clientId) && copy.committed?.decisionCount === progress.decisionCount;
-      if (isEmpty(progress) || !isIncremental) {
-        deleteQueueRecord(tables, this.#partition, clientId);
-      }
-      if (isEmpty(progress) && isHeld(copy)) {
-        decidedIds.push(clientId);
-      }
-      if (copy.queue !== undefined && !isEmpty(progress)) {
-        hasPuts = true;
-        const { confirmedThrough } = progress;
-        const key = [this.#partition, clientId];
-        tables.queues.put(this.#createHeader(copy.queue, copy, source, predecessorIds), key);
-        tables.writes.delete(IDBKeyRange.bound(key, [...key, confirmedThrough]));
-        let number = Math.max(confirmedThrough, (isIncremental && copy.committed?.lastNumber) || 0);
-        for (const payload of copy.queue.listPayloads(number)) {
-          tables.writes.put(payload, [...key, ++number]);
+  async loadQueues(ignoresOrder = false): Promise<QueueHeader[]> {
+    const lockNames = new Set(Array.from(this.#copies.values(), ({ origin }) => origin.lockName));
+    const selectLoadable = (headers: QueueHeader[]) =>
+      ignoresOrder ? headers : this.#selectAdoptable(headers, [...this.#copies.keys()]);
+    let headers: QueueHeader[] = [];
+    const candidateNames: string[] = [];
+    try {
+      headers = await this.#database.runTransaction('readonly', (tables) =>
+        this.#readForeignHeaders(tables),
+      );
+      candidateNames.push(...new Set(selectLoadable(headers).map(({ lockName }) => lockName)));
+      for (const name of candidateNames) {
+        this.#reservedLockNames.add(name);
+        if (lockNames.has(name) || (await this.#locks.acquireIfFree(name))) {
+          lockNames.add(name);
         }
       }
-    }
-    // A resent write must commit with the tombstone, but a full quota must not abort a mere deletion.
-    if (hasPuts) {
-      writeTombstones(tables, decidedIds);
-    }
-    return hasPuts ? [] : decidedIds;
-  }
-
-  /** The part of {@link save} that frees a full quota. {@link finishSave} must follow. */
-  deleteAnsweredCopies(tables: Tables): void {
-    for (const [clientId, copy] of this.#copies) {
-      if (isAnswered(copy)) {
-        copy.saving = getProgress(copy.queue);
-        deleteQueueRecord(tables, this.#partition, clientId);
+      if (candidateNames.some((name) => lockNames.has(name))) {
+        const records = await this.#database.runTransaction('readonly', async (tables) => {
+          headers = await this.#readForeignHeaders(tables);
+          const locked = selectLoadable(headers.filter(({ lockName }) => lockNames.has(lockName)));
+          return Promise.all(
+            locked.map((header) => readQueueRecord(tables, this.#partition, header)),
+          );
+        });
+        for (const record of records) {
+          const { queue } = WriteQueue.restore(record.state);
+          this.#addIdleCopy(new QueueCopy(this.#partition, record.header, queue, record));
+          this.#foreignIds.delete(queue.clientId);
+        }
       }
+      return headers.filter(({ clientId }) => !this.#copies.has(clientId));
+    } catch (error) {
+      // A client whose database cannot be read keeps sending.
+      this.#foreignIds.clear();
+      this.#forgetFinishedQueues();
+      throw error;
+    } finally {
+      candidateNames.forEach((name) => this.#reservedLockNames.delete(name));
+      void this.#updateLocks();
     }
   }
 
-  finishSave(hasCommitted: boolean, isUnloading = false): void {
-    for (const [clientId, copy] of this.#copies) {
-      const progress = copy.saving;
-      copy.saving = undefined;
-      if (hasCommitted && progress !== undefined) {
-        // An unloading page can end before it has recorded the later writes again.
-        const keepsCorrection =
-          isUnloading &&
-          copy.hasUnsavedWrites &&
-          getProgress(copy.queue).lastNumber > progress.lastNumber;
-        if (!keepsCorrection && (copy.corrected !== copy.committed || copy.hasUnsavedWrites)) {
-          deleteCorrection(clientId, copy);
-        }
-        copy.committed = copy.corrected = isEmpty(progress) ? undefined : progress;
-      }
-      if (copy.committed === undefined && isEmpty(getProgress(copy.queue))) {
-        if (copy.hasUnsavedWrites) {
-          deleteCorrection(clientId, copy);
-        }
+  /** Gives `client` the idle queues that wait for no other client. */
+  handOverQueues(client: QueueClient, isFirstAdoption: boolean): void {
+    this.discardVoidQueues();
+    const idleQueues = this.#listCopies(undefined)
+      .map((copy) => ({ ...copy.origin, clientId: copy.clientId, copy }))
+      .sort((left, right) => left.createdAtMillis - right.createdAtMillis);
+    const ownedIds = this.#listCopies(client).map(({ clientId }) => clientId);
+    const copies = this.#selectAdoptable(idleQueues, ownedIds).map(({ copy }) => copy);
+    this.#handOverCopies(client, copies, isFirstAdoption);
+  }
+
+  /** Leaves the idle queues to any page, once all of them are saved. */
+  releaseIdleQueues(): void {
+    const copies = this.#listCopies(undefined);
+    if (copies.every(({ isSaved }) => isSaved)) {
+      for (const { clientId, isPending } of copies) {
         this.#copies.delete(clientId);
-      }
-    }
-  }
-
-  /** After a failed save, records the progress elsewhere, so that sending can continue. */
-  correctCopies(source: QueueSource): void {
-    for (const [clientId, copy] of this.#copies) {
-      const progress = (copy.attempted = getProgress(copy.queue));
-      if (copy.corrected !== undefined && copy.committed !== undefined) {
-        // The stored payloads have their old numbers, so any of them may be one that was resent.
-        const isRenumbered = progress.decisionCount !== copy.committed.decisionCount;
-        const corrected = applyCorrection(
-          { ...copy.corrected, decisionCount: progress.decisionCount },
-          isRenumbered
-            ? { ...progress, sentThrough: copy.corrected.lastNumber, firstSentAtMillis: Date.now() }
-            : progress,
-        );
-        const position = copy.queue?.uncheckedPosition ?? source.getPosition();
-        if (writeCorrection(clientId, { ...corrected, position })) {
-          copy.corrected = corrected;
+        if (isPending) {
+          this.#foreignIds.add(clientId);
+          this.#releasedIds.add(clientId);
         }
       }
+    }
+    void this.#updateLocks();
+  }
+
+  forgetIdleQueues(): void {
+    this.#listCopies(undefined).forEach(({ clientId }) => this.#copies.delete(clientId));
+  }
+
+  /** Makes every page discard the queues that are idle now. */
+  discardIdleQueues(): void {
+    writeItem(DISCARD_KEY_PREFIX + this.#partition, createRandomId());
+    this.#discardCopies(this.#listCopies(undefined));
+  }
+
+  /** Applies the deletions and discards that any page has recorded. */
+  discardVoidQueues(): void {
+    const discardId = readItem(DISCARD_KEY_PREFIX + this.#partition);
+    this.#discardCopies(
+      [...this.#copies.values()].filter(
+        (copy) =>
+          isDeleted(this.#partition, copy.queue.generation) ||
+          (!copy.sender && discardId !== undefined && discardId !== this.#discardIds.get(copy)),
+      ),
+    );
+  }
+
+  async eraseDiscarded(): Promise<void> {
+    const copies = [...this.#discarded];
+    const clientIds = copies.map(({ clientId }) => clientId);
+    await discardQueueRecords(this.#database, this.#partition, clientIds);
+    copies.forEach((copy) => this.#discarded.delete(copy));
+  }
+
+  needsSave(): boolean {
+    this.#trackQueues();
+    return [...this.#copies.values()].some(({ needsSave }) => needsSave);
+  }
+
+  get hasDiscardedQueues(): boolean {
+    return this.#discarded.size > 0;
+  }
+
+  /**
+   * Saves all queues in one transaction, so no write is stored before an earlier one of this page.
+   * `saveMore` runs in that transaction too.
+   */
+  async save(saveMore: (tables: Tables) => Promise<unknown>): Promise<void> {
+    this.#hasPassedFence = false;
+    await this.#runSave(async (tables) => {
+      const losses = await this.#locks.findLostLocks?.(tables);
+      const storedKeys = await readKeys(tables.queues, this.#partition);
+      if (losses !== undefined && losses.size > 0) {
+        this.#handleLostLocks(losses);
+      }
+      this.#hasPassedFence = true;
+      this.#trackQueues();
+      const copies = [...this.#copies.values()];
+      const storedIds = new Set(storedKeys.map(([, clientId]) => clientId));
+      const remaining = copies.filter(({ queue }) => queue.size > 0);
+      const decided = copies.filter(({ isDecided }) => isDecided);
+      copies.forEach((copy) => copy.save(tables, storedIds.has(copy.clientId)));
+      this.#locks.renewLocks?.(tables, new Set(remaining.map(({ origin }) => origin.lockName)));
+      // A resent write must commit with the tombstone, but a full quota must not abort a mere deletion.
+      if (remaining.length > 0) {
+        writeTombstones(
+          tables,
+          decided.map(({ clientId }) => clientId),
+        );
+      } else {
+        decided.forEach((copy) => this.#discarded.add(copy));
+      }
+      await saveMore(tables);
+    });
+  }
+
+  /** Lets the clients send on. A full quota aborts each transaction with a put, and no other. */
+  async handleFailedSave(isQuotaFull: boolean): Promise<void> {
+    const isOwner = this.#hasPassedFence || !this.#locks.canExpire;
+    const answered = [...this.#copies.values()].filter(({ isAnswered }) => isAnswered);
+    this.#copies.forEach((copy) => copy.handleFailedSave(isOwner));
+    if (isQuotaFull && answered.length > 0) {
+      await this.#runSave((tables) =>
+        answered.forEach((copy) => copy.isAnswered && copy.save(tables, true)),
+      ).catch(() => undefined);
     }
   }
 
   /** Puts the writes that IndexedDB lacks into corrections, synchronously, as an unload requires. */
-  recordUnsavedWrites(source: QueueSource, predecessorIds: readonly string[]): void {
-    if (this.#hasUnsavedHoldChange()) {
-      this.deleteUnsavedHeaders();
-      return;
-    }
-    const recordedIds: string[] = [];
-    this.#trackQueues(source.listQueues());
-    for (const [clientId, copy] of this.#copies) {
-      const { queue, committed = EMPTY_PROGRESS, saving = committed } = copy;
-      const progress = getProgress(queue);
-      const afterNumber = Math.max(progress.confirmedThrough, committed.lastNumber);
-      const writes = queue?.listPayloads(afterNumber).map((payload) => ({ payload })) ?? [];
-      const byteCount = writes.reduce((sum, { payload }) => sum + payload.length, 0);
-      if (!queue || progress.holdCause || writes.length === 0 || byteCount > MAX_UNSAVED_BYTES) {
-        continue;
-      }
-      // No stored header can show that an adopter has sent these writes, so they count as sent.
-      const needsHeader = isEmpty(committed) || isEmpty(saving);
-      const firstSentAtMillis = progress.firstSentAtMillis ?? Date.now();
-      const corrected = needsHeader
-        ? { ...progress, sentThrough: progress.lastNumber, firstSentAtMillis }
-        : progress;
-      const header = this.#createHeader(queue, copy, source, predecessorIds);
-      const unsaved = {
-        partition: this.#partition,
-        header: needsHeader ? header : undefined,
-        afterNumber,
-        writes,
-      };
-      if (writeCorrection(clientId, { ...corrected, position: header.position, unsaved })) {
-        copy.hasUnsavedWrites = true;
-        copy.corrected &&= corrected;
-        recordedIds.push(clientId);
-      }
-    }
+  recordUnsavedWrites(permitId: string): void {
+    this.#trackQueues();
+    const isRecordable = !this.#hasUnsavedHoldChange();
     // The process can end between two calls of localStorage, so no deletion precedes an update.
-    this.deleteUnsavedHeaders(recordedIds);
+    [...this.#copies.values()]
+      .filter((copy) => !(isRecordable && copy.recordUnsavedWrites(permitId)))
+      .forEach((copy) => copy.deleteUnsavedHeader());
   }
 
-  /** For a page that continues: {@link correctCopies} updates only what IndexedDB has. */
-  deleteUnsavedHeaders(keptIds: readonly string[] = []): void {
-    for (const [clientId, copy] of this.#copies) {
-      if (copy.hasUnsavedWrites && copy.committed === undefined && !keptIds.includes(clientId)) {
-        deleteCorrection(clientId, copy);
+  deleteUnsavedHeaders(): void {
+    this.#copies.forEach((copy) => copy.deleteUnsavedHeader());
+  }
+
+  async #runSave(action: (tables: Tables) => unknown): Promise<void> {
+    let hasCommitted = false;
+    try {
+      await this.#database.runTransaction('readwrite', action);
+      hasCommitted = true;
+    } finally {
+      for (const [clientId, copy] of this.#copies) {
+        copy.finishSave(hasCommitted, this.isUnloading);
+        if (copy.isFinished) {
+          this.#copies.delete(clientId);
+        }
       }
     }
+  }
+
+  /** The new holder continues the stored writes. Those that it may lack are held as `unknown`. */
+  #handleLostLocks(losses: ReadonlyMap<string, LockLoss>): void {
+    this.#trackQueues();
+    const copies = [...this.#copies.values()];
+    const lost = copies.filter(({ origin }) => losses.has(origin.lockName));
+    // The new holder has a resent write as held, and any pending queue may have it too.
+    const hasResent = lost.some(({ hasUnsavedDecision }) => hasUnsavedDecision);
+    const resending = copies.filter((copy) => hasResent && copy.isPending && !lost.includes(copy));
+    const pending = lost.filter(({ isPending }) => isPending);
+    pending.forEach(({ clientId }) => this.#foreignIds.add(clientId));
+    for (const [client, author] of this.#authors) {
+      if (losses.has(author.lockName)) {
+        author.lockName = createLockName();
+        author.predecessorIds = author.predecessorIds.concat(
+          pending.filter(({ sender }) => sender === client).map(({ clientId }) => clientId),
+        );
+      }
+    }
+    const remainders = [...lost, ...resending].map((copy) => {
+      const isTaken = !copy.hasUnsavedDecision && losses.get(copy.origin.lockName) === 'taken';
+      const payloads = isTaken ? copy.listUnsavedPayloads() : copy.queue.listPayloads();
+      const { queue } = WriteQueue.restore({
+        ...copy.getState(),
+        clientId: createRandomId(),
+        writes: payloads.map((payload) => ({ payload })),
+        holdCause: TAKEOVER_CAUSE,
+        isShared: true,
+      });
+      const origin = { ...copy.origin, lockName: createLockName(), predecessorIds: [] };
+      return {
+        copy: new QueueCopy<QueueClient>(this.#partition, origin, queue),
+        client: copy.sender,
+      };
+    });
+    resending.forEach((copy) => this.#discarded.add(copy));
+    this.#dropCopies([...lost, ...resending], TAKEOVER_CAUSE);
+    for (const { copy, client } of remainders.filter(({ copy }) => copy.queue.size > 0)) {
+      this.#addIdleCopy(copy);
+      if (client !== undefined) {
+        this.#handOverCopies(client, [copy], false);
+      }
+    }
+    void this.#updateLocks();
+  }
+
+  #handOverCopies(client: QueueClient, copies: readonly Copy[], isFirstAdoption: boolean): void {
+    const adopted = copies.filter(({ queue }) => queue.size > 0);
+    if (adopted.length === 0 || !this.#authors.has(client)) {
+      return;
+    }
+    const states = adopted.map((copy) => {
+      const state = copy.getState();
+      const mayBeDeleted =
+        state.generation === undefined &&
+        precedesDeletion(this.#partition, copy.origin.createdAtMillis);
+      return mayBeDeleted ? { ...state, holdCause: state.holdCause ?? DELETION_CAUSE } : state;
+    });
+    client.adoptQueues(states, isFirstAdoption, () => {
+      for (const queue of client.listQueues()) {
+        const copy = adopted.find(({ clientId }) => clientId === queue.clientId);
+        if (copy !== undefined) {
+          [copy.queue, copy.sender] = [queue, client];
+        }
+      }
+    });
+  }
+
+  #addIdleCopy(copy: Copy): void {
+    this.#copies.set(copy.clientId, copy);
+    this.#discardIds.set(copy, readItem(DISCARD_KEY_PREFIX + this.#partition));
+  }
+
+  #discardCopies(copies: readonly Copy[]): void {
+    copies.forEach((copy) => this.#discarded.add(copy));
+    this.#dropCopies(copies, DELETION_CAUSE);
+  }
+
+  #dropCopies(copies: readonly Copy[], cause: HoldCause): void {
+    copies.forEach(({ clientId }) => this.#copies.delete(clientId));
+    for (const client of new Set(copies.map(({ sender }) => sender))) {
+      client?.dropQueues(
+        copies.filter(({ sender }) => sender === client).map(({ queue }) => queue),
+        cause,
+      );
+    }
+  }
+
+  #listCopies(client: QueueClient | undefined): Copy[] {
+    return [...this.#copies.values()].filter(({ sender }) => sender === client);
+  }
+
+  #isPending(clientId: string): boolean {
+    return this.#copies.get(clientId)?.isPending ?? this.#foreignIds.has(clientId);
   }
 
   #hasUnsavedHoldChange(): boolean {
-    return [...this.#copies.values()].some(hasUnsavedHoldChange);
+    return [...this.#copies.values()].some(
+      (copy) => copy.hasUnsavedDecision || copy.hasUnsavedHold,
+    );
   }
 
-  #createHeader(
-    queue: WriteQueue,
-    { createdAtMillis, isAuthorUnknown }: Copy,
-    source: QueueSource,
-    predecessorIds: readonly string[],
-  ): QueueHeader {
-    const { confirmedThrough, sentThrough, firstSentAtMillis, holdCause } = queue.getProgress();
-    return {
-      ...{ confirmedThrough, sentThrough, firstSentAtMillis, holdCause },
-      clientId: queue.clientId,
-      lockName: this.lockName,
-      createdAtMillis,
-      position: queue.uncheckedPosition ?? source.getPosition(),
-      principal: queue.principal ?? source.getPrincipal(),
-      configuredPrincipal: isAuthorUnknown ? undefined : source.configuredPrincipal,
-      predecessorIds,
-    };
+  async #readForeignHeaders(tables: Tables): Promise<QueueHeader[]> {
+    const allHeaders = await readQueueHeaders(tables, this.#partition);
+    const localIds = [...this.#copies.values(), ...this.#discarded].map(({ clientId }) => clientId);
+    const headers = allHeaders.filter(({ clientId }) => !localIds.includes(clientId));
+    this.#foreignIds.clear();
+    for (const { clientId } of headers.filter(({ holdCause }) => !holdCause)) {
+      this.#foreignIds.add(clientId);
+    }
+    this.#forgetFinishedQueues();
+    return headers;
   }
 
-  #trackQueues(queues: readonly WriteQueue[]): void {
-    for (const queue of queues) {
-      if (!this.#hasDroppedQueues && queue.size > 0 && !this.#copies.has(queue.clientId)) {
-        const times = Array.from(this.#copies.values(), (copy) => copy.createdAtMillis + 1);
-        lastCreatedAtMillis = Math.max(Date.now(), lastCreatedAtMillis + 1, ...times);
-        this.#copies.set(queue.clientId, { queue, createdAtMillis: lastCreatedAtMillis });
+  #forgetFinishedQueues(): void {
+    this.#releasedIds.forEach((id) => this.#isPending(id) || this.#releasedIds.delete(id));
+    for (const author of this.#authors.values()) {
+      author.predecessorIds = author.predecessorIds.filter((id) => this.#isPending(id));
+    }
+  }
+
+  /** Returns those that may follow the queues `ownedIds`: all of one lock, or none. */
+  #selectAdoptable<Queue extends OrderedQueue>(queues: Queue[], ownedIds: string[]): Queue[] {
+    const availableIds = [...ownedIds, ...queues.map(({ clientId }) => clientId)];
+    const blocked = queues.find(({ predecessorIds }) =>
+      predecessorIds?.some((id) => this.#isPending(id) && !availableIds.includes(id)),
+    );
+    const others = queues.filter(({ lockName }) => lockName !== blocked?.lockName);
+    return blocked === undefined ? queues : this.#selectAdoptable(others, ownedIds);
+  }
+
+  /** Adds a copy for each queue of a client that has got its first write. */
+  #trackQueues(): void {
+    for (const [client, { lockName, predecessorIds }] of this.#authors) {
+      for (const queue of client.listQueues()) {
+        if (queue.size > 0 && !this.#copies.has(queue.clientId)) {
+          const times = Array.from(this.#copies.values(), ({ origin }) => origin.createdAtMillis);
+          this.#lastCreatedAtMillis =
+            Math.max(Date.now() - 1, this.#lastCreatedAtMillis, ...times) + 1;
+          const { configuredPrincipal } = client;
+          const origin = {
+            lockName,
+            predecessorIds,
+            configuredPrincipal,
+            createdAtMillis: this.#lastCreatedAtMillis,
+          };
+          const copy = new QueueCopy<QueueClient>(this.#partition, origin, queue);
+          copy.sender = client;
+          this.#copies.set(queue.clientId, copy);
+        }
       }
     }
   }
-}
 
-const EMPTY_PROGRESS: QueueProgress = {
-  confirmedThrough: 0,
-  sentThrough: 0,
-  lastNumber: 0,
-  firstSentAtMillis: undefined,
-  holdCause: undefined,
-  decisionCount: 0,
-};
-
-function deleteCorrection(clientId: string, copy: Copy): void {
-  writeCorrection(clientId, undefined);
-  copy.hasUnsavedWrites = false;
-}
-
-function getProgress(queue: WriteQueue | undefined): QueueProgress {
-  return queue?.getProgress() ?? EMPTY_PROGRESS;
-}
-
-function isEmpty(progress: QueueProgress): boolean {
-  return progress.lastNumber === progress.confirmedThrough;
-}
-
-function isHeld({ queue, corrected }: Copy): boolean {
-  return (getProgress(queue).holdCause ?? corrected?.holdCause) !== undefined;
-}
-
-/** Whether the copy is stored, and the object has answered all writes of its queue. */
-function isAnswered(copy: Copy): boolean {
-  return copy.committed !== undefined && isEmpty(getProgress(copy.queue)) && !isHeld(copy);
-}
-
-function isSameProgress(progress: QueueProgress, other: QueueProgress | undefined): boolean {
-  return Object.entries(progress).every(
-    ([field, value]) => other?.[field as keyof QueueProgress] === value,
-  );
-}
-
-/**
- * Whether a copy has writes that may have been resent, or has held ones as pending. A successor
- * would repeat the former, and send the latter after writes that were made later.
- */
-function hasUnsavedHoldChange({ queue, corrected, saving }: Copy): boolean {
-  const { decisionCount, holdCause } = getProgress(queue);
-  return [corrected, saving].some(
-    (copy) => copy && (copy.decisionCount !== decisionCount || (holdCause && !copy.holdCause)),
-  );
+  /** The result rejects if the browser denies locks, which only {@link reserveLock} reports. */
+  #updateLocks(): Promise<unknown> {
+    const authors = [...this.#authors.values()];
+    const names = new Set([
+      ...this.#reservedLockNames,
+      ...authors.map(({ lockName }) => lockName),
+      ...[...this.#copies.values(), ...this.#discarded].map(({ origin }) => origin.lockName),
+    ]);
+    const runningNames = authors.flatMap((author) => [author.lockName, ...author.resumedLockNames]);
+    const update = this.#locks.setHeldLocks(names, new Set(runningNames));
+    update.catch(() => undefined);
+    return update;
+  }
 }

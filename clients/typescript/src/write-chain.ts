@@ -38,6 +38,10 @@ export class WriteChain {
     return this.#probedQueue ?? this.#adoptedQueues[0] ?? this.#ownQueue;
   }
 
+  get ownQueue(): WriteQueue {
+    return this.#ownQueue;
+  }
+
   get isOwnQueueCurrent(): boolean {
     return this.current === this.#ownQueue;
   }
@@ -72,23 +76,9 @@ export class WriteChain {
    * may change.
    */
   adopt(state: QueueState): AdoptedWrite[] {
-    const queue = new WriteQueue(state.clientId, state.confirmedThrough);
-    queue.principal = state.principal;
-    queue.uncheckedPosition = state.position;
-    if (state.isShared === true) {
-      queue.markShared();
-    }
-    const writes = state.writes.map(({ payload, firstSentAtMillis }) => {
-      const answer = queue.add(payload, firstSentAtMillis);
-      // The application has not made this call, and learns of a failure through the held writes.
-      answer.catch(() => undefined);
-      return { payload, answer };
-    });
+    const { queue, writes } = WriteQueue.restore(state);
     if (state.holdCause !== undefined) {
-      this.#holdQueue(
-        queue,
-        new TenureError(state.holdCause.code, 'unknown', state.holdCause.message),
-      );
+      this.#heldQueues.push(queue);
       return [];
     }
     if (queue.size > 0) {
@@ -140,11 +130,18 @@ export class WriteChain {
 
   /** Holds the writes of `queues`, which are pending. The next socket needs a new Hello. */
   holdQueues(queues: readonly WriteQueue[], cause: TenureError): void {
-    this.#removeAdoptedQueues(queues);
-    if (queues.includes(this.#ownQueue)) {
-      this.#ownQueue = new WriteQueue();
-    }
+    this.removeQueues(queues);
     queues.forEach((queue) => this.#holdQueue(queue, cause));
+  }
+
+  removeQueues(queues: readonly WriteQueue[]): void {
+    this.#removeAdoptedQueues(queues);
+    this.#heldQueues = this.#heldQueues.filter((queue) => !queues.includes(queue));
+    if (queues.includes(this.#ownQueue)) {
+      const { generation } = this.#ownQueue;
+      this.#ownQueue = new WriteQueue();
+      this.#ownQueue.generation = generation;
+    }
   }
 
   holdAll(cause: TenureError): void {

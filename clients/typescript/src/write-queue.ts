@@ -54,6 +54,8 @@ export interface QueueState {
   readonly holdCause?: HoldCause | undefined;
   /** Whether other clients may continue the same state. */
   readonly isShared?: boolean;
+  readonly generation?: number | undefined;
+  readonly decisionCount?: number;
 }
 
 /** A queue's state without its payloads. */
@@ -65,6 +67,7 @@ export interface QueueProgress {
   /** That of the oldest write. */
   readonly firstSentAtMillis: number | undefined;
   readonly holdCause: HoldCause | undefined;
+  readonly generation: number | undefined;
   /** How many held writes have been resent or discarded. The others are then renumbered. */
   readonly decisionCount: number;
 }
@@ -106,6 +109,8 @@ export class WriteQueue {
   principal: string | undefined;
   /** The author's position, until the object has confirmed that it is in its history. */
   uncheckedPosition: Position | undefined;
+  /** That of the object for which the writes were made, if their client knew it. */
+  generation: number | undefined;
   readonly #writes = new Map<number, PendingWrite>();
   #confirmedThrough: number;
   /** The last write on the current socket. */
@@ -124,9 +129,29 @@ export class WriteQueue {
   #holdCause: HoldCause | undefined;
   #decisionCount = 0;
 
-  constructor(clientId = createClientId(), confirmedThrough = 0) {
+  constructor(clientId = createRandomId(), confirmedThrough = 0) {
     this.clientId = clientId;
     this.#confirmedThrough = this.#writtenThrough = this.#sentThrough = confirmedThrough;
+  }
+
+  /** Returns a queue that continues `state`, and its writes. */
+  static restore(state: QueueState): { queue: WriteQueue; writes: AdoptedWrite[] } {
+    const queue = new WriteQueue(state.clientId, state.confirmedThrough);
+    queue.principal = state.principal;
+    queue.uncheckedPosition = state.position;
+    queue.generation = state.generation;
+    queue.#decisionCount = state.decisionCount ?? 0;
+    queue.#sharedAfter = state.isShared === true ? state.confirmedThrough : undefined;
+    const writes = state.writes.map(({ payload, firstSentAtMillis }) => {
+      const answer = queue.add(payload, firstSentAtMillis);
+      // The application has not made this call, and learns of a failure through the held writes.
+      answer.catch(() => undefined);
+      return { payload, answer };
+    });
+    if (state.holdCause !== undefined) {
+      queue.hold(new TenureError(state.holdCause.code, 'unknown', state.holdCause.message));
+    }
+    return { queue, writes };
   }
 
   /** The memory of the writes. */
@@ -180,22 +205,23 @@ export class WriteQueue {
       lastNumber: this.#confirmedThrough + this.size,
       firstSentAtMillis: this.#writes.get(this.#confirmedThrough + 1)?.firstSentAtMillis,
       holdCause: this.#holdCause,
+      generation: this.generation,
       decisionCount: this.#decisionCount,
     };
   }
 
-  /** Records that another client may send the same writes. */
-  markShared(): void {
-    this.#sharedAfter ??= this.#confirmedThrough;
-  }
-
   /** Returns the queue's state. Its writes then count as sent, because a successor may send them. */
   suspend(): QueueState {
+    const state = this.getState();
+    this.#writes.forEach((write, number) => this.#markSent(write, number, Date.now()));
+    return state;
+  }
+
+  getState(): QueueState {
     const writes = [...this.#writes.values()].map(({ payload, firstSentAtMillis }) => ({
       payload,
       firstSentAtMillis,
     }));
-    this.#writes.forEach((write, number) => this.#markSent(write, number, Date.now()));
     return {
       clientId: this.clientId,
       confirmedThrough: this.#confirmedThrough,
@@ -366,7 +392,7 @@ export class WriteQueue {
 }
 
 /** Returns 128 random bits. `crypto.randomUUID` is missing on pages served without TLS. */
-function createClientId(): string {
+export function createRandomId(): string {
   return Array.from(crypto.getRandomValues(new Uint8Array(16)), (byte) =>
     byte.toString(16).padStart(2, '0'),
   ).join('');

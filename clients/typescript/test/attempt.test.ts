@@ -1,15 +1,14 @@
 import { expect, onTestFinished, test, vi } from 'vitest';
-import { expectFailure } from '../../../tools/testing/src/main/typescript/expect-failure.js';
 import { Attempt } from '../src/attempt.js';
-import type { ClientOptions } from '../src/index.js';
 import { RoundTripEstimate } from '../src/round-trip-estimate.js';
 import type { FrameSocket } from '../src/socket.js';
+import { TokenSource } from '../src/token-source.js';
 import { startServer, waitUntil } from './scripted-server.js';
 
 const LIFETIME_MILLIS = 20_000;
 
 /** Returns an attempt, and a function that waits for the token of its Hello. */
-function startAttempt(url: string, token: ClientOptions['token']) {
+function startAttempt(url: string, tokens: TokenSource) {
   let helloToken: string | undefined;
   const attempt = new Attempt(
     {
@@ -19,7 +18,7 @@ function startAttempt(url: string, token: ClientOptions['token']) {
       timeoutMillis: 3_600_000,
       roundTrip: new RoundTripEstimate(),
     },
-    token,
+    tokens,
     {
       isAwaitingAnswer: () => false,
       onOpen: (_, firstToken) => (helloToken = firstToken),
@@ -33,81 +32,70 @@ function startAttempt(url: string, token: ClientOptions['token']) {
   return { attempt, waitForToken };
 }
 
+/** Returns a source whose provider answers when the test calls one of `answers`. */
+function createDelayedSource() {
+  const answers: ((token: string) => void)[] = [];
+  const tokens = new TokenSource(
+    () =>
+      new Promise((resolve) =>
+        answers.push((token) => resolve({ token, expiresInMillis: LIFETIME_MILLIS })),
+      ),
+  );
+  const answerRequest = async (index: number, token: string) => {
+    await waitUntil(() => answers.length > index);
+    answers[index]?.(token);
+  };
+  return { tokens, answers, answerRequest };
+}
+
 test.each([
-  { isPrimaryLater: true, elapsedMillis: 0, expected: 'primary' },
-  { isPrimaryLater: true, elapsedMillis: LIFETIME_MILLIS, expected: 'hedge' },
-  { isPrimaryLater: false, elapsedMillis: 0, expected: 'hedge' },
-])(
-  'opens a promoted hedge with the newest valid token: %o',
-  async ({ isPrimaryLater, elapsedMillis, expected }) => {
+  { expiresInMillis: LIFETIME_MILLIS, expected: 'primary' },
+  { expiresInMillis: 0, expected: 'hedge' },
+])('opens a hedge with the newest valid token: %o', async ({ expiresInMillis, expected }) => {
+  const { url } = await startServer();
+  const results = ['hedge', { token: 'primary', expiresInMillis }];
+  const tokens = new TokenSource(() => results.shift() ?? 'unexpected');
+  const hedge = startAttempt(url, tokens);
+  await tokens.requestToken();
+
+  await tokens.requestToken();
+
+  expect(await hedge.waitForToken()).toBe(expected);
+});
+
+test('overlapping attempts share one request', async () => {
+  const { url } = await startServer();
+  const { tokens, answers, answerRequest } = createDelayedSource();
+  const attempts = [startAttempt(url, tokens), startAttempt(url, tokens)];
+
+  await answerRequest(0, 'shared');
+
+  for (const { waitForToken } of attempts) {
+    expect(await waitForToken()).toBe('shared');
+  }
+  expect(answers).toHaveLength(1);
+});
+
+test.each(['before', 'after'])(
+  "a promoted hedge sends the primary's refresh that is answered %s the promotion",
+  async (order) => {
     const { url } = await startServer();
-    const startPrimary = () =>
-      startAttempt(url, () => ({ token: 'primary', expiresInMillis: LIFETIME_MILLIS }));
-    const pendingTokens: ((token: string) => void)[] = [];
-    const earlierPrimary = isPrimaryLater ? undefined : startPrimary();
-    await earlierPrimary?.waitForToken();
-    const hedge = startAttempt(url, () => new Promise((resolve) => pendingTokens.push(resolve)));
-    const primary = earlierPrimary ?? startPrimary();
-    await primary.waitForToken();
-
-    hedge.attempt.adoptNewerToken(primary.attempt);
-    primary.attempt.close();
-    vi.advanceTimersByTime(elapsedMillis);
-    pendingTokens[0]?.('hedge');
-
-    expect(await hedge.waitForToken()).toBe(expected);
-    // The hedge's own token never expires, so it is only replaced if it is the older one.
-    await vi.advanceTimersByTimeAsync(LIFETIME_MILLIS);
-    expect(pendingTokens).toHaveLength(isPrimaryLater ? 2 : 1);
-  },
-);
-
-test.each([false, true])(
-  'requests one more token after overlapping requests; open: %s',
-  async (isOpen) => {
-    const { url } = await startServer();
-    const pendingTokens: ((token: string) => void)[] = [];
-    const requestToken = () => new Promise<string>((resolve) => pendingTokens.push(resolve));
-    const [primary, hedge] = [startAttempt(url, requestToken), startAttempt(url, requestToken)];
-    await waitUntil(() => pendingTokens.length === 2);
-    pendingTokens[0]?.('primary');
-    await primary.waitForToken();
-    if (!isOpen) {
-      hedge.attempt.adoptNewerToken(primary.attempt);
-    }
-    pendingTokens[1]?.('hedge');
-    expect(await hedge.waitForToken()).toBe('hedge');
+    const { tokens, answers, answerRequest } = createDelayedSource();
+    const hedge = startAttempt(url, tokens);
+    await answerRequest(0, 'hedge');
+    await hedge.waitForToken();
     const writeFrame = vi.spyOn(hedge.attempt.openSocket as FrameSocket, 'writeFrame');
-    if (isOpen) {
-      hedge.attempt.adoptNewerToken(primary.attempt);
-    }
+    const refresh = tokens.requestToken();
 
-    await waitUntil(() => pendingTokens.length === 3);
-    pendingTokens[2]?.('newest');
-    await vi.advanceTimersByTimeAsync(LIFETIME_MILLIS);
+    if (order === 'after') {
+      hedge.attempt.adoptNewerToken();
+    }
+    await Promise.all([answerRequest(1, 'newest'), refresh]);
+    if (order === 'before') {
+      hedge.attempt.adoptNewerToken();
+    }
 
     expect(writeFrame).toHaveBeenCalledWith({ type: 'refresh', token: 'newest', number: 1 });
-    expect(pendingTokens).toHaveLength(3);
+    expect(answers).toHaveLength(2);
   },
 );
-
-test('requests one more token if the adopted one was requested during its own request', async () => {
-  const { url } = await startServer();
-  const pendingTokens: ((token: string) => void)[] = [];
-  const hedge = startAttempt(url, () => new Promise((resolve) => pendingTokens.push(resolve)));
-  const primary = startAttempt(url, () => 'primary');
-  await primary.waitForToken();
-  hedge.attempt.adoptNewerToken(primary.attempt);
-  pendingTokens[0]?.('hedge');
-  const helloToken = await hedge.waitForToken();
-  await expectFailure('the token that was issued last', () =>
-    expect(helloToken, 'the token that was issued last').toBe('hedge'),
-  );
-
-  await vi.advanceTimersByTimeAsync(LIFETIME_MILLIS);
-  expect(pendingTokens).toHaveLength(2);
-  pendingTokens[1]?.('newest');
-  await vi.advanceTimersByTimeAsync(LIFETIME_MILLIS);
-
-  expect(pendingTokens).toHaveLength(2);
-});

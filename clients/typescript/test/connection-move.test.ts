@@ -85,8 +85,8 @@ test.each([false, true])('keeps its socket if refused; activated: %s', async (is
 });
 
 test.each([true, false])(
-  'repeats a Refresh on the new socket only if requested later: %s',
-  async (isLater) => {
+  'repeats a later Refresh on the new socket; answered before the move: %s',
+  async (isAnsweredEarly) => {
     const pendingTokens: ((token: string | { token: string; expiresInMillis: number }) => void)[] =
       [];
     const firstTokens = [{ token: 'first', expiresInMillis: 200 }];
@@ -96,18 +96,18 @@ test.each([true, false])(
     });
     const first = await welcomeClient(server);
     await waitUntil(() => pendingTokens.length === 1);
+    pendingTokens[0]?.({ token: 'second', expiresInMillis: 2000 });
+    await waitUntil(() => first.refreshedTokens.length === 1);
     first.sendFrame(MOVE, TICKET, 0);
     await waitUntil(() => pendingTokens.length === 2);
-    pendingTokens[1]?.(isLater ? 'standby' : { token: 'standby', expiresInMillis: 200 });
+    pendingTokens[1]?.('standby');
     const standby = await server.acceptConnection();
     await activateStandby(standby);
-    pendingTokens[0]?.(isLater ? { token: 'delayed', expiresInMillis: 200 } : 'delayed');
-    // The third request is that of the socket whose token expires.
     await waitUntil(() => pendingTokens.length === 3);
-    if (isLater) {
+    if (isAnsweredEarly) {
       pendingTokens[2]?.('newer');
+      await waitUntil(() => first.refreshedTokens.length === 2);
     }
-    await waitUntil(() => first.refreshedTokens.length === (isLater ? 2 : 1));
 
     standby.sendFrame(WELCOME, 7, createPosition(0), 'node-1', '');
     sendClose(first, 'connection_replaced');

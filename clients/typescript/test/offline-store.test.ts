@@ -1,9 +1,11 @@
+import { readFileSync } from 'node:fs';
 import { beforeEach, expect, test, vi } from 'vitest';
 import { expectFailure } from '../../../tools/testing/src/main/typescript/expect-failure.js';
-import { decodeText, type ClientOptions, type TenureClient } from '../src/index.js';
+import { decodeText, encodeText, type ClientOptions, type TenureClient } from '../src/index.js';
 import { awaitRequest } from '../src/indexed-db.js';
 import { HOUR_MILLIS } from './simulation/model-object.js';
 import { OBJECT, SimulatedBrowser, type Page, type Tab } from './simulation/simulated-browser.js';
+import type { StorageContent } from './simulation/simulated-storage.js';
 
 const PARTITION = { ...OBJECT, principal: 'first' };
 const CLIENT_OPTIONS = { urls: ['http://127.0.0.1:1'], ...OBJECT, token: 'first' };
@@ -16,8 +18,8 @@ beforeEach(() => {
 });
 
 /** Returns a connected tab whose one confirmed write is in the stored mirror. */
-async function openSyncedTab(): Promise<Tab> {
-  const tab = await browser.openTab();
+async function openSyncedTab(options = {}): Promise<Tab> {
+  const tab = await browser.openTab(options);
   await browser.waitFor(tab.client.send('a/first=1'));
   await browser.waitFor(tab.store.flush());
   return tab;
@@ -529,6 +531,16 @@ test.each([0, 2, 5, 10, 20].flatMap((delayMillis) => [0, 2].map((count) => [dela
   },
 );
 
+test('keeps the write of a page that is unloaded as soon as its client exists', async () => {
+  const tab = await browser.openTab();
+  void tab.client.send('a/first=1');
+
+  tab.dispatchEvent('pagehide');
+  tab.crash();
+
+  expect((await browser.openTab()).client.resumedWrites).toHaveLength(1);
+});
+
 test('a write that is resent just before an unload is not both held and pending', async () => {
   await leaveExpiredWrites();
   browser.network.setOnline(true);
@@ -668,13 +680,19 @@ test('stores the mirror again after the next sign-in', async () => {
   expect(await countStoredEntries()).toBe(1);
 });
 
-test('shows no stored mirror to a user whose access was revoked while offline', async () => {
-  (await openSyncedTab()).crash();
+test('shows the stored mirror of a revoked user only until the last token expires', async () => {
+  const token = () => ({ token: 'first', expiresInMillis: 60_000 });
+  const tab = await openClient(browser.openPage(), { token });
+  await browser.waitFor(tab.client.send('a/first=1'));
+  await browser.advanceTime(70_000);
+  tab.crash();
   browser.object.setRefusal('first', 'forbidden');
+  expect(await countStoredEntries()).toBe(1);
 
-  await expectFailure('entries of a revoked user', async () =>
-    expect(await countStoredEntries(), 'entries of a revoked user').toBe(0),
-  );
+  await browser.advanceTime(40_000);
+
+  expect(await countStoredEntries()).toBe(0);
+  expect(await countStoredEntries({ loadsMirrors: true })).toBe(1);
 });
 
 test('a closed client refuses to discard the held writes that its store keeps', async () => {
@@ -868,12 +886,16 @@ test("sends an ended tab's writes first although another tab's unused store has 
   expect(listAppliedPayloads()).toEqual(['a/first=1', 'a/note=created', 'a/note=edited']);
 });
 
-test('an unused store keeps its writes for a late client while none is connected', async () => {
+test('the late client of an unused store gets its writes, also while offline', async () => {
   const { unusedStore, createClient } = await openPageWithUnusedStore();
 
+  browser.network.setOnline(false);
   await browser.advanceTime(60_000);
 
-  expect(createClient(unusedStore).resumedWrites).toHaveLength(1);
+  const client = createClient(unusedStore);
+
+  const writes = await browser.waitFor(new Promise((resolve) => client.on('adopted', resolve)));
+  expect(writes).toHaveLength(1);
 });
 
 test('does not wait for the writes that a frozen tab has resumed', async () => {
@@ -966,7 +988,7 @@ test('erases the writes in localStorage when the object is deleted', async () =>
   const { client, store } = await browser.openTab({ adoptsWrites: false });
   await leaveUnsavedWrite();
 
-  store.requestErasure('object');
+  store.detach(true);
   client.close();
 
   expect(await browser.waitFor(store.flush())).toBe(true);
@@ -1115,7 +1137,7 @@ async function openStaleTab(): Promise<Tab> {
 
 /** Makes the calls to the store that `object_deleted` causes, also while offline. */
 async function reportDeletion({ client, store }: Tab): Promise<void> {
-  store.requestErasure('object');
+  store.detach(true);
   client.close();
   expect(await browser.waitFor(store.flush())).toBe(true);
 }
@@ -1123,8 +1145,8 @@ async function reportDeletion({ client, store }: Tab): Promise<void> {
 /** Saves a write to a reused name, calls `onSaved`, and gives another tab a late `object_deleted`. */
 async function reportLateDeletion(onSaved?: (tab: Tab) => unknown): Promise<Tab> {
   const stale = await openStaleTab();
-  browser.object.restart(0);
-  const tab = await openSyncedTab();
+  browser.object.delete(false);
+  const tab = await openSyncedTab({ loadsMirrors: false });
   browser.network.setOnline(false);
   await sendAndFlush(tab, 'a/saved=1');
   await onSaved?.(tab);
@@ -1164,7 +1186,7 @@ test.each([0, 1])(
   },
 );
 
-test('object_deleted keeps the write of a history with a lower epoch and a higher sequence', async () => {
+test("object_deleted erases the write of the object's lost history, which has a higher sequence", async () => {
   const disconnected = await openStaleTab();
   await browser.waitFor(disconnected.client.send('a/second=1'));
   browser.network.setOnline(false);
@@ -1176,7 +1198,7 @@ test('object_deleted keeps the write of a history with a lower epoch and a highe
 
   await reportDeletion(tab);
 
-  expect(await listUnsentObjects()).toHaveLength(1);
+  expect(await listUnsentObjects()).toEqual([]);
 });
 
 test("a disconnected tab does not save a deleted object's write again", async () => {
@@ -1188,9 +1210,7 @@ test("a disconnected tab does not save a deleted object's write again", async ()
 
   await browser.waitFor(disconnected.store.flush());
 
-  await expectFailure('objects with unsent writes', async () =>
-    expect(await listUnsentObjects(), 'objects with unsent writes').toEqual([]),
-  );
+  expect(await listUnsentObjects()).toEqual([]);
 });
 
 /** Deletes the object while another page's unused store has a write without a position. */
@@ -1201,10 +1221,11 @@ async function deleteBesideUnusedStore(): ReturnType<typeof replaceWithUnusedSto
   return page;
 }
 
-test("object_deleted erases an earlier write that another tab's unused store has loaded", async () => {
-  await deleteBesideUnusedStore();
+test("object_deleted holds a write of unknown generation that another tab's unused store has loaded", async () => {
+  (await deleteBesideUnusedStore()).crash();
 
-  expect(await listUnsentObjects()).toEqual([]);
+  const { client } = await browser.openTab();
+  expect(describeHeldWrites(client)).toEqual(['a/offline=1 object_deleted refused']);
 });
 
 test("another tab's store that gets its client after object_deleted resumes no write", async () => {
@@ -1212,9 +1233,7 @@ test("another tab's store that gets its client after object_deleted resumes no w
 
   const client = new library.TenureClient({ ...CLIENT_OPTIONS, store });
 
-  await expectFailure('pending writes', () =>
-    expect(client.pendingWriteCount, 'pending writes').toBe(0),
-  );
+  expect(client.pendingWriteCount).toBe(0);
 });
 
 test("a late object_deleted keeps a write to the reused name in another tab's unused store", async () => {
@@ -1243,7 +1262,7 @@ test('a late object_deleted keeps an earlier queue without a position that has a
   expect(await listUnsentObjects()).toMatchObject([{ writeCount: 2 }]);
 });
 
-test("a repeated object_deleted keeps a write that has inherited the deleted object's position", async () => {
+test("a repeated object_deleted keeps a write that follows one with the deleted object's position", async () => {
   const stale = await openStaleTab();
   const disconnected = await openStaleTab();
   const tab = await openSyncedTab();
@@ -1255,7 +1274,8 @@ test("a repeated object_deleted keeps a write that has inherited the deleted obj
 
   await reportDeletion(stale);
 
-  expect(await listUnsentObjects()).toMatchObject([{ writeCount: 2 }]);
+  expect(describeHeldWrites(disconnected.client)).toEqual(['a/offline=1 object_deleted refused']);
+  expect(await listUnsentObjects()).toMatchObject([{ writeCount: 1 }]);
 });
 
 test('a tab that has not received object_deleted does not save the erased mirror again', async () => {
@@ -1327,9 +1347,7 @@ test('a navigation in the handler of object_deleted does not cancel the erasure'
     tab.crash();
   });
 
-  await expectFailure('stored entries', async () =>
-    expect(await countStoredEntries(), 'stored entries').toBe(0),
-  );
+  expect(await countStoredEntries()).toBe(0);
 });
 
 /** Holds and discards the write of {@link leaveUnsavedWrite} in a tab, which then ends. */
@@ -1352,16 +1370,17 @@ test('a reload does not undo discardHeldWrites although the quota is full', asyn
   expect(await listUnsentObjects()).toEqual([]);
 });
 
-test('a browser crash does not undo discardHeldWrites although the quota is full', async () => {
+test('a browser crash does not make a discarded write pending although the quota is full', async () => {
   await leaveUnsavedWrite();
   const restoreItems = browser.storage.snapshotLocalStorage();
   await discardHeldWriteWithFullQuota();
 
   restoreItems();
 
-  await expectFailure('objects with unsent writes', async () =>
-    expect(await listUnsentObjects(), 'objects with unsent writes').toEqual([]),
-  );
+  const { client } = await browser.openTab();
+  await browser.waitFor(client.send('a/last=1'));
+  expect(describeHeldWrites(client)).toEqual(['a/unsaved=1 store_failed unknown']);
+  expect(listAppliedPayloads()).toEqual(['a/first=1', 'a/last=1']);
 });
 
 /** Makes the only stored header one of a library that records no `configuredPrincipal`. */
@@ -1431,9 +1450,7 @@ test.each([
 test("a late object_deleted keeps an ended tab's write to the reused name", async () => {
   await reportLateDeletion((tab) => tab.crash());
 
-  await expectFailure('objects with unsent writes', async () =>
-    expect(await listUnsentObjects(), 'objects with unsent writes').toHaveLength(1),
-  );
+  expect(await listUnsentObjects()).toHaveLength(1);
 });
 
 test("erases a deleted object's writes although the quota is full", async () => {
@@ -1514,9 +1531,7 @@ test('another tab discards the writes of a closed client that exceed the quota',
 
   await discardUnsentWrites();
 
-  await expectFailure('objects with unsent writes', async () =>
-    expect(await listUnsentObjects(), 'objects with unsent writes').toEqual([]),
-  );
+  expect(await listUnsentObjects()).toEqual([]);
 });
 
 test('deletes confirmed writes beside a held one although the quota is full', async () => {
@@ -1559,14 +1574,13 @@ test("neither adopts nor discards another principal's writes that exceed the quo
   expect(listAppliedPayloads()).toEqual(['a/first=1', 'a/saved=1', 'a/unsaved=1', 'a/last=1']);
 });
 
-/** Closes two clients of one page. Only the second one's write fits the quota. */
-async function closeUnsavedAndSavedClients(): Promise<Page> {
-  const page = browser.openPage();
+/** Closes two clients of one page. The second one's write fits the quota, but must not be stored alone. */
+async function closeUnsavedAndSavedClients(page = browser.openPage()): Promise<Page> {
   browser.network.setOnline(false);
   browser.storage.maxPayloadBytes = 'a/note=2'.length;
   for (const payload of ['a/note=large', 'a/note=2']) {
     const tab = await openClient(page);
-    expect(await sendAndFlush(tab, payload)).toBe(payload === 'a/note=2');
+    expect(await sendAndFlush(tab, payload)).toBe(false);
     tab.client.close();
   }
   browser.network.setOnline(true);
@@ -1582,7 +1596,8 @@ test("sends a closed client's unsaved write before its successor's saved one", a
 });
 
 test('waits for an unsaved write that another client of its page has adopted', async () => {
-  const observer = await openClient(await closeUnsavedAndSavedClients());
+  const observer = await openClient(browser.openPage());
+  await closeUnsavedAndSavedClients(observer);
   await browser.waitFor(
     new Promise((resolve) => observer.client.on('adopted', resolve)).then(() =>
       browser.network.setOnline(false),
@@ -1601,8 +1616,8 @@ test('waits for an unsaved write that another client of its page has adopted', a
 test('adopts an unsaved write and its saved successor after their first adopter has closed', async () => {
   const adopter = await openClient(await closeUnsavedAndSavedClients());
   void adopter.client.send('a/note=3').catch(() => undefined);
-  adopter.client.on('adopted', () => adopter.client.close());
-  await browser.waitUntil(() => adopter.client.status === 'closed');
+  expect(adopter.client.resumedWrites).toHaveLength(2);
+  adopter.client.close();
 
   await browser.waitFor((await openClient(adopter)).client.send('a/note=4'));
 
@@ -1630,7 +1645,99 @@ test("another tab does not send a saved write before its page's earlier unsaved 
   await browser.openTab();
   await browser.advanceTime(5000);
 
-  await expectFailure('the first applied write', () =>
-    expect(listAppliedPayloads()[0], 'the first applied write').not.toBe('a/note=2'),
+  expect(listAppliedPayloads()[0]).not.toBe('a/note=2');
+});
+
+test('keeps the offline write of an object that is deleted and then recovered from a backup', async () => {
+  const [author, stale] = [await openStaleTab(), await openStaleTab()];
+  browser.network.setOnline(false);
+  await sendAndFlush(author, 'a/offline=1');
+  browser.object.deletedEpoch = 1;
+  browser.object.restart(0);
+  browser.network.setOnline(true);
+  const tab = await openSyncedTab();
+
+  author.crash();
+
+  await browser.waitUntil(() => listAppliedPayloads().includes('a/offline=1'));
+  await reportDeletion(stale);
+  await expect(browser.waitFor(tab.client.send('a/last=1'))).resolves.toBeDefined();
+});
+
+test("erases no ended tab's write after object_deleted from a node that states no generation", async () => {
+  browser.object.statesDeletedEpoch = false;
+
+  await reportLateDeletion((tab) => tab.crash());
+
+  const { client } = await browser.openTab();
+  expect(describeHeldWrites(client)).toEqual(['a/saved=1 object_deleted refused']);
+  expect(client.getMirror('a/').entries.size).toBe(0);
+});
+
+test('without Web Locks, resumes the write of a crashed tab and not that of a running one', async () => {
+  browser.storage.hasWebLocks = false;
+  const [running, crashed] = [await openSyncedTab(), await browser.openTab()];
+  browser.network.setOnline(false);
+  await sendAndFlush(running, 'a/running=1');
+  await sendAndFlush(crashed, 'a/crashed=1');
+
+  crashed.crash();
+
+  const { client } = await browser.openTab();
+  expect(client.listPendingPayloads().map(decodeText)).toEqual(['a/crashed=1']);
+});
+
+test('a frozen tab that has lost its lease sends none of those writes after a day', async () => {
+  browser.storage.hasWebLocks = false;
+  const frozen = await openSyncedTab();
+  browser.network.setOnline(false);
+  await sendAndFlush(frozen, 'a/saved=1');
+  const resumeTab = frozen.freezeAll();
+  browser.network.setOnline(true);
+  await browser.waitFor(Promise.all((await browser.openTab()).client.resumedWrites));
+  await browser.sleep(25 * HOUR_MILLIS);
+
+  resumeTab();
+  await sendAndFlush(frozen, 'a/unsaved=1');
+
+  await browser.waitFor(frozen.client.send('a/last=1'));
+  expect(listAppliedPayloads()).toEqual(['a/first=1', 'a/saved=1', 'a/last=1']);
+  expect(describeHeldWrites(frozen.client)).toEqual(['a/unsaved=1 taken_over unknown']);
+});
+
+// The file has the database and the localStorage that the library of commit 4cbd8af1 has written.
+test("opens an earlier library's mirror, and its held, saved and unsaved writes", async () => {
+  browser.object.restart(0);
+  await browser.waitFor(
+    new (browser.openPage().library.TenureClient)(CLIENT_OPTIONS).send('a/first=1'),
   );
+  const content = JSON.parse(
+    readFileSync(`${import.meta.dirname}/earlier-store.json`, 'utf8'),
+    (_, value: { utf8?: string }) => (value.utf8 === undefined ? value : encodeText(value.utf8)),
+  ) as StorageContent;
+  await browser.waitFor(browser.storage.writeContent(content));
+
+  const { client } = await browser.openTab();
+
+  expect([...client.getMirror('a/').entries]).toEqual([['a/first', encodeText('1')]]);
+  expect(describeHeldWrites(client)).toEqual(['a/held=1 history_diverged refused']);
+  await browser.waitFor(Promise.all(client.resumedWrites));
+  expect(listAppliedPayloads()).toEqual(['a/first=1', 'a/saved=1', 'a/appended=1', 'a/unsaved=1']);
+});
+
+test('stores the writes of the resume option, and sends them once if it is repeated', async () => {
+  browser.network.setOnline(false);
+  const author = new (browser.openPage().library.TenureClient)(CLIENT_OPTIONS);
+  author.send('a/suspended=1').catch(() => undefined);
+  const resume = author.suspend();
+  const first = await openClient(browser.openPage(), { resume });
+  await browser.waitFor(first.store.flush());
+  first.crash();
+  expect(await listUnsentObjects()).toMatchObject([{ writeCount: 1 }]);
+  browser.network.setOnline(true);
+
+  const { client } = await openClient(browser.openPage(), { resume });
+
+  expect(await browser.waitFor(Promise.all(client.resumedWrites))).toHaveLength(1);
+  expect(listAppliedPayloads()).toEqual(['a/suspended=1']);
 });

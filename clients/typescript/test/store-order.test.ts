@@ -39,11 +39,11 @@ class LifecycleRun {
   #unusedStores: OpenedStore[] = [];
   #authors: Author[] = [];
 
-  /** `hasQuota`: saves fail at times. There is then one tab, which keeps its unsaved writes. */
-  constructor(browser: SimulatedBrowser, hasQuota: boolean) {
+  /** `hasQuota`: saves fail at times. No tab ends then, because it would lose its unsaved writes. */
+  constructor(browser: SimulatedBrowser, hasQuota: boolean, tabCount: number) {
     this.#hasQuota = hasQuota;
     this.#browser = browser;
-    this.#pages = Array.from({ length: hasQuota ? 1 : 2 }, () => browser.openPage());
+    this.#pages = Array.from({ length: tabCount }, () => browser.openPage());
   }
 
   async runStep(): Promise<void> {
@@ -135,16 +135,23 @@ class LifecycleRun {
   }
 }
 
+const FEW_SEEDS = SEEDS.slice(0, Math.ceil(SEED_COUNT / 3));
+const DEFAULTS = { hasQuota: false, hasWebLocks: true, tabCount: 2 };
+
 test.each([
-  ...SEEDS.map((seed) => [seed, false] as const),
-  ...SEEDS.slice(0, Math.ceil(SEED_COUNT / 3)).map((seed) => [seed, true] as const),
+  ...SEEDS.map((seed) => ({ ...DEFAULTS, seed })),
+  ...FEW_SEEDS.flatMap((seed) => [
+    { ...DEFAULTS, seed, hasQuota: true, tabCount: 1 },
+    { ...DEFAULTS, seed, hasQuota: seed % 2 === 0, hasWebLocks: seed % 2 === 0 },
+  ]),
 ])(
-  "applies ended clients' writes once, and before their successors', with seed %i (quota %s)",
-  async (seed, hasQuota) => {
+  "applies ended clients' writes once, and before their successors': %j",
+  async ({ seed, hasQuota, hasWebLocks, tabCount }) => {
     const browser = new SimulatedBrowser(seed);
     onTestFinished(() => browser.restoreGlobals());
     browser.storage.maxPayloadBytes = MAX_PAYLOAD_BYTES;
-    const run = new LifecycleRun(browser, hasQuota);
+    browser.storage.hasWebLocks = hasWebLocks;
+    const run = new LifecycleRun(browser, hasQuota, tabCount);
     for (let step = 0; step < STEP_COUNT; step++) {
       await run.runStep();
     }

@@ -1,6 +1,13 @@
 import type { AppliedWrite } from './model-object.js';
 
-interface Edit {
+/** What the author of an edit had seen. */
+interface EditBasis {
+  /** That of its last Welcome. */
+  readonly deletedEpoch: number | undefined;
+  readonly hasPosition: boolean;
+}
+
+interface Edit extends EditBasis {
   readonly index: number;
   readonly principal: string;
   /** The tab that made it. */
@@ -10,6 +17,8 @@ interface Edit {
   wasResent: boolean;
   /** How often the user has resent it although it might have been applied. */
   unknownResendCount: number;
+  /** Whether a `flush` has promised that its discard is on disk. */
+  isDiscardSaved?: boolean;
   /** `forfeited`: it had no saved copy when its tab ended, or when the browser deleted the store. */
   state: 'open' | 'confirmed' | 'discarded' | 'forfeited';
 }
@@ -19,11 +28,11 @@ export class EditLedger {
   readonly #edits = new Map<string, Edit>();
 
   /** Returns the new edit's payload. */
-  createEdit(key: string, principal: string, author: object): string {
+  createEdit(key: string, principal: string, author: object, basis: EditBasis): string {
     const index = this.#edits.size;
     const payload = `${key}=${index}`;
     const history = { isSaved: false, wasResent: false, unknownResendCount: 0 };
-    this.#edits.set(payload, { index, principal, author, state: 'open', ...history });
+    this.#edits.set(payload, { index, principal, author, state: 'open', ...basis, ...history });
     return payload;
   }
 

@@ -2,7 +2,7 @@ import { isDeepStrictEqual } from 'node:util';
 import { decodeText, formatPosition, type Result } from '../../src/index.js';
 import { EditLedger } from './edit-ledger.js';
 import { HOUR_MILLIS } from './model-object.js';
-import { SimulatedBrowser, type Tab } from './simulated-browser.js';
+import { compileLibrary, LIBRARY_CODE, SimulatedBrowser, type Tab } from './simulated-browser.js';
 import type { StorageFault } from './simulated-storage.js';
 
 const STEP_COUNT = 150;
@@ -19,10 +19,14 @@ const STORAGE_FAULTS: StorageFault[] = [
   'unavailable',
 ];
 
-/** Runs the library under the faults of `seed`. Returns the history, or throws a violation. */
-export async function runFaults(seed: number, libraryCode?: string): Promise<string[]> {
-  const browser = new SimulatedBrowser(seed, libraryCode);
-  const run = new FaultRun(browser);
+/**
+ * Runs the library under the faults of `seed`. Returns the history, or throws a violation. Each tab
+ * runs one of `libraryCodes`. Every third seed has no Web Locks, unless there are several libraries.
+ */
+export async function runFaults(seed: number, libraryCodes = [LIBRARY_CODE]): Promise<string[]> {
+  const browser = new SimulatedBrowser(seed);
+  browser.storage.hasWebLocks = seed % 3 !== 0 || libraryCodes.length > 1;
+  const run = new FaultRun(browser, libraryCodes);
   try {
     await run.injectFaults();
     await run.recover();
@@ -41,10 +45,24 @@ class FaultRun {
   readonly #browser: SimulatedBrowser;
   readonly #ledger = new EditLedger();
   readonly #tabs = new Set<Tab>();
+  readonly #libraries: ReturnType<typeof compileLibrary>[];
+  /** The function that resumes each frozen tab. */
+  readonly #frozenTabs = new Map<Tab, () => void>();
+  /** The `deletedEpoch` of each tab's last Welcome. */
+  readonly #deletedEpochs = new Map<Tab, number>();
+  /** The highest `deletedEpoch` of an object whose deletion a tab has received. */
+  #reportedEpoch = -1;
+  /** The same, if localStorage had room to pass it to the other tabs. */
+  #erasedEpoch = -1;
+  /** Undoes the removals from localStorage since the last unload. */
+  #restoreItems: (() => void) | undefined;
+  /** The tabs that have had each payload, in order. All but the last may have lost their lease. */
+  readonly #holders = new Map<string, Set<Tab>>();
   #deletionCount = 0;
   #runningDeletionCount = 0;
 
-  constructor(browser: SimulatedBrowser) {
+  constructor(browser: SimulatedBrowser, libraryCodes: readonly string[]) {
+    this.#libraries = libraryCodes.map(compileLibrary);
     this.#browser = browser;
   }
 
@@ -58,7 +76,7 @@ class FaultRun {
       );
     for (let step = 0; step < STEP_COUNT; step++) {
       const { name, action } = this.#draw(actions);
-      const tab = random.drawItem([...this.#tabs]) ?? (await this.#openTab());
+      const tab = random.drawItem(this.#listActiveTabs()) ?? (await this.#openTab());
       this.history.push(`${performance.now()} ms: ${name}, tab ${[...this.#tabs].indexOf(tab)}`);
       await action(tab);
       await this.#browser.advanceTime(random.drawInteger(this.#draw([5, 50, 300, 1500])));
@@ -70,6 +88,7 @@ class FaultRun {
   async recover(): Promise<void> {
     const browser = this.#browser;
     this.#repairStorage();
+    await this.#resumeTabs();
     browser.network.setOnline(true);
     for (const user of USERS) {
       this.history.push(`recovery of ${user}`);
@@ -97,7 +116,9 @@ class FaultRun {
         throw new Error(`stuck: the store still fails with ${String(survivor.store.error)}`);
       }
     }
-    const lostPayloads = this.#ledger.listOpenPayloads();
+    const lostPayloads = this.#ledger
+      .listOpenPayloads()
+      .filter((payload) => (this.#ledger.getEdit(payload).deletedEpoch ?? 0) > this.#reportedEpoch);
     if (lostPayloads.length > 0) {
       throw new Error(`lost: ${lostPayloads.join(', ')}`);
     }
@@ -119,7 +140,7 @@ class FaultRun {
       goOnline: [4, () => network.setOnline(true)],
       goOffline: [2, () => network.setOnline(false)],
       blockSockets: [2, () => network.blockSockets(this.#draw(['upload', 'download'] as const))],
-      sleep: [2, () => browser.sleep(this.#draw([1, 13, 25, 200]) * HOUR_MILLIS)],
+      sleep: [2, () => this.#sleep(this.#draw([1, 13, 25, 200]))],
       changeUser: [1, () => (browser.signedInUser = this.#draw(USERS))],
       changeSubscriptions: [2, () => object.setSubscriptions(this.#draw(SUBSCRIPTIONS))],
       refuseUser: [
@@ -143,6 +164,11 @@ class FaultRun {
       failStorage: [2, () => (storage.fault = this.#draw(STORAGE_FAULTS))],
       fillLocalStorage: [1, () => (storage.isLocalStorageFull = true)],
       repairStorage: [3, () => this.#repairStorage()],
+      deleteObject: [1, () => object.delete()],
+      reuseName: [1, (tab) => this.#reuseName(tab)],
+      freezeTab: [2, (tab) => this.#frozenTabs.set(tab, tab.freezeAll())],
+      resumeTabs: [1, () => this.#resumeTabs()],
+      crashBrowser: [1, () => this.#crashBrowser()],
       deleteDatabase: [1, () => this.#deleteDatabase()],
     };
   }
@@ -151,9 +177,101 @@ class FaultRun {
     return this.#browser.random.drawItem(items) as Item;
   }
 
+  #listActiveTabs(): Tab[] {
+    return [...this.#tabs].filter((tab) => !this.#frozenTabs.has(tab));
+  }
+
+  /** The user acts before the tab can have seen what happened meanwhile. */
+  async #resumeTabs(): Promise<void> {
+    for (const [tab, resumeTab] of this.#frozenTabs) {
+      this.#frozenTabs.delete(tab);
+      resumeTab();
+      this.#makeEdits(tab);
+    }
+    await this.#browser.advanceTime(1500);
+  }
+
+  /** Checks that `tab` has loaded nothing that was erased before it was opened. */
+  #checkErasures(tab: Tab, erasedEpoch: number): void {
+    for (const payload of listPayloads(tab)) {
+      const { deletedEpoch = Infinity, hasPosition, wasResent } = this.#ledger.getEdit(payload);
+      if (deletedEpoch <= erasedEpoch && hasPosition && !wasResent) {
+        throw new Error(`not erased: ${payload} is an edit of a deleted object`);
+      }
+    }
+    for (const payload of tab.client.listPendingPayloads().map(decodeText)) {
+      if (this.#ledger.getEdit(payload).isDiscardSaved) {
+        throw new Error(`not discarded: ${payload} is pending again`);
+      }
+    }
+    for (const { prefix, position } of PREFIXES.map((key) => tab.client.getMirror(key))) {
+      if (position?.sequence && this.#browser.object.findDeletedEpoch(position) <= erasedEpoch) {
+        throw new Error(`not erased: ${prefix} is a mirror of a deleted object`);
+      }
+    }
+  }
+
+  #handleObjectDeleted(tab: Tab): void {
+    const deletedEpoch = this.#deletedEpochs.get(tab) ?? -1;
+    const isShared = !this.#browser.storage.isLocalStorageFull && this.#libraries.length === 1;
+    this.#reportedEpoch = Math.max(this.#reportedEpoch, deletedEpoch);
+    this.#erasedEpoch = isShared ? Math.max(this.#erasedEpoch, deletedEpoch) : -1;
+    if (this.#draw([true, false])) {
+      tab.dispatchEvent('pagehide');
+      this.#crashTab(tab);
+    }
+  }
+
+  /** `lateTab` is frozen while the object is deleted, and while another tab edits its successor. */
+  async #reuseName(lateTab: Tab): Promise<void> {
+    this.#frozenTabs.set(lateTab, lateTab.freezeAll());
+    this.#browser.object.delete();
+    const author = await this.#openTab();
+    await this.#browser.advanceTime(500);
+    this.#browser.network.blockSockets('upload');
+    this.#makeEdits(author);
+    void this.#flushStore(author);
+    await this.#browser.advanceTime(100);
+    if (this.#draw([true, false])) {
+      this.#crashTab(author);
+    }
+    await this.#resumeTabs();
+    // The final check is too late, because the next deletion excuses the loss.
+    const { OfflineStore } = this.#browser.openPage().library;
+    const unsent = await this.#browser.waitFor(
+      OfflineStore.listUnsentObjects(author.principal).catch(() => undefined),
+    );
+    const lostPayload = listPayloads(author).find((payload) => {
+      const { state, isSaved, deletedEpoch = -1 } = this.#ledger.getEdit(payload);
+      const isApplied = this.#browser.object.log.some((write) => write.payload === payload);
+      return state === 'open' && isSaved && deletedEpoch > this.#reportedEpoch && !isApplied;
+    });
+    if (unsent?.length === 0 && lostPayload !== undefined) {
+      throw new Error(`lost: ${lostPayload} was erased with an earlier object`);
+    }
+  }
+
+  #crashBrowser(): void {
+    this.#tabs.forEach((tab) => this.#crashTab(tab));
+    this.#restoreItems?.();
+  }
+
+  async #sleep(hours: number): Promise<void> {
+    this.#restoreItems = undefined;
+    await this.#browser.sleep(hours * HOUR_MILLIS);
+  }
+
   async #openTab(): Promise<Tab> {
+    const erasedEpoch = this.#erasedEpoch;
+    this.#browser.loadLibrary = this.#draw(this.#libraries);
     const tab = await this.#browser.openTab();
     const { client } = tab;
+    this.#checkErasures(tab, Math.min(erasedEpoch, this.#erasedEpoch));
+    client.on('owner', ({ name }) => this.#deletedEpochs.set(tab, Number(name)));
+    client.on(
+      'status',
+      ({ error }) => error?.code === 'object_deleted' && this.#handleObjectDeleted(tab),
+    );
     this.#tabs.add(tab);
     client
       .listPendingPayloads()
@@ -169,6 +287,7 @@ class FaultRun {
   #crashTab(tab: Tab): void {
     this.#ledger.forfeitUnsavedEdits(listPayloads(tab));
     this.#tabs.delete(tab);
+    this.#frozenTabs.delete(tab);
     tab.crash();
   }
 
@@ -180,6 +299,7 @@ class FaultRun {
     await this.#browser.advanceTime(this.#draw([0, 0, 20]));
     if (this.#draw([true, false])) {
       this.#crashTab(tab);
+      this.#restoreItems = this.#browser.storage.snapshotLocalStorage();
     } else {
       tab.dispatchEvent('pageshow');
     }
@@ -188,7 +308,7 @@ class FaultRun {
   async #quitBrowser(): Promise<void> {
     this.#tabs.forEach((tab) => this.#crashTab(tab));
     this.#repairStorage();
-    await this.#browser.sleep(this.#draw([0, 13, 25, 200]) * HOUR_MILLIS);
+    await this.#sleep(this.#draw([0, 13, 25, 200]));
   }
 
   #makeEdits(tab: Tab): void {
@@ -198,7 +318,10 @@ class FaultRun {
     }
     for (let count = this.#draw([1, 1, 3, 8]); count > 0; count--) {
       const key = `${this.#draw(PREFIXES)}${this.#browser.random.drawInteger(KEYS_PER_PREFIX)}`;
-      const payload = this.#ledger.createEdit(key, tab.principal, tab);
+      const payload = this.#ledger.createEdit(key, tab.principal, tab, {
+        deletedEpoch: this.#deletedEpochs.get(tab),
+        hasPosition: tab.client.position.sequence > 0,
+      });
       this.#watchAnswer(tab.library.encodeText(payload), tab.client.send(payload));
     }
   }
@@ -210,16 +333,18 @@ class FaultRun {
     );
   }
 
-  async #flushStore(tab: Tab): Promise<void> {
+  async #flushStore(tab: Tab, discardedPayloads: string[] = []): Promise<void> {
     const deletionCount = this.#deletionCount;
     const payloads = tab.client.status === 'closed' ? [] : listPayloads(tab);
     const isSaved = await tab.store.flush();
     if (isSaved && deletionCount === this.#deletionCount && this.#runningDeletionCount === 0) {
+      discardedPayloads.forEach((payload) => (this.#ledger.getEdit(payload).isDiscardSaved = true));
       payloads.forEach((payload) => (this.#ledger.getEdit(payload).isSaved = true));
     }
   }
 
-  #decideHeldWrites({ client }: Tab): void {
+  #decideHeldWrites(tab: Tab): void {
+    const { client } = tab;
     for (const write of client.status === 'closed' ? [] : client.listHeldWrites()) {
       const edit = this.#ledger.getEdit(decodeText(write.payload));
       const decision = this.#draw(['resend', 'resend', 'discard', 'postpone']);
@@ -233,6 +358,11 @@ class FaultRun {
       } else if (decision === 'discard') {
         edit.state = 'discarded';
         client.discardHeldWrites([write]);
+        // Another tab may have such a write too.
+        void this.#flushStore(
+          tab,
+          write.error.code === 'taken_over' ? [] : [decodeText(write.payload)],
+        );
       }
     }
   }
@@ -249,17 +379,33 @@ class FaultRun {
       this.#deletionCount++;
       const openPayloads = this.#ledger.listOpenPayloads();
       const runningTabs = [...this.#tabs].filter(({ client }) => client.status !== 'closed');
-      const inMemory = new Set(runningTabs.flatMap(listPayloads));
+      const inMemory = new Set(
+        runningTabs.flatMap((tab) =>
+          listPayloads(tab).filter(
+            (payload) => this.#browser.storage.hasWebLocks || this.#recordHolder(payload, tab),
+          ),
+        ),
+      );
       openPayloads.forEach((payload) => (this.#ledger.getEdit(payload).isSaved = false));
       this.#ledger.forfeitUnsavedEdits(openPayloads.filter((payload) => !inMemory.has(payload)));
     });
   }
 
+  /** Returns whether `tab` is the last that has got `payload`. */
+  #recordHolder(payload: string, tab: Tab): boolean {
+    const holders = (this.#holders.get(payload) ?? new Set<Tab>()).add(tab);
+    this.#holders.set(payload, holders);
+    return [...holders].at(-1) === tab;
+  }
+
   #checkState(): void {
     const { object } = this.#browser;
     this.#ledger.checkLog(object.log);
-    for (const tab of this.#tabs) {
-      listPayloads(tab).forEach((payload) => this.#ledger.checkPrincipal(payload, tab.principal));
+    for (const tab of this.#listActiveTabs()) {
+      for (const payload of listPayloads(tab)) {
+        this.#ledger.checkPrincipal(payload, tab.principal);
+        this.#recordHolder(payload, tab);
+      }
       // A closed client's list is out of date once another client has adopted its writes.
       for (const { payload, error } of tab.client.status === 'closed'
         ? []

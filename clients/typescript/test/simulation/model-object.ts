@@ -55,7 +55,12 @@ export class ModelObject {
   /** The error code with which each principal's Hello is refused. */
   readonly #refusals = new Map<string, string>();
   #prefixes: readonly string[] = ['a/'];
+  readonly #deletedEpochs: number[] = [];
   #epoch = 1;
+  /** The epoch of the last deletion. */
+  deletedEpoch = 0;
+  /** False for a node of an earlier release. */
+  statesDeletedEpoch = true;
 
   get position(): Position {
     return this.log.at(-1)?.position ?? START_POSITION;
@@ -112,6 +117,21 @@ export class ModelObject {
     return this.log.splice(Math.max(0, this.log.length - lostCount));
   }
 
+  /** Deletes the object, whose name can then be reused. Without `isReported`, the sockets are lost. */
+  delete(isReported = true): void {
+    this.deletedEpoch = this.#epoch;
+    this.#deletedEpochs.push(this.#epoch);
+    if (isReported) {
+      this.#sessions.forEach((_, socket) => this.closeSocket(socket, 'object_deleted'));
+    }
+    this.restart(Infinity);
+  }
+
+  /** Returns the `deletedEpoch` of the object that had a write at `position`. */
+  findDeletedEpoch(position: Position): number {
+    return this.#deletedEpochs.findLast((epoch) => epoch < position.epoch) ?? 0;
+  }
+
   /** Refuses `principal` with `code` from now on, or admits it again. */
   setRefusal(principal: string, code: string | undefined): void {
     if (code === undefined) {
@@ -156,7 +176,10 @@ export class ModelObject {
       this.closeSocket(socket, 'deduplication_expired');
     } else {
       this.#sessions.set(socket, session);
-      sendFrame(socket, WELCOME, 1, this.position, 'node-1', '', session.principal);
+      // It tells a test which object has admitted the client, whatever the library knows.
+      const ownerName = String(this.deletedEpoch);
+      const newFields = this.statesDeletedEpoch ? [this.deletedEpoch] : [];
+      sendFrame(socket, WELCOME, 1, this.position, ownerName, '', session.principal, ...newFields);
       this.#startSubscriptions(socket, new Map(hello.mirrors as [string, Position][]));
     }
   }

@@ -21,14 +21,27 @@ const TAB_GLOBAL_NAMES = [
   'removeEventListener',
 ];
 
-/** The browser bundle of the library. Each tab evaluates it with its own globals. */
-export const LIBRARY_CODE =
-  buildSync({
-    entryPoints: [join(import.meta.dirname, '../../src/index.ts')],
+/** Returns the browser bundle of the library in `directory`. Each tab evaluates it with its own globals. */
+export function bundleLibrary(directory: string): string {
+  const entryPoints = [join(directory, 'src/index.ts')];
+  const { outputFiles } = buildSync({
+    entryPoints,
     bundle: true,
     globalName: 'tenure',
     write: false,
-  }).outputFiles[0]?.text ?? '';
+  });
+  return outputFiles[0]?.text ?? '';
+}
+
+export const LIBRARY_CODE = bundleLibrary(join(import.meta.dirname, '../..'));
+
+type LibraryLoader = (...globals: unknown[]) => typeof Library;
+
+export function compileLibrary(code: string): LibraryLoader {
+  return compileFunction(`${code}; return tenure;`, TAB_GLOBAL_NAMES) as LibraryLoader;
+}
+
+const DEFAULT_LIBRARY = compileLibrary(LIBRARY_CODE);
 
 export interface Page {
   readonly library: typeof Library;
@@ -37,6 +50,8 @@ export interface Page {
   readonly dispatchEvent: (type: 'pagehide' | 'pageshow') => void;
   /** Suspends the page's use of IndexedDB, and returns the function that resumes it. */
   readonly freeze: TabStorage['freezeTab'];
+  /** Suspends its timers and sockets too. */
+  readonly freezeAll: () => () => void;
 }
 
 export interface Tab extends Page {
@@ -56,13 +71,11 @@ export class SimulatedBrowser {
   readonly storage = new SimulatedStorage();
   /** The user for whom the token provider of every tab answers. */
   signedInUser = 'first';
-  readonly #loadLibrary: (...globals: unknown[]) => typeof Library;
+  /** For the pages that are opened from now on. */
+  loadLibrary = DEFAULT_LIBRARY;
 
-  constructor(seed: number, libraryCode = LIBRARY_CODE) {
+  constructor(seed: number) {
     const random = (this.random = new Random(seed));
-    this.#loadLibrary = compileFunction(`${libraryCode}; return tenure;`, TAB_GLOBAL_NAMES) as (
-      ...globals: unknown[]
-    ) => typeof Library;
     vi.useFakeTimers({
       now: Date.UTC(2027, 0),
       toFake: ['setTimeout', 'clearTimeout', 'Date', 'performance'],
@@ -120,16 +133,23 @@ export class SimulatedBrowser {
     const sockets: SimulatedSocket[] = [];
     const events = new EventTarget();
     let hasCrashed = false;
+    let delayedTasks: (() => void)[] | undefined;
+    const runInPage = (task: () => void) => {
+      if (delayedTasks !== undefined) {
+        delayedTasks.push(task);
+      } else if (!hasCrashed) {
+        task();
+      }
+    };
     setMaxListeners(0, events);
     const globals: Record<string, unknown> = {
       ...storage.globals,
       addEventListener: events.addEventListener.bind(events),
       removeEventListener: events.removeEventListener.bind(events),
-      setTimeout: (task: () => void, millis: number) =>
-        setTimeout(() => hasCrashed || task(), millis),
+      setTimeout: (task: () => void, millis: number) => setTimeout(() => runInPage(task), millis),
       WebSocket: class extends SimulatedSocket {
         constructor() {
-          super(network);
+          super(network, runInPage);
           sockets.push(this);
           if (hasCrashed) {
             this.close();
@@ -138,8 +158,17 @@ export class SimulatedBrowser {
       },
     };
     return {
-      library: this.#loadLibrary(...TAB_GLOBAL_NAMES.map((name) => globals[name])),
+      library: this.loadLibrary(...TAB_GLOBAL_NAMES.map((name) => globals[name])),
       freeze: storage.freezeTab,
+      freezeAll: () => {
+        const tasks: (() => void)[] = (delayedTasks = []);
+        const resumeStorage = storage.freezeTab();
+        return () => {
+          delayedTasks = undefined;
+          resumeStorage();
+          tasks.forEach(runInPage);
+        };
+      },
       dispatchEvent: (type) => events.dispatchEvent(new Event(type)),
       crash: () => {
         hasCrashed = true;

@@ -35,24 +35,30 @@ export class SimulatedSocket {
   onmessage: ((event: { data: ArrayBuffer }) => void) | null = null;
   onclose: ((event: { code: number }) => void) | null = null;
   readonly #network: SimulatedNetwork;
+  readonly #runInPage: (task: () => void) => void;
   readonly #scheduleUpload = createOrderedScheduler(MAX_DELAY_MILLIS);
   readonly #scheduleDownload = createOrderedScheduler(MAX_DELAY_MILLIS);
   #isObjectEndOpen = true;
   readonly #objectEnd: ObjectSocket = {
-    send: (message) => this.#download(() => this.onmessage?.({ data: message.slice().buffer })),
+    send: (message) =>
+      this.#download(() =>
+        this.#runInPage(() => this.onmessage?.({ data: message.slice().buffer })),
+      ),
     close: () => {
       this.#isObjectEndOpen = false;
       this.#download(() => this.dropConnection());
     },
   };
 
-  constructor(network: SimulatedNetwork) {
+  /** `runInPage` runs an event of the socket, or delays it while the page is frozen. */
+  constructor(network: SimulatedNetwork, runInPage: (task: () => void) => void) {
+    this.#runInPage = runInPage;
     this.#network = network;
     network.sockets.add(this);
     this.#download(() => {
       if (network.isOnline) {
         this.readyState = this.OPEN;
-        this.onopen?.();
+        this.#runInPage(() => this.onopen?.());
       } else {
         this.dropConnection();
       }
@@ -79,7 +85,7 @@ export class SimulatedSocket {
 
   dropConnection(): void {
     this.close();
-    this.onclose?.({ code: 1006 });
+    this.#runInPage(() => this.onclose?.({ code: 1006 }));
   }
 
   #download(deliver: () => void): void {

@@ -1,4 +1,5 @@
 import { forceCloseDatabase, IDBFactory } from 'fake-indexeddb';
+import { awaitRequest } from '../../src/indexed-db.js';
 
 /**
  * `mirrorQuota`: only mirror entries do not fit. `mirrorCommit`: the same, but only the commit finds
@@ -6,6 +7,12 @@ import { forceCloseDatabase, IDBFactory } from 'fake-indexeddb';
  */
 export type StorageFault =
   'none' | 'mirrorQuota' | 'mirrorCommit' | 'quota' | 'aborts' | 'unavailable';
+
+export interface StorageContent {
+  readonly version: number;
+  readonly tables: { name: string; rows: { key: IDBValidKey; value: unknown }[] }[];
+  readonly items: [key: string, value: string][];
+}
 
 interface TabState {
   hasEnded: boolean;
@@ -34,6 +41,8 @@ export class SimulatedStorage {
   persistenceRequestCount = 0;
   fault: StorageFault = 'none';
   isLocalStorageFull = false;
+  /** False for an origin without TLS. */
+  hasWebLocks = true;
   /** A larger write exceeds the quota of IndexedDB. */
   maxPayloadBytes = Infinity;
   /** Runs after a tab has removed an item from localStorage. */
@@ -52,6 +61,19 @@ export class SimulatedStorage {
     this.factory.deleteDatabase('tenure-client').onsuccess = onDeleted;
   }
 
+  /** Fills an empty storage. */
+  async writeContent({ version, tables, items }: StorageContent): Promise<void> {
+    const request = this.factory.open('tenure-client', version);
+    request.onupgradeneeded = () => {
+      for (const { name, rows } of tables) {
+        const table = request.result.createObjectStore(name);
+        rows.forEach(({ key, value }) => table.put(value, key));
+      }
+    };
+    (await awaitRequest(request)).close();
+    items.forEach(([key, value]) => this.#items.set(key, value));
+  }
+
   clearLocalStorage(): void {
     this.#items.clear();
   }
@@ -59,7 +81,7 @@ export class SimulatedStorage {
   /** Returns a function that restores the current items, as a crash before their removal commits. */
   snapshotLocalStorage(): () => void {
     const items = new Map(this.#items);
-    return () => items.forEach((value, key) => this.#items.set(key, value));
+    return () => items.forEach((value, key) => this.#items.has(key) || this.#items.set(key, value));
   }
 
   connectTab(): TabStorage {
@@ -110,7 +132,7 @@ export class SimulatedStorage {
       globals: {
         indexedDB: { open },
         localStorage,
-        navigator: { locks: { request, query }, storage },
+        navigator: this.hasWebLocks ? { locks: { request, query }, storage } : {},
       },
       freezeTab: (options) => {
         tab.blocksCommits = options?.blocksCommits ?? false;

@@ -126,7 +126,7 @@ async function startPage(): Promise<void> {
   const editor = new BoardEditor(client, renderStatus);
   editor.onEditAfterClose = (commands) => {
     if (closeError?.code !== 'object_deleted') {
-      storeEdit(storedClient, options, storeName, commands).then(
+      storeEdit(options, storeName, commands).then(
         () => showRefusal('. The rest of the edit is saved on this device.'),
         () => showRefusal('. The rest of the edit could not be saved.'),
       );

@@ -3,7 +3,7 @@
 import { OfflineStore, type TenureClient, type UnsentObject } from '@tenure/client';
 import type { BoardEditor } from './board-editor.js';
 import { describeError, getElement, setText, showNotice } from './dom.js';
-import { discardEdits, type StoredClient } from './stored-client.js';
+import type { StoredClient } from './stored-client.js';
 
 const LIST_INTERVAL_MILLIS = 2000;
 /** A connected tab's edits are in the store too, but only until their confirmation. */
@@ -36,7 +36,7 @@ export function showHeldEdits(client: TenureClient, editor: BoardEditor): void {
     resendButton.onclick = () => editor.resendEdits(writes);
     getElement('#discard-held', HTMLButtonElement).onclick = () => {
       try {
-        discardEdits(client, writes);
+        client.discardHeldWrites(writes);
       } catch {
         showNotice('This tab is disconnected. Open the board again to discard its edits.', true);
       }
@@ -54,7 +54,7 @@ export function showStoreWarning({ client, store }: StoredClient): () => void {
     const isOfflineWithEdits = client.status !== 'connected' && client.pendingWriteCount > 0;
     warning.hidden = store === undefined ? !isOfflineWithEdits : store.error === undefined;
     if (!warning.hidden) {
-      const cause = store ? describeError(store.error) : 'that needs HTTPS and site data';
+      const cause = store ? describeError(store.error) : 'site data is blocked';
       warning.textContent = `Edits cannot be saved on this device (${cause}). Keep this tab open until they are confirmed.`;
     }
   };

@@ -129,7 +129,7 @@ describe.skipIf(findChromium() === undefined)('the offline store in Chromium', (
         const { resumedWrites } = new tenure.TenureClient({ ...options, store });
         await resumedWrites[0];
         // From here on the disk is stalled, so the confirmations are not saved.
-        store.requestSave = () => undefined;
+        IDBObjectStore.prototype.getAllKeys = () => ({}) as IDBRequest<IDBValidKey[]>;
         await resumedWrites[4095];
       },
       { urls: [nodeUrl], type: 'board', name, principal: 'anonymous' },

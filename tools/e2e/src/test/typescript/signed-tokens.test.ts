@@ -237,10 +237,6 @@ test.skipIf(findChromium() === undefined).for(['127.0.0.1', INSECURE_HOST])(
     dropsSecondStroke = false;
     isTokenValid = true;
     await page.reload();
-    if (hostname === INSECURE_HOST) {
-      // Without a store, a closed client holds its edits.
-      await page.click('#resend-held');
-    }
     await expect
       .poll(async () => {
         const strokes = await tab.readStrokes('confirmed');
@@ -313,9 +309,6 @@ test.skipIf(findChromium() === undefined).for(['127.0.0.1', INSECURE_HOST])(
 
     await expect.poll(() => page.textContent('#notice')).toContain('The rest of the edit is saved');
     await reloadWithValidToken();
-    if (hostname === INSECURE_HOST) {
-      await page.click('#resend-held');
-    }
     await expect.poll(() => tab.readStrokes('confirmed')).toHaveLength(1);
     await tab.waitUntilConfirmed();
     // One for the whole drag, and the page's own.
@@ -348,13 +341,12 @@ test.skipIf(findChromium() === undefined)(
 
     await reloadWithValidToken();
     await expect.poll(() => page.locator('#confirmed-shapes [data-id]').count()).toBe(2);
-    // Without a store, the release would have stored a held deletion synchronously.
     expect(await page.isHidden('#held-edits')).toBe(true);
   },
 );
 
 test.skipIf(findChromium() === undefined)(
-  'the page refuses to discard the edits that it has passed to the next page on plain HTTP',
+  'the page passes the edits of a refused client to the next page on plain HTTP',
   async () => {
     const { tab, page, refuseToken, reloadWithValidToken } = await openRefusableTab(
       INSECURE_HOST,
@@ -372,14 +364,10 @@ test.skipIf(findChromium() === undefined)(
     await page.mouse.move(400, 300);
     await page.mouse.up();
 
-    await page.click('#discard-held');
-
-    expect(await page.textContent('#notice')).toContain('Open the board again to discard');
-    await reloadWithValidToken();
-    await page.click('#discard-held');
+    await expect.poll(() => page.textContent('#notice')).toContain('The rest of the edit is saved');
     await reloadWithValidToken();
     await tab.waitUntilConfirmed();
-    expect(await tab.readStrokes('confirmed')).toEqual([]);
+    expect(await tab.readStrokes('confirmed')).toHaveLength(1);
   },
 );
 

@@ -1,9 +1,13 @@
+import { TenureClient } from '@tenure/client';
 import type { Browser, BrowserContext, WebSocketRoute } from 'playwright-core';
 import { afterAll, beforeAll, beforeEach, describe, expect, test } from 'vitest';
 import { DIVERGED, encodeFrame } from '../../../../../clients/typescript/test/scripted-server.js';
-import { expectFailure } from '../../../../testing/src/main/typescript/expect-failure.js';
 import { BoardTab, findChromium, INSECURE_HOST, launchChromium } from './board-tab.js';
-import { getStackingLevel } from '../../../../../examples/whiteboard/src/main/page/shapes.js';
+import { encodeCommand } from '../../../../../examples/whiteboard/src/main/page/commands.js';
+import {
+  encodeShape,
+  getStackingLevel,
+} from '../../../../../examples/whiteboard/src/main/page/shapes.js';
 import { DevCluster } from './dev-cluster.js';
 
 describe.skipIf(findChromium() === undefined)("the whiteboard's unsent edits in Chromium", () => {
@@ -236,9 +240,12 @@ describe.skipIf(findChromium() === undefined)("the whiteboard's unsent edits in 
     for (const author of authors) {
       strokes.push(...(await drawIntoDeadSocket(author)));
     }
-    const observer = await openTab('observer', INSECURE_HOST);
-    await Promise.all(authors.map(({ page }) => page.close({ runBeforeUnload: true })));
-    await expect.poll(() => observer.page.evaluate(() => localStorage.length)).toBe(2);
+    await Promise.all(
+      authors.flatMap(({ page }) => [
+        page.waitForEvent('close'),
+        page.close({ runBeforeUnload: true }),
+      ]),
+    );
 
     const tab = await openTab('closed', INSECURE_HOST);
 
@@ -248,6 +255,7 @@ describe.skipIf(findChromium() === undefined)("the whiteboard's unsent edits in 
   test('sends the edits of a crashed tab on plain HTTP', async () => {
     const author = await openTab('crashed', INSECURE_HOST);
     const strokes = await drawIntoDeadSocket(author);
+    await author.waitUntilSaved();
     const crash = author.page.waitForEvent('crash');
     (await context.newCDPSession(author.page)).send('Page.crash').catch(() => undefined);
     await crash;
@@ -256,10 +264,22 @@ describe.skipIf(findChromium() === undefined)("the whiteboard's unsent edits in 
     const tab = await openTab('crashed', INSECURE_HOST);
 
     await tab.waitUntilConfirmed();
-    const confirmed = await tab.readStrokes('confirmed');
-    await expectFailure('strokes of the crashed tab', () =>
-      expect(confirmed, 'strokes of the crashed tab').toEqual(strokes),
+    expect(await tab.readStrokes('confirmed')).toEqual(strokes);
+  });
+
+  test('sends the edits that an earlier version of the page has left on plain HTTP', async () => {
+    const tab = await openTab('suspended', INSECURE_HOST);
+    const author = new TenureClient({ urls: cluster.urls, type: 'board', name: 'suspended' });
+    const note = encodeShape({ kind: 'note', origin: { x: 0, y: 0 }, text: 'earlier' });
+    author.send(encodeCommand('putShape', 'note', note)).catch(() => undefined);
+    await tab.page.evaluate(
+      (text) => localStorage.setItem('["board","suspended","anonymous"]1/000000/0.5', text),
+      author.suspend(),
     );
+
+    await tab.page.reload();
+
+    expect(await tab.page.textContent('#confirmed-shapes .note p')).toBe('earlier');
   });
 
   test("counts another tab's unsent edits in the status", async () => {

@@ -9,12 +9,21 @@ public sealed interface ServerFrame {
    * The connection is attached to the object. Repeated after each change of owner.
    *
    * @param principal the name under which the connection's writes run; empty if not stated
+   * @param deletedEpoch the epoch of the name's last deletion, which tells the object from earlier
+   *     ones of that name; {@link #UNSTATED_EPOCH} if not stated
    */
   record Welcome(
-      long connectionId, Position position, String ownerName, String ownerUrl, String principal)
+      long connectionId,
+      Position position,
+      String ownerName,
+      String ownerUrl,
+      String principal,
+      long deletedEpoch)
       implements ServerFrame {
+    public static final long UNSTATED_EPOCH = -1;
+
     public Welcome(long connectionId, Position position, String ownerName, String ownerUrl) {
-      this(connectionId, position, ownerName, ownerUrl, "");
+      this(connectionId, position, ownerName, ownerUrl, "", UNSTATED_EPOCH);
     }
   }
 

@@ -115,7 +115,8 @@ public final class ServerFrameCodec {
               body.readPosition(),
               body.readString(),
               body.readString(),
-              body.hasRemaining() ? body.readString() : "");
+              body.hasRemaining() ? body.readString() : "",
+              body.hasRemaining() ? body.readVarint() : Welcome.UNSTATED_EPOCH);
       case REJECT ->
           new Reject(body.readVarint(), body.readPosition(), body.readString(), body.readString());
       case RETRY -> new Retry(body.readVarint(), body.readVarint(), body.readString());
@@ -170,9 +171,13 @@ public final class ServerFrameCodec {
               Position position,
               String ownerName,
               String ownerUrl,
-              String principal) -> {
+              String principal,
+              long deletedEpoch) -> {
         writer.writeVarint(connectionId).writePosition(position);
         writer.writeString(ownerName).writeString(ownerUrl).writeString(principal);
+        if (deletedEpoch != Welcome.UNSTATED_EPOCH) {
+          writer.writeVarint(deletedEpoch);
+        }
         yield WELCOME;
       }
       case Reject(long number, Position position, String code, String message) -> {

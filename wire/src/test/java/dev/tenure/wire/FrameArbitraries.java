@@ -52,7 +52,8 @@ final class FrameArbitraries {
   private ServerFrame drawServerFrame() {
     return switch (random.nextInt(18)) {
       case 0 ->
-          new ServerFrame.Welcome(drawNumber(), drawPosition(), drawText(), drawText(), drawText());
+          new ServerFrame.Welcome(
+              drawNumber(), drawPosition(), drawText(), drawText(), drawText(), drawNumber());
       case 1 -> new ServerFrame.Confirm(drawNumber(), drawPosition(), drawBytes());
       case 2 -> new ServerFrame.Reject(drawNumber(), drawPosition(), drawText(), drawText());
       case 3 -> new ServerFrame.Retry(drawNumber(), drawNumber(), drawText());

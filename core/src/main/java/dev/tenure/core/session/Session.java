@@ -175,7 +175,8 @@ public final class Session implements SessionInput {
               position,
               table.context.node().cluster().getLocalPeer().name(),
               table.context.ownerUrl(),
-              principal.name()),
+              principal.name(),
+              handler.getDeletedEpoch()),
           0);
     }
     table.handleAccepted(this);

@@ -23,4 +23,7 @@ public interface SessionHandler {
   void handleEnded(Session session, SessionEnd cause);
 
   HostError createOverloadError();
+
+  /** Returns the epoch of the name's last deletion. An import or a restore never lowers it. */
+  long getDeletedEpoch();
 }

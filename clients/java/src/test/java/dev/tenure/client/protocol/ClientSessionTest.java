@@ -324,7 +324,7 @@ class ClientSessionTest {
   }
 
   private void welcome(String principal) {
-    session.handleFrame(new ServerFrame.Welcome(1, Position.START, "node", "", principal));
+    session.handleFrame(new ServerFrame.Welcome(1, Position.START, "node", "", principal, 0));
   }
 
   private ClientFrame.Hello openSocket() {

@@ -52,6 +52,11 @@ record SocketDispatcher(Actor actor) implements SessionHandler, ChangeHistory {
   }
 
   @Override
+  public long getDeletedEpoch() {
+    return actor.getOwned().getHead().erasureLimit().deletedEpoch();
+  }
+
+  @Override
   public HostError createOverloadError() {
     return actor.createOverloadError();
   }

@@ -593,6 +593,7 @@ public final class ClaimedObject<R extends ResidentObject> implements OwnedObjec
     return getHead().claim();
   }
 
+  @Override
   public Head getHead() {
     return checkpointer.getStoredHead().head();
   }

@@ -6,6 +6,7 @@ import dev.tenure.core.cluster.ReplicatedLog;
 import dev.tenure.core.model.ObjectKey;
 import dev.tenure.core.object.model.PurgeRequest;
 import dev.tenure.core.storage.history.Claim;
+import dev.tenure.core.storage.history.Head;
 import dev.tenure.core.storage.history.HistoryPoint;
 import dev.tenure.core.storage.history.HistoryResult;
 import dev.tenure.core.storage.history.LostWrites;
@@ -75,6 +76,8 @@ public interface OwnedObject {
   int getSchemaVersion();
 
   Claim getClaim();
+
+  Head getHead();
 
   /** See {@link Claim#isUndeclaredLoss}. */
   boolean isUndeclaredLoss(Position position, Position survivingPosition);

@@ -63,7 +63,8 @@ final class FakeObject implements ObjectEndpoint {
               Position.START,
               "",
               "http://" + fleet.owner.member.peer().name(),
-              ""));
+              "",
+              0));
     }
     return new SessionInput() {
       @Override
