@@ -343,6 +343,17 @@ public final class Node implements AdminBackend {
     return result.thenCompose(outcome -> request.confirmErasure(outcome, adapters.probe()));
   }
 
+  @Override
+  public CompletableFuture<Boolean> checkHeld(ObjectId objectId) {
+    Shard shard = Objects.requireNonNull(running).core().getShard(objectId);
+    var result = new CompletableFuture<Boolean>();
+    shard
+        .getContext()
+        .scheduler()
+        .execute(() -> shard.getObjectHost().checkHeld(objectId, result::complete));
+    return result.completeOnTimeout(true, 10, TimeUnit.SECONDS);
+  }
+
   private <T> CompletableFuture<T> callOnLoop(Supplier<T> task) {
     return adapters.loops().log().startOperation(onResult -> onResult.accept(task.get()));
   }

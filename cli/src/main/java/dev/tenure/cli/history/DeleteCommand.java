@@ -1,6 +1,7 @@
 package dev.tenure.cli.history;
 
 import dev.tenure.cli.common.Output;
+import dev.tenure.node.admin.ObjectCommandRequest;
 import java.util.Map;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
@@ -25,9 +26,9 @@ public final class DeleteCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws InterruptedException {
-    output.print(
-        owner.runCommand(argument.getId(), isForced ? "force-delete" : "delete", Map.of()),
-        argument.getId() + " is deleted");
+    ObjectCommandRequest.Answer answer =
+        owner.runCommand(argument.getId(), isForced ? "force-delete" : "delete", Map.of());
+    output.print(answer, answer.appendNote(argument.getId() + " is deleted"));
     return 0;
   }
 }

@@ -1,6 +1,7 @@
 package dev.tenure.cli.history;
 
 import dev.tenure.cli.common.Output;
+import dev.tenure.node.admin.ObjectCommandRequest;
 import java.util.Map;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
@@ -32,9 +33,11 @@ public final class PurgeCommand implements Callable<Integer> {
         point.equals("now")
             ? Map.of()
             : Map.of("at", Converters.requirePastPoint("--before", point));
+    ObjectCommandRequest.Answer answer = owner.runCommand(argument.getId(), "purge", parameters);
     output.print(
-        owner.runCommand(argument.getId(), "purge", parameters),
-        "the history of %s before %s is erased".formatted(argument.getId(), point));
+        answer,
+        answer.appendNote(
+            "the history of %s before %s is erased".formatted(argument.getId(), point)));
     return 0;
   }
 }

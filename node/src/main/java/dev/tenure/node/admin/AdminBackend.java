@@ -19,6 +19,9 @@ public interface AdminBackend {
   /** Runs a command on the object's owner. The core bounds the wait. */
   CompletableFuture<ObjectCommand.Result> executeCommand(ObjectCommandRequest request);
 
+  /** Reports whether a backup or export may still hold an erased history of the object. */
+  CompletableFuture<Boolean> checkHeld(ObjectId objectId);
+
   /** The end of a shutdown. The process exits afterwards. */
   record DrainResult(String name, boolean diskSafeToDiscard) {}
 }

@@ -182,7 +182,11 @@ public final class AdminServer implements AutoCloseable {
       case ObjectCommand.Done done ->
           Response.createJson(
               new ObjectCommandRequest.Answer(
-                  request.objectId().toString(), done.position().toString()));
+                  request.objectId().toString(),
+                  done.position().toString(),
+                  request.isErasure() && backend.checkHeld(request.objectId()).get()
+                      ? "a backup or export that is running keeps its history in the bucket until it ends"
+                      : null));
       case ObjectCommand.Failed(HostError error) ->
           Response.createText(error.getHttpStatus(), error.code() + ": " + error.message());
     };

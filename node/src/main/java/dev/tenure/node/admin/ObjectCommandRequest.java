@@ -1,5 +1,6 @@
 package dev.tenure.node.admin;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import dev.tenure.api.ObjectId;
 import dev.tenure.core.object.lifecycle.ObjectCommand;
 import dev.tenure.core.object.salvage.PositionRange;
@@ -28,8 +29,30 @@ public record ObjectCommandRequest(
   public static final String PATH = "/api/object";
   private static final long CLOCK_TOLERANCE_MILLIS = 50_000;
 
-  /** {@code position} is the end of the object's history after the command. */
-  public record Answer(String object, String position) {}
+  /**
+   * The result of a command that has succeeded.
+   *
+   * @param position the end of the object's history after the command
+   * @param note what an erasure has left for later
+   */
+  public record Answer(
+      String object,
+      String position,
+      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String note) {
+    public Answer(String object, String position) {
+      this(object, position, null);
+    }
+
+    public String appendNote(String summary) {
+      return note == null ? summary : summary + "; " + note;
+    }
+  }
+
+  boolean isErasure() {
+    return command instanceof ObjectCommand.Purge
+        || command instanceof ObjectCommand.Delete
+        || command instanceof ObjectCommand.RequestDeletion;
+  }
 
   /** Parses {@code ?object=TYPE/NAME&command=COMMAND[&at=TIME|POSITION][&now=MILLIS]}. */
   public static ObjectCommandRequest parse(URI uri) {
@@ -91,11 +114,7 @@ public record ObjectCommandRequest(
   /** Lets a deletion or a purge succeed only if the store keeps no version of the data. */
   public CompletableFuture<ObjectCommand.Result> confirmErasure(
       ObjectCommand.Result result, StartupProbe probe) {
-    boolean erases =
-        command instanceof ObjectCommand.Purge
-            || command instanceof ObjectCommand.Delete
-            || command instanceof ObjectCommand.RequestDeletion;
-    if (!erases || !(result instanceof ObjectCommand.Done)) {
+    if (!isErasure() || !(result instanceof ObjectCommand.Done)) {
       return CompletableFuture.completedFuture(result);
     }
     return probe

@@ -30,6 +30,7 @@ import dev.tenure.core.object.ownership.ResidentFactory;
 import dev.tenure.core.object.ownership.ResidentObject;
 import dev.tenure.core.peer.Service;
 import dev.tenure.core.port.SlicedVisit;
+import dev.tenure.core.storage.history.HeldHeads;
 import dev.tenure.core.storage.history.HistoryResult;
 import dev.tenure.core.storage.history.HoldSweeper;
 import dev.tenure.wire.ByteReader;
@@ -180,6 +181,14 @@ public final class ObjectHost<R extends ResidentObject>
   public void execute(
       ObjectId objectId, ObjectCommand command, Consumer<ObjectCommand.Result> callback) {
     commands.execute(objectId, command, callback);
+  }
+
+  /** Reports whether a hold may keep an erased history of the object (R20). */
+  public void checkHeld(ObjectId objectId, Consumer<Boolean> callback) {
+    new HeldHeads(host.urgentStore())
+        .readHeads(
+            ObjectKey.of(objectId),
+            heads -> callback.accept(!heads.equals(new HistoryResult.Success<>(List.of()))));
   }
 
   /**
