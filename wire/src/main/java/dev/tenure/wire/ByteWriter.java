@@ -152,6 +152,13 @@ public final class ByteWriter {
     return Arrays.copyOf(buffer, size);
   }
 
+  /** Grows the array to exactly {@code capacity} if it is smaller, in place of several doublings. */
+  public void ensureCapacity(int capacity) {
+    if (capacity > buffer.length) {
+      buffer = Arrays.copyOf(buffer, capacity);
+    }
+  }
+
   private void reserve(int byteCount) {
     if (byteCount > buffer.length - size) {
       int doubled = (int) Math.min(Integer.MAX_VALUE - 8, buffer.length * 2L);

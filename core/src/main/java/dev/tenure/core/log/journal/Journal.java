@@ -1,5 +1,8 @@
 package dev.tenure.core.log.journal;
 
+import dev.tenure.core.memory.Reservation;
+import dev.tenure.core.memory.MemoryPurpose;
+import dev.tenure.core.memory.MemoryBudget;
 import dev.tenure.core.cluster.ClusterContext;
 import dev.tenure.core.log.EntryRun;
 import dev.tenure.core.log.EntryWindow;
@@ -27,7 +30,11 @@ import org.slf4j.LoggerFactory;
  */
 final class Journal {
   private static final Logger LOGGER = LoggerFactory.getLogger(Journal.class);
-  private static final int MAX_WRITE_BYTES = 4 << 20;
+
+  /** With its checksums, such a write fits the capacity that a {@link ByteWriter} keeps. */
+  private static final int MAX_WRITE_BYTES = 3_900_000;
+
+  private static final int MIN_RESERVED_WRITE_BYTES = 1 << 20;
   private static final long RETRY_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
 
   private record CopyItem(LogCopy copy, Item item, boolean relocated) {}
@@ -46,6 +53,9 @@ final class Journal {
 
   /** The stored form of {@link #buffer}. */
   private final ByteWriter blocks = new ByteWriter(16 * Disk.BLOCK_BYTES);
+
+  /** The two buffers, while a large write is in progress. */
+  private final Reservation bufferMemory;
 
   private JournalFiles.@Nullable Spare current;
   private @Nullable Relocation relocation;
@@ -69,6 +79,7 @@ final class Journal {
     this.unprovenCopies = unprovenCopies;
     this.allCopies = allCopies;
     this.onDiskFull = onDiskFull;
+    this.bufferMemory = new Reservation(context.memory().getBudget(), MemoryPurpose.LOG);
     this.files = new JournalFiles(context, disk, content, this::startWrite, this::handleFailure);
   }
 
@@ -157,7 +168,21 @@ final class Journal {
       currentSinceNanos = context.getNowNanos();
       files.allocateSpare(0);
     }
+    if (frameBytes > MIN_RESERVED_WRITE_BYTES) {
+      reserveBuffers(items);
+    }
     writeItems(current.file(), items);
+  }
+
+  private void reserveBuffers(List<CopyItem> items) {
+    long payloadBytes = buffer.size() + JournalFormat.HEADER_BYTES + 1L;
+    for (CopyItem copyItem : items) {
+      payloadBytes += JournalFormat.ITEM_BYTES + copyItem.item().run().getEncodedSize();
+    }
+    int storedBytes = JournalSectors.getStoredSize(Math.toIntExact(payloadBytes));
+    bufferMemory.resizeTo(2 * MemoryBudget.getArrayBytes(storedBytes));
+    buffer.ensureCapacity(storedBytes);
+    blocks.ensureCapacity(storedBytes);
   }
 
   /** Precedes the first marker, so that a copy that this process opens keeps its vote (R8). */
@@ -235,6 +260,7 @@ final class Journal {
         blocks.size(),
         result -> {
           writing = false;
+          bufferMemory.release();
           if (result instanceof Disk.Failure<?> failure) {
             retireCurrentFile();
             handleFailure(failure);

@@ -1,5 +1,8 @@
 package dev.tenure.core.log.replication;
 
+import dev.tenure.core.memory.Reservation;
+import dev.tenure.core.memory.MemoryPurpose;
+import dev.tenure.core.memory.MemoryBudget;
 import dev.tenure.core.bucket.ConditionalWriter;
 import dev.tenure.core.cluster.ClusterContext;
 import dev.tenure.core.log.EntryRun;
@@ -21,6 +24,12 @@ import java.util.stream.LongStream;
  * log's loop.
  */
 final class SegmentUploader {
+  /** An encoding holds the content, the compressor's output and the stored bytes. */
+  private static final int ENCODING_COPY_COUNT = 3;
+
+  /** A segment of several entries has at most this part of the memory budget. */
+  private static final int SEGMENT_BUDGET_DIVISOR = 40;
+
   interface Listener {
     void handleUploaded();
 
@@ -42,6 +51,8 @@ final class SegmentUploader {
   private final IncarnationId incarnation;
   private final EntryWindow entries;
   private final Listener listener;
+  private final Reservation segmentMemory;
+  private final int maxSegmentBytes;
   private final ArrayDeque<UploadedSegment> aboveFloor = new ArrayDeque<>();
   private final ArrayDeque<UploadedSegment> aboveTarget = new ArrayDeque<>();
   private LogPoint uploaded = LogPoint.START;
@@ -64,6 +75,9 @@ final class SegmentUploader {
     this.incarnation = incarnation;
     this.entries = entries;
     this.listener = listener;
+    MemoryBudget budget = context.memory().getBudget();
+    this.segmentMemory = new Reservation(budget, MemoryPurpose.LOG);
+    this.maxSegmentBytes = (int) Math.min(context.config().maxSegmentBytes(), budget.getLimitBytes() / SEGMENT_BUDGET_DIVISOR);
     this.lastUploadStartNanos = context.getNowNanos();
     this.uploadedThroughMillis = context.scheduler().getWallMillis();
     this.uploadingThroughMillis = uploadedThroughMillis;
@@ -112,10 +126,12 @@ final class SegmentUploader {
         || nowNanos - lastUploadStartNanos >= context.config().segmentInterval().toNanos()) {
       uploading = true;
       lastUploadStartNanos = nowNanos;
-      EntryRun run = entries.getRun(uploaded.offset(), context.config().maxSegmentBytes());
+      EntryRun run = entries.getRun(uploaded.offset(), maxSegmentBytes);
       if (run.getEndOffset() == entries.getEndOffset()) {
         uploadingThroughMillis = context.scheduler().getWallMillis();
       }
+      long maxWeight = Math.max(run.entries().getFirst().getWeight(), Math.min(getUnuploadedBytes(), maxSegmentBytes));
+      segmentMemory.resizeTo(ENCODING_COPY_COUNT * maxWeight);
       var segment = new Segment(incarnation, uploaded.slot(), Segment.Kind.DATA, run);
       context
           .scheduler()
@@ -155,12 +171,14 @@ final class SegmentUploader {
   void stop() {
     stopped = true;
     upload.cancel();
+    segmentMemory.release();
   }
 
   private void createSegment(EncodedSegment encoded) {
     if (stopped) {
       return;
     }
+    segmentMemory.resizeTo(MemoryBudget.getArrayBytes(encoded.body().length));
     upload =
         new ConditionalWriter(context.segmentBucket())
             .write(
@@ -177,6 +195,7 @@ final class SegmentUploader {
 
   private void completeUpload(EncodedSegment encoded) {
     uploading = false;
+    segmentMemory.release();
     uploaded = encoded.end();
     uploadedThroughMillis = uploadingThroughMillis;
     var record = new UploadedSegment(uploaded, encoded.weight(), lastUploadStartNanos);
