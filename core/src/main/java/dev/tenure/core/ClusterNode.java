@@ -105,6 +105,7 @@ final class ClusterNode implements ClusterServices, PeerNetwork.Listener, OwnerL
         context,
         journalDisk,
         () -> shards.notifyListeners(ClusterListener::handleDiskFull),
+        onRefused,
         copies -> {
           network.setListener(this);
           isJournalLoaded = true;

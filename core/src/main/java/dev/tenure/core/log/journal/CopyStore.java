@@ -39,10 +39,11 @@ public final class CopyStore {
   }
 
   public static void load(
-      ClusterContext context, Disk disk, Runnable onDiskFull, Consumer<CopyStore> onLoaded) {
+      ClusterContext context, Disk disk, Runnable onDiskFull, Consumer<String> onRefused, Consumer<CopyStore> onLoaded) {
     new JournalLoader(
             context,
             disk,
+            onRefused,
             content -> {
               var store = new CopyStore(context, disk, content, onDiskFull);
               store.unprovenCopies.load(content.copies(), () -> onLoaded.accept(store));

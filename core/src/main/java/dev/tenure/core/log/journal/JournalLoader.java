@@ -43,6 +43,8 @@ final class JournalLoader {
 
   private final ClusterContext context;
   private final Disk disk;
+  private final long maxEntryBytes;
+  private final Consumer<String> onRefused;
   private final Consumer<Content> onLoaded;
   private final Map<CopyKey, LogCopy> copies = new LinkedHashMap<>();
   private final Map<LogCopy, List<EntryRun>> runsByCopy = new LinkedHashMap<>();
@@ -55,9 +57,14 @@ final class JournalLoader {
   private long nextFileNumber = 1;
   private long markerFileNumber;
 
-  JournalLoader(ClusterContext context, Disk disk, Consumer<Content> onLoaded) {
+  /** The memory that the entries need. Beyond {@link #maxEntryBytes} they are only counted. */
+  private long entryBytes;
+
+  JournalLoader(ClusterContext context, Disk disk, Consumer<String> onRefused, Consumer<Content> onLoaded) {
     this.context = context;
     this.disk = disk;
+    this.maxEntryBytes = Math.max(context.memory().getBudget().getLimitBytes(), context.config().maxLogBytes() + context.config().getFollowedLogBytes());
+    this.onRefused = onRefused;
     this.onLoaded = onLoaded;
   }
 
@@ -80,6 +87,13 @@ final class JournalLoader {
   }
 
   private void readNextFile(Iterator<JournalFile> files) {
+    if (!files.hasNext() && entryBytes > maxEntryBytes) {
+      // A budget is at least half of its heap.
+      onRefused.accept(
+          "the logs in the journal need %d MiB of memory, and the budget is %d MiB. Start the node with a heap of %d MiB or more, and lower it only after a clean shutdown"
+              .formatted(entryBytes >> 20, maxEntryBytes >> 20, Math.ceilDiv(2 * entryBytes, 1 << 20)));
+      return;
+    }
     if (!files.hasNext()) {
       fileActions.forEach(Runnable::run);
       fileActions.clear();
@@ -142,13 +156,10 @@ final class JournalLoader {
         trimmedOffsets.merge(key, item.run().startOffset(), Math::max);
       } else if (item.run().entries().isEmpty()
           || item.run().getEndOffset() > trimmedOffsets.getOrDefault(key, 0L)) {
-        selected.add(
-            new Item(
-                item.kind(),
-                item.incarnation(),
-                item.copyId(),
-                item.commitMark(),
-                item.run().copyEntries()));
+        entryBytes += item.run().getWeight();
+        if (entryBytes <= maxEntryBytes) {
+          selected.add(new Item(item.kind(), item.incarnation(), item.copyId(), item.commitMark(), item.run().copyEntries()));
+        }
       }
     }
     return selected;

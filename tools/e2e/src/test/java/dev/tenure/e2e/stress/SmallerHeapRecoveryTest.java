@@ -53,16 +53,15 @@ class SmallerHeapRecoveryTest {
 
   @Test
   void recoversLogsThatExceedTheLimitsOfTheNewHeap(@TempDir Path directory) throws IOException {
-    restartAfterWrites(directory, 70);
+    restartAfterWrites(directory, 70, false);
   }
 
   @Test
-  @ExpectedFailure(message = "a node has exhausted its heap")
-  void recoversLogsThatExceedTheNewHeap(@TempDir Path directory) throws IOException {
-    restartAfterWrites(directory, 260);
+  void namesAHeapThatRecoversLogsWhichExceedTheNewOne(@TempDir Path directory) throws IOException {
+    restartAfterWrites(directory, 260, true);
   }
 
-  private static void restartAfterWrites(Path directory, int writeCount) throws IOException {
+  private static void restartAfterWrites(Path directory, int writeCount, boolean expectsRefusal) throws IOException {
     Path jar = directory.resolve("blob.jar");
     ApplicationJars.writeJar(jar, List.of(Blob.class));
     var options =
@@ -89,6 +88,13 @@ class SmallerHeapRecoveryTest {
 
       options.setNodeJavaOptions("-Xmx256m -XX:ActiveProcessorCount=2");
       cluster.getNodes().forEach(LocalNode::start);
+      if (expectsRefusal) {
+        List<String> heapSizes = cluster.getNodes().stream().map(SmallerHeapRecoveryTest::waitForRequiredHeapMib).toList();
+        for (int index = 0; index < heapSizes.size(); index++) {
+          options.setNodeJavaOptions("-Xmx" + heapSizes.get(index) + "m -XX:ActiveProcessorCount=2");
+          cluster.getNodes().get(index).start();
+        }
+      }
       Polling.waitUntil(
           "the logs are drained",
           StoreClient.TIMEOUT,
@@ -102,6 +108,13 @@ class SmallerHeapRecoveryTest {
       cluster.waitUntilHealthy();
       assertThat(ids).map(id -> sendUntilSuccess(cluster, "GET", id)).containsOnly("true");
     }
+  }
+
+  private static String waitForRequiredHeapMib(LocalNode node) {
+    Polling.waitUntil(node + " exits", StoreClient.TIMEOUT, () -> !node.isRunning());
+    var advice = Pattern.compile("with a heap of (\\d+) MiB").matcher(node.readLog());
+    assertThat(advice.find()).as(node::readLogExcerpt).isTrue();
+    return advice.group(1);
   }
 
   private static List<String> listKeys(URI listing) {
