@@ -1,5 +1,7 @@
 package dev.tenure.node.app;
 
+import static java.lang.constant.ConstantDescs.CD_String;
+import java.lang.classfile.instruction.InvokeInstruction;
 import static java.lang.constant.ConstantDescs.CD_int;
 import static java.lang.constant.ConstantDescs.CD_void;
 import static java.lang.constant.ConstantDescs.MTD_void;
@@ -28,7 +30,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Adds the calls of {@link HeapGuard} to one method: at its start, before each backward branch, and
- * before each new array.
+ * before each new array, also one of a {@link JdkAllocations} method.
  *
  * <p>Invariant: the added code leaves the stack and the locals as they were. The original stack map
  * frames therefore stay valid, and no other class has to be resolved to compute new ones.
@@ -82,6 +84,9 @@ final class HeapCheckInserter implements CodeTransform {
       case NewPrimitiveArrayInstruction array -> callCheckArray(builder, array.typeKind());
       case NewReferenceArrayInstruction _ -> callCheckArray(builder, TypeKind.REFERENCE);
       case NewMultiArrayInstruction array -> callCheckMultiArray(builder, array);
+      case InvokeInstruction call when call.owner().matches(CD_String) && call.name().equalsString("repeat") ->
+          builder.dup2().swap().invokevirtual(CD_String, "length", MethodTypeDesc.of(CD_int)).invokestatic(GUARD, "checkArray", CHECK_ARRAY_TYPE);
+      case InvokeInstruction call -> JdkAllocations.findElementKind(call).ifPresent(kind -> callCheckArray(builder, kind));
       default -> {}
     }
     builder.with(element);

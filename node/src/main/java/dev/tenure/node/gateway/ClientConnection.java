@@ -45,6 +45,12 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
   /** This much input restarts the read timeout. Less would let a trickle hold a buffer for days. */
   private static final int MIN_PROGRESS_BYTES = 16 << 10;
 
+  /**
+   * Output has the minimum rate of input while others wait for its memory. It is measured over this
+   * many timeouts, because the kernel takes it in steps of tens of KiB.
+   */
+  private static final long OUTPUT_RATE_TIMEOUT_COUNT = 6;
+
   private static final long LIVENESS_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
   /** Without a bound, a full socket becomes writable only after the client has read megabytes. */
@@ -104,6 +110,11 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
   private long idleMillis;
   private long unwrittenBytes;
   private long stalledMillis;
+
+  /** The contended time and the written bytes since the output last met its minimum rate. */
+  private long outputRateMillis;
+
+  private long outputRateBytes;
 
   /** The identity of the oldest unwritten buffer plus its written bytes, at the last sweep. */
   private long outputMark;
@@ -298,6 +309,11 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
   void markWritten(long byteCount) {
     unwrittenBytes -= byteCount;
     stalledMillis = 0;
+    outputRateBytes += byteCount;
+    if (unwrittenBytes == 0 || outputRateBytes >= OUTPUT_RATE_TIMEOUT_COUNT * MIN_PROGRESS_BYTES) {
+      outputRateBytes = 0;
+      outputRateMillis = 0;
+    }
   }
 
   long getUnwrittenBytes() {
@@ -313,8 +329,10 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
         idleMillis = 0;
       }
       stalledMillis += elapsedMillis;
+      outputRateMillis += isOutputCongested ? elapsedMillis : 0;
       long timeoutMillis = getTimeoutMillis(context.config.slowReaderTimeout(), isOutputCongested);
       if ((stalledMillis > timeoutMillis && !hasKernelSentWithin(timeoutMillis))
+          || outputRateMillis > OUTPUT_RATE_TIMEOUT_COUNT * CONTENDED_TIMEOUT_MILLIS
           || (stalledMillis > EXCESS_TIMEOUT_MILLIS && context.memory.isSocketOutputExcessive())) {
         dropSlowReader();
         return;

@@ -1,5 +1,8 @@
 package dev.tenure.e2e.gateway;
 
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.Executors;
+import java.util.ArrayList;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 
@@ -55,6 +58,51 @@ final class SteadyReaderTest {
               })
           .as("the steady download")
           .doesNotThrowAnyException();
+    }
+  }
+
+  @Test
+  void dropsReadersBelowTheMinimumRateWhileResponsesWait(@TempDir Path directory) throws IOException {
+    var options =
+        new ClusterOptions(directory)
+            .setNodeCount(1)
+            .setApplicationJar(EchoApplication.writeJar(directory))
+            .setNodeJavaOptions("-Xmx256m -XX:ActiveProcessorCount=2");
+    try (var clients = Executors.newVirtualThreadPerTaskExecutor();
+        var cluster = LocalCluster.start(options)) {
+      LocalNode node = cluster.getNodes().getFirst();
+      var servedCount = new AtomicInteger();
+      var refusalCount = new AtomicInteger();
+      int clientCount = 18;
+      for (int index = 0; index < clientCount; index++) {
+        var _ =
+            clients.submit(
+                () -> {
+                  while (!tryDownloadSlowly(node, servedCount)) {
+                    refusalCount.incrementAndGet();
+                  }
+                  return null;
+                });
+      }
+
+      Polling.waitUntil("every download has started", Duration.ofMinutes(2), () -> servedCount.get() == clientCount);
+      assertThat(refusalCount).as("responses that waited for the slow ones").hasPositiveValue();
+    }
+  }
+
+  /** Reads a response of 4 MB at 2 KB/s. Returns false if it is refused. */
+  private static boolean tryDownloadSlowly(LocalNode node, AtomicInteger servedCount) throws IOException {
+    try (var connection = RawConnection.connect(node, SocketFactory.getDefault(), 4096)) {
+      connection.writeRequest("POST /objects/echo/steady", "x".repeat(4_000_000));
+      if (connection.readReplyHead().status() != 200) {
+        return false;
+      }
+      servedCount.incrementAndGet();
+      while (node.isRunning()) {
+        connection.skipBytes(STEP_BYTES);
+        Polling.sleep(Duration.ofMillis(100));
+      }
+      return true;
     }
   }
 

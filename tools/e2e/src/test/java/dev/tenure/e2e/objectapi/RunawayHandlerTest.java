@@ -69,6 +69,11 @@ class RunawayHandlerTest {
             .contains("handler_failed", "OutOfMemoryError");
       }
 
+      for (String kind : List.of("buffer", "copy", "list", "text")) {
+        assertThat(cluster.postCommand("leaking", "/allocate-" + kind + "/2000000000").body())
+            .contains("handler_failed", "OutOfMemoryError");
+        assertThat(cluster.runCommand("leaking", "/allocate-" + kind + "/1000000")).isEqualTo(100);
+      }
       assertThat(cluster.runCommand("leaking", "/allocate-matrix/2000")).isEqualTo(100);
       assertThat(cluster.runCommand("leaking", "/discard/1000")).isEqualTo(100);
     }

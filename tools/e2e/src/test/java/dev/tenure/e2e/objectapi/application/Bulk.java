@@ -1,5 +1,8 @@
 package dev.tenure.e2e.objectapi.application;
 
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.Arrays;
 import dev.tenure.api.AccessRule;
 import dev.tenure.api.Alarm;
 import dev.tenure.api.Codec;
@@ -134,7 +137,11 @@ public final class Bulk implements DurableObject {
       case "spin" -> spin(count);
       case "allocate" -> storage.put("key/huge", new byte[count]);
       case "allocate-matrix" -> garbage = (new byte[count][3][1024])[count - 1][2];
-      case "allocate-in-jdk" -> garbage = ByteBuffer.allocate(count).array();
+      case "allocate-buffer" -> garbage = ByteBuffer.allocate(count).array();
+      case "allocate-copy" -> garbage = Arrays.copyOf(PAYLOAD, count);
+      case "allocate-list" -> garbage = new byte[new ArrayList<String>(count).size()];
+      case "allocate-text" -> garbage = "ab".repeat(count / 2).getBytes(StandardCharsets.UTF_8);
+      case "allocate-in-jdk" -> garbage = new byte[IntStream.range(0, count).toArray()[0]];
       case "retain" -> retainArrays(count);
       case "discard" -> repeat(count, _ -> garbage = new byte[1 << 20]);
       case "overflow" -> putRecursively(0);
