@@ -10,7 +10,8 @@ import java.util.UUID;
  * LEB128, and byte strings and UTF-8 strings have a varint length prefix.
  */
 public final class ByteWriter {
-  private static final int MAX_KEPT_CAPACITY = 1 << 20;
+  /** An array of 1 MiB would take a page of 2 MiB in a small heap. */
+  private static final int MAX_KEPT_CAPACITY = 1_000_000;
 
   private byte[] buffer;
   private int size;

@@ -149,6 +149,21 @@ class UnchargedMemoryTest {
     LongStream.rangeClosed(1, SEED_COUNT).forEach(seed -> new Run(seed).runRandomPhases());
   }
 
+  @Test
+  void reservesTheSegmentThatWaitsForTheBucket() {
+    var run = new Run(1);
+    run.fleet.post(getObjectId(0), "put 1 1");
+    run.fleet.runFor(Duration.ofSeconds(3));
+    run.fleet.setUnavailablePrefix("");
+
+    run.fleet.post(getObjectId(0), "put 1 8000000");
+
+    for (int step = 0; step < STEPS_PER_PHASE; step++) {
+      run.fleet.runFor(STEP);
+      run.checkNodes("an upload in progress");
+    }
+  }
+
   @ParameterizedTest
   @CsvSource({
     "LOG, STORE, NONE",

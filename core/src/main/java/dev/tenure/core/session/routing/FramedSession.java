@@ -224,11 +224,16 @@ final class FramedSession extends GatewaySession {
     }
     InputBudget budget = context.inputBudget;
     if (budget.hasRoomFor(payload)
-        && !(budget.isUnderPressure(payload) && isStalledOrPipelining())) {
+        && !(budget.isUnderPressure(payload) && (isStalledOrPipelining() || hasUnchargedCopy(payload)))) {
       return true;
     }
     context.events.recordEvent("gateway_overloaded");
     return false;
+  }
+
+  /** An attachment may copy all held input to a link at once, which cannot refuse it. */
+  private boolean hasUnchargedCopy(byte[] payload) {
+    return getUpstream() == null && payload.length > MemoryBudget.MAX_SMALL_BYTES;
   }
 
   private boolean isStalledOrPipelining() {

@@ -400,6 +400,22 @@ final class SessionRoutingTest {
   }
 
   @Test
+  void admitsLargeInputBeforeAnAttachmentOnlyToHalfOfItsPool() {
+    var payload = new byte[100_000];
+    FakeFleet small = createSmallFleet(1, 10L * InputBudget.getCost(payload));
+    FakeClient client = FakeClient.openFramed(small.nodes.getFirst());
+
+    for (long number = 1; number <= 9; number++) {
+      client.session.handleFrame(new ClientFrame.Send(number, 0, payload));
+    }
+    small.runFor(Duration.ofSeconds(1));
+
+    assertThat(client.getFrames(ServerFrame.Retry.class))
+        .extracting(ServerFrame.Retry::fromNumber)
+        .containsExactly(7L);
+  }
+
+  @Test
   void sendsItsClientsElsewhereWhenItReachesNoPeer() {
     FakeClient client = openAttachedClient();
     fleet.isBlocked = (_, _) -> true;
