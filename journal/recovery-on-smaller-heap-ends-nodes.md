@@ -7,6 +7,6 @@
   and each `SlotFence` read a segment of 16 MB while it uploaded one of 7 MB.
 - **Fix.** Fences with more entries than this node allows for a log run one at a time, and hold one segment at a time. One that waits for a damaged segment lets the others run.
 - **Cost.** Such logs close later, and one whose keys the store does not serve delays the others.
-- **Open.** A node holds all of its copies in memory, so it still ends if they exceed its heap. Dropping entries could lose confirmed writes.
+- **Open.** A node holds all of its copies in memory, so it refuses to start if they exceed its budget. Dropping entries could lose confirmed writes.
   A fix has to serve seals and tails from the journal's files, which was not tried.
-- **Tests.** `SmallerHeapRecoveryTest` (long), whose `recoversLogsThatExceedTheNewHeap` is expected to fail, and `DamagedLastSegmentTest.blockedOversizedLogDelaysNoOtherRecovery`.
+- **Tests.** `SmallerHeapRecoveryTest` (long) and `DamagedLastSegmentTest.blockedOversizedLogDelaysNoOtherRecovery`.

@@ -70,4 +70,4 @@ kill disconnected the command, which the owner continued: the test took one read
 waits for the command's deadline. It logs no single answers, so the round's one `unavailable` for a restore is not ruled out as that command's answer.
 
 With that change, seed 22 ran for 55 minutes on eight busy CPUs, and then **ended a node**: `Segment.encode` threw `OutOfMemoryError`. That round had tiny frames,
-many headers, pipelined requests, ephemeral messages, scattered replies, aborted bursts and tasks. The heap dump of 458 MB was not analyzed, and no fix was tried.
+many headers, pipelined requests, ephemeral messages, scattered replies, aborted bursts and tasks. [Replays of that round](decisions/copies-of-writes.md) were analyzed later.

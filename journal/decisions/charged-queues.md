@@ -12,6 +12,9 @@
 
 A link's batch is such a queue, and moves to the other loop whole. Its tasks are records in place of lambdas, so a frame still costs one allocation.
 
+Afterwards, in one run each on six shared CPUs, no node ended and no lease was revoked. The slowest write of another board took 0.7 s with those 150 sockets, and 3.9 s with 1,000
+sockets and 4 GiB, where it had waited for the whole run. A flood still takes its shards' CPU.
+
 **Wrong guess.** The queue at first charged every small item of a request to `small_input`. A link's segments then took the pool of the Sends that they copy, and
 `SessionRoutingTest` admitted 53 Sends in place of 55. The caller now selects the purpose.
 

@@ -16,6 +16,14 @@ A wait that times out does not refuse the work, because most handlers use none o
 
 A read that has returned, and lacks memory only for its answer, keeps its instance. Running it again is like a second request.
 
+One node with 512 MiB ran each of these loads for 12 s, once, on shared CPUs:
+
+| Load | Before | After |
+|---|---|---|
+| 40 objects write 4 MB in continuations | 2 of 151 dropped | 0 of 135 |
+| 60 objects block for 1 s in continuations, beside 4 that do not | 433 and 165 answers | 505 and 200 |
+| 32 readers with responders of 12 MB, beside 12 writers of that object | 230 and 400 answers, none refused | 354 and 716, none refused |
+
 **Wrong guess.** The allowance at first also covered the host's copy of a handler's input, and the pieces of a copy. Three tests failed, and were right: such work has changed no field, and can wait.
 
 **Cost.** A read that lacks memory now repeats `onActivate`, and restarts the other GETs that wait in its instance. Beyond the allowance it drops continuations, which it did not before.

@@ -115,8 +115,9 @@ public final class CoreNode {
   /**
    * Reads the journal, then accepts peers and acquires a lease.
    *
-   * @param onRefused gets a message if another process runs on a copy of the data directory, if the journal exceeds the memory budget, or if
-   *     the cluster has enabled a format that this release lacks; it must end this process
+   * @param onRefused gets a message if another process runs on a copy of the data directory, if the
+   *     journal exceeds the memory budget, or if the cluster has enabled a format that this release
+   *     lacks; it must end this process
    */
   public void start(Consumer<String> onRefused) {
     shardSet.getShards().forEach(shard -> shard.send(Shard::start));

@@ -153,7 +153,9 @@ public final class ByteWriter {
     return Arrays.copyOf(buffer, size);
   }
 
-  /** Grows the array to exactly {@code capacity} if it is smaller, in place of several doublings. */
+  /**
+   * Grows the array to exactly {@code capacity} if it is smaller, in place of several doublings.
+   */
   public void ensureCapacity(int capacity) {
     if (capacity > buffer.length) {
       buffer = Arrays.copyOf(buffer, capacity);

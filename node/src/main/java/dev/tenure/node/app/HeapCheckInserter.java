@@ -1,7 +1,6 @@
 package dev.tenure.node.app;
 
 import static java.lang.constant.ConstantDescs.CD_String;
-import java.lang.classfile.instruction.InvokeInstruction;
 import static java.lang.constant.ConstantDescs.CD_int;
 import static java.lang.constant.ConstantDescs.CD_void;
 import static java.lang.constant.ConstantDescs.MTD_void;
@@ -17,6 +16,7 @@ import java.lang.classfile.Label;
 import java.lang.classfile.TypeKind;
 import java.lang.classfile.attribute.StackMapTableAttribute;
 import java.lang.classfile.instruction.BranchInstruction;
+import java.lang.classfile.instruction.InvokeInstruction;
 import java.lang.classfile.instruction.LabelTarget;
 import java.lang.classfile.instruction.NewMultiArrayInstruction;
 import java.lang.classfile.instruction.NewPrimitiveArrayInstruction;
@@ -84,9 +84,15 @@ final class HeapCheckInserter implements CodeTransform {
       case NewPrimitiveArrayInstruction array -> callCheckArray(builder, array.typeKind());
       case NewReferenceArrayInstruction _ -> callCheckArray(builder, TypeKind.REFERENCE);
       case NewMultiArrayInstruction array -> callCheckMultiArray(builder, array);
-      case InvokeInstruction call when call.owner().matches(CD_String) && call.name().equalsString("repeat") ->
-          builder.dup2().swap().invokevirtual(CD_String, "length", MethodTypeDesc.of(CD_int)).invokestatic(GUARD, "checkArray", CHECK_ARRAY_TYPE);
-      case InvokeInstruction call -> JdkAllocations.findElementKind(call).ifPresent(kind -> callCheckArray(builder, kind));
+      case InvokeInstruction call
+          when call.owner().matches(CD_String) && call.name().equalsString("repeat") ->
+          builder
+              .dup2()
+              .swap()
+              .invokevirtual(CD_String, "length", MethodTypeDesc.of(CD_int))
+              .invokestatic(GUARD, "checkArray", CHECK_ARRAY_TYPE);
+      case InvokeInstruction call ->
+          JdkAllocations.findElementKind(call).ifPresent(kind -> callCheckArray(builder, kind));
       default -> {}
     }
     builder.with(element);

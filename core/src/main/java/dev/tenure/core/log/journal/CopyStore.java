@@ -39,7 +39,11 @@ public final class CopyStore {
   }
 
   public static void load(
-      ClusterContext context, Disk disk, Runnable onDiskFull, Consumer<String> onRefused, Consumer<CopyStore> onLoaded) {
+      ClusterContext context,
+      Disk disk,
+      Runnable onDiskFull,
+      Consumer<String> onRefused,
+      Consumer<CopyStore> onLoaded) {
     new JournalLoader(
             context,
             disk,

@@ -1,13 +1,13 @@
 package dev.tenure.core.log.journal;
 
-import dev.tenure.core.memory.Reservation;
-import dev.tenure.core.memory.MemoryPurpose;
-import dev.tenure.core.memory.MemoryBudget;
 import dev.tenure.core.cluster.ClusterContext;
 import dev.tenure.core.log.EntryRun;
 import dev.tenure.core.log.EntryWindow;
 import dev.tenure.core.log.journal.JournalFormat.Item;
 import dev.tenure.core.log.journal.JournalFormat.Kind;
+import dev.tenure.core.memory.MemoryBudget;
+import dev.tenure.core.memory.MemoryPurpose;
+import dev.tenure.core.memory.Reservation;
 import dev.tenure.core.port.Disk;
 import dev.tenure.wire.ByteWriter;
 import java.util.ArrayList;

@@ -60,10 +60,14 @@ final class JournalLoader {
   /** The memory that the entries need. Beyond {@link #maxEntryBytes} they are only counted. */
   private long entryBytes;
 
-  JournalLoader(ClusterContext context, Disk disk, Consumer<String> onRefused, Consumer<Content> onLoaded) {
+  JournalLoader(
+      ClusterContext context, Disk disk, Consumer<String> onRefused, Consumer<Content> onLoaded) {
     this.context = context;
     this.disk = disk;
-    this.maxEntryBytes = Math.max(context.memory().getBudget().getLimitBytes(), context.config().maxLogBytes() + context.config().getFollowedLogBytes());
+    this.maxEntryBytes =
+        Math.max(
+            context.memory().getBudget().getLimitBytes(),
+            context.config().maxLogBytes() + context.config().getFollowedLogBytes());
     this.onRefused = onRefused;
     this.onLoaded = onLoaded;
   }
@@ -91,7 +95,8 @@ final class JournalLoader {
       // A budget is at least half of its heap.
       onRefused.accept(
           "the logs in the journal need %d MiB of memory, and the budget is %d MiB. Start the node with a heap of %d MiB or more, and lower it only after a clean shutdown"
-              .formatted(entryBytes >> 20, maxEntryBytes >> 20, Math.ceilDiv(2 * entryBytes, 1 << 20)));
+              .formatted(
+                  entryBytes >> 20, maxEntryBytes >> 20, Math.ceilDiv(2 * entryBytes, 1 << 20)));
       return;
     }
     if (!files.hasNext()) {
@@ -158,7 +163,13 @@ final class JournalLoader {
           || item.run().getEndOffset() > trimmedOffsets.getOrDefault(key, 0L)) {
         entryBytes += item.run().getWeight();
         if (entryBytes <= maxEntryBytes) {
-          selected.add(new Item(item.kind(), item.incarnation(), item.copyId(), item.commitMark(), item.run().copyEntries()));
+          selected.add(
+              new Item(
+                  item.kind(),
+                  item.incarnation(),
+                  item.copyId(),
+                  item.commitMark(),
+                  item.run().copyEntries()));
         }
       }
     }

@@ -1,8 +1,5 @@
 package dev.tenure.core.log.replication;
 
-import dev.tenure.core.memory.Reservation;
-import dev.tenure.core.memory.MemoryPurpose;
-import dev.tenure.core.memory.MemoryBudget;
 import dev.tenure.core.bucket.ConditionalWriter;
 import dev.tenure.core.cluster.ClusterContext;
 import dev.tenure.core.log.EntryRun;
@@ -10,6 +7,9 @@ import dev.tenure.core.log.EntryWindow;
 import dev.tenure.core.log.LogEntry;
 import dev.tenure.core.log.LogPoint;
 import dev.tenure.core.log.segment.Segment;
+import dev.tenure.core.memory.MemoryBudget;
+import dev.tenure.core.memory.MemoryPurpose;
+import dev.tenure.core.memory.Reservation;
 import dev.tenure.core.model.IncarnationId;
 import dev.tenure.core.port.Cancellable;
 import dev.tenure.core.port.SlicedVisit;
@@ -77,7 +77,11 @@ final class SegmentUploader {
     this.listener = listener;
     MemoryBudget budget = context.memory().getBudget();
     this.segmentMemory = new Reservation(budget, MemoryPurpose.LOG);
-    this.maxSegmentBytes = (int) Math.min(context.config().maxSegmentBytes(), budget.getLimitBytes() / SEGMENT_BUDGET_DIVISOR);
+    this.maxSegmentBytes =
+        (int)
+            Math.min(
+                context.config().maxSegmentBytes(),
+                budget.getLimitBytes() / SEGMENT_BUDGET_DIVISOR);
     this.lastUploadStartNanos = context.getNowNanos();
     this.uploadedThroughMillis = context.scheduler().getWallMillis();
     this.uploadingThroughMillis = uploadedThroughMillis;
@@ -130,7 +134,10 @@ final class SegmentUploader {
       if (run.getEndOffset() == entries.getEndOffset()) {
         uploadingThroughMillis = context.scheduler().getWallMillis();
       }
-      long maxWeight = Math.max(run.entries().getFirst().getWeight(), Math.min(getUnuploadedBytes(), maxSegmentBytes));
+      long maxWeight =
+          Math.max(
+              run.entries().getFirst().getWeight(),
+              Math.min(getUnuploadedBytes(), maxSegmentBytes));
       segmentMemory.resizeTo(ENCODING_COPY_COUNT * maxWeight);
       var segment = new Segment(incarnation, uploaded.slot(), Segment.Kind.DATA, run);
       context

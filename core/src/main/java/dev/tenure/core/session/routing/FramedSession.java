@@ -224,7 +224,8 @@ final class FramedSession extends GatewaySession {
     }
     InputBudget budget = context.inputBudget;
     if (budget.hasRoomFor(payload)
-        && !(budget.isUnderPressure(payload) && (isStalledOrPipelining() || hasUnchargedCopy(payload)))) {
+        && !(budget.isUnderPressure(payload)
+            && (isStalledOrPipelining() || hasUnchargedCopy(payload)))) {
       return true;
     }
     context.events.recordEvent("gateway_overloaded");

@@ -1,8 +1,5 @@
 package dev.tenure.e2e.gateway;
 
-import java.util.concurrent.atomic.AtomicInteger;
-import java.util.concurrent.Executors;
-import java.util.ArrayList;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 
@@ -14,6 +11,8 @@ import dev.tenure.testing.ExpectedFailure;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.concurrent.Executors;
+import java.util.concurrent.atomic.AtomicInteger;
 import javax.net.SocketFactory;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -62,7 +61,8 @@ final class SteadyReaderTest {
   }
 
   @Test
-  void dropsReadersBelowTheMinimumRateWhileResponsesWait(@TempDir Path directory) throws IOException {
+  void dropsReadersBelowTheMinimumRateWhileResponsesWait(@TempDir Path directory)
+      throws IOException {
     var options =
         new ClusterOptions(directory)
             .setNodeCount(1)
@@ -85,13 +85,17 @@ final class SteadyReaderTest {
                 });
       }
 
-      Polling.waitUntil("every download has started", Duration.ofMinutes(2), () -> servedCount.get() == clientCount);
+      Polling.waitUntil(
+          "every download has started",
+          Duration.ofMinutes(2),
+          () -> servedCount.get() == clientCount);
       assertThat(refusalCount).as("responses that waited for the slow ones").hasPositiveValue();
     }
   }
 
   /** Reads a response of 4 MB at 2 KB/s. Returns false if it is refused. */
-  private static boolean tryDownloadSlowly(LocalNode node, AtomicInteger servedCount) throws IOException {
+  private static boolean tryDownloadSlowly(LocalNode node, AtomicInteger servedCount)
+      throws IOException {
     try (var connection = RawConnection.connect(node, SocketFactory.getDefault(), 4096)) {
       connection.writeRequest("POST /objects/echo/steady", "x".repeat(4_000_000));
       if (connection.readReplyHead().status() != 200) {

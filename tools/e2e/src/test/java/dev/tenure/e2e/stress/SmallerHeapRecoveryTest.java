@@ -15,7 +15,6 @@ import dev.tenure.harness.cluster.LocalCluster;
 import dev.tenure.harness.cluster.LocalNode;
 import dev.tenure.harness.cluster.LoopbackHttp;
 import dev.tenure.harness.cluster.Polling;
-import dev.tenure.testing.ExpectedFailure;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Path;
@@ -61,7 +60,8 @@ class SmallerHeapRecoveryTest {
     restartAfterWrites(directory, 260, true);
   }
 
-  private static void restartAfterWrites(Path directory, int writeCount, boolean expectsRefusal) throws IOException {
+  private static void restartAfterWrites(Path directory, int writeCount, boolean expectsRefusal)
+      throws IOException {
     Path jar = directory.resolve("blob.jar");
     ApplicationJars.writeJar(jar, List.of(Blob.class));
     var options =
@@ -89,9 +89,13 @@ class SmallerHeapRecoveryTest {
       options.setNodeJavaOptions("-Xmx256m -XX:ActiveProcessorCount=2");
       cluster.getNodes().forEach(LocalNode::start);
       if (expectsRefusal) {
-        List<String> heapSizes = cluster.getNodes().stream().map(SmallerHeapRecoveryTest::waitForRequiredHeapMib).toList();
+        List<String> heapSizes =
+            cluster.getNodes().stream()
+                .map(SmallerHeapRecoveryTest::waitForRequiredHeapMib)
+                .toList();
         for (int index = 0; index < heapSizes.size(); index++) {
-          options.setNodeJavaOptions("-Xmx" + heapSizes.get(index) + "m -XX:ActiveProcessorCount=2");
+          options.setNodeJavaOptions(
+              "-Xmx" + heapSizes.get(index) + "m -XX:ActiveProcessorCount=2");
           cluster.getNodes().get(index).start();
         }
       }

@@ -1,8 +1,5 @@
 package dev.tenure.e2e.objectapi.application;
 
-import java.nio.charset.StandardCharsets;
-import java.util.ArrayList;
-import java.util.Arrays;
 import dev.tenure.api.AccessRule;
 import dev.tenure.api.Alarm;
 import dev.tenure.api.Codec;
@@ -22,7 +19,10 @@ import dev.tenure.api.Task;
 import dev.tenure.api.TaskResult;
 import dev.tenure.api.TaskRunner;
 import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.function.IntConsumer;
