@@ -1,5 +1,6 @@
 package dev.tenure.simulation.check;
 
+import dev.tenure.core.storage.history.HeadWitness;
 import dev.tenure.core.bucket.BucketClient;
 import dev.tenure.core.model.ObjectKey;
 import dev.tenure.core.storage.history.Head;
@@ -26,19 +27,25 @@ import java.util.function.Consumer;
  * Reads objects from the bucket alone. It runs in a world of its own, so a read takes no time and
  * draws no random number in the simulation that it inspects.
  */
-final class BucketInspector {
+public final class BucketInspector {
   private final World world = new World(0, null);
   private final BucketStore store;
+  private final HistoryStore histories;
   private final HistoryReader reader;
 
-  BucketInspector(BucketStore store) {
+  public BucketInspector(BucketStore store) {
     this.store = store;
     var process = new SimulatedProcess(world, "inspector");
     var bucket =
         new SimulatedBucket(world, store, process, new BucketFaults(), new TrafficCounts());
     var client =
         new BucketClient(bucket, process, world.getRandom(), 64, BucketClient.Urgency.BACKGROUND);
-    this.reader = new HistoryReader(new HistoryStore(client, process, world.getRandom()));
+    this.histories = new HistoryStore(client, process, world.getRandom());
+    this.reader = new HistoryReader(histories);
+  }
+
+  public HeadWitness readWitness(ObjectKey objectKey) {
+    return await(callback -> HeadWitness.read(histories, objectKey, callback));
   }
 
   Head readHead(ObjectKey objectKey) {
@@ -64,11 +71,15 @@ final class BucketInspector {
         head, callback -> reader.readRecords(history, afterSequence, Long.MAX_VALUE, callback));
   }
 
-  private <T> T awaitResult(Head head, Consumer<Consumer<HistoryResult<T>>> operation) {
-    var results = new ArrayList<HistoryResult<T>>();
+  private <T> T await(Consumer<Consumer<T>> operation) {
+    var results = new ArrayList<T>();
     operation.accept(results::add);
     world.getQueue().runUntil(() -> !results.isEmpty(), Duration.ofMinutes(1).toNanos());
-    return switch (results.getFirst()) {
+    return results.getFirst();
+  }
+
+  private <T> T awaitResult(Head head, Consumer<Consumer<HistoryResult<T>>> operation) {
+    return switch (await(operation)) {
       case HistoryResult.Success<T>(T value) -> value;
       case HistoryResult.Failure<T> failure ->
           throw new Violation("P5", "cannot restore %s: %s", head.id(), failure.message());

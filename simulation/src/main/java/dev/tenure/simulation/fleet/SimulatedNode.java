@@ -1,5 +1,6 @@
 package dev.tenure.simulation.fleet;
 
+import dev.tenure.core.object.lifecycle.ObjectCommand;
 import dev.tenure.api.ObjectId;
 import dev.tenure.core.CoreNode;
 import dev.tenure.core.log.replication.LogStatus;
@@ -22,6 +23,9 @@ import org.jspecify.annotations.Nullable;
 
 /** A machine with a disk, on which one process runs at a time. Each start has a new name. */
 public final class SimulatedNode {
+  private static final HostError CONNECTION_LOST =
+      HostError.of(ErrorCode.OUTCOME_UNKNOWN, "the connection to the node was lost");
+
   private final Fleet fleet;
   private final int index;
   private String zone;
@@ -179,9 +183,9 @@ public final class SimulatedNode {
   /** Sends an HTTP request to a ready node. The outcome is "unknown" if the process ends first. */
   public void submitRequest(
       ObjectId objectId, Invocation.Http request, Consumer<InvocationResult.Final> callback) {
-    var error = HostError.of(ErrorCode.OUTCOME_UNKNOWN, "the connection to the node was lost");
+    
     Cancellable exitListener =
-        addExitListener(() -> callback.accept(new InvocationResult.Failed(error, null)));
+        addExitListener(() -> callback.accept(new InvocationResult.Failed(CONNECTION_LOST, null)));
     World world = fleet.getWorld();
     Router router = getCore().getShard(objectId).getRouter();
     OutcomeCallback onOutcome =
@@ -195,6 +199,23 @@ public final class SimulatedNode {
         .post(
             world.drawNanos(0.1, 5),
             () -> router.submitRequest(objectId, null, request, onOutcome));
+  }
+
+  /** Sends an operator's command to a ready node, with the outcomes of {@link #submitRequest}. */
+  public void submitCommand(
+      ObjectId objectId, ObjectCommand command, Consumer<ObjectCommand.Result> callback) {
+    Cancellable exitListener =
+        addExitListener(() -> callback.accept(new ObjectCommand.Failed(CONNECTION_LOST)));
+    Shard shard = getCore().getShard(objectId);
+    Consumer<ObjectCommand.Result> onResult =
+        result -> {
+          exitListener.cancel();
+          callback.accept(result);
+        };
+    getLoop(objectId)
+        .post(
+            fleet.getWorld().drawNanos(0.1, 5),
+            () -> shard.getObjectHost().execute(objectId, command, onResult));
   }
 
   /** Runs {@code listener} shortly after the current process has ended. */

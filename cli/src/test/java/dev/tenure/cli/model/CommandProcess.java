@@ -1,0 +1,161 @@
+package dev.tenure.cli.model;
+
+import java.util.ArrayList;
+import dev.tenure.simulation.port.BucketStore;
+import dev.tenure.cli.common.CommandEnvironment;
+import java.util.concurrent.CompletableFuture;
+import java.net.ConnectException;
+import java.time.Duration;
+import java.util.concurrent.ExecutionException;
+import dev.tenure.wire.HostError;
+import java.net.http.HttpRequest;
+import tools.jackson.databind.json.JsonMapper;
+import tools.jackson.databind.JsonNode;
+import java.util.List;
+import dev.tenure.cli.Main;
+import java.util.Map;
+import dev.tenure.core.object.lifecycle.ObjectCommand;
+import dev.tenure.node.admin.ObjectCommandRequest;
+import dev.tenure.wire.Outcome;
+import java.io.PrintWriter;
+import java.util.random.RandomGenerator;
+import dev.tenure.node.s3.S3Config;
+import dev.tenure.simulation.port.SimulatedBucket;
+import dev.tenure.simulation.fleet.SimulatedNode;
+import dev.tenure.simulation.port.SimulatedProcess;
+import java.io.StringWriter;
+import java.util.concurrent.TimeoutException;
+import dev.tenure.simulation.port.TrafficCounts;
+import dev.tenure.simulation.check.Violation;
+import dev.tenure.simulation.port.World;
+/** One run of the {@code tenure} command, on a coroutine, against the simulated fleet and stores. */
+final class CommandProcess implements CommandEnvironment {
+  static final int NEVER_KILLED = Integer.MAX_VALUE;
+
+  private static final int KILLED_EXIT_CODE = 137;
+
+  /** {@code isRefused} says that a node has answered that the command had no effect. */
+  record Result(int exitCode, String output, String errorOutput, boolean isRefused) {
+    boolean isSuccess() {
+      return exitCode == 0;
+    }
+
+    boolean isKilled() {
+      return exitCode == KILLED_EXIT_CODE;
+    }
+
+    JsonNode parseOutput() {
+      return JsonMapper.shared().readTree(output);
+    }
+  }
+
+  private final Deployment deployment;
+  private final World world;
+  private final List<SimulatedProcess> loops = new ArrayList<>();
+  private int remainingWaitCount;
+  private boolean isKilled;
+  private boolean isRefused;
+
+  /** The process is killed when it blocks for the {@code waitCount}th time. */
+  CommandProcess(Deployment deployment, int waitCount) {
+    this.deployment = deployment;
+    this.world = deployment.world;
+    this.remainingWaitCount = waitCount;
+  }
+
+  Result run(String... arguments) {
+    var output = new StringWriter();
+    var errorOutput = new StringWriter();
+    int exitCode =
+        ScopedValue.where(CURRENT, this)
+            .call(
+                () ->
+                    Main.createCommandLine(Map.of("TENURE_BUCKET", Deployment.CLUSTER_URL), arguments)
+                        .setOut(new PrintWriter(output))
+                        .setErr(new PrintWriter(errorOutput))
+                        .execute(arguments));
+    loops.forEach(SimulatedProcess::terminate);
+    if (isKilled) {
+      return new Result(KILLED_EXIT_CODE, "", "", false);
+    } else if (errorOutput.toString().contains("\tat ")) {
+      throw new Violation("exit code", "%s has crashed: %s", List.of(arguments), errorOutput);
+    }
+    return new Result(exitCode, output.toString(), errorOutput.toString(), isRefused);
+  }
+
+  @Override
+  public StoreConnection openStore(S3Config config) {
+    var loop = new SimulatedProcess(world, "cli");
+    loops.add(loop);
+    BucketStore store = deployment.getStore(config.url());
+    var bucket =
+        new SimulatedBucket(world, store, loop, deployment.commandFaults, new TrafficCounts());
+    return new StoreConnection(loop, bucket, world::getWallMillis, loop::terminate);
+  }
+
+  @Override
+  public AdminResponse sendAdminRequest(HttpRequest http, Duration timeout)
+      throws InterruptedException, ExecutionException, TimeoutException {
+    List<SimulatedNode> nodes = deployment.fleet.getReadyNodes();
+    if (nodes.isEmpty()) {
+      isRefused = true;
+      throw new ExecutionException(new ConnectException("no node is ready"));
+    }
+    var request = ObjectCommandRequest.parse(http.uri());
+    var result = new CompletableFuture<ObjectCommand.Result>();
+    world.drawElement(nodes).submitCommand(request.objectId(), request.command(), result::complete);
+    return switch (waitFor(result, timeout)) {
+      case ObjectCommand.Done done ->
+          new AdminResponse(200, JsonMapper.shared().writeValueAsString(request.createAnswer(done)));
+      case ObjectCommand.Failed(HostError error) -> {
+        isRefused = error.outcome() == Outcome.REFUSED;
+        yield new AdminResponse(error.getHttpStatus(), error.code() + ": " + error.message());
+      }
+    };
+  }
+
+  @Override
+  public long getWallMillis() {
+    return world.getWallMillis();
+  }
+
+  @Override
+  public long getMonotonicNanos() {
+    return world.getNowNanos();
+  }
+
+  @Override
+  public RandomGenerator getRandom() {
+    return world.getRandom();
+  }
+
+  @Override
+  public void startTask(Runnable task) {
+    task.run();
+  }
+
+  @Override
+  public <T> T waitFor(CompletableFuture<T> result, Duration timeout)
+      throws InterruptedException, ExecutionException, TimeoutException {
+    if (--remainingWaitCount <= 0) {
+      if (!isKilled) {
+        // A part of the operation in progress reaches the store.
+        deployment.coroutines.waitFor(result, Duration.ofNanos(world.drawNanos(0.01, 100)));
+        isKilled = true;
+        loops.forEach(SimulatedProcess::terminate);
+      }
+      throw new Coroutines.KilledException();
+    } else if (!deployment.coroutines.waitFor(result, timeout)) {
+      throw new TimeoutException();
+    } else if (world.drawChance(0.01)) {
+      // The thread stalls, so that what it has read is out of date.
+      deployment.coroutines.sleepBetween(50, 5000);
+    }
+    return result.get();
+  }
+
+  @Override
+  public void sleep(Duration duration) {
+    deployment.coroutines.sleep(duration);
+  }
+}

@@ -1,0 +1,80 @@
+package dev.tenure.cli.model;
+
+import dev.tenure.core.object.actor.Application;
+import dev.tenure.simulation.port.BucketFaults;
+import dev.tenure.simulation.port.BucketStore;
+import dev.tenure.node.s3.BucketUrl;
+import java.time.Duration;
+import dev.tenure.simulation.fleet.Fleet;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import dev.tenure.core.object.model.ObjectDefinition;
+import dev.tenure.simulation.fleet.SimulationConfigs;
+import dev.tenure.simulation.check.Violation;
+import dev.tenure.simulation.port.World;
+/** The simulated system of one seed: a fleet, its stores, and the operator's command line. */
+final class Deployment {
+  static final String CLUSTER_URL = "s3://cluster/production";
+  static final String BACKUP_URL = "s3://backup/production";
+  static final Duration RECOVERY_GRACE = Duration.ofSeconds(20);
+
+  /** How long a fleet without faults may need for anything. */
+  static final Duration PROGRESS_TIMEOUT = Duration.ofMinutes(5);
+
+  final World world;
+  final Fleet fleet;
+  final Coroutines coroutines;
+  final BucketFaults commandFaults = new BucketFaults();
+
+  private final Map<BucketUrl, BucketStore> stores = new HashMap<>();
+  private final EventLog log;
+
+  Deployment(World world, EventLog log, ObjectDefinition definition) {
+    this.world = world;
+    this.log = log;
+    coroutines = new Coroutines(world);
+    fleet =
+        new Fleet(
+            world,
+            getStore(BucketUrl.parse(CLUSTER_URL)),
+            SimulationConfigs.drawConfig(world, RECOVERY_GRACE),
+            _ -> Application.of(definition));
+    fleet.setShardCounts(List.of(1, 1, 2));
+    commandFaults.hasS3Latency = world.drawChance(0.5);
+    for (int index = 0; index < 3; index++) {
+      fleet.addNode("zone-" + index).getBucketFaults().hasS3Latency = commandFaults.hasS3Latency;
+    }
+    log.print("%s", fleet.getConfig());
+  }
+
+  BucketStore getStore(BucketUrl url) {
+    return stores.computeIfAbsent(url, _ -> new BucketStore(world));
+  }
+
+  /** Runs {@code tenure} with the space-separated arguments of {@code commandLine}. */
+  CommandProcess.Result runCommand(String commandLine) {
+    return runCommand(commandLine, CommandProcess.NEVER_KILLED);
+  }
+
+  CommandProcess.Result runCommand(String commandLine, int waitCount) {
+    log.print("tenure %s", commandLine);
+    String[] arguments = commandLine.strip().split(" +", -1);
+    CommandProcess.Result result = new CommandProcess(this, waitCount).run(arguments);
+    log.print(
+        "tenure %s: exit %d %s %.300s",
+        commandLine, result.exitCode(), result.errorOutput().strip(), result.output().strip());
+    log.countPath(arguments[0] + "_exit_" + result.exitCode());
+    return result;
+  }
+
+  /** Runs a command that must succeed. */
+  CommandProcess.Result requireSuccess(String commandLine) {
+    CommandProcess.Result result = runCommand(commandLine);
+    if (!result.isSuccess()) {
+      throw new Violation(
+          "exit code", "'%s' has failed without a fault: %s", commandLine, result.errorOutput());
+    }
+    return result;
+  }
+}

@@ -1,0 +1,100 @@
+package dev.tenure.cli.model;
+
+import dev.tenure.api.Codec;
+import java.time.Duration;
+import java.util.HashSet;
+import tools.jackson.databind.JsonNode;
+import java.util.List;
+import java.util.Set;
+import dev.tenure.simulation.check.Violation;
+/** Ends a run: with all faults over and all disks back, every confirmed write is accounted for. */
+record FinalCheck(
+    Deployment deployment, ReferenceModel model, Clients clients, Operator operator, Faults faults, EventLog log) {
+  /** Exceeds the delay of an alarm, of a retry, and of a late bucket write. */
+  private static final Duration SETTLE_DURATION = Duration.ofSeconds(31);
+
+  void run() {
+    log.print("the final check starts");
+    long settledNanos = deployment.world.getNowNanos() + SETTLE_DURATION.toNanos();
+faults.returnAllDisks();
+deployment.coroutines.sleep(Duration.ofNanos(settledNanos - deployment.world.getNowNanos()));
+if (model.getObjects().stream().anyMatch(object -> clients.read(object).isEmpty())) {
+      operator.resumeCreations();
+    }
+    model.getObjects().forEach(this::waitUntilReadable);
+    deployment.coroutines.waitUntil(
+        "no message, alarm, task or deletion is pending", this::isIdle, Deployment.PROGRESS_TIMEOUT);
+    // A clean shutdown drains the log, which saves the wait until its segments expire.
+    deployment.fleet.getRunningNodes().forEach(faults::restartCleanly);
+    deployment.coroutines.sleep(Duration.ofSeconds(3));
+    checkConfirmedWrites(exportCut());
+    deployment.requireSuccess("collect");
+    // Simulated nodes store no cluster.origin, which is all that this option waives.
+    deployment.requireSuccess("verify --allow-incomplete");
+    for (ObjectModel object : model.getObjects()) {
+      model.checkErasure(object, deployment.fleet.getBucket(), _ -> true);
+    }
+    operator.checkClusterRestore();
+  }
+
+  /** A damaged object must have {@code repair} as its way forward. */
+  private void waitUntilReadable(ObjectModel object) {
+    deployment.coroutines.waitUntil(
+        object.getId() + " answers",
+        () -> {
+          for (boolean acceptsLoss : List.of(false, true)) {
+            if (clients.read(object).isPresent()) {
+              return true;
+            }
+            operator.repairObject(object, acceptsLoss, CommandProcess.NEVER_KILLED);
+            deployment.coroutines.sleep(Duration.ofSeconds(5));
+          }
+          return false;
+        },
+        Deployment.PROGRESS_TIMEOUT);
+  }
+
+  private boolean isIdle() {
+    return exportCut().lines().values().stream()
+        .allMatch(line -> line.pendingWorkIds().isEmpty() && !line.state().isDeleting());
+  }
+
+  private Cut exportCut() {
+    var interval = new Interval(deployment.world.getNowNanos());
+    String export = deployment.requireSuccess("export").output();
+    interval.closeAt(deployment.world.getNowNanos());
+    Cut cut = Cut.parse("the final export", interval, export, model);
+    model.checkCut(cut);
+    return cut;
+  }
+
+  private void checkConfirmedWrites(Cut cut) {
+    Set<Write> keptWrites = listKeptWrites();
+    boolean isLossDeclared = !deployment.requireSuccess("losses --json").parseOutput().isEmpty();
+    for (ObjectModel object : model.getObjects()) {
+      State state = cut.getLine(object.getId()).state();
+      for (Write write : object.getConfirmedWrites()) {
+        if (keptWrites.contains(write)) {
+          log.countPath("lost_write_kept");
+          if (!isLossDeclared) {
+            throw new Violation("salvage", "%s is kept, but no loss is declared", write);
+          } else if (state.contains(write)) {
+            throw new Violation("salvage", "%s is listed as kept, but is applied", write);
+          }
+        } else if (!state.containsWork(write.workId()) && !object.mayBeDiscarded(write)) {
+          throw new Violation("salvage", "the confirmed %s is neither applied nor kept", write);
+        }
+      }
+    }
+  }
+
+  private Set<Write> listKeptWrites() {
+    var keptWrites = new HashSet<Write>();
+    for (JsonNode item : deployment.requireSuccess("salvage --json").parseOutput()) {
+      if (item.get("status").asString().equals("KEPT")) {
+        keptWrites.addAll(model.parseState(String.join("", Cut.findPayloads(item))).writes());
+}
+    }
+    return keptWrites;
+  }
+}

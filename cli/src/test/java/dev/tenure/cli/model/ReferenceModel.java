@@ -1,0 +1,195 @@
+package dev.tenure.cli.model;
+
+import java.util.ArrayList;
+import dev.tenure.simulation.port.BucketStore;
+import dev.tenure.wire.ByteReader;
+import java.util.Collections;
+import java.util.stream.Collectors;
+import dev.tenure.core.bucket.ConditionalWriter;
+import dev.tenure.core.bucket.Envelope;
+import java.util.HashMap;
+import java.util.HashSet;
+import dev.tenure.core.storage.history.HistoryKeys;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.regex.MatchResult;
+import java.util.regex.Matcher;
+import dev.tenure.api.ObjectId;
+import dev.tenure.core.model.ObjectKey;
+import java.util.function.Predicate;
+import java.util.Set;
+import java.nio.charset.StandardCharsets;
+import java.util.stream.Stream;
+import java.util.TreeSet;
+import dev.tenure.simulation.check.Violation;
+import dev.tenure.simulation.port.World;
+/** The models of all names, and the promises that span objects or concern the bucket. */
+final class ReferenceModel {
+  private final World world;
+  private final EventLog log;
+  private final Map<ObjectId, ObjectModel> objects = new LinkedHashMap<>();
+  private final List<Write> writes = new ArrayList<>();
+  private final List<State> statesAfterWrites = new ArrayList<>();
+  private final Map<String, Write> causesByWorkId = new HashMap<>();
+  private final Map<String, Long> uploadNanosByValue = new HashMap<>();
+private final Set<String> durableValues = new HashSet<>();
+
+  ReferenceModel(EventLog log, int objectCount) {
+    this.world = log.world();
+    this.log = log;
+    for (int index = 0; index < objectCount; index++) {
+      var id = new ObjectId(RecordingObject.TYPE, String.valueOf((char) ('a' + index)));
+      objects.put(id, new ObjectModel(id, log, uploadNanosByValue));
+      log.print("%s has the key %s", id, ObjectKey.of(id));
+    }
+  }
+
+  List<ObjectModel> getObjects() {
+    return List.copyOf(objects.values());
+  }
+
+  ObjectModel getObject(ObjectId id) {
+    return objects.get(id);
+  }
+
+  /** Records that a handler runs on an object whose storage has {@code values}. */
+  Write recordWrite(ObjectId id, String workId, Write.Kind kind, ObjectId target, String values) {
+    var write = new Write(writes.size(), id, workId, kind, target, world.getNowNanos());
+    log.print("a handler runs %s", write);
+    try {
+      statesAfterWrites.add(parseState(values).apply(write));
+    } catch (Violation violation) {
+      // The host catches whatever a handler throws.
+      world.schedule(
+          0,
+          () -> {
+            throw violation;
+          });
+      throw violation;
+    }
+    writes.add(write);
+    causesByWorkId.put(write.getFollowUpId(), write);
+    getObject(id).recordWrite(write);
+    return write;
+  }
+
+  State getStateAfter(Write write) {
+    return statesAfterWrites.get(write.id());
+  }
+
+  /** Returns the state whose markers and secret are in {@code values}. */
+  State parseState(String values) {
+    var writesByWorkId = new HashMap<String, Write>();
+    Write secretWrite = null;
+    for (Matcher matcher = Write.VALUE_PATTERN.matcher(values); matcher.find(); ) {
+      Write write = writes.get(Integer.parseInt(matcher.group(1)));
+      if (matcher.group().equals(write.getSecret())) {
+        secretWrite = write;
+      } else if (writesByWorkId.put(write.workId(), write) instanceof Write other) {
+        throw new Violation("once", "one state has both %s and %s", other, write);
+      }
+    }
+    return new State(new TreeSet<>(writesByWorkId.values()), secretWrite);
+  }
+
+  /** Follows which writes have reached the bucket, and which heads are written. */
+  void observeBucket(BucketStore bucket) {
+    bucket.addObserver(
+        (key, _, body) -> {
+          List<String> values = body == null ? List.of() : findValues(key, body);
+values.forEach(value -> uploadNanosByValue.putIfAbsent(value, world.getNowNanos()));
+// A chunk may be an orphan.
+if (body != null && (key.startsWith("logs/") || key.startsWith("heads/"))) {
+durableValues.addAll(values);
+objects.values().stream()
+                .filter(object -> key.equals(HistoryKeys.getHeadKey(ObjectKey.of(object.getId()))))
+                .forEach(object -> object.recordHeadWrite(world.getNowNanos()));
+          }
+        });
+  }
+
+  /** Records the loss of all disks. It may also take a salvaged write's second application. */
+  void recordDiskLoss() {
+    var interval = new Interval(world.getNowNanos(), world.getNowNanos());
+    for (ObjectModel object : objects.values()) {
+      Set<Write> exposedWrites =
+          object.getWrites().stream()
+              .filter(each -> !durableValues.contains(each.getMarker()) || object.mayBeLost(each))
+              .collect(Collectors.toSet());
+      object.recordChange(new Change.DiskLoss(interval, exposedWrites));
+    }
+  }
+
+  /** Checks that {@code cut} has every earlier write, and each follow-up together with its cause. */
+  void checkCut(Cut cut) {
+    for (ObjectModel object : objects.values()) {
+      Cut.Line line = cut.getLine(object.getId());
+      object.checkObservation(
+          new Observation(cut.source(), line.state(), line.position(), cut.interval()));
+    }
+    for (Cut.Line line : cut.lines().values()) {
+      for (Write write : line.state().writes()) {
+        if (line.pendingWorkIds().contains(write.getFollowUpId())) {
+          log.countPath("cut_with_pending_" + write.kind().name().toLowerCase(Locale.ROOT));
+        } else if (write.hasFollowUp() && !line.state().isDeleting()) {
+          checkFollowUp(cut, write);
+        }
+        checkCause(cut, write);
+      }
+    }
+  }
+
+  private void checkFollowUp(Cut cut, Write cause) {
+    ObjectModel target = getObject(cause.kind() == Write.Kind.SEND ? cause.target() : cause.objectId());
+    if (!cut.getLine(target.getId()).state().containsWork(cause.getFollowUpId())
+        && target.getWrites().stream()
+            .filter(write -> write.workId().equals(cause.getFollowUpId()))
+            .noneMatch(write -> target.mayBeRemoved(write, write.getIntervalThrough(cut.interval())))) {
+      throw new Violation(
+          "cut",
+          "%s %s has %s, whose follow-up is neither pending nor applied by %s",
+          cut.source(), cut.interval(), cause, target.getId());
+    }
+  }
+
+  private void checkCause(Cut cut, Write write) {
+    Write cause = causesByWorkId.get(write.workId());
+    if (cause != null
+        && !cut.getLine(cause.objectId()).state().contains(cause)
+        && !getObject(cause.objectId()).mayBeRemoved(cause, cause.getIntervalThrough(cut.interval()))) {
+      throw new Violation(
+          "cut", "%s %s has %s without its cause %s", cut.source(), cut.interval(), write, cause);
+    }
+  }
+
+  /** Checks that no key that passes {@code keyFilter} holds an erased value of {@code object}. */
+  void checkErasure(ObjectModel object, BucketStore bucket, Predicate<String> keyFilter) {
+    var now = new Interval(world.getNowNanos() + 1, world.getNowNanos() + 1);
+    Set<String> erasedValues =
+        object.getWrites().stream()
+            .flatMap(write -> Stream.of(write.getMarker(), write.getSecret()))
+            .filter(value -> object.isErased(value, now))
+            .collect(Collectors.toSet());
+    if (!Collections.disjoint(erasedValues, durableValues)) {
+      log.countPath("erasure_checked_in_bucket");
+    }
+    for (String key : bucket.listKeys("").stream().filter(keyFilter).toList()) {
+      for (String value : findValues(key, bucket.getBody(key))) {
+        if (erasedValues.contains(value)) {
+          throw new Violation("erased", "%s has the erased value %s of %s", key, value, object.getId());
+        }
+      }
+    }
+  }
+
+  private static List<String> findValues(String key, byte[] body) {
+    String content = new String(body, StandardCharsets.ISO_8859_1);
+    if (content.startsWith("TN") && ConditionalWriter.isIntact(body)) {
+      ByteReader reader = new Envelope("key", content.substring(0, 4), 1 << 30).unwrap(key, body);
+      content = new String(reader.readRaw(reader.getRemaining()), StandardCharsets.ISO_8859_1);
+    }
+    return Write.VALUE_PATTERN.matcher(content).results().map(MatchResult::group).toList();
+  }
+}

@@ -1,0 +1,79 @@
+package dev.tenure.cli.model;
+
+import java.util.ArrayList;
+import java.util.EnumSet;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.io.IOException;
+import java.util.List;
+import java.util.stream.LongStream;
+import java.nio.file.Path;
+import java.util.regex.Pattern;
+import java.util.Set;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.Test;
+import java.util.TreeMap;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+/** Runs random histories of the object lifecycle against the model. See docs/testing.md. */
+class ReferenceModelTest {
+  private static final int DEFAULT_SEED_COUNT = 60;
+  private static final int SEED_COUNT = Integer.getInteger("tenure.model.seeds", DEFAULT_SEED_COUNT);
+  private static final long FIRST_SEED = Long.getLong("tenure.model.first", 1);
+  private static final String EXCLUDED_NAMES = System.getProperty("tenure.model.without", "");
+
+  /** A run of the default size reaches each of these. */
+  private static final List<String> REQUIRED_EVENTS = List.of();
+
+  @TempDir private Path directory;
+
+  @Test
+  void keepsThePromisesInRandomHistories() throws Exception {
+    Set<Operation> operations = EnumSet.allOf(Operation.class);
+    Pattern.compile("\\w+")
+        .matcher(EXCLUDED_NAMES)
+        .results()
+        .forEach(name -> operations.remove(Operation.valueOf(name.group())));
+
+    List<ModelRun.Report> reports = runSeeds(operations);
+
+    var seedCounts = new TreeMap<String, Integer>();
+    reports.forEach(report -> report.eventCounts().keySet().forEach(name -> seedCounts.merge(name, 1, Integer::sum)));
+    System.out.printf("Of %d seeds, these reached each path: %s%n", SEED_COUNT, seedCounts);
+    List<ModelRun.Report> failed = reports.stream().filter(each -> each.failure() != null).toList();
+    failed.forEach(each -> System.out.printf("seed %d failed: %s%n", each.seed(), each.failure().getMessage()));
+    if (!failed.isEmpty()) {
+      throw new AssertionError(
+          "%d of %d seeds failed; replay the first with -Dtenure.model.seeds=1 -Dtenure.model.first=%d"
+              .formatted(failed.size(), SEED_COUNT, failed.getFirst().seed()),
+          failed.getFirst().failure());
+    }
+    if (SEED_COUNT >= DEFAULT_SEED_COUNT && EXCLUDED_NAMES.isEmpty()) {
+      assertEquals(List.of(), REQUIRED_EVENTS.stream().filter(name -> !seedCounts.containsKey(name)).toList(), "paths that no seed has reached");
+    }
+  }
+
+  @Test
+  void replaysASeedExactly() throws IOException {
+    Set<Operation> operations = EnumSet.allOf(Operation.class);
+
+    assertEquals(
+        ModelRun.runSeed(1, operations, directory, false).digest(),
+        ModelRun.runSeed(1, operations, directory, false).digest());
+  }
+
+  /** A virtual thread passes control to a coroutine faster than a platform thread does. */
+  private List<ModelRun.Report> runSeeds(Set<Operation> operations) throws Exception {
+    int threadCount = Runtime.getRuntime().availableProcessors();
+    try (var executor = Executors.newFixedThreadPool(threadCount, Thread.ofVirtual().factory())) {
+      List<Future<ModelRun.Report>> futures =
+          LongStream.range(FIRST_SEED, FIRST_SEED + SEED_COUNT)
+              .mapToObj(seed -> executor.submit(() -> ModelRun.runSeed(seed, operations, directory, SEED_COUNT == 1)))
+              .toList();
+      var reports = new ArrayList<ModelRun.Report>();
+      for (Future<ModelRun.Report> future : futures) {
+        reports.add(future.get());
+      }
+      return reports;
+    }
+  }
+}
