@@ -1,5 +1,6 @@
 package dev.tenure.simulation;
 
+import dev.tenure.simulation.check.BucketInvariant;
 import dev.tenure.api.ObjectId;
 import dev.tenure.core.CoreConfig;
 import dev.tenure.core.cluster.ClusterConfig;
@@ -45,7 +46,7 @@ public final class SimulatedCluster {
   private int clientCount;
 
   SimulatedCluster(World world, CoreConfig config) {
-    var bucket = new BucketStore(world);
+    var bucket = BucketInvariant.createCheckedStore(world);
     this.world = world;
     checker = new Checker(world, bucket);
     fleet = new Fleet(world, bucket, config, this::createApplication);

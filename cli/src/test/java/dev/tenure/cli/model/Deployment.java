@@ -1,5 +1,6 @@
 package dev.tenure.cli.model;
 
+import dev.tenure.simulation.check.BucketInvariant;
 import dev.tenure.core.object.actor.Application;
 import dev.tenure.simulation.port.BucketFaults;
 import dev.tenure.simulation.port.BucketStore;
@@ -49,7 +50,7 @@ final class Deployment {
   }
 
   BucketStore getStore(BucketUrl url) {
-    return stores.computeIfAbsent(url, _ -> new BucketStore(world));
+    return stores.computeIfAbsent(url, _ -> BucketInvariant.createCheckedStore(world));
   }
 
   /** Runs {@code tenure} with the space-separated arguments of {@code commandLine}. */

@@ -1,5 +1,7 @@
 package dev.tenure.simulation.check;
 
+import dev.tenure.core.storage.history.ReachableBlobs;
+import java.util.Set;
 import dev.tenure.core.storage.history.HeadWitness;
 import dev.tenure.core.bucket.BucketClient;
 import dev.tenure.core.model.ObjectKey;
@@ -51,6 +53,13 @@ public final class BucketInspector {
   Head readHead(ObjectKey objectKey) {
     byte[] body = store.findBody(HistoryKeys.getHeadKey(objectKey));
     return body == null ? Head.ABSENT : Head.decode(objectKey, body);
+  }
+
+  /** Returns the keys that {@code head} reaches, or none if a page of its index is damaged. */
+  Set<String> listBlobs(ObjectKey objectKey, Head head) {
+    HistoryResult<ReachableBlobs> result =
+        await(callback -> ReachableBlobs.findBlobs(histories, objectKey, head.manifest(), callback));
+    return result instanceof HistoryResult.Success<ReachableBlobs>(ReachableBlobs blobs) ? blobs.getKeys() : Set.of();
   }
 
   /** Restores the latest state, from the latest snapshot and the records after it. */

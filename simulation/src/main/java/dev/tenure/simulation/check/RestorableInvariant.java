@@ -16,10 +16,10 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * P5: each version of a head restores from the bucket alone, to a state that continues the one
- * before it. Immutable keys are never rewritten, and heads and leases are never deleted.
+ * before it. 
  */
 final class RestorableInvariant implements Invariant {
-  private static final String BLOB_PREFIX = "history/";
+  
   private static final String RESTORE_PRINCIPAL = "tenure:restore";
 
   private final BucketInspector inspector;
@@ -42,22 +42,12 @@ final class RestorableInvariant implements Invariant {
   @Override
   public void checkBucketChange(
       String key, byte @Nullable [] previousBody, byte @Nullable [] body) {
-    if (body == null) {
-      if (key.startsWith(HistoryKeys.HEAD_PREFIX) || key.startsWith(Lease.PREFIX)) {
-        throw new Violation("P5", "%s was deleted", key);
-      } else if (key.startsWith(BLOB_PREFIX)) {
-        // Throws if the current head needed the blob.
-        ObjectKey objectKey = ObjectKey.parse(key.split("/", -1)[1]);
-        inspector.restoreState(objectKey, inspector.readHead(objectKey));
-      }
-    } else if (key.startsWith(HistoryKeys.HEAD_PREFIX)) {
-      ObjectKey objectKey = HistoryKeys.parseHeadKey(key).orElseThrow();
+    if (body != null && key.startsWith(HistoryKeys.HEAD_PREFIX)) {
+ObjectKey objectKey = HistoryKeys.parseHeadKey(key).orElseThrow();
       Head previous = previousBody == null ? Head.ABSENT : Head.decode(objectKey, previousBody);
       checkHeadChange(objectKey, previous, Head.decode(objectKey, body));
-    } else if (key.startsWith(BLOB_PREFIX) && previousBody != null) {
-      throw new Violation("P5", "%s was rewritten", key);
-    }
-  }
+    } 
+}
 
   /** Returns the last execution in the object's head. */
   Execution getRestoredExecution(ObjectId objectId) {
@@ -82,11 +72,6 @@ final class RestorableInvariant implements Invariant {
 
   private void checkHeadChange(ObjectKey objectKey, Head previous, Head head) {
     ObjectId objectId = Objects.requireNonNull(head.id() == null ? previous.id() : head.id());
-    boolean isNewClaim = head.owner() != null && !head.owner().equals(previous.owner());
-    if (head.epoch() < previous.epoch() + (isNewClaim ? 1 : 0)) {
-      throw new Violation(
-          "P3", "a claim of %s has epoch %d after %d", objectId, head.epoch(), previous.epoch());
-    }
     if (head.id() == null) {
       edits.consumeDeletion(objectId);
       registry.recordDeletion(getRestoredExecution(objectId), head.epoch());

@@ -124,7 +124,7 @@ public final class BucketStore {
     return new Bucket.Page(entries, false);
   }
 
-  Bucket.Deleted delete(String key) {
+  public Bucket.Deleted delete(String key) {
     StoredObject removed = objects.remove(key);
     deletedKeys.add(key);
     if (removed != null) {

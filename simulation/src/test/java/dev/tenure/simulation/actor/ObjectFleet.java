@@ -1,5 +1,6 @@
 package dev.tenure.simulation.actor;
 
+import dev.tenure.simulation.check.BucketInvariant;
 import dev.tenure.api.Codec;
 import dev.tenure.api.DurableObject;
 import dev.tenure.api.ObjectContext;
@@ -73,7 +74,7 @@ final class ObjectFleet {
     fleet =
         new Fleet(
             world,
-            new BucketStore(world),
+            BucketInvariant.createCheckedStore(world),
             new CoreConfig(cluster, activation, config, RoutingConfig.createDefault()),
             _ -> Application.of(definition));
     for (int index = 0; index < 3; index++) {

@@ -1,5 +1,6 @@
 package dev.tenure.simulation.objects;
 
+import dev.tenure.simulation.check.BucketInvariant;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tenure.api.AccessRule;
@@ -71,7 +72,7 @@ final class NoteFleet {
     CoreConfig defaults = SimulationConfigs.createDefaultConfig();
     var config =
         new CoreConfig(defaults.cluster(), activation, defaults.actor(), defaults.routing());
-    fleet = new Fleet(world, new BucketStore(world), config, _ -> createApplication(1));
+    fleet = new Fleet(world, BucketInvariant.createCheckedStore(world), config, _ -> createApplication(1));
     access = new BucketAccess(fleet.getBucket());
     IntStream.range(0, nodeCount).forEach(index -> fleet.addNode("zone-" + index % 3));
     fleet.runUntilSettled(TIMEOUT);

@@ -79,7 +79,7 @@ public record Claim(
       return Position.START;
     }
     return losses.stream()
-        .filter(loss -> loss.covers(position))
+        .filter(loss -> loss.covers(position) || loss.coversEpoch(position.epoch()))
         .map(LossEntry::survivingPosition)
         .findFirst()
         .orElse(position);

@@ -1,0 +1,98 @@
+package dev.tenure.simulation.check;
+
+import java.util.Arrays;
+import dev.tenure.simulation.port.BucketStore;
+import dev.tenure.core.bucket.ConditionalWriter;
+import java.util.HashMap;
+import dev.tenure.core.storage.history.Head;
+import dev.tenure.core.storage.history.HistoryKeys;
+import dev.tenure.core.cluster.lease.Lease;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import dev.tenure.core.model.ObjectKey;
+import dev.tenure.simulation.port.World;
+/**
+ * The rules for heads, blobs and leases that hold with any application and any traffic. A body that
+ * a scenario has stored without notifying the observers is not compared with its successor.
+ */
+public final class BucketInvariant implements BucketStore.Observer {
+  private static final String BLOB_PREFIX = "history/";
+
+  private final BucketStore bucket;
+  private final BucketInspector inspector;
+  private final Map<String, byte[]> observedBodies = new HashMap<>();
+
+  private BucketInvariant(BucketStore bucket) {
+    this.bucket = bucket;
+    this.inspector = new BucketInspector(bucket);
+  }
+
+  /** Returns a store that throws a {@link Violation} from each change that breaks a rule. */
+  public static BucketStore createCheckedStore(World world) {
+    var bucket = new BucketStore(world);
+    bucket.addObserver(new BucketInvariant(bucket));
+    return bucket;
+  }
+
+  @Override
+  public void handleChange(String key, byte @Nullable [] previousBody, byte @Nullable [] body) {
+    if (key.startsWith(BLOB_PREFIX)) {
+      checkBlobChange(key, previousBody, body);
+    } else if (key.startsWith(HistoryKeys.HEAD_PREFIX) || key.startsWith(Lease.PREFIX)) {
+      if (body == null) {
+        throw new Violation("P5", "%s was deleted", key);
+      }
+      byte[] observed = observedBodies.put(key, body);
+      if (observed == null || !Arrays.equals(observed, previousBody)) {
+        return;
+      }
+      HistoryKeys.parseHeadKey(key)
+          .ifPresentOrElse(
+              objectKey -> checkHeadChange(objectKey, Head.decode(objectKey, observed), Head.decode(objectKey, body)),
+              () -> checkLeaseChange(Lease.decode(key, observed), Lease.decode(key, body)));
+    }
+  }
+
+  private void checkBlobChange(String key, byte @Nullable [] previousBody, byte @Nullable [] body) {
+    if (body != null && previousBody != null && ConditionalWriter.isIntact(previousBody)) {
+      throw new Violation("P5", "%s was rewritten", key);
+    }
+    ObjectKey objectKey = ObjectKey.parse(key.split("/", -1)[1]);
+    // If the bucket has lost this head, an operator may still put it back.
+    byte[] headBody = observedBodies.get(HistoryKeys.getHeadKey(objectKey));
+    if (body == null
+        && headBody != null
+        && inspector.listBlobs(objectKey, Head.decode(objectKey, headBody)).contains(key)) {
+      throw new Violation("P5", "%s was deleted, although the latest head reaches it", key);
+    }
+  }
+
+  private void checkHeadChange(ObjectKey objectKey, Head previous, Head head) {
+    boolean isNewClaim = head.owner() != null && !head.owner().equals(previous.owner());
+    if (head.epoch() < previous.epoch() + (isNewClaim ? 1 : 0)) {
+      throw new Violation("P3", "a claim of %s has epoch %d after %d", objectKey, head.epoch(), previous.epoch());
+    }
+    if (head.isLive() && head.getLastPosition().sequence() < previous.getLastPosition().sequence()) {
+      throw new Violation(
+          "P5", "the history of %s ends at %s after %s", head.id(), head.getLastPosition(), previous.getLastPosition());
+    }
+    if (!head.erasureLimit().includes(previous.erasureLimit())) {
+      throw new Violation(
+          "erasure", "the limit of %s is %s after %s", objectKey, head.erasureLimit(), previous.erasureLimit());
+    }
+    for (String blobKey : inspector.listBlobs(objectKey, head)) {
+      if (bucket.wasDeleted(blobKey) && bucket.findBody(blobKey) == null) {
+        throw new Violation("P5", "a head of %s reaches the deleted %s", head.id(), blobKey);
+      }
+    }
+  }
+
+  private static void checkLeaseChange(Lease previous, Lease lease) {
+    boolean isFrozen = previous.state() != Lease.State.ACTIVE;
+    if (lease.state().compareTo(previous.state()) < 0
+        || (isFrozen && !lease.ensemble().equals(previous.ensemble()))
+        || (previous.isClosed() && !lease.getClosure().equals(previous.getClosure()))) {
+      throw new Violation("P1", "%s has replaced %s", lease, previous);
+    }
+  }
+}
