@@ -34,14 +34,15 @@ final class CommandProcess implements CommandEnvironment {
 
   private static final int KILLED_EXIT_CODE = 137;
 
-  /** {@code isRefused} says that a node has answered that the command had no effect. */
-  record Result(int exitCode, String output, String errorOutput, boolean isRefused) {
-    boolean isSuccess() {
+  /**
+ * The end of a command.
+ *
+ * @param isRefused a node has answered that the command had no effect
+ * @param isUnfinished it was killed before a step of which nothing has reached the store
+ */
+record Result(int exitCode, String output, String errorOutput, boolean isRefused, boolean isUnfinished) {
+boolean isSuccess() {
       return exitCode == 0;
-    }
-
-    boolean isKilled() {
-      return exitCode == KILLED_EXIT_CODE;
     }
 
     JsonNode parseOutput() {
@@ -53,7 +54,8 @@ final class CommandProcess implements CommandEnvironment {
   private final World world;
   private final List<SimulatedProcess> loops = new ArrayList<>();
   private int remainingWaitCount;
-  private boolean isKilled;
+  private final boolean startsLastStep;
+private boolean isKilled;
   private boolean isRefused;
 
   /** The process is killed when it blocks for the {@code waitCount}th time. */
@@ -61,6 +63,7 @@ final class CommandProcess implements CommandEnvironment {
     this.deployment = deployment;
     this.world = deployment.world;
     this.remainingWaitCount = waitCount;
+this.startsLastStep = world.drawChance(0.6);
   }
 
   Result run(String... arguments) {
@@ -76,11 +79,11 @@ final class CommandProcess implements CommandEnvironment {
                         .execute(arguments));
     loops.forEach(SimulatedProcess::terminate);
     if (isKilled) {
-      return new Result(KILLED_EXIT_CODE, "", "", false);
+      return new Result(KILLED_EXIT_CODE, "", "", false, !startsLastStep);
     } else if (errorOutput.toString().contains("\tat ")) {
       throw new Violation("exit code", "%s has crashed: %s", List.of(arguments), errorOutput);
     }
-    return new Result(exitCode, output.toString(), errorOutput.toString(), isRefused);
+    return new Result(exitCode, output.toString(), errorOutput.toString(), isRefused, false);
   }
 
   @Override
@@ -139,9 +142,10 @@ final class CommandProcess implements CommandEnvironment {
       throws InterruptedException, ExecutionException, TimeoutException {
     if (--remainingWaitCount <= 0) {
       if (!isKilled) {
-        // A part of the operation in progress reaches the store.
-        deployment.coroutines.waitFor(result, Duration.ofNanos(world.drawNanos(0.01, 100)));
-        isKilled = true;
+        if (startsLastStep) {
+deployment.coroutines.waitFor(result, Duration.ofNanos(world.drawNanos(0.01, 100)));
+}
+isKilled = true;
         loops.forEach(SimulatedProcess::terminate);
       }
       throw new Coroutines.KilledException();

@@ -1,5 +1,6 @@
 package dev.tenure.cli.model;
 
+import java.util.stream.Collectors;
 import dev.tenure.api.Codec;
 import java.time.Duration;
 import java.util.HashSet;
@@ -28,7 +29,8 @@ if (model.getObjects().stream().anyMatch(object -> clients.read(object).isEmpty(
     deployment.fleet.getRunningNodes().forEach(faults::restartCleanly);
     deployment.coroutines.sleep(Duration.ofSeconds(3));
     checkConfirmedWrites(exportCut());
-    deployment.requireSuccess("collect");
+    deployment.coroutines.waitUntil("the holds of killed commands have expired", () -> deployment.fleet.getBucket().listKeys("holds/heads/").isEmpty(), Deployment.PROGRESS_TIMEOUT);
+deployment.requireSuccess("collect");
     // Simulated nodes store no cluster.origin, which is all that this option waives.
     deployment.requireSuccess("verify --allow-incomplete");
     for (ObjectModel object : model.getObjects()) {
@@ -69,7 +71,7 @@ if (model.getObjects().stream().anyMatch(object -> clients.read(object).isEmpty(
   }
 
   private void checkConfirmedWrites(Cut cut) {
-    Set<Write> keptWrites = listKeptWrites();
+    Set<Write> keptWrites = SalvageItem.parseListing(deployment.requireSuccess("salvage --json"), model).stream().filter(SalvageItem::isKept).map(SalvageItem::write).collect(Collectors.toSet());
     boolean isLossDeclared = !deployment.requireSuccess("losses --json").parseOutput().isEmpty();
     for (ObjectModel object : model.getObjects()) {
       State state = cut.getLine(object.getId()).state();
@@ -88,13 +90,5 @@ if (model.getObjects().stream().anyMatch(object -> clients.read(object).isEmpty(
     }
   }
 
-  private Set<Write> listKeptWrites() {
-    var keptWrites = new HashSet<Write>();
-    for (JsonNode item : deployment.requireSuccess("salvage --json").parseOutput()) {
-      if (item.get("status").asString().equals("KEPT")) {
-        keptWrites.addAll(model.parseState(String.join("", Cut.findPayloads(item))).writes());
-}
-    }
-    return keptWrites;
-  }
+  
 }

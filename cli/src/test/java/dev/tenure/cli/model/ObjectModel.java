@@ -36,7 +36,9 @@ final class ObjectModel {
   private final List<Interval> damages = new ArrayList<>();
   private final Set<Write> finishedDeletions = new HashSet<>();
   private final Map<String, Long> uploadNanosByValue;
-  private long headWriteNanos;
+  private final Map<Write, Long> keptSinceNanos = new HashMap<>();
+private final Set<Write> discardedWrites = new HashSet<>();
+private long headWriteNanos;
 
   /** {@code uploadNanosByValue} tells when each value first was in any key of the bucket. */
 ObjectModel(ObjectId id, EventLog log, Map<String, Long> uploadNanosByValue) {
@@ -91,7 +93,30 @@ this.uploadNanosByValue = uploadNanosByValue;
     damages.add(new Interval(timeNanos));
   }
 
-  void recordHeadWrite(long timeNanos) {
+  /** Records a command that has left the object intact. */
+void recordRepair(Interval command) {
+damages.stream().filter(damage -> damage.getStartNanos() < command.getStartNanos()).forEach(damage -> damage.closeAt(command.getEndNanos()));
+}
+
+void recordKeptWrite(Write write, Interval listing) {
+keptSinceNanos.put(write, listing.getStartNanos());
+}
+
+void recordDiscardRequest(Write write) {
+discardedWrites.add(write);
+}
+
+/** Checks the read after a command that has reported the kept {@code write} as applied. */
+void checkSalvaged(Write write, Interval listing, Observation read) {
+if (!read.state().containsWork(write.workId())
+&& !maySalvage(Write.Kind.DELETE, 0)
+&& writes.stream().filter(each -> each.workId().equals(write.workId()))
+.noneMatch(each -> mayBeRemoved(each, each.equals(write) ? listing.extendThrough(read.interval()) : each.getIntervalThrough(read.interval())))) {
+throw new Violation("salvage", "%s is reported as applied, but is not in %s", write, read);
+}
+}
+
+void recordHeadWrite(long timeNanos) {
     headWriteNanos = timeNanos;
   }
 
@@ -116,12 +141,12 @@ this.uploadNanosByValue = uploadNanosByValue;
 
     /** Whether someone has asked for something that leaves {@code write} neither applied nor kept. */
   boolean mayBeDiscarded(Write write) {
-    var since = new Interval(write.timeNanos());
+    var since = new Interval(keptSinceNanos.getOrDefault(write, write.timeNanos()));
     boolean mayBePurged =
         hasChange(since, Change.Purge.class::isInstance) || maySalvage(Write.Kind.PURGE, 0);
     return hasChange(since, each -> !(each instanceof Change.DiskLoss) && each.mayRemove(write))
         || maySalvage(Write.Kind.DELETE, write.timeNanos())
-        || (mayBePurged && mayBeLost(write));
+        || discardedWrites.contains(write) || (mayBePurged && mayBeLost(write));
   }
 
   /** Records a finished deletion, which covers every write that ran before {@code interval}. */

@@ -1,5 +1,7 @@
 package dev.tenure.cli.model;
 
+import java.util.Collections;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.time.Duration;
 import java.util.EnumMap;
@@ -68,7 +70,7 @@ final class Operator {
     commands.put(Operation.IMPORT, this::importObjects);
     commands.put(Operation.BACKUP, this::backUpCluster);
     commands.put(Operation.RECOVER, this::recoverObjects);
-    commands.put(Operation.SALVAGE, () -> applySalvage(drawObject(), world.drawChance(0.5)));
+    commands.put(Operation.SALVAGE, () -> processSalvage());
     commands.put(Operation.REPAIR, () -> repairObject(drawObject(), world.drawChance(0.4), drawWaitCount(30)));
     commands.put(Operation.COLLECT, this::collectGarbage);
     commands.keySet().retainAll(operations);
@@ -82,7 +84,7 @@ final class Operator {
 
   /** Runs each creation again whose last run has failed. */
   void resumeCreations() {
-    List.copyOf(unfinishedCreations).forEach(each -> runCreation(each, CommandProcess.NEVER_KILLED));
+    List.copyOf(unfinishedCreations).forEach(each -> runCreation(each, CommandProcess.NEVER_KILLED, null));
   }
 
   /** Checks that a cluster which is restored from the latest known generation equals it. */
@@ -104,29 +106,36 @@ final class Operator {
     log.countPath("cluster_restored");
   }
 
-  Result repairObject(ObjectModel object, boolean acceptsLoss, int waitCount) {
+  void repairObject(ObjectModel object, boolean acceptsLoss, int waitCount) {
     var interval = new Interval(world.getNowNanos());
     if (acceptsLoss) {
       object.recordChange(new Change.AcceptedLoss(interval));
     }
     String commandLine = "repair " + object.getId() + (acceptsLoss ? " --accept-loss" : "");
-    return runOnOwner(object, commandLine, interval, waitCount);
+    Result result = deployment.runCommand(commandLine, waitCount);
+interval.closeAt(world.getNowNanos() + (result.isSuccess() ? 0 : LATE_WRITE_NANOS));
+if (result.isSuccess()) {
+object.recordRepair(interval);
+}
   }
 
-  private void deleteObject(ObjectModel object, boolean isForced) {
+  private boolean deleteObject(ObjectModel object, boolean isForced) {
     var interval = new Interval(world.getNowNanos());
     object.recordChange(new Change.Deletion(interval));
     if (isForced) {
       object.recordChange(new Change.AcceptedLoss(interval));
     }
     String commandLine = "delete " + object.getId() + (isForced ? " --force" : "");
-    if (runOnOwner(object, commandLine, interval, drawWaitCount(1)).isSuccess()) {
-      object.recordDeletion(interval);
-      checkHeadErasure(object);
-    }
-  }
+    if (!runOnOwner(object, commandLine, interval, drawWaitCount(1)).isSuccess()) {
+return false;
+}
+object.recordDeletion(interval);
+object.recordRepair(interval);
+checkHeadErasure(object);
+return true;
+}
 
-  private void purgeObject(ObjectModel object) {
+private void purgeObject(ObjectModel object) {
     boolean isCurrent = world.drawChance(0.5);
     Optional<Observation> start = isCurrent ? clients.read(object) : drawPosition(object);
     String point = isCurrent || start.isEmpty() ? "now" : start.get().position().toString();
@@ -161,18 +170,44 @@ final class Operator {
     }
   }
 
-  private void applySalvage(ObjectModel object, boolean isForced) {
-    var interval = new Interval(world.getNowNanos());
+  private void processSalvage() {
+var listing = new Interval(world.getNowNanos());
+List<SalvageItem> items =
+SalvageItem.parseListing(deployment.runCommand("salvage --json"), model).stream().filter(SalvageItem::isKept).toList();
+listing.closeAt(world.getNowNanos());
+items.forEach(each -> model.getObject(each.write().objectId()).recordKeptWrite(each.write(), listing));
+if (items.isEmpty()) {
+applySalvage(drawObject(), "");
+return;
+}
+SalvageItem item = world.drawElement(items);
+ObjectModel object = model.getObject(item.write().objectId());
+if (world.drawChance(0.15)) {
+discardSalvage(object, item);
+} else if (applySalvage(object, world.drawChance(0.25) ? "--position " + item.position() : "").isSuccess()) {
+log.countPath("kept_write_applied");
+clients.read(object).ifPresent(read -> object.checkSalvaged(item.write(), listing, read));
+}
+}
+
+private void discardSalvage(ObjectModel object, SalvageItem item) {
+object.recordDiscardRequest(item.write());
+deployment.runCommand("salvage %s --discard --position %s".formatted(object.getId(), item.position()), drawWaitCount(10));
+}
+
+private Result applySalvage(ObjectModel object, String selection) {
+// With --position, --force also applies work that may have run again.
+boolean isForced = selection.isEmpty() && world.drawChance(0.6);
+var interval = new Interval(world.getNowNanos());
     if (isForced && object.maySalvage(Write.Kind.DELETE, 0)) {
       object.recordChange(new Change.Deletion(interval));
     }
     if (object.maySalvage(Write.Kind.PURGE, 0)) {
       object.recordChange(new Change.Purge(interval));
     }
-    String commandLine = "salvage %s --apply %s".formatted(object.getId(), isForced ? "--force" : "");
-    runOnOwner(object, commandLine, interval, drawWaitCount(4));
-    clients.read(object);
-  }
+    String commandLine = "salvage %s --apply %s %s".formatted(object.getId(), selection, isForced ? "--force" : "");
+return runOnOwner(object, commandLine, interval, drawWaitCount(4));
+}
 
   private void collectGarbage() {
     deployment.runCommand(world.drawChance(0.3) ? "collect --retention 10s" : "collect", drawWaitCount(20));
@@ -267,53 +302,68 @@ final class Operator {
   }
 
   /** Follows the runbook more or less: stop the clients, delete the objects, and create them. */
-  private void replaceObjects(Creation creation) {
-    Runnable steps =
-        () -> {
-          for (ObjectId id : creation.cut.lines().keySet()) {
-            boolean isDamaged = model.getObject(id).mayBeDamaged(new Interval(world.getNowNanos()));
-            if (world.drawChance(isDamaged ? 0.2 : 0.92)) {
-              deleteObject(model.getObject(id), world.drawChance(0.5));
-            }
-          }
-          boolean isSuccess = runCreation(creation, drawWaitCount(60));
-          while (world.drawChance(isSuccess ? 0.15 : 0.6)) {
-            deployment.coroutines.sleepBetween(10, 10_000);
-            isSuccess = runCreation(creation, drawWaitCount(60));
-          }
-        };
-    if (world.drawChance(0.75)) {
-      clients.runPaused(steps);
-    } else {
-      steps.run();
-    }
-  }
+private void replaceObjects(Creation creation) {
+if (world.drawChance(0.75)) {
+clients.runPaused(() -> deleteAndCreate(creation));
+} else {
+deleteAndCreate(creation);
+}
+}
 
-  private boolean runCreation(Creation creation, int waitCount) {
-    Cut cut = creation.cut;
-    log.print("creating %s from %s %s", cut.lines().keySet(), cut.source(), cut.interval());
-    List<ObjectModel> objects = cut.lines().keySet().stream().map(model::getObject).toList();
-    var interval = new Interval(world.getNowNanos());
-    for (ObjectModel object : objects) {
-      object.recordChange(new Change.Creation(interval, cut));
-      object.recordChange(new Change.AcceptedLoss(interval));
-    }
-    Result result = deployment.runCommand(creation.commandLine, waitCount);
-    interval.closeAt(world.getNowNanos() + (result.isSuccess() ? 0 : LATE_WRITE_NANOS));
-    if (!result.isSuccess()) {
-      unfinishedCreations.add(creation);
-      return false;
-    } else if (unfinishedCreations.remove(creation)) {
-      log.countPath("creation_resumed");
-    }
-    for (ObjectModel object : objects) {
-      State state = cut.getLine(object.getId()).state();
-      clients.read(object).ifPresent(read -> object.checkCreation(state, interval, read));
-    }
-    return true;
-  }
+private void deleteAndCreate(Creation creation) {
+var interval = new Interval(world.getNowNanos());
+List<ObjectModel> objects = creation.cut.lines().keySet().stream().map(model::getObject).toList();
+boolean areAllDeleted = !unfinishedCreations.contains(creation);
+for (ObjectModel object : objects) {
+boolean isDamaged = object.mayBeDamaged(new Interval(world.getNowNanos()));
+areAllDeleted &= world.drawChance(isDamaged ? 0.2 : 0.92) && deleteObject(object, world.drawChance(0.5));
+}
+long startNanos = world.getNowNanos();
+Predicate<ObjectModel> hasOtherCreation =
+object -> object.hasChange(interval, each -> each instanceof Change.Creation && each.interval().getStartNanos() != startNanos);
+Result result = runCreation(creation, drawWaitCount(30), null);
+if (areAllDeleted && result.isSuccess() && model.getObjects().stream().noneMatch(hasOtherCreation)) {
+model.recordRewind(creation.cut, new Interval(startNanos));
+} else if (areAllDeleted && result.isUnfinished()) {
+ObjectModel object = world.drawElement(objects);
+Set<Write> created = creation.cut.getLine(object.getId()).state().writes();
+if (clients.read(object).filter(read -> !Collections.disjoint(read.state().writes(), created)).isPresent()
+&& deleteObject(object, true)
+&& !hasOtherCreation.test(object)) {
+log.countPath("creation_resumed_after_deletion");
+result = runCreation(creation, CommandProcess.NEVER_KILLED, object.getId());
+}
+}
+while (world.drawChance(result.isSuccess() ? 0.15 : 0.6)) {
+deployment.coroutines.sleepBetween(10, 10_000);
+result = runCreation(creation, drawWaitCount(30), null);
+}
+}
 
-  private Cut drawSubset(Cut cut) {
+/** An unfinished run has created {@code deletedId}, if not null, so this one must not. */
+private Result runCreation(Creation creation, int waitCount, ObjectId deletedId) {
+Cut cut = creation.cut;
+var ids = new LinkedHashSet<>(cut.lines().keySet());
+ids.remove(deletedId);
+log.print("creating %s from %s %s", ids, cut.source(), cut.interval());
+var interval = new Interval(world.getNowNanos());
+model.recordCreation(cut, ids, interval);
+Result result = deployment.runCommand(creation.commandLine, waitCount);
+interval.closeAt(world.getNowNanos() + (result.isSuccess() ? 0 : LATE_WRITE_NANOS));
+if (!result.isSuccess()) {
+unfinishedCreations.add(creation);
+return result;
+} else if (unfinishedCreations.remove(creation)) {
+log.countPath("creation_resumed");
+}
+for (ObjectId id : ids) {
+ObjectModel object = model.getObject(id);
+clients.read(object).ifPresent(read -> object.checkCreation(cut.getLine(id).state(), interval, read));
+}
+return result;
+}
+
+private Cut drawSubset(Cut cut) {
     var lines = new LinkedHashMap<>(cut.lines());
     if (world.drawChance(0.6)) {
       ObjectId keptId = world.drawElement(List.copyOf(lines.keySet()));

@@ -1,5 +1,6 @@
 package dev.tenure.cli.model;
 
+import dev.tenure.simulation.port.World;
 import dev.tenure.api.AccessRule;
 import dev.tenure.api.Alarm;
 import dev.tenure.api.Codec;
@@ -55,7 +56,12 @@ final class RecordingObject implements DurableObject {
 
   @Override
   public void onDelivery(ObjectId sender, byte[] payload) {
-    storeMarker(Codec.STRING.decode(payload), Write.Kind.PLAIN, null);
+    String workId = Codec.STRING.decode(payload);
+Write cause = model.getCause(workId);
+if (cause.id() % 4 == 0 && context.getTime().toEpochMilli() < World.START_WALL_MILLIS + cause.timeNanos() / 1_000_000 + 3000) {
+throw new IllegalStateException("this message stays in its outbox for 3 s");
+}
+storeMarker(workId, Write.Kind.PLAIN, null);
   }
 
   @Override

@@ -34,6 +34,7 @@ final class ReferenceModel {
   private final List<State> statesAfterWrites = new ArrayList<>();
   private final Map<String, Write> causesByWorkId = new HashMap<>();
   private final Map<String, Long> uploadNanosByValue = new HashMap<>();
+private final Set<Write> rewoundWrites = new HashSet<>();
 private final Set<String> durableValues = new HashSet<>();
 
   ReferenceModel(EventLog log, int objectCount) {
@@ -75,7 +76,35 @@ private final Set<String> durableValues = new HashSet<>();
     return write;
   }
 
-  State getStateAfter(Write write) {
+  Write getCause(String workId) {
+return causesByWorkId.get(workId);
+}
+
+/** Records that all objects of {@code cut} are back at it, so its pending work must apply anew. */
+void recordRewind(Cut cut, Interval creation) {
+var undone = new Interval(cut.interval().getEndNanos(), creation.getStartNanos());
+for (Write write : writes) {
+Write cause = getCause(write.workId());
+if (cause != null
+&& cut.lines().containsKey(write.objectId())
+&& cut.getLine(cause.objectId()).pendingWorkIds().contains(write.workId())
+&& undone.overlaps(new Interval(write.timeNanos(), write.timeNanos()))) {
+log.countPath("pending_work_recreated");
+rewoundWrites.add(write);
+}
+}
+}
+
+/** Records that a command may create {@code ids} from {@code cut}. */
+void recordCreation(Cut cut, Set<ObjectId> ids, Interval interval) {
+rewoundWrites.clear();
+for (ObjectId id : ids) {
+getObject(id).recordChange(new Change.Creation(interval, cut));
+getObject(id).recordChange(new Change.AcceptedLoss(interval));
+}
+}
+
+State getStateAfter(Write write) {
     return statesAfterWrites.get(write.id());
   }
 
@@ -145,7 +174,7 @@ objects.values().stream()
     ObjectModel target = getObject(cause.kind() == Write.Kind.SEND ? cause.target() : cause.objectId());
     if (!cut.getLine(target.getId()).state().containsWork(cause.getFollowUpId())
         && target.getWrites().stream()
-            .filter(write -> write.workId().equals(cause.getFollowUpId()))
+            .filter(write -> write.workId().equals(cause.getFollowUpId()) && !rewoundWrites.contains(write))
             .noneMatch(write -> target.mayBeRemoved(write, write.getIntervalThrough(cut.interval())))) {
       throw new Violation(
           "cut",

@@ -68,13 +68,13 @@ public final class BucketInvariant implements BucketStore.Observer {
   }
 
   private void checkHeadChange(ObjectKey objectKey, Head previous, Head head) {
-    boolean isNewClaim = head.owner() != null && !head.owner().equals(previous.owner());
-    if (head.epoch() < previous.epoch() + (isNewClaim ? 1 : 0)) {
-      throw new Violation("P3", "a claim of %s has epoch %d after %d", objectKey, head.epoch(), previous.epoch());
-    }
     if (head.isLive() && head.getLastPosition().sequence() < previous.getLastPosition().sequence()) {
       throw new Violation(
           "P5", "the history of %s ends at %s after %s", head.id(), head.getLastPosition(), previous.getLastPosition());
+    }
+    boolean isNewClaim = head.owner() != null && !head.owner().equals(previous.owner());
+    if (head.epoch() < previous.epoch() + (isNewClaim ? 1 : 0)) {
+      throw new Violation("P3", "a claim of %s has epoch %d after %d", objectKey, head.epoch(), previous.epoch());
     }
     if (!head.erasureLimit().includes(previous.erasureLimit())) {
       throw new Violation(

@@ -25,7 +25,7 @@ class BucketInvariantTest {
   @Test
   void rejectsAHeadOfAnEarlierEpoch() {
     byte[] earlier = writeAndRelease("put a 1");
-    writeAndRelease("put b 2");
+    cluster.get(FIRST, "get");
 
     assertViolation("has epoch", () -> replaceKey(HEAD_KEY, earlier));
   }
@@ -42,7 +42,7 @@ class BucketInvariantTest {
   @Test
   void rejectsAHeadThatForgetsAnErasure() {
     byte[] released = writeAndRelease("put a 1");
-    Head raised = cluster.readHead(FIRST).raiseErasureLimit(ErasureLimit.ofDeletion(1000));
+    Head raised = cluster.readHead(FIRST).raiseErasureLimit(ErasureLimit.ofDeletion(cluster.readHead(FIRST).epoch() - 1));
     replaceKey(HEAD_KEY, raised.encode(ObjectKey.of(FIRST), new UUID(0, 0)));
 
     assertViolation("the limit", () -> replaceKey(HEAD_KEY, released));
