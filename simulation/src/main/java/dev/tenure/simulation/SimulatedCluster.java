@@ -1,11 +1,11 @@
 package dev.tenure.simulation;
 
-import dev.tenure.simulation.check.BucketInvariant;
 import dev.tenure.api.ObjectId;
 import dev.tenure.core.CoreConfig;
 import dev.tenure.core.cluster.ClusterConfig;
 import dev.tenure.core.model.IncarnationId;
 import dev.tenure.core.object.actor.Application;
+import dev.tenure.simulation.check.BucketInvariant;
 import dev.tenure.simulation.check.Checker;
 import dev.tenure.simulation.check.Command;
 import dev.tenure.simulation.check.Observation;
@@ -14,7 +14,6 @@ import dev.tenure.simulation.fleet.Fleet;
 import dev.tenure.simulation.fleet.SimulatedNode;
 import dev.tenure.simulation.fleet.SimulationConfigs;
 import dev.tenure.simulation.port.BucketFaults;
-import dev.tenure.simulation.port.BucketStore;
 import dev.tenure.simulation.port.World;
 import dev.tenure.simulation.workload.HttpClient;
 import dev.tenure.simulation.workload.Ledger;

@@ -1,6 +1,7 @@
 package dev.tenure.cli.model;
 
 import java.util.Set;
+
 /** Something other than a handler that may have changed an object during its interval. */
 sealed interface Change {
   Interval interval();

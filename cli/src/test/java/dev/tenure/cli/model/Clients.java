@@ -1,25 +1,27 @@
 package dev.tenure.cli.model;
 
 import static org.junit.jupiter.api.Assertions.assertTrue;
-import java.util.ArrayList;
-import java.util.function.BiConsumer;
+
 import dev.tenure.api.Codec;
-import java.util.Collections;
-import java.util.concurrent.CompletableFuture;
-import java.util.function.Consumer;
-import java.time.Duration;
-import dev.tenure.wire.ErrorCode;
-import dev.tenure.wire.HostError;
-import dev.tenure.core.session.endpoint.Invocation;
-import dev.tenure.core.session.endpoint.InvocationResult;
-import java.util.List;
-import java.util.Optional;
 import dev.tenure.api.Position;
 import dev.tenure.api.Principal;
-import java.util.Set;
-import dev.tenure.simulation.fleet.SimulatedNode;
+import dev.tenure.core.session.endpoint.Invocation;
+import dev.tenure.core.session.endpoint.InvocationResult;
 import dev.tenure.simulation.check.Violation;
+import dev.tenure.simulation.fleet.SimulatedNode;
 import dev.tenure.simulation.port.World;
+import dev.tenure.wire.ErrorCode;
+import dev.tenure.wire.HostError;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+
 /** Sends reads and keyed requests, repeats old ones, and passes every answer to the model. */
 final class Clients {
   private record KeyedRequest(ObjectModel object, String key, String body) {}
@@ -129,13 +131,16 @@ final class Clients {
         (result, interval) -> {
           if (result instanceof InvocationResult.Answered answer) {
             if (answer.status() == 200) {
-checkConfirmation(request, answer, interval);
-} else {
-assertTrue(Codec.STRING.decode(answer.body()).contains("reply_erased"), Codec.STRING.decode(answer.body()));
-log.countPath("answer_reply_erased");
-}
+              checkConfirmation(request, answer, interval);
+            } else {
+              assertTrue(
+                  Codec.STRING.decode(answer.body()).contains("reply_erased"),
+                  Codec.STRING.decode(answer.body()));
+              log.countPath("answer_reply_erased");
+            }
           } else if (retryCount > 0) {
-            world.schedule(world.drawNanos(100, 8000), () -> sendKeyedRequest(request, retryCount - 1));
+            world.schedule(
+                world.drawNanos(100, 8000), () -> sendKeyedRequest(request, retryCount - 1));
           }
         });
   }
@@ -157,7 +162,9 @@ log.countPath("answer_reply_erased");
   }
 
   private void submitRequest(
-      ObjectModel object, Invocation.Http request, BiConsumer<InvocationResult.Final, Interval> callback) {
+      ObjectModel object,
+      Invocation.Http request,
+      BiConsumer<InvocationResult.Final, Interval> callback) {
     var interval = new Interval(world.getNowNanos());
     Consumer<InvocationResult.Final> onResult =
         result -> {
@@ -170,7 +177,8 @@ log.countPath("answer_reply_erased");
     List<SimulatedNode> nodes = deployment.fleet.getReadyNodes();
     if (nodes.isEmpty()) {
       onResult.accept(
-          new InvocationResult.Failed(HostError.of(ErrorCode.UNAVAILABLE, "no node is ready"), null));
+          new InvocationResult.Failed(
+              HostError.of(ErrorCode.UNAVAILABLE, "no node is ready"), null));
     } else {
       world.drawElement(nodes).submitRequest(object.getId(), request, onResult);
     }
@@ -187,6 +195,13 @@ log.countPath("answer_reply_erased");
   private static Invocation.Http createRequest(
       String method, String body, String key, Position lastPosition) {
     return new Invocation.Http(
-        Principal.named("user"), method, "/", "", List.of(), Codec.STRING.encode(body), key, lastPosition);
+        Principal.named("user"),
+        method,
+        "/",
+        "",
+        List.of(),
+        Codec.STRING.encode(body),
+        key,
+        lastPosition);
   }
 }

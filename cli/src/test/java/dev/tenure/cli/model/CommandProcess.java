@@ -1,47 +1,51 @@
 package dev.tenure.cli.model;
 
-import java.util.ArrayList;
-import dev.tenure.simulation.port.BucketStore;
-import dev.tenure.cli.common.CommandEnvironment;
-import java.util.concurrent.CompletableFuture;
-import java.net.ConnectException;
-import java.time.Duration;
-import java.util.concurrent.ExecutionException;
-import dev.tenure.wire.HostError;
-import java.net.http.HttpRequest;
-import tools.jackson.databind.json.JsonMapper;
-import tools.jackson.databind.JsonNode;
-import java.util.List;
 import dev.tenure.cli.Main;
-import java.util.Map;
+import dev.tenure.cli.common.CommandEnvironment;
 import dev.tenure.core.object.lifecycle.ObjectCommand;
 import dev.tenure.node.admin.ObjectCommandRequest;
+import dev.tenure.node.s3.S3Config;
+import dev.tenure.simulation.check.Violation;
+import dev.tenure.simulation.fleet.SimulatedNode;
+import dev.tenure.simulation.port.BucketStore;
+import dev.tenure.simulation.port.SimulatedBucket;
+import dev.tenure.simulation.port.SimulatedProcess;
+import dev.tenure.simulation.port.TrafficCounts;
+import dev.tenure.simulation.port.World;
+import dev.tenure.wire.HostError;
 import dev.tenure.wire.Outcome;
 import java.io.PrintWriter;
-import java.util.random.RandomGenerator;
-import dev.tenure.node.s3.S3Config;
-import dev.tenure.simulation.port.SimulatedBucket;
-import dev.tenure.simulation.fleet.SimulatedNode;
-import dev.tenure.simulation.port.SimulatedProcess;
 import java.io.StringWriter;
+import java.net.ConnectException;
+import java.net.http.HttpRequest;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeoutException;
-import dev.tenure.simulation.port.TrafficCounts;
-import dev.tenure.simulation.check.Violation;
-import dev.tenure.simulation.port.World;
-/** One run of the {@code tenure} command, on a coroutine, against the simulated fleet and stores. */
+import java.util.random.RandomGenerator;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.json.JsonMapper;
+
+/**
+ * One run of the {@code tenure} command, on a coroutine, against the simulated fleet and stores.
+ */
 final class CommandProcess implements CommandEnvironment {
   static final int NEVER_KILLED = Integer.MAX_VALUE;
 
   private static final int KILLED_EXIT_CODE = 137;
 
   /**
- * The end of a command.
- *
- * @param isRefused a node has answered that the command had no effect
- * @param isUnfinished it was killed before a step of which nothing has reached the store
- */
-record Result(int exitCode, String output, String errorOutput, boolean isRefused, boolean isUnfinished) {
-boolean isSuccess() {
+   * The end of a command.
+   *
+   * @param isRefused a node has answered that the command had no effect
+   * @param isUnfinished it was killed before a step of which nothing has reached the store
+   */
+  record Result(
+      int exitCode, String output, String errorOutput, boolean isRefused, boolean isUnfinished) {
+    boolean isSuccess() {
       return exitCode == 0;
     }
 
@@ -55,7 +59,7 @@ boolean isSuccess() {
   private final List<SimulatedProcess> loops = new ArrayList<>();
   private int remainingWaitCount;
   private final boolean startsLastStep;
-private boolean isKilled;
+  private boolean isKilled;
   private boolean isRefused;
 
   /** The process is killed when it blocks for the {@code waitCount}th time. */
@@ -63,7 +67,7 @@ private boolean isKilled;
     this.deployment = deployment;
     this.world = deployment.world;
     this.remainingWaitCount = waitCount;
-this.startsLastStep = world.drawChance(0.6);
+    this.startsLastStep = world.drawChance(0.6);
   }
 
   Result run(String... arguments) {
@@ -73,7 +77,8 @@ this.startsLastStep = world.drawChance(0.6);
         ScopedValue.where(CURRENT, this)
             .call(
                 () ->
-                    Main.createCommandLine(Map.of("TENURE_BUCKET", Deployment.CLUSTER_URL), arguments)
+                    Main.createCommandLine(
+                            Map.of("TENURE_BUCKET", Deployment.CLUSTER_URL), arguments)
                         .setOut(new PrintWriter(output))
                         .setErr(new PrintWriter(errorOutput))
                         .execute(arguments));
@@ -109,7 +114,12 @@ this.startsLastStep = world.drawChance(0.6);
     world.drawElement(nodes).submitCommand(request.objectId(), request.command(), result::complete);
     return switch (waitFor(result, timeout)) {
       case ObjectCommand.Done done ->
-          new AdminResponse(200, JsonMapper.shared().writeValueAsString(request.createAnswer(done)));
+          new AdminResponse(
+              200,
+              JsonMapper.shared()
+                  .writeValueAsString(
+                      new ObjectCommandRequest.Answer(
+                          request.objectId().toString(), done.position().toString())));
       case ObjectCommand.Failed(HostError error) -> {
         isRefused = error.outcome() == Outcome.REFUSED;
         yield new AdminResponse(error.getHttpStatus(), error.code() + ": " + error.message());
@@ -143,9 +153,9 @@ this.startsLastStep = world.drawChance(0.6);
     if (--remainingWaitCount <= 0) {
       if (!isKilled) {
         if (startsLastStep) {
-deployment.coroutines.waitFor(result, Duration.ofNanos(world.drawNanos(0.01, 100)));
-}
-isKilled = true;
+          deployment.coroutines.waitFor(result, Duration.ofNanos(world.drawNanos(0.01, 100)));
+        }
+        isKilled = true;
         loops.forEach(SimulatedProcess::terminate);
       }
       throw new Coroutines.KilledException();

@@ -1,16 +1,17 @@
 package dev.tenure.cli.model;
 
-import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.function.BooleanSupplier;
 import dev.tenure.core.port.Cancellable;
-import java.util.concurrent.CompletableFuture;
+import dev.tenure.simulation.check.Violation;
+import dev.tenure.simulation.port.World;
 import java.time.Duration;
 import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.concurrent.Semaphore;
 import java.util.Set;
-import dev.tenure.simulation.check.Violation;
-import dev.tenure.simulation.port.World;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.BooleanSupplier;
+
 /**
  * Runs blocking code in virtual time. Each coroutine has a thread, but runs only inside an event of
  * the simulation, whose thread waits meanwhile. A seed therefore replays exactly.

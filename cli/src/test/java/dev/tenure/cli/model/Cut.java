@@ -1,16 +1,17 @@
 package dev.tenure.cli.model;
 
 import dev.tenure.api.Codec;
-import java.util.List;
-import java.util.HashSet;
-import tools.jackson.databind.json.JsonMapper;
-import tools.jackson.databind.JsonNode;
-import java.util.LinkedHashMap;
-import java.util.Map;
-import java.util.Base64;
 import dev.tenure.api.ObjectId;
 import dev.tenure.api.Position;
+import java.util.Base64;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.json.JsonMapper;
+
 /** The objects of an export, or of one generation of a backup, as lines of the import format. */
 record Cut(String source, Interval interval, Map<ObjectId, Line> lines) {
   /** {@code pendingWorkIds} are the object's alarms, undelivered messages and unfinished tasks. */
@@ -40,7 +41,10 @@ record Cut(String source, Interval interval, Map<ObjectId, Line> lines) {
 
   /** Returns the values and payloads at any depth of a command's JSON output. */
   static List<String> findPayloads(JsonNode json) {
-    return json.findValuesAsString("base64").stream().map(Base64.getDecoder()::decode).map(Codec.STRING::decode).toList();
+    return json.findValuesAsString("base64").stream()
+        .map(Base64.getDecoder()::decode)
+        .map(Codec.STRING::decode)
+        .toList();
   }
 
   Line getLine(ObjectId objectId) {

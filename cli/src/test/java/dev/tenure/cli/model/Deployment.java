@@ -1,19 +1,20 @@
 package dev.tenure.cli.model;
 
-import dev.tenure.simulation.check.BucketInvariant;
 import dev.tenure.core.object.actor.Application;
+import dev.tenure.core.object.model.ObjectDefinition;
+import dev.tenure.node.s3.BucketUrl;
+import dev.tenure.simulation.check.BucketInvariant;
+import dev.tenure.simulation.check.Violation;
+import dev.tenure.simulation.fleet.Fleet;
+import dev.tenure.simulation.fleet.SimulationConfigs;
 import dev.tenure.simulation.port.BucketFaults;
 import dev.tenure.simulation.port.BucketStore;
-import dev.tenure.node.s3.BucketUrl;
+import dev.tenure.simulation.port.World;
 import java.time.Duration;
-import dev.tenure.simulation.fleet.Fleet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import dev.tenure.core.object.model.ObjectDefinition;
-import dev.tenure.simulation.fleet.SimulationConfigs;
-import dev.tenure.simulation.check.Violation;
-import dev.tenure.simulation.port.World;
+
 /** The simulated system of one seed: a fleet, its stores, and the operator's command line. */
 final class Deployment {
   static final String CLUSTER_URL = "s3://cluster/production";

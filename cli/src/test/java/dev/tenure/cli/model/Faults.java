@@ -1,24 +1,25 @@
 package dev.tenure.cli.model;
 
-import java.util.ArrayList;
-import dev.tenure.simulation.port.BucketFaults;
-import dev.tenure.simulation.check.BucketInspector;
-import dev.tenure.simulation.port.BucketStore;
 import dev.tenure.core.bucket.ConditionalWriter;
-import java.util.function.Consumer;
-import dev.tenure.simulation.fleet.DataDirectory;
-import java.util.EnumMap;
-import dev.tenure.simulation.fleet.Fleet;
-import java.util.HashMap;
+import dev.tenure.core.model.ObjectKey;
 import dev.tenure.core.storage.history.Head;
 import dev.tenure.core.storage.history.HeadWitness;
 import dev.tenure.core.storage.history.HistoryKeys;
+import dev.tenure.simulation.check.BucketInspector;
+import dev.tenure.simulation.fleet.DataDirectory;
+import dev.tenure.simulation.fleet.Fleet;
+import dev.tenure.simulation.fleet.SimulatedNode;
+import dev.tenure.simulation.port.BucketFaults;
+import dev.tenure.simulation.port.BucketStore;
+import dev.tenure.simulation.port.World;
+import java.util.ArrayList;
+import java.util.EnumMap;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import dev.tenure.core.model.ObjectKey;
 import java.util.Set;
-import dev.tenure.simulation.fleet.SimulatedNode;
-import dev.tenure.simulation.port.World;
+import java.util.function.Consumer;
+
 /** Injects one fault at a time. Each method blocks its coroutine until the fault has ended. */
 final class Faults {
   private final Deployment deployment;
@@ -33,7 +34,11 @@ final class Faults {
   private final Map<String, List<byte[]>> earlierHeads = new HashMap<>();
 
   Faults(
-      Deployment deployment, ReferenceModel model, Clients clients, EventLog log, Set<Operation> operations) {
+      Deployment deployment,
+      ReferenceModel model,
+      Clients clients,
+      EventLog log,
+      Set<Operation> operations) {
     this.deployment = deployment;
     this.world = deployment.world;
     this.fleet = deployment.fleet;
@@ -44,7 +49,8 @@ final class Faults {
     BucketStore bucket = fleet.getBucket();
     faults.put(Operation.CRASH, this::crashNodes);
     faults.put(Operation.PAUSE, this::pauseNode);
-    faults.put(Operation.SHUT_DOWN, () -> restartCleanly(world.drawElement(fleet.getRunningNodes())));
+    faults.put(
+        Operation.SHUT_DOWN, () -> restartCleanly(world.drawElement(fleet.getRunningNodes())));
     faults.put(Operation.PARTITION, this::isolateNode);
     faults.put(Operation.BUCKET_OUTAGE, this::interruptBucket);
     faults.put(Operation.AMBIGUOUS_WRITES, this::makeWritesAmbiguous);
@@ -88,12 +94,14 @@ final class Faults {
     coroutines.waitUntil(node + " is ready", node::isReady, Deployment.PROGRESS_TIMEOUT);
     log.print("%s shuts down", node);
     node.shutDown(() -> {});
-    coroutines.waitUntil(node + " has shut down", () -> !node.isRunning(), Deployment.PROGRESS_TIMEOUT);
+    coroutines.waitUntil(
+        node + " has shut down", () -> !node.isRunning(), Deployment.PROGRESS_TIMEOUT);
   }
 
   private void crashNodes() {
     List<SimulatedNode> running = fleet.getRunningNodes();
-    List<SimulatedNode> nodes = world.drawChance(0.3) ? running : List.of(world.drawElement(running));
+    List<SimulatedNode> nodes =
+        world.drawChance(0.3) ? running : List.of(world.drawElement(running));
     log.print("%s crash", nodes);
     nodes.forEach(world.drawChance(0.5) ? SimulatedNode::kill : SimulatedNode::losePower);
     coroutines.sleepBetween(100, 8000);
@@ -109,7 +117,10 @@ final class Faults {
   private void isolateNode() {
     int index = world.drawElement(fleet.getRunningNodes()).getIndex();
     List<Integer> others =
-        fleet.getNodes().stream().map(SimulatedNode::getIndex).filter(each -> each != index).toList();
+        fleet.getNodes().stream()
+            .map(SimulatedNode::getIndex)
+            .filter(each -> each != index)
+            .toList();
     fleet.getNetwork().blockLinks(List.of(index), others);
     fleet.getNetwork().blockLinks(others, List.of(index));
     coroutines.sleepBetween(300, 8000);
@@ -151,7 +162,7 @@ final class Faults {
               returnDisk();
             });
       } else if (world.drawChance(0.8)) {
-coroutines.sleep(Deployment.RECOVERY_GRACE.plusSeconds(20));
+        coroutines.sleep(Deployment.RECOVERY_GRACE.plusSeconds(20));
       }
     } else {
       returnDisk();
@@ -223,7 +234,8 @@ coroutines.sleep(Deployment.RECOVERY_GRACE.plusSeconds(20));
     int count = Math.min(bodies.size(), world.drawChance(0.5) ? 3 : 30);
     fleet
         .getBucket()
-        .replaceKeys(key, count == 0 ? Map.of() : Map.of(key, world.drawElement(bodies.subList(0, count))));
+        .replaceKeys(
+            key, count == 0 ? Map.of() : Map.of(key, world.drawElement(bodies.subList(0, count))));
   }
 
   private void loseWitness() {

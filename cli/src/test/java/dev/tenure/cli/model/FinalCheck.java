@@ -1,36 +1,44 @@
 package dev.tenure.cli.model;
 
-import java.util.stream.Collectors;
-import dev.tenure.api.Codec;
+import dev.tenure.simulation.check.Violation;
 import java.time.Duration;
-import java.util.HashSet;
-import tools.jackson.databind.JsonNode;
 import java.util.List;
 import java.util.Set;
-import dev.tenure.simulation.check.Violation;
+import java.util.stream.Collectors;
+
 /** Ends a run: with all faults over and all disks back, every confirmed write is accounted for. */
 record FinalCheck(
-    Deployment deployment, ReferenceModel model, Clients clients, Operator operator, Faults faults, EventLog log) {
+    Deployment deployment,
+    ReferenceModel model,
+    Clients clients,
+    Operator operator,
+    Faults faults,
+    EventLog log) {
   /** Exceeds the delay of an alarm, of a retry, and of a late bucket write. */
   private static final Duration SETTLE_DURATION = Duration.ofSeconds(31);
 
   void run() {
     log.print("the final check starts");
     long settledNanos = deployment.world.getNowNanos() + SETTLE_DURATION.toNanos();
-faults.returnAllDisks();
-deployment.coroutines.sleep(Duration.ofNanos(settledNanos - deployment.world.getNowNanos()));
-if (model.getObjects().stream().anyMatch(object -> clients.read(object).isEmpty())) {
+    faults.returnAllDisks();
+    deployment.coroutines.sleep(Duration.ofNanos(settledNanos - deployment.world.getNowNanos()));
+    if (model.getObjects().stream().anyMatch(object -> clients.read(object).isEmpty())) {
       operator.resumeCreations();
     }
     model.getObjects().forEach(this::waitUntilReadable);
     deployment.coroutines.waitUntil(
-        "no message, alarm, task or deletion is pending", this::isIdle, Deployment.PROGRESS_TIMEOUT);
+        "no message, alarm, task or deletion is pending",
+        this::isIdle,
+        Deployment.PROGRESS_TIMEOUT);
     // A clean shutdown drains the log, which saves the wait until its segments expire.
     deployment.fleet.getRunningNodes().forEach(faults::restartCleanly);
     deployment.coroutines.sleep(Duration.ofSeconds(3));
     checkConfirmedWrites(exportCut());
-    deployment.coroutines.waitUntil("the holds of killed commands have expired", () -> deployment.fleet.getBucket().listKeys("holds/heads/").isEmpty(), Deployment.PROGRESS_TIMEOUT);
-deployment.requireSuccess("collect");
+    deployment.coroutines.waitUntil(
+        "the holds of killed commands have expired",
+        () -> deployment.fleet.getBucket().listKeys("holds/heads/").isEmpty(),
+        Deployment.PROGRESS_TIMEOUT);
+    deployment.requireSuccess("collect");
     // Simulated nodes store no cluster.origin, which is all that this option waives.
     deployment.requireSuccess("verify --allow-incomplete");
     for (ObjectModel object : model.getObjects()) {
@@ -71,7 +79,11 @@ deployment.requireSuccess("collect");
   }
 
   private void checkConfirmedWrites(Cut cut) {
-    Set<Write> keptWrites = SalvageItem.parseListing(deployment.requireSuccess("salvage --json"), model).stream().filter(SalvageItem::isKept).map(SalvageItem::write).collect(Collectors.toSet());
+    Set<Write> keptWrites =
+        SalvageItem.parseListing(deployment.requireSuccess("salvage --json"), model).stream()
+            .filter(SalvageItem::isKept)
+            .map(SalvageItem::write)
+            .collect(Collectors.toSet());
     boolean isLossDeclared = !deployment.requireSuccess("losses --json").parseOutput().isEmpty();
     for (ObjectModel object : model.getObjects()) {
       State state = cut.getLine(object.getId()).state();
@@ -89,6 +101,4 @@ deployment.requireSuccess("collect");
       }
     }
   }
-
-  
 }

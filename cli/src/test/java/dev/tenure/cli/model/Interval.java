@@ -1,7 +1,10 @@
 package dev.tenure.cli.model;
 
 import java.util.Locale;
-/** The virtual time in which something may have taken effect. It is unbounded until it is closed. */
+
+/**
+ * The virtual time in which something may have taken effect. It is unbounded until it is closed.
+ */
 final class Interval {
   private final long startNanos;
   private long endNanos;

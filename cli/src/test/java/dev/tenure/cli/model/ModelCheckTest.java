@@ -1,17 +1,19 @@
 package dev.tenure.cli.model;
 
-import dev.tenure.simulation.port.BucketStore;
-import dev.tenure.wire.ByteWriter;
-import dev.tenure.core.bucket.Envelope;
-import org.junit.jupiter.api.function.Executable;
-import java.util.Map;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
 import dev.tenure.api.Position;
+import dev.tenure.core.bucket.Envelope;
+import dev.tenure.simulation.check.Violation;
+import dev.tenure.simulation.port.BucketStore;
+import dev.tenure.simulation.port.World;
+import dev.tenure.wire.ByteWriter;
+import java.util.Map;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
-import dev.tenure.simulation.check.Violation;
-import dev.tenure.simulation.port.World;
-import static org.junit.jupiter.api.Assertions.assertTrue;
-import static org.junit.jupiter.api.Assertions.assertThrows;
+import org.junit.jupiter.api.function.Executable;
+
 /** Each check of the model rejects a history that breaks its promise. */
 class ModelCheckTest {
   private final World world = new World(1, null);
@@ -43,7 +45,8 @@ class ModelCheckTest {
 
   @Test
   void rejectsAPositionWithTwoStates() {
-    assertViolation("position", () -> object.checkRead(observe(State.EMPTY, confirmation.position())));
+    assertViolation(
+        "position", () -> object.checkRead(observe(State.EMPTY, confirmation.position())));
   }
 
   @Test
@@ -67,7 +70,8 @@ class ModelCheckTest {
   @Test
   void rejectsAnErasedValueInAnAnswerOrInTheBucket() {
     var bucket = new BucketStore(world);
-    byte[] body = new Envelope("chunk", "TNCH", 100).wrap(new ByteWriter().writeString(write.getMarker()));
+    byte[] body =
+        new Envelope("chunk", "TNCH", 100).wrap(new ByteWriter().writeString(write.getMarker()));
     bucket.put("any", null, body);
 
     object.recordDeletion(advanceTime());
@@ -82,19 +86,24 @@ class ModelCheckTest {
 
     object.recordChange(new Change.Deletion(advanceTime()));
 
-    assertViolation("divergence", () -> object.checkContinuation(confirmation, observe(State.EMPTY, null)));
+    assertViolation(
+        "divergence", () -> object.checkContinuation(confirmation, observe(State.EMPTY, null)));
   }
 
   @Test
   void rejectsACutWithOneEndOfAMessage() {
-    State delivered = model.getStateAfter(runHandler(target, write.getFollowUpId(), Write.Kind.PLAIN));
+    State delivered =
+        model.getStateAfter(runHandler(target, write.getFollowUpId(), Write.Kind.PLAIN));
 
     assertViolation("cut", () -> model.checkCut(createCut(object, state)));
     assertViolation("cut", () -> model.checkCut(createCut(target, delivered)));
   }
 
   private static Cut createCut(ObjectModel onlyObject, State content) {
-    return new Cut("the export", new Interval(0), Map.of(onlyObject.getId(), new Cut.Line("", content, null, Set.of())));
+    return new Cut(
+        "the export",
+        new Interval(0),
+        Map.of(onlyObject.getId(), new Cut.Line("", content, null, Set.of())));
   }
 
   private Write runHandler(ObjectModel owner, String workId, Write.Kind kind) {

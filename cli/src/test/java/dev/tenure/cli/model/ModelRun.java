@@ -1,17 +1,18 @@
 package dev.tenure.cli.model;
 
-import java.util.ArrayList;
-import java.util.concurrent.CompletableFuture;
-import java.time.Duration;
-import java.util.EnumSet;
-import java.nio.file.Files;
+import dev.tenure.simulation.port.World;
 import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.Map;
-import java.nio.file.Path;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
-import dev.tenure.simulation.port.World;
+
 /** One seed: commands, faults and traffic at the same time, and then the {@link FinalCheck}. */
 final class ModelRun {
   private static final Duration ACTIVE_DURATION = Duration.ofSeconds(90);
@@ -39,7 +40,8 @@ final class ModelRun {
 
   /** Runs {@code seed} with its files in a new directory under {@code parentDirectory}. */
   static Report runSeed(
-      long seed, Set<Operation> allowedOperations, Path parentDirectory, boolean isPrinted) throws IOException {
+      long seed, Set<Operation> allowedOperations, Path parentDirectory, boolean isPrinted)
+      throws IOException {
     Path directory = Files.createTempDirectory(parentDirectory, "seed");
     var run = new ModelRun(seed, allowedOperations, isPrinted);
     Throwable failure = null;

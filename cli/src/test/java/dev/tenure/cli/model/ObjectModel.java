@@ -1,19 +1,20 @@
 package dev.tenure.cli.model;
 
+import dev.tenure.api.ObjectId;
+import dev.tenure.api.Position;
+import dev.tenure.simulation.check.Violation;
+import dev.tenure.simulation.port.World;
 import java.util.ArrayList;
-import java.util.stream.Collectors;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import dev.tenure.api.ObjectId;
-import dev.tenure.api.Position;
-import java.util.function.Predicate;
 import java.util.Set;
-import java.util.stream.Stream;
 import java.util.TreeMap;
-import dev.tenure.simulation.check.Violation;
-import dev.tenure.simulation.port.World;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
 /**
  * What one name may hold. Of two observations that follow each other, the later has every write of
  * the earlier and no removed one, unless a {@link Change} between them explains the difference.
@@ -22,7 +23,9 @@ final class ObjectModel {
   /** Each earlier observation has been compared with these. */
   private static final int COMPARED_OBSERVATION_COUNT = 12;
 
-  /** A deletion or purge that is known to be finished, and the markers and secrets that it covers. */
+  /**
+   * A deletion or purge that is known to be finished, and the markers and secrets that it covers.
+   */
   private record Erasure(Interval interval, Set<String> values) {}
 
   private final ObjectId id;
@@ -37,12 +40,12 @@ final class ObjectModel {
   private final Set<Write> finishedDeletions = new HashSet<>();
   private final Map<String, Long> uploadNanosByValue;
   private final Map<Write, Long> keptSinceNanos = new HashMap<>();
-private final Set<Write> discardedWrites = new HashSet<>();
-private long headWriteNanos;
+  private final Set<Write> discardedWrites = new HashSet<>();
+  private long headWriteNanos;
 
   /** {@code uploadNanosByValue} tells when each value first was in any key of the bucket. */
-ObjectModel(ObjectId id, EventLog log, Map<String, Long> uploadNanosByValue) {
-this.uploadNanosByValue = uploadNanosByValue;
+  ObjectModel(ObjectId id, EventLog log, Map<String, Long> uploadNanosByValue) {
+    this.uploadNanosByValue = uploadNanosByValue;
     this.id = id;
     this.log = log;
   }
@@ -86,7 +89,9 @@ this.uploadNanosByValue = uploadNanosByValue;
   }
 
   boolean hasChange(Interval interval, Predicate<Change> filter) {
-    return changes.stream().anyMatch(each -> each.interval().overlaps(interval) && isEffective(each) && filter.test(each));
+    return changes.stream()
+        .anyMatch(
+            each -> each.interval().overlaps(interval) && isEffective(each) && filter.test(each));
   }
 
   void recordDamage(long timeNanos) {
@@ -94,29 +99,38 @@ this.uploadNanosByValue = uploadNanosByValue;
   }
 
   /** Records a command that has left the object intact. */
-void recordRepair(Interval command) {
-damages.stream().filter(damage -> damage.getStartNanos() < command.getStartNanos()).forEach(damage -> damage.closeAt(command.getEndNanos()));
-}
+  void recordRepair(Interval command) {
+    damages.stream()
+        .filter(damage -> damage.getStartNanos() < command.getStartNanos())
+        .forEach(damage -> damage.closeAt(command.getEndNanos()));
+  }
 
-void recordKeptWrite(Write write, Interval listing) {
-keptSinceNanos.put(write, listing.getStartNanos());
-}
+  void recordKeptWrite(Write write, Interval listing) {
+    keptSinceNanos.put(write, listing.getStartNanos());
+  }
 
-void recordDiscardRequest(Write write) {
-discardedWrites.add(write);
-}
+  void recordDiscardRequest(Write write) {
+    discardedWrites.add(write);
+  }
 
-/** Checks the read after a command that has reported the kept {@code write} as applied. */
-void checkSalvaged(Write write, Interval listing, Observation read) {
-if (!read.state().containsWork(write.workId())
-&& !maySalvage(Write.Kind.DELETE, 0)
-&& writes.stream().filter(each -> each.workId().equals(write.workId()))
-.noneMatch(each -> mayBeRemoved(each, each.equals(write) ? listing.extendThrough(read.interval()) : each.getIntervalThrough(read.interval())))) {
-throw new Violation("salvage", "%s is reported as applied, but is not in %s", write, read);
-}
-}
+  /** Checks the read after a command that has reported the kept {@code write} as applied. */
+  void checkSalvaged(Write write, Interval listing, Observation read) {
+    if (!read.state().containsWork(write.workId())
+        && !maySalvage(Write.Kind.DELETE, 0)
+        && writes.stream()
+            .filter(each -> each.workId().equals(write.workId()))
+            .noneMatch(
+                each ->
+                    mayBeRemoved(
+                        each,
+                        each.equals(write)
+                            ? listing.extendThrough(read.interval())
+                            : each.getIntervalThrough(read.interval())))) {
+      throw new Violation("salvage", "%s is reported as applied, but is not in %s", write, read);
+    }
+  }
 
-void recordHeadWrite(long timeNanos) {
+  void recordHeadWrite(long timeNanos) {
     headWriteNanos = timeNanos;
   }
 
@@ -139,14 +153,15 @@ void recordHeadWrite(long timeNanos) {
         || maySalvage(Write.Kind.DELETE, write.timeNanos());
   }
 
-    /** Whether someone has asked for something that leaves {@code write} neither applied nor kept. */
+  /** Whether someone has asked for something that leaves {@code write} neither applied nor kept. */
   boolean mayBeDiscarded(Write write) {
     var since = new Interval(keptSinceNanos.getOrDefault(write, write.timeNanos()));
     boolean mayBePurged =
         hasChange(since, Change.Purge.class::isInstance) || maySalvage(Write.Kind.PURGE, 0);
     return hasChange(since, each -> !(each instanceof Change.DiskLoss) && each.mayRemove(write))
         || maySalvage(Write.Kind.DELETE, write.timeNanos())
-        || discardedWrites.contains(write) || (mayBePurged && mayBeLost(write));
+        || discardedWrites.contains(write)
+        || (mayBePurged && mayBeLost(write));
   }
 
   /** Records a finished deletion, which covers every write that ran before {@code interval}. */
@@ -191,7 +206,9 @@ void recordHeadWrite(long timeNanos) {
                     erasure.interval.extendThrough(interval),
                     change ->
                         change instanceof Change.Creation(Interval _, Cut cut)
-                            && cut.interval().getEndNanos() < interval.getEndNanos() && uploadNanosByValue.getOrDefault(value, Long.MAX_VALUE) <= cut.interval().getEndNanos()
+                            && cut.interval().getEndNanos() < interval.getEndNanos()
+                            && uploadNanosByValue.getOrDefault(value, Long.MAX_VALUE)
+                                <= cut.interval().getEndNanos()
                             && !isErased(value, cut.interval())));
   }
 
@@ -232,15 +249,19 @@ void recordHeadWrite(long timeNanos) {
     observations.add(observation);
   }
 
-    /** Checks the read after a creation that has succeeded, or has found its work already done. */
+  /** Checks the read after a creation that has succeeded, or has found its work already done. */
   void checkCreation(State created, Interval command, Observation read) {
     Interval firstAttempt =
         changes.stream()
-            .filter(each -> each instanceof Change.Creation(Interval _, Cut cut) && cut.getLine(id).state().equals(created))
+            .filter(
+                each ->
+                    each instanceof Change.Creation(Interval _, Cut cut)
+                        && cut.getLine(id).state().equals(created))
             .findFirst()
             .orElseThrow()
             .interval();
-    checkNothingIsMissing(new Observation("the creation", created, null, firstAttempt.extendThrough(command)), read);
+    checkNothingIsMissing(
+        new Observation("the creation", created, null, firstAttempt.extendThrough(command)), read);
   }
 
   private void checkNothingIsMissing(Observation earlier, Observation later) {
@@ -251,7 +272,10 @@ void recordHeadWrite(long timeNanos) {
           && !mayBeRemoved(write, between)) {
         throw new Violation(
             mayBeDamaged(between) ? "damaged" : "durable",
-            "%s is in %s, but not in %s", write, earlier, later);
+            "%s is in %s, but not in %s",
+            write,
+            earlier,
+            later);
       }
     }
   }
@@ -275,8 +299,8 @@ void recordHeadWrite(long timeNanos) {
             earlier.interval().extendThrough(request),
             each ->
                 (each instanceof Change.Deletion
-                        || each instanceof Change.DiskLoss
-                        || each instanceof Change.AcceptedLoss))) {
+                    || each instanceof Change.DiskLoss
+                    || each instanceof Change.AcceptedLoss))) {
       throw new Violation("divergence", "%s has diverged from %s without a cause", id, earlier);
     }
   }
@@ -294,13 +318,19 @@ void recordHeadWrite(long timeNanos) {
     }
   }
 
-  /** Whether {@code write} was not observed between its loss, or a creation, and {@code interval}. */
+  /**
+   * Whether {@code write} was not observed between its loss, or a creation, and {@code interval}.
+   */
   private boolean mayAwaitSalvage(Write write, Interval interval) {
-    return mayBeLost(write) && hasChange(new Interval(0, interval.getEndNanos()), loss -> (loss.mayLose(write) || loss instanceof Change.Creation)
-                && observations.stream()
-                    .filter(each -> loss.interval().precedes(each.interval()))
-                    .filter(each -> each.interval().precedes(interval))
-                    .noneMatch(each -> each.state().contains(write)));
+    return mayBeLost(write)
+        && hasChange(
+            new Interval(0, interval.getEndNanos()),
+            loss ->
+                (loss.mayLose(write) || loss instanceof Change.Creation)
+                    && observations.stream()
+                        .filter(each -> loss.interval().precedes(each.interval()))
+                        .filter(each -> each.interval().precedes(interval))
+                        .noneMatch(each -> each.state().contains(write)));
   }
 
   private void checkPosition(Observation observation) {
@@ -309,7 +339,12 @@ void recordHeadWrite(long timeNanos) {
       if (first != null && !first.state().equals(observation.state())) {
         throw new Violation(
             "position",
-            "%s has %s in %s, and %s in %s", id, first.state(), first, observation.state(), observation);
+            "%s has %s in %s, and %s in %s",
+            id,
+            first.state(),
+            first,
+            observation.state(),
+            observation);
       }
     }
   }

@@ -1,27 +1,28 @@
 package dev.tenure.cli.model;
 
-import java.util.Collections;
-import java.util.function.Predicate;
-import java.util.stream.Collectors;
-import java.time.Duration;
-import java.util.EnumMap;
-import java.nio.file.Files;
+import dev.tenure.api.ObjectId;
+import dev.tenure.api.Position;
+import dev.tenure.cli.model.CommandProcess.Result;
+import dev.tenure.simulation.check.Violation;
+import dev.tenure.simulation.port.World;
 import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Collections;
+import java.util.EnumMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
-import dev.tenure.api.ObjectId;
 import java.util.Optional;
-import java.nio.file.Path;
-import dev.tenure.api.Position;
 import java.util.Set;
 import java.util.TreeMap;
-import java.io.UncheckedIOException;
-import dev.tenure.simulation.check.Violation;
-import dev.tenure.simulation.port.World;
-import dev.tenure.cli.model.CommandProcess.Result;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+
 /**
  * Runs the real commands, and tells the model what each may do while it runs, and what its exit
  * code promises. Several coroutines may use one instance.
@@ -71,7 +72,9 @@ final class Operator {
     commands.put(Operation.BACKUP, this::backUpCluster);
     commands.put(Operation.RECOVER, this::recoverObjects);
     commands.put(Operation.SALVAGE, () -> processSalvage());
-    commands.put(Operation.REPAIR, () -> repairObject(drawObject(), world.drawChance(0.4), drawWaitCount(30)));
+    commands.put(
+        Operation.REPAIR,
+        () -> repairObject(drawObject(), world.drawChance(0.4), drawWaitCount(30)));
     commands.put(Operation.COLLECT, this::collectGarbage);
     commands.keySet().retainAll(operations);
   }
@@ -84,7 +87,8 @@ final class Operator {
 
   /** Runs each creation again whose last run has failed. */
   void resumeCreations() {
-    List.copyOf(unfinishedCreations).forEach(each -> runCreation(each, CommandProcess.NEVER_KILLED, null));
+    List.copyOf(unfinishedCreations)
+        .forEach(each -> runCreation(each, CommandProcess.NEVER_KILLED, null));
   }
 
   /** Checks that a cluster which is restored from the latest known generation equals it. */
@@ -100,7 +104,8 @@ final class Operator {
     for (ObjectModel object : model.getObjects()) {
       State state = actual.getLine(object.getId()).state();
       if (!state.equals(expected.getLine(object.getId()).state())) {
-        throw new Violation("cut", "%s is restored as %s from %s", object.getId(), state, expected.source());
+        throw new Violation(
+            "cut", "%s is restored as %s from %s", object.getId(), state, expected.source());
       }
     }
     log.countPath("cluster_restored");
@@ -113,10 +118,10 @@ final class Operator {
     }
     String commandLine = "repair " + object.getId() + (acceptsLoss ? " --accept-loss" : "");
     Result result = deployment.runCommand(commandLine, waitCount);
-interval.closeAt(world.getNowNanos() + (result.isSuccess() ? 0 : LATE_WRITE_NANOS));
-if (result.isSuccess()) {
-object.recordRepair(interval);
-}
+    interval.closeAt(world.getNowNanos() + (result.isSuccess() ? 0 : LATE_WRITE_NANOS));
+    if (result.isSuccess()) {
+      object.recordRepair(interval);
+    }
   }
 
   private boolean deleteObject(ObjectModel object, boolean isForced) {
@@ -127,22 +132,23 @@ object.recordRepair(interval);
     }
     String commandLine = "delete " + object.getId() + (isForced ? " --force" : "");
     if (!runOnOwner(object, commandLine, interval, drawWaitCount(1)).isSuccess()) {
-return false;
-}
-object.recordDeletion(interval);
-object.recordRepair(interval);
-checkHeadErasure(object);
-return true;
-}
+      return false;
+    }
+    object.recordDeletion(interval);
+    object.recordRepair(interval);
+    checkHeadErasure(object);
+    return true;
+  }
 
-private void purgeObject(ObjectModel object) {
+  private void purgeObject(ObjectModel object) {
     boolean isCurrent = world.drawChance(0.5);
     Optional<Observation> start = isCurrent ? clients.read(object) : drawPosition(object);
     String point = isCurrent || start.isEmpty() ? "now" : start.get().position().toString();
     var interval = new Interval(world.getNowNanos());
     object.recordChange(new Change.Purge(interval));
     String commandLine = "purge %s --before %s".formatted(object.getId(), point);
-    if (runOnOwner(object, commandLine, interval, drawWaitCount(1)).isSuccess() && start.isPresent()) {
+    if (runOnOwner(object, commandLine, interval, drawWaitCount(1)).isSuccess()
+        && start.isPresent()) {
       clients.read(object).ifPresent(next -> object.recordPurge(interval, start.get(), next));
       checkHeadErasure(object);
     }
@@ -171,51 +177,61 @@ private void purgeObject(ObjectModel object) {
   }
 
   private void processSalvage() {
-var listing = new Interval(world.getNowNanos());
-List<SalvageItem> items =
-SalvageItem.parseListing(deployment.runCommand("salvage --json"), model).stream().filter(SalvageItem::isKept).toList();
-listing.closeAt(world.getNowNanos());
-items.forEach(each -> model.getObject(each.write().objectId()).recordKeptWrite(each.write(), listing));
-if (items.isEmpty()) {
-applySalvage(drawObject(), "");
-return;
-}
-SalvageItem item = world.drawElement(items);
-ObjectModel object = model.getObject(item.write().objectId());
-if (world.drawChance(0.15)) {
-discardSalvage(object, item);
-} else if (applySalvage(object, world.drawChance(0.25) ? "--position " + item.position() : "").isSuccess()) {
-log.countPath("kept_write_applied");
-clients.read(object).ifPresent(read -> object.checkSalvaged(item.write(), listing, read));
-}
-}
+    var listing = new Interval(world.getNowNanos());
+    List<SalvageItem> items =
+        SalvageItem.parseListing(deployment.runCommand("salvage --json"), model).stream()
+            .filter(SalvageItem::isKept)
+            .toList();
+    listing.closeAt(world.getNowNanos());
+    items.forEach(
+        each -> model.getObject(each.write().objectId()).recordKeptWrite(each.write(), listing));
+    if (items.isEmpty()) {
+      applySalvage(drawObject(), "");
+      return;
+    }
+    SalvageItem item = world.drawElement(items);
+    ObjectModel object = model.getObject(item.write().objectId());
+    if (world.drawChance(0.15)) {
+      discardSalvage(object, item);
+    } else if (applySalvage(object, world.drawChance(0.25) ? "--position " + item.position() : "")
+        .isSuccess()) {
+      log.countPath("kept_write_applied");
+      clients.read(object).ifPresent(read -> object.checkSalvaged(item.write(), listing, read));
+    }
+  }
 
-private void discardSalvage(ObjectModel object, SalvageItem item) {
-object.recordDiscardRequest(item.write());
-deployment.runCommand("salvage %s --discard --position %s".formatted(object.getId(), item.position()), drawWaitCount(10));
-}
+  private void discardSalvage(ObjectModel object, SalvageItem item) {
+    object.recordDiscardRequest(item.write());
+    deployment.runCommand(
+        "salvage %s --discard --position %s".formatted(object.getId(), item.position()),
+        drawWaitCount(10));
+  }
 
-private Result applySalvage(ObjectModel object, String selection) {
-// With --position, --force also applies work that may have run again.
-boolean isForced = selection.isEmpty() && world.drawChance(0.6);
-var interval = new Interval(world.getNowNanos());
+  private Result applySalvage(ObjectModel object, String selection) {
+    // With --position, --force also applies work that may have run again.
+    boolean isForced = selection.isEmpty() && world.drawChance(0.6);
+    var interval = new Interval(world.getNowNanos());
     if (isForced && object.maySalvage(Write.Kind.DELETE, 0)) {
       object.recordChange(new Change.Deletion(interval));
     }
     if (object.maySalvage(Write.Kind.PURGE, 0)) {
       object.recordChange(new Change.Purge(interval));
     }
-    String commandLine = "salvage %s --apply %s %s".formatted(object.getId(), selection, isForced ? "--force" : "");
-return runOnOwner(object, commandLine, interval, drawWaitCount(4));
-}
-
-  private void collectGarbage() {
-    deployment.runCommand(world.drawChance(0.3) ? "collect --retention 10s" : "collect", drawWaitCount(20));
+    String commandLine =
+        "salvage %s --apply %s %s".formatted(object.getId(), selection, isForced ? "--force" : "");
+    return runOnOwner(object, commandLine, interval, drawWaitCount(4));
   }
 
-  private Result runOnOwner(ObjectModel object, String commandLine, Interval interval, int waitCount) {
+  private void collectGarbage() {
+    deployment.runCommand(
+        world.drawChance(0.3) ? "collect --retention 10s" : "collect", drawWaitCount(20));
+  }
+
+  private Result runOnOwner(
+      ObjectModel object, String commandLine, Interval interval, int waitCount) {
     Result result = deployment.runCommand(commandLine, waitCount);
-    interval.closeAt(world.getNowNanos() + (result.isSuccess() ? 0 : OWNER_COMMAND_NANOS + LATE_WRITE_NANOS));
+    interval.closeAt(
+        world.getNowNanos() + (result.isSuccess() ? 0 : OWNER_COMMAND_NANOS + LATE_WRITE_NANOS));
     if (result.isRefused()) {
       object.withdrawChanges(interval);
     }
@@ -240,7 +256,8 @@ return runOnOwner(object, commandLine, interval, drawWaitCount(4));
     boolean isComplete = world.drawChance(0.85);
     commandLine.append(isComplete ? "" : " --allow-incomplete");
     for (ObjectModel object : model.getObjects()) {
-      if (object.mayBeDamaged(new Interval(0)) && world.drawChance(0.5)
+      if (object.mayBeDamaged(new Interval(0))
+          && world.drawChance(0.5)
           && !object.mayBeDamaged(new Interval(world.getNowNanos()))) {
         commandLine.append(" --replace ").append(object.getId());
       }
@@ -255,7 +272,8 @@ return runOnOwner(object, commandLine, interval, drawWaitCount(4));
     long generation = result.parseOutput().get("generation").asLong();
     Result export =
         deployment.requireSuccess(
-            "export --allow-incomplete --bucket %s --generation %d".formatted(Deployment.BACKUP_URL, generation));
+            "export --allow-incomplete --bucket %s --generation %d"
+                .formatted(Deployment.BACKUP_URL, generation));
     Cut cut = Cut.parse("generation " + generation, interval, export.output(), model);
     if (isComplete) {
       model.checkCut(cut);
@@ -292,7 +310,8 @@ return runOnOwner(object, commandLine, interval, drawWaitCount(4));
     }
     long generation = world.drawElement(List.copyOf(generations.keySet()));
     Cut cut = drawSubset(generations.get(generation));
-    String names = cut.lines().keySet().stream().map(ObjectId::toString).collect(Collectors.joining(" "));
+    String names =
+        cut.lines().keySet().stream().map(ObjectId::toString).collect(Collectors.joining(" "));
     replaceObjects(new Creation(formatRecovery(generation, names), cut));
   }
 
@@ -302,68 +321,82 @@ return runOnOwner(object, commandLine, interval, drawWaitCount(4));
   }
 
   /** Follows the runbook more or less: stop the clients, delete the objects, and create them. */
-private void replaceObjects(Creation creation) {
-if (world.drawChance(0.75)) {
-clients.runPaused(() -> deleteAndCreate(creation));
-} else {
-deleteAndCreate(creation);
-}
-}
+  private void replaceObjects(Creation creation) {
+    if (world.drawChance(0.75)) {
+      clients.runPaused(() -> deleteAndCreate(creation));
+    } else {
+      deleteAndCreate(creation);
+    }
+  }
 
-private void deleteAndCreate(Creation creation) {
-var interval = new Interval(world.getNowNanos());
-List<ObjectModel> objects = creation.cut.lines().keySet().stream().map(model::getObject).toList();
-boolean areAllDeleted = !unfinishedCreations.contains(creation);
-for (ObjectModel object : objects) {
-boolean isDamaged = object.mayBeDamaged(new Interval(world.getNowNanos()));
-areAllDeleted &= world.drawChance(isDamaged ? 0.2 : 0.92) && deleteObject(object, world.drawChance(0.5));
-}
-long startNanos = world.getNowNanos();
-Predicate<ObjectModel> hasOtherCreation =
-object -> object.hasChange(interval, each -> each instanceof Change.Creation && each.interval().getStartNanos() != startNanos);
-Result result = runCreation(creation, drawWaitCount(30), null);
-if (areAllDeleted && result.isSuccess() && model.getObjects().stream().noneMatch(hasOtherCreation)) {
-model.recordRewind(creation.cut, new Interval(startNanos));
-} else if (areAllDeleted && result.isUnfinished()) {
-ObjectModel object = world.drawElement(objects);
-Set<Write> created = creation.cut.getLine(object.getId()).state().writes();
-if (clients.read(object).filter(read -> !Collections.disjoint(read.state().writes(), created)).isPresent()
-&& deleteObject(object, true)
-&& !hasOtherCreation.test(object)) {
-log.countPath("creation_resumed_after_deletion");
-result = runCreation(creation, CommandProcess.NEVER_KILLED, object.getId());
-}
-}
-while (world.drawChance(result.isSuccess() ? 0.15 : 0.6)) {
-deployment.coroutines.sleepBetween(10, 10_000);
-result = runCreation(creation, drawWaitCount(30), null);
-}
-}
+  private void deleteAndCreate(Creation creation) {
+    var interval = new Interval(world.getNowNanos());
+    List<ObjectModel> objects =
+        creation.cut.lines().keySet().stream().map(model::getObject).toList();
+    boolean areAllDeleted = !unfinishedCreations.contains(creation);
+    for (ObjectModel object : objects) {
+      boolean isDamaged = object.mayBeDamaged(new Interval(world.getNowNanos()));
+      areAllDeleted &=
+          world.drawChance(isDamaged ? 0.2 : 0.92) && deleteObject(object, world.drawChance(0.5));
+    }
+    long startNanos = world.getNowNanos();
+    Predicate<ObjectModel> hasOtherCreation =
+        object ->
+            object.hasChange(
+                interval,
+                each ->
+                    each instanceof Change.Creation
+                        && each.interval().getStartNanos() != startNanos);
+    Result result = runCreation(creation, drawWaitCount(30), null);
+    if (areAllDeleted
+        && result.isSuccess()
+        && model.getObjects().stream().noneMatch(hasOtherCreation)) {
+      model.recordRewind(creation.cut, new Interval(startNanos));
+    } else if (areAllDeleted && result.isUnfinished()) {
+      ObjectModel object = world.drawElement(objects);
+      Set<Write> created = creation.cut.getLine(object.getId()).state().writes();
+      if (clients
+              .read(object)
+              .filter(read -> !Collections.disjoint(read.state().writes(), created))
+              .isPresent()
+          && deleteObject(object, true)
+          && !hasOtherCreation.test(object)) {
+        log.countPath("creation_resumed_after_deletion");
+        result = runCreation(creation, CommandProcess.NEVER_KILLED, object.getId());
+      }
+    }
+    while (world.drawChance(result.isSuccess() ? 0.15 : 0.6)) {
+      deployment.coroutines.sleepBetween(10, 10_000);
+      result = runCreation(creation, drawWaitCount(30), null);
+    }
+  }
 
-/** An unfinished run has created {@code deletedId}, if not null, so this one must not. */
-private Result runCreation(Creation creation, int waitCount, ObjectId deletedId) {
-Cut cut = creation.cut;
-var ids = new LinkedHashSet<>(cut.lines().keySet());
-ids.remove(deletedId);
-log.print("creating %s from %s %s", ids, cut.source(), cut.interval());
-var interval = new Interval(world.getNowNanos());
-model.recordCreation(cut, ids, interval);
-Result result = deployment.runCommand(creation.commandLine, waitCount);
-interval.closeAt(world.getNowNanos() + (result.isSuccess() ? 0 : LATE_WRITE_NANOS));
-if (!result.isSuccess()) {
-unfinishedCreations.add(creation);
-return result;
-} else if (unfinishedCreations.remove(creation)) {
-log.countPath("creation_resumed");
-}
-for (ObjectId id : ids) {
-ObjectModel object = model.getObject(id);
-clients.read(object).ifPresent(read -> object.checkCreation(cut.getLine(id).state(), interval, read));
-}
-return result;
-}
+  /** An unfinished run has created {@code deletedId}, if not null, so this one must not. */
+  private Result runCreation(Creation creation, int waitCount, ObjectId deletedId) {
+    Cut cut = creation.cut;
+    var ids = new LinkedHashSet<>(cut.lines().keySet());
+    ids.remove(deletedId);
+    log.print("creating %s from %s %s", ids, cut.source(), cut.interval());
+    var interval = new Interval(world.getNowNanos());
+    model.recordCreation(cut, ids, interval);
+    Result result = deployment.runCommand(creation.commandLine, waitCount);
+    interval.closeAt(world.getNowNanos() + (result.isSuccess() ? 0 : LATE_WRITE_NANOS));
+    if (!result.isSuccess()) {
+      unfinishedCreations.add(creation);
+      return result;
+    } else if (unfinishedCreations.remove(creation)) {
+      log.countPath("creation_resumed");
+    }
+    for (ObjectId id : ids) {
+      ObjectModel object = model.getObject(id);
+      clients
+          .read(object)
+          .ifPresent(read -> object.checkCreation(cut.getLine(id).state(), interval, read));
+    }
+    return result;
+  }
 
-private Cut drawSubset(Cut cut) {
+  private Cut drawSubset(Cut cut) {
     var lines = new LinkedHashMap<>(cut.lines());
     if (world.drawChance(0.6)) {
       ObjectId keptId = world.drawElement(List.copyOf(lines.keySet()));
@@ -375,8 +408,10 @@ private Cut drawSubset(Cut cut) {
   /** Prefers a damaged object. */
   private ObjectModel drawObject() {
     var now = new Interval(world.getNowNanos());
-    List<ObjectModel> damaged = model.getObjects().stream().filter(each -> each.mayBeDamaged(now)).toList();
-    return world.drawElement(damaged.isEmpty() || world.drawChance(0.4) ? model.getObjects() : damaged);
+    List<ObjectModel> damaged =
+        model.getObjects().stream().filter(each -> each.mayBeDamaged(now)).toList();
+    return world.drawElement(
+        damaged.isEmpty() || world.drawChance(0.4) ? model.getObjects() : damaged);
   }
 
   private Optional<Observation> drawPosition(ObjectModel object) {

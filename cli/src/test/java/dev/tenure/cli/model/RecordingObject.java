@@ -1,16 +1,17 @@
 package dev.tenure.cli.model;
 
-import dev.tenure.simulation.port.World;
 import dev.tenure.api.AccessRule;
 import dev.tenure.api.Alarm;
 import dev.tenure.api.Codec;
 import dev.tenure.api.DurableObject;
 import dev.tenure.api.ObjectContext;
-import dev.tenure.core.object.model.ObjectDefinition;
 import dev.tenure.api.ObjectId;
 import dev.tenure.api.Request;
 import dev.tenure.api.Response;
 import dev.tenure.api.TaskResult;
+import dev.tenure.core.object.model.ObjectDefinition;
+import dev.tenure.simulation.port.World;
+
 /**
  * The application under test. Each handler tells the model of its run, and appends that run's
  * marker under the id of its work, so a state shows what was applied and how often.
@@ -28,7 +29,11 @@ final class RecordingObject implements DurableObject {
 
   static ObjectDefinition createDefinition(ReferenceModel model) {
     return new ObjectDefinition(
-        TYPE, 1, context -> new RecordingObject(context, model), new AccessRule.Public(), task -> task.payload());
+        TYPE,
+        1,
+        context -> new RecordingObject(context, model),
+        new AccessRule.Public(),
+        task -> task.payload());
   }
 
   /** The body of a POST is {@code WORK_ID KIND TARGET_NAME ALARM_DELAY_MILLIS}. */
@@ -45,7 +50,8 @@ final class RecordingObject implements DurableObject {
       case OVERWRITE -> context.getStorage().put("secret", Codec.STRING.encode(write.getSecret()));
       case SEND -> context.send(write.target(), followUp);
       case ALARM ->
-          context.setAlarm(write.getFollowUpId(), context.getTime().plusMillis(Long.parseLong(words[3])));
+          context.setAlarm(
+              write.getFollowUpId(), context.getTime().plusMillis(Long.parseLong(words[3])));
       case TASK -> context.startTask(write.getFollowUpId(), followUp);
       case PURGE -> context.getHistory().purge();
       case DELETE -> context.deleteObject();
@@ -57,11 +63,13 @@ final class RecordingObject implements DurableObject {
   @Override
   public void onDelivery(ObjectId sender, byte[] payload) {
     String workId = Codec.STRING.decode(payload);
-Write cause = model.getCause(workId);
-if (cause.id() % 4 == 0 && context.getTime().toEpochMilli() < World.START_WALL_MILLIS + cause.timeNanos() / 1_000_000 + 3000) {
-throw new IllegalStateException("this message stays in its outbox for 3 s");
-}
-storeMarker(workId, Write.Kind.PLAIN, null);
+    Write cause = model.getCause(workId);
+    if (cause.id() % 4 == 0
+        && context.getTime().toEpochMilli()
+            < World.START_WALL_MILLIS + cause.timeNanos() / 1_000_000 + 3000) {
+      throw new IllegalStateException("this message stays in its outbox for 3 s");
+    }
+    storeMarker(workId, Write.Kind.PLAIN, null);
   }
 
   @Override
@@ -87,7 +95,10 @@ storeMarker(workId, Write.Kind.PLAIN, null);
 
   private String readValues() {
     var values = new StringBuilder();
-    context.getStorage().list("").forEach(entry -> values.append(Codec.STRING.decode(entry.value())));
+    context
+        .getStorage()
+        .list("")
+        .forEach(entry -> values.append(Codec.STRING.decode(entry.value())));
     return values.toString();
   }
 }

@@ -1,30 +1,31 @@
 package dev.tenure.cli.model;
 
-import java.util.ArrayList;
-import dev.tenure.simulation.port.BucketStore;
-import dev.tenure.wire.ByteReader;
-import java.util.Collections;
-import java.util.stream.Collectors;
+import dev.tenure.api.ObjectId;
 import dev.tenure.core.bucket.ConditionalWriter;
 import dev.tenure.core.bucket.Envelope;
+import dev.tenure.core.model.ObjectKey;
+import dev.tenure.core.storage.history.HistoryKeys;
+import dev.tenure.simulation.check.Violation;
+import dev.tenure.simulation.port.BucketStore;
+import dev.tenure.simulation.port.World;
+import dev.tenure.wire.ByteReader;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
-import dev.tenure.core.storage.history.HistoryKeys;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.Predicate;
 import java.util.regex.MatchResult;
 import java.util.regex.Matcher;
-import dev.tenure.api.ObjectId;
-import dev.tenure.core.model.ObjectKey;
-import java.util.function.Predicate;
-import java.util.Set;
-import java.nio.charset.StandardCharsets;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
-import java.util.TreeSet;
-import dev.tenure.simulation.check.Violation;
-import dev.tenure.simulation.port.World;
+
 /** The models of all names, and the promises that span objects or concern the bucket. */
 final class ReferenceModel {
   private final World world;
@@ -34,8 +35,8 @@ final class ReferenceModel {
   private final List<State> statesAfterWrites = new ArrayList<>();
   private final Map<String, Write> causesByWorkId = new HashMap<>();
   private final Map<String, Long> uploadNanosByValue = new HashMap<>();
-private final Set<Write> rewoundWrites = new HashSet<>();
-private final Set<String> durableValues = new HashSet<>();
+  private final Set<Write> rewoundWrites = new HashSet<>();
+  private final Set<String> durableValues = new HashSet<>();
 
   ReferenceModel(EventLog log, int objectCount) {
     this.world = log.world();
@@ -77,34 +78,36 @@ private final Set<String> durableValues = new HashSet<>();
   }
 
   Write getCause(String workId) {
-return causesByWorkId.get(workId);
-}
+    return causesByWorkId.get(workId);
+  }
 
-/** Records that all objects of {@code cut} are back at it, so its pending work must apply anew. */
-void recordRewind(Cut cut, Interval creation) {
-var undone = new Interval(cut.interval().getEndNanos(), creation.getStartNanos());
-for (Write write : writes) {
-Write cause = getCause(write.workId());
-if (cause != null
-&& cut.lines().containsKey(write.objectId())
-&& cut.getLine(cause.objectId()).pendingWorkIds().contains(write.workId())
-&& undone.overlaps(new Interval(write.timeNanos(), write.timeNanos()))) {
-log.countPath("pending_work_recreated");
-rewoundWrites.add(write);
-}
-}
-}
+  /**
+   * Records that all objects of {@code cut} are back at it, so its pending work must apply anew.
+   */
+  void recordRewind(Cut cut, Interval creation) {
+    var undone = new Interval(cut.interval().getEndNanos(), creation.getStartNanos());
+    for (Write write : writes) {
+      Write cause = getCause(write.workId());
+      if (cause != null
+          && cut.lines().containsKey(write.objectId())
+          && cut.getLine(cause.objectId()).pendingWorkIds().contains(write.workId())
+          && undone.overlaps(new Interval(write.timeNanos(), write.timeNanos()))) {
+        log.countPath("pending_work_recreated");
+        rewoundWrites.add(write);
+      }
+    }
+  }
 
-/** Records that a command may create {@code ids} from {@code cut}. */
-void recordCreation(Cut cut, Set<ObjectId> ids, Interval interval) {
-rewoundWrites.clear();
-for (ObjectId id : ids) {
-getObject(id).recordChange(new Change.Creation(interval, cut));
-getObject(id).recordChange(new Change.AcceptedLoss(interval));
-}
-}
+  /** Records that a command may create {@code ids} from {@code cut}. */
+  void recordCreation(Cut cut, Set<ObjectId> ids, Interval interval) {
+    rewoundWrites.clear();
+    for (ObjectId id : ids) {
+      getObject(id).recordChange(new Change.Creation(interval, cut));
+      getObject(id).recordChange(new Change.AcceptedLoss(interval));
+    }
+  }
 
-State getStateAfter(Write write) {
+  State getStateAfter(Write write) {
     return statesAfterWrites.get(write.id());
   }
 
@@ -128,11 +131,11 @@ State getStateAfter(Write write) {
     bucket.addObserver(
         (key, _, body) -> {
           List<String> values = body == null ? List.of() : findValues(key, body);
-values.forEach(value -> uploadNanosByValue.putIfAbsent(value, world.getNowNanos()));
-// A chunk may be an orphan.
-if (body != null && (key.startsWith("logs/") || key.startsWith("heads/"))) {
-durableValues.addAll(values);
-objects.values().stream()
+          values.forEach(value -> uploadNanosByValue.putIfAbsent(value, world.getNowNanos()));
+          // A chunk may be an orphan.
+          if (body != null && (key.startsWith("logs/") || key.startsWith("heads/"))) {
+            durableValues.addAll(values);
+            objects.values().stream()
                 .filter(object -> key.equals(HistoryKeys.getHeadKey(ObjectKey.of(object.getId()))))
                 .forEach(object -> object.recordHeadWrite(world.getNowNanos()));
           }
@@ -151,7 +154,9 @@ objects.values().stream()
     }
   }
 
-  /** Checks that {@code cut} has every earlier write, and each follow-up together with its cause. */
+  /**
+   * Checks that {@code cut} has every earlier write, and each follow-up together with its cause.
+   */
   void checkCut(Cut cut) {
     for (ObjectModel object : objects.values()) {
       Cut.Line line = cut.getLine(object.getId());
@@ -171,15 +176,22 @@ objects.values().stream()
   }
 
   private void checkFollowUp(Cut cut, Write cause) {
-    ObjectModel target = getObject(cause.kind() == Write.Kind.SEND ? cause.target() : cause.objectId());
+    ObjectModel target =
+        getObject(cause.kind() == Write.Kind.SEND ? cause.target() : cause.objectId());
     if (!cut.getLine(target.getId()).state().containsWork(cause.getFollowUpId())
         && target.getWrites().stream()
-            .filter(write -> write.workId().equals(cause.getFollowUpId()) && !rewoundWrites.contains(write))
-            .noneMatch(write -> target.mayBeRemoved(write, write.getIntervalThrough(cut.interval())))) {
+            .filter(
+                write ->
+                    write.workId().equals(cause.getFollowUpId()) && !rewoundWrites.contains(write))
+            .noneMatch(
+                write -> target.mayBeRemoved(write, write.getIntervalThrough(cut.interval())))) {
       throw new Violation(
           "cut",
           "%s %s has %s, whose follow-up is neither pending nor applied by %s",
-          cut.source(), cut.interval(), cause, target.getId());
+          cut.source(),
+          cut.interval(),
+          cause,
+          target.getId());
     }
   }
 
@@ -187,7 +199,8 @@ objects.values().stream()
     Write cause = causesByWorkId.get(write.workId());
     if (cause != null
         && !cut.getLine(cause.objectId()).state().contains(cause)
-        && !getObject(cause.objectId()).mayBeRemoved(cause, cause.getIntervalThrough(cut.interval()))) {
+        && !getObject(cause.objectId())
+            .mayBeRemoved(cause, cause.getIntervalThrough(cut.interval()))) {
       throw new Violation(
           "cut", "%s %s has %s without its cause %s", cut.source(), cut.interval(), write, cause);
     }
@@ -207,7 +220,8 @@ objects.values().stream()
     for (String key : bucket.listKeys("").stream().filter(keyFilter).toList()) {
       for (String value : findValues(key, bucket.getBody(key))) {
         if (erasedValues.contains(value)) {
-          throw new Violation("erased", "%s has the erased value %s of %s", key, value, object.getId());
+          throw new Violation(
+              "erased", "%s has the erased value %s of %s", key, value, object.getId());
         }
       }
     }

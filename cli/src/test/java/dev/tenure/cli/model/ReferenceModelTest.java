@@ -1,30 +1,53 @@
 package dev.tenure.cli.model;
 
+import static org.junit.jupiter.api.Assertions.assertEquals;
+
+import ch.qos.logback.classic.Level;
+import ch.qos.logback.classic.Logger;
+import java.io.IOException;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.EnumSet;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
-import java.io.IOException;
-import java.util.List;
-import java.util.stream.LongStream;
-import java.nio.file.Path;
 import java.util.regex.Pattern;
-import java.util.Set;
-import org.junit.jupiter.api.io.TempDir;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
-import java.util.TreeMap;
-import static org.junit.jupiter.api.Assertions.assertEquals;
+import org.junit.jupiter.api.io.TempDir;
+import org.slf4j.LoggerFactory;
+
 /** Runs random histories of the object lifecycle against the model. See docs/testing.md. */
 class ReferenceModelTest {
+  private static final Logger CORE_LOGGER = (Logger) LoggerFactory.getLogger("dev.tenure.core");
   private static final int DEFAULT_SEED_COUNT = 16;
-  private static final int SEED_COUNT = Integer.getInteger("tenure.model.seeds", DEFAULT_SEED_COUNT);
+  private static final int SEED_COUNT =
+      Integer.getInteger("tenure.model.seeds", DEFAULT_SEED_COUNT);
   private static final long FIRST_SEED = Long.getLong("tenure.model.first", 1);
-  private static final String EXCLUDED_NAMES = System.getProperty("tenure.model.without", "LOSE_DISKS,LOSE_HEAD,CORRUPT_HEAD,ROLL_BACK_HEAD,REPAIR");
+  private static final String EXCLUDED_NAMES =
+      System.getProperty("tenure.model.without", "IMPORT,LOSE_HEAD,CORRUPT_HEAD,ROLL_BACK_HEAD");
 
   /** A run of the default size reaches each of these. */
   private static final List<String> REQUIRED_EVENTS = List.of();
 
   @TempDir private Path directory;
+
+  /** The nodes log each fault, which only a replay needs. */
+  @BeforeAll
+  static void silenceNodes() {
+    if (SEED_COUNT > 1) {
+      CORE_LOGGER.setLevel(Level.OFF);
+    }
+  }
+
+  @AfterAll
+  static void restoreLogLevel() {
+    CORE_LOGGER.setLevel(null);
+  }
 
   @Test
   void keepsThePromisesInRandomHistories() throws Exception {
@@ -37,10 +60,14 @@ class ReferenceModelTest {
     List<ModelRun.Report> reports = runSeeds(operations);
 
     var seedCounts = new TreeMap<String, Integer>();
-    reports.forEach(report -> report.eventCounts().keySet().forEach(name -> seedCounts.merge(name, 1, Integer::sum)));
+    reports.forEach(
+        report ->
+            report.eventCounts().keySet().forEach(name -> seedCounts.merge(name, 1, Integer::sum)));
     System.out.printf("Of %d seeds, these reached each path: %s%n", SEED_COUNT, seedCounts);
     List<ModelRun.Report> failed = reports.stream().filter(each -> each.failure() != null).toList();
-    failed.forEach(each -> System.out.printf("seed %d failed: %s%n", each.seed(), each.failure().getMessage()));
+    failed.forEach(
+        each ->
+            System.out.printf("seed %d failed: %s%n", each.seed(), each.failure().getMessage()));
     if (!failed.isEmpty()) {
       throw new AssertionError(
           "%d of %d seeds failed; replay the first with -Dtenure.model.seeds=1 -Dtenure.model.first=%d"
@@ -48,7 +75,10 @@ class ReferenceModelTest {
           failed.getFirst().failure());
     }
     if (SEED_COUNT >= DEFAULT_SEED_COUNT && EXCLUDED_NAMES.isEmpty()) {
-      assertEquals(List.of(), REQUIRED_EVENTS.stream().filter(name -> !seedCounts.containsKey(name)).toList(), "paths that no seed has reached");
+      assertEquals(
+          List.of(),
+          REQUIRED_EVENTS.stream().filter(name -> !seedCounts.containsKey(name)).toList(),
+          "paths that no seed has reached");
     }
   }
 
@@ -67,7 +97,10 @@ class ReferenceModelTest {
     try (var executor = Executors.newFixedThreadPool(threadCount, Thread.ofVirtual().factory())) {
       List<Future<ModelRun.Report>> futures =
           LongStream.range(FIRST_SEED, FIRST_SEED + SEED_COUNT)
-              .mapToObj(seed -> executor.submit(() -> ModelRun.runSeed(seed, operations, directory, SEED_COUNT == 1)))
+              .mapToObj(
+                  seed ->
+                      executor.submit(
+                          () -> ModelRun.runSeed(seed, operations, directory, SEED_COUNT == 1)))
               .toList();
       var reports = new ArrayList<ModelRun.Report>();
       for (Future<ModelRun.Report> future : futures) {

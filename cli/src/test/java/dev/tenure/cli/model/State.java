@@ -2,6 +2,7 @@ package dev.tenure.cli.model;
 
 import java.util.SortedSet;
 import java.util.TreeSet;
+
 /** The content of an object: its writes, and the one among them whose secret it has, or null. */
 record State(SortedSet<Write> writes, Write secretWrite) {
   static final State EMPTY = new State(new TreeSet<>(), null);

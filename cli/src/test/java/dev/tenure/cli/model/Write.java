@@ -2,6 +2,7 @@ package dev.tenure.cli.model;
 
 import dev.tenure.api.ObjectId;
 import java.util.regex.Pattern;
+
 /**
  * One run of a handler, which may or may not commit.
  *

@@ -1,17 +1,16 @@
 package dev.tenure.simulation.check;
 
-import dev.tenure.core.storage.history.ReachableBlobs;
-import java.util.Set;
-import dev.tenure.core.storage.history.HeadWitness;
 import dev.tenure.core.bucket.BucketClient;
 import dev.tenure.core.model.ObjectKey;
 import dev.tenure.core.storage.history.Head;
+import dev.tenure.core.storage.history.HeadWitness;
 import dev.tenure.core.storage.history.History;
 import dev.tenure.core.storage.history.HistoryKeys;
 import dev.tenure.core.storage.history.HistoryPoint;
 import dev.tenure.core.storage.history.HistoryReader;
 import dev.tenure.core.storage.history.HistoryResult;
 import dev.tenure.core.storage.history.HistoryStore;
+import dev.tenure.core.storage.history.ReachableBlobs;
 import dev.tenure.core.storage.state.ObjectState;
 import dev.tenure.core.storage.state.WriteRecord;
 import dev.tenure.simulation.port.BucketFaults;
@@ -23,6 +22,7 @@ import dev.tenure.simulation.port.World;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Consumer;
 
 /**
@@ -58,8 +58,11 @@ public final class BucketInspector {
   /** Returns the keys that {@code head} reaches, or none if a page of its index is damaged. */
   Set<String> listBlobs(ObjectKey objectKey, Head head) {
     HistoryResult<ReachableBlobs> result =
-        await(callback -> ReachableBlobs.findBlobs(histories, objectKey, head.manifest(), callback));
-    return result instanceof HistoryResult.Success<ReachableBlobs>(ReachableBlobs blobs) ? blobs.getKeys() : Set.of();
+        await(
+            callback -> ReachableBlobs.findBlobs(histories, objectKey, head.manifest(), callback));
+    return result instanceof HistoryResult.Success<ReachableBlobs>(ReachableBlobs blobs)
+        ? blobs.getKeys()
+        : Set.of();
   }
 
   /** Restores the latest state, from the latest snapshot and the records after it. */

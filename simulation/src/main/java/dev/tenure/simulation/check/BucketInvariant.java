@@ -1,16 +1,17 @@
 package dev.tenure.simulation.check;
 
-import java.util.Arrays;
-import dev.tenure.simulation.port.BucketStore;
 import dev.tenure.core.bucket.ConditionalWriter;
-import java.util.HashMap;
+import dev.tenure.core.cluster.lease.Lease;
+import dev.tenure.core.model.ObjectKey;
 import dev.tenure.core.storage.history.Head;
 import dev.tenure.core.storage.history.HistoryKeys;
-import dev.tenure.core.cluster.lease.Lease;
+import dev.tenure.simulation.port.BucketStore;
+import dev.tenure.simulation.port.World;
+import java.util.Arrays;
+import java.util.HashMap;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
-import dev.tenure.core.model.ObjectKey;
-import dev.tenure.simulation.port.World;
+
 /**
  * The rules for heads, blobs and leases that hold with any application and any traffic. A body that
  * a scenario has stored without notifying the observers is not compared with its successor.
@@ -48,7 +49,9 @@ public final class BucketInvariant implements BucketStore.Observer {
       }
       HistoryKeys.parseHeadKey(key)
           .ifPresentOrElse(
-              objectKey -> checkHeadChange(objectKey, Head.decode(objectKey, observed), Head.decode(objectKey, body)),
+              objectKey ->
+                  checkHeadChange(
+                      objectKey, Head.decode(objectKey, observed), Head.decode(objectKey, body)),
               () -> checkLeaseChange(Lease.decode(key, observed), Lease.decode(key, body)));
     }
   }
@@ -68,17 +71,27 @@ public final class BucketInvariant implements BucketStore.Observer {
   }
 
   private void checkHeadChange(ObjectKey objectKey, Head previous, Head head) {
-    if (head.isLive() && head.getLastPosition().sequence() < previous.getLastPosition().sequence()) {
+    if (head.isLive()
+        && head.getLastPosition().sequence() < previous.getLastPosition().sequence()) {
       throw new Violation(
-          "P5", "the history of %s ends at %s after %s", head.id(), head.getLastPosition(), previous.getLastPosition());
+          "P5",
+          "the history of %s ends at %s after %s",
+          head.id(),
+          head.getLastPosition(),
+          previous.getLastPosition());
     }
     boolean isNewClaim = head.owner() != null && !head.owner().equals(previous.owner());
     if (head.epoch() < previous.epoch() + (isNewClaim ? 1 : 0)) {
-      throw new Violation("P3", "a claim of %s has epoch %d after %d", objectKey, head.epoch(), previous.epoch());
+      throw new Violation(
+          "P3", "a claim of %s has epoch %d after %d", objectKey, head.epoch(), previous.epoch());
     }
     if (!head.erasureLimit().includes(previous.erasureLimit())) {
       throw new Violation(
-          "erasure", "the limit of %s is %s after %s", objectKey, head.erasureLimit(), previous.erasureLimit());
+          "erasure",
+          "the limit of %s is %s after %s",
+          objectKey,
+          head.erasureLimit(),
+          previous.erasureLimit());
     }
     for (String blobKey : inspector.listBlobs(objectKey, head)) {
       if (bucket.wasDeleted(blobKey) && bucket.findBody(blobKey) == null) {

@@ -1,7 +1,6 @@
 package dev.tenure.simulation.check;
 
 import dev.tenure.api.ObjectId;
-import dev.tenure.core.cluster.lease.Lease;
 import dev.tenure.core.model.ObjectKey;
 import dev.tenure.core.storage.history.Head;
 import dev.tenure.core.storage.history.HistoryKeys;
@@ -16,10 +15,10 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * P5: each version of a head restores from the bucket alone, to a state that continues the one
- * before it. 
+ * before it.
  */
 final class RestorableInvariant implements Invariant {
-  
+
   private static final String RESTORE_PRINCIPAL = "tenure:restore";
 
   private final BucketInspector inspector;
@@ -43,11 +42,11 @@ final class RestorableInvariant implements Invariant {
   public void checkBucketChange(
       String key, byte @Nullable [] previousBody, byte @Nullable [] body) {
     if (body != null && key.startsWith(HistoryKeys.HEAD_PREFIX)) {
-ObjectKey objectKey = HistoryKeys.parseHeadKey(key).orElseThrow();
+      ObjectKey objectKey = HistoryKeys.parseHeadKey(key).orElseThrow();
       Head previous = previousBody == null ? Head.ABSENT : Head.decode(objectKey, previousBody);
       checkHeadChange(objectKey, previous, Head.decode(objectKey, body));
-    } 
-}
+    }
+  }
 
   /** Returns the last execution in the object's head. */
   Execution getRestoredExecution(ObjectId objectId) {

@@ -1,9 +1,9 @@
 package dev.tenure.simulation.fleet;
 
-import dev.tenure.core.object.lifecycle.ObjectCommand;
 import dev.tenure.api.ObjectId;
 import dev.tenure.core.CoreNode;
 import dev.tenure.core.log.replication.LogStatus;
+import dev.tenure.core.object.lifecycle.ObjectCommand;
 import dev.tenure.core.port.Cancellable;
 import dev.tenure.core.session.endpoint.Invocation;
 import dev.tenure.core.session.endpoint.InvocationResult;
@@ -183,7 +183,7 @@ public final class SimulatedNode {
   /** Sends an HTTP request to a ready node. The outcome is "unknown" if the process ends first. */
   public void submitRequest(
       ObjectId objectId, Invocation.Http request, Consumer<InvocationResult.Final> callback) {
-    
+
     Cancellable exitListener =
         addExitListener(() -> callback.accept(new InvocationResult.Failed(CONNECTION_LOST, null)));
     World world = fleet.getWorld();

@@ -1,19 +1,20 @@
 package dev.tenure.simulation.actor;
 
-import dev.tenure.simulation.port.BucketStore;
-import java.time.Duration;
-import dev.tenure.core.storage.history.ErasureLimit;
-import org.junit.jupiter.api.function.Executable;
-import dev.tenure.core.storage.history.Head;
-import dev.tenure.core.storage.history.HistoryKeys;
+import static dev.tenure.simulation.actor.ObjectFleet.FIRST;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
 import dev.tenure.core.cluster.lease.Lease;
 import dev.tenure.core.model.ObjectKey;
-import org.junit.jupiter.api.Test;
-import java.util.UUID;
+import dev.tenure.core.storage.history.ErasureLimit;
+import dev.tenure.core.storage.history.Head;
+import dev.tenure.core.storage.history.HistoryKeys;
 import dev.tenure.simulation.check.Violation;
-import static org.junit.jupiter.api.Assertions.assertTrue;
-import static org.junit.jupiter.api.Assertions.assertThrows;
-import static dev.tenure.simulation.actor.ObjectFleet.FIRST;
+import dev.tenure.simulation.port.BucketStore;
+import java.time.Duration;
+import java.util.UUID;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.function.Executable;
 
 /** Each rule that is checked under every {@link ObjectFleet} fails when a write breaks it. */
 class BucketInvariantTest {
@@ -42,7 +43,10 @@ class BucketInvariantTest {
   @Test
   void rejectsAHeadThatForgetsAnErasure() {
     byte[] released = writeAndRelease("put a 1");
-    Head raised = cluster.readHead(FIRST).raiseErasureLimit(ErasureLimit.ofDeletion(cluster.readHead(FIRST).epoch() - 1));
+    Head raised =
+        cluster
+            .readHead(FIRST)
+            .raiseErasureLimit(ErasureLimit.ofDeletion(cluster.readHead(FIRST).epoch() - 1));
     replaceKey(HEAD_KEY, raised.encode(ObjectKey.of(FIRST), new UUID(0, 0)));
 
     assertViolation("the limit", () -> replaceKey(HEAD_KEY, released));

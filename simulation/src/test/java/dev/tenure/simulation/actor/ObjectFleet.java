@@ -1,6 +1,5 @@
 package dev.tenure.simulation.actor;
 
-import dev.tenure.simulation.check.BucketInvariant;
 import dev.tenure.api.Codec;
 import dev.tenure.api.DurableObject;
 import dev.tenure.api.ObjectContext;
@@ -24,6 +23,7 @@ import dev.tenure.core.storage.history.HistoryConfig;
 import dev.tenure.core.storage.history.HistoryKeys;
 import dev.tenure.core.storage.history.LossReport;
 import dev.tenure.core.storage.history.ObjectImporter;
+import dev.tenure.simulation.check.BucketInvariant;
 import dev.tenure.simulation.fleet.DataDirectory;
 import dev.tenure.simulation.fleet.Fleet;
 import dev.tenure.simulation.fleet.SimulatedNode;

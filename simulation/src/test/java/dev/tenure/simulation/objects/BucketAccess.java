@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tenure.api.ObjectId;
 import dev.tenure.core.bucket.BucketClient;
-import dev.tenure.core.bucket.ConditionalWriter;
 import dev.tenure.core.model.ObjectKey;
 import dev.tenure.core.storage.history.BucketHistories;
 import dev.tenure.core.storage.history.HistoryKeys;
@@ -93,9 +92,7 @@ public final class BucketAccess {
   }
 
   void overwrite(String key, byte[] body) {
-    delete(key);
-    this.<ConditionalWriter.Outcome>await(
-        callback -> new ConditionalWriter(client).write(key, null, body, callback));
+    bucket.replaceKeys(key, Map.of(key, body));
   }
 
   void delete(String key) {

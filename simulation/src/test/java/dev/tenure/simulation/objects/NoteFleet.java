@@ -1,6 +1,5 @@
 package dev.tenure.simulation.objects;
 
-import dev.tenure.simulation.check.BucketInvariant;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tenure.api.AccessRule;
@@ -22,11 +21,11 @@ import dev.tenure.core.object.ownership.ActivationConfig;
 import dev.tenure.core.session.endpoint.Invocation;
 import dev.tenure.core.session.endpoint.InvocationResult;
 import dev.tenure.core.session.routing.SessionRequest;
+import dev.tenure.simulation.check.BucketInvariant;
 import dev.tenure.simulation.fleet.Fleet;
 import dev.tenure.simulation.fleet.SimulatedClient;
 import dev.tenure.simulation.fleet.SimulatedNode;
 import dev.tenure.simulation.fleet.SimulationConfigs;
-import dev.tenure.simulation.port.BucketStore;
 import dev.tenure.simulation.port.World;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
@@ -72,7 +71,9 @@ final class NoteFleet {
     CoreConfig defaults = SimulationConfigs.createDefaultConfig();
     var config =
         new CoreConfig(defaults.cluster(), activation, defaults.actor(), defaults.routing());
-    fleet = new Fleet(world, BucketInvariant.createCheckedStore(world), config, _ -> createApplication(1));
+    fleet =
+        new Fleet(
+            world, BucketInvariant.createCheckedStore(world), config, _ -> createApplication(1));
     access = new BucketAccess(fleet.getBucket());
     IntStream.range(0, nodeCount).forEach(index -> fleet.addNode("zone-" + index % 3));
     fleet.runUntilSettled(TIMEOUT);
