@@ -11,6 +11,7 @@ import dev.tenure.cli.backup.RestoreBackupCommand;
 import dev.tenure.cli.dev.DevCommand;
 import dev.tenure.cli.doctor.DoctorCommand;
 import dev.tenure.cli.emulator.EmulatorCommand;
+import dev.tenure.cli.history.AbortBatchCommand;
 import dev.tenure.cli.history.CollectCommand;
 import dev.tenure.cli.history.DeleteCommand;
 import dev.tenure.cli.history.ExportCommand;
@@ -87,6 +88,7 @@ public final class Main {
           HistoryCommand.class,
           ExportCommand.class,
           ImportCommand.class,
+          AbortBatchCommand.class,
           RestoreCommand.class,
           PurgeCommand.class,
           DeleteCommand.class,

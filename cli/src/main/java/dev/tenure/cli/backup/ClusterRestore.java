@@ -15,6 +15,8 @@ import dev.tenure.core.storage.history.BucketHistories.StoredObject;
 import dev.tenure.core.storage.history.Head;
 import dev.tenure.core.storage.history.History;
 import dev.tenure.core.storage.history.HistoryKeys;
+import dev.tenure.core.storage.history.HistoryStore;
+import dev.tenure.core.storage.history.StoredHead;
 import dev.tenure.core.storage.state.ObjectState;
 import dev.tenure.node.common.OperatorException;
 import dev.tenure.node.probe.BucketMarkers;
@@ -125,10 +127,10 @@ final class ClusterRestore {
               : memory.runWithin(
                   object.history().estimateRestoreBytes(),
                   () -> staging.runWithHead(object, position, cut -> prepareHead(key, cut)));
-      target.writeKey(
-          HistoryKeys.getHeadKey(key),
-          null,
-          head.encode(key, CommandEnvironment.getCurrent().createUuid()));
+      // The batches of the original cluster are not restored.
+      Head restored = head.withCreation(null);
+      target.<HistoryStore.WriteResult>await(
+          callback -> target.getStore().writeHead(key, StoredHead.ABSENT, restored, callback));
     }
     objectCount.addAndGet(object.head().id() == null ? 0 : 1);
   }

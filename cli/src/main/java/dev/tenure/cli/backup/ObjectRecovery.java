@@ -2,27 +2,31 @@ package dev.tenure.cli.backup;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.tenure.api.ObjectId;
 import dev.tenure.cli.common.BucketSession;
 import dev.tenure.cli.common.CommandEnvironment;
-import dev.tenure.cli.scan.LoggedWrites;
-import dev.tenure.cli.scan.LostHeadOwners;
-import dev.tenure.cli.scan.PendingWakeUps;
 import dev.tenure.cli.scan.WakeUps;
 import dev.tenure.core.cluster.ClusterIdentity;
 import dev.tenure.core.model.ObjectKey;
 import dev.tenure.core.object.model.PurgeMarks;
 import dev.tenure.core.storage.history.BlobId;
+import dev.tenure.core.storage.history.CreationBatch;
+import dev.tenure.core.storage.history.CreationBatch.Busy;
+import dev.tenure.core.storage.history.CreationBatch.Installed;
+import dev.tenure.core.storage.history.CreationBatch.Occupant;
+import dev.tenure.core.storage.history.CreationBatch.Vacant;
+import dev.tenure.core.storage.history.CreationBatch.Written;
 import dev.tenure.core.storage.history.Head;
-import dev.tenure.core.storage.history.HeadWitness;
+import dev.tenure.core.storage.history.HeadInstaller;
+import dev.tenure.core.storage.history.HeadInstaller.Target;
+import dev.tenure.core.storage.history.HeadStatus;
 import dev.tenure.core.storage.history.History;
 import dev.tenure.core.storage.history.HistoryConfig;
-import dev.tenure.core.storage.history.HistoryKeys;
 import dev.tenure.core.storage.history.HistoryPoint;
 import dev.tenure.core.storage.history.HistoryVerifier;
 import dev.tenure.core.storage.history.LifecycleMarks;
 import dev.tenure.core.storage.history.Manifest;
 import dev.tenure.core.storage.history.ManifestWriter;
+import dev.tenure.core.storage.history.OwnerResolver;
 import dev.tenure.core.storage.history.RecordRun;
 import dev.tenure.core.storage.history.SalvageStore;
 import dev.tenure.core.storage.history.SnapshotRef;
@@ -31,10 +35,9 @@ import dev.tenure.core.storage.history.WakeUpEntry;
 import dev.tenure.core.storage.state.ObjectState;
 import dev.tenure.core.storage.state.StateSnapshot;
 import dev.tenure.core.storage.state.WriteRecord;
-import dev.tenure.wire.FormatVersion;
+import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
-import java.util.Set;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
@@ -44,39 +47,36 @@ import org.jspecify.annotations.Nullable;
 /**
  * Puts one object of a backup, with its history and its pins, into a cluster that may be running.
  *
- * <p>Invariants: one CAS of the head creates the object, and only over a head without writes and
- * without an owner. The blobs get new ids (see {@link BlobId}), because the erasure of a deletion
- * may still be removing those with the old ones.
+ * <p>Invariant: the blobs get new ids (see {@link BlobId}), because the erasure of a deletion may
+ * still be removing those with the old ones.
  *
  * <p>Thread: one at a time, which calls the methods in order.
  */
 final class ObjectRecovery {
   private static final long BATCH_BYTES = 16 << 20;
 
+  /** Exceeds a node's default idle timeout. */
+  private static final Duration RELEASE_TIMEOUT = Duration.ofSeconds(90);
+
+  private static final Duration POLL_INTERVAL = Duration.ofSeconds(1);
+
   private final StoredGeneration generation;
   private final HistoryStaging staging;
   private final BucketSession source;
   private final BucketSession target;
-  private final ClusterIdentity cluster;
   private final ObjectKey key;
-  private final RecoveryTarget recoveryTarget;
+  private final long startNanos = CommandEnvironment.getCurrent().getMonotonicNanos();
   private final HistoryConfig config = HistoryConfig.createDefault();
-  private long baseRevision;
-  private boolean isAlreadyRecovered;
-  private Set<ObjectId> messageTargets = Set.of();
-  private StoredHead existing = StoredHead.ABSENT;
+  private @Nullable Occupant occupant;
   private @Nullable Head newHead;
   private Optional<WakeUpEntry> wakeUp = Optional.empty();
 
-  ObjectRecovery(
-      StoredGeneration generation, BucketSession target, ClusterIdentity cluster, ObjectKey key) {
+  ObjectRecovery(StoredGeneration generation, BucketSession target, ObjectKey key) {
     this.generation = generation;
     this.staging = new HistoryStaging(generation.getSession());
     this.source = staging.getSession();
     this.target = target;
-    this.cluster = cluster;
     this.key = key;
-    this.recoveryTarget = new RecoveryTarget(target, key);
   }
 
   /** Whether the object had deleted itself in the generation, so that a cluster would erase it. */
@@ -96,13 +96,24 @@ final class ObjectRecovery {
     }
   }
 
+  void readPendingWork() {
+    visitBackedUpHead(
+        backedUp ->
+            wakeUp =
+                WakeUps.findEntry(
+                    key, source.readLatestState(new History(key, backedUp.manifest()))));
+  }
+
+  Optional<WakeUpEntry> getWakeUp() {
+    return wakeUp;
+  }
+
   /** Checks that the object may be recovered and that its copy is readable. It writes nothing. */
-  void checkRecovery(LoggedWrites loggedWrites, LostHeadOwners owners) {
+  void checkRecovery(CreationBatch batch) {
     visitBackedUpHead(
         backedUp -> {
-          readPendingWork(backedUp);
-          checkTarget(backedUp, loggedWrites, owners);
-          if (!isAlreadyRecovered) {
+          occupant = checkOccupant(batch.getInstaller(), waitForRelease(batch), backedUp);
+          if (occupant instanceof Vacant) {
             checkSource(backedUp);
           }
         });
@@ -110,31 +121,36 @@ final class ObjectRecovery {
 
   /** Uploads all but the head. */
   void uploadHistory() {
-    if (!isAlreadyRecovered) {
+    if (occupant instanceof Vacant) {
       visitBackedUpHead(this::prepareHead);
     }
   }
 
-  /** Whether an earlier run has recovered the object, and it has not run since. */
-  boolean isAlreadyRecovered() {
-    return isAlreadyRecovered;
-  }
-
   /** Creates the object, unless an earlier run has. */
-  void writeHead() {
-    if (newHead != null
-        && !target.writeKey(
-            HistoryKeys.getHeadKey(key),
-            existing.etag(),
-            newHead.encode(key, CommandEnvironment.getCurrent().createUuid()))) {
-      throw new BucketSession.HistoryException(
-          "was opened, deleted or collected in the cluster during the recovery; stop its clients, delete it, and run this again");
+  void writeHead(CreationBatch batch) {
+    if (occupant instanceof Vacant(Target vacant)) {
+      Target raised = vacant.raiseFirstEpoch(generation.computeUnusedEpoch(target));
+      try {
+        target.<StoredHead>read(
+            callback -> batch.installFork(raised, requireNonNull(newHead), callback));
+        occupant = new Installed(raised.firstEpoch(), false);
+      } catch (BucketSession.HistoryException e) {
+        // A claim may have followed the write before its answer arrived (R4).
+        occupant = findOccupant(batch);
+        if (!(occupant instanceof Installed)) {
+          throw e;
+        }
+      }
     }
   }
 
-  /** Follows {@link #writeHead}, because a cluster deletes an entry whose object does not exist. */
-  void addWakeUp(ObjectId id, PendingWakeUps wakeUps) {
-    wakeUp.ifPresent(entry -> wakeUps.addObject(id, entry, messageTargets));
+  boolean isInstalled() {
+    return occupant instanceof Installed;
+  }
+
+  /** Whether an earlier run has recovered the object, and it was deleted since. */
+  boolean isDeletedSince() {
+    return occupant instanceof Installed installed && installed.isDeleted();
   }
 
   /**
@@ -151,7 +167,7 @@ final class ObjectRecovery {
     Predicate<WriteRecord.Stamp> isObsolete = readObsoleteFilter();
     List<byte[]> lost =
         records.stream().filter(record -> !isObsolete.test(WriteRecord.peekStamp(record))).toList();
-    long epoch = (newHead == null ? existing.head() : newHead).epoch();
+    long epoch = ((Installed) requireNonNull(occupant)).epoch();
     target.runOperation(onStored -> salvage.storeRecovered(key, lost, epoch, onStored));
   }
 
@@ -188,32 +204,52 @@ final class ObjectRecovery {
                 }));
   }
 
-  private void readPendingWork(Head backedUp) {
-    ObjectState state = source.readLatestState(new History(key, backedUp.manifest()));
-    wakeUp = WakeUps.findEntry(key, state);
-    messageTargets = WakeUps.findMessageTargets(state.scanOutbox(0));
+  private Occupant findOccupant(CreationBatch batch) {
+    return target.read(callback -> batch.findOccupant(key, callback));
   }
 
-  private void checkTarget(Head backedUp, LoggedWrites loggedWrites, LostHeadOwners owners) {
-    existing = recoveryTarget.readHead(loggedWrites);
-    Head head = existing.head();
-    if (existing.etag() != null && head.equals(Head.ABSENT)) {
-      owners.checkDamagedHead(target.readWitness(key));
-    } else {
-      owners.checkHead(head, target.readWitness(key));
+  /** A deletion would be faster, but it also erases the object's salvaged writes. */
+  private Occupant waitForRelease(CreationBatch batch) {
+    CommandEnvironment environment = CommandEnvironment.getCurrent();
+    Occupant found = findOccupant(batch);
+    while (found instanceof Busy(OwnerResolver.Owned(HeadStatus.Intact status, _))
+        && status.stored().head().owner() != null
+        && environment.getMonotonicNanos() - startNanos < RELEASE_TIMEOUT.toNanos()) {
+      environment.sleep(POLL_INTERVAL);
+      found = findOccupant(batch);
     }
-    if (wasRecovered(head, backedUp)) {
+    return found;
+  }
+
+  /** Returns {@link Vacant} or {@link Installed}, and throws if a recovery would drop a write. */
+  private Occupant checkOccupant(HeadInstaller installer, Occupant found, Head backedUp) {
+    if (found instanceof Busy(OwnerResolver.Owned owner)) {
+      throw new BucketSession.HistoryException(owner.reason());
+    }
+    if (!(found instanceof Written(HeadStatus status))) {
+      return found;
+    }
+    Head head = status.stored().head();
+    if (status instanceof HeadStatus.Damaged) {
+      if (new History(key, backedUp.manifest()).isKnownToContain(head.getLastPosition())) {
+        return new Vacant(target.read(callback -> installer.prepareTarget(key, callback)));
+      }
+      throw new BucketSession.HistoryException(
+          "is damaged in the cluster, and its remaining head has writes that the backup lacks; run 'tenure repair', or delete it with --force first");
+    }
+    if (wasRecovered(head, backedUp, installer.cluster())) {
       verifyHistory(head);
-      isAlreadyRecovered = true;
-      return;
+      return new Installed(head.epoch(), false);
     }
-    recoveryTarget.checkReplaceable(head);
+    throw new BucketSession.HistoryException(
+        "exists in the cluster; export what it holds now if you need that, and delete it first."
+            + " That also erases any writes that 'tenure salvage' lists for it. To keep those, run"
+            + " 'tenure backup --allow-incomplete' before the deletion");
   }
 
   /** Reads everything that {@link #copyHistory} needs. */
   private void checkSource(Head backedUp) {
     Manifest manifest = backedUp.manifest();
-    target.requireFormat(FormatVersion.ERASURE_LIMIT);
     SnapshotRef cut = manifest.cut();
     if (cut != null && !manifest.startsAtImport()) {
       readSnapshot(backedUp, cut);
@@ -244,28 +280,10 @@ final class ObjectRecovery {
 
   private void prepareHead(Head backedUp) {
     ObjectState state = source.readLatestState(new History(key, backedUp.manifest()));
-    Head head = existing.head();
-    // The revisions continue, so that a later erasure reaches the blobs of a head that was lost.
-    long blobRevision =
-        target.await(callback -> target.getStore().findLastBlobRevision(key, callback));
-    baseRevision = Math.max(blobRevision, Math.max(head.revision(), backedUp.revision()));
-    if (head.claim().baseEpoch() > backedUp.claim().baseEpoch()) {
-      // Only the witness will show this deletion to a drain.
-      target.runOperation(
-          onDone ->
-              HeadWitness.of(head)
-                  .store(target.getBucketClient(), key, FormatVersion.ERASURE_LIMIT, onDone));
-    }
-    HeadWitness witness = target.readWitness(key);
-    long lastEpoch = Math.max(head.epoch(), witness.epoch());
-    long firstEpoch =
-        Math.max(
-            generation.computeUnusedEpoch(target), Math.max(lastEpoch + 1, cluster.firstEpoch()));
     newHead =
-        createBase(backedUp, Manifest.EMPTY)
+        backedUp
             .advance(copyHistory(backedUp, state), state.getSchemaVersion())
-            .forkInto(cluster.clusterId(), firstEpoch)
-            .raiseErasureLimit(head.erasureLimit().mergeWith(witness.erasureLimit()));
+            .raiseErasureLimit(PurgeMarks.getLimit(state));
   }
 
   /** A restore of the whole cluster leaves the same head as a recovery, however long ago. */
@@ -281,7 +299,7 @@ final class ObjectRecovery {
     }
   }
 
-  private boolean wasRecovered(Head existing, Head backedUp) {
+  private static boolean wasRecovered(Head existing, Head backedUp, ClusterIdentity cluster) {
     return existing.owner() == null
         && existing.manifest().getLast().equals(backedUp.manifest().getLast())
         && existing.claim().losses().stream()
@@ -295,10 +313,10 @@ final class ObjectRecovery {
         Manifest.createStartingAt(
             cut == null || original.startsAtImport() ? cut : copySnapshot(backedUp, cut));
     while (copy.getLast().sequence() < original.getLast().sequence()) {
-      copy = append(backedUp, copy, readRuns(backedUp, copy.getLast().sequence()), null);
+      copy = append(copy, readRuns(backedUp, copy.getLast().sequence()), null);
     }
     if (copy.isSnapshotDue(0, config)) {
-      copy = append(backedUp, copy, List.of(), latest.snapshot());
+      copy = append(copy, List.of(), latest.snapshot());
     }
     return new Manifest(
         copy.cut(),
@@ -313,17 +331,12 @@ final class ObjectRecovery {
   private SnapshotRef copySnapshot(Head backedUp, SnapshotRef snapshot) {
     ObjectState state = readSnapshot(backedUp, snapshot);
     Manifest fragment = Manifest.createFragment(RecordRun.createEmpty(snapshot.mark()));
-    return requireNonNull(append(backedUp, fragment, List.of(), state.snapshot()).snapshot());
+    return requireNonNull(append(fragment, List.of(), state.snapshot()).snapshot());
   }
 
-  private Manifest append(
-      Head backedUp, Manifest base, List<RecordRun> runs, @Nullable StateSnapshot state) {
-    var writer = new ManifestWriter(target.getStore(), config, key, createBase(backedUp, base));
+  private Manifest append(Manifest base, List<RecordRun> runs, @Nullable StateSnapshot state) {
+    long baseRevision = ((Vacant) requireNonNull(occupant)).target().baseRevision();
+    var writer = new ManifestWriter(target.getStore(), config, key, baseRevision, base);
     return target.await(callback -> writer.append(runs, state, config.inlineBytes(), callback));
-  }
-
-  private Head createBase(Head backedUp, Manifest manifest) {
-    return new Head(
-        baseRevision, backedUp.id(), backedUp.claim(), backedUp.schemaVersion(), manifest);
   }
 }

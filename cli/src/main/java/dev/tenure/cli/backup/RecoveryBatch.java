@@ -3,22 +3,20 @@ package dev.tenure.cli.backup;
 import dev.tenure.api.ObjectId;
 import dev.tenure.cli.common.BucketSession;
 import dev.tenure.cli.common.Output;
-import dev.tenure.cli.scan.ConsistentCut;
-import dev.tenure.cli.scan.LoggedWrites;
-import dev.tenure.cli.scan.LostHeadOwners;
+import dev.tenure.cli.scan.CreationRun;
 import dev.tenure.cli.scan.ObjectScan;
-import dev.tenure.cli.scan.PendingWakeUps;
 import dev.tenure.cli.scan.Workers;
-import dev.tenure.core.cluster.ClusterIdentity;
 import dev.tenure.core.model.ObjectKey;
+import dev.tenure.core.storage.history.CreationBatch;
 import dev.tenure.core.storage.history.SalvageStore;
+import dev.tenure.core.storage.history.WakeUpEntry;
+import java.io.PrintWriter;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
@@ -28,9 +26,7 @@ import org.jspecify.annotations.Nullable;
  * Recovers the objects that one command names.
  *
  * <p>Invariants: nothing is uploaded before every object is checked, so a refusal leaves no blob.
- * No head is written before every history is uploaded, and no wake-up entry before every head. A
- * recovered object's message would otherwise create a receiver whose recovery is still due, and be
- * erased with it.
+ * No head is written before every history is uploaded, and the commit follows every head (R21).
  *
  * <p>Thread: one thread calls the methods in order.
  */
@@ -38,13 +34,11 @@ final class RecoveryBatch {
   record RecoveredObject(String object, long generation, String time, String position) {}
 
   private final BucketSession target;
-  private final ClusterIdentity cluster;
   private final ObjectScan scan;
   private final Map<RecoveredObject, ObjectRecovery> recoveries = new LinkedHashMap<>();
 
-  RecoveryBatch(BucketSession target, ClusterIdentity cluster, ObjectScan scan) {
+  RecoveryBatch(BucketSession target, ObjectScan scan) {
     this.target = target;
-    this.cluster = cluster;
     this.scan = scan;
   }
 
@@ -71,31 +65,47 @@ final class RecoveryBatch {
                 id.toString(), "has no writes in " + searched + ", or had already deleted itself"));
   }
 
-  /** Returns the recovered objects, and reports the others to the scan. */
-  List<RecoveredObject> recoverObjects() {
-    var owners = new LostHeadOwners(target);
-    var loggedWrites = new LoggedWrites(target, ConsistentCut.LOG_TIMEOUT_MILLIS);
-    boolean canWriteHeads =
-        runPhase(recovery -> recovery.checkRecovery(loggedWrites, owners))
-            && runPhase(ObjectRecovery::uploadHistory);
-    Set<RecoveredObject> created = ConcurrentHashMap.newKeySet();
-    Workers.runAll(
-        recoveries.entrySet(),
-        entry ->
-            scan.runChecked(
-                entry.getKey().object(),
-                () -> {
-                  if (canWriteHeads || entry.getValue().isAlreadyRecovered()) {
-                    entry.getValue().writeHead();
-                    created.add(entry.getKey());
-                  }
-                }));
-    if (created.isEmpty()) {
+  /**
+   * Returns the recovered objects, and reports the others to the scan or to {@code errorOutput}.
+   */
+  List<RecoveredObject> recoverObjects(byte[] sourceDigest, PrintWriter errorOutput) {
+    if (recoveries.isEmpty() || !runPhase(ObjectRecovery::readPendingWork)) {
       return List.of();
     }
-    writeWakeUps(created);
-    recoverSalvage(created);
-    return recoveries.keySet().stream().filter(created::contains).toList();
+    var run = CreationRun.start(target, "restore-backup", sourceDigest, !listWakeUps().isEmpty());
+    Set<RecoveredObject> created = new LinkedHashSet<>();
+    if (runPhase(recovery -> recovery.checkRecovery(run.batch()))
+        && runPhase(ObjectRecovery::uploadHistory)
+        && (writeHeads(run.batch()) || target.read(run.batch()::findIfUncommitted).isEmpty())) {
+      run.commitAndWake(listWakeUps());
+      recoveries.forEach(
+          (object, recovery) -> {
+            if (recovery.isDeletedSince()) {
+              errorOutput.println(
+                  Output.escape(object.object())
+                      + " was deleted since an unfinished run recovered it. Once a run has succeeded, the next one recovers it again");
+            } else if (recovery.isInstalled()) {
+              created.add(object);
+            }
+          });
+      recoverSalvage(created);
+    }
+    run.endRun(scan, errorOutput);
+    return List.copyOf(created);
+  }
+
+  private boolean writeHeads(CreationBatch batch) {
+    Workers.runAll(
+        recoveries.entrySet(),
+        entry -> scan.runChecked(entry.getKey().object(), () -> entry.getValue().writeHead(batch)));
+    return recoveries.values().stream().allMatch(ObjectRecovery::isInstalled);
+  }
+
+  private List<WakeUpEntry> listWakeUps() {
+    return recoveries.values().stream()
+        .filter(recovery -> !recovery.isDeletedSince())
+        .flatMap(recovery -> recovery.getWakeUp().stream())
+        .toList();
   }
 
   private void recoverSalvage(Set<RecoveredObject> created) {
@@ -134,26 +144,12 @@ final class RecoveryBatch {
     return scan.getErrorCount() == errorCount;
   }
 
-  private void writeWakeUps(Set<RecoveredObject> created) {
-    var wakeUps = new PendingWakeUps();
-    recoveries.forEach(
-        (object, recovery) -> {
-          ObjectId id = ObjectId.parse(object.object());
-          if (created.contains(object)) {
-            recovery.addWakeUp(id, wakeUps);
-          } else {
-            wakeUps.addFailedObject(id);
-          }
-        });
-    wakeUps.writeEntries(target, scan);
-  }
-
   private boolean selectSource(StoredGeneration stored, ObjectId id) {
     Catalog.Item item = stored.getItems().get(ObjectKey.of(id));
     if (item == null || item.position().sequence() == 0) {
       return false;
     }
-    var recovery = new ObjectRecovery(stored, target, cluster, ObjectKey.of(id));
+    var recovery = new ObjectRecovery(stored, target, ObjectKey.of(id));
     if (recovery.hasPendingDeletion()) {
       return false;
     }

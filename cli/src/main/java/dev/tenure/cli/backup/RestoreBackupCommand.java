@@ -6,11 +6,14 @@ import dev.tenure.cli.common.BucketSession;
 import dev.tenure.cli.common.ObjectIdConverter;
 import dev.tenure.cli.common.Output;
 import dev.tenure.cli.scan.ObjectScan;
-import dev.tenure.core.cluster.ClusterIdentity;
+import dev.tenure.core.model.ObjectKey;
+import dev.tenure.core.model.Sha256;
 import dev.tenure.node.common.OperatorException;
 import dev.tenure.node.s3.BucketOptions;
 import dev.tenure.node.s3.S3Config;
+import dev.tenure.wire.ByteWriter;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.Callable;
@@ -102,16 +105,29 @@ public final class RestoreBackupCommand implements Callable<Integer> {
     return isComplete;
   }
 
+  /** It omits the selected generations, so that a run after a later backup still resumes. */
+  private byte[] computeDigest(BackupDescriptor descriptor) {
+    var writer =
+        new ByteWriter()
+            .writeUuid(descriptor.clusterId())
+            .writeLong(generation == null ? -1 : generation);
+    ids.stream()
+        .distinct()
+        .sorted(Comparator.comparing(ObjectId::toString))
+        .forEach(id -> ObjectKey.of(id).write(writer));
+    return Sha256.computeDigest(writer.toByteArray());
+  }
+
   private boolean recoverObjects(BucketSession backup, BucketSession target, ObjectScan scan) {
     target.checkWritable();
-    ClusterIdentity cluster =
-        target
-            .readClusterIdentity()
-            .orElseThrow(() -> new OperatorException("--bucket: " + target + " holds no cluster"));
+    if (target.readClusterIdentity().isEmpty()) {
+      throw new OperatorException("--bucket: " + target + " holds no cluster");
+    }
     BackupDescriptor descriptor = BackupDescriptor.readCompletedOrCopy(backup, generation);
-    var batch = new RecoveryBatch(target, cluster, scan);
+    var batch = new RecoveryBatch(target, scan);
     batch.selectSources(backup, descriptor, generation, ids);
-    List<RecoveredObject> recovered = batch.recoverObjects();
+    List<RecoveredObject> recovered =
+        batch.recoverObjects(computeDigest(descriptor), output.getErr());
     recovered.stream()
         .map(RecoveredObject::generation)
         .distinct()

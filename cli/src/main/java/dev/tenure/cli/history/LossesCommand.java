@@ -2,11 +2,8 @@ package dev.tenure.cli.history;
 
 import dev.tenure.cli.common.BucketSession;
 import dev.tenure.cli.common.Output;
-import dev.tenure.cli.scan.ConsistentCut;
-import dev.tenure.cli.scan.LoggedWrites;
 import dev.tenure.cli.scan.Workers;
 import dev.tenure.core.cluster.recovery.LossRecord;
-import dev.tenure.core.model.IncarnationId;
 import dev.tenure.core.model.ObjectKey;
 import dev.tenure.core.storage.history.LossReader;
 import dev.tenure.core.storage.history.LossReport;
@@ -15,7 +12,6 @@ import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -64,27 +60,8 @@ public final class LossesCommand implements Runnable {
           Stream.concat(declared.stream(), reported.stream()).toList(),
           lines.length == 0 ? new String[] {"no losses"} : lines);
       if (clearsReports) {
-        clearReports(session, reportsByKey);
+        Workers.runAll(reportsByKey.keySet(), session::deleteKey);
       }
-    }
-  }
-
-  /** {@link LoggedWrites#checkHead} needs the reports of nodes while a log is incomplete. */
-  private static void clearReports(BucketSession session, Map<String, LossReport> reportsByKey) {
-    Set<IncarnationId> incompleteLogs =
-        reportsByKey.values().stream().anyMatch(LossReport::isFoundByNode)
-            ? new LoggedWrites(session, ConsistentCut.LOG_TIMEOUT_MILLIS).getIncompleteLogs()
-            : Set.of();
-    Workers.runAll(
-        reportsByKey.entrySet().stream()
-            .filter(entry -> incompleteLogs.isEmpty() || !entry.getValue().isFoundByNode())
-            .map(Map.Entry::getKey)
-            .toList(),
-        session::deleteKey);
-    if (!incompleteLogs.isEmpty()) {
-      throw new BucketSession.HistoryException(
-          "the reports of nodes are kept for the logs %s, whose ends are not in the bucket; run this again when they are drained"
-              .formatted(incompleteLogs));
     }
   }
 

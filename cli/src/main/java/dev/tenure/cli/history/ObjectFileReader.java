@@ -1,7 +1,7 @@
 package dev.tenure.cli.history;
 
 import dev.tenure.cli.common.Output;
-import dev.tenure.core.storage.history.ObjectImporter.Source;
+import dev.tenure.core.storage.history.ObjectImporter;
 import dev.tenure.node.common.OperatorException;
 import dev.tenure.wire.MalformedDataException;
 import java.io.Closeable;
@@ -39,7 +39,7 @@ final class ObjectFileReader implements Closeable {
   }
 
   /** Returns the next object, or empty at the end of the file. */
-  Optional<Source> readObject() {
+  Optional<ObjectImporter.Line> readObject() {
     try {
       JsonToken token = parser.nextToken();
       while (token == JsonToken.END_ARRAY

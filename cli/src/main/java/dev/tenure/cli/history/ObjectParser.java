@@ -3,8 +3,10 @@ package dev.tenure.cli.history;
 import dev.tenure.api.ObjectId;
 import dev.tenure.api.Position;
 import dev.tenure.core.bucket.Envelope;
+import dev.tenure.core.model.ObjectKey;
 import dev.tenure.core.object.model.AlarmRetry;
 import dev.tenure.core.object.model.OutboxEntry;
+import dev.tenure.core.object.model.PurgeMarks;
 import dev.tenure.core.storage.history.ExportedEpochs;
 import dev.tenure.core.storage.history.ObjectImporter;
 import dev.tenure.core.storage.history.ObjectImporter.Source;
@@ -22,6 +24,7 @@ import dev.tenure.wire.Limits;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.List;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.UUID;
@@ -30,6 +33,8 @@ import tools.jackson.databind.JsonNode;
 
 /** Checks one JSON object of the import format, and converts it into operations. */
 final class ObjectParser {
+  /** The type of a tombstone's line, whose name is an {@link ObjectKey}. No object can have it. */
+  static final String DELETED_TYPE = "tenure:deleted";
 
   static final Envelope HOST_STATE_ENVELOPE =
       new Envelope("field", "TNHS", Limits.MAX_TRANSACTION_BYTES);
@@ -62,7 +67,7 @@ final class ObjectParser {
   private ObjectParser() {}
 
   /** Throws {@link IllegalArgumentException} or {@code MalformedDataException} for bad input. */
-  static Source parseObject(JsonNode node) {
+  static ObjectImporter.Line parseObject(JsonNode node) {
     // A newer version may have other fields, so it is reported first.
     JsonNode version = node.path("formatVersion");
     if (version.isInt()) {
@@ -70,6 +75,9 @@ final class ObjectParser {
     }
     var fields = new JsonFields(node, OBJECT_FIELDS);
     FormatVersion.requireReadable(fields.getInteger("formatVersion", 1));
+    if (fields.getString("type").equals(DELETED_TYPE)) {
+      return parseDeletedName(fields, node);
+    }
     var id = new ObjectId(fields.getString("type"), fields.getString("name"));
     if (!fields.has("entries")) {
       throw new IllegalArgumentException("\"entries\" must be an array");
@@ -105,7 +113,23 @@ final class ObjectParser {
         batches,
         parseAppliedWork(node),
         epochs,
-        Long.MAX_VALUE);
+        PurgeMarks.getLimit(batches));
+  }
+
+  private static ObjectImporter.DeletedName parseDeletedName(JsonFields fields, JsonNode node) {
+    String name = fields.getString("name");
+    if (!name.matches("[0-9a-f]{32}")) {
+      throw new IllegalArgumentException(
+          "the \"name\" of type " + DELETED_TYPE + " must be 32 hexadecimal digits");
+    }
+    for (String field : List.of("entries", "alarms", "outbox", "hostState")) {
+      if (fields.getArray(field).iterator().hasNext()) {
+        throw new IllegalArgumentException(
+            "\"%s\" must be empty for type %s".formatted(field, DELETED_TYPE));
+      }
+    }
+    return new ObjectImporter.DeletedName(
+        ObjectKey.parse(name), parsePosition(fields).epoch(), parseAppliedWork(node));
   }
 
   private static AppliedWork parseAppliedWork(JsonNode object) {

@@ -1,10 +1,10 @@
 package dev.tenure.cli.history;
 
 import dev.tenure.cli.common.BucketSession;
-import dev.tenure.cli.scan.LoggedWrites;
 import dev.tenure.cli.scan.ObjectScan;
 import dev.tenure.cli.scan.Workers;
 import dev.tenure.core.log.segment.SegmentReader;
+import dev.tenure.core.model.IncarnationId;
 import dev.tenure.core.model.ObjectKey;
 import dev.tenure.core.storage.history.Head;
 import dev.tenure.core.storage.history.HeadCheck;
@@ -12,6 +12,7 @@ import dev.tenure.core.storage.history.HeadStatus;
 import dev.tenure.core.storage.history.HeadWitness;
 import dev.tenure.core.storage.history.HistoryKeys;
 import dev.tenure.core.storage.history.HistoryResult;
+import dev.tenure.core.storage.history.OwnerResolver;
 import dev.tenure.core.storage.history.StoredHead;
 import java.util.Optional;
 import java.util.Set;
@@ -52,7 +53,7 @@ final class StaleHeadScan {
           entry ->
               HeadWitness.parseKey(entry.key())
                   .ifPresent(key -> scan.checkHead(key, _ -> Optional.empty())));
-      scan.checkLogs(new LoggedWrites(session, SegmentReader.NO_WAIT));
+      scan.checkLogs(new OwnerResolver(session.getStore(), SegmentReader.NO_WAIT));
     }
   }
 
@@ -77,9 +78,15 @@ final class StaleHeadScan {
     }
   }
 
-  private void checkLogs(LoggedWrites logs) {
-    for (ObjectKey key : logs.getObjectKeys()) {
-      checkHead(key, head -> logs.findLogAheadOf(key, head).map(log -> "log " + log));
+  private void checkLogs(OwnerResolver owners) {
+    for (ObjectKey key : session.await(owners::listLoggedObjects)) {
+      checkHead(
+          key,
+          head ->
+              session
+                  .<Optional<IncarnationId>>await(
+                      callback -> owners.findLogAheadOf(key, head, callback))
+                  .map(log -> "log " + log));
     }
   }
 

@@ -1,19 +1,14 @@
 package dev.tenure.cli.scan;
 
-import dev.tenure.api.ObjectId;
 import dev.tenure.cli.common.BucketSession;
 import dev.tenure.cli.common.CommandEnvironment;
 import dev.tenure.core.model.ObjectKey;
-import dev.tenure.core.object.model.OutboxEntry;
 import dev.tenure.core.storage.history.LifecycleMarks;
 import dev.tenure.core.storage.history.ObjectImporter.Source;
 import dev.tenure.core.storage.history.WakeUpEntry;
 import dev.tenure.core.storage.state.Operation;
 import dev.tenure.core.storage.state.StateView;
-import java.util.HashSet;
-import java.util.Iterator;
 import java.util.Optional;
-import java.util.Set;
 import java.util.stream.Stream;
 
 /** Makes a cluster do a restored or imported object's pending work without a client. */
@@ -39,21 +34,6 @@ public final class WakeUps {
         .filter(timeMillis -> timeMillis != NO_WAKE_UP)
         .min(Long::compare)
         .map(timeMillis -> new WakeUpEntry(ObjectKey.of(source.id()), timeMillis));
-  }
-
-  public static Set<ObjectId> findMessageTargets(Source source) {
-    return findMessageTargets(streamOperations(source).iterator());
-  }
-
-  public static Set<ObjectId> findMessageTargets(Iterator<? extends Operation> operations) {
-    var targets = new HashSet<ObjectId>();
-    while (operations.hasNext()) {
-      if (operations.next() instanceof Operation.AddOutboxEntry entry
-          && entry.payload().length > 0) {
-        Optional.ofNullable(OutboxEntry.decodeTarget(entry)).ifPresent(targets::add);
-      }
-    }
-    return targets;
   }
 
   public static void writeEntry(BucketSession cluster, WakeUpEntry entry) {

@@ -13,6 +13,7 @@ import dev.tenure.core.log.EntryRun;
 import dev.tenure.core.log.LogEntry;
 import dev.tenure.core.log.LogPoint;
 import dev.tenure.core.log.segment.Segment;
+import dev.tenure.core.log.segment.SegmentReader;
 import dev.tenure.core.model.IncarnationId;
 import dev.tenure.core.model.Member;
 import dev.tenure.core.model.ObjectKey;
@@ -22,6 +23,7 @@ import dev.tenure.core.storage.history.Head;
 import dev.tenure.core.storage.history.HeadWitness;
 import dev.tenure.core.storage.history.HistoryKeys;
 import dev.tenure.core.storage.history.Manifest;
+import dev.tenure.core.storage.history.OwnerResolver;
 import dev.tenure.core.storage.history.StoredHead;
 import dev.tenure.core.storage.history.Takeovers;
 import dev.tenure.core.storage.state.Operation;
@@ -114,6 +116,14 @@ abstract class BackupFixtureTest extends EmulatedBucketTest {
       session.runOperation(
           onDone ->
               witness.store(session.getBucketClient(), LARGE_KEY, FormatVersion.BASELINE, onDone));
+    }
+  }
+
+  /** Decides as a command does, without its wait for the open logs. */
+  OwnerResolver.Resolution resolveOwner() {
+    try (BucketSession session = openSession("test")) {
+      var owners = new OwnerResolver(session.getStore(), SegmentReader.NO_WAIT);
+      return session.read(callback -> owners.resolveOwner(LARGE_KEY, callback));
     }
   }
 

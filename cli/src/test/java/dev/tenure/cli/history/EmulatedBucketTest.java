@@ -3,7 +3,10 @@ package dev.tenure.cli.history;
 import dev.tenure.api.ObjectId;
 import dev.tenure.cli.Main;
 import dev.tenure.cli.common.BucketSession;
+import dev.tenure.cli.common.CommandEnvironment;
+import dev.tenure.cli.common.ForwardingBucket;
 import dev.tenure.core.model.ObjectKey;
+import dev.tenure.core.port.Bucket;
 import dev.tenure.core.storage.history.Head;
 import dev.tenure.core.storage.history.HistoryConfig;
 import dev.tenure.core.storage.history.HistoryStore;
@@ -18,6 +21,9 @@ import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.StringWriter;
 import java.io.Writer;
+import java.lang.reflect.InvocationHandler;
+import java.lang.reflect.InvocationTargetException;
+import java.lang.reflect.Proxy;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.URI;
@@ -29,9 +35,13 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.io.TempDir;
@@ -120,6 +130,43 @@ abstract class EmulatedBucketTest {
 
   Result run(String... arguments) {
     return runOnPrefix("test", arguments);
+  }
+
+  /** Runs {@code command}, and {@code hook} before its first write of {@code hookedKey}. */
+  static Result runWithPutHook(String hookedKey, Runnable hook, Supplier<Result> command) {
+    CommandEnvironment system = CommandEnvironment.getCurrent();
+    InvocationHandler handler =
+        (_, method, arguments) -> {
+          try {
+            Object result = method.invoke(system, arguments);
+            return result
+                    instanceof
+                    CommandEnvironment.StoreConnection(var loop, var bucket, var clock, var closer)
+                ? new CommandEnvironment.StoreConnection(
+                    loop, addPutHook(bucket, hookedKey, hook), clock, closer)
+                : result;
+          } catch (InvocationTargetException e) {
+            throw e.getCause();
+          }
+        };
+    Class<?>[] types = {CommandEnvironment.class};
+    var hooked =
+        (CommandEnvironment) Proxy.newProxyInstance(types[0].getClassLoader(), types, handler);
+    return ScopedValue.where(CommandEnvironment.CURRENT, hooked).call(command::get);
+  }
+
+  private static Bucket addPutHook(Bucket bucket, String hookedKey, Runnable hook) {
+    var hasRun = new AtomicBoolean();
+    return new ForwardingBucket(bucket) {
+      @Override
+      public void putConditionally(
+          String key, @Nullable String expectedEtag, byte[] body, Consumer<PutResult> callback) {
+        if (key.equals(hookedKey) && !hasRun.getAndSet(true)) {
+          hook.run();
+        }
+        super.putConditionally(key, expectedEtag, body, callback);
+      }
+    };
   }
 
   Result runOnPrefix(String bucketPrefix, String... arguments) {

@@ -214,6 +214,7 @@ class ObjectFileTest {
       return Stream.generate(reader::readObject)
           .takeWhile(Optional::isPresent)
           .map(Optional::get)
+          .map(Source.class::cast)
           .toList();
     }
   }

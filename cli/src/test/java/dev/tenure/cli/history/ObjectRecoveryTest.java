@@ -299,6 +299,7 @@ class ObjectRecoveryTest extends BackupFixtureTest {
       byte[] tombstone = session.readKey(HEAD_KEY).orElseThrow().body();
       checkSuccess(runRestore("test", "board/large"));
       putObject(HEAD_KEY, tombstone);
+      session.deleteKey(HeadWitness.PREFIX + LARGE_KEY);
     }
 
     checkSuccess(run("collect"));

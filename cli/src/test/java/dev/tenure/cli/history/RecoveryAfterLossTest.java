@@ -1,24 +1,22 @@
 package dev.tenure.cli.history;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatCode;
 
 import dev.tenure.api.ObjectId;
 import dev.tenure.api.Position;
 import dev.tenure.cli.common.BucketSession;
-import dev.tenure.cli.scan.LoggedWrites;
 import dev.tenure.core.bucket.Json;
 import dev.tenure.core.cluster.lease.Lease;
 import dev.tenure.core.cluster.recovery.LossRecord;
-import dev.tenure.core.log.segment.SegmentReader;
 import dev.tenure.core.model.IncarnationId;
 import dev.tenure.core.model.ObjectKey;
 import dev.tenure.core.model.Verdict;
+import dev.tenure.core.storage.history.ErasureLimit;
 import dev.tenure.core.storage.history.Head;
 import dev.tenure.core.storage.history.HeadWitness;
 import dev.tenure.core.storage.history.HistoryKeys;
 import dev.tenure.core.storage.history.LossReport;
-import dev.tenure.testing.ExpectedFailure;
+import dev.tenure.core.storage.history.OwnerResolver;
 import dev.tenure.wire.FormatVersion;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -32,7 +30,7 @@ class RecoveryAfterLossTest extends BackupFixtureTest {
   private static final ObjectKey OTHER_KEY = ObjectKey.of(new ObjectId("board", "other"));
 
   @Test
-  void refusesAnImportOverAReleasedHeadWithADeclaredLossUntilItIsDeleted()
+  void erasesNoEpochInAnImportOverAHeadWithADeclaredLoss()
       throws IOException, InterruptedException {
     createClusterIdentity("test");
     try (BucketSession session = openSession("test")) {
@@ -46,10 +44,11 @@ class RecoveryAfterLossTest extends BackupFixtureTest {
     listKeys("members/").forEach(key -> deleteKey("test", key));
     Path file = Files.writeString(directory.resolve("large.jsonl"), createLine("large", "new"));
 
-    checkFailure(run("import", file.toString()), "may have lost writes");
-
-    deleteObject(LARGE_KEY);
     checkSuccess(run("import", file.toString()));
+
+    try (BucketSession session = openSession("test")) {
+      assertThat(session.readHead(LARGE_KEY).head().erasureLimit()).isEqualTo(ErasureLimit.NONE);
+    }
   }
 
   @Test
@@ -69,7 +68,8 @@ class RecoveryAfterLossTest extends BackupFixtureTest {
       checkSuccess(run("import", file.toString()));
       checkSuccess(run("import", file.toString()));
 
-      assertThat(session.readHead(LARGE_KEY).head().claim().baseEpoch()).isEqualTo(3);
+      assertThat(session.readHead(LARGE_KEY).head().erasureLimit().deletedEpoch())
+          .isLessThan(witness.epoch());
     }
   }
 
@@ -84,8 +84,7 @@ class RecoveryAfterLossTest extends BackupFixtureTest {
   }
 
   @Test
-  @ExpectedFailure(message = "has a reported loss")
-  void recoversADeletedObjectWithARepairedLossBesideAnUnrelatedLog() throws IOException {
+  void recoversADeletedObjectWithARepairedLossBesideAnUnrelatedLog() {
     createClusterIdentity("test");
     var report = new LossReport(LARGE_KEY.toString(), new Position(1, 0), Position.START, 1);
     appendValue("recovered");
@@ -93,10 +92,8 @@ class RecoveryAfterLossTest extends BackupFixtureTest {
     try (BucketSession session = openSession("test")) {
       session.runOperation(onDone -> report.store(session.getBucketClient(), onDone));
       writeLog(session, OTHER_KEY, new Position(1, 1));
-      var loggedWrites = new LoggedWrites(session, SegmentReader.NO_WAIT);
-      Head tombstone = session.readHead(LARGE_KEY).head();
-
-      assertThatCode(() -> loggedWrites.checkHead(LARGE_KEY, tombstone)).doesNotThrowAnyException();
     }
+
+    assertThat(resolveOwner()).isInstanceOf(OwnerResolver.Unowned.class);
   }
 }

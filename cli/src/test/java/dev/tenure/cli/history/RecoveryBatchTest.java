@@ -16,6 +16,8 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** One command recovers several objects, and fails for one of them. */
 class RecoveryBatchTest extends MessageFixtureTest {
@@ -51,22 +53,19 @@ class RecoveryBatchTest extends MessageFixtureTest {
     assertThat(listKeys("other", HistoryKeys.BLOB_PREFIX)).isEmpty();
   }
 
-  @Test
-  void startsTheAlarmOfARecoveredObjectAfterAnotherHeadWriteFails() {
-    appendRecord(LARGE, 1, new Operation.SetAlarm("alarm", 1, new byte[0]));
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void startsAnAlarmOrAnOutboxOnlyAfterEveryHeadIsWritten(boolean hasAlarm) {
+    if (hasAlarm) {
+      appendRecord(LARGE, 1, new Operation.SetAlarm("alarm", 1, new byte[0]));
+    } else {
+      sendMessage(LARGE, FAILING, 1);
+    }
 
     assertThat(recoverWithHeadConflict()).containsExactly("board/failing");
-
-    assertThat(listKeys(WakeUpEntry.PREFIX)).hasSize(1);
-  }
-
-  @Test
-  void reportsASenderThatWaitsForTheRecoveryOfItsTarget() {
-    sendMessage(LARGE, FAILING, 1);
-
-    assertThat(recoverWithHeadConflict()).containsExactly("board/failing", "board/large");
-
     assertThat(listKeys(WakeUpEntry.PREFIX)).isEmpty();
+    assertThat(run("status").output()).contains("'tenure restore-backup' of");
+
     checkSuccess(runRestore("test", "board/large", "board/failing"));
     assertThat(listKeys(WakeUpEntry.PREFIX)).hasSize(1);
   }

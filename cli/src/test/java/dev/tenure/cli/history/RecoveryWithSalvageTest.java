@@ -1,18 +1,15 @@
 package dev.tenure.cli.history;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tenure.api.ObjectId;
 import dev.tenure.api.Position;
 import dev.tenure.cli.backup.RecoveryRunner;
 import dev.tenure.cli.common.BucketSession;
 import dev.tenure.cli.common.ForwardingBucket;
-import dev.tenure.cli.scan.LoggedWrites;
-import dev.tenure.cli.scan.LostHeadOwners;
 import dev.tenure.core.cluster.lease.Lease;
+import dev.tenure.core.cluster.membership.MemberKeys;
 import dev.tenure.core.log.segment.Segment;
-import dev.tenure.core.log.segment.SegmentReader;
 import dev.tenure.core.model.IncarnationId;
 import dev.tenure.core.model.ObjectKey;
 import dev.tenure.core.model.Verdict;
@@ -23,6 +20,7 @@ import dev.tenure.core.storage.history.Head;
 import dev.tenure.core.storage.history.HeadWitness;
 import dev.tenure.core.storage.history.HistoryKeys;
 import dev.tenure.core.storage.history.LossReport;
+import dev.tenure.core.storage.history.OwnerResolver;
 import dev.tenure.core.storage.history.SalvageBlob;
 import dev.tenure.core.storage.history.StoredHead;
 import dev.tenure.core.storage.state.Operation;
@@ -57,11 +55,12 @@ class RecoveryWithSalvageTest extends BackupFixtureTest {
   @Test
   void replacesADamagedHeadOnlyAfterItsLogIsSalvaged() throws IOException, InterruptedException {
     putObject(HEAD_KEY, new byte[20]);
-    checkFailure(runRestore("test", "board/large"), "cannot read head");
-    writeSalvagedLog();
+    IncarnationId log = writeSalvagedLog();
+    checkFailure(runRestore("test", "board/large"), "has confirmed writes in log " + log);
+
+    markDrained(log);
 
     checkSuccess(runRestore("test", "board/large"));
-
     checkWriteIsKept();
   }
 
@@ -69,10 +68,11 @@ class RecoveryWithSalvageTest extends BackupFixtureTest {
   void keepsADamagedHeadThatWasClaimedAfterItsSalvagedWrites()
       throws IOException, InterruptedException {
     putObject(HEAD_KEY, new byte[20]);
-    writeSalvagedLog();
-    storeWitness(new HeadWitness(SALVAGED.epoch() + 1, SALVAGED, null));
+    markDrained(writeSalvagedLog());
+    storeWitness(
+        new HeadWitness(SALVAGED.epoch() + 1, SALVAGED, new IncarnationId(UUID.randomUUID())));
 
-    checkFailure(runRestore("test", "board/large"), "cannot read head");
+    checkFailure(runRestore("test", "board/large"), "is open on node");
   }
 
   @Test
@@ -89,49 +89,39 @@ class RecoveryWithSalvageTest extends BackupFixtureTest {
   }
 
   @Test
-  void keepsADamagedHeadWithoutAWitnessWhileALogIsOpen() {
+  void keepsADamagedHeadWithoutAWitnessWhileALogIsOpen() throws IOException, InterruptedException {
+    putObject(HEAD_KEY, new byte[20]);
     try (BucketSession session = openSession("test")) {
-      writeLog(session, LARGE_KEY, SALVAGED);
-
-      assertThatThrownBy(
-              () -> new LostHeadOwners(session).checkDamagedHead(session.readWitness(LARGE_KEY)))
-          .hasMessageContaining("no valid witness");
+      writeLog(session, ObjectKey.of(new ObjectId("board", "other")), SALVAGED);
     }
+
+    assertThat(((OwnerResolver.Owned) resolveOwner()).reason()).contains("no valid witness");
   }
 
   @Test
-  @ExpectedFailure(message = "the recovery beside the damaged log")
-  void refusesAReopenedObjectWhoseWriteIsInADamagedLog() {
-    var report = new LossReport(LARGE_KEY.toString(), new Position(1, 0), Position.START, 1);
-    Head reopened = Head.ABSENT.advancePast(0).withNewEpoch(LARGE, null, 5);
+  void refusesALostHeadWhoseWriteIsInADamagedLog() {
     try (BucketSession session = openSession("test")) {
       IncarnationId log =
           writeLog(session, LARGE_KEY, SALVAGED, new Lease.Closure(1, 1, 1, Verdict.COMPLETE));
+      storeWitness(new HeadWitness(1, new Position(1, 1), log));
       deleteKey("test", Segment.getKey(log, 0));
       deleteKey("test", HEAD_KEY);
-      session.writeKey(HEAD_KEY, null, reopened.encode(LARGE_KEY, UUID.randomUUID()));
-      session.runOperation(onDone -> report.store(session.getBucketClient(), onDone));
     }
 
-    Result result = runRestore("test", "board/large");
-
-    assertThat(result.exitCode()).as("the recovery beside the damaged log").isEqualTo(1);
+    checkFailure(runRestore("test", "board/large"), "although its head is missing");
   }
 
   @Test
-  void refusesAReopenedObjectWithALostHeadBesideAnIncompleteLog() {
-    var report = new LossReport(LARGE_KEY.toString(), new Position(1, 0), Position.START, 1);
-    Head reopened = Head.ABSENT.advancePast(0).withNewEpoch(LARGE, null, 5);
+  void refusesALostHeadWhoseOwnersLogIsIncomplete() {
     try (BucketSession session = openSession("test")) {
-      writeLog(session, ObjectKey.of(new ObjectId("board", "other")), SALVAGED);
-      var loggedWrites = new LoggedWrites(session, SegmentReader.NO_WAIT);
-      loggedWrites.checkHead(LARGE_KEY, reopened);
-
-      session.runOperation(onDone -> report.store(session.getBucketClient(), onDone));
-
-      assertThatThrownBy(() -> loggedWrites.checkHead(LARGE_KEY, reopened))
-          .hasMessageContaining("whose ends are not in the bucket");
+      IncarnationId log = writeLog(session, ObjectKey.of(new ObjectId("board", "other")), SALVAGED);
+      storeWitness(new HeadWitness(1, new Position(1, 1), log));
     }
+    assertThat(resolveOwner()).isInstanceOf(OwnerResolver.Unowned.class);
+
+    deleteKey("test", HEAD_KEY);
+
+    assertThat(resolveOwner()).isInstanceOf(OwnerResolver.Owned.class);
   }
 
   @ParameterizedTest
@@ -179,39 +169,34 @@ class RecoveryWithSalvageTest extends BackupFixtureTest {
   }
 
   @Test
-  void refusesAnImportOverTheClaimOfALogWithAPossibleLoss()
+  void keepsALateWriteAfterAnImportOverTheClaimOfALogWithAPossibleLoss()
       throws IOException, InterruptedException {
-    checkFailure(importOverClaim(writeDrainedLog(Verdict.POSSIBLE_LOSS)), "may have lost writes");
+    checkSuccess(importOverClaim(writeDrainedLog(Verdict.POSSIBLE_LOSS)));
+
+    markDrained(writeSalvagedLog());
+
+    checkWriteIsKept();
   }
 
   private IncarnationId writeDrainedLog(Verdict verdict) {
     try (BucketSession session = openSession("test")) {
       IncarnationId log =
           writeLog(session, LARGE_KEY, SALVAGED, new Lease.Closure(1, 1, 1, verdict));
+      markDrained(log);
+      return log;
+    }
+  }
+
+  private void markDrained(IncarnationId log) {
+    try (BucketSession session = openSession("test")) {
       String key = Lease.getKey(log);
       Bucket.Found found = session.readKey(key).orElseThrow();
       Lease lease = Lease.decode(key, found.body());
       session.writeKey(
           key,
           found.etag(),
-          new Lease(
-                  lease.incarnation(),
-                  lease.owner(),
-                  lease.applicationVersion(),
-                  lease.durationMillis(),
-                  Lease.State.DRAINED,
-                  lease.writerId(),
-                  lease.counter(),
-                  lease.ensemble(),
-                  lease.settledCopyId(),
-                  lease.floor(),
-                  lease.uploaded(),
-                  0,
-                  lease.checkpointedEnd(),
-                  lease.getClosure())
-              .encode());
-      listKeys("members/").forEach(member -> deleteKey("test", member));
-      return log;
+          lease.transitionTo(Lease.State.DRAINED, lease.writerId(), lease.closure()).encode());
+      session.deleteKey(MemberKeys.getKey(lease.getMember()));
     }
   }
 
@@ -315,12 +300,8 @@ class RecoveryWithSalvageTest extends BackupFixtureTest {
     checkSuccess(runRestore("test", "board/large"));
 
     try (BucketSession session = openSession("test")) {
-      Head recovered = session.readHead(LARGE_KEY).head();
-      storeWitness(HeadWitness.of(recovered));
-
-      assertThat(
-              session.readWitness(LARGE_KEY).excludesDeletion(SALVAGED.epoch(), recovered.epoch()))
-          .isFalse();
+      assertThat(session.readWitness(LARGE_KEY).erasureLimit().deletedEpoch())
+          .isGreaterThanOrEqualTo(SALVAGED.epoch());
     }
   }
 
@@ -394,12 +375,13 @@ class RecoveryWithSalvageTest extends BackupFixtureTest {
     appendValue("new");
   }
 
-  private void writeSalvagedLog() {
+  private IncarnationId writeSalvagedLog() {
     try (BucketSession session = openSession("test")) {
       IncarnationId log =
           writeLog(session, LARGE_KEY, SALVAGED, new Lease.Closure(1, 1, 1, Verdict.COMPLETE));
       byte[] segment = session.readKey(Segment.getKey(log, 0)).orElseThrow().body();
       session.writeKey("losses/" + log + "/salvage-0-1", null, segment);
+      return log;
     }
   }
 

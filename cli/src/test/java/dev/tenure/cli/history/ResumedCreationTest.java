@@ -5,14 +5,19 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tenure.api.ObjectId;
 import dev.tenure.api.Position;
 import dev.tenure.cli.common.BucketSession;
+import dev.tenure.cli.scan.CreationRun;
+import dev.tenure.core.bucket.Json;
 import dev.tenure.core.cluster.ClusterIdentity;
 import dev.tenure.core.model.ObjectKey;
 import dev.tenure.core.object.lifecycle.ObjectCommand.Result;
 import dev.tenure.core.object.model.OutboxEntry;
+import dev.tenure.core.storage.history.BatchRecord;
+import dev.tenure.core.storage.history.BatchStore;
 import dev.tenure.core.storage.history.EpochTable;
 import dev.tenure.core.storage.history.ExportedEpochs;
 import dev.tenure.core.storage.history.Head;
 import dev.tenure.core.storage.history.HistoryConfig;
+import dev.tenure.core.storage.history.HistoryKeys;
 import dev.tenure.core.storage.history.ObjectImporter;
 import dev.tenure.core.storage.history.WakeUpEntry;
 import dev.tenure.core.storage.state.AppliedWork;
@@ -20,7 +25,6 @@ import dev.tenure.core.storage.state.Operation;
 import dev.tenure.core.storage.state.OperationBatch;
 import dev.tenure.core.storage.state.StateSnapshot;
 import dev.tenure.node.probe.BucketMarkers;
-import dev.tenure.testing.ExpectedFailure;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -28,7 +32,6 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -64,12 +67,9 @@ class ResumedCreationTest extends MessageFixtureTest {
     var outcomes = new ArrayList<ObjectImporter.Outcome>();
 
     try (BucketSession session = openSession("test")) {
-      var importer =
-          new ObjectImporter(
-              session.getStore(),
-              HistoryConfig.createDefault(),
-              new ClusterIdentity(new UUID(0, 0), 1));
       for (List<OperationBatch> batches : List.of(List.of(table, values), List.of(values))) {
+        var run = CreationRun.start(session, "import", new byte[batches.size()], false);
+        var importer = new ObjectImporter(run.batch(), HistoryConfig.createDefault());
         var source =
             new ObjectImporter.Source(
                 new ObjectId("board", "previous"), 1, exported, batches, AppliedWork.NONE);
@@ -104,38 +104,70 @@ class ResumedCreationTest extends MessageFixtureTest {
   }
 
   @Test
-  void importStartsNoOutboxThatLeadsToARefusedObject() throws IOException {
-    String file = runUnfinishedImport(ORIGIN, SENDER, JOB);
+  void importStartsNothingBeforeARefusedObjectIsReplaced() {
+    String file = runImportThatRefuses(TARGET);
 
-    checkFailure(run("import", file), "board/sender: has a message for board/target");
+    checkFailure(run("import", file), "board/target: exists with other content");
+    assertThat(listWokenKeys()).isEmpty();
+    assertThat(run("status").output()).contains("tenure abort-batch " + getBatchId());
 
-    assertThat(listWokenKeys()).containsExactly(ObjectKey.of(JOB));
     eraseObject(TARGET, "delete");
     checkSuccess(run("import", file));
-    assertThat(listWokenKeys()).contains(ObjectKey.of(ORIGIN), ObjectKey.of(SENDER));
+    assertThat(listWokenKeys())
+        .containsOnly(ObjectKey.of(ORIGIN), ObjectKey.of(SENDER), ObjectKey.of(JOB));
+    assertThat(run("status").output()).doesNotContain("batch");
+    assertThat(listKeys(BatchStore.OPEN_PREFIX)).isEmpty();
+    checkFailure(run("abort-batch", getBatchId()), "cannot be aborted");
   }
 
   @Test
-  @ExpectedFailure(message = "the revision of the erased object")
+  void importWithoutTheRefusedLineReplacesTheStagedObjects() throws IOException {
+    Path file = Path.of(runImportThatRefuses(TARGET));
+    Files.write(
+        file,
+        Files.readAllLines(file).stream()
+            .filter(line -> !line.contains("\"name\":\"target\""))
+            .toList());
+
+    assertThat(run("import", file.toString()).output())
+        .contains("3 objects created, 0 already imported, 0 failed");
+    assertThat(run("status").output()).doesNotContain("batch");
+    checkSuccess(run("verify"));
+  }
+
+  @Test
+  void listsTheObjectsOfAnAbortedBatchUntilTheyAreImportedAgain() {
+    String file = runImportThatRefuses(TARGET);
+    String id = getBatchId();
+
+    assertThat(run("abort-batch", id).output().lines())
+        .startsWith("board/job", "board/origin", "board/sender")
+        .hasSize(4);
+    assertThat(run("status").output()).doesNotContain("batch");
+
+    eraseObject(TARGET, "delete");
+    assertThat(run("import", file).output()).contains("4 objects created");
+    assertThat(run("abort-batch", id).output()).doesNotContain("board/");
+  }
+
+  @Test
   void resumedImportKeepsTheDeletionOfAnImportedObject() throws IOException {
     checkResumedImport("delete");
   }
 
   @Test
-  @ExpectedFailure(message = "board/job: exists with other content")
   void resumedImportAcceptsAnImportedObjectThatHasPurged() throws IOException {
     checkResumedImport("purge");
   }
 
   @Test
-  @ExpectedFailure(message = "board/job: exists with other content")
   void resumedImportAcceptsAnImportedObjectWhoseNameWasReused() throws IOException {
     checkResumedImport("reuse");
   }
 
   @Test
   void repeatedImportCreatesTheDeletedTargetOfARefusedSender() throws IOException {
-    String file = runUnfinishedImport(ORIGIN, TARGET, JOB);
+    String file = runImportThatRefuses(SENDER);
     checkFailure(run("import", file), "board/sender: exists with other content");
     List.of(SENDER, TARGET).forEach(id -> eraseObject(id, "delete"));
 
@@ -156,7 +188,7 @@ class ResumedCreationTest extends MessageFixtureTest {
 
   @Test
   void resumedImportCreatesARefusedObjectAfterItsForcedDeletion() throws IOException {
-    String file = runUnfinishedImport(ORIGIN, SENDER, JOB);
+    String file = runImportThatRefuses(TARGET);
     checkFailure(run("import", file), "board/target: exists with other content");
     updateHead(
         ObjectKey.of(TARGET),
@@ -203,34 +235,33 @@ class ResumedCreationTest extends MessageFixtureTest {
   }
 
   @Test
-  void resumedRecoveryStartsNoOutboxThatLeadsToARefusedObject() {
+  void resumedRecoveryStartsTheSenderToAnObjectThatHasRun() {
     String[] names = runUnfinishedRecovery();
     appendRecord(TARGET, LATER_MILLIS, WRITE);
 
-    checkFailure(runRestore("test", names), "board/sender: has a message for board/target");
+    checkSuccess(runRestore("test", names));
 
-    assertThat(listWokenKeys()).containsExactly(ObjectKey.of(JOB));
+    assertThat(listWokenKeys()).containsOnly(ObjectKey.of(JOB), ObjectKey.of(SENDER));
   }
 
   @Test
-  @ExpectedFailure(message = "board/job: exists in the cluster")
   void resumedRecoveryAcceptsAnObjectThatHasRun() {
     checkResumedRecovery("none");
   }
 
   @Test
-  @ExpectedFailure(message = "the revision of the erased object")
   void resumedRecoveryKeepsTheDeletionOfARecoveredObject() {
     checkResumedRecovery("delete");
   }
 
   @Test
-  void refusesAnExistingObjectOfANewerGenerationAfterAnUnfinishedRecovery() {
+  void resumesARecoveryAfterABackupAndThenRefusesAnObjectThatHasRun() {
     String[] names = runUnfinishedRecovery();
     appendRecord(JOB, 1, WRITE);
     checkSuccess(runBackup());
-    appendRecord(JOB, LATER_MILLIS, WRITE);
+    Head expected = changeJob("none");
 
+    checkJob(runRestore("test", names), expected);
     checkFailure(runRestore("test", names), "board/job: exists in the cluster");
   }
 
@@ -263,18 +294,32 @@ class ResumedCreationTest extends MessageFixtureTest {
     return file;
   }
 
-  /** Leaves what an import does that is interrupted after {@code createdIds}. Returns its file. */
-  private String runUnfinishedImport(ObjectId... createdIds) throws IOException {
-    String file = exportAndDelete(createdIds);
-    List<String> fields =
-        Stream.of(createdIds).map(id -> "\"name\":\"%s\"".formatted(id.name())).toList();
-    List<String> lines =
-        Files.readAllLines(Path.of(file)).stream()
-            .filter(line -> fields.stream().anyMatch(line::contains))
-            .toList();
-    checkSuccess(run("import", Files.write(directory.resolve("part.jsonl"), lines).toString()));
-    listKeys(WakeUpEntry.PREFIX).forEach(key -> deleteKey("test", key));
+  /** A client writes to {@code id} after the import has checked it. Returns the file. */
+  private String runImportThatRefuses(ObjectId id) {
+    String file = exportAndDelete(ORIGIN, SENDER, TARGET, JOB);
+    String headKey = HistoryKeys.getHeadKey(ObjectKey.of(id));
+    checkFailure(
+        runWithPutHook(headKey, () -> appendRecord(id, 1, WRITE), () -> run("import", file)),
+        "the created ones are unavailable");
     return file;
+  }
+
+  /** Leaves what an import does that is interrupted right after its commit. Returns its file. */
+  private String runUnfinishedImport() {
+    String file = exportAndDelete(ORIGIN, SENDER, TARGET, JOB);
+    checkSuccess(run("import", file));
+    listKeys(WakeUpEntry.PREFIX).forEach(key -> deleteKey("test", key));
+    var batch =
+        new BatchRecord(UUID.fromString(getBatchId()), "import", 1, BatchRecord.State.COMMITTED);
+    try (BucketSession session = openSession("test")) {
+      session.deleteKey(BatchStore.PREFIX + batch.id());
+      session.writeKey(BatchStore.PREFIX + batch.id(), null, Json.encode(batch));
+    }
+    return file;
+  }
+
+  private String getBatchId() {
+    return readHead(ORIGIN).creation().batchId().toString();
   }
 
   /** {@code change} is an erasure, or "reuse" for a deletion and a write. */
@@ -300,16 +345,17 @@ class ResumedCreationTest extends MessageFixtureTest {
     return names;
   }
 
-  private void checkResumedImport(String change) throws IOException {
-    String file = runUnfinishedImport(ORIGIN, SENDER, JOB);
-    checkFailure(run("import", file), "board/target: exists with other content");
+  private void checkResumedImport(String change) {
+    String file = runUnfinishedImport();
     Head expected = changeJob(change);
-    eraseObject(TARGET, "delete");
 
     Result resumed = run("import", "--json", file);
 
     checkJob(resumed, expected);
-    assertThat(resumed.parseJson().path("created").asInt()).isEqualTo(1);
+    assertThat(resumed.parseJson().path("created").asInt()).isZero();
+    assertThat(resumed.parseJson().path("deletedSince").asInt())
+        .isEqualTo(change.equals("purge") ? 0 : 1);
+    assertThat(listWokenKeys()).contains(ObjectKey.of(SENDER));
   }
 
   private void checkResumedRecovery(String change) {

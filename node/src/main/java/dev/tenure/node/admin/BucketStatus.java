@@ -5,6 +5,7 @@ import dev.tenure.core.cluster.lease.Liveness;
 import dev.tenure.core.cluster.recovery.LossRecord;
 import dev.tenure.core.model.IncarnationId;
 import dev.tenure.core.model.Peer;
+import dev.tenure.core.storage.history.BatchRecord;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -18,6 +19,7 @@ import java.util.stream.Stream;
  *
  * @param leases of the incarnations that are listed in {@code members/}
  * @param registeredNodes the nodes that are expected to run
+ * @param openBatches the staged imports and recoveries that have not ended
  * @param errors what could not be read; the other lists are complete only if this is empty
  * @param liveness of the owners of those leases that were probed
  */
@@ -26,6 +28,7 @@ public record BucketStatus(
     List<LossRecord> losses,
     ReportedLosses reports,
     List<RegisteredNode> registeredNodes,
+    List<BatchRecord> openBatches,
     List<String> errors,
     Map<IncarnationId, Liveness> liveness) {
 
@@ -44,16 +47,17 @@ public record BucketStatus(
       List<LossRecord> losses,
       List<RegisteredNode> registeredNodes,
       List<String> errors) {
-    this(leases, losses, ReportedLosses.NONE, registeredNodes, errors, Map.of());
+    this(leases, losses, ReportedLosses.NONE, registeredNodes, List.of(), errors, Map.of());
   }
 
   public BucketStatus withLiveness(Map<IncarnationId, Liveness> results) {
-    return new BucketStatus(leases, losses, reports, registeredNodes, errors, results);
+    return new BucketStatus(leases, losses, reports, registeredNodes, openBatches, errors, results);
   }
 
   BucketStatus withError(String error) {
     List<String> allErrors = Stream.concat(errors.stream(), Stream.of(error)).distinct().toList();
-    return new BucketStatus(leases, losses, reports, registeredNodes, allErrors, liveness);
+    return new BucketStatus(
+        leases, losses, reports, registeredNodes, openBatches, allErrors, liveness);
   }
 
   /** Returns the owners of the active leases, except those that a probe has found to be down. */

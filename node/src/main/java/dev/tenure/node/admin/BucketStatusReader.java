@@ -2,6 +2,7 @@ package dev.tenure.node.admin;
 
 import dev.tenure.api.ObjectId;
 import dev.tenure.core.bucket.BucketClient;
+import dev.tenure.core.bucket.Json;
 import dev.tenure.core.cluster.ClusterIdentity;
 import dev.tenure.core.cluster.lease.Lease;
 import dev.tenure.core.cluster.membership.MemberKeys;
@@ -10,6 +11,8 @@ import dev.tenure.core.model.ObjectKey;
 import dev.tenure.core.port.Bucket;
 import dev.tenure.core.port.Cancellable;
 import dev.tenure.core.port.Scheduler;
+import dev.tenure.core.storage.history.BatchRecord;
+import dev.tenure.core.storage.history.BatchStore;
 import dev.tenure.core.storage.history.HeadCheck;
 import dev.tenure.core.storage.history.HeadStatus;
 import dev.tenure.core.storage.history.HistoryKeys;
@@ -51,6 +54,7 @@ public final class BucketStatusReader {
   private final List<Lease> leases = new ArrayList<>();
   private final List<LossRecord> losses = new ArrayList<>();
   private final List<RegisteredNode> nodes = new ArrayList<>();
+  private final List<BatchRecord> batches = new ArrayList<>();
   private final List<String> errors = new ArrayList<>();
   private final Set<ObjectKey> reportedObjects = new HashSet<>();
   private final List<DamagedObject> damagedObjects = new ArrayList<>();
@@ -78,6 +82,7 @@ public final class BucketStatusReader {
     reader.operations.add(scheduler.schedule(timeout.toNanos(), reader::handleTimeout));
     reader.checkCluster(expectedClusterId);
     reader.listKeys(MemberKeys.PREFIX, reader::readLease);
+    reader.listKeys(BatchStore.OPEN_PREFIX, reader::readBatch);
     reader.listKeys(LossRecord.PREFIX, reader::readLoss);
     reader.listKeys(
         RegisteredNode.PREFIX, key -> RegisteredNode.parseKey(key).ifPresent(reader.nodes::add));
@@ -133,6 +138,11 @@ public final class BucketStatusReader {
     }
   }
 
+  private void readBatch(String openKey) {
+    String key = BatchStore.PREFIX + openKey.substring(BatchStore.OPEN_PREFIX.length());
+    decodeObject(key, body -> batches.add(Json.decode(key, body, BatchRecord.class)), () -> {});
+  }
+
   private void decodeObject(String key, Consumer<byte[]> decoder, Runnable onMissing) {
     getObject(
         key,
@@ -177,6 +187,8 @@ public final class BucketStatusReader {
     isFinished = true;
     operations.forEach(Cancellable::cancel);
     leases.sort(Comparator.comparing((Lease lease) -> lease.owner().name()));
+    batches.removeIf(batch -> batch.state().isFinal());
+    batches.sort(Comparator.comparingLong(BatchRecord::startMillis));
     losses.sort(Comparator.comparingLong(LossRecord::timeMillis));
     var reports =
         new ReportedLosses(
@@ -184,6 +196,6 @@ public final class BucketStatusReader {
             clientReportCount,
             damagedObjects.stream().sorted(Comparator.comparing(DamagedObject::object)).toList(),
             Math.max(0, reportedObjects.size() - MAX_CHECKED_OBJECTS));
-    callback.accept(new BucketStatus(leases, losses, reports, nodes, errors, Map.of()));
+    callback.accept(new BucketStatus(leases, losses, reports, nodes, batches, errors, Map.of()));
   }
 }

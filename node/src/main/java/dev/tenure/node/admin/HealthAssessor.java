@@ -183,6 +183,7 @@ final class HealthAssessor {
                   : String.join(", ", names);
           problems.add(subject + ": " + problem);
         });
+    bucket.openBatches().forEach(batch -> problems.add(batch.describeState()));
     return problems;
   }
 }

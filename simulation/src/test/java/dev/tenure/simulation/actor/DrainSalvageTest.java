@@ -523,8 +523,7 @@ class DrainSalvageTest {
     objects.get(FIRST, "get");
     objects.waitUntil("the head has no owner", () -> objects.readHead(FIRST).owner() == null);
     // The export has no epoch table, so the import does not mark the earlier write as applied.
-    objects.importObject(
-        createExport(exported).withSalvage(List.of(earlier.epoch(), lost.epoch())));
+    objects.importObject(createExport(exported));
 
     checkPurge(new HistoryPoint.AtPosition(exported));
 
@@ -559,7 +558,7 @@ class DrainSalvageTest {
     // The claim makes the import's epoch exceed the lost one, whatever the importer's clock.
     objects.get(FIRST, "get");
     objects.waitUntil("the head has no owner", () -> objects.readHead(FIRST).owner() == null);
-    objects.importObject(createExport(exported).withSalvage(List.of(lost.epoch())));
+    objects.importObject(createExport(exported));
 
     checkPurge(point);
     checkPurge(point);

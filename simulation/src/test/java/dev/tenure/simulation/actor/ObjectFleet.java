@@ -1,5 +1,7 @@
 package dev.tenure.simulation.actor;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import dev.tenure.api.Codec;
 import dev.tenure.api.DurableObject;
 import dev.tenure.api.ObjectContext;
@@ -9,6 +11,7 @@ import dev.tenure.api.Principal;
 import dev.tenure.core.CoreConfig;
 import dev.tenure.core.cluster.ClusterConfig;
 import dev.tenure.core.cluster.ClusterIdentity;
+import dev.tenure.core.log.segment.SegmentReader;
 import dev.tenure.core.model.ObjectKey;
 import dev.tenure.core.object.actor.Application;
 import dev.tenure.core.object.lifecycle.ObjectCommand;
@@ -18,11 +21,15 @@ import dev.tenure.core.object.ownership.ActivationConfig;
 import dev.tenure.core.session.endpoint.Invocation;
 import dev.tenure.core.session.endpoint.InvocationResult;
 import dev.tenure.core.session.routing.RoutingConfig;
+import dev.tenure.core.storage.history.CreationBatch;
 import dev.tenure.core.storage.history.Head;
+import dev.tenure.core.storage.history.HeadInstaller;
 import dev.tenure.core.storage.history.HistoryConfig;
 import dev.tenure.core.storage.history.HistoryKeys;
+import dev.tenure.core.storage.history.HistoryResult;
 import dev.tenure.core.storage.history.LossReport;
 import dev.tenure.core.storage.history.ObjectImporter;
+import dev.tenure.core.storage.history.OwnerResolver;
 import dev.tenure.simulation.check.BucketInvariant;
 import dev.tenure.simulation.fleet.DataDirectory;
 import dev.tenure.simulation.fleet.Fleet;
@@ -40,6 +47,7 @@ import java.util.Optional;
 import java.util.UUID;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
+import java.util.stream.Stream;
 
 /** A simulated fleet that hosts one type, {@code test}, with the steps of the API's scenarios. */
 final class ObjectFleet {
@@ -204,11 +212,32 @@ final class ObjectFleet {
 
   /** Creates an object straight in the bucket. */
   void importObject(ObjectImporter.Source source) {
+    assertThat(importObjects(false, source)).as("the errors of the import").isEmpty();
+  }
+
+  /** Runs one batch, without wake-up entries, and returns the errors. A rerun resumes it. */
+  List<String> importObjects(boolean isStaged, ObjectImporter.Source... sources) {
     var access = new BucketAccess(fleet.getBucket());
-    var importer =
-        new ObjectImporter(
-            access.store, HistoryConfig.createDefault(), new ClusterIdentity(new UUID(0, 0), 1));
-    access.<ObjectImporter.Outcome>read(callback -> importer.importObject(source, callback));
+    var owners = new OwnerResolver(access.store, SegmentReader.NO_WAIT);
+    var installer = new HeadInstaller(access.store, new ClusterIdentity(new UUID(0, 0), 1), owners);
+    byte[] digest = toBytes(Stream.of(sources).map(ObjectImporter.Source::id).toList().toString());
+    CreationBatch batch =
+        access.read(
+            callback -> CreationBatch.openBatch(installer, "import", digest, isStaged, callback));
+    var importer = new ObjectImporter(batch, HistoryConfig.createDefault());
+    var errors = new ArrayList<String>();
+    for (ObjectImporter.Source source : sources) {
+      HistoryResult<ObjectImporter.Outcome> result =
+          access.await(callback -> importer.importObject(source, callback));
+      if (result instanceof HistoryResult.Failure<?> failure) {
+        errors.add(source.id() + " " + failure.message());
+      }
+    }
+    if (errors.isEmpty()) {
+      access.read(batch::commit);
+      access.read(batch::finish);
+    }
+    return errors;
   }
 
   List<LossReport> readLossReports() {

@@ -12,6 +12,7 @@ import dev.tenure.core.object.model.ActorConfig;
 import dev.tenure.core.object.model.ObjectDefinition;
 import dev.tenure.core.object.ownership.ActivationConfig;
 import dev.tenure.core.storage.history.CopyMarks;
+import dev.tenure.core.storage.history.ErasureLimit;
 import dev.tenure.core.storage.history.ExportedEpochs;
 import dev.tenure.core.storage.history.History;
 import dev.tenure.core.storage.history.HistoryConfig;
@@ -235,10 +236,9 @@ class OldSalvageTest {
     loseHead(objects);
     objects.importObject(
         createSource(
-                exported,
-                ExportedEpochs.create(history, exported),
-                new Operation.Put("a", ObjectFleet.toBytes("1")))
-            .withSalvage(List.of(first.epoch(), exported.epoch())));
+            exported,
+            ExportedEpochs.create(history, exported),
+            new Operation.Put("a", ObjectFleet.toBytes("1"))));
 
     assertThat(applySalvage(objects, false)).isInstanceOf(ObjectCommand.Done.class);
 
@@ -357,15 +357,14 @@ class OldSalvageTest {
 
   private static void importOperation(
       ObjectFleet objects, Position exported, long salvagedEpoch, Operation operation) {
-    objects.importObject(
-        createSource(exported, ExportedEpochs.NONE, operation).withSalvage(List.of(salvagedEpoch)));
+    objects.importObject(createSource(exported, ExportedEpochs.NONE, operation));
   }
 
   private static ObjectImporter.Source createSource(
       Position exported, ExportedEpochs epochs, Operation operation) {
     var batch = new OperationBatch(ObjectImporter.PRINCIPAL, List.of(operation));
     return new ObjectImporter.Source(
-        FIRST, 1, exported, List.of(batch), AppliedWork.NONE, epochs, Long.MAX_VALUE);
+        FIRST, 1, exported, List.of(batch), AppliedWork.NONE, epochs, ErasureLimit.NONE);
   }
 
   private static void waitForRelease(ObjectFleet objects) {

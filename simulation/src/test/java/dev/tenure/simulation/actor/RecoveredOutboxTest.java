@@ -22,7 +22,6 @@ import dev.tenure.core.storage.state.Operation;
 import dev.tenure.core.storage.state.OperationBatch;
 import dev.tenure.core.storage.state.WriteRecord;
 import dev.tenure.simulation.port.BucketStore;
-import dev.tenure.testing.ExpectedFailure;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -77,17 +76,6 @@ class RecoveredOutboxTest {
   }
 
   @Test
-  void deliversToATargetThatTheFirstImportRefused() {
-    checkRefusedTarget(false);
-  }
-
-  @Test
-  @ExpectedFailure(message = "the target after its import")
-  void deliversToATargetThatTheFirstImportRefusedAfterAClientHasOpenedTheSender() {
-    checkRefusedTarget(true);
-  }
-
-  @Test
   void skipsAMessageThatADeletedTargetHasApplied() {
     checkDeletedTarget(true);
   }
@@ -128,26 +116,6 @@ class RecoveredOutboxTest {
     assertThat(objects.get(SECOND, "get").body())
         .as("the target of the old message")
         .isEqualTo(earlier + "c");
-  }
-
-  private void checkRefusedTarget(boolean opensSenderEarly) {
-    var imported = new Operation.Put("log", toBytes("a"));
-    objects.post(SECOND, "put other 1");
-    importObject(FIRST, createMessage(1, 1, "append log b"));
-    importObject(SECOND, imported);
-    assertThat(objects.get(SECOND, "get").body()).isEqualTo("other=1");
-    if (opensSenderEarly) {
-      openSender();
-    }
-
-    objects.executeCommand(SECOND, new ObjectCommand.Delete());
-    importObject(SECOND, imported);
-    openSender();
-
-    assertThat(objects.get(SECOND, "get").body())
-        .startsWith("log=a")
-        .as("the target after its import")
-        .isEqualTo("log=ab");
   }
 
   private void openSender() {

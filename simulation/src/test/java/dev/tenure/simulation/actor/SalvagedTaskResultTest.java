@@ -92,8 +92,7 @@ class SalvagedTaskResultTest {
     var lost = new Position(exported.epoch() + 1, 2);
     var batch = new OperationBatch(ObjectImporter.PRINCIPAL, List.of(createTaskEntry()));
     objects.importObject(
-        new ObjectImporter.Source(FIRST, 1, exported, List.of(batch), AppliedWork.NONE)
-            .withSalvage(List.of(lost.epoch())));
+        new ObjectImporter.Source(FIRST, 1, exported, List.of(batch), AppliedWork.NONE));
 
     applySalvage(createResult(lost));
 

@@ -13,6 +13,7 @@ import dev.tenure.core.object.ownership.ObjectDirectory.Local;
 import dev.tenure.core.object.ownership.ObjectDirectory.Location;
 import dev.tenure.core.object.ownership.ObjectDirectory.Remote;
 import dev.tenure.core.port.Cancellable;
+import dev.tenure.core.storage.history.BatchRecord;
 import dev.tenure.core.storage.history.Head;
 import dev.tenure.core.storage.history.HeadWitness;
 import dev.tenure.core.storage.history.History;
@@ -199,11 +200,26 @@ public final class Activation<R extends ResidentObject> {
     }
   }
 
+  /** The head of a batch that is not committed is not claimed (R21). */
   private void route(StoredHead stored) {
     ticket.leaveStep();
-    if (ownership.isEnded()) {
-      return;
-    }
+    Consumer<HistoryResult<Optional<BatchRecord>>> onBatch =
+        result -> {
+          if (isCancelled || ownership.isEnded()) {
+            return;
+          }
+          switch (result) {
+            case Failure<Optional<BatchRecord>> failure -> reportFailure(failure);
+            case Success<Optional<BatchRecord>>(var batch) when batch.isPresent() ->
+                callback.accept(
+                    Locator.createFailure(ErrorCode.UNAVAILABLE, batch.get().describeState()));
+            case Success<Optional<BatchRecord>> _ -> routeCommitted(stored);
+          }
+        };
+    host.batches().findUncommittedBatch(stored.head(), onBatch);
+  }
+
+  private void routeCommitted(StoredHead stored) {
     if (stored.head().id() == null && !placer.mayCreate()) {
       callback.accept(
           Locator.createFailure(ErrorCode.NOT_FOUND, "object " + id + " does not exist"));

@@ -7,6 +7,7 @@ import dev.tenure.core.cluster.NodeContext;
 import dev.tenure.core.cluster.placement.Placement;
 import dev.tenure.core.port.Cancellable;
 import dev.tenure.core.port.Scheduler;
+import dev.tenure.core.storage.history.BatchStore;
 import dev.tenure.core.storage.history.HistoryStore;
 import dev.tenure.core.storage.history.LoadLimit;
 import dev.tenure.core.storage.history.SalvageStore;
@@ -23,6 +24,7 @@ public record HostContext<R extends ResidentObject>(
     HistoryStore urgentStore,
     HistoryStore backgroundStore,
     SalvageStore salvageStore,
+    BatchStore batches,
     ImageCache images,
     WitnessWriter witnesses,
     Placement placement) {
@@ -36,6 +38,7 @@ public record HostContext<R extends ResidentObject>(
         createStore(node, node.objectBucket()),
         createStore(node, node.backgroundBucket()),
         new SalvageStore(createStore(node, node.backgroundBucket())),
+        new BatchStore(createStore(node, node.objectBucket())),
         new ImageCache(
             node,
             config.imageCapacityBytes() / node.getShardCount(),

@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param id null for a tombstone, and for {@link #ABSENT}
  * @param schemaVersion the highest schema version of any write
- * @param batchId the last import or recovery that created an object of this name. It outlasts a
+ * @param creation the last import or recovery that created an object of this name. It outlasts a
  *     purge and a deletion.
  */
 public record Head(
@@ -30,7 +30,7 @@ public record Head(
     int schemaVersion,
     Manifest manifest,
     ErasureLimit erasureLimit,
-    @Nullable UUID batchId) {
+    @Nullable CreationMark creation) {
   /** Stands for the head of an object that was never activated. */
   public static final Head ABSENT = new Head(0, null, Claim.NONE, 0, Manifest.EMPTY);
 
@@ -106,7 +106,7 @@ public record Head(
         Math.max(schemaVersion, addedSchemaVersion),
         newManifest,
         erasureLimit,
-        batchId);
+        creation);
   }
 
   /** Returns an equal head above {@code blobRevision}, for which blobs up to that are garbage. */
@@ -118,7 +118,7 @@ public record Head(
         schemaVersion,
         manifest,
         erasureLimit,
-        batchId);
+        creation);
   }
 
   /** Returns the next revision, which erases every epoch so far. */
@@ -130,7 +130,7 @@ public record Head(
         0,
         Manifest.EMPTY,
         erasureLimit.mergeWith(ErasureLimit.ofDeletion(epoch())),
-        batchId);
+        creation);
   }
 
   /**
@@ -148,7 +148,7 @@ public record Head(
         schemaVersion,
         manifest,
         erasureLimit,
-        batchId);
+        creation);
   }
 
   /**
@@ -164,10 +164,10 @@ public record Head(
         revision,
         id,
         claim.skipEpochsThrough(exported.epoch()).withAppliedWork(AppliedWork.NONE),
-        schemaVersion,
+        0,
         Manifest.createStartingAt(start),
         erasureLimit,
-        batchId);
+        creation);
   }
 
   public Head withIndexedWakeUp(long timeMillis) {
@@ -180,11 +180,11 @@ public record Head(
 
   public Head raiseErasureLimit(ErasureLimit limit) {
     return new Head(
-        revision, id, claim, schemaVersion, manifest, erasureLimit.mergeWith(limit), batchId);
+        revision, id, claim, schemaVersion, manifest, erasureLimit.mergeWith(limit), creation);
   }
 
-  public Head withBatchId(@Nullable UUID newBatchId) {
-    return new Head(revision, id, claim, schemaVersion, manifest, erasureLimit, newBatchId);
+  public Head withCreation(@Nullable CreationMark mark) {
+    return new Head(revision, id, claim, schemaVersion, manifest, erasureLimit, mark);
   }
 
   /** Drops the fields of later formats, for a reader that needs only the claim and the history. */
@@ -194,7 +194,7 @@ public record Head(
 
   /** Returns the lowest format that has the layout of {@link #write}. */
   public int getFormatVersion() {
-    if (batchId != null || !erasureLimit.equals(ErasureLimit.ofDeletion(claim.baseEpoch()))) {
+    if (creation != null || !erasureLimit.equals(ErasureLimit.ofDeletion(claim.baseEpoch()))) {
       return FormatVersion.ERASURE_LIMIT;
     }
     return claim.appliedWork().isEmpty() ? FormatVersion.BASELINE : FormatVersion.APPLIED_WORK;
@@ -217,7 +217,7 @@ public record Head(
 
   /** Returns the head that a backup holds: this revision without an owner, and with its tail. */
   public Head createBackupCopy(Manifest withTail) {
-    return new Head(revision, id, claim.release(), schemaVersion, withTail, erasureLimit, batchId);
+    return new Head(revision, id, claim.release(), schemaVersion, withTail, erasureLimit, creation);
   }
 
   /**
@@ -268,7 +268,7 @@ public record Head(
     manifest.write(writer.writeVarint(schemaVersion));
     if (formatVersion >= FormatVersion.ERASURE_LIMIT) {
       erasureLimit.write(writer);
-      Fields.writeOptional(writer, batchId, (value, target) -> target.writeUuid(value));
+      Fields.writeOptional(writer, creation, CreationMark::write);
     }
   }
 
@@ -294,10 +294,10 @@ public record Head(
         head.schemaVersion,
         head.manifest,
         ErasureLimit.read(reader),
-        Fields.readOptional(reader, ByteReader::readUuid));
+        Fields.readOptional(reader, CreationMark::read));
   }
 
   private Head withClaim(Claim newClaim) {
-    return new Head(revision, id, newClaim, schemaVersion, manifest, erasureLimit, batchId);
+    return new Head(revision, id, newClaim, schemaVersion, manifest, erasureLimit, creation);
   }
 }

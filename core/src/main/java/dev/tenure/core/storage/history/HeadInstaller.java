@@ -91,7 +91,7 @@ public record HeadInstaller(HistoryStore store, ClusterIdentity cluster, OwnerRe
     Head previous = target.getHead();
     Head next =
         content
-            .withBatchId(content.batchId() == null ? previous.batchId() : content.batchId())
+            .withCreation(content.creation() == null ? previous.creation() : content.creation())
             .raiseErasureLimit(previous.erasureLimit())
             .raiseErasureLimit(target.status().witness().erasureLimit())
             // The time exceeds the revision of a lost head, which its blobs may not show.

@@ -8,7 +8,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Checks each head write. {@link HistoryStore#writeHead} calls it, and nothing else writes a head.
  *
- * <p>The revision rises. The epoch and the erasure limit do not fall, and a batch id is only
+ * <p>The revision rises. The epoch and the erasure limit do not fall, and a creation mark is only
  * replaced by another. The transitions are:
  *
  * <ul>
@@ -40,8 +40,8 @@ final class HeadTransitions {
       return "the epoch must not fall";
     } else if (!after.erasureLimit().includes(before.erasureLimit())) {
       return "the erasure limit must not fall";
-    } else if (before.batchId() != null && after.batchId() == null) {
-      return "the batch id must not be removed";
+    } else if (before.creation() != null && after.creation() == null) {
+      return "the creation mark must not be removed";
     }
     return switch (after.getState()) {
       case HeadState.Absent _ -> "a head must not be removed";
@@ -83,6 +83,6 @@ final class HeadTransitions {
             head.owner(),
             head.getLastPosition(),
             head.erasureLimit(),
-            head.batchId());
+            head.creation());
   }
 }

@@ -4,8 +4,10 @@ import static dev.tenure.core.storage.history.HistoryResult.chain;
 
 import dev.tenure.api.ObjectId;
 import dev.tenure.api.Position;
-import dev.tenure.core.cluster.ClusterIdentity;
 import dev.tenure.core.model.ObjectKey;
+import dev.tenure.core.storage.history.HeadInstaller.Target;
+import dev.tenure.core.storage.history.HistoryResult.Cause;
+import dev.tenure.core.storage.history.HistoryResult.Failure;
 import dev.tenure.core.storage.history.HistoryResult.Success;
 import dev.tenure.core.storage.state.AppliedWork;
 import dev.tenure.core.storage.state.Operation;
@@ -19,13 +21,20 @@ import java.util.function.Consumer;
 import java.util.stream.IntStream;
 
 /**
- * Creates objects directly in the bucket, each with one CAS of its head. It never changes an object
- * that has writes or an owner, so it may run beside a cluster, and may be repeated.
+ * Creates the objects of a file in a {@link CreationBatch}. It never changes an object that has
+ * writes or an owner, so it may run beside a cluster, and may be repeated.
  *
  * <p>Thread: the event loop.
  */
 public final class ObjectImporter {
   public static final String PRINCIPAL = "tenure:import";
+
+  /** One JSON object of a file. */
+  public sealed interface Line {
+    ObjectKey key();
+
+    long getByteCount();
+  }
 
   /**
    * One object to create.
@@ -34,8 +43,7 @@ public final class ObjectImporter {
    *     no position that a client of the exported object holds (P3)
    * @param batches at least one
    * @param appliedWork what the deleted objects of the exported name had applied
-   * @param firstSalvagedEpoch the first epoch whose salvaged writes stay available, or {@link
-   *     Long#MAX_VALUE}
+   * @param erasureLimit the purges that the exported object had committed
    */
   public record Source(
       ObjectId id,
@@ -44,7 +52,8 @@ public final class ObjectImporter {
       List<OperationBatch> batches,
       AppliedWork appliedWork,
       ExportedEpochs epochs,
-      long firstSalvagedEpoch) {
+      ErasureLimit erasureLimit)
+      implements Line {
     public Source(
         ObjectId id,
         int schemaVersion,
@@ -58,158 +67,163 @@ public final class ObjectImporter {
           batches,
           appliedWork,
           ExportedEpochs.NONE,
-          Long.MAX_VALUE);
+          ErasureLimit.NONE);
     }
 
-    /** Keeps the salvaged writes of {@code salvagedEpochs}, which ascend. */
-    public Source withSalvage(List<Long> salvagedEpochs) {
-      return withSalvageFrom(Math.min(firstSalvagedEpoch, salvagedEpochs.getFirst()));
+    @Override
+    public ObjectKey key() {
+      return ObjectKey.of(id);
     }
 
-    /** Keeps the writes from {@code firstEpoch} on that are salvaged after the import. */
-    public Source withSalvageFrom(long firstEpoch) {
-      return new Source(
-          id, schemaVersion, exportedPosition, batches, appliedWork, epochs, firstEpoch);
-    }
-
+    @Override
     public long getByteCount() {
       return batches.stream().mapToLong(OperationBatch::estimateBytes).sum()
           + appliedWork.getHeapBytes();
     }
   }
 
-  public enum Outcome {
-    CREATED,
-    /** The object's history starts with an import of the same content. */
-    ALREADY_IMPORTED,
-    /** The object has an owner or other writes, and was left alone. */
-    CONFLICT
+  /** A name that was deleted in {@code epoch}, and whose work must not apply again (R16). */
+  public record DeletedName(ObjectKey key, long epoch, AppliedWork appliedWork) implements Line {
+    @Override
+    public long getByteCount() {
+      return appliedWork.getHeapBytes();
+    }
   }
 
+  public enum Outcome {
+    /** The name is vacant. Only a check reports this. */
+    MISSING,
+    CREATED,
+    /** This batch has created the object, or its history starts with the same import. */
+    ALREADY_IMPORTED,
+    /** This batch has created the object, and it was deleted since. */
+    DELETED_SINCE
+  }
+
+  private final CreationBatch batch;
   private final HistoryStore store;
   private final HistoryConfig config;
-  private final ClusterIdentity cluster;
 
-  /**
-   * A new object costs one PUT if its head is not read first, and an existing one costs one GET if
-   * it is. The last object predicts the next, which suits both a first run and a resumed one.
-   */
-  private boolean expectsExistingObject;
-
-  public ObjectImporter(HistoryStore store, HistoryConfig config, ClusterIdentity cluster) {
-    this.store = store;
+  public ObjectImporter(CreationBatch batch, HistoryConfig config) {
+    this.batch = batch;
+    this.store = batch.getInstaller().store();
     this.config = config;
-    this.cluster = cluster;
   }
 
-  /** Whether {@code head} has no writes, no owner and no declared loss. */
-  private static boolean isReplaceable(Head head) {
-    return head.getLastPosition().sequence() == 0
-        && head.owner() == null
-        && head.claim().losses().isEmpty();
+  /** Like {@link #importObject}, and writes nothing. */
+  public void checkObject(Source source, Consumer<HistoryResult<Outcome>> callback) {
+    findTarget(source, callback, _ -> callback.accept(new Success<>(Outcome.MISSING)));
   }
 
+  /** Fails with {@link Cause#CONFLICT} for an object that has an owner or other writes. */
   public void importObject(Source source, Consumer<HistoryResult<Outcome>> callback) {
-    ObjectKey key = ObjectKey.of(source.id());
-    if (expectsExistingObject || source.getByteCount() > config.inlineBytes() / 2) {
-      store.readHead(key, chain(callback, stored -> handleHead(source, key, stored, callback)));
-    } else {
-      createObject(source, key, StoredHead.ABSENT, callback);
-    }
+    findTarget(source, callback, target -> createObject(source, target, callback));
   }
 
   /**
-   * Like {@link #importObject}, for a caller that has checked {@code stored}: it has no writes, and
-   * any log that it names is drained.
+   * Stores a tombstone, and reports whether it has. It leaves a name alone that is in use, is
+   * damaged, or has applied work of its own.
    */
-  public void replaceHead(
-      Source source, StoredHead stored, Consumer<HistoryResult<Outcome>> callback) {
-    createObject(source, ObjectKey.of(source.id()), stored, callback);
+  public void importTombstone(DeletedName name, Consumer<HistoryResult<Boolean>> callback) {
+    Consumer<CreationBatch.Occupant> onOccupant =
+        occupant -> {
+          if (occupant instanceof CreationBatch.Vacant(Target vacant)
+              && vacant.status() instanceof HeadStatus.Intact
+              && !vacant.getHead().isLive()
+              && vacant.getHead().claim().appliedWork().isEmpty()) {
+            Target target = vacant.raiseFirstEpoch(name.epoch());
+            Head tombstone =
+                Head.ABSENT
+                    .skipEpochsBelow(target.firstEpoch() + 1)
+                    .withAppliedWork(name.appliedWork());
+            batch.installHead(
+                target, tombstone, chain(callback, _ -> callback.accept(new Success<>(true))));
+          } else {
+            callback.accept(new Success<>(false));
+          }
+        };
+    batch.findOccupant(name.key(), chain(callback, onOccupant));
   }
 
-  private void handleHead(
-      Source source, ObjectKey key, StoredHead stored, Consumer<HistoryResult<Outcome>> callback) {
-    Head head = stored.head();
-    expectsExistingObject = stored.etag() != null;
-    if (isReplaceable(head)) {
-      createObject(source, key, stored, callback);
-    } else if (head.getLastPosition().sequence() > 0) {
-      compareFirstRecords(source, new History(key, head.manifest()), callback);
-    } else {
-      callback.accept(new Success<>(Outcome.CONFLICT));
-    }
+  private void findTarget(
+      Source source, Consumer<HistoryResult<Outcome>> callback, Consumer<Target> onVacant) {
+    Consumer<CreationBatch.Occupant> onOccupant =
+        occupant -> {
+          switch (occupant) {
+            case CreationBatch.Vacant(Target target) ->
+                onVacant.accept(target.raiseFirstEpoch(source.exportedPosition().epoch() + 1));
+            case CreationBatch.Installed installed ->
+                callback.accept(
+                    new Success<>(
+                        installed.isDeleted() ? Outcome.DELETED_SINCE : Outcome.ALREADY_IMPORTED));
+            case CreationBatch.Written(HeadStatus.Damaged damaged) ->
+                callback.accept(
+                    new Failure<>(
+                        Cause.CONFLICT,
+                        "is damaged, and its remaining head has writes; run 'tenure repair', or delete it with --force to replace it: "
+                            + damaged.reason()));
+            case CreationBatch.Written(HeadStatus status) ->
+                compareFirstRecords(source, status.stored().head().manifest(), callback);
+            case CreationBatch.Busy(OwnerResolver.Owned owner) ->
+                callback.accept(new Failure<>(Cause.CONFLICT, owner.reason()));
+          }
+        };
+    batch.findOccupant(source.key(), chain(callback, onOccupant));
   }
 
   private void createObject(
-      Source source, ObjectKey key, StoredHead stored, Consumer<HistoryResult<Outcome>> callback) {
-    Position exported = source.exportedPosition();
+      Source source, Target target, Consumer<HistoryResult<Outcome>> callback) {
+    long sequence = source.exportedPosition().sequence();
     long nowMillis = store.getScheduler().getWallMillis();
-    long lastEpoch =
-        Math.max(
-            Math.max(exported.epoch(), stored.head().epoch()),
-            Math.max(cluster.firstEpoch(), nowMillis) - 1);
-    Head head = createBase(source, stored.head(), lastEpoch);
-    var first = new Position(lastEpoch + 1, exported.sequence() + 1);
-    Consumer<HistoryStore.WriteResult> onResult =
-        result -> {
-          if (result instanceof HistoryStore.Replaced(HistoryResult<StoredHead> current)) {
-            HistoryResult.<StoredHead, Outcome>chain(
-                    callback, found -> handleHead(source, key, found, callback))
-                .accept(current);
-          } else {
-            HeadWitness.of(((HistoryStore.Written) result).stored().head())
-                .create(
-                    store.getBucket(), key, () -> callback.accept(new Success<>(Outcome.CREATED)));
-          }
-        };
-    Consumer<Manifest> writeHead =
-        manifest -> {
-          // The time exceeds the revisions of a head that the bucket has lost, without a listing,
-          // so that a deletion erases the blobs of that head too (R18).
-          Head next =
-              head.advance(manifest, source.schemaVersion())
-                  .advancePast(nowMillis)
-                  .withNewEpoch(source.id(), null, first.epoch());
-          store.writeHead(key, stored, next, onResult);
-        };
+    Head base = target.getHead().continueAfter(new Position(target.firstEpoch() - 1, sequence));
+    Consumer<Manifest> installHead =
+        manifest ->
+            batch.installHead(
+                target,
+                base.advance(manifest, source.schemaVersion())
+                    .withAppliedWork(source.appliedWork())
+                    .raiseErasureLimit(source.erasureLimit())
+                    .withNewEpoch(source.id(), null, target.firstEpoch()),
+                result -> {
+                  switch (result) {
+                    case Success<StoredHead> _ -> callback.accept(new Success<>(Outcome.CREATED));
+                    case Failure<StoredHead> failure when failure.cause() == Cause.CONFLICT ->
+                        importObject(source, callback);
+                    case Failure<StoredHead> failure -> callback.accept(failure.retype());
+                  }
+                });
     store
         .getScheduler()
         .runInBackground(
             () -> {
-              var buffer = new RecordBuffer(head.manifest().getStart(), config.chunkBytes());
-              createRecords(source, first, nowMillis)
+              var buffer = new RecordBuffer(base.manifest().getStart(), config.chunkBytes());
+              HostWrites.createRecords(
+                      new Position(target.firstEpoch(), sequence + 1),
+                      nowMillis,
+                      source.schemaVersion(),
+                      source.epochs().addToImport(source.batches(), source.exportedPosition()))
                   .forEach(record -> buffer.add(record, record.encode()));
               return buffer.getRuns();
             },
             runs ->
-                new ManifestWriter(store, config, key, head)
-                    .append(runs, null, config.inlineBytes(), writeHead));
+                new ManifestWriter(
+                        store, config, target.key(), target.baseRevision(), base.manifest())
+                    .append(runs, null, config.inlineBytes(), installHead));
   }
 
-  /**
-   * Declares the epochs with salvaged writes as lost, because those of a deleted epoch are erased.
-   */
-  private Head createBase(Source source, Head existing, long lastEpoch) {
-    Head base =
-        existing
-            .continueAfter(new Position(lastEpoch, source.exportedPosition().sequence()))
-            .withAppliedWork(source.appliedWork());
-    if (source.firstSalvagedEpoch() > lastEpoch) {
-      return base;
-    }
-    Claim claim =
-        existing
-            .skipEpochsBelow(source.firstSalvagedEpoch())
-            .forkInto(cluster.clusterId(), lastEpoch + 1)
-            .withAppliedWork(base.claim().appliedWork())
-            .claim();
-    return new Head(base.revision(), base.id(), claim, base.schemaVersion(), base.manifest());
-  }
-
+  /** Recognizes the import of a finished batch, of another file, or of a format before 5. */
   private void compareFirstRecords(
-      Source source, History history, Consumer<HistoryResult<Outcome>> callback) {
-    if (history.manifest().cut() != null && !history.manifest().startsAtImport()) {
-      callback.accept(new Success<>(Outcome.CONFLICT));
+      Source source, Manifest manifest, Consumer<HistoryResult<Outcome>> callback) {
+    Consumer<Boolean> onCompared =
+        isEqual ->
+            callback.accept(
+                isEqual
+                    ? new Success<>(Outcome.ALREADY_IMPORTED)
+                    : new Failure<>(
+                        Cause.CONFLICT,
+                        "exists with other content; delete it first to replace it, which erases the writes that 'tenure salvage' lists for it"));
+    if (manifest.cut() != null && !manifest.startsAtImport()) {
+      onCompared.accept(false);
       return;
     }
     long tableBytes =
@@ -219,13 +233,17 @@ public final class ObjectImporter {
     long maxBytes = 3 * (source.getByteCount() + tableBytes) + 1024L * source.batches().size();
     new HistoryReader(store)
         .readRecords(
-            history,
-            history.manifest().getStart().sequence(),
+            new History(source.key(), manifest),
+            manifest.getStart().sequence(),
             maxBytes,
-            chain(callback, records -> store.compute(() -> compare(source, records), callback)));
+            chain(
+                callback,
+                records ->
+                    store.compute(
+                        () -> isSameImport(source, records), chain(callback, onCompared))));
   }
 
-  private static Outcome compare(Source source, List<WriteRecord> stored) {
+  private static boolean isSameImport(Source source, List<WriteRecord> stored) {
     List<WriteRecord> records =
         stored.stream()
             .map(
@@ -251,20 +269,9 @@ public final class ObjectImporter {
         records.stream()
             .takeWhile(record -> record.position().epoch() == first.position().epoch())
             .count();
-    boolean isEqual =
-        importedCount == expected.size()
-            && IntStream.range(0, expected.size())
-                .allMatch(
-                    index ->
-                        Arrays.equals(expected.get(index).encode(), records.get(index).encode()));
-    return isEqual ? Outcome.ALREADY_IMPORTED : Outcome.CONFLICT;
-  }
-
-  private static List<WriteRecord> createRecords(Source source, Position first, long timeMillis) {
-    return HostWrites.createRecords(
-        first,
-        timeMillis,
-        source.schemaVersion(),
-        source.epochs().addToImport(source.batches(), source.exportedPosition()));
+    return importedCount == expected.size()
+        && IntStream.range(0, expected.size())
+            .allMatch(
+                index -> Arrays.equals(expected.get(index).encode(), records.get(index).encode()));
   }
 }

@@ -162,7 +162,7 @@ public final class ObjectRepair {
             state.getSchemaVersion(),
             copy.manifest(),
             target.status().stored().head().erasureLimit(),
-            target.status().stored().head().batchId());
+            target.status().stored().head().creation());
     Runnable install = () -> installHead(target, plan, content, callback);
     if (state.scanAlarms().hasNext()
         || state.scanOutbox(0).hasNext()

@@ -26,11 +26,11 @@ class HeadTransitionsTest {
           .continueAfter(new Position(9, 5))
           .advancePast(0)
           .withNewEpoch(ID, null, 10)
-          .withBatchId(new UUID(2, 2))
+          .withCreation(new CreationMark(new UUID(2, 2), 1))
           .raiseErasureLimit(PURGED);
 
   @Test
-  void keepsTheErasureLimitAndTheBatchIdThroughADeletionAndAReuse() {
+  void keepsTheErasureLimitAndTheCreationMarkThroughADeletionAndAReuse() {
     Head claimed = IMPORTED.advancePast(0).withNewEpoch(ID, OWNER, 20);
     Head tombstone = claimed.createTombstone();
     Head reused = tombstone.advancePast(0).withNewEpoch(ID, OWNER, 30);
@@ -41,7 +41,7 @@ class HeadTransitionsTest {
       stored = Head.decode(KEY, head.encode(KEY, new UUID(3, 3)));
     }
 
-    assertThat(stored.batchId()).isEqualTo(new UUID(2, 2));
+    assertThat(stored.creation()).isEqualTo(new CreationMark(new UUID(2, 2), 1));
     assertThat(stored.erasureLimit())
         .isEqualTo(new ErasureLimit(20, PURGED.purgedPosition(), PURGED.purgeTimes()));
   }
@@ -60,7 +60,7 @@ class HeadTransitionsTest {
     checkRefused(CLAIMED, CLAIMED, "the revision must rise");
     checkRefused(CLAIMED.withNewEpoch(ID, OWNER, 11), RELEASED, "the epoch must not fall");
     checkRefused(CLAIMED.raiseErasureLimit(PURGED), RELEASED, "the erasure limit must not fall");
-    checkRefused(IMPORTED, IMPORTED.advancePast(0).withBatchId(null), "the batch id");
+    checkRefused(IMPORTED, IMPORTED.advancePast(0).withCreation(null), "the creation mark");
     checkRefused(IMPORTED, IMPORTED.advance(Manifest.EMPTY, 0), "the last sequence must not fall");
   }
 
