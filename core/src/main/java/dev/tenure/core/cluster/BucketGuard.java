@@ -183,7 +183,12 @@ public final class BucketGuard {
       sendUnlessLost(() -> target.delete(key, callback), callback);
     }
 
-    private void sendUnlessLost(Runnable request, Consumer<? super Failure> callback) {
+    @Override
+ public void deleteEarlierVersions(String key, Consumer<DeleteResult> callback) {
+sendUnlessLost(() -> target.deleteEarlierVersions(key, callback), callback);
+}
+
+private void sendUnlessLost(Runnable request, Consumer<? super Failure> callback) {
       if (isLost) {
         loop.schedule(0, () -> callback.accept(NOT_SENT));
       } else {

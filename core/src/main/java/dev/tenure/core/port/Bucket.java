@@ -19,7 +19,13 @@ public interface Bucket {
   /** Lists one page, in key order. {@code startAfter} is empty for the first page. */
   void list(String prefix, String startAfter, Consumer<ListResult> callback);
 
+  /** In a versioned bucket, it also deletes the key's versions if the store permits that. */
   void delete(String key, Consumer<DeleteResult> callback);
+
+  /** Deletes the noncurrent versions of a key. The default is for a bucket without versions. */
+  default void deleteEarlierVersions(String key, Consumer<DeleteResult> callback) {
+    callback.accept(new Deleted());
+  }
 
   sealed interface GetResult {}
 

@@ -253,7 +253,7 @@ public final class StoreProbe {
     if (keepsVersions) {
       throw new CheckException(
           Status.WARN,
-          "the bucket is versioned, and keeps deleted and purged data until its noncurrent versions expire or are removed");
+          "the bucket is versioned and refuses to delete versions, so it keeps deleted and purged data until they expire; allow s3:ListBucketVersions and s3:DeleteObjectVersion");
     }
     return "permitted; a missing key reads as absent";
   }

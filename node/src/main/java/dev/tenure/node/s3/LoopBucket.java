@@ -32,7 +32,12 @@ public record LoopBucket(Bucket pool, Executor loop) implements Bucket {
     pool.delete(key, bindToLoop(callback));
   }
 
-  private <R> Consumer<R> bindToLoop(Consumer<R> callback) {
+  @Override
+ public void deleteEarlierVersions(String key, Consumer<DeleteResult> callback) {
+pool.deleteEarlierVersions(key, bindToLoop(callback));
+}
+
+private <R> Consumer<R> bindToLoop(Consumer<R> callback) {
     return result -> loop.execute(() -> callback.accept(result));
   }
 }

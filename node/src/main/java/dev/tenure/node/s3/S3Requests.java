@@ -1,4 +1,6 @@
 package dev.tenure.node.s3;
+import dev.tenure.node.s3.KeyVersions.Outcome;
+import java.util.concurrent.atomic.AtomicBoolean;
 
 import dev.tenure.core.port.Bucket.Absent;
 import dev.tenure.core.port.Bucket.DeleteResult;
@@ -38,9 +40,11 @@ import software.amazon.awssdk.utils.Md5Utils;
  * Translates between the bucket port and blocking SDK calls. A response that is not an expected
  * result throws, and {@link #toFailure} describes it.
  *
- * <p>Thread: any worker of an {@link S3Bucket}; there is no mutable state.
+ * <p>Thread: any worker of an {@link S3Bucket}.
+ *
+ * @param isVersioned set once a response has shown that the bucket keeps versions
  */
-record S3Requests(S3Client client, BucketUrl url) {
+record S3Requests(S3Client client, BucketUrl url, AtomicBoolean isVersioned) {
   private static final int MAX_BODY_BYTES = Integer.MAX_VALUE - 8;
   private static final int MAX_EMPTY_PAGES = 1000;
   private static final Failure WEB_PAGE = new Failure(200, "response is an HTML page");
@@ -50,7 +54,8 @@ record S3Requests(S3Client client, BucketUrl url) {
         GetObjectRequest.builder().bucket(url.bucketName()).key(url.keyPrefix() + key).build();
     try (ResponseInputStream<GetObjectResponse> stream = client.getObject(request)) {
       GetObjectResponse response = stream.response();
-      Long length = response.contentLength();
+      recordVersionId(response.versionId());
+ Long length = response.contentLength();
       if (length == null || length > MAX_BODY_BYTES || response.eTag() == null) {
         stream.abort();
         return new Failure(
@@ -96,7 +101,8 @@ record S3Requests(S3Client client, BucketUrl url) {
       if (isWebPage(response)) {
         return WEB_PAGE;
       }
-      String etag = response.eTag();
+      recordVersionId(response.versionId());
+ String etag = response.eTag();
       return etag == null ? new Failure(200, "response has no ETag") : new Stored(etag);
     } catch (AwsServiceException e) {
       if (e.statusCode() == 409 || e.statusCode() == 412 || isNoSuchKey(e)) {
@@ -160,7 +166,34 @@ record S3Requests(S3Client client, BucketUrl url) {
     return new Page(entries, response.isTruncated());
   }
 
-  DeleteResult delete(String key) {
+  /** Leaves only a delete marker if the store refuses to delete the key's versions. */
+  DeleteResult delete(String key, Attempt attempt) {
+    KeyVersions versions = selectVersions(key, attempt);
+    Outcome outcome = isVersioned.get() ? versions.deleteVersions(true) : Outcome.NOT_FOUND;
+    DeleteResult result = outcome == Outcome.DELETED ? new Deleted() : deleteCurrentVersion(key);
+    if (outcome == Outcome.NOT_FOUND && result.equals(new Deleted(true))) {
+      isVersioned.set(true);
+      return new Deleted(versions.deleteVersions(true) != Outcome.DELETED);
+    }
+    return result;
+  }
+
+  DeleteResult deleteEarlierVersions(String key, Attempt attempt) {
+    return new Deleted(isVersioned.get() && selectVersions(key, attempt).deleteVersions(false) != Outcome.DELETED);
+  }
+
+  private KeyVersions selectVersions(String key, Attempt attempt) {
+    return new KeyVersions(client, url.bucketName(), url.keyPrefix() + key, attempt);
+  }
+
+  /** Some stores give every key of an unversioned bucket the id "null". */
+  private void recordVersionId(@Nullable String versionId) {
+    if (versionId != null && !versionId.equals(KeyVersions.NULL_VERSION_ID)) {
+      isVersioned.set(true);
+    }
+  }
+
+  private DeleteResult deleteCurrentVersion(String key) {
     try {
       DeleteObjectResponse response =
           client.deleteObject(

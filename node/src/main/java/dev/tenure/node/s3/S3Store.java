@@ -1,4 +1,5 @@
 package dev.tenure.node.s3;
+import java.util.concurrent.atomic.AtomicBoolean;
 
 import java.net.URI;
 import java.time.Duration;
@@ -82,7 +83,7 @@ public final class S3Store implements AutoCloseable {
         new S3Bucket(
             poolName,
             maxConnections,
-            () -> new S3Requests(createClient(maxConnections), config.url()),
+            () -> new S3Requests(createClient(maxConnections), config.url(), new AtomicBoolean()),
             config.progressTimeout(),
             callbackExecutor);
     buckets.add(bucket);

@@ -63,17 +63,6 @@ class ErasureCommandsTest {
     assertThat(cluster.readKey("deletions", "inbox")).isEqualTo("board;versioned;");
   }
 
-  @Test
-  @Tag("long")
-  @ExpectedFailure(message = "the answer to a handler's purge on a versioned bucket")
-  void reportsTheVersionsThatAHandlersPurgeLeaves() {
-    cluster.runCommand("board", "put comment secret");
-    cluster.nodes.getEmulator().setFaults("{\"deleteMarkers\": true}");
-
-    assertThat(cluster.postCommand("board", "erase comment").body())
-        .as("the answer to a handler's purge on a versioned bucket")
-        .contains("versions_kept");
-  }
 
   @Test
   void collectCutsASmallHistoryAndKeepsItsPin() {

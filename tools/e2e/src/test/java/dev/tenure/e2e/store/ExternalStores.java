@@ -5,11 +5,11 @@ import static org.junit.jupiter.api.Assumptions.assumeTrue;
 import dev.tenure.harness.cluster.ExternalStore;
 import java.nio.file.Path;
 
-final class ExternalStores {
+public final class ExternalStores {
   private ExternalStores() {}
 
   /** Skips the test if the server is not installed, unless TENURE_REQUIRE_STORES is set. */
-  static ExternalStore startOrSkip(ExternalStore.Kind kind, Path directory) {
+  public static ExternalStore startOrSkip(ExternalStore.Kind kind, Path directory) {
     assumeTrue(
         kind.findExecutable().isPresent() || System.getenv("TENURE_REQUIRE_STORES") != null,
         kind + " is not on PATH");
