@@ -35,7 +35,8 @@ class PurgeCutTest {
       String[] words = toText(request.body()).split(" ", 2);
       return switch (words[0]) {
         case "copy" -> context.copyFrom(FIRST).respondWith(_ -> Response.noContent());
-        case "replay" -> {
+        case "count-changes" -> addChangeCount(Long.parseLong(words[1]), 0);
+ case "replay" -> {
           long sequence = Long.parseLong(words[1]);
           yield context
               .getHistory()
@@ -61,22 +62,27 @@ class PurgeCutTest {
   }
 
   @Test
-  @ExpectedFailure(message = "the keys of the replay after the purge")
+  
   void replaysAWholeCopyAfterAPurgeInsideIt() {
     ObjectFleet objects = ObjectFleet.start(Replaying::new);
     for (int index = 0; index < KEY_COUNT; index++) {
       objects.post(FIRST, "fill large-" + index + " 1100000");
     }
     objects.post(SECOND, "copy");
-    assertThat(objects.get(SECOND, "replay 0").body()).isEqualTo("" + KEY_COUNT);
+    for (int sequence = 0; sequence <= KEY_COUNT; sequence++) {
+assertThat(objects.get(SECOND, "replay " + sequence).body()).isEqualTo("" + KEY_COUNT);
+}
 
-    var purge = new ObjectCommand.Purge(new HistoryPoint.AtSequence(2));
+    objects.restartOwner(SECOND);
+
+ var purge = new ObjectCommand.Purge(new HistoryPoint.AtSequence(2));
     assertThat(objects.executeCommand(SECOND, purge)).isInstanceOf(ObjectCommand.Done.class);
 
     long startSequence = objects.readHead(SECOND).manifest().getStart().sequence();
     assertThat(objects.get(SECOND, "replay " + startSequence).body())
-        .as("the keys of the replay after the purge")
-        .isEqualTo("" + KEY_COUNT);
+        .as("the keys of the replay after the purge").isEqualTo("" + KEY_COUNT);
+ objects.restartOwner(SECOND);
+ assertThat(objects.get(SECOND, "count-changes " + startSequence).body()).as("the keys of a replay whose state an earlier owner has read").isEqualTo("" + KEY_COUNT);
   }
 
   @Test

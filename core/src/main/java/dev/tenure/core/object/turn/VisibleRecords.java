@@ -1,4 +1,11 @@
 package dev.tenure.core.object.turn;
+import dev.tenure.core.storage.state.StateView;
+import dev.tenure.core.storage.history.HistoryPoint;
+import dev.tenure.core.memory.MemoryPurpose;
+import dev.tenure.core.memory.Reservation;
+import dev.tenure.core.storage.history.RestoredState;
+import java.util.HashMap;
+import java.util.Map;
 
 import dev.tenure.core.storage.history.CopyMarks;
 import dev.tenure.core.storage.history.CopyMarks.Role;
@@ -25,6 +32,12 @@ final class VisibleRecords {
   /** By the sequence of the end. It saves each later page of a large copy the scan. */
   private final NavigableMap<Long, CopyEnd> copyEnds = new TreeMap<>();
 
+  /**
+   * By sequence inside a copy: true if only pages have ended there, so that a page after it
+   * continues one of them. Paging then needs no memory for a state.
+   */
+  private final Map<Long, Boolean> isPageEndBySequence = new HashMap<>();
+
   /** {@code isOpenCopyCommitted} applies to a copy that has not ended within {@code records}. */
   static List<WriteRecord> hideUncommittedCopies(
       List<WriteRecord> records, boolean isOpenCopyCommitted) {
@@ -46,14 +59,20 @@ final class VisibleRecords {
     return visible.reversed();
   }
 
+  void handleStateRead(RestoredState restored) {
+    if (CopyMarks.hasPartialCopy(restored.state())) {
+      isPageEndBySequence.put(restored.position().sequence(), false);
+    }
+  }
+
   void readPage(
       ActorHandle actor,
-      long afterSequence,
-      long maxBytes,
+      long afterSequence, int maxCount, long maxBytes,
       Consumer<HistoryResult<List<WriteRecord>>> callback) {
     Consumer<List<WriteRecord>> handlePage =
-        records -> {
-          boolean isCommitted = false;
+        allRecords -> {
+ List<WriteRecord> records = allRecords.stream().limit(maxCount).toList();
+ boolean isCommitted = false;
           if (endsInsideCopy(records)) {
             long sequence = records.getLast().position().sequence();
             var end = copyEnds.higherEntry(sequence);
@@ -64,16 +83,57 @@ final class VisibleRecords {
                   sequence,
                   sequence,
                   callback,
-                  () -> readPage(actor, afterSequence, maxBytes, callback));
+                  () -> readPage(actor, afterSequence, maxCount, maxBytes, callback));
               return;
             }
             isCommitted = end.getValue().isCommitted();
-          }
-          callback.accept(new HistoryResult.Success<>(hideUncommittedCopies(records, isCommitted)));
+ isPageEndBySequence.putIfAbsent(sequence, true);
+ }
+ List<WriteRecord> page = hideUncommittedCopies(records, isCommitted);
+ if (startsInsideCopy(page) && !isPageEndBySequence.getOrDefault(afterSequence, false)) {
+   addEarlierPieces(actor, afterSequence, page, callback);
+ } else {
+   callback.accept(new HistoryResult.Success<>(page));
+ }
         };
     actor
         .getOwned()
         .readRecords(afterSequence, maxBytes, HistoryResult.chain(callback, handlePage));
+  }
+
+  /** A state inside a copy reads as empty, so a replay from it gets its keys with the next write. */
+  private static void addEarlierPieces(ActorHandle actor, long afterSequence, List<WriteRecord> page, Consumer<HistoryResult<List<WriteRecord>>> callback) {
+    Consumer<RestoredState> addKeys = restored -> {
+      Reservation reservation = restored.reservation();
+      long stateBytes = restored.state().getHeapBytes();
+      if (!actor.getMemory().getBudget().canReserve(MemoryPurpose.HISTORY, stateBytes)) {
+        reservation.release();
+        callback.accept(new HistoryResult.Failure<>(HistoryResult.Cause.NO_MEMORY,
+            "no memory for the part of a copy before afterSequence=%d: byteCount=%d".formatted(afterSequence, stateBytes)));
+        return;
+      }
+      reservation.resizeTo(reservation.getByteCount() + stateBytes);
+      actor.getScheduler().runInBackground(() -> prependKeys(restored.state(), page), extended -> {
+        reservation.release();
+        callback.accept(new HistoryResult.Success<>(extended));
+      });
+    };
+    actor.getOwned().readState(new HistoryPoint.AtSequence(afterSequence), HistoryResult.chain(callback, addKeys));
+  }
+
+  private static List<WriteRecord> prependKeys(StateView state, List<WriteRecord> page) {
+    var operations = new ArrayList<Operation>();
+    state.scanPrefix("").forEachRemaining(entry -> operations.add(new Operation.Put(entry.key(), entry.value())));
+    operations.addAll(page.getFirst().operations());
+    var extended = new ArrayList<>(page);
+    extended.set(0, page.getFirst().withOperations(operations));
+    return extended;
+  }
+
+  /** A hidden piece has no role. */
+  private static boolean startsInsideCopy(List<WriteRecord> page) {
+    Role role = page.isEmpty() ? Role.NONE : CopyMarks.getRole(page.getFirst());
+    return role == Role.LATER_PIECE || role == Role.COMMIT;
   }
 
   private void findCopyEnd(

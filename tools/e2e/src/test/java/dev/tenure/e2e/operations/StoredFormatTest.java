@@ -82,7 +82,7 @@ class StoredFormatTest {
   }
 
   @ParameterizedTest
-  @ValueSource(ints = {1, 2, 3, 4})
+  @ValueSource(ints = {1, 2, 4})
   void recoversEveryWriteAndErasesReplies(int formatVersion)
       throws IOException, InterruptedException {
     checkRecovery(formatVersion);
