@@ -302,7 +302,7 @@ class RuleMutationTest {
             new Patch(
                 "storage.history.Claim",
                 "Math.max(epoch + 1, minEpoch)",
-                "epoch > deletedEpoch ? epoch : minEpoch")),
+                "epoch > baseEpoch ? epoch : minEpoch")),
         new Mutation(
             "R13: an image is used without the epoch table",
             LossScenarioTest.class,

@@ -31,10 +31,10 @@ public abstract class ForwardingBucket implements Bucket {
   @Override
   public void delete(String key, Consumer<DeleteResult> callback) {
     source.delete(key, callback);
-}
+  }
 
-@Override
- public void deleteEarlierVersions(String key, Consumer<DeleteResult> callback) {
-source.deleteEarlierVersions(key, callback);
-}
+  @Override
+  public void deleteEarlierVersions(String key, Consumer<DeleteResult> callback) {
+    source.deleteEarlierVersions(key, callback);
+  }
 }

@@ -157,15 +157,24 @@ public final class BucketClient {
   }
 
   public Cancellable delete(String key, Runnable onDeleted) {
-    return this.<Bucket.Deleted>run(key, NO_HEDGE,
-        (target, listener) -> target.delete(key, result -> completeDelete(result, listener)), _ -> onDeleted.run());
+    return this.<Bucket.Deleted>run(
+        key,
+        NO_HEDGE,
+        (target, listener) -> target.delete(key, result -> completeDelete(result, listener)),
+        _ -> onDeleted.run());
   }
 
   public void deleteEarlierVersions(String key, Consumer<Bucket.Deleted> callback) {
-    run(key, NO_HEDGE, (target, listener) -> target.deleteEarlierVersions(key, result -> completeDelete(result, listener)), callback);
+    run(
+        key,
+        NO_HEDGE,
+        (target, listener) ->
+            target.deleteEarlierVersions(key, result -> completeDelete(result, listener)),
+        callback);
   }
 
-  private static void completeDelete(Bucket.DeleteResult result, AttemptListener<Bucket.Deleted> listener) {
+  private static void completeDelete(
+      Bucket.DeleteResult result, AttemptListener<Bucket.Deleted> listener) {
     switch (result) {
       case Bucket.Deleted deleted -> listener.succeed(deleted);
       case Failure failure -> listener.fail(failure);

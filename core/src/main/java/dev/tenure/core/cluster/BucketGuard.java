@@ -184,11 +184,11 @@ public final class BucketGuard {
     }
 
     @Override
- public void deleteEarlierVersions(String key, Consumer<DeleteResult> callback) {
-sendUnlessLost(() -> target.deleteEarlierVersions(key, callback), callback);
-}
+    public void deleteEarlierVersions(String key, Consumer<DeleteResult> callback) {
+      sendUnlessLost(() -> target.deleteEarlierVersions(key, callback), callback);
+    }
 
-private void sendUnlessLost(Runnable request, Consumer<? super Failure> callback) {
+    private void sendUnlessLost(Runnable request, Consumer<? super Failure> callback) {
       if (isLost) {
         loop.schedule(0, () -> callback.accept(NOT_SENT));
       } else {

@@ -1,10 +1,11 @@
 package dev.tenure.node.s3;
-import java.util.stream.Stream;
-import java.util.Set;
+
 import java.util.List;
+import java.util.Set;
+import java.util.stream.Stream;
 import software.amazon.awssdk.awscore.exception.AwsServiceException;
-import software.amazon.awssdk.services.s3.model.ListObjectVersionsResponse;
 import software.amazon.awssdk.services.s3.S3Client;
+import software.amazon.awssdk.services.s3.model.ListObjectVersionsResponse;
 
 /**
  * Deletes the versions of one key of a versioned bucket.
@@ -32,16 +33,22 @@ record KeyVersions(S3Client client, String bucketName, String key, Attempt attem
   Outcome deleteVersions(boolean includesLatest) {
     try {
       while (true) {
-        ListObjectVersionsResponse page = client.listObjectVersions(request -> request.bucket(bucketName).prefix(key));
+        ListObjectVersionsResponse page =
+            client.listObjectVersions(request -> request.bucket(bucketName).prefix(key));
         List<Version> versions = selectVersions(page);
- if (versions.isEmpty()) {
- return Outcome.NOT_FOUND;
- }
- List<Version> earlier = versions.stream().filter(version -> !version.isLatest()).toList();
-        List<Version> deletable = earlier.stream().filter(version -> includesLatest || !version.id().equals(NULL_VERSION_ID)).toList();
+        if (versions.isEmpty()) {
+          return Outcome.NOT_FOUND;
+        }
+        List<Version> earlier = versions.stream().filter(version -> !version.isLatest()).toList();
+        List<Version> deletable =
+            earlier.stream()
+                .filter(version -> includesLatest || !version.id().equals(NULL_VERSION_ID))
+                .toList();
         deletable.forEach(this::deleteVersion);
         if (!page.isTruncated() || deletable.isEmpty()) {
-          versions.stream().filter(version -> includesLatest && version.isLatest()).forEach(this::deleteVersion);
+          versions.stream()
+              .filter(version -> includesLatest && version.isLatest())
+              .forEach(this::deleteVersion);
           return deletable.size() == earlier.size() ? Outcome.DELETED : Outcome.KEPT;
         }
       }
@@ -55,8 +62,10 @@ record KeyVersions(S3Client client, String bucketName, String key, Attempt attem
 
   private List<Version> selectVersions(ListObjectVersionsResponse page) {
     return Stream.concat(
-            page.versions().stream().map(each -> new Version(each.key(), each.versionId(), each.isLatest())),
-            page.deleteMarkers().stream().map(each -> new Version(each.key(), each.versionId(), each.isLatest())))
+            page.versions().stream()
+                .map(each -> new Version(each.key(), each.versionId(), each.isLatest())),
+            page.deleteMarkers().stream()
+                .map(each -> new Version(each.key(), each.versionId(), each.isLatest())))
         .filter(version -> version.key().equals(key))
         .toList();
   }

@@ -33,11 +33,11 @@ public record LoopBucket(Bucket pool, Executor loop) implements Bucket {
   }
 
   @Override
- public void deleteEarlierVersions(String key, Consumer<DeleteResult> callback) {
-pool.deleteEarlierVersions(key, bindToLoop(callback));
-}
+  public void deleteEarlierVersions(String key, Consumer<DeleteResult> callback) {
+    pool.deleteEarlierVersions(key, bindToLoop(callback));
+  }
 
-private <R> Consumer<R> bindToLoop(Consumer<R> callback) {
+  private <R> Consumer<R> bindToLoop(Consumer<R> callback) {
     return result -> loop.execute(() -> callback.accept(result));
   }
 }

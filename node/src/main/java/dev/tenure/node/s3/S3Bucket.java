@@ -129,13 +129,20 @@ public final class S3Bucket implements Bucket {
 
   @Override
   public void delete(String key, Consumer<DeleteResult> callback) {
-    submit("delete", key, 0, (s3, attempt) -> s3.delete(key, attempt), failure -> failure, callback);
-}
+    submit(
+        "delete", key, 0, (s3, attempt) -> s3.delete(key, attempt), failure -> failure, callback);
+  }
 
-@Override
- public void deleteEarlierVersions(String key, Consumer<DeleteResult> callback) {
-submit("delete", key, 0, (s3, attempt) -> s3.deleteEarlierVersions(key, attempt), failure -> failure, callback);
-}
+  @Override
+  public void deleteEarlierVersions(String key, Consumer<DeleteResult> callback) {
+    submit(
+        "delete",
+        key,
+        0,
+        (s3, attempt) -> s3.deleteEarlierVersions(key, attempt),
+        failure -> failure,
+        callback);
+  }
 
   private <R> void submit(
       String operation,

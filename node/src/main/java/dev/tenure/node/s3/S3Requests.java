@@ -1,6 +1,4 @@
 package dev.tenure.node.s3;
-import dev.tenure.node.s3.KeyVersions.Outcome;
-import java.util.concurrent.atomic.AtomicBoolean;
 
 import dev.tenure.core.port.Bucket.Absent;
 import dev.tenure.core.port.Bucket.DeleteResult;
@@ -14,12 +12,14 @@ import dev.tenure.core.port.Bucket.Page;
 import dev.tenure.core.port.Bucket.PutResult;
 import dev.tenure.core.port.Bucket.Rejected;
 import dev.tenure.core.port.Bucket.Stored;
+import dev.tenure.node.s3.KeyVersions.Outcome;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
 import software.amazon.awssdk.awscore.exception.AwsServiceException;
 import software.amazon.awssdk.core.ResponseInputStream;
@@ -55,7 +55,7 @@ record S3Requests(S3Client client, BucketUrl url, AtomicBoolean isVersioned) {
     try (ResponseInputStream<GetObjectResponse> stream = client.getObject(request)) {
       GetObjectResponse response = stream.response();
       recordVersionId(response.versionId());
- Long length = response.contentLength();
+      Long length = response.contentLength();
       if (length == null || length > MAX_BODY_BYTES || response.eTag() == null) {
         stream.abort();
         return new Failure(
@@ -102,7 +102,7 @@ record S3Requests(S3Client client, BucketUrl url, AtomicBoolean isVersioned) {
         return WEB_PAGE;
       }
       recordVersionId(response.versionId());
- String etag = response.eTag();
+      String etag = response.eTag();
       return etag == null ? new Failure(200, "response has no ETag") : new Stored(etag);
     } catch (AwsServiceException e) {
       if (e.statusCode() == 409 || e.statusCode() == 412 || isNoSuchKey(e)) {
@@ -179,7 +179,8 @@ record S3Requests(S3Client client, BucketUrl url, AtomicBoolean isVersioned) {
   }
 
   DeleteResult deleteEarlierVersions(String key, Attempt attempt) {
-    return new Deleted(isVersioned.get() && selectVersions(key, attempt).deleteVersions(false) != Outcome.DELETED);
+    return new Deleted(
+        isVersioned.get() && selectVersions(key, attempt).deleteVersions(false) != Outcome.DELETED);
   }
 
   private KeyVersions selectVersions(String key, Attempt attempt) {

@@ -1,5 +1,4 @@
 package dev.tenure.node.s3;
-import java.util.concurrent.atomic.AtomicBoolean;
 
 import java.net.URI;
 import java.time.Duration;
@@ -10,6 +9,7 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import software.amazon.awssdk.awscore.defaultsmode.DefaultsMode;
 import software.amazon.awssdk.awscore.retry.AwsRetryStrategy;
 import software.amazon.awssdk.core.SdkRequest;

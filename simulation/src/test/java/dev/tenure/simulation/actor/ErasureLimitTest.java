@@ -22,6 +22,7 @@ import dev.tenure.simulation.fleet.DataDirectory;
 import dev.tenure.simulation.objects.BucketAccess;
 import dev.tenure.simulation.port.BucketStore;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
@@ -75,20 +76,23 @@ class ErasureLimitTest {
   @ValueSource(booleans = {false, true})
   void recoveryKeepsALateWriteOnlyIfItWasNotDeleted(boolean isDeleted) {
     objects.post(FIRST, "put a 1");
+
+    var lost = new ArrayList<Position>();
+    DataDirectory disk =
+        objects.loseWrites(FIRST, () -> lost.add(objects.post(FIRST, "put secret 1").position()));
+    objects.get(FIRST, "get");
     waitUntilReleased();
     Head backedUp = objects.readHead(FIRST);
-    DataDirectory disk = objects.loseWrites(FIRST, () -> objects.post(FIRST, "put secret 1"));
-    objects.get(FIRST, "get");
     if (isDeleted) {
       assertThat(objects.executeCommand(FIRST, new ObjectCommand.Delete()))
           .isInstanceOf(ObjectCommand.Done.class);
     }
-    waitUntilReleased();
     installHead(backedUp);
 
     objects.returnDisk(disk);
 
-    assertThat(bucket.listKeys(SalvageBlob.PREFIX)).hasSize(isDeleted ? 0 : 1);
+    assertThat(bucket.listKeys(SalvageBlob.PREFIX + KEY + "/" + lost.getFirst().epoch()))
+        .hasSize(isDeleted ? 0 : 1);
   }
 
   @Test

@@ -16,7 +16,6 @@ import dev.tenure.core.object.ownership.ActivationConfig;
 import dev.tenure.core.storage.history.HistoryKeys;
 import dev.tenure.core.storage.history.HistoryPoint;
 import dev.tenure.simulation.port.BucketStore;
-import dev.tenure.testing.ExpectedFailure;
 import java.time.Duration;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -36,7 +35,7 @@ class PurgeCutTest {
       return switch (words[0]) {
         case "copy" -> context.copyFrom(FIRST).respondWith(_ -> Response.noContent());
         case "count-changes" -> addChangeCount(Long.parseLong(words[1]), 0);
- case "replay" -> {
+        case "replay" -> {
           long sequence = Long.parseLong(words[1]);
           yield context
               .getHistory()
@@ -62,7 +61,6 @@ class PurgeCutTest {
   }
 
   @Test
-  
   void replaysAWholeCopyAfterAPurgeInsideIt() {
     ObjectFleet objects = ObjectFleet.start(Replaying::new);
     for (int index = 0; index < KEY_COUNT; index++) {
@@ -70,19 +68,22 @@ class PurgeCutTest {
     }
     objects.post(SECOND, "copy");
     for (int sequence = 0; sequence <= KEY_COUNT; sequence++) {
-assertThat(objects.get(SECOND, "replay " + sequence).body()).isEqualTo("" + KEY_COUNT);
-}
+      assertThat(objects.get(SECOND, "replay " + sequence).body()).isEqualTo("" + KEY_COUNT);
+    }
 
     objects.restartOwner(SECOND);
 
- var purge = new ObjectCommand.Purge(new HistoryPoint.AtSequence(2));
+    var purge = new ObjectCommand.Purge(new HistoryPoint.AtSequence(2));
     assertThat(objects.executeCommand(SECOND, purge)).isInstanceOf(ObjectCommand.Done.class);
 
     long startSequence = objects.readHead(SECOND).manifest().getStart().sequence();
     assertThat(objects.get(SECOND, "replay " + startSequence).body())
-        .as("the keys of the replay after the purge").isEqualTo("" + KEY_COUNT);
- objects.restartOwner(SECOND);
- assertThat(objects.get(SECOND, "count-changes " + startSequence).body()).as("the keys of a replay whose state an earlier owner has read").isEqualTo("" + KEY_COUNT);
+        .as("the keys of the replay after the purge")
+        .isEqualTo("" + KEY_COUNT);
+    objects.restartOwner(SECOND);
+    assertThat(objects.get(SECOND, "count-changes " + startSequence).body())
+        .as("the keys of a replay whose state an earlier owner has read")
+        .isEqualTo("" + KEY_COUNT);
   }
 
   @Test

@@ -77,9 +77,10 @@ class HistoryRewriterTest {
     int lastSequence = model.random.nextInt(firstSequence, model.records.size() + 1);
     replaceManifest(model, purgeThrough(model, firstSequence));
 
-    replaceManifest(
-        model,
-        model.access.read(callback -> createRewriter(model).truncateAfter(lastSequence, callback)));
+    Manifest truncated =
+        model.access.read(callback -> createRewriter(model).truncateAfter(lastSequence, callback));
+    Head head = model.stored.head();
+    replaceHead(model, head.advance(truncated, 0).withNewEpoch(head.id(), null, 0));
 
     checkStates(model, firstSequence, lastSequence);
   }
@@ -164,7 +165,11 @@ class HistoryRewriterTest {
   }
 
   private static void replaceManifest(RandomHistory model, Manifest manifest) {
-    model.writeHead(model.stored.head().advance(manifest, 0));
+    replaceHead(model, model.stored.head().advance(manifest, 0));
+  }
+
+  private static void replaceHead(RandomHistory model, Head head) {
+    model.writeHead(head);
     model.access.<HistoryCollector.Collected>read(
         callback ->
             new HistoryCollector(model.access.store)

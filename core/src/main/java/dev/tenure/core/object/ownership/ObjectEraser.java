@@ -1,6 +1,4 @@
 package dev.tenure.core.object.ownership;
-import dev.tenure.core.storage.history.HistoryKeys;
-import dev.tenure.core.storage.history.HeadState;
 
 import static dev.tenure.core.storage.history.HistoryResult.chain;
 
@@ -10,8 +8,10 @@ import dev.tenure.core.model.ObjectKey;
 import dev.tenure.core.peer.Service;
 import dev.tenure.core.port.PeerNetwork;
 import dev.tenure.core.storage.history.Head;
+import dev.tenure.core.storage.history.HeadState;
 import dev.tenure.core.storage.history.HeadWitness;
 import dev.tenure.core.storage.history.HistoryCollector;
+import dev.tenure.core.storage.history.HistoryKeys;
 import dev.tenure.core.storage.history.HistoryResult;
 import dev.tenure.core.storage.history.HistoryResult.Success;
 import dev.tenure.core.storage.history.HistoryStore;
@@ -131,20 +131,26 @@ public final class ObjectEraser {
         next -> new HistoryCollector(host.backgroundStore()).collectGarbage(objectKey, head, next),
         next -> eraseSalvage(host, objectKey, head, next),
         onResult,
-        (_, _) -> eraseEarlierHeads(host, objectKey, head, () -> onResult.accept(new Success<>(head))));
+        (_, _) ->
+            eraseEarlierHeads(host, objectKey, head, () -> onResult.accept(new Success<>(head))));
   }
 
   /** In a versioned bucket, they hold inline records. A lost head may be put back from them. */
-  private static void eraseEarlierHeads(HostContext<?> host, ObjectKey objectKey, Head head, Runnable onDone) {
+  private static void eraseEarlierHeads(
+      HostContext<?> host, ObjectKey objectKey, Head head, Runnable onDone) {
     if (head.getState() instanceof HeadState.Absent) {
       onDone.run();
       return;
     }
-    host.node().objectBucket().deleteEarlierVersions(HistoryKeys.getHeadKey(objectKey), deleted -> {
-      if (deleted.keepsVersions()) {
-        host.recordEvent("versions_kept");
-      }
-      onDone.run();
-    });
+    host.node()
+        .objectBucket()
+        .deleteEarlierVersions(
+            HistoryKeys.getHeadKey(objectKey),
+            deleted -> {
+              if (deleted.keepsVersions()) {
+                host.recordEvent("versions_kept");
+              }
+              onDone.run();
+            });
   }
 }

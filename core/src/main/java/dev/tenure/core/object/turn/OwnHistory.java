@@ -54,11 +54,14 @@ record OwnHistory(ObjectRuntime runtime, VisibleRecords visibleRecords) implemen
             callback.accept(new HistoryResult.Success<>(List.of()));
           } else {
             visibleRecords.readPage(
-                actor, Math.max(afterSequence, owned.getImportedSequence()), maxCount, maxBytes, callback);
+                actor,
+                Math.max(afterSequence, owned.getImportedSequence()),
+                maxCount,
+                maxBytes,
+                callback);
           }
         },
-        records ->
-            Optional.of(() -> records.stream().map(this::copyWrite).toList()));
+        records -> Optional.of(() -> records.stream().map(this::copyWrite).toList()));
   }
 
   @Override
@@ -160,10 +163,17 @@ record OwnHistory(ObjectRuntime runtime, VisibleRecords visibleRecords) implemen
   private Pending<State> readState(HistoryPoint point, Predicate<Position> isRequested) {
     return OwnHistory.<RestoredState, State>read(
         runtime,
-        (actor, callback) -> actor.getOwned().readState(point, HistoryResult.chain(callback, restored -> {
- visibleRecords.handleStateRead(restored);
- callback.accept(new HistoryResult.Success<>(restored));
-})),
+        (actor, callback) ->
+            actor
+                .getOwned()
+                .readState(
+                    point,
+                    HistoryResult.chain(
+                        callback,
+                        restored -> {
+                          visibleRecords.handleStateRead(restored);
+                          callback.accept(new HistoryResult.Success<>(restored));
+                        })),
         restored ->
             isRequested.test(restored.position())
                 ? Optional.of(() -> toState(restored))

@@ -1,19 +1,19 @@
 package dev.tenure.core.object.turn;
-import dev.tenure.core.storage.state.StateView;
-import dev.tenure.core.storage.history.HistoryPoint;
+
 import dev.tenure.core.memory.MemoryPurpose;
 import dev.tenure.core.memory.Reservation;
-import dev.tenure.core.storage.history.RestoredState;
-import java.util.HashMap;
-import java.util.Map;
-
 import dev.tenure.core.storage.history.CopyMarks;
 import dev.tenure.core.storage.history.CopyMarks.Role;
+import dev.tenure.core.storage.history.HistoryPoint;
 import dev.tenure.core.storage.history.HistoryResult;
+import dev.tenure.core.storage.history.RestoredState;
 import dev.tenure.core.storage.state.Operation;
+import dev.tenure.core.storage.state.StateView;
 import dev.tenure.core.storage.state.WriteRecord;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.function.Consumer;
@@ -67,12 +67,14 @@ final class VisibleRecords {
 
   void readPage(
       ActorHandle actor,
-      long afterSequence, int maxCount, long maxBytes,
+      long afterSequence,
+      int maxCount,
+      long maxBytes,
       Consumer<HistoryResult<List<WriteRecord>>> callback) {
     Consumer<List<WriteRecord>> handlePage =
         allRecords -> {
- List<WriteRecord> records = allRecords.stream().limit(maxCount).toList();
- boolean isCommitted = false;
+          List<WriteRecord> records = allRecords.stream().limit(maxCount).toList();
+          boolean isCommitted = false;
           if (endsInsideCopy(records)) {
             long sequence = records.getLast().position().sequence();
             var end = copyEnds.higherEntry(sequence);
@@ -87,43 +89,62 @@ final class VisibleRecords {
               return;
             }
             isCommitted = end.getValue().isCommitted();
- isPageEndBySequence.putIfAbsent(sequence, true);
- }
- List<WriteRecord> page = hideUncommittedCopies(records, isCommitted);
- if (startsInsideCopy(page) && !isPageEndBySequence.getOrDefault(afterSequence, false)) {
-   addEarlierPieces(actor, afterSequence, page, callback);
- } else {
-   callback.accept(new HistoryResult.Success<>(page));
- }
+            isPageEndBySequence.putIfAbsent(sequence, true);
+          }
+          List<WriteRecord> page = hideUncommittedCopies(records, isCommitted);
+          if (startsInsideCopy(page) && !isPageEndBySequence.getOrDefault(afterSequence, false)) {
+            addEarlierPieces(actor, afterSequence, page, callback);
+          } else {
+            callback.accept(new HistoryResult.Success<>(page));
+          }
         };
     actor
         .getOwned()
         .readRecords(afterSequence, maxBytes, HistoryResult.chain(callback, handlePage));
   }
 
-  /** A state inside a copy reads as empty, so a replay from it gets its keys with the next write. */
-  private static void addEarlierPieces(ActorHandle actor, long afterSequence, List<WriteRecord> page, Consumer<HistoryResult<List<WriteRecord>>> callback) {
-    Consumer<RestoredState> addKeys = restored -> {
-      Reservation reservation = restored.reservation();
-      long stateBytes = restored.state().getHeapBytes();
-      if (!actor.getMemory().getBudget().canReserve(MemoryPurpose.HISTORY, stateBytes)) {
-        reservation.release();
-        callback.accept(new HistoryResult.Failure<>(HistoryResult.Cause.NO_MEMORY,
-            "no memory for the part of a copy before afterSequence=%d: byteCount=%d".formatted(afterSequence, stateBytes)));
-        return;
-      }
-      reservation.resizeTo(reservation.getByteCount() + stateBytes);
-      actor.getScheduler().runInBackground(() -> prependKeys(restored.state(), page), extended -> {
-        reservation.release();
-        callback.accept(new HistoryResult.Success<>(extended));
-      });
-    };
-    actor.getOwned().readState(new HistoryPoint.AtSequence(afterSequence), HistoryResult.chain(callback, addKeys));
+  /**
+   * A state inside a copy reads as empty, so a replay from it gets its keys with the next write.
+   */
+  private static void addEarlierPieces(
+      ActorHandle actor,
+      long afterSequence,
+      List<WriteRecord> page,
+      Consumer<HistoryResult<List<WriteRecord>>> callback) {
+    Consumer<RestoredState> addKeys =
+        restored -> {
+          Reservation reservation = restored.reservation();
+          long stateBytes = restored.state().getHeapBytes();
+          if (!actor.getMemory().getBudget().canReserve(MemoryPurpose.HISTORY, stateBytes)) {
+            reservation.release();
+            callback.accept(
+                new HistoryResult.Failure<>(
+                    HistoryResult.Cause.NO_MEMORY,
+                    "no memory for the part of a copy before afterSequence=%d: byteCount=%d"
+                        .formatted(afterSequence, stateBytes)));
+            return;
+          }
+          reservation.resizeTo(reservation.getByteCount() + stateBytes);
+          actor
+              .getScheduler()
+              .runInBackground(
+                  () -> prependKeys(restored.state(), page),
+                  extended -> {
+                    reservation.release();
+                    callback.accept(new HistoryResult.Success<>(extended));
+                  });
+        };
+    actor
+        .getOwned()
+        .readState(
+            new HistoryPoint.AtSequence(afterSequence), HistoryResult.chain(callback, addKeys));
   }
 
   private static List<WriteRecord> prependKeys(StateView state, List<WriteRecord> page) {
     var operations = new ArrayList<Operation>();
-    state.scanPrefix("").forEachRemaining(entry -> operations.add(new Operation.Put(entry.key(), entry.value())));
+    state
+        .scanPrefix("")
+        .forEachRemaining(entry -> operations.add(new Operation.Put(entry.key(), entry.value())));
     operations.addAll(page.getFirst().operations());
     var extended = new ArrayList<>(page);
     extended.set(0, page.getFirst().withOperations(operations));

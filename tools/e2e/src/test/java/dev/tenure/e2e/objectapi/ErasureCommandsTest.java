@@ -5,14 +5,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tenure.e2e.objectapi.application.ProbeVersion1;
 import dev.tenure.harness.cluster.CommandResult;
 import dev.tenure.harness.cluster.Polling;
-import dev.tenure.testing.ExpectedFailure;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
-import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -62,7 +60,6 @@ class ErasureCommandsTest {
     }
     assertThat(cluster.readKey("deletions", "inbox")).isEqualTo("board;versioned;");
   }
-
 
   @Test
   void collectCutsASmallHistoryAndKeepsItsPin() {

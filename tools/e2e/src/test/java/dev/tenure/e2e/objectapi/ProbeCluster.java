@@ -33,17 +33,24 @@ final class ProbeCluster implements AutoCloseable {
   }
 
   ProbeCluster(
-      Path directory, Class<? extends Probe> version, int nodeCount, String... nodeArguments) throws IOException {
+      Path directory, Class<? extends Probe> version, int nodeCount, String... nodeArguments)
+      throws IOException {
     this(directory, version, new ClusterOptions(directory).setNodeCount(nodeCount), nodeArguments);
   }
 
-  ProbeCluster(Path directory, Class<? extends Probe> version, ClusterOptions options, String... nodeArguments) throws IOException {
+  ProbeCluster(
+      Path directory,
+      Class<? extends Probe> version,
+      ClusterOptions options,
+      String... nodeArguments)
+      throws IOException {
     applicationJar = directory.resolve("probe.jar");
     writeApplicationJar(version);
     Path secretFile = Files.writeString(directory.resolve("secret"), "hidden-value");
     nodes =
         LocalCluster.start(
-            options.setApplicationJar(applicationJar)
+            options
+                .setApplicationJar(applicationJar)
                 .addNodeArguments("--setting", "greeting=hello", "--idle-timeout", "1s")
                 .addNodeArguments(
                     "--handler-timeout", "3s", "--secret-file", "API_KEY=" + secretFile)
