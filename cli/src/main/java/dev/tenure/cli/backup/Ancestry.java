@@ -59,7 +59,7 @@ record Ancestry(Head previous, Mark last, byte[] lastRecord) {
    * epochs before the cluster's first as deleted, which is therefore evidence only in a tombstone.
    */
   private boolean wasReplaced(ClusterIdentity cluster, Head current) {
-    long minEpoch = current.id() == null ? 0 : cluster.firstEpoch();
+    long minEpoch = current.isLive() ? cluster.firstEpoch() : 0;
     return current.claim().baseEpoch() >= Math.max(last.position().epoch(), minEpoch)
         || current.claim().losses().stream()
             .filter(loss -> loss.incarnation().value().equals(cluster.clusterId()))

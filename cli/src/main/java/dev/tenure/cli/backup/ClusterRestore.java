@@ -122,7 +122,7 @@ final class ClusterRestore {
     ObjectKey key = object.history().objectKey();
     if (target.readKey(HistoryKeys.getHeadKey(key)).isEmpty()) {
       Head head =
-          object.head().id() == null
+          object.head().isTombstone()
               ? object.head()
               : memory.runWithin(
                   object.history().estimateRestoreBytes(),
@@ -132,7 +132,7 @@ final class ClusterRestore {
       target.<HistoryStore.WriteResult>await(
           callback -> target.getStore().writeHead(key, StoredHead.ABSENT, restored, callback));
     }
-    objectCount.addAndGet(object.head().id() == null ? 0 : 1);
+    objectCount.addAndGet(object.head().isTombstone() ? 0 : 1);
   }
 
   /**

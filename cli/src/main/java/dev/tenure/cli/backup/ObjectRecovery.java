@@ -181,7 +181,7 @@ final class ObjectRecovery {
         backedUp -> {
           var history = new History(key, backedUp.manifest());
           Predicate<WriteRecord.Stamp> isPurged =
-              PurgeMarks.createPurgeFilter(source.readLatestState(history));
+              PurgeMarks.getLimit(source.readLatestState(history))::isPurged;
           filter.set(isPurged.or(write -> history.isKnownToContain(write.position())));
         });
     return requireNonNull(filter.get());

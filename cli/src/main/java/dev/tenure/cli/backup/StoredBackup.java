@@ -57,7 +57,7 @@ public final class StoredBackup {
         scan,
         "verify",
         (object, _) -> {
-          if (object.head().id() != null) {
+          if (object.head().isLive()) {
             verifier.verifyObject(stored.getSession(), object);
           }
         });

@@ -346,8 +346,7 @@ public final class BucketSession implements AutoCloseable {
   public <T> Optional<T> readObject(ObjectKey objectKey, Function<StoredObject, T> reader) {
     return readObjectOrTombstone(
         objectKey,
-        object ->
-            object.head().id() == null ? Optional.empty() : Optional.of(reader.apply(object)));
+        object -> object.head().isLive() ? Optional.of(reader.apply(object)) : Optional.empty());
   }
 
   /** Like {@link #readObject}, and also passes on a head without an id. */

@@ -90,7 +90,7 @@ public final class CollectCommand implements Callable<Integer> {
   }
 
   private Head updateHead(BucketSession session, ObjectKey key, StoredHead stored) {
-    if (stored.head().id() == null && stored.etag() != null) {
+    if (stored.head().isTombstone()) {
       return session.await(
           callback -> new HistoryCollector(session.getStore()).fenceUploads(key, stored, callback));
     }

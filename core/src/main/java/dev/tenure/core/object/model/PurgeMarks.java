@@ -14,7 +14,6 @@ import dev.tenure.wire.ByteWriter;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
-import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** The system keys of a purge: its request, and its limit, which outlasts the request. */
@@ -60,16 +59,6 @@ public final class PurgeMarks {
   /** Whether a purge covers {@code record}, which may have been lost. */
   public static boolean isPurged(StateView state, WriteRecord record) {
     return getLimit(state).isPurged(record.toStamp());
-  }
-
-  /** Returns {@link #isPurged}, without a reference to {@code state}. */
-  public static Predicate<WriteRecord.Stamp> createPurgeFilter(StateView state) {
-    return getLimit(state)::isPurged;
-  }
-
-  /** Returns {@link #isPurged} for the state that the {@code batches} of an export build. */
-  public static Predicate<WriteRecord.Stamp> createPurgeFilter(List<OperationBatch> batches) {
-    return getLimit(batches)::isPurged;
   }
 
   private static ErasureLimit decodeLimit(byte @Nullable [] position, byte @Nullable [] times) {

@@ -146,28 +146,7 @@ final class HeadUpdates {
    * @param last the state after the last logged record, or null if it is not in memory
    */
   void writeTombstone(@Nullable StateSnapshot last) {
-    submitLastWrite(
-        () -> {
-          if (checkpointer.getBufferedBytes() == 0) {
-            replaceWithTombstone(last);
-            return;
-          }
-          checkpointer.writeCheckpoint(
-              new Checkpointer.Request(
-                  host.urgentStore(),
-                  null,
-                  host.config().history().claimInlineBytes(),
-                  planWakeUp(ResidentObject.NO_WAKE_UP),
-                  UnaryOperator.identity(),
-                  null),
-              isWritten -> {
-                if (isWritten) {
-                  replaceWithTombstone(last);
-                } else {
-                  handleFenced();
-                }
-              });
-        });
+    submitLastWrite(() -> checkpointBufferedRecords(() -> replaceWithTombstone(last), () -> {}));
   }
 
   /** A wake-up entry precedes the tombstone, so that a crash cannot leave the history behind. */

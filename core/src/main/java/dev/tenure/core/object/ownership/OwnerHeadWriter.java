@@ -50,7 +50,7 @@ record OwnerHeadWriter(Ownership<?> ownership, HistoryStore store, ObjectKey obj
         () ->
             checkSuccessor(
                 head,
-                () -> onReplaced.accept(head.id() == null ? head : expected.head()),
+                () -> onReplaced.accept(head.isTombstone() ? head : expected.head()),
                 () -> findEtagToReplace(expected, repeat));
     store.writeHead(
         objectKey,
@@ -95,7 +95,7 @@ record OwnerHeadWriter(Ownership<?> ownership, HistoryStore store, ObjectKey obj
     Position last = history.getLast().position();
     // While the log is open, only an import or a recovery can have declared this epoch as lost.
     Position tableResult =
-        mayHaveSuccessor || current.id() == null
+        mayHaveSuccessor || current.isTombstone()
             ? null
             : new History(objectKey, current.manifest()).findSurvivingPosition(last);
     Position surviving = tableResult != null ? tableResult : current.findUnexplainedLoss(last);
@@ -188,7 +188,7 @@ record OwnerHeadWriter(Ownership<?> ownership, HistoryStore store, ObjectKey obj
    */
   private static boolean isOfPredecessor(Head current, Head own) {
     return current.epoch() < own.epoch()
-        && current.id() != null
+        && current.isLive()
         && Objects.equals(current.manifest().cut(), own.manifest().cut())
         && own.findUnexplainedLoss(current.getLastPosition()) == null;
   }

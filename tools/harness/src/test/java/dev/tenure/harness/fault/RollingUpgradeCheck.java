@@ -2,6 +2,7 @@ package dev.tenure.harness.fault;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tenure.api.ObjectId;
 import dev.tenure.harness.cluster.ClusterOptions;
 import dev.tenure.harness.cluster.CommandResult;
 import dev.tenure.harness.cluster.Installation;
@@ -64,7 +65,12 @@ class RollingUpgradeCheck {
 
     assertThat(readDocument(cluster, "cluster.json").required("formatVersion").asInt())
         .isLessThan(format);
-    cluster.runBucketCommand("enable-format", String.valueOf(format)).requireSuccess();
+    var board = new ObjectId("board", "deleted-after-upgrade");
+    cluster.sendRequest("PUT", board, "/shapes/a", "value");
+    String adminUrl = cluster.getNodes().getFirst().getAdminUrl().toString();
+    cluster.runCommand("delete", board.toString(), "--admin-url", adminUrl).requireSuccess();
+    assertThat(readDocument(cluster, "cluster.json").required("formatVersion").asInt())
+        .isEqualTo(format);
     cluster.getNodes().forEach(node -> restartNode(context, node, nextRelease));
   }
 
