@@ -1,6 +1,5 @@
 package dev.tenure.yjs;
 
-import java.util.Collections;
 import java.util.Map;
 import java.util.TreeMap;
 
@@ -31,9 +30,5 @@ final class ClockRanges {
   /** Returns the lowest absent clock, which is a client's entry in a state vector. */
   long getFirstAbsentClock() {
     return endByStart.getOrDefault(0L, 0L);
-  }
-
-  Map<Long, Long> getEndByStart() {
-    return Collections.unmodifiableMap(endByStart);
   }
 }

@@ -5,13 +5,11 @@ import dev.tenure.yjs.Update.Run;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
-import java.util.Map;
-import java.util.TreeMap;
 
 /** Merges structs and deletions, in any order and with overlaps, into one update. */
 final class UpdateMerger {
   private final List<Run> structs = new ArrayList<>();
-  private final Map<Long, ClockRanges> deletedClocks = new TreeMap<>();
+  private final List<Deletion> deletions = new ArrayList<>();
 
   /** Adds a run of one struct. */
   void addStruct(Run struct) {
@@ -19,9 +17,9 @@ final class UpdateMerger {
   }
 
   void addDeletion(Deletion deletion) {
-    deletedClocks
-        .computeIfAbsent(deletion.client(), _ -> new ClockRanges())
-        .add(deletion.startClock(), deletion.endClock());
+    if (deletion.startClock() < deletion.endClock()) {
+      deletions.add(deletion);
+    }
   }
 
   Update buildUpdate() {
@@ -36,12 +34,24 @@ final class UpdateMerger {
         runs.add(Structs.sliceStruct(struct, nextClock));
       }
     }
-    var deletions = new ArrayList<Deletion>();
-    deletedClocks.forEach(
-        (client, clocks) ->
-            clocks
-                .getEndByStart()
-                .forEach((start, end) -> deletions.add(new Deletion(client, start, end))));
-    return new Update(runs, deletions);
+    return new Update(runs, mergeDeletions());
+  }
+
+  /** The deletions of one update are sorted already, so a single large update takes linear time. */
+  private List<Deletion> mergeDeletions() {
+    deletions.sort(
+        Comparator.comparingLong(Deletion::client).thenComparingLong(Deletion::startClock));
+    var merged = new ArrayList<Deletion>();
+    for (Deletion deletion : deletions) {
+      if (merged.isEmpty()
+          || merged.getLast().client() != deletion.client()
+          || merged.getLast().endClock() < deletion.startClock()) {
+        merged.add(deletion);
+      } else if (merged.getLast().endClock() < deletion.endClock()) {
+        long startClock = merged.removeLast().startClock();
+        merged.add(new Deletion(deletion.client(), startClock, deletion.endClock()));
+      }
+    }
+    return merged;
   }
 }

@@ -291,6 +291,7 @@ public final class ObjectTurn implements Turn {
 
   private void interrupt() {
     actor.recordEvent("handler_timed_out");
+    LOGGER.warn("{}, and is interrupted", runtime.createTimeoutRefusal().error().message());
     runtime.markTimedOut();
     Objects.requireNonNull(interruptThread).run();
     timer = actor.getScheduler().schedule(getTimeoutNanos() / 10, this::abandon);
