@@ -1,5 +1,6 @@
 package dev.tenure.cli.history;
 
+import dev.tenure.core.model.IncarnationId;
 import dev.tenure.api.ObjectId;
 import dev.tenure.cli.common.BucketSession;
 import dev.tenure.cli.common.ObjectIdConverter;
@@ -55,6 +56,9 @@ public final class RepairCommand implements Callable<Integer> {
 
     @Option(names = "--all", description = "Repair every object whose head is damaged.")
     boolean selectsAll;
+
+    @Option(names = "--log", paramLabel = "INCARNATION", description = "End this log at its damaged segment, and salvage the later ones.")
+    @Nullable UUID logId;
   }
 
   @Mixin private BucketOptions bucket = new BucketOptions();
@@ -66,7 +70,7 @@ public final class RepairCommand implements Callable<Integer> {
   @Option(
       names = "--accept-loss",
       description =
-          "Also repair an object whose last writes are missing. Its lost head cannot be put back afterwards.")
+          "Also repair an object or log whose writes are missing. The lost keys cannot be put back afterwards.")
   private boolean acceptsLoss;
 
   private final Map<String, ObjectRepair.Result> resultsByObject = new ConcurrentSkipListMap<>();
@@ -75,6 +79,10 @@ public final class RepairCommand implements Callable<Integer> {
   public Integer call() {
     try (var session = BucketSession.open(bucket)) {
       session.checkWritable();
+      if (targets.logId != null) {
+        new LogRepairRunner(session, output, new IncarnationId(targets.logId)).repairLog(acceptsLoss);
+        return 0;
+      }
       session.requireFormat(FormatVersion.ERASURE_LIMIT);
       var scan = new ObjectScan(session, output.getErr());
       HeadInstaller installer = createInstaller(session);

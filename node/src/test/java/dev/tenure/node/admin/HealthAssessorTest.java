@@ -28,6 +28,6 @@ class HealthAssessorTest {
 
     assertThat(health.problems())
         .containsExactly(
-            "a: the recovery of the log of b waits for a damaged segment: checksum mismatch");
+            "a: the recovery of the log of b waits for a damaged segment: checksum mismatch; put it back, or run 'tenure repair --log'");
   }
 }

@@ -1,5 +1,7 @@
 package dev.tenure.simulation.check;
 
+import dev.tenure.core.cluster.recovery.LossRecord;
+import dev.tenure.core.model.Verdict;
 import dev.tenure.core.bucket.ConditionalWriter;
 import dev.tenure.core.cluster.lease.Lease;
 import dev.tenure.core.model.ObjectKey;
@@ -100,12 +102,24 @@ public final class BucketInvariant implements BucketStore.Observer {
     }
   }
 
-  private static void checkLeaseChange(Lease previous, Lease lease) {
+  private void checkLeaseChange(Lease previous, Lease lease) {
     boolean isFrozen = previous.state() != Lease.State.ACTIVE;
     if (lease.state().compareTo(previous.state()) < 0
         || (isFrozen && !lease.ensemble().equals(previous.ensemble()))
-        || (previous.isClosed() && !lease.getClosure().equals(previous.getClosure()))) {
+        || (previous.isClosed() && !lease.getClosure().equals(previous.getClosure()) && !isLogRepair(previous, lease))) {
       throw new Violation("P1", "%s has replaced %s", lease, previous);
     }
+  }
+
+  /** An operator may lower the end of a log that is not drained, as a recorded loss (R10). */
+  private boolean isLogRepair(Lease previous, Lease lease) {
+    String lossKey = LossRecord.PREFIX + lease.incarnation() + LossRecord.KEY_SUFFIX;
+    byte[] lossBody = bucket.findBody(lossKey);
+    long endOffset = lease.getClosure().endOffset();
+    return lease.state() == Lease.State.CLOSED
+        && lease.getClosure().verdict() == Verdict.POSSIBLE_LOSS
+        && endOffset < previous.getClosure().endOffset()
+        && lossBody != null
+        && LossRecord.decode(lossKey, lossBody).endOffset() <= endOffset;
   }
 }

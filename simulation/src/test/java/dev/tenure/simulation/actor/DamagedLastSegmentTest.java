@@ -1,5 +1,8 @@
 package dev.tenure.simulation.actor;
 
+import dev.tenure.core.model.IncarnationId;
+import dev.tenure.core.object.salvage.LogRepair;
+import dev.tenure.simulation.objects.BucketAccess;
 import static dev.tenure.simulation.actor.ObjectFleet.FIRST;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -137,14 +140,42 @@ class DamagedLastSegmentTest {
   }
 
   @Test
-  @ExpectedFailure(message = "the recoveries after the deletion")
-  void drainsTheLogAfterItsObjectsAreDeleted() {
+  void repairDrainsTheLogAfterItsObjectsAreDeleted() {
     damageSegmentAndReplaceDisks();
     objects.executeCommand(FIRST, new ObjectCommand.Delete());
+    repairLog();
 
     objects.runFor(Duration.ofMinutes(15));
 
     assertThat(listRecoveries()).as("the recoveries after the deletion").isEmpty();
+  }
+
+  @Test
+  void repairKeepsTheWritesBeforeTheSegment() {
+    damageSegmentAndReplaceDisks();
+
+    repairLog();
+
+    assertThat(objects.get(FIRST, "get").body()).isEqualTo("a=1");
+    assertThat(objects.readHead(FIRST).claim().losses()).hasSize(1);
+  }
+
+  @Test
+  void intactDisksBringTheWritesOfTheSegmentAfterARepair() {
+    bucket.replaceKeys(lastKey, Map.of(lastKey, new byte[0]));
+    restartNodes(Duration.ofMinutes(1));
+
+    repairLog();
+
+    objects.runFor(Duration.ofMinutes(1));
+    assertThat(objects.get(FIRST, "get").body()).isEqualTo("a=2");
+    assertThat(listRecoveries()).isEmpty();
+  }
+
+  private void repairLog() {
+    IncarnationId log = Segment.parseIncarnation(lastKey).orElseThrow();
+    assertThat(new BucketAccess(bucket).repairLog(log)).isInstanceOf(LogRepair.Damage.class);
+    assertThat(new BucketAccess(bucket).repairLog(log)).isInstanceOf(LogRepair.Intact.class);
   }
 
   private void truncateSegmentAndCheckState(int length) {

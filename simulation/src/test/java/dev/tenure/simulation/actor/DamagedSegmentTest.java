@@ -1,5 +1,7 @@
 package dev.tenure.simulation.actor;
 
+import dev.tenure.api.Position;
+import dev.tenure.simulation.objects.BucketAccess;
 import static dev.tenure.simulation.actor.ObjectFleet.FIRST;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -18,10 +20,11 @@ import org.junit.jupiter.api.Test;
 class DamagedSegmentTest {
   private final ObjectFleet objects = ObjectFleet.start(ScriptedObject::new);
   private Map<String, byte[]> intactBodies = Map.of();
+private Position lost = Position.START;
 
   @BeforeEach
   void damageLog() {
-    objects.request(FIRST, "POST", "put a 1", "key", null);
+    lost = objects.request(FIRST, "POST", "put a 1", "key", null).position();
     objects.runFor(Duration.ofSeconds(5));
     var bucket = objects.fleet.getBucket();
     String logPrefix = Segment.getPrefix(objects.findOwner(FIRST).getLogStatus().incarnation());
@@ -47,22 +50,26 @@ class DamagedSegmentTest {
     assertThat(objects.post(FIRST, "put b 2;get").body()).isEqualTo("b=2");
   }
 
+  /** The request's effect is lost with its key, so the repeat is its only application. */
   @Test
-  @ExpectedFailure(message = "the state after the repeat")
-  void refusesAnIdempotencyKeyFromTheDamagedSegment() {
-    deleteByForce();
+  void repairDeclaresTheLossAndTheObjectContinues() {
+    List<SimulatedNode> nodes = objects.fleet.getReadyNodes();
+    nodes.forEach(node -> objects.submit(node, FIRST, "GET", "get", null, null));
+    objects.runFor(Duration.ofMinutes(1));
 
+    repairLogs();
+
+    assertThat(objects.request(FIRST, "GET", "get", null, lost).body()).isEqualTo("history_diverged");
+    assertThat(objects.readHead(FIRST).claim().losses()).hasSize(1);
+    assertThat(objects.get(FIRST, "get").body()).isEmpty();
     objects.request(FIRST, "POST", "put a 1", "key", null);
-
-    assertThat(objects.post(FIRST, "put b 2;get").body())
-        .as("the state after the repeat")
-        .isEqualTo("b=2");
+    assertThat(objects.get(FIRST, "get").body()).isEqualTo("a=1");
   }
 
   @Test
-  @ExpectedFailure(message = "the segments after the deletion")
-  void drainsTheLogAfterItsObjectsAreDeleted() {
+  void repairDrainsTheLogAfterItsObjectsAreDeleted() {
     deleteByForce();
+    repairLogs();
 
     objects.runFor(Duration.ofMinutes(15));
 
@@ -99,6 +106,11 @@ class DamagedSegmentTest {
 
     assertThat(listRecoveries()).isEmpty();
     assertThat(objects.get(FIRST, "get").body()).isEqualTo("a=1");
+  }
+
+  private void repairLogs() {
+    var access = new BucketAccess(objects.fleet.getBucket());
+    listRecoveries().stream().map(RecoveryStatus::incarnation).distinct().forEach(access::repairLog);
   }
 
   private List<RecoveryStatus> listRecoveries() {

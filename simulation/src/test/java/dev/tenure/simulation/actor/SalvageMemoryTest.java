@@ -1,5 +1,7 @@
 package dev.tenure.simulation.actor;
 
+import dev.tenure.core.object.salvage.PositionRange;
+import java.util.List;
 import static dev.tenure.simulation.actor.ObjectFleet.FIRST;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -69,7 +71,7 @@ class SalvageMemoryTest {
   }
 
   @Test
-  @ExpectedFailure(message = "overloaded")
+  
   void appliesManySmallOperations() {
     objects.fleet.getBucket().replaceKeys(SalvageBlob.PREFIX, Map.of());
     Position last = objects.post(FIRST, "put a 1").position();
@@ -88,6 +90,23 @@ class SalvageMemoryTest {
     assertThat(applySalvage())
         .as("the result for small operations")
         .isInstanceOf(ObjectCommand.Done.class);
+  }
+
+  @Test
+  void appliesWritesThatExceedTheMemoryInParts() {
+    Position first = SalvageSegments.listKeptRecords(objects).getFirst().position();
+    List<Position> positions = IntStream.range(0, 8).mapToObj(index -> new Position(first.epoch(), first.sequence() + index)).toList();
+    var put = new Operation.Put("large", new byte[3 << 20]);
+    positions.forEach(position -> SalvageSegments.storeRecords(objects, SalvageSegments.createRecord(position, put)));
+    restartNodes(64 << 20);
+    assertThat(applySalvage()).isInstanceOf(ObjectCommand.Failed.class);
+
+    for (Position position : positions) {
+var part = new PositionRange(position, position);
+      assertThat(objects.executeCommand(FIRST, new ObjectCommand.ApplySalvage(false, List.of(part)))).isInstanceOf(ObjectCommand.Done.class);
+    }
+
+    assertThat(SalvageSegments.listKeptRecords(objects)).isEmpty();
   }
 
   private void checkApplication() {

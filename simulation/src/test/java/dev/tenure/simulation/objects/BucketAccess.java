@@ -1,5 +1,7 @@
 package dev.tenure.simulation.objects;
 
+import dev.tenure.core.model.IncarnationId;
+import dev.tenure.core.object.salvage.LogRepair;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tenure.api.ObjectId;
@@ -37,6 +39,7 @@ public final class BucketAccess {
   public final HistoryStore store;
   final HistoryReader reader;
   private final BucketClient client;
+
   private final World world = new World(0, null);
 
   public BucketAccess(BucketStore bucket) {
@@ -59,6 +62,10 @@ public final class BucketAccess {
 
   public void runOperation(BiConsumer<HistoryStore, Runnable> operation) {
     this.<Boolean>await(callback -> operation.accept(store, () -> callback.accept(true)));
+  }
+
+  public LogRepair.Outcome repairLog(IncarnationId incarnation) {
+    return await(new LogRepair(client, store, incarnation)::declareLoss);
   }
 
   public <T> T read(Consumer<Consumer<HistoryResult<T>>> operation) {

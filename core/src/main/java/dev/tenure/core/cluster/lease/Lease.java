@@ -78,6 +78,11 @@ public record Lease(
     return PREFIX + incarnation;
   }
 
+  /** Returns the time after a renewal by which the owner has paused, even on a slow clock. */
+  public long getOwnerExpiryNanos() {
+    return durationMillis * 1_250_000;
+  }
+
   public Member getMember() {
     return new Member(incarnation, owner);
   }

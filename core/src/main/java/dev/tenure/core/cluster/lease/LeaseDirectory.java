@@ -43,8 +43,7 @@ public final class LeaseDirectory {
 
     /** Whether an owner that was cut off has paused (R3), even if its clock runs a little slow. */
     public boolean isExpiredForOwner(long nowNanos) {
-      long leaseNanos = getLease().durationMillis() * 1_000_000;
-      return nowNanos - renewalSeenNanos > leaseNanos + leaseNanos / 4;
+      return nowNanos - renewalSeenNanos > getLease().getOwnerExpiryNanos();
     }
   }
 

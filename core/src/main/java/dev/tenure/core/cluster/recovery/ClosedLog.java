@@ -34,7 +34,7 @@ final class ClosedLog implements TailSource {
   private Cancellable pending = Cancellable.NONE;
   private @Nullable Loaded index;
 
-  /** {@code localIndex} reaches from the floor to the closed end at most. */
+  /** {@code localIndex} starts at the floor. */
   ClosedLog(RecoveryContext context, Lease closed, EntryWindow localEntries, LogIndex localIndex) {
     this.localIndex = localIndex;
     this.context = context;
@@ -68,15 +68,15 @@ final class ClosedLog implements TailSource {
     if (index != null) {
       return;
     }
-    if (gapOffset >= lease.getClosure().endOffset()) {
+    long endOffset = context.getEndOffset(lease);
+if (gapOffset >= endOffset) {
+LogIndex base = localIndex.getEndOffset() <= endOffset ? localIndex : LogIndex.createEmpty(lease.floor().offset());
       // Nothing modifies the entries from here on, so another thread may read them.
       cluster
           .scheduler()
           .runUrgently(
               () ->
-                  localIndex.append(
-                      entries.listEntries(
-                          localIndex.getEndOffset(), lease.getClosure().endOffset())),
+                  base.append(entries.listEntries(base.getEndOffset(), endOffset)),
               this::publishIndex);
       return;
     }
@@ -102,11 +102,11 @@ final class ClosedLog implements TailSource {
 
   private boolean mergeSegment(Segment segment) {
     entries.merge(segment.run());
-    return entries.findGap(segment.run().getEndOffset()) < lease.getClosure().endOffset();
+    return entries.findGap(segment.run().getEndOffset()) < context.getEndOffset(lease);
   }
 
   private void handleScanEnd(SegmentScan.End end) {
-    if (entries.findGap(lease.floor().offset()) >= lease.getClosure().endOffset()) {
+    if (entries.findGap(lease.floor().offset()) >= context.getEndOffset(lease)) {
       context.damagedLogs().recordSuccess(this);
       load();
       return;

@@ -62,7 +62,7 @@ final class LogDrain {
           long lastHash = loaded.lastHash();
           Runnable next =
               lastHash == Long.MAX_VALUE
-                  ? this::markDrained
+                  ? () -> markDrained(tails, consumer)
                   : () -> drainObjects(tails, consumer, lastHash + 1);
           cluster
               .scheduler()
@@ -88,7 +88,7 @@ final class LogDrain {
         });
   }
 
-  private void markDrained() {
+  private void markDrained(TailService tails, LogConsumer consumer) {
     Lease drained =
         lease.transitionTo(Lease.State.DRAINED, cluster.localPeer().processId(), lease.closure());
     context
@@ -101,8 +101,8 @@ final class LogDrain {
                 cluster.events().recordEvent("log_drained");
                 context.announceLease(current);
               }
-              deleteSegments();
-            });
+// The lease is still CLOSED if an operator has lowered its end.
+new LogDrain(context, current, onDone).start(tails, consumer); });
   }
 
   private void deleteSegments() {

@@ -166,7 +166,7 @@ final class LogRecovery implements Cancellable {
         collector.getMissingDisks());
     cluster.events().recordEvent("loss_declared");
     LossRecord.create(lease, closure, cluster, collector.getMissingDisks(), List.of())
-        .store(cluster, () -> closeLease(closure));
+        .store(cluster.recoveryBucket(), () -> closeLease(closure));
   }
 
   private void closeLease(Lease.Closure closure) {

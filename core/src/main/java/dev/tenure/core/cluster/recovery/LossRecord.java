@@ -1,5 +1,6 @@
 package dev.tenure.core.cluster.recovery;
 
+import dev.tenure.core.bucket.BucketClient;
 import dev.tenure.core.bucket.ConditionalWriter;
 import dev.tenure.core.bucket.Json;
 import dev.tenure.core.cluster.ClusterContext;
@@ -61,21 +62,22 @@ public record LossRecord(
         salvageKeys);
   }
 
-  static String describeRun(EntryRun run) {
-    return run.startOffset() + "-" + run.getEndOffset();
+  /** Returns the element of {@link #salvageKeys} for a range of entries. */
+  public static String describeRange(long startOffset, long endOffset) {
+    return startOffset + "-" + endOffset;
   }
 
-  /** Creates the record, or adds its salvage keys to the one that exists. */
-  void store(ClusterContext context, Runnable onStored) {
-    write(context, null, onStored);
+  /** Creates the record, or adds its salvage keys and a lower end to the one that exists. */
+  public void store(BucketClient bucket, Runnable onStored) {
+    write(bucket, null, onStored);
   }
 
   private String getKey() {
     return PREFIX + incarnation + KEY_SUFFIX;
   }
 
-  private void write(ClusterContext context, @Nullable String expectedEtag, Runnable onStored) {
-    new ConditionalWriter(context.recoveryBucket())
+  private void write(BucketClient bucket, @Nullable String expectedEtag, Runnable onStored) {
+    new ConditionalWriter(bucket)
         .write(
             getKey(),
             expectedEtag,
@@ -83,12 +85,12 @@ public record LossRecord(
             outcome -> {
               switch (outcome) {
                 case ConditionalWriter.Applied _ -> onStored.run();
-                case ConditionalWriter.Superseded(Found found) -> merge(context, found, onStored);
+                case ConditionalWriter.Superseded(Found found) -> merge(bucket, found, onStored);
               }
             });
   }
 
-  private void merge(ClusterContext context, Found found, Runnable onStored) {
+  private void merge(BucketClient bucket, Found found, Runnable onStored) {
     LossRecord existing;
     try {
       existing = decode(getKey(), found.body());
@@ -97,7 +99,7 @@ public record LossRecord(
       onStored.run();
       return;
     }
-    if (existing.salvageKeys.containsAll(salvageKeys)) {
+    if (existing.salvageKeys.containsAll(salvageKeys) && existing.endOffset <= endOffset) {
       onStored.run();
       return;
     }
@@ -105,10 +107,9 @@ public record LossRecord(
             incarnation,
             existing.ownerName,
             existing.timeMillis,
-            existing.verdict,
-            existing.endOffset,
+            existing.endOffset <= endOffset ? existing.verdict : verdict, Math.min(existing.endOffset, endOffset),
             existing.missingDiskIds,
             Stream.concat(existing.salvageKeys.stream(), salvageKeys.stream()).distinct().toList())
-        .write(context, found.etag(), onStored);
+        .write(bucket, found.etag(), onStored);
   }
 }

@@ -34,6 +34,13 @@ public record RecoveryContext(
     LongSupplier bucketWorkingNanos) {
   private static final Logger LOGGER = LoggerFactory.getLogger(RecoveryContext.class);
 
+  /** Returns the last known end of a closed log. An operator lowers it to a damaged segment. */
+  long getEndOffset(Lease closed) {
+    LeaseDirectory.Observation known = leases.find(closed.incarnation());
+    Lease latest = known != null && known.getLease().counter() > closed.counter() ? known.getLease() : closed;
+return latest.getClosure().endOffset();
+  }
+
   /**
    * Handles a scan that ended early. Either a drain has deleted the segments, which this read of
    * the lease reports, or the bucket is damaged. That is recorded for {@code reader} in {@link

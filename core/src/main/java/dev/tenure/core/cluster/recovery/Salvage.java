@@ -73,7 +73,7 @@ final class Salvage {
         MAX_CONCURRENT_OBJECTS,
         (key, onStored) -> consumer.storeSalvage(key, index.getRecords(key), onStored),
         () -> {
-          List<String> ranges = runs.stream().map(LossRecord::describeRun).toList();
+          List<String> ranges = runs.stream().map(run -> LossRecord.describeRange(run.startOffset(), run.getEndOffset())).toList();
           LOGGER.error("salvaged writes beyond the end of log {}: {}", lease.incarnation(), ranges);
           cluster.events().recordEvent("salvage_uploaded");
           storeLossRecord(ranges, () -> deliverRecords(index));
@@ -82,7 +82,7 @@ final class Salvage {
 
   private void storeLossRecord(List<String> ranges, Runnable onStored) {
     LossRecord.create(lease, lease.getClosure(), cluster, List.of(), ranges)
-        .store(cluster, onStored);
+        .store(cluster.recoveryBucket(), onStored);
   }
 
   private void deliverRecords(RecordIndex index) {

@@ -140,7 +140,9 @@ final class ScannedLog implements TailSource {
 
   /** Returns whether the scan continues. */
   private boolean addSegment(Map<Long, LogEntry> grouped, long entryCount) {
-    long previousWeight = partition.getWeight();
+    // A damaged segment at the floor may be put back after the end was lowered to it.
+if (scannedOffset >= context.getEndOffset(lease)) { return false; }
+long previousWeight = partition.getWeight();
     partition.addEntries(grouped);
     cache.addBytes(partition.getWeight() - previousWeight);
     scannedOffset += entryCount;
@@ -148,19 +150,20 @@ final class ScannedLog implements TailSource {
   }
 
   private boolean isScanComplete() {
-    return localEntries.findGap(scannedOffset) >= lease.getClosure().endOffset();
+    return localEntries.findGap(scannedOffset) >= context.getEndOffset(lease);
   }
 
   private void buildIndex(long startNanos, Runnable onEnded) {
     RecordPartition scanned = partition;
     long startOffset = scannedOffset;
+long endOffset = Math.max(startOffset, context.getEndOffset(lease));
     cluster
         .scheduler()
         .runUrgently(
             () ->
                 LogIndex.createEmpty(0)
                     .append(scanned.listEntries())
-                    .append(localEntries.listEntries(startOffset, lease.getClosure().endOffset())),
+                    .append(localEntries.listEntries(startOffset, endOffset)),
             index -> {
               if (!isDrained) {
                 loaded = new Loaded(index, scanned.getLastHash(), scanned.getOversizedEpochEnds());

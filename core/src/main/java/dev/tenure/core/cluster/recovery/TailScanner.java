@@ -115,7 +115,7 @@ final class TailScanner {
     }
 
     private boolean isComplete() {
-      return byteCount > request.maxBytes() || next.offset() >= lease.getClosure().endOffset();
+      return byteCount > request.maxBytes() || next.offset() >= context.getEndOffset(lease);
     }
 
     private void finish(SegmentScan.End end) {

@@ -44,7 +44,8 @@ final class TrackedLog {
   private @Nullable LogRecovery recovery;
   private Step drain = Step.PENDING;
   private Step salvage = Step.PENDING;
-  private long trackedUntilNanos;
+  private long salvagedOffset = Long.MAX_VALUE;
+private long trackedUntilNanos;
 
   TrackedLog(
       RecoveryContext context, IncarnationId incarnation, TailService tails, LogConsumer consumer) {
@@ -196,7 +197,8 @@ final class TrackedLog {
       recovery = null;
     }
     boolean drained = lease.state() == Lease.State.DRAINED;
-    if (salvage == Step.PENDING) {
+    if (salvage != Step.RUNNING && lease.getClosure().endOffset() < salvagedOffset) {
+salvagedOffset = lease.getClosure().endOffset();
       salvage = Step.RUNNING;
       Salvage.start(context, lease, consumer, () -> salvage = Step.DONE);
     }

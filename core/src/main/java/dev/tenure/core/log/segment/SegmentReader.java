@@ -108,10 +108,10 @@ public final class SegmentReader {
           lease.incarnation(),
           next,
           segment -> {
-            entries.addAll(segment.run().entries());
+if (hasReachedEnd(lease)) { return false; }
+entries.addAll(segment.run().entries());
             next = segment.getEndPoint();
-            // A repaired final segment may have lost its kind (R10).
-            return !lease.isClosed() || segment.slot() < lease.getClosure().finalSlot();
+            return !hasReachedEnd(lease);
           },
           end ->
               readLease(
@@ -132,7 +132,7 @@ public final class SegmentReader {
     private void completeScan(Lease lease, SegmentScan.End end) {
       Lease.Closure closure = lease.closure();
       long expectedEnd = closure == null ? lease.uploaded().offset() : closure.endOffset();
-      if (end instanceof SegmentScan.Damaged(String reason)) {
+      if (end instanceof SegmentScan.Damaged(String reason) && !hasReachedEnd(lease)) {
         callback.accept(new Damaged(reason));
       } else if (getEndOffset() < expectedEnd) {
         callback.accept(
@@ -148,6 +148,11 @@ public final class SegmentReader {
       } else {
         pollLease(lease, callback, this::scanSegments);
       }
+    }
+
+    /** Segments can follow the end, and a repaired final one may have lost its kind (R10). */
+    private boolean hasReachedEnd(Lease lease) {
+      return lease.isClosed() && getEndOffset() >= lease.getClosure().endOffset();
     }
 
     private long getEndOffset() {

@@ -1,5 +1,6 @@
 package dev.tenure.core.object.ownership;
 
+import dev.tenure.core.cluster.Cluster;
 import static java.util.Objects.requireNonNull;
 
 import dev.tenure.api.Position;
@@ -202,7 +203,15 @@ public final class Takeover {
   }
 
   /** Uploads what the next head needs, and returns that head: with the tail and with no owner. */
-  public void prepareHead(Verdict verdict, int inlineBytes, Consumer<Head> callback) {
+  public void prepareHead(Verdict knownVerdict, int inlineBytes, Consumer<Head> callback) {
+    // An operator may have ended the log at a damaged segment while the fetch waited for it.
+    host.cluster()
+        .resolveIncarnation(
+            requireNonNull(storedHead.owner()),
+            resolution -> uploadTail(resolution instanceof Cluster.Closed(Verdict verdict) ? verdict : knownVerdict, inlineBytes, callback));
+  }
+
+  private void uploadTail(Verdict verdict, int inlineBytes, Consumer<Head> callback) {
     long nowMillis = host.scheduler().getWallMillis();
     var nextHead = new Pending<Head>();
     // A loss entry would explain the records after the gap, and the drain would delete them.

@@ -1,5 +1,8 @@
 package dev.tenure.core.object.salvage;
 
+import dev.tenure.core.storage.state.Operation;
+import java.util.HashSet;
+import java.util.Set;
 import static dev.tenure.core.storage.history.HistoryResult.chain;
 
 import dev.tenure.api.ObjectId;
@@ -27,25 +30,37 @@ public final class SalvageLoad {
   /** A write is held decoded and in the edited state, and its keys in the conflict index. */
   private static final int COPY_COUNT = 3;
 
-  /** The objects that an edit creates for each operation, and for a record and its marks. */
-  private static final long OPERATION_BYTES = 384;
+  /** An operation as an object in the edit's records. */
+  private static final long OPERATION_BYTES = 128;
 
+  /** The entries of the state and of the conflict index for a key, or for another operation. */
+  private static final long ENTRY_BYTES = 256;
+
+  /** A record and its marks. */
   private static final long RECORD_BYTES = 1024;
 
   /** A record that is not selected is held without its operations. */
   private static final long UNSELECTED_RECORD_BYTES = 256;
 
-  private record SizedWrite(WriteRecord record, long heapBytes) {
+  private record SizedWrite(WriteRecord record, Set<String> keys, long heapBytes) {
     static SizedWrite decode(byte[] encoded, List<PositionRange> selection) {
       WriteRecord.Stamp stamp = WriteRecord.peekStamp(encoded);
       if (!PositionRange.isSelected(selection, stamp.position())) {
         return new SizedWrite(
-            new WriteRecord(stamp.position(), stamp.timeMillis(), "", 0, List.of()),
-            UNSELECTED_RECORD_BYTES);
+            new WriteRecord(stamp.position(), stamp.timeMillis(), "", 0, List.of()), Set.of(), UNSELECTED_RECORD_BYTES);
       }
       WriteRecord record = WriteRecord.decode(encoded);
-      return new SizedWrite(
-          record,
+      var keys = new HashSet<String>();
+      long entryBytes = 0;
+      for (Operation operation : record.operations()) {
+        switch (operation) {
+          case Operation.Put put -> keys.add(put.key());
+          case Operation.Append append -> keys.add(append.key());
+          case Operation.Delete delete -> keys.add(delete.key());
+          default -> entryBytes += ENTRY_BYTES;
+        }
+      }
+      return new SizedWrite(record, keys, entryBytes +
           COPY_COUNT * MemoryBudget.getArrayBytes(encoded.length)
               + OPERATION_BYTES * record.operations().size()
               + RECORD_BYTES);
@@ -56,7 +71,8 @@ public final class SalvageLoad {
   private final ObjectId id;
   private final List<PositionRange> selection;
   private final TreeMap<Position, WriteRecord> writes = new TreeMap<>(SalvageStore.WRITE_ORDER);
-  private Reservation reservation;
+  private final Set<String> countedKeys = new HashSet<>();
+private Reservation reservation;
   private long requiredBytes;
 
   public SalvageLoad(HostContext<?> host, ObjectId id, List<PositionRange> selection) {
@@ -81,6 +97,7 @@ public final class SalvageLoad {
   /** Releases the memory. It follows the result of {@link #readWrites}. */
   public void close() {
     writes.clear();
+countedKeys.clear();
     reservation.release();
   }
 
@@ -90,7 +107,9 @@ public final class SalvageLoad {
 
   private void addWrites(List<SizedWrite> segment) {
     boolean wasReserved = isReserved();
-    requiredBytes += segment.stream().mapToLong(SizedWrite::heapBytes).sum();
+    for (SizedWrite write : segment) {
+      requiredBytes += write.heapBytes + ENTRY_BYTES * write.keys.stream().filter(countedKeys::add).count();
+    }
     if (wasReserved && reservation.tryGrowTo(requiredBytes)) {
       segment.forEach(write -> writes.putIfAbsent(write.record().position(), write.record()));
     } else {

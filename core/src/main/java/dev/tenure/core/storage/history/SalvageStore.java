@@ -157,18 +157,7 @@ public final class SalvageStore {
         chain(callback, _ -> callback.accept(new Success<>(List.copyOf(writes)))));
   }
 
-  /** Finds the least stamp by {@code order} of an object's salvaged writes, and keeps no value. */
-  public void findFirstStamp(
-      ObjectKey objectKey,
-      Comparator<Stamp> order,
-      Consumer<HistoryResult<Optional<Stamp>>> callback) {
-    var stamps = new ArrayList<Stamp>();
-    visitObjectRecords(
-        objectKey,
-        records -> records.stream().map(WriteRecord::peekStamp).min(order),
-        first -> first.ifPresent(stamps::add),
-        chain(callback, _ -> callback.accept(new Success<>(stamps.stream().min(order)))));
-  }
+  
 
   /**
    * Applies {@code mapper} to the object's records of each key, off the loop. Keys come in any
