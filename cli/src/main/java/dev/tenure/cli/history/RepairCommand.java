@@ -1,6 +1,5 @@
 package dev.tenure.cli.history;
 
-import dev.tenure.core.model.IncarnationId;
 import dev.tenure.api.ObjectId;
 import dev.tenure.cli.common.BucketSession;
 import dev.tenure.cli.common.ObjectIdConverter;
@@ -9,6 +8,7 @@ import dev.tenure.cli.scan.ConsistentCut;
 import dev.tenure.cli.scan.ObjectScan;
 import dev.tenure.cli.scan.Workers;
 import dev.tenure.core.cluster.ClusterIdentity;
+import dev.tenure.core.model.IncarnationId;
 import dev.tenure.core.model.ObjectKey;
 import dev.tenure.core.storage.history.HeadInstaller;
 import dev.tenure.core.storage.history.HeadStatus;
@@ -57,7 +57,10 @@ public final class RepairCommand implements Callable<Integer> {
     @Option(names = "--all", description = "Repair every object whose head is damaged.")
     boolean selectsAll;
 
-    @Option(names = "--log", paramLabel = "INCARNATION", description = "End this log at its damaged segment, and salvage the later ones.")
+    @Option(
+        names = "--log",
+        paramLabel = "INCARNATION",
+        description = "End this log at its damaged segment, and salvage the later ones.")
     @Nullable UUID logId;
   }
 
@@ -80,7 +83,8 @@ public final class RepairCommand implements Callable<Integer> {
     try (var session = BucketSession.open(bucket)) {
       session.checkWritable();
       if (targets.logId != null) {
-        new LogRepairRunner(session, output, new IncarnationId(targets.logId)).repairLog(acceptsLoss);
+        new LogRepairRunner(session, output, new IncarnationId(targets.logId))
+            .repairLog(acceptsLoss);
         return 0;
       }
       session.requireFormat(FormatVersion.ERASURE_LIMIT);

@@ -1,5 +1,7 @@
 package dev.tenure.cli.history;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import dev.tenure.api.Position;
 import dev.tenure.cli.common.BucketSession;
 import dev.tenure.core.cluster.lease.Lease;
@@ -10,17 +12,19 @@ import dev.tenure.core.model.Verdict;
 import java.io.IOException;
 import java.util.UUID;
 import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
 
 /** A closed log with one segment, which follows the only write in its object's head. */
 class LogRepairCommandTest extends BackupFixtureTest {
   @Test
-  void declaresTheLossOfADamagedSegmentOnlyIfItIsAccepted() throws IOException, InterruptedException {
+  void declaresTheLossOfADamagedSegmentOnlyIfItIsAccepted()
+      throws IOException, InterruptedException {
     createClusterIdentity("test");
     appendValue("first");
     IncarnationId log;
     try (BucketSession session = openSession("test")) {
-      log = writeLog(session, LARGE_KEY, new Position(1, 2), new Lease.Closure(1, 1, 1, Verdict.COMPLETE));
+      log =
+          writeLog(
+              session, LARGE_KEY, new Position(1, 2), new Lease.Closure(1, 1, 1, Verdict.COMPLETE));
     }
     String[] acceptingArguments = {"repair", "--log", log.toString(), "--accept-loss"};
     assertThat(run(acceptingArguments).output()).contains("not damaged");

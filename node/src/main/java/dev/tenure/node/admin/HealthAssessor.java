@@ -86,7 +86,11 @@ final class HealthAssessor {
       }
       if (recovery.path("damage").isString()) {
         addProblem(
-            name, subject + " waits for a damaged segment: " + recovery.path("damage").asString() + "; put it back, or run 'tenure repair --log'");
+            name,
+            subject
+                + " waits for a damaged segment: "
+                + recovery.path("damage").asString()
+                + "; put it back, or run 'tenure repair --log'");
       }
     }
     nodes.add(

@@ -1,10 +1,10 @@
 package dev.tenure.simulation.check;
 
-import dev.tenure.core.cluster.recovery.LossRecord;
-import dev.tenure.core.model.Verdict;
 import dev.tenure.core.bucket.ConditionalWriter;
 import dev.tenure.core.cluster.lease.Lease;
+import dev.tenure.core.cluster.recovery.LossRecord;
 import dev.tenure.core.model.ObjectKey;
+import dev.tenure.core.model.Verdict;
 import dev.tenure.core.storage.history.Head;
 import dev.tenure.core.storage.history.HistoryKeys;
 import dev.tenure.simulation.port.BucketStore;
@@ -106,7 +106,9 @@ public final class BucketInvariant implements BucketStore.Observer {
     boolean isFrozen = previous.state() != Lease.State.ACTIVE;
     if (lease.state().compareTo(previous.state()) < 0
         || (isFrozen && !lease.ensemble().equals(previous.ensemble()))
-        || (previous.isClosed() && !lease.getClosure().equals(previous.getClosure()) && !isLogRepair(previous, lease))) {
+        || (previous.isClosed()
+            && !lease.getClosure().equals(previous.getClosure())
+            && !isLogRepair(previous, lease))) {
       throw new Violation("P1", "%s has replaced %s", lease, previous);
     }
   }

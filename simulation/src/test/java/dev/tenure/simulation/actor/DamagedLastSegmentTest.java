@@ -1,8 +1,5 @@
 package dev.tenure.simulation.actor;
 
-import dev.tenure.core.model.IncarnationId;
-import dev.tenure.core.object.salvage.LogRepair;
-import dev.tenure.simulation.objects.BucketAccess;
 import static dev.tenure.simulation.actor.ObjectFleet.FIRST;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -12,8 +9,11 @@ import dev.tenure.core.cluster.ClusterConfig;
 import dev.tenure.core.cluster.lease.Lease;
 import dev.tenure.core.cluster.recovery.RecoveryStatus;
 import dev.tenure.core.log.segment.Segment;
+import dev.tenure.core.model.IncarnationId;
 import dev.tenure.core.object.lifecycle.ObjectCommand;
+import dev.tenure.core.object.salvage.LogRepair;
 import dev.tenure.simulation.fleet.SimulatedNode;
+import dev.tenure.simulation.objects.BucketAccess;
 import dev.tenure.simulation.port.BucketStore;
 import dev.tenure.testing.ExpectedFailure;
 import java.time.Duration;

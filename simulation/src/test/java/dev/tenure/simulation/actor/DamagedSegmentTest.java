@@ -1,15 +1,14 @@
 package dev.tenure.simulation.actor;
 
-import dev.tenure.api.Position;
-import dev.tenure.simulation.objects.BucketAccess;
 import static dev.tenure.simulation.actor.ObjectFleet.FIRST;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tenure.api.Position;
 import dev.tenure.core.cluster.recovery.RecoveryStatus;
 import dev.tenure.core.log.segment.Segment;
 import dev.tenure.core.object.lifecycle.ObjectCommand;
 import dev.tenure.simulation.fleet.SimulatedNode;
-import dev.tenure.testing.ExpectedFailure;
+import dev.tenure.simulation.objects.BucketAccess;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -20,7 +19,7 @@ import org.junit.jupiter.api.Test;
 class DamagedSegmentTest {
   private final ObjectFleet objects = ObjectFleet.start(ScriptedObject::new);
   private Map<String, byte[]> intactBodies = Map.of();
-private Position lost = Position.START;
+  private Position lost = Position.START;
 
   @BeforeEach
   void damageLog() {
@@ -59,7 +58,8 @@ private Position lost = Position.START;
 
     repairLogs();
 
-    assertThat(objects.request(FIRST, "GET", "get", null, lost).body()).isEqualTo("history_diverged");
+    assertThat(objects.request(FIRST, "GET", "get", null, lost).body())
+        .isEqualTo("history_diverged");
     assertThat(objects.readHead(FIRST).claim().losses()).hasSize(1);
     assertThat(objects.get(FIRST, "get").body()).isEmpty();
     objects.request(FIRST, "POST", "put a 1", "key", null);
@@ -110,7 +110,10 @@ private Position lost = Position.START;
 
   private void repairLogs() {
     var access = new BucketAccess(objects.fleet.getBucket());
-    listRecoveries().stream().map(RecoveryStatus::incarnation).distinct().forEach(access::repairLog);
+    listRecoveries().stream()
+        .map(RecoveryStatus::incarnation)
+        .distinct()
+        .forEach(access::repairLog);
   }
 
   private List<RecoveryStatus> listRecoveries() {

@@ -14,6 +14,7 @@ import dev.tenure.core.object.lifecycle.ObjectCommand;
 import dev.tenure.core.object.model.ObjectDefinition;
 import dev.tenure.core.object.salvage.PositionRange;
 import dev.tenure.core.storage.history.History;
+import dev.tenure.core.storage.history.HistoryKeys;
 import dev.tenure.core.storage.history.HistoryPoint;
 import dev.tenure.core.storage.history.HistoryReader;
 import dev.tenure.core.storage.history.LifecycleMarks;
@@ -209,6 +210,20 @@ class KeptSalvageTest {
 
     assertThat(objects.get(FIRST, "get").body()).isEqualTo("a=0");
     assertThat(countSalvagedWrites()).isZero();
+  }
+
+  @Test
+  void keepsTheLateWritesOfADamagedObjectAndReleasesTheirDisk() {
+    objects.post(FIRST, "put a 0");
+    DataDirectory disk = objects.loseWrites(FIRST, () -> objects.post(FIRST, "put a 1"));
+    objects.fleet.getBucket().corruptBody(HistoryKeys.getHeadKey(ObjectKey.of(FIRST)));
+    objects.returnDisk(disk);
+    SimulatedNode node = objects.fleet.getNodes().getLast();
+
+    node.shutDown(() -> {});
+
+    objects.waitUntil("the node has shut down", () -> !node.isRunning());
+    assertThat(countSalvagedWrites()).isOne();
   }
 
   @Test

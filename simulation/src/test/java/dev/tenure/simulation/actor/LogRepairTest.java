@@ -1,5 +1,8 @@
 package dev.tenure.simulation.actor;
 
+import static dev.tenure.simulation.actor.ObjectFleet.FIRST;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import dev.tenure.api.Position;
 import dev.tenure.core.cluster.recovery.LossRecord;
 import dev.tenure.core.log.segment.Segment;
@@ -18,8 +21,6 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import static dev.tenure.simulation.actor.ObjectFleet.FIRST;
-import static org.assertj.core.api.Assertions.assertThat;
 
 /** A log has three writes of one object, each in its own segment, and loses the second segment. */
 class LogRepairTest {
@@ -61,7 +62,8 @@ class LogRepairTest {
     assertThat(bucket.listKeys(LossRecord.PREFIX + log)).hasSize(1);
     assertThat(bucket.listKeys(Segment.PREFIX)).doesNotContainAnyElementsOf(segmentKeys);
     assertThat(SalvageSegments.listStoredPositions(bucket)).containsExactly(positions.getLast());
-    assertThat(objects.executeCommand(FIRST, new ObjectCommand.ApplySalvage(true))).isInstanceOf(ObjectCommand.Done.class);
+    assertThat(objects.executeCommand(FIRST, new ObjectCommand.ApplySalvage(true)))
+        .isInstanceOf(ObjectCommand.Done.class);
     assertThat(objects.get(FIRST, "get").body()).isEqualTo("a=13");
   }
 
@@ -74,7 +76,7 @@ class LogRepairTest {
 
     assertThat(objects.get(FIRST, "get").body()).isEqualTo("a=123");
     objects.executeCommand(FIRST, new ObjectCommand.ApplySalvage(true));
-assertThat(objects.get(FIRST, "get").body()).isEqualTo("a=123");
+    assertThat(objects.get(FIRST, "get").body()).isEqualTo("a=123");
   }
 
   /** An activation waits for the tail during the repair. */

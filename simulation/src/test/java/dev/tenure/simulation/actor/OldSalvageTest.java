@@ -12,6 +12,7 @@ import dev.tenure.core.object.model.ActorConfig;
 import dev.tenure.core.object.model.ObjectDefinition;
 import dev.tenure.core.object.ownership.ActivationConfig;
 import dev.tenure.core.storage.history.CopyMarks;
+import dev.tenure.core.storage.history.EpochTable;
 import dev.tenure.core.storage.history.ErasureLimit;
 import dev.tenure.core.storage.history.ExportedEpochs;
 import dev.tenure.core.storage.history.History;
@@ -243,6 +244,26 @@ class OldSalvageTest {
     assertThat(applySalvage(objects, false)).isInstanceOf(ObjectCommand.Done.class);
 
     assertThat(objects.get(FIRST, "get").body()).isEqualTo("a=12");
+  }
+
+  @Test
+  void doesNotRepeatExportedWritesThatAreSalvagedAfterTheImport() {
+    ObjectFleet objects = startFleet(Duration.ofSeconds(20), null);
+    objects.runFor(Duration.ofSeconds(2));
+    var first = new Position(objects.world.getWallMillis() - 1000, 1);
+    var exported = new Position(first.epoch() + 1, 2);
+    var epochs = new ExportedEpochs(new EpochTable(List.of(first, exported)));
+    objects.importObject(
+        createSource(exported, epochs, new Operation.Put("a", ObjectFleet.toBytes("12"))));
+
+    for (Position position : List.of(first, exported, new Position(exported.epoch(), 3))) {
+      byte[] suffix = ObjectFleet.toBytes(Long.toString(position.sequence()));
+      SalvageSegments.storeRecords(
+          objects, createRecord(position, new Operation.Append("a", suffix)));
+    }
+
+    assertThat(applySalvage(objects, false)).isInstanceOf(ObjectCommand.Done.class);
+    assertThat(objects.get(FIRST, "get").body()).isEqualTo("a=123");
   }
 
   @Test

@@ -1,7 +1,5 @@
 package dev.tenure.simulation.actor;
 
-import dev.tenure.core.object.salvage.PositionRange;
-import java.util.List;
 import static dev.tenure.simulation.actor.ObjectFleet.FIRST;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -9,12 +7,13 @@ import dev.tenure.api.Position;
 import dev.tenure.core.memory.MemoryBudget;
 import dev.tenure.core.memory.MemoryPurpose;
 import dev.tenure.core.object.lifecycle.ObjectCommand;
+import dev.tenure.core.object.salvage.PositionRange;
 import dev.tenure.core.storage.history.SalvageBlob;
 import dev.tenure.core.storage.state.Operation;
 import dev.tenure.core.storage.state.WriteRecord;
 import dev.tenure.simulation.fleet.SimulatedNode;
-import dev.tenure.testing.ExpectedFailure;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
@@ -71,7 +70,6 @@ class SalvageMemoryTest {
   }
 
   @Test
-  
   void appliesManySmallOperations() {
     objects.fleet.getBucket().replaceKeys(SalvageBlob.PREFIX, Map.of());
     Position last = objects.post(FIRST, "put a 1").position();
@@ -95,15 +93,22 @@ class SalvageMemoryTest {
   @Test
   void appliesWritesThatExceedTheMemoryInParts() {
     Position first = SalvageSegments.listKeptRecords(objects).getFirst().position();
-    List<Position> positions = IntStream.range(0, 8).mapToObj(index -> new Position(first.epoch(), first.sequence() + index)).toList();
+    List<Position> positions =
+        IntStream.range(0, 8)
+            .mapToObj(index -> new Position(first.epoch(), first.sequence() + index))
+            .toList();
     var put = new Operation.Put("large", new byte[3 << 20]);
-    positions.forEach(position -> SalvageSegments.storeRecords(objects, SalvageSegments.createRecord(position, put)));
+    positions.forEach(
+        position ->
+            SalvageSegments.storeRecords(objects, SalvageSegments.createRecord(position, put)));
     restartNodes(64 << 20);
     assertThat(applySalvage()).isInstanceOf(ObjectCommand.Failed.class);
 
     for (Position position : positions) {
-var part = new PositionRange(position, position);
-      assertThat(objects.executeCommand(FIRST, new ObjectCommand.ApplySalvage(false, List.of(part)))).isInstanceOf(ObjectCommand.Done.class);
+      var part = new PositionRange(position, position);
+      assertThat(
+              objects.executeCommand(FIRST, new ObjectCommand.ApplySalvage(false, List.of(part))))
+          .isInstanceOf(ObjectCommand.Done.class);
     }
 
     assertThat(SalvageSegments.listKeptRecords(objects)).isEmpty();

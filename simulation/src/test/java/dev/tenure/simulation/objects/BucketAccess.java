@@ -1,12 +1,12 @@
 package dev.tenure.simulation.objects;
 
-import dev.tenure.core.model.IncarnationId;
-import dev.tenure.core.object.salvage.LogRepair;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tenure.api.ObjectId;
 import dev.tenure.core.bucket.BucketClient;
+import dev.tenure.core.model.IncarnationId;
 import dev.tenure.core.model.ObjectKey;
+import dev.tenure.core.object.salvage.LogRepair;
 import dev.tenure.core.storage.history.BucketHistories;
 import dev.tenure.core.storage.history.HistoryKeys;
 import dev.tenure.core.storage.history.HistoryReader;

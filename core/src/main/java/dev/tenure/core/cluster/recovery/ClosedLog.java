@@ -69,14 +69,16 @@ final class ClosedLog implements TailSource {
       return;
     }
     long endOffset = context.getEndOffset(lease);
-if (gapOffset >= endOffset) {
-LogIndex base = localIndex.getEndOffset() <= endOffset ? localIndex : LogIndex.createEmpty(lease.floor().offset());
+    if (gapOffset >= endOffset) {
+      LogIndex base =
+          localIndex.getEndOffset() <= endOffset
+              ? localIndex
+              : LogIndex.createEmpty(lease.floor().offset());
       // Nothing modifies the entries from here on, so another thread may read them.
       cluster
           .scheduler()
           .runUrgently(
-              () ->
-                  base.append(entries.listEntries(base.getEndOffset(), endOffset)),
+              () -> base.append(entries.listEntries(base.getEndOffset(), endOffset)),
               this::publishIndex);
       return;
     }

@@ -101,8 +101,9 @@ final class LogDrain {
                 cluster.events().recordEvent("log_drained");
                 context.announceLease(current);
               }
-// The lease is still CLOSED if an operator has lowered its end.
-new LogDrain(context, current, onDone).start(tails, consumer); });
+              // The lease is still CLOSED if an operator has lowered its end.
+              new LogDrain(context, current, onDone).start(tails, consumer);
+            });
   }
 
   private void deleteSegments() {

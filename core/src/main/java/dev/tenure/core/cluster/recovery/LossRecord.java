@@ -5,7 +5,6 @@ import dev.tenure.core.bucket.ConditionalWriter;
 import dev.tenure.core.bucket.Json;
 import dev.tenure.core.cluster.ClusterContext;
 import dev.tenure.core.cluster.lease.Lease;
-import dev.tenure.core.log.EntryRun;
 import dev.tenure.core.model.IncarnationId;
 import dev.tenure.core.model.Peer;
 import dev.tenure.core.model.Verdict;
@@ -107,7 +106,8 @@ public record LossRecord(
             incarnation,
             existing.ownerName,
             existing.timeMillis,
-            existing.endOffset <= endOffset ? existing.verdict : verdict, Math.min(existing.endOffset, endOffset),
+            existing.endOffset <= endOffset ? existing.verdict : verdict,
+            Math.min(existing.endOffset, endOffset),
             existing.missingDiskIds,
             Stream.concat(existing.salvageKeys.stream(), salvageKeys.stream()).distinct().toList())
         .write(bucket, found.etag(), onStored);

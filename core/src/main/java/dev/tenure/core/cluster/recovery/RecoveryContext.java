@@ -37,8 +37,9 @@ public record RecoveryContext(
   /** Returns the last known end of a closed log. An operator lowers it to a damaged segment. */
   long getEndOffset(Lease closed) {
     LeaseDirectory.Observation known = leases.find(closed.incarnation());
-    Lease latest = known != null && known.getLease().counter() > closed.counter() ? known.getLease() : closed;
-return latest.getClosure().endOffset();
+    Lease latest =
+        known != null && known.getLease().counter() > closed.counter() ? known.getLease() : closed;
+    return latest.getClosure().endOffset();
   }
 
   /**

@@ -73,7 +73,10 @@ final class Salvage {
         MAX_CONCURRENT_OBJECTS,
         (key, onStored) -> consumer.storeSalvage(key, index.getRecords(key), onStored),
         () -> {
-          List<String> ranges = runs.stream().map(run -> LossRecord.describeRange(run.startOffset(), run.getEndOffset())).toList();
+          List<String> ranges =
+              runs.stream()
+                  .map(run -> LossRecord.describeRange(run.startOffset(), run.getEndOffset()))
+                  .toList();
           LOGGER.error("salvaged writes beyond the end of log {}: {}", lease.incarnation(), ranges);
           cluster.events().recordEvent("salvage_uploaded");
           storeLossRecord(ranges, () -> deliverRecords(index));

@@ -141,8 +141,10 @@ final class ScannedLog implements TailSource {
   /** Returns whether the scan continues. */
   private boolean addSegment(Map<Long, LogEntry> grouped, long entryCount) {
     // A damaged segment at the floor may be put back after the end was lowered to it.
-if (scannedOffset >= context.getEndOffset(lease)) { return false; }
-long previousWeight = partition.getWeight();
+    if (scannedOffset >= context.getEndOffset(lease)) {
+      return false;
+    }
+    long previousWeight = partition.getWeight();
     partition.addEntries(grouped);
     cache.addBytes(partition.getWeight() - previousWeight);
     scannedOffset += entryCount;
@@ -156,7 +158,7 @@ long previousWeight = partition.getWeight();
   private void buildIndex(long startNanos, Runnable onEnded) {
     RecordPartition scanned = partition;
     long startOffset = scannedOffset;
-long endOffset = Math.max(startOffset, context.getEndOffset(lease));
+    long endOffset = Math.max(startOffset, context.getEndOffset(lease));
     cluster
         .scheduler()
         .runUrgently(

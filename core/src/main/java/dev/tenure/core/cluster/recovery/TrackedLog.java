@@ -45,7 +45,7 @@ final class TrackedLog {
   private Step drain = Step.PENDING;
   private Step salvage = Step.PENDING;
   private long salvagedOffset = Long.MAX_VALUE;
-private long trackedUntilNanos;
+  private long trackedUntilNanos;
 
   TrackedLog(
       RecoveryContext context, IncarnationId incarnation, TailService tails, LogConsumer consumer) {
@@ -198,7 +198,7 @@ private long trackedUntilNanos;
     }
     boolean drained = lease.state() == Lease.State.DRAINED;
     if (salvage != Step.RUNNING && lease.getClosure().endOffset() < salvagedOffset) {
-salvagedOffset = lease.getClosure().endOffset();
+      salvagedOffset = lease.getClosure().endOffset();
       salvage = Step.RUNNING;
       Salvage.start(context, lease, consumer, () -> salvage = Step.DONE);
     }

@@ -108,8 +108,10 @@ public final class SegmentReader {
           lease.incarnation(),
           next,
           segment -> {
-if (hasReachedEnd(lease)) { return false; }
-entries.addAll(segment.run().entries());
+            if (hasReachedEnd(lease)) {
+              return false;
+            }
+            entries.addAll(segment.run().entries());
             next = segment.getEndPoint();
             return !hasReachedEnd(lease);
           },

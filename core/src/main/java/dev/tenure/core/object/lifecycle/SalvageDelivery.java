@@ -5,10 +5,12 @@ import dev.tenure.core.model.ObjectKey;
 import dev.tenure.core.object.ownership.HostContext;
 import dev.tenure.core.storage.history.CopyMarks;
 import dev.tenure.core.storage.history.Head;
+import dev.tenure.core.storage.history.HeadCheck;
+import dev.tenure.core.storage.history.HeadStatus;
 import dev.tenure.core.storage.history.HistoryResult;
 import dev.tenure.core.storage.history.HistoryResult.Success;
-import dev.tenure.core.storage.history.StoredHead;
 import dev.tenure.core.storage.state.WriteRecord;
+import dev.tenure.wire.ErrorCode;
 import dev.tenure.wire.HostError;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
@@ -17,7 +19,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Delivers one object's salvaged records to its owner, batch by batch, until every batch is
- * confirmed or the object turns out to be deleted (R11).
+ * confirmed or the object turns out to be deleted or damaged (R11). The records are in the bucket
+ * already, so a damaged object keeps them for the operator.
  *
  * <p>Thread: the event loop.
  */
@@ -45,13 +48,13 @@ public final class SalvageDelivery {
   }
 
   public void start() {
-    host.backgroundStore()
-        .readHead(
-            objectKey,
+    new HeadCheck(host.backgroundStore(), objectKey)
+        .classifyHead(
             result -> {
               switch (result) {
-                case Success<StoredHead>(StoredHead stored) -> handleHead(stored.head());
-                case HistoryResult.Failure<StoredHead> failure -> retryLater(failure.message());
+                case Success<HeadStatus>(HeadStatus.Damaged _) -> onDone.run();
+                case Success<HeadStatus>(HeadStatus status) -> handleHead(status.stored().head());
+                case HistoryResult.Failure<HeadStatus> failure -> retryLater(failure.message());
               }
             });
   }
@@ -105,6 +108,8 @@ public final class SalvageDelivery {
               remainingRecords = remainingRecords.subList(count, remainingRecords.size());
               deliverBatch(id);
             }
+            case ObjectCommand.Failed(HostError error) when error.hasCode(ErrorCode.CORRUPT_DATA) ->
+                onDone.run();
             case ObjectCommand.Failed(HostError error) -> retryLater(error.message());
           }
         });

@@ -1,9 +1,9 @@
 package dev.tenure.core.object.ownership;
 
-import dev.tenure.core.cluster.Cluster;
 import static java.util.Objects.requireNonNull;
 
 import dev.tenure.api.Position;
+import dev.tenure.core.cluster.Cluster;
 import dev.tenure.core.log.TailPage;
 import dev.tenure.core.memory.MemoryAccount;
 import dev.tenure.core.memory.MemoryPurpose;
@@ -208,7 +208,11 @@ public final class Takeover {
     host.cluster()
         .resolveIncarnation(
             requireNonNull(storedHead.owner()),
-            resolution -> uploadTail(resolution instanceof Cluster.Closed(Verdict verdict) ? verdict : knownVerdict, inlineBytes, callback));
+            resolution ->
+                uploadTail(
+                    resolution instanceof Cluster.Closed(Verdict verdict) ? verdict : knownVerdict,
+                    inlineBytes,
+                    callback));
   }
 
   private void uploadTail(Verdict verdict, int inlineBytes, Consumer<Head> callback) {

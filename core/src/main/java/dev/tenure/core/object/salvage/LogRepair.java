@@ -1,7 +1,5 @@
 package dev.tenure.core.object.salvage;
 
-import java.util.LinkedHashSet;
-import java.util.Set;
 import dev.tenure.core.bucket.BucketClient;
 import dev.tenure.core.bucket.ConditionalWriter;
 import dev.tenure.core.cluster.lease.Lease;
@@ -20,21 +18,21 @@ import dev.tenure.core.model.Verdict;
 import dev.tenure.core.port.Bucket;
 import dev.tenure.core.port.Scheduler;
 import dev.tenure.core.storage.history.Head;
+import dev.tenure.core.storage.history.History;
 import dev.tenure.core.storage.history.HistoryResult;
+import dev.tenure.core.storage.history.HistoryResult.Success;
 import dev.tenure.core.storage.history.HistoryStore;
 import dev.tenure.core.storage.history.SalvageStore;
 import dev.tenure.core.storage.history.StoredHead;
 import dev.tenure.core.storage.state.WriteRecord;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.UUID;
+import java.util.Set;
 import java.util.function.Consumer;
-import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
-import dev.tenure.core.storage.history.History;
-import dev.tenure.core.storage.history.HistoryResult.Success;
 
 /**
  * Ends a log at its first damaged or missing segment, as a declared loss (R10). The writes of the
@@ -65,11 +63,11 @@ public final class LogRepair {
   private final Scheduler scheduler;
   private final HistoryStore store;
   private final IncarnationId incarnation;
-  
+
   private final Map<ObjectKey, List<byte[]>> batch = new LinkedHashMap<>();
   private final Set<String> salvagedRanges = new LinkedHashSet<>();
-private long batchBytes;
-private long firstFenceSlot = Long.MAX_VALUE;
+  private long batchBytes;
+  private long firstFenceSlot = Long.MAX_VALUE;
   private LogPoint scanned = new LogPoint(0, 0);
 
   public LogRepair(BucketClient bucket, HistoryStore store, IncarnationId incarnation) {
@@ -77,7 +75,6 @@ private long firstFenceSlot = Long.MAX_VALUE;
     this.scheduler = store.getScheduler();
     this.store = store;
     this.incarnation = incarnation;
-    
   }
 
   /** Reports what {@link #declareLoss} would, and writes nothing. */
@@ -87,7 +84,9 @@ private long firstFenceSlot = Long.MAX_VALUE;
         stored -> {
           scanned = stored.lease().floor();
           switch (stored.lease().state()) {
-            case ACTIVE -> callback.accept(new Refused("its lease is active, so its node still has the writes"));
+            case ACTIVE ->
+                callback.accept(
+                    new Refused("its lease is active, so its node still has the writes"));
             case DRAINED -> callback.accept(new Intact());
             case REVOKED, CLOSED -> scanSegments(stored, 1, callback);
           }
@@ -102,7 +101,8 @@ private long firstFenceSlot = Long.MAX_VALUE;
             Lease lease = damage.stored.lease();
             // An owner whose copies are not sealed serves until its lease has expired (R3).
             scheduler.schedule(
-                lease.isClosed() ? 0 : lease.getOwnerExpiryNanos(), () -> salvageSegments(damage, callback));
+                lease.isClosed() ? 0 : lease.getOwnerExpiryNanos(),
+                () -> salvageSegments(damage, callback));
           } else {
             callback.accept(outcome);
           }
@@ -118,7 +118,8 @@ private long firstFenceSlot = Long.MAX_VALUE;
                 result -> {
                   switch (result) {
                     case Success<StoredLease>(StoredLease stored) -> next.accept(stored);
-                    case HistoryResult.Failure<StoredLease> failure -> onFailure.accept(new Refused(failure.message()));
+                    case HistoryResult.Failure<StoredLease> failure ->
+                        onFailure.accept(new Refused(failure.message()));
                   }
                 }));
   }
@@ -134,11 +135,14 @@ private long firstFenceSlot = Long.MAX_VALUE;
         start,
         segment -> {
           scanned = segment.getEndPoint();
-if (segment.kind() != Segment.Kind.DATA) { firstFenceSlot = Math.min(firstFenceSlot, segment.slot()); }
-return true;
+          if (segment.kind() != Segment.Kind.DATA) {
+            firstFenceSlot = Math.min(firstFenceSlot, segment.slot());
+          }
+          return true;
         },
         end -> {
-          if (scanned.offset() >= endOffset && (lease.isClosed() || !(end instanceof SegmentScan.Damaged))) {
+          if (scanned.offset() >= endOffset
+              && (lease.isClosed() || !(end instanceof SegmentScan.Damaged))) {
             callback.accept(new Intact());
           } else if (!scanned.equals(start) || readCount < MIN_DAMAGED_READ_COUNT) {
             scanSegments(stored, scanned.equals(start) ? readCount + 1 : 1, callback);
@@ -167,7 +171,11 @@ return true;
               Math.max(
                   slots.isEmpty() ? damage.start.slot() : slots.getLast() + 1,
                   damage.stored.lease().uploaded().slot());
-          Countdown.runAll(slots, 1, this::readSegment, () -> storeBatch(() -> fenceLog(damage, freeSlot, callback)));
+          Countdown.runAll(
+              slots,
+              1,
+              this::readSegment,
+              () -> storeBatch(() -> fenceLog(damage, freeSlot, callback)));
         });
   }
 
@@ -198,8 +206,10 @@ return true;
     for (ObjectKey key : index.getObjectKeys()) {
       batch.computeIfAbsent(key, _ -> new ArrayList<>()).addAll(index.getRecords(key));
     }
-    if (!segment.run().entries().isEmpty()) { salvagedRanges.add(LossRecord.describeRange(segment.run().startOffset(), scanned.offset())); }
-batchBytes +=  segment.run().getEncodedSize();
+    if (!segment.run().entries().isEmpty()) {
+      salvagedRanges.add(LossRecord.describeRange(segment.run().startOffset(), scanned.offset()));
+    }
+    batchBytes += segment.run().getEncodedSize();
     if (batchBytes < BATCH_BYTES) {
       onDone.run();
     } else {
@@ -222,7 +232,10 @@ batchBytes +=  segment.run().getEncodedSize();
     store.readHead(
         key,
         result -> {
-          Head head = result instanceof Success<StoredHead>(StoredHead stored) ? stored.head() : Head.ABSENT;
+          Head head =
+              result instanceof Success<StoredHead>(StoredHead stored)
+                  ? stored.head()
+                  : Head.ABSENT;
           var history = new History(key, head.manifest());
           records.removeIf(record -> history.isKnownToContain(WriteRecord.peekPosition(record)));
           new SalvageStore(store).storeRecords(key, records, onStored);
@@ -237,28 +250,44 @@ batchBytes +=  segment.run().getEncodedSize();
       return;
     }
     var fence =
-        new Segment(incarnation, freeSlot, Segment.Kind.FINAL_POSSIBLE_LOSS, new EntryRun(scanned.offset(), List.of()));
+        new Segment(
+            incarnation,
+            freeSlot,
+            Segment.Kind.FINAL_POSSIBLE_LOSS,
+            new EntryRun(scanned.offset(), List.of()));
     // The damaged segment may be a fence too, whose key the drain must keep (R9).
     writeOrRestart(
         Segment.getKey(incarnation, freeSlot),
         null,
         fence.encode(),
         callback,
-        () -> closeLease(damage, Math.min(firstFenceSlot, damage.start.slot()), freeSlot, callback));
+        () ->
+            closeLease(damage, Math.min(firstFenceSlot, damage.start.slot()), freeSlot, callback));
   }
 
-  private void closeLease(Damage damage, long fenceSlot, long finalSlot, Consumer<Outcome> callback) {
+  private void closeLease(
+      Damage damage, long fenceSlot, long finalSlot, Consumer<Outcome> callback) {
     Lease lease = damage.stored.lease();
     long endOffset = damage.start.offset();
     var closure = new Lease.Closure(fenceSlot, finalSlot, endOffset, Verdict.POSSIBLE_LOSS);
     var loss =
-        new LossRecord(incarnation, lease.owner().name(), scheduler.getWallMillis(), Verdict.POSSIBLE_LOSS, endOffset, lease.ensemble().stream().map(copy -> copy.peer().diskId()).toList(), List.copyOf(salvagedRanges));
+        new LossRecord(
+            incarnation,
+            lease.owner().name(),
+            scheduler.getWallMillis(),
+            Verdict.POSSIBLE_LOSS,
+            endOffset,
+            lease.ensemble().stream().map(copy -> copy.peer().diskId()).toList(),
+            List.copyOf(salvagedRanges));
     Runnable writeLease =
         () ->
             writeOrRestart(
                 Lease.getKey(incarnation),
                 damage.stored.etag(),
-                lease.transitionTo(Lease.State.CLOSED, RandomIds.createId(store.getRandom()), closure).encode(),
+                lease
+                    .transitionTo(
+                        Lease.State.CLOSED, RandomIds.createId(store.getRandom()), closure)
+                    .encode(),
                 callback,
                 () -> callback.accept(damage));
     // A drain that has ended meanwhile has deleted the segments, which is no loss.
@@ -273,7 +302,12 @@ batchBytes +=  segment.run().getEncodedSize();
         });
   }
 
-  private void writeOrRestart(String key, @Nullable String etag, byte[] body, Consumer<Outcome> callback, Runnable onWritten) {
+  private void writeOrRestart(
+      String key,
+      @Nullable String etag,
+      byte[] body,
+      Consumer<Outcome> callback,
+      Runnable onWritten) {
     new ConditionalWriter(bucket)
         .write(
             key,

@@ -1,8 +1,5 @@
 package dev.tenure.core.object.salvage;
 
-import dev.tenure.core.storage.state.Operation;
-import java.util.HashSet;
-import java.util.Set;
 import static dev.tenure.core.storage.history.HistoryResult.chain;
 
 import dev.tenure.api.ObjectId;
@@ -14,8 +11,11 @@ import dev.tenure.core.model.ObjectKey;
 import dev.tenure.core.object.ownership.HostContext;
 import dev.tenure.core.storage.history.HistoryResult;
 import dev.tenure.core.storage.history.SalvageStore;
+import dev.tenure.core.storage.state.Operation;
 import dev.tenure.core.storage.state.WriteRecord;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 
@@ -47,7 +47,9 @@ public final class SalvageLoad {
       WriteRecord.Stamp stamp = WriteRecord.peekStamp(encoded);
       if (!PositionRange.isSelected(selection, stamp.position())) {
         return new SizedWrite(
-            new WriteRecord(stamp.position(), stamp.timeMillis(), "", 0, List.of()), Set.of(), UNSELECTED_RECORD_BYTES);
+            new WriteRecord(stamp.position(), stamp.timeMillis(), "", 0, List.of()),
+            Set.of(),
+            UNSELECTED_RECORD_BYTES);
       }
       WriteRecord record = WriteRecord.decode(encoded);
       var keys = new HashSet<String>();
@@ -60,8 +62,11 @@ public final class SalvageLoad {
           default -> entryBytes += ENTRY_BYTES;
         }
       }
-      return new SizedWrite(record, keys, entryBytes +
-          COPY_COUNT * MemoryBudget.getArrayBytes(encoded.length)
+      return new SizedWrite(
+          record,
+          keys,
+          entryBytes
+              + COPY_COUNT * MemoryBudget.getArrayBytes(encoded.length)
               + OPERATION_BYTES * record.operations().size()
               + RECORD_BYTES);
     }
@@ -72,7 +77,7 @@ public final class SalvageLoad {
   private final List<PositionRange> selection;
   private final TreeMap<Position, WriteRecord> writes = new TreeMap<>(SalvageStore.WRITE_ORDER);
   private final Set<String> countedKeys = new HashSet<>();
-private Reservation reservation;
+  private Reservation reservation;
   private long requiredBytes;
 
   public SalvageLoad(HostContext<?> host, ObjectId id, List<PositionRange> selection) {
@@ -97,7 +102,7 @@ private Reservation reservation;
   /** Releases the memory. It follows the result of {@link #readWrites}. */
   public void close() {
     writes.clear();
-countedKeys.clear();
+    countedKeys.clear();
     reservation.release();
   }
 
@@ -108,7 +113,8 @@ countedKeys.clear();
   private void addWrites(List<SizedWrite> segment) {
     boolean wasReserved = isReserved();
     for (SizedWrite write : segment) {
-      requiredBytes += write.heapBytes + ENTRY_BYTES * write.keys.stream().filter(countedKeys::add).count();
+      requiredBytes +=
+          write.heapBytes + ENTRY_BYTES * write.keys.stream().filter(countedKeys::add).count();
     }
     if (wasReserved && reservation.tryGrowTo(requiredBytes)) {
       segment.forEach(write -> writes.putIfAbsent(write.record().position(), write.record()));

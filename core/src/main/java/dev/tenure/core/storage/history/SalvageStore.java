@@ -16,7 +16,6 @@ import java.util.Comparator;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.BiConsumer;
@@ -156,8 +155,6 @@ public final class SalvageStore {
         writes::addAll,
         chain(callback, _ -> callback.accept(new Success<>(List.copyOf(writes)))));
   }
-
-  
 
   /**
    * Applies {@code mapper} to the object's records of each key, off the loop. Keys come in any
