@@ -22,7 +22,8 @@ as the first allocation to fail.
 | A reused buffer shrinks to 1,000,000 bytes | 1 MiB took a page of 2 MiB in a small heap. |
 | Large input of a socket without an owner gets half of its pool | By reading, the attachment had copied it all at once. |
 
-Their separate gains were not measured. Together, `WritingContinuationsTest` passed 14 rounds.
+Their separate gains were not measured. Together, `WritingContinuationsTest` passed 14 rounds. Round 55 passed three replays with 288 MiB in one run;
+before, both runs had lost a node in their second replay. That is too few to show that the failure is gone.
 
 **Rejected.** A higher `WRITE_COPY_COUNT` would refuse the largest transaction on nodes that now take it, and a follower's copies are on another node. A lower budget would keep stored objects from loading.
 
