@@ -185,7 +185,7 @@ class OldSalvageTest {
     Position exported = objects.post(FIRST, "put a 1").position();
     objects.post(FIRST, "put a 2");
     loseHead(objects);
-    importValue(objects, exported, exported.epoch());
+    importValue(objects, exported);
 
     assertThat(applySalvage(objects, false)).isInstanceOf(ObjectCommand.Done.class);
 
@@ -197,7 +197,7 @@ class OldSalvageTest {
     ObjectFleet objects = startFleet(Duration.ofSeconds(20), null);
     Position lost = objects.post(FIRST, "put a 2").position();
     loseHead(objects);
-    importValue(objects, new Position(lost.epoch() + 1, 1), lost.epoch());
+    importValue(objects, new Position(lost.epoch() + 1, 1));
 
     assertThat(applySalvage(objects, false))
         .isInstanceOfSatisfying(
@@ -213,13 +213,13 @@ class OldSalvageTest {
       objects.post(FIRST, "append a " + index);
     }
     loseHead(objects);
-    importValue(objects, first, first.epoch());
+    importValue(objects, first);
     objects.fleet.getNodes().stream()
         .filter(node -> !node.isRunning())
         .forEach(SimulatedNode::start);
     Position exported = objects.post(FIRST, "put a 1").position();
     loseHead(objects);
-    importValue(objects, exported, first.epoch());
+    importValue(objects, exported);
 
     assertThat(applySalvage(objects, true)).isInstanceOf(ObjectCommand.Done.class);
 
@@ -229,7 +229,7 @@ class OldSalvageTest {
   @Test
   void doesNotRepeatAnEarlierEpochOfAnExport() {
     ObjectFleet objects = startFleet(Duration.ofMillis(300), null);
-    Position first = objects.request(FIRST, "POST", "append a 1", null, null).position();
+    objects.request(FIRST, "POST", "append a 1", null, null);
     waitForRelease(objects);
     Position exported = objects.request(FIRST, "POST", "put b 1", null, null).position();
     objects.request(FIRST, "POST", "append a 2", null, null);
@@ -272,7 +272,7 @@ class OldSalvageTest {
     Position first = objects.request(FIRST, "POST", "append a 1", null, null).position();
     Position exported = new Position(first.epoch() + 1, first.sequence() + 1);
     loseHead(objects);
-    importValue(objects, exported, first.epoch());
+    importValue(objects, exported);
 
     assertThat(applySalvage(objects, false))
         .isInstanceOfSatisfying(
@@ -315,7 +315,7 @@ class OldSalvageTest {
             new Position(epoch, 2), CopyMarks.createMarker(false), new Operation.Put("a", value)),
         createRecord(new Position(epoch, 3), CopyMarks.COMMIT),
         createRecord(new Position(epoch, 4), new Operation.Put("later", value)));
-    importValue(objects, new Position(epoch, 3 - unexportedCount), epoch);
+    importValue(objects, new Position(epoch, 3 - unexportedCount));
     return objects;
   }
 
@@ -345,8 +345,7 @@ class OldSalvageTest {
     objects.runFor(Duration.ofSeconds(1));
     objects.post(FIRST, "put a 1");
     loseHead(objects);
-    importOperation(
-        objects, exported, exported.epoch(), new Operation.SetAlarm("charge", 1, new byte[0]));
+    importOperation(objects, exported, new Operation.SetAlarm("charge", 1, new byte[0]));
     return objects;
   }
 
@@ -371,13 +370,11 @@ class OldSalvageTest {
         "the log is drained", () -> objects.getEventCount("log_drained") > drainCount);
   }
 
-  private static void importValue(ObjectFleet objects, Position exported, long salvagedEpoch) {
-    importOperation(
-        objects, exported, salvagedEpoch, new Operation.Put("a", ObjectFleet.toBytes("1")));
+  private static void importValue(ObjectFleet objects, Position exported) {
+    importOperation(objects, exported, new Operation.Put("a", ObjectFleet.toBytes("1")));
   }
 
-  private static void importOperation(
-      ObjectFleet objects, Position exported, long salvagedEpoch, Operation operation) {
+  private static void importOperation(ObjectFleet objects, Position exported, Operation operation) {
     objects.importObject(createSource(exported, ExportedEpochs.NONE, operation));
   }
 
