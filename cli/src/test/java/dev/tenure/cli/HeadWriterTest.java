@@ -23,9 +23,10 @@ class HeadWriterTest {
 
     JavaMethod encode = classes.get(Head.class).getMethod("encode", ObjectKey.class, UUID.class);
 
-    // HeldHeads stores a copy under another prefix, and OwnerHeadWriter compares two encodings.
+    // HeldHeads stores a copy under another prefix, OwnerHeadWriter compares two encodings, and
+    // GenerationBucket answers a read of a backup.
     assertThat(encode.getAccessesToSelf())
         .map(access -> access.getOriginOwner().getSimpleName())
-        .containsOnly("HistoryStore", "HeldHeads", "OwnerHeadWriter");
+        .containsOnly("HistoryStore", "HeldHeads", "OwnerHeadWriter", "GenerationBucket");
   }
 }
