@@ -15,7 +15,9 @@ import dev.tenure.wire.HostError;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -32,6 +34,7 @@ final class Clients {
   private final EventLog log;
   private final List<Write.Kind> kinds = new ArrayList<>();
   private final List<KeyedRequest> requests = new ArrayList<>();
+  private final Map<ObjectModel, HostError> lastErrors = new HashMap<>();
   private int pauseCount;
 
   Clients(Deployment deployment, ReferenceModel model, EventLog log, Set<Operation> operations) {
@@ -89,6 +92,10 @@ final class Clients {
                 world.drawNanos(100, 20_000) / 1_000_000);
     requests.add(new KeyedRequest(object, key, body));
     sendKeyedRequest(requests.getLast(), 3);
+  }
+
+  HostError getLastError(ObjectModel object) {
+    return lastErrors.get(object);
   }
 
   /** Blocks until a read is answered, and returns empty for an error. */
@@ -187,6 +194,7 @@ final class Clients {
   private void checkError(ObjectModel object, HostError error, Interval interval) {
     log.print("%s answers %s: %s", object.getId(), error.code(), error.message());
     log.countPath("answer_" + error.code());
+    lastErrors.put(object, error);
     if (error.hasCode(ErrorCode.CORRUPT_DATA) && !object.mayBeDamaged(interval)) {
       throw new Violation("healthy", "%s is called damaged: %s", object.getId(), error.message());
     }

@@ -2,7 +2,9 @@ package dev.tenure.cli.model;
 
 import dev.tenure.cli.Main;
 import dev.tenure.cli.common.CommandEnvironment;
+import dev.tenure.cli.common.ForwardingBucket;
 import dev.tenure.core.object.lifecycle.ObjectCommand;
+import dev.tenure.core.storage.history.HistoryKeys;
 import dev.tenure.node.admin.ObjectCommandRequest;
 import dev.tenure.node.s3.S3Config;
 import dev.tenure.simulation.check.Violation;
@@ -25,6 +27,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeoutException;
+import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
@@ -62,12 +65,12 @@ final class CommandProcess implements CommandEnvironment {
   private boolean isKilled;
   private boolean isRefused;
 
-  /** The process is killed when it blocks for the {@code waitCount}th time. */
+  /** The process is killed when it blocks for the {@code waitCount}th time, at the latest. */
   CommandProcess(Deployment deployment, int waitCount) {
     this.deployment = deployment;
     this.world = deployment.world;
     this.remainingWaitCount = waitCount;
-    this.startsLastStep = world.drawChance(0.6);
+    this.startsLastStep = world.drawChance(0.5);
   }
 
   Result run(String... arguments) {
@@ -97,7 +100,19 @@ final class CommandProcess implements CommandEnvironment {
     loops.add(loop);
     BucketStore store = deployment.getStore(config.url());
     var bucket =
-        new SimulatedBucket(world, store, loop, deployment.commandFaults, new TrafficCounts());
+        new ForwardingBucket(
+            new SimulatedBucket(
+                world, store, loop, deployment.commandFaults, new TrafficCounts())) {
+          @Override
+          public void putConditionally(
+              String key, String expectedEtag, byte[] body, Consumer<PutResult> callback) {
+            // Few of a command's steps follow its first head, but those leave the most to resume.
+            if (remainingWaitCount != NEVER_KILLED && key.startsWith(HistoryKeys.HEAD_PREFIX)) {
+              remainingWaitCount = Math.min(remainingWaitCount, world.getRandom().nextInt(1, 6));
+            }
+            super.putConditionally(key, expectedEtag, body, callback);
+          }
+        };
     return new StoreConnection(loop, bucket, world::getWallMillis, loop::terminate);
   }
 
@@ -150,7 +165,7 @@ final class CommandProcess implements CommandEnvironment {
   @Override
   public <T> T waitFor(CompletableFuture<T> result, Duration timeout)
       throws InterruptedException, ExecutionException, TimeoutException {
-    if (--remainingWaitCount <= 0) {
+    if (remainingWaitCount != NEVER_KILLED && --remainingWaitCount <= 0) {
       if (!isKilled) {
         if (startsLastStep) {
           deployment.coroutines.waitFor(result, Duration.ofNanos(world.drawNanos(0.01, 100)));

@@ -1,5 +1,6 @@
 package dev.tenure.cli.model;
 
+import dev.tenure.core.CoreConfig;
 import dev.tenure.core.object.actor.Application;
 import dev.tenure.core.object.model.ObjectDefinition;
 import dev.tenure.node.s3.BucketUrl;
@@ -40,7 +41,7 @@ final class Deployment {
         new Fleet(
             world,
             getStore(BucketUrl.parse(CLUSTER_URL)),
-            SimulationConfigs.drawConfig(world, RECOVERY_GRACE),
+            drawConfig(world),
             _ -> Application.of(definition));
     fleet.setShardCounts(List.of(1, 1, 2));
     commandFaults.hasS3Latency = world.drawChance(0.5);
@@ -48,6 +49,12 @@ final class Deployment {
       fleet.addNode("zone-" + index).getBucketFaults().hasS3Latency = commandFaults.hasS3Latency;
     }
     log.print("%s", fleet.getConfig());
+  }
+
+  /** The objects outgrow the smallest memory limit, under which nodes rightly refuse them. */
+  private static CoreConfig drawConfig(World world) {
+    CoreConfig config = SimulationConfigs.drawConfig(world, RECOVERY_GRACE);
+    return config.activation().memoryLimitBytes() < 1 << 20 ? drawConfig(world) : config;
   }
 
   BucketStore getStore(BucketUrl url) {

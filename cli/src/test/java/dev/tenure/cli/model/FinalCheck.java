@@ -25,7 +25,8 @@ record FinalCheck(
     if (model.getObjects().stream().anyMatch(object -> clients.read(object).isEmpty())) {
       operator.resumeCreations();
     }
-    model.getObjects().forEach(this::waitUntilReadable);
+    deployment.coroutines.waitUntil(
+        "every object answers", this::repairObjects, Deployment.PROGRESS_TIMEOUT);
     deployment.coroutines.waitUntil(
         "no message, alarm, task or deletion is pending",
         this::isIdle,
@@ -47,21 +48,23 @@ record FinalCheck(
     operator.checkClusterRestore();
   }
 
-  /** A damaged object must have {@code repair} as its way forward. */
-  private void waitUntilReadable(ObjectModel object) {
-    deployment.coroutines.waitUntil(
-        object.getId() + " answers",
-        () -> {
-          for (boolean acceptsLoss : List.of(false, true)) {
-            if (clients.read(object).isPresent()) {
-              return true;
-            }
+  /** Takes the way forward for each object that does not answer, and returns true if all do. */
+  private boolean repairObjects() {
+    boolean allAnswer = true;
+    for (ObjectModel object : model.getObjects()) {
+      for (boolean acceptsLoss : List.of(false, true)) {
+        if (clients.read(object).isEmpty()) {
+          allAnswer = false;
+          if (clients.getLastError(object).message().contains("(batch ")) {
+            log.countPath("staged_object_deleted");
+            operator.deleteObject(object, true);
+          } else {
             operator.repairObject(object, acceptsLoss, CommandProcess.NEVER_KILLED);
-            deployment.coroutines.sleep(Duration.ofSeconds(5));
           }
-          return false;
-        },
-        Deployment.PROGRESS_TIMEOUT);
+        }
+      }
+    }
+    return allAnswer;
   }
 
   private boolean isIdle() {

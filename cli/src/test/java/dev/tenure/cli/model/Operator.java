@@ -124,7 +124,7 @@ final class Operator {
     }
   }
 
-  private boolean deleteObject(ObjectModel object, boolean isForced) {
+  boolean deleteObject(ObjectModel object, boolean isForced) {
     var interval = new Interval(world.getNowNanos());
     object.recordChange(new Change.Deletion(interval));
     if (isForced) {
@@ -347,7 +347,7 @@ final class Operator {
                 each ->
                     each instanceof Change.Creation
                         && each.interval().getStartNanos() != startNanos);
-    Result result = runCreation(creation, drawWaitCount(30), null);
+    Result result = runCreation(creation, drawWaitCount(100), null);
     if (areAllDeleted
         && result.isSuccess()
         && model.getObjects().stream().noneMatch(hasOtherCreation)) {

@@ -29,7 +29,7 @@ class ReferenceModelTest {
       Integer.getInteger("tenure.model.seeds", DEFAULT_SEED_COUNT);
   private static final long FIRST_SEED = Long.getLong("tenure.model.first", 1);
   private static final String EXCLUDED_NAMES =
-      System.getProperty("tenure.model.without", "IMPORT,LOSE_HEAD,CORRUPT_HEAD,ROLL_BACK_HEAD");
+      System.getProperty("tenure.model.without", "LOSE_HEAD,CORRUPT_HEAD,ROLL_BACK_HEAD");
 
   /** A run of the default size reaches each of these. */
   private static final List<String> REQUIRED_EVENTS = List.of();

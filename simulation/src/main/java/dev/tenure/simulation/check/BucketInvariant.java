@@ -12,6 +12,7 @@ import dev.tenure.simulation.port.World;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -73,7 +74,9 @@ public final class BucketInvariant implements BucketStore.Observer {
   }
 
   private void checkHeadChange(ObjectKey objectKey, Head previous, Head head) {
+    // A creation may replace the staged head of another, whose writes nobody has seen.
     if (head.isLive()
+        && Objects.equals(head.creation(), previous.creation())
         && head.getLastPosition().sequence() < previous.getLastPosition().sequence()) {
       throw new Violation(
           "P5",
