@@ -20,6 +20,7 @@ import { Participants } from './participants.js';
 import { PrincipalGuard } from './principal-guard.js';
 import { QueryTable } from './query-table.js';
 import { formatPosition, START_POSITION, type Position } from './position.js';
+import { DEPLOYMENT_CODES } from './refusal-policy.js';
 import type { FrameOfType, ServerFrame } from './server-frames.js';
 import type { FrameSocket } from './socket.js';
 import {
@@ -38,8 +39,16 @@ import type {
   WriteQueue,
 } from './write-queue.js';
 
-/** After these errors, the user at the screen may not be allowed to see the mirrors. */
-const ACCESS_CODES = ['unauthorized', 'forbidden', 'principal_changed'];
+/** After any other final error, the user at the screen may not be allowed to see the mirrors. */
+const MIRROR_KEEPING_CODES = [
+  'client_closed',
+  'upgrade_refused',
+  'bad_request',
+  'protocol_error',
+  'too_large',
+  'limit_exceeded',
+  ...DEPLOYMENT_CODES,
+];
 /** This many writes are worth a packet, and do not wait for the Window's interval. */
 const FULL_BATCH_WRITE_COUNT = 8;
 const INTERVALS_PER_EPHEMERAL = 8;
@@ -633,7 +642,7 @@ export class TenureClient extends Emitter<ClientEvents> {
         this.#writes.pendingQueues.forEach((queue) => queue.abandonAll(error));
       }
       this.#store?.detach(isDeleted);
-      if (isDeleted || ACCESS_CODES.includes(error.code)) {
+      if (!MIRROR_KEEPING_CODES.includes(error.code)) {
         this.#clearMirrors();
       }
       this.#queries.failAll(error);

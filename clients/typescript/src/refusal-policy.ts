@@ -5,8 +5,13 @@ import type { ClientOptions } from './options.js';
 const FIRST_ATTACHMENT_GRACE_MILLIS = 10_000;
 const TOKEN_GRACE_MILLIS = 60_000;
 const MIN_REFUSAL_COUNT = 4;
-/** Refusals that depend on one node's code, or on a service that its handlers call. */
-const DEPLOYMENT_CODES = ['unknown_type', 'handler_failed', 'handler_timeout'];
+/** Refusals that depend on one node's code, on a service that its handlers call, or on a repair. */
+export const DEPLOYMENT_CODES = [
+  'unknown_type',
+  'handler_failed',
+  'handler_timeout',
+  'corrupt_data',
+];
 
 export interface RefusalContext {
   /** Whether this client, or one that it continues, has had a Welcome. */

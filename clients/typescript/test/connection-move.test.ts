@@ -96,7 +96,7 @@ test.each([true, false])(
     });
     const first = await welcomeClient(server);
     await waitUntil(() => pendingTokens.length === 1);
-    pendingTokens[0]?.({ token: 'second', expiresInMillis: 2000 });
+    pendingTokens[0]?.({ token: 'second', expiresInMillis: 10_000 });
     await waitUntil(() => first.refreshedTokens.length === 1);
     first.sendFrame(MOVE, TICKET, 0);
     await waitUntil(() => pendingTokens.length === 2);

@@ -202,7 +202,7 @@ test.each<[string, ClientOptions['token'], boolean, number]>([
   expect(seconds).toBe(expected);
 });
 
-test.each(['unknown_type', 'handler_failed', 'handler_timeout'])(
+test.each(['unknown_type', 'handler_failed', 'handler_timeout', 'corrupt_data'])(
   'retries %s without a limit while writes are pending, even before the first Welcome',
   (code) => {
     const policy = new RefusalPolicy({ urls: URLS, ...OBJECT });

@@ -349,7 +349,7 @@ test("keeps a user's writes while another is signed in", async () => {
   expect(browser.object.log.at(-1)).toMatchObject({ payload: 'a/offline=1', principal: 'first' });
 });
 
-test.each(['unauthorized', 'forbidden'])(
+test.each(['unauthorized', 'forbidden', 'closed_4403', 'revoked'])(
   'erases the mirror but no write after %s',
   async (code) => {
     const author = await openSyncedTab();
@@ -423,6 +423,19 @@ test('keeps its writes through a long deploy before its first Welcome', async ()
 
   await browser.waitFor(answer);
   expect(listAppliedPayloads()).toEqual(['a/1=1']);
+});
+
+test('keeps its mirror and writes while the object is damaged', async () => {
+  const { client } = await openSyncedTab();
+  browser.object.setRefusal('first', 'corrupt_data');
+  const answer = client.send('a/2=1');
+  await browser.advanceTime(120_000);
+  expect(client.getMirror('a/').entries.size).toBe(1);
+
+  browser.object.setRefusal('first', undefined);
+
+  await browser.waitFor(answer);
+  expect(listAppliedPayloads()).toEqual(['a/first=1', 'a/2=1']);
 });
 
 test('continues after the object has forgotten a client whose stored copy is stale', async () => {

@@ -24,7 +24,10 @@ public interface Connection {
   /** Sends a text frame on a plain socket, and the UTF-8 bytes over {@code tenure.v1}. */
   void sendText(String text);
 
-  /** Closes the socket. {@code code} is 1000, or from 3000 to 4999. */
+  /**
+   * Closes the socket. {@code code} is 1000 to 1003, 1007 to 1014, or 3000 to 4999. A client library
+   * reconnects after 1012 and 1013. After any other code, it stops and drops its mirrors.
+   */
   void close(int code, String reason);
 
   /**

@@ -19,6 +19,8 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.ParameterizedTest;
 
 /** Tags, attachments, presence, ephemeral frames, plain sockets and hibernation. */
 class ConnectionTest {
@@ -168,6 +170,19 @@ class ConnectionTest {
     assertThat(fleet.get(FIRST, "get").position()).isEqualTo(position);
     assertThat(muted.getFrames(ServerFrame.EphemeralFrom.class)).hasSizeLessThan(100);
     assertThat(sender.getFrames(ServerFrame.EphemeralFrom.class)).isEmpty();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"4403, false", "1009, false", "1013, true"})
+  void reportsTheCodeAndReasonOfAnApplicationsClose(int code, boolean isRetryable) {
+    TestSocket socket = fleet.connect(FIRST, "client");
+    socket.startSend("close " + code);
+    fleet.waitUntil("the socket is closed", () -> socket.closeCode == code);
+
+    var error = socket.getFrames(ServerFrame.Close.class).getFirst().error();
+    assertThat(error.code()).isEqualTo("closed_" + code);
+    assertThat(error.message()).isEqualTo("done");
+    assertThat(error.isRetryable()).isEqualTo(isRetryable);
   }
 
   @Test

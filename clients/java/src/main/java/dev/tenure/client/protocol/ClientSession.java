@@ -206,7 +206,8 @@ public final class ClientSession {
 
   /** Reports a refusal that no retry can fix, in a Close frame or in the HTTP upgrade. */
   public void handleRefusal(HostError error) {
-    if (REVOCATION_CODES.contains(error.code())) {
+    // Any code of the application may be a revocation.
+    if (REVOCATION_CODES.contains(error.code()) || ErrorCode.findByCode(error.code()).isEmpty()) {
       mirrors.clear();
     }
     close(error);

@@ -35,6 +35,7 @@ final class RefusalPolicy {
     boolean isTokenRefused = hasToken && error.hasCode(ErrorCode.UNAUTHORIZED);
     if (!isTokenRefused
         && !error.hasCode(ErrorCode.UNKNOWN_TYPE)
+        && !error.hasCode(ErrorCode.CORRUPT_DATA)
         && !error.hasCode(ErrorCode.HANDLER_FAILED)
         && !error.hasCode(ErrorCode.HANDLER_TIMEOUT)) {
       return false;

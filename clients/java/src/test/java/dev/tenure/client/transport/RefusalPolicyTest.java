@@ -19,6 +19,9 @@ final class RefusalPolicyTest {
     "UNKNOWN_TYPE,   false, false, false, 60, 119",
     "UNKNOWN_TYPE,   false, false, true,  3,  1000",
     "UNKNOWN_TYPE,   false, true,  false, 3,  1000",
+    "CORRUPT_DATA,   false, false, true,  3,  1000",
+    "CORRUPT_DATA,   false, true,  false, 3,  1000",
+    "CORRUPT_DATA,   false, false, false, 3,  10",
     "HANDLER_FAILED, false, true,  false, 3,  1000"
   })
   void retriesRefusalsThatArriveOnceASecond(

@@ -191,6 +191,27 @@ class ObjectApiTest {
   }
 
   @Test
+  void reportsARevocationToTheClient() throws Exception {
+    var failure = new CompletableFuture<TenureException>();
+    var listener = new ObjectListener() {
+          @Override
+          public void onFailed(TenureException error) {
+            failure.complete(error);
+          }
+        };
+    try (var client = TenureClient.builder(cluster.nodes.getNodeUrls()).build()) {
+      ObjectConnection connection = client.connect(toProbeId("revoking"), "?team=red", listener);
+      connection.readMirror("").get();
+
+      cluster.runCommand("revoking", "revoke red");
+
+      assertThat(failure.get().getCode()).isEqualTo("closed_4003");
+      assertThat(failure.get()).hasMessageContaining("revoked");
+      assertThat(connection.readMirror("").handle((_, error) -> error).get()).isNotNull();
+    }
+  }
+
+  @Test
   void keepsFieldsAcrossRefusals() throws Exception {
     try (var client = TenureClient.builder(cluster.nodes.getNodeUrls()).build()) {
       ObjectConnection connection = client.connect(toProbeId("limited"));
