@@ -25,6 +25,12 @@ const PREVIEW_ID = '~preview';
 /** For the rest of a lost stroke that another page has started. */
 const DEFAULT_STROKE_STYLE = { color: '#1f2937', width: 5 };
 
+/** Each change puts a missing shape back, or erases one if it has no `bytes`. */
+export type ShapeChanges = readonly {
+  readonly id: string;
+  readonly bytes?: Uint8Array | undefined;
+}[];
+
 /** A shape as it will be when this tab's writes to it are applied. */
 interface Draft {
   /** Undefined if it is being erased. */
@@ -123,12 +129,15 @@ export class BoardEditor {
     this.#pendingLayer.setShape(PREVIEW_ID, shape && encodeShape(shape));
   }
 
-  /** Returns the shapes that contain one of `points` where no note covers them. */
-  findVisibleShapesAt(points: readonly Point[]): [id: string, area: HitArea][] {
+  /** Returns the shapes that contain one of `points` where no note covers them. `margin` widens strokes. */
+  findVisibleShapesAt(points: readonly Point[], margin: number): [id: string, area: HitArea][] {
     const layers = [this.#confirmedLayer, this.#pendingLayer];
     return selectVisibleAreas(
-      layers.flatMap((layer) => layer.findShapesAt(points)).filter(([id]) => id !== PREVIEW_ID),
+      layers
+        .flatMap((layer) => layer.findShapesAt(points, margin))
+        .filter(([id]) => id !== PREVIEW_ID),
       points,
+      margin,
     );
   }
 
@@ -141,28 +150,48 @@ export class BoardEditor {
     }
   }
 
-  /** Skips the shapes that are known to be erased, which only a synced mirror can show. */
-  eraseShapes(ids: Iterable<string>): void {
-    const isErased = (id: string) =>
-      this.#getDraft(id).bytes === undefined && (this.#drafts.has(id) || this.#shapes.isSynced);
-    this.#sendCommands(
-      [...ids].filter((id) => !isErased(id)).map((id) => encodeCommand('deleteShape', id)),
-    );
+  /** Skips the changes that are known to have no effect. Returns those that revert the others. */
+  applyChanges(changes: ShapeChanges): ShapeChanges {
+    const commands: Uint8Array[] = [];
+    const reversal = changes.flatMap(({ id, bytes }) => {
+      const currentBytes = this.#getDraft(id).bytes;
+      const hasEffect = (bytes === undefined) !== (currentBytes === undefined);
+      // Only a synced mirror can show that a shape is erased.
+      const isKnown = this.#drafts.has(id) || this.#shapes.isSynced;
+      if (hasEffect || (bytes === undefined && !isKnown)) {
+        commands.push(encodeCommand(bytes ? 'putShape' : 'deleteShape', id, bytes));
+      }
+      return hasEffect ? { id, bytes: currentBytes } : [];
+    });
+    this.#sendCommands(commands);
+    return reversal;
   }
 
   voteForNote(id: string): void {
     this.#sendCommand(encodeCommand('incrementCounter', id));
   }
 
-  resendEdits(writes: readonly HeldWrite[]): void {
-    // Queued first, so that no extension is rejected before its replacement is stored.
-    this.#sendCommands(this.#encodeReplacementStrokes(writes));
+  /** Waits for the board, which shows whether a stroke's start is lost. Rejects if the client closes. */
+  async resendEdits(selectedWrites: readonly HeldWrite[]): Promise<void> {
+    await this.#shapes.waitUntilSynced();
+    const heldWrites = new Set(this.#client.listHeldWrites());
+    let writes = selectedWrites.filter((write) => heldWrites.has(write));
+    for (const [lostId, command] of this.#encodeReplacementStrokes(writes)) {
+      const isReplaced = ({ payload }: HeldWrite) => decodeCommand(payload).id === lostId;
+      const { pendingWriteCount } = this.#client;
+      this.#sendCommand(command);
+      // The points stay held if a full queue has refused their replacement.
+      if (this.#client.pendingWriteCount > pendingWriteCount) {
+        this.#client.discardHeldWrites(writes.filter(isReplaced));
+      }
+      writes = writes.filter((write) => !isReplaced(write));
+    }
     const answers = this.#client.resendHeldWrites(writes);
     writes.forEach(({ payload }, index) => void this.#showWrite(payload, answers[index]));
   }
 
-  /** Each command adds a stroke's held points as a new stroke if the board has lost its start. */
-  #encodeReplacementStrokes(writes: readonly HeldWrite[]): Uint8Array[] {
+  /** Each command adds the held points of a stroke whose start the board has lost as a new stroke. */
+  #encodeReplacementStrokes(writes: readonly HeldWrite[]): [lostId: string, command: Uint8Array][] {
     const pointsById = new Map<string, Point[]>();
     // The shapes that a held write puts, replaces or erases.
     const excludedIds = new Set<string>();
@@ -175,14 +204,13 @@ export class BoardEditor {
       }
     }
     return [...pointsById]
-      .filter(([id]) => !excludedIds.has(id))
+      .filter(([id]) => !excludedIds.has(id) && this.#getDraft(id).bytes === undefined)
       .map(([id, points]) => {
         const style = this.#strokeStyles.get(id) ?? DEFAULT_STROKE_STYLE;
         const stroke = encodeShape({ kind: 'stroke', ...style, points });
         // `#topLevel` is 0 until the board has loaded.
         const level = Math.max(this.#topLevel, getStackingLevel(id)) + 1;
-        const put = encodeCommand('putShape', createShapeId(level), stroke);
-        return encodeCommand('replaceMissingShape', id, put);
+        return [id, encodeCommand('putShape', createShapeId(level), stroke)];
       });
   }
 

@@ -4,9 +4,6 @@ import { flattenStroke } from './stroke-curve.js';
 /** A note grows beyond this height with its text. */
 export const NOTE_SIZE = { width: 260, height: 170 };
 
-/** How far from a stroke's edge the eraser still touches it, in board units. */
-const ERASER_RADIUS = 2;
-
 export interface Bounds {
   readonly left: number;
   readonly top: number;
@@ -34,17 +31,22 @@ export class HitArea {
   get bounds(): Bounds | undefined {
     const shape = this.#shape;
     if (shape.kind === 'stroke') {
-      return (this.#bounds ??= computeBounds(shape.points, shape.width / 2 + ERASER_RADIUS));
+      return (this.#bounds ??= computeBounds(shape.points, shape.width / 2));
     }
     const { x, y } = shape.origin;
     const height = Math.max(NOTE_SIZE.height, this.#element.firstElementChild?.clientHeight ?? 0);
     return { left: x, top: y, right: x + NOTE_SIZE.width, bottom: y + height };
   }
 
-  containsPoint(point: Point): boolean {
+  /** A stroke is wider by `strokeMargin` on each side. */
+  containsPoint(point: Point, strokeMargin: number): boolean {
+    const margin = this.kind === 'stroke' ? strokeMargin : 0;
     const { bounds } = this;
     const { x, y } = point;
-    if (!bounds || x < bounds.left || x > bounds.right || y < bounds.top || y > bounds.bottom) {
+    if (
+      !bounds ||
+      Math.max(bounds.left - x, x - bounds.right, bounds.top - y, y - bounds.bottom) > margin
+    ) {
       return false;
     }
     const shape = this.#shape;
@@ -52,8 +54,7 @@ export class HitArea {
       shape.kind === 'note' ||
       (this.#polyline ??= flattenStroke(shape.points)).some(
         (start, index, polyline) =>
-          measureDistance(point, start, polyline[index + 1] ?? start) <=
-          shape.width / 2 + ERASER_RADIUS,
+          measureDistance(point, start, polyline[index + 1] ?? start) <= shape.width / 2 + margin,
       )
     );
   }
@@ -63,12 +64,13 @@ export class HitArea {
 export function selectVisibleAreas(
   areas: [id: string, area: HitArea][],
   points: readonly Point[],
+  margin: number,
 ): [id: string, area: HitArea][] {
   const notes = areas.filter(([, area]) => area.kind === 'note');
   const isCovered = (id: string, point: Point) =>
-    notes.some(([noteId, note]) => noteId > id && note.containsPoint(point));
+    notes.some(([noteId, note]) => noteId > id && note.containsPoint(point, margin));
   return areas.filter(([id, area]) =>
-    points.some((point) => area.containsPoint(point) && !isCovered(id, point)),
+    points.some((point) => area.containsPoint(point, margin) && !isCovered(id, point)),
   );
 }
 

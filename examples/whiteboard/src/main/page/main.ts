@@ -11,6 +11,7 @@ import { shortenDisplayName, showParticipants } from './participants.js';
 import { describeStatus, showStatus, watchSilence, type PageState } from './status.js';
 import { createStoredClient, storeEdit } from './stored-client.js';
 import { installTools } from './tools.js';
+import { UndoHistory } from './undo.js';
 import { showHeldEdits, showStoreWarning, showUnsentBoards } from './unsent-edits.js';
 import { Viewport } from './viewport.js';
 
@@ -124,6 +125,7 @@ async function startPage(): Promise<void> {
 
   const viewport = new Viewport();
   const editor = new BoardEditor(client, renderStatus);
+  const undoHistory = new UndoHistory(editor);
   editor.onEditAfterClose = (commands) => {
     if (closeError?.code !== 'object_deleted') {
       storeEdit(options, storeName, commands).then(
@@ -140,7 +142,7 @@ async function startPage(): Promise<void> {
       if (isClosed()) {
         return false;
       }
-      editor.addShape(note);
+      undoHistory.recordStep([{ id: editor.addShape(note) }]);
       return true;
     },
     (hasNoteDraft) => updateState({ hasNoteDraft }),
@@ -148,7 +150,7 @@ async function startPage(): Promise<void> {
   if (!isViewer) {
     noteEditor.restoreDraft();
   }
-  installTools(editor, noteEditor, viewport);
+  installTools(editor, noteEditor, viewport, undoHistory);
   installNavigation(viewport, editor);
   showParticipants(client, viewport, editor);
   showHeldEdits(client, editor);

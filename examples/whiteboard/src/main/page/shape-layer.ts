@@ -12,6 +12,7 @@ const REMOVED_STROKE_MILLIS = 2000;
 export class ShapeLayer {
   readonly #container: HTMLElement;
   readonly #elements = new Map<string, SVGElement>();
+  readonly #renderedBytes = new WeakMap<SVGElement, Uint8Array | undefined>();
   readonly #hitAreas = new Map<string, HitArea>();
   readonly #removedStrokes = new Map<string, HitArea>();
 
@@ -28,15 +29,19 @@ export class ShapeLayer {
   }
 
   /** Returns the shapes that contain any of `points`, including strokes that were just removed. */
-  findShapesAt(points: readonly Point[]): [id: string, area: HitArea][] {
+  findShapesAt(points: readonly Point[], margin: number): [id: string, area: HitArea][] {
     return [...this.#hitAreas, ...this.#removedStrokes].filter(([, area]) =>
-      points.some((point) => area.containsPoint(point)),
+      points.some((point) => area.containsPoint(point, margin)),
     );
   }
 
   /** Adds or replaces a shape, or removes it if `bytes` is undefined. */
   setShape(id: string, bytes: Uint8Array | undefined): void {
     const previous = this.#elements.get(id);
+    // A new element would take the focus from a note's button.
+    if (previous !== undefined && this.#renderedBytes.get(previous) === bytes) {
+      return;
+    }
     const shape = bytes && decodeShape(bytes);
     if (shape === undefined) {
       const svg = previous?.parentElement;
@@ -53,6 +58,7 @@ export class ShapeLayer {
     const element = renderShape(shape);
     element.dataset.id = id;
     this.#elements.set(id, element);
+    this.#renderedBytes.set(element, bytes);
     this.#hitAreas.set(id, new HitArea(shape, element));
     if (previous === undefined) {
       this.#insertElement(id, element);

@@ -33,7 +33,8 @@ export function showHeldEdits(client: TenureClient, editor: BoardEditor): void {
         (unknownCount > 0 ? ` ${unknownCount} of them may be on the board already.` : ''),
     );
     resendButton.disabled = client.status === 'closed';
-    resendButton.onclick = () => editor.resendEdits(writes);
+    resendButton.onclick = () =>
+      void editor.resendEdits(writes).catch((error: unknown) => showNotice(describeError(error)));
     getElement('#discard-held', HTMLButtonElement).onclick = () => {
       try {
         client.discardHeldWrites(writes);

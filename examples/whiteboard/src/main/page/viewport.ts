@@ -23,8 +23,10 @@ export class Viewport {
   constructor() {
     this.#render();
     new ResizeObserver(() => {
+      // The shapes stay where they are on the screen, or a stroke that is being drawn would bend.
+      const previousCenter = this.#getScreenCenter();
       this.#rectangle = this.#board.getBoundingClientRect();
-      this.#render();
+      this.transform(1, this.#getScreenCenter(), previousCenter);
     }).observe(this.#board);
   }
 
@@ -34,6 +36,10 @@ export class Viewport {
       x: this.#center.x + (clientX - middle.x) / this.#scale,
       y: this.#center.y + (clientY - middle.y) / this.#scale,
     });
+  }
+
+  toBoardLength(pixels: number): number {
+    return pixels / this.#scale;
   }
 
   /** Zooms by `factor`, and moves what was at the screen point `from` to `to`. */

@@ -38,7 +38,7 @@ describe.skipIf(findChromium() === undefined)("the whiteboard's unsent edits in 
 
   /** Draws a stroke whose Sends are lost, and returns the tab's pending strokes. */
   async function drawIntoDeadSocket(tab: BoardTab): Promise<string[]> {
-    await tab.waitUntilConfirmed();
+    await expect.poll(() => tab.page.textContent('#status')).toMatch(/confirmed|in another tab/);
     await tab.page.evaluate(() => {
       WebSocket.prototype.send = () => undefined;
     });
@@ -176,6 +176,29 @@ describe.skipIf(findChromium() === undefined)("the whiteboard's unsent edits in 
     expect((await stroke.boundingBox())?.width).toBeCloseTo(200, -2);
     expect(await stroke.getAttribute('stroke')).toBe('#2563eb');
     expect(tab.scriptErrors).toEqual([]);
+  });
+
+  test('keeps the points of a lost stroke held while their replacement is refused', async () => {
+    // The page has no setting for the queue's limit.
+    await context.route(/main\.js/, async (route) => {
+      const response = await route.fetch();
+      await route.fulfill({
+        response,
+        body: (await response.text()).replace(
+          /maxPendingBytes ?\?\?/,
+          '$& { valueOf: () => globalThis.isQueueFull ? 0 : Infinity } ??',
+        ),
+      });
+    });
+    const { tab, stroke } = await holdPointsOfLostStroke('full-queue');
+    await tab.page.evaluate('globalThis.isQueueFull = true');
+
+    await tab.page.click('#resend-held');
+
+    await expect.poll(() => tab.page.textContent('#notice')).toContain('maxPendingBytes');
+    await tab.page.evaluate('globalThis.isQueueFull = false');
+    await tab.page.click('#resend-held');
+    await expect.poll(() => stroke.count()).toBe(1);
   });
 
   test('stacks a replacement above its lost stroke after a reload', async () => {

@@ -1,5 +1,6 @@
+import { TenureClient } from '@tenure/client';
 import type { Browser } from 'playwright-core';
-import { afterAll, beforeAll, describe, expect, test } from 'vitest';
+import { afterAll, beforeAll, describe, expect, onTestFinished, test } from 'vitest';
 import { BoardTab, findChromium, launchChromium, type Coordinates } from './board-tab.js';
 import { DevCluster } from './dev-cluster.js';
 
@@ -69,10 +70,11 @@ describe.skipIf(findChromium() === undefined)('the whiteboard page on a phone', 
     for (const tool of ['Pen', 'Eraser', 'Note']) {
       await selectTool(tool);
       for (const target of ['p', 'button']) {
-        // The first finger rests, or moves briefly, before the second arrives.
+        // The first finger rests, or moves a little, before the second arrives.
         for (const [delayMillis, offset] of [
           [1000, 2],
           [100, 20],
+          [600, 30],
         ] as const) {
           const [x, y] = await locateCenter(target);
           const first: Coordinates = [x, y + offset];
@@ -94,6 +96,119 @@ describe.skipIf(findChromium() === undefined)('the whiteboard page on a phone', 
     await tab.waitUntilConfirmed();
     expect(await page.textContent('#position')).toMatch(/\.2$/);
     expect(await page.locator('.stroke, .erasing').count()).toBe(0);
+    expect(tab.scriptErrors).toEqual([]);
+  });
+
+  test('undoes the stroke of a pinch whose second finger is late', async () => {
+    const { sendTouches, selectTool, countShapes } = await openBoardWithNote('late-pinch');
+    await selectTool('Pen');
+    await sendTouches('touchStart', [[100, 500]], 1000);
+    await sendTouches('touchMove', [[100, 580]], 600);
+    await expect.poll(() => countShapes('stroke')).toBe(1);
+
+    await sendTouches('touchStart', [
+      [100, 580],
+      [200, 580],
+    ]);
+    await sendTouches('touchMove', [
+      [100, 580],
+      [260, 580],
+    ]);
+    await sendTouches('touchEnd', []);
+
+    await expect.poll(() => countShapes('stroke')).toBe(0);
+    expect(await countShapes('note')).toBe(1);
+  });
+
+  test('keeps a stroke straight while people join and the header grows', async () => {
+    const { tab, page, sendTouches, selectTool } = await openBoardWithNote('join');
+    const boardBox = await page.locator('#board').boundingBox();
+    await selectTool('Pen');
+    await sendTouches('touchStart', [[50, 500]], 1000);
+    await sendTouches('touchMove', [[150, 500]], 600);
+
+    for (const displayName of ['First guest', 'Second guest', 'Third guest', 'Fourth guest']) {
+      const client = new TenureClient({
+        urls: cluster.urls,
+        type: 'board',
+        name: 'join',
+        parameters: { displayName },
+      });
+      onTestFinished(() => client.close());
+    }
+    await expect.poll(() => page.locator('#participants li').count()).toBe(5);
+    expect(await page.locator('#board').boundingBox()).toEqual(boardBox);
+    await page.locator('#status').evaluate(async (status) => {
+      status.style.height = '90px';
+      await new Promise((resolve) => new ResizeObserver(resolve).observe(status));
+    });
+    await sendTouches('touchMove', [[250, 500]]);
+    await sendTouches('touchEnd', []);
+
+    await tab.waitUntilConfirmed();
+    const stroke = page.locator('#confirmed-shapes .stroke');
+    expect(await stroke.evaluate((path: SVGPathElement) => path.getBBox().height)).toBe(0);
+  });
+
+  test('votes once with each tool, and repeatedly from the keyboard', async () => {
+    const { tab, page, selectTool } = await openBoardWithNote('votes');
+    const button = page.locator('#confirmed-shapes .note button');
+    for (const tool of ['Pen', 'Note', 'Eraser', 'Move']) {
+      await selectTool(tool);
+      await button.tap();
+      await button.click();
+    }
+    await button.focus();
+    await page.keyboard.press('Enter');
+    await tab.waitUntilConfirmed();
+
+    await page.keyboard.press('Space');
+
+    await tab.waitUntilConfirmed();
+    expect(await button.textContent()).toBe('▲ 10');
+  });
+
+  test('keeps the note under an eraser that narrowly misses a stroke', async () => {
+    const { tab, drag, countShapes } = await openBoardWithNote('miss');
+    const [x, y] = NOTE_CENTER;
+    await drag('Pen', [x - 50, y], [x + 20, y]);
+
+    await drag('Eraser', [x, y - 15]);
+    await tab.waitUntilConfirmed();
+    expect([await countShapes('stroke'), await countShapes('note')]).toEqual([1, 1]);
+    await drag('Eraser', [x, y - 6]);
+
+    await expect.poll(() => countShapes('stroke')).toBe(0);
+    expect(await countShapes('note')).toBe(1);
+  });
+
+  test("undoes and redoes its own edits, and no other tab's", async () => {
+    const { tab, page, drag, countShapes } = await openBoardWithNote('undo');
+    const other = await BoardTab.open(browser, page.url());
+    const expectCounts = (...counts: [strokes: number, notes: number]) =>
+      expect
+        .poll(async () => [await countShapes('stroke'), await countShapes('note')])
+        .toEqual(counts);
+    await page.click('#confirmed-shapes .note button');
+    await drag('Pen', [50, 500], [150, 550], [250, 500]);
+    await other.drag('Pen', [600, 500], [650, 520]);
+    await drag('Eraser', NOTE_CENTER);
+    await expectCounts(2, 0);
+    await Promise.all([tab.waitUntilConfirmed(), other.waitUntilConfirmed()]);
+    const strokes = await other.readStrokes('confirmed');
+
+    await page.getByLabel('Undo').tap();
+    await expectCounts(2, 1);
+    expect(await page.textContent('#confirmed-shapes .note button')).toBe('▲ 1');
+    await page.keyboard.press('Control+z');
+    await page.keyboard.press('Control+z');
+    await expectCounts(1, 0);
+    expect(await page.isDisabled('#undo')).toBe(true);
+    await page.keyboard.press('Control+Shift+z');
+    await page.getByLabel('Redo').tap();
+
+    await expectCounts(2, 1);
+    await expect.poll(() => other.readStrokes('confirmed')).toEqual(strokes);
     expect(tab.scriptErrors).toEqual([]);
   });
 
