@@ -7,8 +7,10 @@ import type { Viewport } from './viewport.js';
 
 /** Points are appended to a stroke about 30 times a second. */
 const APPEND_INTERVAL_MILLIS = 33;
-/** How far from a stroke's edge the eraser still touches it. */
-const ERASER_RADIUS_PIXELS = 6;
+/** How far from a stroke's edge the eraser still touches it, in board units. */
+const ERASER_RADIUS = 2;
+/** In board units, and below the width of the thinnest stroke with the eraser's radius. */
+const ERASER_STEP = 3;
 /** An eraser within this distance of a stroke was aimed at that, and not at a note. */
 const ERASER_MISS_PIXELS = 24;
 /** A finger's stroke is only a preview until it is this old, and has reached this distance. */
@@ -171,13 +173,12 @@ function startErasing(
     const { x, y } = previous;
     previous = viewport.toBoardPoint(event);
     const [deltaX, deltaY] = [previous.x - x, previous.y - y];
-    const radius = viewport.toBoardLength(ERASER_RADIUS_PIXELS);
-    const stepCount = Math.ceil(Math.hypot(deltaX, deltaY) / radius) || 1;
+    const stepCount = Math.ceil(Math.hypot(deltaX, deltaY) / ERASER_STEP) || 1;
     const points = Array.from({ length: stepCount }, (_, index) => ({
       x: x + (deltaX * (index + 1)) / stepCount,
       y: y + (deltaY * (index + 1)) / stepCount,
     }));
-    for (const [id, area] of editor.findVisibleShapesAt(points, radius)) {
+    for (const [id, area] of editor.findVisibleShapesAt(points, ERASER_RADIUS)) {
       touchedIds[area.kind].add(id);
     }
     isNearStroke ||= editor

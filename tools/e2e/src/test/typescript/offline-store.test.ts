@@ -1,10 +1,12 @@
+import { execFile } from 'node:child_process';
 import { readFileSync } from 'node:fs';
 import { join } from 'node:path';
+import { promisify } from 'node:util';
 import type { OfflineStore, TenureClient } from '@tenure/client';
 import type { Browser, BrowserContext, Page } from 'playwright-core';
 import { afterAll, beforeAll, beforeEach, describe, expect, test } from 'vitest';
 import { findChromium, launchChromium } from './board-tab.js';
-import { DevCluster, findFreePortRange } from './dev-cluster.js';
+import { DevCluster, findFreePortRange, TENURE_COMMAND } from './dev-cluster.js';
 import { openLibraryPage } from './library-page.js';
 
 /** The page's global variables. */
@@ -96,6 +98,32 @@ describe.skipIf(findChromium() === undefined)('the offline store in Chromium', (
     await crash;
     await page.close();
   }
+
+  test("erases a deleted object's data in all tabs, and keeps that of its successor", async () => {
+    const online = await openTab('online');
+    await queueIncrements(online, 'a');
+    await waitUntilConfirmed(online);
+    const offline = await openTab('offline');
+    await queueIncrements(offline, 'a');
+    const adminOption = `--admin-url=${cluster.nodes[0]?.adminUrl ?? ''}`;
+
+    await promisify(execFile)(TENURE_COMMAND, ['delete', adminOption, `board/${name}`]);
+
+    await expect.poll(() => offline.evaluate(() => client.status)).toBe('closed');
+    const readRecord = () =>
+      online.evaluate((key) => localStorage.getItem(key), `tenure-client/deleted/board/${name}`);
+    const record = await readRecord();
+    expect(record).toMatch(/"generation":\d/);
+    const successor = await openTab('online');
+    expect(
+      await successor.evaluate(() => client.resumedWrites.length + client.listHeldWrites().length),
+    ).toBe(0);
+    await queueIncrements(successor, 'b');
+    await waitUntilConfirmed(successor);
+    expect(await readCounters(await openTab('offline'))).toEqual({ b: '1' });
+    // A Welcome with the deleted object's generation would have withdrawn the record.
+    expect(await readRecord()).toEqual(record);
+  });
 
   test('restores the mirror offline after a crash, and later applies each edit once', async () => {
     const first = await openTab('online');

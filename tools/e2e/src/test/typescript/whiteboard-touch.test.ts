@@ -173,10 +173,11 @@ describe.skipIf(findChromium() === undefined)('the whiteboard page on a phone', 
     const [x, y] = NOTE_CENTER;
     await drag('Pen', [x - 50, y], [x + 20, y]);
 
+    await drag('Eraser', [x, y - 6]);
     await drag('Eraser', [x, y - 15]);
     await tab.waitUntilConfirmed();
     expect([await countShapes('stroke'), await countShapes('note')]).toEqual([1, 1]);
-    await drag('Eraser', [x, y - 6]);
+    await drag('Eraser', [x, y]);
 
     await expect.poll(() => countShapes('stroke')).toBe(0);
     expect(await countShapes('note')).toBe(1);
