@@ -25,8 +25,8 @@ public interface Connection {
   void sendText(String text);
 
   /**
-   * Closes the socket. {@code code} is 1000 to 1003, 1007 to 1014, or 3000 to 4999. A client library
-   * reconnects after 1012 and 1013. After any other code, it stops and drops its mirrors.
+   * Closes the socket. {@code code} is 1000 to 1003, 1007 to 1014, or 3000 to 4999. A client
+   * library reconnects after 1012 and 1013. After any other code, it stops and drops its mirrors.
    */
   void close(int code, String reason);
 

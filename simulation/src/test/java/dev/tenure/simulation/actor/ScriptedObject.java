@@ -108,7 +108,8 @@ class ScriptedObject implements DurableObject {
       case "attach" -> connection.setAttachment(toBytes(words[1]));
       case "present" -> connection.setPresence(toBytes(words[1]));
       case "mute" -> connection.setEphemeralAllowed(false);
-      case "close" -> connection.close(words.length > 1 ? Integer.parseInt(words[1]) : 4000, "done");
+      case "close" ->
+          connection.close(words.length > 1 ? Integer.parseInt(words[1]) : 4000, "done");
       case "broadcast" -> context.broadcast(toBytes(words[1]));
       case "broadcast-to" -> context.broadcastToTag(words[1], toBytes(words[2]));
       case "alarm" ->

@@ -94,8 +94,11 @@ final class HostedConnection implements Connection {
 
   @Override
   public void close(int code, String reason) {
-    if ((code < 1000 || code > 1003) && (code < 1007 || code > 1014) && (code < 3000 || code > 4999)) {
-      throw new IllegalArgumentException("close code must be 1000 to 1003, 1007 to 1014 or 3000 to 4999, got " + code);
+    if ((code < 1000 || code > 1003)
+        && (code < 1007 || code > 1014)
+        && (code < 3000 || code > 4999)) {
+      throw new IllegalArgumentException(
+          "close code must be 1000 to 1003, 1007 to 1014 or 3000 to 4999, got " + code);
     }
     Bytes.checkSize("the close reason", Codec.STRING.encode(reason).length, MAX_CLOSE_REASON_BYTES);
     if (!isClosed()) {

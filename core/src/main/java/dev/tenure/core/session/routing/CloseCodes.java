@@ -20,7 +20,8 @@ public final class CloseCodes {
   /** Returns an application's close as a tenure.v1 client gets it. */
   static HostError createCloseError(int statusCode, String reason) {
     boolean isRetryable = statusCode == SERVICE_RESTART || statusCode == TRY_AGAIN_LATER;
-    return new HostError("closed_" + statusCode, Outcome.UNKNOWN, reason, isRetryable ? RECONNECT_DELAY_MILLIS : 0);
+    return new HostError(
+        "closed_" + statusCode, Outcome.UNKNOWN, reason, isRetryable ? RECONNECT_DELAY_MILLIS : 0);
   }
 
   public static String getReason(HostError error) {

@@ -194,9 +194,9 @@ abstract sealed class GatewaySession extends RoutedWork
   public final void handleEndReached(SessionEvent.End end) {
     switch (end) {
       case SessionEvent.Closed(int statusCode, String reason) -> {
- reportFailure(CloseCodes.createCloseError(statusCode, reason));
- close(statusCode, reason);
-}
+        reportFailure(CloseCodes.createCloseError(statusCode, reason));
+        close(statusCode, reason);
+      }
       case SessionEvent.Failed(HostError error) -> fail(error);
       case SessionEvent.Detached _ -> throw new IllegalStateException("Detached is never queued");
     }

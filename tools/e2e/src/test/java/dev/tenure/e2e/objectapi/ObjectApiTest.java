@@ -193,7 +193,8 @@ class ObjectApiTest {
   @Test
   void reportsARevocationToTheClient() throws Exception {
     var failure = new CompletableFuture<TenureException>();
-    var listener = new ObjectListener() {
+    var listener =
+        new ObjectListener() {
           @Override
           public void onFailed(TenureException error) {
             failure.complete(error);
