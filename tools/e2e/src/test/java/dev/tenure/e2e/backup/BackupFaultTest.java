@@ -30,9 +30,9 @@ import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 
 /**
- * Kills, denies, disturbs and races backups of a cluster under load, while all clocks jump. Every
- * published generation must restore whole and consistent, hold each write that was confirmed before
- * its run began, and never change.
+ * Kills, denies, disturbs and races backups of a cluster under load, while all clocks jump and
+ * objects purge. Every published generation must restore whole and consistent, hold each write that
+ * was confirmed before its run began, and never change.
  *
  * <p>The property {@code tenure.backupSeed} draws other faults, and {@code tenure.backupRounds}
  * repeats them.
@@ -65,6 +65,22 @@ class BackupFaultTest {
     try (var started = LocalCluster.start(options);
         var load = new AccountLoad(started.getNodes().getFirst(), SEED)) {
       cluster = started;
+      String adminUrl = cluster.getNodes().getFirst().getAdminUrl().toString();
+      load.repeatInBackground(
+          () -> {
+            Polling.sleep(Duration.ofMillis(500));
+            load.getConfirmedPositions().keySet().stream()
+                .filter(index -> index == 1 || index == 2)
+                .forEach(
+                    index ->
+                        runCommand(
+                            "purge",
+                            "account/" + index,
+                            "--before",
+                            "now",
+                            "--admin-url",
+                            adminUrl));
+          });
       var faults = new ArrayList<Fault>();
       IntStream.range(0, ROUND_COUNT).forEach(_ -> faults.addAll(List.of(Fault.values())));
       Collections.shuffle(faults, random);
@@ -74,7 +90,7 @@ class BackupFaultTest {
         String context =
             "seed=%d, fault=%s, clocks=%s".formatted(SEED, fault, clocks.drawOffsets(random));
         load.waitForWrites(100);
-        String adminUrl = cluster.getNodes().getFirst().getAdminUrl().toString();
+
         runCommand("purge", "account/0", "--before", "now", "--admin-url", adminUrl);
         Map<Integer, Position> confirmed = load.getConfirmedPositions();
 
