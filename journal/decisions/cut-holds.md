@@ -51,6 +51,17 @@ The command exited with 1 if a deleted object's message was applied after the ti
 before. No rerun could help, and it mistook imported senders for deleted ones. Moving the target forward would be wrong for a later send.
 But the export lacks the sender's whole state anyway, and its outbox is a part of that. So it now succeeds with a note.
 
+## Deleted names in an export
+
+A tombstone's applied work had no line, so the export removed the outbox entries that it covered, and lost its idempotency keys. It now has a line
+with the usual fields and a type that no application can have. A line without `type` and `name` would have broken readers, and a second file would get lost.
+
+## Replicas
+
+A comparison with the original now overrides the signs of a torn copy, because S3 Replication keeps modification times. A replica that also keeps
+the URL cannot be told from its original. Neither way to narrow that was built: nodes and commands may reach one store by different
+endpoints, and a replication status header would also refuse a cluster that already runs on a promoted replica.
+
 ## Gaps for deleted senders
 
 An import can return a message from behind more than 32 later epochs of its sender. The target now records a gap at each deletion of the

@@ -7,6 +7,7 @@ import dev.tenure.core.cluster.ClusterIdentity;
 import dev.tenure.core.cluster.lease.Lease;
 import dev.tenure.core.cluster.recovery.LossRecord;
 import dev.tenure.core.port.Bucket;
+import dev.tenure.core.storage.history.BatchStore;
 import dev.tenure.core.storage.history.HistoryKeys;
 import dev.tenure.core.storage.history.SalvageBlob;
 import dev.tenure.core.storage.history.WakeUpEntry;
@@ -35,6 +36,7 @@ final class CopyComparison {
   private static final List<String> COMPARED_PREFIXES =
       List.of(
           Lease.PREFIX,
+          BatchStore.PREFIX,
           HistoryKeys.HEAD_PREFIX,
           WakeUpEntry.PREFIX,
           LossRecord.PREFIX,

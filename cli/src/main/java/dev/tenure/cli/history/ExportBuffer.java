@@ -24,6 +24,7 @@ final class ExportBuffer {
   /** By the high half of the key. */
   private final Long2LongHashMap lineIndexes = new Long2LongHashMap(NO_LINE);
 
+  private final LongHashSet deletedHashes = new LongHashSet();
   private final LongHashSet replacedIndexes = new LongHashSet();
 
   /** The caller closes {@code file}, which is empty. */
@@ -33,27 +34,31 @@ final class ExportBuffer {
   }
 
   /** Adds the line of an object that has none. */
-  void addObject(ExportedObject object) {
-    long lineIndex = writer.writeObject(object);
+  void addLine(ObjectKey key, ExportLine line) {
+    long lineIndex = writer.writeObject(line);
     synchronized (this) {
-      lineIndexes.put(ObjectKey.of(object.id()).high(), lineIndex);
+      lineIndexes.put(key.high(), lineIndex);
+      if (line instanceof ExportLine.DeletedName) {
+        deletedHashes.add(key.high());
+      }
     }
   }
 
-  synchronized void removeObject(ObjectKey key) {
+  synchronized void removeLine(ObjectKey key) {
+    deletedHashes.remove(key.high());
     long lineIndex = lineIndexes.remove(key.high());
     if (lineIndex != NO_LINE) {
       replacedIndexes.add(lineIndex);
     }
   }
 
-  /** Leaves only the current lines in the file, and returns their number. */
+  /** Leaves only the current lines in the file, and returns the number of objects. */
   synchronized long finishFile() throws IOException {
     writer.close();
     if (!replacedIndexes.isEmpty()) {
       removeReplacedLines();
     }
-    return lineIndexes.size();
+    return (long) lineIndexes.size() - deletedHashes.size();
   }
 
   private void removeReplacedLines() throws IOException {

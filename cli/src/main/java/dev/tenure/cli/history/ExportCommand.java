@@ -1,7 +1,6 @@
 package dev.tenure.cli.history;
 
-import static java.util.Objects.requireNonNull;
-
+import dev.tenure.api.ObjectId;
 import dev.tenure.api.Position;
 import dev.tenure.cli.backup.SourceOptions;
 import dev.tenure.cli.common.BucketSession;
@@ -10,11 +9,11 @@ import dev.tenure.cli.scan.ConsistentCut;
 import dev.tenure.cli.scan.MemoryBudget;
 import dev.tenure.cli.scan.ObjectScan;
 import dev.tenure.core.log.segment.SegmentReader;
+import dev.tenure.core.model.ObjectKey;
 import dev.tenure.core.storage.history.BucketHistories.StoredObject;
+import dev.tenure.core.storage.history.Claim;
 import dev.tenure.core.storage.history.ExportedEpochs;
-import dev.tenure.core.storage.history.Head;
 import dev.tenure.core.storage.history.HistoryPoint;
-import dev.tenure.core.storage.state.AppliedWork;
 import dev.tenure.core.storage.state.ObjectState;
 import dev.tenure.node.common.OperatorException;
 import dev.tenure.node.disk.FileOperations;
@@ -26,10 +25,8 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
-import java.util.Set;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -76,7 +73,6 @@ public final class ExportCommand implements Callable<Integer> {
 
   private volatile boolean hasDeletedObject;
   private final MemoryBudget memory = new MemoryBudget();
-  private final RepeatedMessages repeatedMessages = new RepeatedMessages();
 
   @Override
   public Integer call() throws IOException {
@@ -155,7 +151,12 @@ public final class ExportCommand implements Callable<Integer> {
           objects.getIds(),
           "export",
           key ->
-              session.readObject(key, object -> exportObject(session, object, position, buffer)));
+              session.readObject(
+                  key,
+                  object -> {
+                    exportObject(session, object, position, buffer);
+                    return position;
+                  }));
     } else if (point instanceof HistoryPoint.AtTime time) {
       if (!allowsIncomplete) {
         ClockCheck.checkOffset(session, "--allow-incomplete selects by the stamps anyway");
@@ -164,28 +165,13 @@ public final class ExportCommand implements Callable<Integer> {
     } else {
       cut.visitCurrent((_, _) -> Optional.empty(), "export", visitor);
     }
-    var warnings = new ArrayList<>(cut.describeDefects());
-    for (RepeatedMessages.Sender sender : repeatedMessages.findSenders()) {
-      if (point != null) {
-        warnings.add(
-            sender.id()
-                + " has a message that a deleted target has applied, possibly after --at; an import delivers it");
-        continue;
-      }
-      scan.runChecked(
-          sender.id().toString(),
-          () ->
-              session.readExisting(
-                  sender.id(),
-                  object ->
-                      writeLine(session, object, sender.position(), sender.outboxIds(), buffer)));
-    }
+    List<String> warnings = cut.describeDefects();
     warnings.forEach(line -> output.getErr().println("warning: " + Output.escape(line)));
     if (point instanceof HistoryPoint.AtTime && hasDeletedObject) {
       output
           .getErr()
           .println(
-              "note: an object that was deleted after --at is missing, and so are the messages that it had not delivered by then");
+              "note: an object that was deleted after --at is missing, and so are the messages from and to it that were in transit then");
     }
     boolean isAccepted = warnings.isEmpty() || allowsIncomplete;
     if (!isAccepted) {
@@ -204,46 +190,29 @@ public final class ExportCommand implements Callable<Integer> {
         scan.getErrors());
   }
 
-  /** Returns false for an object that is deleted, or that was not named and has no writes. */
-  private boolean exportObject(
+  /** Of an object that is deleted, or is not named and has no writes, only applied work remains. */
+  private void exportObject(
       BucketSession session, StoredObject object, Position position, ExportBuffer buffer) {
-    buffer.removeObject(object.history().objectKey());
-    if (object.head().id() == null || (position.sequence() == 0 && objects.getIds().isEmpty())) {
-      repeatedMessages.addOmittedObject(object);
-      return false;
+    ObjectKey key = object.history().objectKey();
+    Claim claim = object.head().claim();
+    ObjectId id = object.head().id();
+    buffer.removeLine(key);
+    if (id != null && (position.sequence() > 0 || !objects.getIds().isEmpty())) {
+      memory.runWithin(
+          object.history().estimateRestoreBytes(),
+          () -> {
+            ObjectState state = session.readState(object, new HistoryPoint.AtPosition(position));
+            buffer.addLine(
+                key,
+                new ExportLine.LiveObject(
+                    id,
+                    state,
+                    claim.appliedWork(),
+                    ExportedEpochs.create(object.history(), state.getPosition())));
+            return state;
+          });
+    } else if (!claim.appliedWork().isEmpty()) {
+      buffer.addLine(key, new ExportLine.DeletedName(key, claim.baseEpoch(), claim.appliedWork()));
     }
-    return writeLine(session, object, position, Set.of(), buffer);
-  }
-
-  /** Replaces an earlier line of {@code object} once its state is read, and returns true. */
-  private boolean writeLine(
-      BucketSession session,
-      StoredObject object,
-      Position position,
-      Set<Long> omittedOutboxIds,
-      ExportBuffer buffer) {
-    Head head = object.head();
-    return memory.runWithin(
-        object.history().estimateRestoreBytes(),
-        () -> {
-          ObjectState state = session.readState(object, new HistoryPoint.AtPosition(position));
-          AppliedWork appliedWork = head.claim().appliedWork();
-          if (point != null && position.sequence() == 0) {
-            // The deletion that left this work may follow the point.
-            appliedWork = AppliedWork.NONE;
-            repeatedMessages.addOmittedObject(object);
-          } else {
-            repeatedMessages.addExportedObject(object, state);
-          }
-          buffer.removeObject(object.history().objectKey());
-          buffer.addObject(
-              new ExportedObject(
-                  requireNonNull(head.id()),
-                  state,
-                  appliedWork,
-                  omittedOutboxIds,
-                  ExportedEpochs.create(object.history(), state.getPosition())));
-          return true;
-        });
   }
 }

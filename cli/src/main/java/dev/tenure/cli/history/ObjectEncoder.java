@@ -1,6 +1,6 @@
 package dev.tenure.cli.history;
 
-import dev.tenure.api.ObjectId;
+import dev.tenure.api.Position;
 import dev.tenure.cli.common.Output;
 import dev.tenure.core.object.model.AlarmRetry;
 import dev.tenure.core.object.model.OutboxEntry;
@@ -19,11 +19,8 @@ import dev.tenure.wire.FormatVersion;
 import java.io.Closeable;
 import java.io.Writer;
 import java.util.Iterator;
-import java.util.Spliterator;
-import java.util.Spliterators;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
-import java.util.stream.StreamSupport;
 import tools.jackson.core.JsonGenerator;
 import tools.jackson.core.StreamWriteFeature;
 import tools.jackson.databind.ObjectWriter;
@@ -46,28 +43,52 @@ final class ObjectEncoder implements Closeable {
     generator.close();
   }
 
-  void writeObject(ExportedObject object) {
-    ObjectId id = object.id();
+  void writeObject(ExportLine line) {
+    AppliedWork beforeDeletion = line.beforeDeletion();
+    generator.writeStartObject();
+    switch (line) {
+      case ExportLine.LiveObject object -> writeLiveObject(object);
+      case ExportLine.DeletedName name -> {
+        writeHeader(
+            FormatVersion.ERASURE_LIMIT,
+            ObjectParser.DELETED_TYPE,
+            name.key().toString(),
+            1,
+            new Position(name.lastEpoch(), 0));
+        generator.writeArrayPropertyStart("entries").writeEndArray();
+      }
+    }
+    if (!beforeDeletion.isEmpty()) {
+      var content = new ByteWriter();
+      beforeDeletion.write(content);
+      generator.writeBinaryProperty(
+          "appliedWork",
+          ObjectParser.APPLIED_WORK_ENVELOPE.wrap(content, FormatVersion.APPLIED_WORK));
+    }
+    generator.writeEndObject().writeRaw('\n');
+  }
+
+  private void writeHeader(
+      int formatVersion, String type, String name, int schemaVersion, Position position) {
+    generator.writeNumberProperty("formatVersion", formatVersion);
+    generator.writeStringProperty("type", type).writeStringProperty("name", name);
+    generator.writeNumberProperty("schemaVersion", schemaVersion);
+    generator.writeStringProperty("position", position.toString());
+  }
+
+  private void writeLiveObject(ExportLine.LiveObject object) {
     StateView state = object.state();
-    AppliedWork beforeDeletion = object.beforeDeletion();
-    int formatVersion =
-        beforeDeletion.isEmpty() ? FormatVersion.BASELINE : FormatVersion.APPLIED_WORK;
-    generator.writeStartObject().writeNumberProperty("formatVersion", formatVersion);
-    generator.writeStringProperty("type", id.type()).writeStringProperty("name", id.name());
-    generator.writeNumberProperty("schemaVersion", state.getSchemaVersion());
-    generator.writeStringProperty("position", state.getPosition().toString());
+    writeHeader(
+        object.beforeDeletion().isEmpty() ? FormatVersion.BASELINE : FormatVersion.APPLIED_WORK,
+        object.id().type(),
+        object.id().name(),
+        state.getSchemaVersion(),
+        state.getPosition());
     generator.writeArrayPropertyStart("entries");
     CopyMarks.getVisibleStorage(state).scanPrefix("").forEachRemaining(this::writeEntry);
     generator.writeEndArray();
     writeUnlessEmpty("alarms", state.scanAlarms(), this::writeAlarm);
-    writeUnlessEmpty(
-        "outbox",
-        StreamSupport.stream(
-                Spliterators.spliteratorUnknownSize(state.scanOutbox(0), Spliterator.ORDERED),
-                false)
-            .filter(entry -> !object.omittedOutboxIds().contains(entry.id()))
-            .iterator(),
-        this::writeOutboxEntry);
+    writeUnlessEmpty("outbox", state.scanOutbox(0), this::writeOutboxEntry);
     writeUnlessEmpty(
         "hostState",
         Stream.concat(
@@ -76,13 +97,6 @@ final class ObjectEncoder implements Closeable {
                 object.epochs().createBatch(state).stream())
             .iterator(),
         batch -> generator.writeBinary(ObjectParser.HOST_STATE_ENVELOPE.wrap(batch.encode())));
-    if (!beforeDeletion.isEmpty()) {
-      var content = new ByteWriter();
-      beforeDeletion.write(content);
-      generator.writeBinaryProperty(
-          "appliedWork", ObjectParser.APPLIED_WORK_ENVELOPE.wrap(content, formatVersion));
-    }
-    generator.writeEndObject().writeRaw('\n');
   }
 
   /** An export has no history for a pin to refer to. */

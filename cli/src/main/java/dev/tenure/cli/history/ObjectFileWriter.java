@@ -24,11 +24,14 @@ final class ObjectFileWriter implements Closeable {
   }
 
   /** Returns the index of the object's line. */
-  long writeObject(ExportedObject object) {
-    if (object.state().getByteSize() > MAX_BUFFERED_STATE_BYTES) {
+  long writeObject(ExportLine object) {
+    long stateBytes =
+        object.beforeDeletion().getHeapBytes()
+            + (object instanceof ExportLine.LiveObject live ? live.state().getByteSize() : 0);
+    if (stateBytes > MAX_BUFFERED_STATE_BYTES) {
       return streamObject(object);
     }
-    var line = new CharArrayWriter((int) (object.state().getByteSize() * 3 / 2));
+    var line = new CharArrayWriter((int) (stateBytes * 3 / 2));
     encodeObject(object, line);
     return writeLine(line);
   }
@@ -42,7 +45,7 @@ final class ObjectFileWriter implements Closeable {
     }
   }
 
-  private synchronized long streamObject(ExportedObject object) {
+  private synchronized long streamObject(ExportLine object) {
     encodeObject(object, output);
     return objectCount++;
   }
@@ -56,7 +59,7 @@ final class ObjectFileWriter implements Closeable {
     return objectCount++;
   }
 
-  private static void encodeObject(ExportedObject object, Writer target) {
+  private static void encodeObject(ExportLine object, Writer target) {
     try (var encoder = new ObjectEncoder(target)) {
       encoder.writeObject(object);
     }

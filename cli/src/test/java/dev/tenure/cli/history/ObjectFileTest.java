@@ -27,7 +27,6 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.Random;
-import java.util.Set;
 import java.util.UUID;
 import java.util.stream.Stream;
 import net.jqwik.api.ForAll;
@@ -219,7 +218,7 @@ class ObjectFileTest {
     }
   }
 
-  static ExportedObject createLine(ObjectId id, ObjectState state) {
-    return new ExportedObject(id, state, AppliedWork.NONE, Set.of(), ExportedEpochs.NONE);
+  static ExportLine createLine(ObjectId id, ObjectState state) {
+    return new ExportLine.LiveObject(id, state, AppliedWork.NONE, ExportedEpochs.NONE);
   }
 }

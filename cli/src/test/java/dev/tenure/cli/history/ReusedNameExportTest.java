@@ -10,17 +10,16 @@ import dev.tenure.core.model.ObjectKey;
 import dev.tenure.core.object.model.InboxEntry;
 import dev.tenure.core.object.model.OutboxEntry;
 import dev.tenure.core.object.model.SystemKeys;
-import dev.tenure.core.storage.history.BucketHistories.StoredObject;
 import dev.tenure.core.storage.history.HistoryKeys;
 import dev.tenure.core.storage.state.AppliedWork;
 import dev.tenure.core.storage.state.Operation;
-import dev.tenure.testing.ExpectedFailure;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
-import java.util.function.Function;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A message is applied, and still in its sender's outbox, when both objects are exported. */
 class ReusedNameExportTest extends MessageFixtureTest {
@@ -37,51 +36,50 @@ class ReusedNameExportTest extends MessageFixtureTest {
     checkReceiptAfterImport("delete");
   }
 
-  @Test
-  void exportOmitsOnlyTheMessagesThatADeletedTargetHasApplied() {
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "",
+        "--at 1970-01-01T00:00:02Z",
+        "--at 1970-01-01T00:00:02Z board/sender board/target"
+      })
+  void importedTargetSkipsOnlyTheMessagesThatItAppliedBeforeItsDeletion(String options)
+      throws IOException {
     createClusterWithFormat(4);
-    applyMessage(SENDER, sendMessage(SENDER, TARGET, 1), 1);
+    OutboxEntry.Delivery applied = sendMessage(SENDER, TARGET, 1000);
+    applyMessage(SENDER, applied, 3000);
     eraseObject(TARGET, "delete");
-    OutboxEntry.Delivery unapplied = sendMessage(SENDER, TARGET, 2);
+    OutboxEntry.Delivery unapplied = sendMessage(SENDER, TARGET, 1000);
+    if (!options.isEmpty()) {
+      appendRecord(TARGET, 4000, WRITE);
+    }
 
-    Result export = run("export");
+    checkSuccess(exportAndImport(("export " + options).strip().split(" ", -1)));
 
-    checkSuccess(export);
-    assertThat(export.output()).hasLineCount(1);
-    assertThat(export.parseJson().path("outbox").findValuesAsString("order"))
-        .containsExactly(unapplied.order().toString());
+    assertThat(
+            runOnPrefix("imported", "export", "board/sender")
+                .parseJson()
+                .path("outbox")
+                .findValuesAsString("order"))
+        .containsExactly(applied.order().toString(), unapplied.order().toString());
+    assertThat(readImportedInbox().isApplied(applied.order(), true)).isTrue();
+    assertThat(readImportedInbox().isApplied(unapplied.order(), true)).isFalse();
   }
 
-  /** A tombstone does not say whether its object applied the message before the time. */
   @Test
-  void exportOfAGivenTimeKeepsAndReportsAMessageThatADeletedTargetHasApplied() {
+  void exportGivesADeletedNameTheFieldsOfAnObjectButDoesNotCountIt() throws IOException {
     createClusterWithFormat(4);
-    OutboxEntry.Delivery message = sendMessage(SENDER, TARGET, 1000);
-    applyMessage(SENDER, message, 3000);
+    deliverMessage(SENDER, 1, TARGET, 1);
     eraseObject(TARGET, "delete");
-    String time = Instant.ofEpochMilli(2000).toString();
+    eraseObject(SENDER, "delete");
+    Path file = directory.resolve("deleted.jsonl");
 
-    checkFailure(run("export", "--at", time), "board/sender has a message");
+    assertThat(run("export", "--output", file.toString()).output()).startsWith("0 objects");
 
-    Result export = run("export", "--at", time, "--allow-incomplete");
-    assertThat(export.parseJson().path("outbox").findValuesAsString("order"))
-        .containsExactly(message.order().toString());
-  }
-
-  @Test
-  void exportOfAGivenTimeGivesANamedTargetNoReceiptOfALaterDeletion() {
-    createClusterWithFormat(4);
-    applyMessage(SENDER, sendMessage(SENDER, TARGET, 1000), 3000);
-    eraseObject(TARGET, "delete");
-    appendRecord(TARGET, 4000, WRITE);
-    String time = Instant.ofEpochMilli(2000).toString();
-
-    checkFailure(
-        run("export", "board/sender", "board/target", "--at", time), "board/sender has a message");
-
-    assertThat(run("export", "board/target", "--at", time).output())
-        .contains("target")
-        .doesNotContain("appliedWork");
+    assertThat(Files.readString(file))
+        .hasLineCount(1)
+        .contains("\"type\":\"tenure:deleted\"", ObjectKey.of(TARGET).toString(), "\"entries\":[]")
+        .doesNotContain(TARGET.name());
   }
 
   /** The tombstones of a restored cluster precede its first epoch. */
@@ -123,7 +121,6 @@ class ReusedNameExportTest extends MessageFixtureTest {
   }
 
   @Test
-  @ExpectedFailure(message = "the imported name knows the key")
   void importKeepsTheIdempotencyKeyOfADeletedName() throws IOException {
     checkKeyAfterImport(false);
   }
@@ -165,7 +162,11 @@ class ReusedNameExportTest extends MessageFixtureTest {
   }
 
   private Result exportAndImport() throws IOException {
-    Result export = run("export");
+    return exportAndImport("export");
+  }
+
+  private Result exportAndImport(String... exportArguments) throws IOException {
+    Result export = run(exportArguments);
     checkSuccess(export);
     Path file = Files.writeString(directory.resolve("export.jsonl"), export.output());
     return runOnPrefix("imported", "import", file.toString());
@@ -181,16 +182,20 @@ class ReusedNameExportTest extends MessageFixtureTest {
     checkSuccess(exportAndImport());
     assertThat(exportAndImport().output()).contains("2 already imported");
 
+    assertThat(readImportedInbox().isApplied(message.order(), false))
+        .as("the imported target skips the message")
+        .isTrue();
+  }
+
+  private InboxEntry readImportedInbox() {
     try (BucketSession session = openSession("imported")) {
-      StoredObject target = session.readExisting(TARGET, Function.identity());
-      InboxEntry inbox =
-          InboxEntry.load(
-              session.readState(target, null),
-              target.head().claim().appliedWork(),
-              SystemKeys.getInboxKey(CLUSTER_ID, SENDER));
-      assertThat(inbox.isApplied(message.order(), false))
-          .as("the imported target skips the message")
-          .isTrue();
+      return session.readObjectOrTombstone(
+          ObjectKey.of(TARGET),
+          target ->
+              InboxEntry.load(
+                  session.readState(target, null),
+                  target.head().claim().appliedWork(),
+                  SystemKeys.getInboxKey(CLUSTER_ID, SENDER)));
     }
   }
 }

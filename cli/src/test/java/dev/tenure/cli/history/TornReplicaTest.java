@@ -7,7 +7,6 @@ import dev.tenure.cli.common.BucketSession;
 import dev.tenure.core.model.ObjectKey;
 import dev.tenure.emulator.Emulator;
 import dev.tenure.node.probe.BucketOrigin;
-import dev.tenure.testing.ExpectedFailure;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -52,10 +51,14 @@ class TornReplicaTest extends BackupFixtureTest {
         "the copy is torn");
   }
 
+  /** Key by key, the replica equals an original that never had the missing object. */
   @Test
-  @ExpectedFailure(message = "the exit code for a torn replica")
-  void verifyRefusesTheReplicaByItself() {
-    assertThat(run("verify").exitCode()).as("the exit code for a torn replica").isEqualTo(1);
+  void verifyOfTheReplicaAloneSaysThatItHasMadeNoComparison() {
+    Result result = run("verify", "--json");
+
+    checkSuccess(result);
+    assertThat(result.parseJson().required("comparedWithOriginal").asBoolean()).isFalse();
+    assertThat(result.errorOutput()).contains("Not checked", "--original-endpoint");
   }
 
   private static void copyDirectory(Path source, Path target) throws IOException {

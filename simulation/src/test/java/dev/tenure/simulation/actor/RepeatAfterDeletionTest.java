@@ -14,6 +14,7 @@ import dev.tenure.api.Response;
 import dev.tenure.core.cluster.ClusterIdentity;
 import dev.tenure.core.model.ObjectKey;
 import dev.tenure.core.object.lifecycle.ObjectCommand;
+import dev.tenure.core.object.model.SystemKeys;
 import dev.tenure.core.storage.history.HistoryKeys;
 import dev.tenure.simulation.actor.ObjectFleet.Answer;
 import dev.tenure.simulation.fleet.SimulatedNode;
@@ -186,7 +187,7 @@ class RepeatAfterDeletionTest {
     bucket.put(ClusterIdentity.KEY, bucket.getEtag(ClusterIdentity.KEY), enabled);
     fleet.executeCommand(FIRST, new ObjectCommand.Delete());
 
-    assertThat(fleet.readHead(FIRST).claim().appliedWork().getInboxEntries()).hasSize(1);
+    assertThat(findDeletedInboxEntry()).isNotNull();
   }
 
   @Test
@@ -205,9 +206,7 @@ class RepeatAfterDeletionTest {
     fleet.setUnavailablePrefix(null);
     fleet.waitUntil("the object is deleted", () -> fleet.getEventCount("object_deleted") == 1);
 
-    assertThat(fleet.readHead(FIRST).claim().appliedWork().getInboxEntries())
-        .as("the inbox of the tombstone")
-        .hasSize(1);
+    assertThat(findDeletedInboxEntry()).as("the inbox of the tombstone").isNotNull();
   }
 
   @Test
@@ -256,5 +255,15 @@ class RepeatAfterDeletionTest {
 
   private static void checkRefused(Answer answer) {
     assertThat(answer.body()).startsWith("deduplication_expired");
+  }
+
+  private byte[] findDeletedInboxEntry() {
+    ClusterIdentity cluster =
+        ClusterIdentity.decode(fleet.fleet.getBucket().getBody(ClusterIdentity.KEY));
+    return fleet
+        .readHead(FIRST)
+        .claim()
+        .appliedWork()
+        .findInboxEntry(SystemKeys.getInboxKey(cluster.clusterId(), SECOND));
   }
 }

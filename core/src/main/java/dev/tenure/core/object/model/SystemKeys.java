@@ -1,7 +1,6 @@
 package dev.tenure.core.object.model;
 
 import dev.tenure.api.ObjectId;
-import dev.tenure.core.model.ObjectKey;
 import dev.tenure.core.storage.state.AppliedWork;
 import dev.tenure.core.storage.state.AppliedWorkBuilder;
 import dev.tenure.core.storage.state.Operation;
@@ -31,16 +30,7 @@ public final class SystemKeys {
 
   /** Returns a builder that adds the deduplication state and the inbox to {@code earlier}. */
   public static AppliedWorkBuilder createAppliedWorkBuilder(AppliedWork earlier, long nowMillis) {
-    return new AppliedWorkBuilder(earlier, INBOX_PREFIX, SystemKeys::computeSenderHash, nowMillis);
-  }
-
-  /** An import can store any system key, which must not fail a deletion. */
-  private static long computeSenderHash(String inboxKey) {
-    try {
-      return ObjectKey.of(parseInboxSender(inboxKey)).high();
-    } catch (IllegalArgumentException e) {
-      return AppliedWork.NO_SENDER;
-    }
+    return new AppliedWorkBuilder(earlier, INBOX_PREFIX, nowMillis);
   }
 
   public static Operation.SystemPut putNumber(String key, long value) {

@@ -6,7 +6,6 @@ import dev.tenure.wire.MalformedDataException;
 import java.util.Arrays;
 import java.util.Map;
 import java.util.TreeMap;
-import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -24,9 +23,6 @@ public final class AppliedWork {
   /** One name may use the memory budget divided by this, because a head write copies it thrice. */
   public static final int BUDGET_DIVISOR = 10;
 
-  /** The sender hash of an entry that has no sender, or does not name it. */
-  public static final long NO_SENDER = 0;
-
   private static final int BLOCK_ENTRY_COUNT = 64;
 
   /**
@@ -34,32 +30,23 @@ public final class AppliedWork {
    *
    * @param deletionMillis the time of the deletion that added the entry
    * @param expires false for a sender, whose outbox may repeat a message after any time
-   * @param senderHash the high half of a sender's object key, or {@link #NO_SENDER}
    * @param value a sender's inbox entry, a client's last number, or empty
    */
-  record Entry(
-      long fingerprint, long deletionMillis, boolean expires, long senderHash, byte[] value) {
+  record Entry(long fingerprint, long deletionMillis, boolean expires, byte[] value) {
     private static final int EXPIRES = 1;
+
+    /** Format 4 follows this kind with a hash of the sender, which is skipped. */
     private static final int HAS_SENDER = 2;
 
     void write(ByteWriter writer) {
       writer.writeLong(fingerprint).writeVarint(deletionMillis);
-      if (senderHash == NO_SENDER) {
-        writer.writeBoolean(expires);
-      } else {
-        writer.writeByte(HAS_SENDER).writeLong(senderHash);
-      }
-      writer.writeBytes(value);
+      writer.writeBoolean(expires).writeBytes(value);
     }
 
     int getEncodedBytes() {
       int varintBytes =
           ByteWriter.getVarintSize(deletionMillis) + ByteWriter.getVarintSize(value.length);
-      return Long.BYTES
-          + 1
-          + (senderHash == NO_SENDER ? 0 : Long.BYTES)
-          + varintBytes
-          + value.length;
+      return Long.BYTES + 1 + varintBytes + value.length;
     }
 
     static Entry read(ByteReader reader) {
@@ -69,14 +56,12 @@ public final class AppliedWork {
       if (kind > HAS_SENDER) {
         throw new MalformedDataException("unknown kind of applied work: " + kind);
       }
-      long senderHash = kind == HAS_SENDER ? reader.readLong() : NO_SENDER;
-      return new Entry(
-          fingerprint, deletionMillis, kind == EXPIRES, senderHash, reader.readBytes());
+      if (kind == HAS_SENDER) {
+        reader.readLong();
+      }
+      return new Entry(fingerprint, deletionMillis, kind == EXPIRES, reader.readBytes());
     }
   }
-
-  /** The stored inbox entry of one sender, with the {@code senderHash} of its {@link Entry}. */
-  public record SenderEntry(long senderHash, byte[] value) {}
 
   private final byte[] encoded;
   private final int entryCount;
@@ -158,19 +143,6 @@ public final class AppliedWork {
   /** Returns the last value of the system key {@code inboxKey}. */
   public byte @Nullable [] findInboxEntry(String inboxKey) {
     return isEmpty() ? null : findValue(HostTable.SYSTEM.createKey(inboxKey));
-  }
-
-  /** Returns the inbox entries by {@link #computeInboxFingerprint}. */
-  public Map<Long, SenderEntry> getInboxEntries() {
-    return streamEntries()
-        .filter(entry -> !entry.expires())
-        .collect(
-            Collectors.toMap(
-                Entry::fingerprint, entry -> new SenderEntry(entry.senderHash(), entry.value())));
-  }
-
-  public static long computeInboxFingerprint(String inboxKey) {
-    return ExpiredRequests.computeFingerprint(HostTable.SYSTEM.createKey(inboxKey));
   }
 
   Stream<Entry> streamEntries() {

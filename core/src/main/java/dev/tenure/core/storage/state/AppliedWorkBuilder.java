@@ -8,7 +8,6 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.Consumer;
-import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,22 +29,13 @@ public final class AppliedWorkBuilder {
 
   private final AppliedWork earlier;
   private final String inboxPrefix;
-  private final ToLongFunction<String> computeSenderHash;
   private final long nowMillis;
 
   /** The added entries, by the signed first byte of their fingerprints. */
   private final Map<Long, Partition> partitions = new TreeMap<>();
 
-  /**
-   * {@code inboxPrefix} starts the system keys that record the messages of a sender, and {@code
-   * computeSenderHash} gets such a key.
-   */
-  public AppliedWorkBuilder(
-      AppliedWork earlier,
-      String inboxPrefix,
-      ToLongFunction<String> computeSenderHash,
-      long nowMillis) {
-    this.computeSenderHash = computeSenderHash;
+  /** {@code inboxPrefix} starts the system keys that record the messages of a sender. */
+  public AppliedWorkBuilder(AppliedWork earlier, String inboxPrefix, long nowMillis) {
     this.inboxPrefix = inboxPrefix;
     this.nowMillis = Math.max(0, nowMillis);
     this.earlier = earlier;
@@ -115,10 +105,9 @@ public final class AppliedWorkBuilder {
       case SYSTEM -> {
         String systemKey = Keys.decode(key, 1);
         if (systemKey.startsWith(inboxPrefix)) {
-          long senderHash = computeSenderHash.applyAsLong(systemKey);
           addEntry(
               new AppliedWork.Entry(
-                  ExpiredRequests.computeFingerprint(key), nowMillis, false, senderHash, value));
+                  ExpiredRequests.computeFingerprint(key), nowMillis, false, value));
         }
       }
       case EXPIRY_INDEX, ALARM_TIMES, ALARMS, OUTBOX, OUTBOX_COUNTER -> {}
@@ -131,7 +120,7 @@ public final class AppliedWorkBuilder {
   }
 
   private void addExpiringEntry(long fingerprint, byte[] value) {
-    addEntry(new AppliedWork.Entry(fingerprint, nowMillis, true, AppliedWork.NO_SENDER, value));
+    addEntry(new AppliedWork.Entry(fingerprint, nowMillis, true, value));
   }
 
   private void addEntry(AppliedWork.Entry entry) {

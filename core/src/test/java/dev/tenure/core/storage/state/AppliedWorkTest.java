@@ -26,10 +26,7 @@ class AppliedWorkTest {
     var state = new ObjectState();
     state.apply(createRecord(OPERATIONS));
     var writer = new ByteWriter();
-    new AppliedWorkBuilder(AppliedWork.NONE, "inbox/", String::length, 1)
-        .addState(state)
-        .build()
-        .write(writer);
+    new AppliedWorkBuilder(AppliedWork.NONE, "inbox/", 1).addState(state).build().write(writer);
     AppliedWork work = AppliedWork.read(new ByteReader(writer.toByteArray()));
 
     assertThat(work).isEqualTo(addOperations(AppliedWork.NONE, 1, OPERATIONS));
@@ -108,7 +105,7 @@ class AppliedWorkTest {
   }
 
   private static AppliedWork addKeys(AppliedWork earlier, long nowMillis, int keyCount) {
-    var builder = new AppliedWorkBuilder(earlier, "inbox/", String::length, nowMillis);
+    var builder = new AppliedWorkBuilder(earlier, "inbox/", nowMillis);
     for (int index = 0; index < keyCount; index++) {
       builder.addRecord(
           createRecord(List.of(new Operation.IdempotentRequest(nowMillis + "-" + index, SECRET))));
@@ -118,7 +115,7 @@ class AppliedWorkTest {
 
   private static AppliedWork addOperations(
       AppliedWork earlier, long nowMillis, List<Operation> operations) {
-    var builder = new AppliedWorkBuilder(earlier, "inbox/", String::length, nowMillis);
+    var builder = new AppliedWorkBuilder(earlier, "inbox/", nowMillis);
     builder.addRecord(createRecord(operations));
     return builder.build();
   }
