@@ -319,6 +319,7 @@ public final class ConsistentCut {
       CutContent content,
       Function<StoredObject, Selection> findChecked,
       Function<StoredObject, Position> selector) {
+    var heads = new CutHeads(session);
     scan.visit(
         objects,
         (key, etag) -> {
@@ -327,7 +328,24 @@ public final class ConsistentCut {
           return known.isEmpty();
         },
         label,
-        key -> content.visitObject(key, findChecked, selector));
+        key ->
+            content.visitObject(
+                key,
+                object -> {
+                  heads.checkHead(key);
+                  return findChecked.apply(object);
+                },
+                selector));
+    if (objects.isEmpty()) {
+      scan.visitKeys(
+          heads.listUncheckedKeys(),
+          "check witnesses",
+          key -> {
+            if (content.isCovered(key)) {
+              heads.checkHead(key);
+            }
+          });
+    }
   }
 
   private Position selectPosition(StoredObject object, HistoryPoint point, HistoryPoint required) {

@@ -6,11 +6,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tenure.api.ObjectId;
 import dev.tenure.api.Position;
 import dev.tenure.cli.common.BucketSession;
+import dev.tenure.core.bucket.Json;
 import dev.tenure.core.cluster.lease.Lease;
 import dev.tenure.core.model.ObjectKey;
 import dev.tenure.core.object.model.OutboxEntry;
 import dev.tenure.core.port.Bucket;
+import dev.tenure.core.storage.history.BatchRecord;
+import dev.tenure.core.storage.history.BatchStore;
+import dev.tenure.core.storage.history.CreationMark;
 import dev.tenure.core.storage.history.Head;
+import dev.tenure.core.storage.history.HeadWitness;
 import dev.tenure.core.storage.history.History;
 import dev.tenure.core.storage.history.HistoryConfig;
 import dev.tenure.core.storage.history.HistoryKeys;
@@ -229,6 +234,48 @@ class IncompleteExportTest extends MessageFixtureTest {
         run("export", isApplicationInLog ? "--allow-incomplete" : "--at=1970-01-01T00:00:01Z");
 
     assertThat(findMainPosition(result)).isEqualTo("2.2");
+  }
+
+  /** The head is lost, or returns from before its deletion, when a backup already has it. */
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void omitsAndReportsAnObjectWhoseHeadIsBehindItsWitness(boolean isRolledBack) {
+    createClusterWithFormat(5);
+    checkSuccess(runBackup());
+    ObjectKey key = ObjectKey.of(SIDE);
+    try (BucketSession session = openSession("test")) {
+      byte[] earlier = session.readKey(HistoryKeys.getHeadKey(key)).orElseThrow().body();
+      eraseObject(SIDE, "delete");
+      HeadWitness witness = HeadWitness.of(session.readHead(key).head());
+      session.runOperation(onDone -> witness.store(session.getBucketClient(), key, 5, onDone));
+      session.deleteKey(HistoryKeys.getHeadKey(key));
+      if (isRolledBack) {
+        session.writeKey(HistoryKeys.getHeadKey(key), null, earlier);
+      }
+    }
+
+    Result export = run("export");
+
+    checkFailure(export, "tenure repair");
+    assertThat(export.output()).contains(MAIN.name()).doesNotContain(SIDE.name());
+    checkFailure(runBackup(), "tenure repair");
+  }
+
+  @Test
+  void omitsAndReportsAnObjectOfAnUncommittedImport() {
+    createClusterWithFormat(5);
+    var batch = new BatchRecord(UUID.randomUUID(), "import", 0, BatchRecord.State.STAGING);
+    try (BucketSession session = openSession("test")) {
+      session.writeKey(BatchStore.PREFIX + batch.id(), null, Json.encode(batch));
+    }
+    updateHead(
+        ObjectKey.of(SIDE),
+        head -> head.advancePast(0).withCreation(new CreationMark(batch.id(), head.epoch())));
+
+    Result export = run("export");
+
+    checkFailure(export, "tenure abort-batch");
+    assertThat(export.output()).contains(MAIN.name()).doesNotContain(SIDE.name());
   }
 
   private Result exportAfterMessageToReusedName() {

@@ -23,7 +23,7 @@ record Cut(String source, Interval interval, Map<ObjectId, Line> lines) {
     var lines = new LinkedHashMap<ObjectId, Line>();
     for (String text : export.lines().toList()) {
       JsonNode object = JsonMapper.shared().readTree(text);
-      if (!object.has("name")) {
+      if (object.get("type").asString().equals("tenure:deleted")) {
         continue;
       }
       var pendingWorkIds = new HashSet<>(object.path("alarms").findValuesAsString("name"));
