@@ -12,6 +12,12 @@ groups:
         annotations:
           summary: Acknowledged writes may be missing.
           runbook: Declared loss
+      - alert: TenureUnverifiedPosition
+        expr: increase(tenure_events_total{event="client_position_unknown"}[1h]) > 0
+        labels: { severity: ticket }
+        annotations:
+          summary: A client has presented a position that is not in the history. It may have invented it.
+          runbook: Unverified position
       - alert: TenureBucketLost
         expr: tenure_bucket_lost == 1
         labels: { severity: page }
@@ -110,7 +116,7 @@ groups:
           and ignoring (event) tenure_process_uptime_seconds < 3600
         labels: { severity: page }
         annotations:
-          summary: Stored data failed its checksum. The log names it.
+          summary: Stored data is missing, rolled back or corrupt. The log and `tenure status` name it.
           runbook: Damaged data
       - alert: TenureOverloaded
         expr: rate(tenure_events_total{event=~"activation_refused|gateway_overloaded|session_throttled|shard_overloaded|request_window_exceeded"}[5m]) > 0

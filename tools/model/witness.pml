@@ -1,79 +1,168 @@
 /*
- * One object whose head the bucket loses or rolls back once (R18). Run it with bin/model-check.
+ * One object whose head the bucket loses or rolls back once, and its repair (R18). Run it with bin/model-check.
  *
- * The fault strikes when the witness has caught up, and no node is between its reads and its claim.
- * Logs stay open: heads.pml covers takeovers. A peer that does not answer is a step that is not taken.
+ * The fault strikes when the witness has caught up or does not exist yet, and nobody is between a check and its CAS.
+ * A peer that does not answer is a step that is not taken. Epochs come from a shared clock.
  */
 #define NODE_COUNT 2
-#define MAX_EPOCH 4
+#ifndef MAX_EPOCH
+#define MAX_EPOCH 2
+#endif
+#define WRITE_COUNT 2
 
 /* Each value of MUTATION breaks one rule, and must make an assertion fail. */
-#define SILENCE_IS_DENIAL 1      /* claims a lost head without the peer's answer */
-#define LOADER_DENIES 2          /* a node that has claimed, and still loads, denies the object */
-#define WITNESS_BEFORE_HEAD 3    /* stores the witness before the claim is confirmed */
-#define EPOCH_IGNORES_WITNESS 4  /* continues the epochs of the head that is left */
+#define CLAIMS_DAMAGED_HEAD 1     /* opens the object with what is left */
+#define NO_SECOND_READ 2          /* judges a head that was read before the witness */
+#define WITNESS_BEFORE_HEAD 3     /* stores the witness before the claim is confirmed */
+#define START_BEFORE_WITNESS 4    /* runs a new object before it has a witness */
+#define SILENCE_IS_DENIAL 5       /* clears the witness's owner without the peer's answer */
+#define LOADER_DENIES 6           /* a node that has claimed, and still loads, denies the object */
+#define DRAIN_KEEPS_WITNESS 7     /* salvages records without raising the witness */
+#define REPAIR_BESIDE_OWNER 8     /* ignores the witness's owner */
+#define REVOCATION_IS_DENIAL 9    /* clears the witness's owner before its log is drained */
+#define REPAIR_ACROSS_GAP 10      /* appends salvage that does not continue the head */
+#define DRAIN_READS_ONCE 11       /* misses a head that was put back during the salvage */
 #define MUTATED(name) (MUTATION == name)
 #ifndef MUTATION
 #define MUTATION 0
 #endif
 
-#define NOBODY 255
+#define NOBODY 2
 #define SELF nodes[node]
 #define PEER nodes[1 - node]
+#define SET(target, newOwner, newEpoch, newSequence) target.owner = newOwner; target.epoch = newEpoch; target.sequence = newSequence
+#define COPY(target, source) SET(target, source.owner, source.epoch, source.sequence)
+#define EQUALS(first, second) (first.owner == second.owner && first.epoch == second.epoch && first.sequence == second.sequence)
+#define IS_AHEAD(first, second) (first.epoch > second.epoch || (first.epoch == second.epoch && first.sequence > second.sequence))
+#define IS_UNOWNED(key) (key.owner == NOBODY || nodes[key.owner].phase == DRAINED)
+#define HOLDS(state) (state.phase == LOADING || state.phase == RUNNING)
+#define IS_CHECKING(state) (state.phase == HEAD_READ || state.phase == WITNESS_READ || state.phase == CHECKED || state.phase == CLAIMING)
+#define IS_DRAINING(state) (state.phase == CLOSED || state.phase == SALVAGING || state.phase == SALVAGED)
+#define HAS_RECORDS(state) (IS_DRAINING(state) && state.sequence > state.written.sequence)
 
-mtype = { IDLE, READING, CLAIMING, LOADING, RUNNING };
+mtype = { IDLE, HEAD_READ, WITNESS_READ, CHECKED, CLAIMING, LOADING, RUNNING, CLOSED, SALVAGING, SALVAGED, DRAINED };
 
-/* Epoch 0 is no head. The owner and the epoch identify a revision, and so stand for its ETag. */
-typedef Head { byte owner = NOBODY; byte epoch }
-typedef Node { mtype phase = IDLE; Head seen; byte seenWitness }
+/* Epoch 0 is no key. The three fields identify a revision, and so stand for its ETag. */
+typedef Head { byte owner = NOBODY; byte epoch; byte sequence }
+/* The log has the records after written.sequence, through sequence. */
+typedef Node { mtype phase = IDLE; Head seen; Head seenWitness; Head written; byte sequence }
 
-Head head;
+Head head, witness, earlierHead, lostHead;
 Node nodes[NODE_COUNT];
-byte witnessEpoch, usedEpochs;
+byte clock, confirmedSequence, salvageStart, salvageEnd;
 bool isHeadLost;
+
+inline mergeIntoWitness(newOwner, newEpoch, newSequence) {
+  if
+  :: newEpoch > witness.epoch -> SET(witness, newOwner, newEpoch, newSequence)
+  :: newEpoch == witness.epoch ->
+     witness.owner = (newOwner == NOBODY -> NOBODY : witness.owner);
+     witness.sequence = (newSequence > witness.sequence -> newSequence : witness.sequence)
+  :: else
+  fi
+}
+
+inline endCheck(nextPhase) {
+  SET(SELF.seen, NOBODY, 0, 0); SET(SELF.seenWitness, NOBODY, 0, 0); SELF.phase = nextPhase
+}
 
 proctype Incarnation(byte node) {
   do
-  :: d_step { SELF.phase == IDLE -> SELF.seen.owner = head.owner; SELF.seen.epoch = head.epoch; SELF.phase = READING }
-  :: d_step { SELF.phase == READING || SELF.phase == CLAIMING -> SELF.phase = IDLE }
+  :: d_step { SELF.phase == IDLE -> COPY(SELF.seen, head); SELF.phase = HEAD_READ }
+  /* For a name without a witness, the peer is asked at the same time, and answers. */
   :: d_step {
-       SELF.phase == READING && SELF.seen.owner == NOBODY && SELF.seen.epoch < MAX_EPOCH && witnessEpoch < MAX_EPOCH &&
-         (witnessEpoch <= SELF.seen.epoch || PEER.phase == IDLE || PEER.phase == READING ||
-           MUTATED(SILENCE_IS_DENIAL) || (MUTATED(LOADER_DENIES) && PEER.phase == LOADING)) ->
-       SELF.seenWitness = witnessEpoch; SELF.phase = CLAIMING;
-       witnessEpoch = (MUTATED(WITNESS_BEFORE_HEAD) -> SELF.seen.epoch + 1 : witnessEpoch)
+       SELF.phase == HEAD_READ && (witness.epoch > 0 || !HOLDS(PEER)) -> COPY(SELF.seenWitness, witness); SELF.phase = WITNESS_READ
      }
   :: d_step {
-       SELF.phase == CLAIMING && head.owner == SELF.seen.owner && head.epoch == SELF.seen.epoch ->
-       assert(SELF.seenWitness <= head.epoch || isHeadLost); /* no false loss is declared */
-#ifdef WITNESS
-       assert(SELF.seenWitness <= head.epoch);
-#endif
-       head.epoch = (SELF.seenWitness > head.epoch && !MUTATED(EPOCH_IGNORES_WITNESS) -> SELF.seenWitness : head.epoch) + 1;
-       assert(!(usedEpochs & (1 << head.epoch))); /* P3 */
-       assert(PEER.phase != LOADING && PEER.phase != RUNNING); /* P2 */
-       usedEpochs = usedEpochs | (1 << head.epoch);
-       head.owner = node; SELF.seen.epoch = head.epoch; SELF.phase = LOADING
+       SELF.phase == WITNESS_READ ->
+       if
+       :: IS_AHEAD(SELF.seenWitness, SELF.seen) && !IS_AHEAD(SELF.seenWitness, head) && !MUTATED(NO_SECOND_READ) -> endCheck(IDLE)
+       :: else -> SELF.phase = CHECKED
+       fi;
+       assert(isHeadLost || !IS_AHEAD(SELF.seenWitness, SELF.seen)) /* no intact object is refused */
      }
-  :: d_step { SELF.phase == LOADING -> SELF.phase = RUNNING }
-  /* After a transfer, the sender stores the witness while the target still loads. */
-  :: d_step { (SELF.phase == LOADING || SELF.phase == RUNNING) && witnessEpoch < SELF.seen.epoch -> witnessEpoch = SELF.seen.epoch }
+  :: d_step { SELF.phase == CHECKED || SELF.phase == CLAIMING -> endCheck(IDLE) }
+  /* The refusal, after the peer has denied the object. */
+  :: d_step {
+       SELF.phase == CHECKED && IS_AHEAD(SELF.seenWitness, SELF.seen) && (!IS_DRAINING(PEER) || MUTATED(REVOCATION_IS_DENIAL)) &&
+         (!HOLDS(PEER) || MUTATED(SILENCE_IS_DENIAL) || (MUTATED(LOADER_DENIES) && PEER.phase == LOADING)) ->
+       mergeIntoWitness(NOBODY, SELF.seenWitness.epoch, 0); endCheck(IDLE)
+     }
+  :: d_step {
+       SELF.phase == CHECKED && IS_UNOWNED(SELF.seen) && clock < MAX_EPOCH &&
+         (!IS_AHEAD(SELF.seenWitness, SELF.seen) || MUTATED(CLAIMS_DAMAGED_HEAD)) ->
+       SELF.phase = CLAIMING;
+       witness.epoch = (MUTATED(WITNESS_BEFORE_HEAD) -> clock + 1 : witness.epoch)
+     }
+  :: d_step {
+       SELF.phase == CLAIMING && EQUALS(head, SELF.seen) ->
+       assert(!HOLDS(PEER)); /* P2 */
+       assert(head.sequence == confirmedSequence); /* P4 */
+       clock++; head.owner = node; head.epoch = clock;
+       COPY(SELF.written, head); SELF.sequence = head.sequence; endCheck(LOADING)
+     }
+  :: d_step { SELF.phase == LOADING && (witness.epoch > 0 || MUTATED(START_BEFORE_WITNESS)) -> SELF.phase = RUNNING }
+  :: d_step {
+       !IS_DRAINING(SELF) && SELF.phase != DRAINED ->
+       mergeIntoWitness(SELF.written.owner, SELF.written.epoch, SELF.written.sequence); skip
+     }
+  :: d_step { SELF.phase == RUNNING && SELF.sequence < WRITE_COUNT -> SELF.sequence++; confirmedSequence = SELF.sequence }
   /* A checkpoint or a release also replaces a missing or earlier head. */
-  :: d_step { SELF.phase == RUNNING && head.epoch <= SELF.seen.epoch -> head.owner = node; head.epoch = SELF.seen.epoch }
+  :: d_step { SELF.phase == RUNNING -> SELF.written.sequence = SELF.sequence; COPY(head, SELF.written) }
   :: d_step {
-       SELF.phase == RUNNING && head.epoch <= SELF.seen.epoch ->
-       head.owner = NOBODY; head.epoch = SELF.seen.epoch; SELF.phase = IDLE
+       SELF.phase == RUNNING ->
+       SELF.written.sequence = SELF.sequence; SELF.written.owner = NOBODY; COPY(head, SELF.written); SELF.phase = IDLE
+     }
+  :: d_step { HOLDS(SELF) && node == 0 -> SELF.phase = CLOSED }
+  /* The drain. */
+  :: d_step { SELF.phase == CLOSED && (head.owner != node || IS_AHEAD(witness, head)) -> SELF.phase = SALVAGING }
+  :: d_step {
+       SELF.phase == SALVAGING ->
+       salvageStart = SELF.written.sequence; salvageEnd = SELF.sequence;
+       if
+       :: HAS_RECORDS(SELF) && !MUTATED(DRAIN_KEEPS_WITNESS) -> mergeIntoWitness(node, SELF.written.epoch, SELF.sequence)
+       :: else
+       fi;
+       SELF.phase = SALVAGED
+     }
+  :: d_step { SELF.phase == SALVAGED && (!EQUALS(head, SELF.written) || MUTATED(DRAIN_READS_ONCE)) -> SELF.phase = DRAINED }
+  :: d_step {
+       (SELF.phase == CLOSED || SELF.phase == SALVAGED) && EQUALS(head, SELF.written) ->
+       head.owner = NOBODY; head.sequence = SELF.sequence; mergeIntoWitness(NOBODY, head.epoch, head.sequence);
+       SELF.phase = DRAINED
      }
   od
 }
 
-#define IS_ACTIVATING(index) (nodes[index].phase == READING || nodes[index].phase == CLAIMING)
+proctype Repair() {
+  d_step {
+    IS_AHEAD(witness, head) &&
+      (IS_UNOWNED(witness) || MUTATED(REPAIR_BESIDE_OWNER)) ->
+    assert(!HOLDS(nodes[0]) && !HOLDS(nodes[1])); /* P2 */
+    if
+    :: salvageEnd > salvageStart && (salvageStart <= head.sequence || MUTATED(REPAIR_ACROSS_GAP)) ->
+       assert(salvageStart <= head.sequence); /* P5 */
+       head.sequence = salvageEnd;
+#ifdef WITNESS
+       assert(false)
+#endif
+    :: else
+    fi;
+    /* Only then does it ask the operator to accept a loss. */
+    confirmedSequence = (head.sequence < witness.sequence -> head.sequence : confirmedSequence);
+    assert(head.sequence == confirmedSequence); /* P4 */
+    clock++; head.owner = NOBODY; head.epoch = clock; COPY(witness, head)
+  }
+}
 
 init {
-  byte earlierEpoch;
-  atomic { run Incarnation(0); run Incarnation(1); select (earlierEpoch : 0 .. MAX_EPOCH) }
+  atomic { run Incarnation(0); run Incarnation(1); run Repair() }
+  d_step { COPY(earlierHead, head) }
   d_step {
-    earlierEpoch < head.epoch && witnessEpoch == head.epoch && !IS_ACTIVATING(0) && !IS_ACTIVATING(1) ->
-    head.owner = NOBODY; head.epoch = earlierEpoch; isHeadLost = true
+    IS_AHEAD(head, earlierHead) && (EQUALS(witness, head) || (witness.epoch == 0 && earlierHead.epoch == 0)) &&
+      !IS_CHECKING(nodes[0]) && !IS_CHECKING(nodes[1]) ->
+    COPY(lostHead, head); COPY(head, earlierHead); SET(earlierHead, NOBODY, 0, 0); isHeadLost = true
   }
+  /* The operator may put the head back instead of a repair. */
+  d_step { IS_AHEAD(witness, head) && IS_AHEAD(lostHead, head) -> COPY(head, lostHead); SET(lostHead, NOBODY, 0, 0) }
 }

@@ -99,7 +99,7 @@ public final class LossesCommand implements Runnable {
     return "%s  reported by a %s: %s missing after %s in %s"
         .formatted(
             Output.formatTime(loss.timeMillis),
-            loss.reportedBy,
+            loss.position == null ? loss.reportedBy : loss.reportedBy + " (unverified)",
             loss.position == null ? "writes are" : "write " + loss.position + " is",
             loss.survivingPosition,
             loss.object);

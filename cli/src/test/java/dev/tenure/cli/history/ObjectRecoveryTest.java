@@ -9,6 +9,7 @@ import dev.tenure.core.cluster.lease.Lease;
 import dev.tenure.core.model.IncarnationId;
 import dev.tenure.core.model.ObjectKey;
 import dev.tenure.core.model.Verdict;
+import dev.tenure.core.object.lifecycle.ObjectCommand.Result;
 import dev.tenure.core.storage.history.Head;
 import dev.tenure.core.storage.history.HeadWitness;
 import dev.tenure.core.storage.history.HistoryKeys;
@@ -229,8 +230,19 @@ class ObjectRecoveryTest extends BackupFixtureTest {
 
   @Test
   @Tag("long")
-  @ExpectedFailure(message = "exit code beside an idle owner")
   void createsNoHeadBesideAnIdleOwnerWithoutAWitness() {
+    deleteKey("test", HeadWitness.PREFIX + LARGE_KEY);
+    checkRefusalBesideIdleOwner();
+  }
+
+  @Test
+  @Tag("long")
+  @ExpectedFailure(message = "exit code beside an idle owner")
+  void createsNoHeadBesideAnIdleOwnerWhoseWitnessLags() {
+    checkRefusalBesideIdleOwner();
+  }
+
+  private void checkRefusalBesideIdleOwner() {
     claimObject(writeOtherLog());
     deleteKey("test", HEAD_KEY);
 

@@ -10,7 +10,6 @@ import dev.tenure.core.model.ObjectKey;
 import dev.tenure.core.storage.history.LossReport;
 import java.io.IOException;
 import java.util.UUID;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -40,24 +39,5 @@ class ReportedLossStatusTest extends EmulatedBucketTest {
 
     run("losses", "--clear-reported");
     assertThat(run("status").output()).contains("No loss is declared");
-  }
-
-  @Test
-  void keepsANodeReportWhileALogIsIncomplete() throws IOException, InterruptedException {
-    putObject(ClusterIdentity.KEY, Json.encode(new ClusterIdentity(UUID.randomUUID(), 1)));
-    ObjectKey key = ObjectKey.of(new ObjectId("board", "a"));
-    putObject(
-        LossReport.PREFIX + key + "-1.json",
-        Json.encode(new LossReport(key.toString(), new Position(1, 0), Position.START, 1)));
-    putObject(
-        LossReport.PREFIX + "0000.json",
-        Json.encode(new LossReport(key.toString(), new Position(1, 7), Position.START, 1)));
-    try (var session = openSession("test")) {
-      BackupFixtureTest.writeLog(session, key, new Position(1, 1));
-    }
-
-    BackupFixtureTest.checkFailure(run("losses", "--clear-reported"), "reports of nodes are kept");
-
-    assertThat(run("losses").output()).contains("by a node").doesNotContain("by a client");
   }
 }

@@ -37,6 +37,7 @@ public final class NodeMetrics implements EventRecorder {
       List.of(
           "loss_declared",
           "loss_reported",
+          "client_position_unknown",
           "salvage_uploaded",
           "lease_revoked",
           "incarnation_fenced",

@@ -57,6 +57,8 @@ class DamagedFenceTest {
     objects.setUnavailablePrefix(prefix);
     objects.post(FIRST, "put a 2");
     owner.kill();
+    // An upload that is still in flight must fail too.
+    objects.runFor(Duration.ofMillis(500));
     objects.setUnavailablePrefix(null);
     objects.waitUntil("the log is fenced", () -> findFinalSegment(prefix).isPresent());
     Segment original = findFinalSegment(prefix).orElseThrow();

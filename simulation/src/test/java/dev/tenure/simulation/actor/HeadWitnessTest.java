@@ -4,9 +4,7 @@ import static dev.tenure.simulation.actor.ObjectFleet.FIRST;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tenure.api.Position;
-import dev.tenure.core.model.ObjectKey;
 import dev.tenure.core.storage.history.HeadWitness;
-import dev.tenure.core.storage.history.HistoryKeys;
 import dev.tenure.core.storage.history.LossReport;
 import dev.tenure.core.storage.history.WakeUpEntry;
 import dev.tenure.simulation.fleet.SimulatedNode;
@@ -21,11 +19,20 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** R18: a witness tells a lost or rolled-back head from that of a new or unchanged object. */
-class HeadWitnessTest {
-  private static final String HEAD_KEY = HistoryKeys.getHeadKey(ObjectKey.of(FIRST));
+class HeadWitnessTest extends DamageFixture {
+  private final BucketStore bucket;
 
-  private final ObjectFleet objects = ObjectFleet.start(ScriptedObject::new);
-  private final BucketStore bucket = objects.fleet.getBucket();
+  HeadWitnessTest() {
+    objects = ObjectFleet.start(ScriptedObject::new);
+    bucket = getBucket();
+  }
+
+  @Test
+  void startsANewObjectOnlyOnceItHasAWitness() {
+    assertThat(objects.post(FIRST, "put a 1").status()).isEqualTo(200);
+
+    assertThat(classifyHead().witness().owner()).isNotNull();
+  }
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
@@ -35,6 +42,9 @@ class HeadWitnessTest {
     waitForRelease();
     bucket.replaceKeys(HEAD_KEY, isRolledBack ? earlierHead : Map.of());
     objects.fleet.getNodes().forEach(node -> node.getLoop().setWallOffsetMillis(-100_000));
+
+    checkRefusal();
+    checkRepairWithLoss(isRolledBack ? "a=1" : "");
 
     assertThat(objects.post(FIRST, "put c 3").position().epoch()).isGreaterThan(lost.epoch());
     assertThat(objects.readLossReports())
@@ -110,7 +120,8 @@ class HeadWitnessTest {
     return bucket.copyKeys(HEAD_KEY);
   }
 
-  private void waitForRelease() {
+  @Override
+  void waitForRelease() {
     objects.waitUntil("the object is released", () -> objects.findResidentOwner(FIRST).isEmpty());
     objects.runFor(Duration.ofSeconds(2));
   }

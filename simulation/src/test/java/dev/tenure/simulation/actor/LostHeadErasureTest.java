@@ -4,13 +4,8 @@ import static dev.tenure.simulation.actor.ObjectFleet.FIRST;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tenure.api.Position;
-import dev.tenure.core.model.ObjectKey;
 import dev.tenure.core.object.lifecycle.ObjectCommand;
-import dev.tenure.core.object.model.ActorConfig;
-import dev.tenure.core.object.model.ObjectDefinition;
-import dev.tenure.core.object.ownership.ActivationConfig;
-import dev.tenure.core.storage.history.HistoryCollector;
-import dev.tenure.core.storage.history.HistoryKeys;
+import dev.tenure.core.storage.history.HeadWitness;
 import dev.tenure.core.storage.history.HistoryPoint;
 import dev.tenure.core.storage.history.ObjectImporter;
 import dev.tenure.core.storage.history.SalvageStore;
@@ -20,7 +15,6 @@ import dev.tenure.core.storage.state.OperationBatch;
 import dev.tenure.core.storage.state.WriteRecord;
 import dev.tenure.simulation.objects.BucketAccess;
 import dev.tenure.simulation.port.BucketStore;
-import dev.tenure.testing.ExpectedFailure;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -29,40 +23,39 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** What a purge or a deletion erases when the bucket has lost or rolled back a head. */
-class LostHeadErasureTest {
-  private static final ObjectKey KEY = ObjectKey.of(FIRST);
-  private static final String HEAD_KEY = HistoryKeys.getHeadKey(KEY);
+class LostHeadErasureTest extends DamageFixture {
+  private final BucketStore bucket;
 
-  private final ObjectFleet objects =
-      new ObjectFleet(
-          1,
-          ActivationConfig.create(Duration.ofSeconds(30), null, 4L << 30, 0),
-          ActorConfig.createDefault(),
-          ObjectDefinition.of("test", ScriptedObject::new));
-  private final BucketStore bucket = objects.fleet.getBucket();
+  LostHeadErasureTest() {
+    objects = startFleet(1, Duration.ofSeconds(30));
+    bucket = getBucket();
+  }
 
-  @Test
-  void keepsTheChunksAfterAPurgeFromBeforeAllWrites() {
-    long earlierMillis = objects.world.getWallMillis() - Duration.ofDays(1).toMillis();
+  @ParameterizedTest
+  @ValueSource(longs = {-86_400_000, -30_000, 0})
+  void refusesAPurgeSoThatTheHeadCanBePutBack(long offsetMillis) {
+    objects.post(FIRST, "put a 1");
     writeChunk();
+    Position last = objects.readHead(FIRST).getLastPosition();
     List<String> blobKeys = listBlobKeys();
-    loseHeadAndRead();
-    objects.findOwner(FIRST).kill();
-    objects.get(FIRST, "get");
+    Map<String, byte[]> head = loseReleasedKeys(HEAD_KEY);
+    checkRefusal();
 
-    checkCommand(new ObjectCommand.Purge(new HistoryPoint.AtTime(earlierMillis)));
+    var point = new HistoryPoint.AtTime(objects.world.getWallMillis() + offsetMillis);
+    checkFailure(new ObjectCommand.Purge(point), "tenure repair");
 
-    assertThat(listBlobKeys()).isNotEmpty().containsAll(blobKeys);
+    assertThat(listBlobKeys()).isNotEmpty().isEqualTo(blobKeys);
+    bucket.replaceKeys(HEAD_KEY, head);
+
+    assertThat(presentPosition(last)).isEqualTo(200);
   }
 
   @Test
-  @ExpectedFailure(message = "the blobs of the lost head")
-  void keepsTheChunksAfterAnImportAndAPurgeFromBeforeAllWrites() {
+  void keepsTheLaterWritesAfterAnImportAndAPurgeFromBeforeAllWrites() {
     long earlierMillis = objects.world.getWallMillis() - Duration.ofDays(1).toMillis();
     Position exported = objects.post(FIRST, "put a 1").position();
-    writeChunk();
-    List<String> blobKeys = listBlobKeys();
-    bucket.replaceKeys(HEAD_KEY, Map.of());
+    Position later = writeChunk("put b 2");
+    loseReleasedKeys(HEAD_KEY);
     var put = new Operation.Put("a", ObjectFleet.toBytes("1"));
     var batch = new OperationBatch(ObjectImporter.PRINCIPAL, List.of(put));
     objects.importObject(
@@ -70,36 +63,8 @@ class LostHeadErasureTest {
 
     checkCommand(new ObjectCommand.Purge(new HistoryPoint.AtTime(earlierMillis)));
 
-    assertThat(listBlobKeys()).as("the blobs of the lost head").containsAll(blobKeys);
-  }
-
-  @Test
-  void keepsTheChunksAfterAPurgeByATimeInsideTheLostEpoch() {
-    Position first = objects.post(FIRST, "put a 1").position();
-    objects.runFor(Duration.ofSeconds(5));
-    var point = new HistoryPoint.AtTime(objects.world.getWallMillis());
-    objects.runFor(Duration.ofSeconds(5));
-    writeChunk();
-    assertThat(objects.readHead(FIRST).getLastPosition().epoch()).isEqualTo(first.epoch());
-    List<String> blobKeys = listBlobKeys();
-    loseHeadAndRead();
-
-    checkCommand(new ObjectCommand.Purge(point));
-
-    assertThat(listBlobKeys()).isNotEmpty().containsAll(blobKeys);
-    assertThat(objects.readHead(FIRST).getLastPosition()).isEqualTo(Position.START);
-  }
-
-  @Test
-  void purgesTheChunksByATimeAfterTheNextClaim() {
-    writeChunk();
-    List<String> blobKeys = listBlobKeys();
-    loseHeadAndRead();
-    objects.runFor(Duration.ofSeconds(5));
-
-    checkCommand(new ObjectCommand.Purge(new HistoryPoint.AtTime(objects.world.getWallMillis())));
-
-    assertThat(listBlobKeys()).doesNotContainAnyElementsOf(blobKeys);
+    assertThat(listSalvagedPositions()).contains(later);
+    checkAppliedSalvage(false, "a=1 b=2 p=0");
   }
 
   @ParameterizedTest
@@ -110,6 +75,7 @@ class LostHeadErasureTest {
       loseHeadAndRead();
     }
     checkCommand(new ObjectCommand.Delete());
+
     objects.get(FIRST, "get");
 
     checkCommand(new ObjectCommand.Purge(new HistoryPoint.AtSequence(Long.MAX_VALUE)));
@@ -133,12 +99,14 @@ class LostHeadErasureTest {
     var point = new HistoryPoint.AtTime(objects.world.getWallMillis() - 10_000);
     afterPurgeTime.run();
     loseHeadAndRead();
+    repairObject(false);
 
     checkCommand(new ObjectCommand.Purge(point));
 
     assertThat(listBlobKeys())
         .as("the blobs after the purge")
         .doesNotContainAnyElementsOf(blobKeys);
+    assertThat(objects.readHead(FIRST).manifest().getStart().sequence()).isOne();
   }
 
   @Test
@@ -159,8 +127,8 @@ class LostHeadErasureTest {
   void keepsTheSuccessorOfALostTombstone() {
     objects.post(FIRST, "put a 1");
     checkCommand(new ObjectCommand.RequestDeletion());
-    bucket.replaceKeys(HEAD_KEY, Map.of());
-
+    waitForWitness();
+    deleteKeys(HEAD_KEY, HeadWitness.PREFIX);
     objects.post(FIRST, "put b 2");
     objects.runFor(Duration.ofSeconds(3));
     String suffix = "-delete-" + objects.readHead(FIRST).revision();
@@ -176,22 +144,6 @@ class LostHeadErasureTest {
 
     assertThat(objects.readHead(FIRST).id()).as("the successor").isEqualTo(FIRST);
     assertThat(bucket.listKeys("wakeups/")).noneMatch(key -> key.endsWith(suffix));
-  }
-
-  @Test
-  @ExpectedFailure(message = "the blobs after the collection")
-  void keepsTheChunksAfterACollection() {
-    writeChunk();
-    List<String> blobKeys = listBlobKeys();
-    loseHeadAndRead();
-    var access = new BucketAccess(bucket);
-
-    access.<HistoryCollector.Collected>read(
-        callback ->
-            new HistoryCollector(access.store)
-                .collectGarbage(KEY, objects.readHead(FIRST), callback));
-
-    assertThat(listBlobKeys()).as("the blobs after the collection").containsAll(blobKeys);
   }
 
   @Test
@@ -229,15 +181,7 @@ class LostHeadErasureTest {
   }
 
   private void loseHeadAndRead() {
-    bucket.replaceKeys(HEAD_KEY, Map.of());
-    objects.get(FIRST, "get");
-  }
-
-  private void checkCommand(ObjectCommand command) {
-    assertThat(objects.executeCommand(FIRST, command)).isInstanceOf(ObjectCommand.Done.class);
-  }
-
-  private List<String> listBlobKeys() {
-    return List.copyOf(bucket.listKeys(HistoryKeys.getBlobPrefix(KEY)));
+    deleteKeys(HEAD_KEY);
+    checkRefusal();
   }
 }

@@ -4,16 +4,12 @@ import static dev.tenure.simulation.actor.ObjectFleet.FIRST;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tenure.api.Position;
-import dev.tenure.core.model.ObjectKey;
 import dev.tenure.core.object.lifecycle.ObjectCommand;
 import dev.tenure.core.object.model.ActorConfig;
 import dev.tenure.core.object.model.ObjectDefinition;
 import dev.tenure.core.storage.history.HeadWitness;
-import dev.tenure.core.storage.history.HistoryKeys;
 import dev.tenure.core.storage.history.LossReport;
 import dev.tenure.simulation.fleet.SimulatedNode;
-import dev.tenure.simulation.port.BucketStore;
-import dev.tenure.testing.ExpectedFailure;
 import dev.tenure.wire.ClientFrame;
 import dev.tenure.wire.ServerFrame;
 import java.time.Duration;
@@ -29,14 +25,13 @@ import org.junit.jupiter.params.provider.ValueSource;
  * R18: the bucket loses an object's head, or returns to an earlier revision of it. The tests that
  * delete the witness too cover the evidence that remains without one.
  */
-class LostHeadTest {
-  private static final String HEAD_KEY = HistoryKeys.getHeadKey(ObjectKey.of(FIRST));
-  private static final String BLOB_PREFIX = HistoryKeys.getBlobPrefix(ObjectKey.of(FIRST));
-
+class LostHeadTest extends DamageFixture {
   /** More than a head holds inline, so a release leaves blobs and an image. */
   private static final String LARGE_WRITE = "fill large 100000";
 
-  private ObjectFleet objects = ObjectFleet.start(ScriptedObject::new);
+  LostHeadTest() {
+    objects = ObjectFleet.start(ScriptedObject::new);
+  }
 
   @Test
   void declaresALossThatAClientShows() {
@@ -56,14 +51,14 @@ class LostHeadTest {
       objects.post(FIRST, LARGE_WRITE);
       waitForRelease();
     }
-    deleteKeys(HEAD_KEY);
+    deleteKeys(HEAD_KEY, HeadWitness.PREFIX);
     objects
         .fleet
         .getNodes()
         .forEach(node -> node.getDirectory().getImages().replaceFiles(Map.of()));
     restartNodes();
 
-    objects.get(FIRST, "get");
+    checkRefusal();
 
     assertThat(objects.readLossReports()).singleElement().matches(LossReport::isFoundByNode);
     assertThat(objects.executeCommand(FIRST, new ObjectCommand.Delete()))
@@ -80,9 +75,11 @@ class LostHeadTest {
     Position lost = objects.post(FIRST, LARGE_WRITE).position();
     waitForRelease();
     getBucket().replaceKeys(HEAD_KEY, isRolledBack ? earlierHead : Map.of());
-    deleteKeys(BLOB_PREFIX);
+    deleteKeys(BLOB_PREFIX, HeadWitness.PREFIX);
 
-    assertThat(objects.get(FIRST, "get").body()).isEqualTo(isRolledBack ? "a=kept" : "");
+    checkRefusal();
+
+    checkRepairWithLoss(isRolledBack ? "a=kept" : "");
 
     assertThat(objects.readLossReports())
         .extracting(LossReport::position)
@@ -162,13 +159,16 @@ class LostHeadTest {
   }
 
   @Test
-  @ExpectedFailure(message = "reports of an invented position")
-  void inventedPositionCausesNoReport() {
+  void inventedPositionRaisesNoLossAlertAndStopsNothing() {
     long epoch = objects.post(FIRST, "put a 1").position().epoch();
 
     assertThat(presentPosition(new Position(epoch - 1, 999))).isEqualTo(409);
 
-    assertThat(objects.readLossReports()).as("reports of an invented position").isEmpty();
+    waitForRelease();
+    assertThat(objects.get(FIRST, "get").body()).isEqualTo("a=1");
+    assertThat(objects.getEventCount("loss_reported")).isZero();
+    assertThat(objects.getEventCount("client_position_unknown")).isOne();
+    assertThat(objects.readLossReports()).noneMatch(LossReport::isFoundByNode);
   }
 
   @Test
@@ -209,6 +209,7 @@ class LostHeadTest {
     var entriesByPosition = new LinkedHashMap<Position, String>();
     var earlierHeads = new ArrayList<Map<String, byte[]>>(List.of(Map.of()));
     for (int step = 0; step < 20; step++) {
+      repairIfRefused();
       Position position = objects.post(FIRST, "put key%d 1".formatted(step)).position();
       assertThat(entriesByPosition.put(position, "key%d=1".formatted(step)))
           .as("an earlier write at %s", position)
@@ -234,6 +235,7 @@ class LostHeadTest {
     }
     waitForRelease();
 
+    repairIfRefused();
     List<String> entries = List.of(objects.get(FIRST, "get").body().split(" "));
     entriesByPosition.forEach(
         (position, entry) ->
@@ -244,16 +246,16 @@ class LostHeadTest {
         .isEqualTo(entries.containsAll(entriesByPosition.values()));
   }
 
-  private BucketStore getBucket() {
-    return objects.fleet.getBucket();
-  }
-
-  private void deleteKeys(String prefix) {
-    getBucket().replaceKeys(prefix, Map.of());
+  private void repairIfRefused() {
+    if (objects.get(FIRST, "get").body().startsWith("corrupt_data")) {
+      objects.runFor(Duration.ofMinutes(1));
+      repairObject(true);
+    }
   }
 
   /** Also waits for the image. */
-  private void waitForRelease() {
+  @Override
+  void waitForRelease() {
     objects.waitUntil("the object is released", () -> objects.findResidentOwner(FIRST).isEmpty());
     objects.runFor(Duration.ofSeconds(2));
   }
@@ -262,9 +264,5 @@ class LostHeadTest {
     objects.fleet.getNodes().forEach(SimulatedNode::kill);
     objects.fleet.getNodes().forEach(SimulatedNode::start);
     objects.waitUntilSettled();
-  }
-
-  private int presentPosition(Position position) {
-    return objects.request(FIRST, "GET", "get", null, position).status();
   }
 }

@@ -15,6 +15,7 @@ import dev.tenure.core.storage.history.CopyMarks;
 import dev.tenure.core.storage.history.EpochTable;
 import dev.tenure.core.storage.history.ErasureLimit;
 import dev.tenure.core.storage.history.ExportedEpochs;
+import dev.tenure.core.storage.history.HeadWitness;
 import dev.tenure.core.storage.history.History;
 import dev.tenure.core.storage.history.HistoryConfig;
 import dev.tenure.core.storage.history.HistoryKeys;
@@ -49,6 +50,7 @@ class OldSalvageTest {
     objects.post(FIRST, "append a 2");
     loseHead(objects);
     bucket.replaceKeys(HEAD_KEY, earlierHead);
+    bucket.replaceKeys(HeadWitness.PREFIX, Map.of());
     for (int index = 0; index <= HistoryConfig.createDefault().maxEpochCount(); index++) {
       objects.post(FIRST, "put b 1");
       waitForRelease(objects);

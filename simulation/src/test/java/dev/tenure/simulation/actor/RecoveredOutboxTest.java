@@ -151,7 +151,7 @@ class RecoveredOutboxTest {
     Head recovered =
         new Head(head.revision(), FIRST, claim, 1, head.manifest())
             .forkInto(new UUID(1, 1), head.epoch() + 1);
-    storeHead(FIRST, recovered);
+    storeHead(FIRST, recovered.raiseErasureLimit(head.erasureLimit()));
   }
 
   private void storeHead(ObjectId id, Head head) {

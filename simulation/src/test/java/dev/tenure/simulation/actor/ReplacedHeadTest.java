@@ -6,10 +6,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tenure.api.Position;
 import dev.tenure.core.cluster.lease.Lease;
 import dev.tenure.core.log.segment.Segment;
-import dev.tenure.core.model.ObjectKey;
 import dev.tenure.core.object.lifecycle.ObjectCommand;
 import dev.tenure.core.object.ownership.ActivationConfig;
 import dev.tenure.core.storage.history.Head;
+import dev.tenure.core.storage.history.HeadWitness;
 import dev.tenure.core.storage.history.HistoryKeys;
 import dev.tenure.core.storage.history.LossReport;
 import dev.tenure.core.storage.history.WakeUpEntry;
@@ -25,12 +25,13 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** R4, R18: an owner gives up committed writes only for a head that has them, or with a record. */
-class ReplacedHeadTest {
-  private static final ObjectKey KEY = ObjectKey.of(FIRST);
-  private static final String HEAD_KEY = HistoryKeys.getHeadKey(KEY);
+class ReplacedHeadTest extends DamageFixture {
+  private final BucketStore bucket;
 
-  private final ObjectFleet objects = ObjectFleet.start(ScriptedObject::new);
-  private final BucketStore bucket = objects.fleet.getBucket();
+  ReplacedHeadTest() {
+    objects = ObjectFleet.start(ScriptedObject::new);
+    bucket = getBucket();
+  }
 
   @ParameterizedTest
   @ValueSource(
@@ -104,6 +105,7 @@ class ReplacedHeadTest {
     objects.findOwner(FIRST).kill();
     bucket.replaceKeys(HEAD_KEY, Map.of());
     if (isCreatedAgain) {
+      deleteKeys(HeadWitness.PREFIX);
       objects.post(FIRST, "put b 2");
     }
 
@@ -126,7 +128,10 @@ class ReplacedHeadTest {
     Head tombstone = objects.readHead(FIRST);
 
     storeHead(
-        backedUp.advancePast(tombstone.revision()).forkInto(new UUID(1, 1), tombstone.epoch() + 1));
+        backedUp
+            .raiseErasureLimit(tombstone.erasureLimit())
+            .advancePast(tombstone.revision())
+            .forkInto(new UUID(1, 1), tombstone.epoch() + 1));
 
     assertNothingIsLost();
   }
@@ -141,9 +146,10 @@ class ReplacedHeadTest {
     objects.runFor(Duration.ofMinutes(1));
 
     assertReportedAndSalvaged(lost);
+    assertThat(objects.getEventCount("log_drained")).isOne();
     storeHead(intact);
-    objects.waitUntil("the log is drained", () -> objects.getEventCount("log_drained") == 1);
-    assertThat(objects.get(FIRST, "get").body()).isEqualTo("a=1");
+    checkRefusal();
+    checkCompleteRepair("a=1");
   }
 
   /** Only the witness tells the successor's damaged head from an unanswered release. */
@@ -208,7 +214,7 @@ class ReplacedHeadTest {
     waitForRelease();
 
     if (isSuccessorReleased) {
-      assertThat(objects.get(FIRST, "get").body()).isEqualTo("a=0");
+      checkRepairWithLoss("a=0");
       assertThat(objects.readLossReports())
           .extracting(LossReport::position)
           .containsExactly(new Position(written.epoch(), 0));
@@ -262,7 +268,8 @@ class ReplacedHeadTest {
     bucket.replaceKeys(HEAD_KEY, Map.of(HEAD_KEY, head.encode(KEY, new UUID(1, 1))));
   }
 
-  private void waitForRelease() {
+  @Override
+  void waitForRelease() {
     objects.runFor(ActivationConfig.createDefault().idleTimeout().plusSeconds(10));
   }
 
@@ -276,6 +283,6 @@ class ReplacedHeadTest {
     assertThat(objects.readLossReports())
         .extracting(LossReport::position)
         .containsExactly(new Position(lost.epoch(), 0));
-    assertThat(SalvageSegments.listStoredPositions(bucket)).contains(lost);
+    assertThat(listSalvagedPositions()).contains(lost);
   }
 }

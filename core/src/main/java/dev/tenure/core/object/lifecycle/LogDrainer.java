@@ -1,7 +1,6 @@
 package dev.tenure.core.object.lifecycle;
 
 import dev.tenure.api.Position;
-import dev.tenure.core.bucket.ConditionalWriter;
 import dev.tenure.core.cluster.Cluster;
 import dev.tenure.core.cluster.LogConsumer.LoggedObject;
 import dev.tenure.core.model.Countdown;
@@ -11,29 +10,28 @@ import dev.tenure.core.model.Verdict;
 import dev.tenure.core.object.ownership.HostContext;
 import dev.tenure.core.object.ownership.LossReporter;
 import dev.tenure.core.object.ownership.Takeover;
+import dev.tenure.core.port.Bucket;
 import dev.tenure.core.storage.history.Head;
+import dev.tenure.core.storage.history.HeadCheck;
+import dev.tenure.core.storage.history.HeadStatus;
 import dev.tenure.core.storage.history.History;
 import dev.tenure.core.storage.history.HistoryKeys;
 import dev.tenure.core.storage.history.HistoryResult;
 import dev.tenure.core.storage.history.HistoryResult.Failure;
 import dev.tenure.core.storage.history.HistoryResult.Success;
 import dev.tenure.core.storage.history.HistoryStore;
-import dev.tenure.core.storage.history.SalvageStore;
 import dev.tenure.core.storage.history.StoredHead;
 import dev.tenure.core.storage.state.WriteRecord;
-import dev.tenure.core.storage.state.WriteRecord.Stamp;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Consumer;
-import java.util.function.Predicate;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * Moves the tails of a closed log into their heads, without activating the objects: one CAS adds a
- * tail and clears the owner. An object that cannot be drained blocks its log's drain, so its
- * segments are kept.
+ * tail and clears the owner. The records that a damaged object's head lacks are salvaged instead
+ * (R18).
  *
  * <p>Thread: the event loop.
  */
@@ -46,8 +44,8 @@ public final class LogDrainer {
   private static final long RETRY_NANOS = TimeUnit.SECONDS.toNanos(2);
   private static final int SALVAGE_PAGE_BYTES = 256 << 10;
 
-  /** Fewer consecutive reads of a damaged head may be errors in transit. */
-  private static final int MIN_DAMAGED_READ_COUNT = 3;
+  /** An unreadable head may be an error in transit. */
+  private static final int UNREADABLE_RETRY_COUNT = 2;
 
   private final HostContext<?> host;
   private final HistoryStore store;
@@ -58,25 +56,15 @@ public final class LogDrainer {
   }
 
   public void drainObjects(IncarnationId incarnation, List<LoggedObject> objects, Runnable onDone) {
-    long delayNanos = objects.isEmpty() ? 0 : host.config().drainDelay().toNanos();
     host.scheduler()
         .schedule(
-            delayNanos,
-            objects.isEmpty() ? onDone : () -> listSalvageAndDrain(incarnation, objects, onDone));
-  }
-
-  /** An earlier attempt, on any node, may have salvaged records whose head is back now. */
-  private void listSalvageAndDrain(
-      IncarnationId incarnation, List<LoggedObject> objects, Runnable onDone) {
-    host.salvageStore()
-        .listObjectKeys(
-            keys ->
+            objects.isEmpty() ? 0 : host.config().drainDelay().toNanos(),
+            () ->
                 Countdown.runAll(
                     objects,
                     host.node().getShardShare(MAX_CONCURRENT_OBJECTS),
                     (object, onDrained) ->
-                        new ObjectDrain(incarnation, object, keys.contains(object.key()), onDrained)
-                            .readHead(),
+                        new ObjectDrain(incarnation, object, onDrained).checkHead(),
                     onDone));
   }
 
@@ -84,201 +72,139 @@ public final class LogDrainer {
     private final IncarnationId incarnation;
     private final ObjectKey objectKey;
     private final List<Position> epochEnds;
-    private final Position lastPosition;
+    private final LossReporter reporter;
     private final Runnable onDone;
-    private final boolean hasEarlierSalvage;
-    private int damagedReadCount;
-    private boolean isSalvaged;
+    private int retryCount;
+    private boolean hasSalvaged;
 
-    ObjectDrain(
-        IncarnationId incarnation,
-        LoggedObject object,
-        boolean hasEarlierSalvage,
-        Runnable onDone) {
-      this.hasEarlierSalvage = hasEarlierSalvage;
+    ObjectDrain(IncarnationId incarnation, LoggedObject object, Runnable onDone) {
       this.incarnation = incarnation;
       this.objectKey = object.key();
       this.epochEnds = object.epochEnds();
-      this.lastPosition = epochEnds.getLast();
-      this.onDone = () -> eraseObsoleteSalvage(onDone);
+      this.reporter = new LossReporter(host, objectKey);
+      this.onDone = onDone;
     }
 
-    void readHead() {
-      store.readHead(objectKey, this::handleHead);
+    void checkHead() {
+      new HeadCheck(store, objectKey).classifyHead(this::handleStatus);
     }
 
-    private void handleHead(HistoryResult<StoredHead> result) {
+    private void handleStatus(HistoryResult<HeadStatus> result) {
       switch (result) {
-        case Failure<StoredHead> failure when isSalvaged -> retryLater(failure.message());
-        case Failure<StoredHead> failure -> salvageIfDamaged(() -> retryLater(failure.message()));
-        case Success<StoredHead>(StoredHead stored) when stored.etag() == null ->
-            salvageAfter(Position.START, onDone);
-        case Success<StoredHead>(StoredHead stored)
-            when !incarnation.equals(stored.head().owner()) ->
-            finish(stored.head());
-        case Success<StoredHead>(StoredHead stored) ->
+        case Failure<HeadStatus> failure -> retryLater(failure.message());
+        case Success<HeadStatus>(HeadStatus status)
+            when epochEnds.getLast().epoch() <= status.witness().erasureLimit().deletedEpoch() ->
+            onDone.run();
+        case Success<HeadStatus>(HeadStatus.Damaged damaged)
+            when damaged.isUnreadable() && retryCount < UNREADABLE_RETRY_COUNT ->
+            retryLater(damaged.reason());
+        case Success<HeadStatus>(HeadStatus status) when needsTail(status) ->
             host.cluster()
                 .resolveIncarnation(
                     incarnation,
                     resolution -> {
                       switch (resolution) {
-                        case Cluster.Closed(Verdict verdict) -> moveTail(stored, verdict);
+                        case Cluster.Closed(Verdict verdict) -> moveTail(status.stored(), verdict);
                         case Cluster.Active _ -> retryLater("the lease still reads as active");
                       }
                     });
+        case Success<HeadStatus>(HeadStatus status) -> salvageMissingRecords(status.stored());
       }
+    }
+
+    /** This drain's own change of the witness does not count against a head that was put back. */
+    private boolean needsTail(HeadStatus status) {
+      return incarnation.equals(status.stored().head().owner())
+          && (status instanceof HeadStatus.Intact || hasSalvaged);
     }
 
     private void moveTail(StoredHead stored, Verdict verdict) {
       var takeover = new Takeover(host, store, objectKey, stored.head());
       takeover.fetchTail(
           result -> {
-            switch (result) {
-              case Failure<History> failure -> {
-                takeover.close();
-                retryLater(failure.message());
-              }
-              case Success<History>(History history)
-                  when history.getLast().position().equals(stored.head().getLastPosition()) -> {
-                takeover.close();
-                finishWithoutTail(stored);
-              }
-              case Success<History> _ ->
-                  takeover.prepareHead(
-                      verdict,
-                      host.config().history().inlineBytes(),
-                      head -> {
-                        takeover.close();
-                        store.writeHead(objectKey, stored, head, this::handleWrite);
-                      });
-            }
-          });
-    }
-
-    /**
-     * A log that another node has drained has no tails either, and {@code stored} is then stale.
-     */
-    private void finishWithoutTail(StoredHead stored) {
-      if (stored.head().findUnexplainedLoss(lastPosition) == null) {
-        onDone.run();
-        return;
-      }
-      store.readHead(
-          objectKey,
-          result -> {
-            if (result instanceof Success<StoredHead>(StoredHead current)
-                && Objects.equals(current.etag(), stored.etag())) {
-              finish(stored.head());
+            if (result instanceof Success<History>(History history)
+                && !history.getLast().position().equals(stored.head().getLastPosition())) {
+              takeover.prepareHead(
+                  verdict,
+                  host.config().history().inlineBytes(),
+                  head -> {
+                    takeover.close();
+                    store.writeHead(objectKey, stored, head, this::handleWrite);
+                  });
             } else {
-              handleHead(result);
+              takeover.close();
+              finishWithoutTail(stored);
             }
           });
     }
 
-    private void handleWrite(HistoryStore.WriteResult result) {
-      switch (result) {
-        case HistoryStore.Written(StoredHead written) -> {
-          host.recordEvent("object_drained");
-          host.witnesses().recordHead(objectKey, written.head());
-          finish(written.head());
-        }
-        case HistoryStore.Replaced(HistoryResult<StoredHead> current) -> handleHead(current);
-      }
-    }
-
-    /** Only a head that the bucket has lost or rolled back can lack a record here (R18). */
-    private void finish(Head head) {
-      Position surviving = head.findUnexplainedLoss(lastPosition);
-      if (surviving == null) {
+    /** A stale head has no tail either: its log is drained, or has a floor above it. */
+    private void finishWithoutTail(StoredHead stored) {
+      if (selectMissingEnds(stored.head()).isEmpty()) {
         onDone.run();
       } else {
-        salvageAfter(surviving, onDone);
+        runIfUnchanged(stored, () -> salvageMissingRecords(stored));
       }
     }
 
-    /**
-     * The drain stays blocked afterwards, because a head that the operator puts back needs its
-     * tail. A head of a newer format is not damaged.
-     */
-    private void salvageIfDamaged(Runnable next) {
+    private void runIfUnchanged(StoredHead stored, Runnable next) {
       host.node()
           .backgroundBucket()
           .get(
               HistoryKeys.getHeadKey(objectKey),
               found -> {
-                boolean isDamaged =
-                    found.isPresent() && !ConditionalWriter.isIntact(found.get().body());
-                damagedReadCount = isDamaged ? damagedReadCount + 1 : 0;
-                if (damagedReadCount < MIN_DAMAGED_READ_COUNT) {
+                if (Objects.equals(found.map(Bucket.Found::etag).orElse(null), stored.etag())) {
                   next.run();
                 } else {
-                  salvageAfter(Position.START, next);
+                  checkHead();
                 }
               });
     }
 
-    /**
-     * A deletion or a purge may have finished before the salvage was stored. A head that was put
-     * back has the writes itself, or has purged them.
-     */
-    private void eraseObsoleteSalvage(Runnable next) {
-      if (!isSalvaged && !hasEarlierSalvage) {
-        next.run();
+    private void handleWrite(HistoryStore.WriteResult result) {
+      if (result instanceof HistoryStore.Written(StoredHead written)) {
+        host.recordEvent("object_drained");
+        host.witnesses().recordHead(objectKey, written.head());
+        salvageMissingRecords(written);
+      } else {
+        checkHead();
+      }
+    }
+
+    private List<Position> selectMissingEnds(Head head) {
+      return epochEnds.stream().filter(end -> head.findUnexplainedLoss(end) != null).toList();
+    }
+
+    /** Only a head that the bucket has lost or rolled back can lack a record here (R18). */
+    private void salvageMissingRecords(StoredHead stored) {
+      Head head = stored.head();
+      List<Position> missingEnds = selectMissingEnds(head);
+      if (missingEnds.isEmpty()) {
+        onDone.run();
         return;
       }
-      store.readHead(
-          objectKey,
-          result -> {
-            switch (result) {
-              case Failure<StoredHead> failure -> retryLater(failure.message());
-              case Success<StoredHead>(StoredHead stored) ->
-                  eraseSalvage(stored.head(), stored.head().erasureLimit()::isPurged, next);
-            }
-          });
-    }
-
-    private void eraseSalvage(Head head, Predicate<Stamp> isPurged, Runnable next) {
-      var history = new History(objectKey, head.manifest());
-      host.salvageStore()
-          .eraseWrites(
-              objectKey,
-              isPurged.or(write -> history.isKnownToContain(write.position())),
-              _ -> next.run());
-    }
-
-    private void salvageAfter(Position surviving, Runnable onSalvaged) {
-      isSalvaged = true;
-      var reporter = new LossReporter(host, objectKey);
-      List<Position> lostEnds =
-          epochEnds.stream()
-              .filter(end -> SalvageStore.WRITE_ORDER.compare(end, surviving) > 0)
-              .toList();
-      // A later epoch has no write in the history, but may repeat the sequences of earlier ones.
-      Consumer<List<Position>> salvageEpochs =
-          ends ->
-              Countdown.runAll(
-                  ends,
-                  1,
-                  (end, onEpochSalvaged) ->
-                      salvagePage(
-                          reporter,
-                          end.epoch() == surviving.epoch()
-                              ? surviving
-                              : new Position(end.epoch(), 0),
-                          SALVAGE_PAGE_BYTES,
-                          onEpochSalvaged),
-                  onSalvaged);
-      reporter.reportLostWrites(
-          lastPosition,
-          surviving,
-          "log " + incarnation,
+      hasSalvaged = true;
+      // A head that is put back meanwhile may be claimed, and then needs its tail.
+      Runnable finish = () -> runIfUnchanged(stored, onDone);
+      reporter.reportMissingWrite(
+          head,
+          missingEnds.getLast(),
+          incarnation,
           () ->
-              new LoggedEpochs(host, incarnation, objectKey, lostEnds)
-                  .selectUndeleted(surviving, salvageEpochs));
+              Countdown.runAll(
+                  missingEnds,
+                  1,
+                  (end, onSalvaged) -> salvageEpoch(head, end, onSalvaged),
+                  finish));
     }
 
-    private void salvagePage(
-        LossReporter reporter, Position after, long maxBytes, Runnable onSalvaged) {
+    private void salvageEpoch(Head head, Position end, Runnable onSalvaged) {
+      Position surviving = Objects.requireNonNull(head.findUnexplainedLoss(end));
+      long sequence = surviving.epoch() == end.epoch() ? surviving.sequence() : 0;
+      salvagePage(new Position(end.epoch(), sequence), SALVAGE_PAGE_BYTES, onSalvaged);
+    }
+
+    private void salvagePage(Position after, long maxBytes, Runnable onSalvaged) {
       host.cluster()
           .fetchTail(
               incarnation,
@@ -294,7 +220,6 @@ public final class LogDrainer {
                         ? onSalvaged
                         : () ->
                             salvagePage(
-                                reporter,
                                 end,
                                 Math.max(SALVAGE_PAGE_BYTES, page.nextRecordBytes()),
                                 onSalvaged);
@@ -307,16 +232,13 @@ public final class LogDrainer {
     }
 
     private void retryLater(String reason) {
-      retryLater(reason, this::readHead);
-    }
-
-    private void retryLater(String reason, Runnable step) {
       LOGGER.warn(
           "cannot drain an object yet: incarnation={}, objectKey={}, reason={}",
           incarnation,
           objectKey,
           reason);
-      host.scheduler().schedule(RETRY_NANOS, step);
+      retryCount++;
+      host.scheduler().schedule(RETRY_NANOS, this::checkHead);
     }
   }
 }

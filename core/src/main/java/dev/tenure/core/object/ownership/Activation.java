@@ -1,6 +1,7 @@
 package dev.tenure.core.object.ownership;
 
 import dev.tenure.api.ObjectId;
+import dev.tenure.api.Position;
 import dev.tenure.core.cluster.Cluster;
 import dev.tenure.core.model.IncarnationId;
 import dev.tenure.core.model.InvariantViolationException;
@@ -15,6 +16,7 @@ import dev.tenure.core.object.ownership.ObjectDirectory.Remote;
 import dev.tenure.core.port.Cancellable;
 import dev.tenure.core.storage.history.BatchRecord;
 import dev.tenure.core.storage.history.Head;
+import dev.tenure.core.storage.history.HeadStatus;
 import dev.tenure.core.storage.history.HeadWitness;
 import dev.tenure.core.storage.history.History;
 import dev.tenure.core.storage.history.HistoryResult;
@@ -26,6 +28,7 @@ import dev.tenure.core.storage.state.ObjectState;
 import dev.tenure.core.storage.state.StateSnapshot;
 import dev.tenure.wire.ErrorCode;
 import dev.tenure.wire.HostError;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -54,7 +57,6 @@ public final class Activation<R extends ResidentObject> {
   /** Prefetched states cannot be evicted, and a recovery may wait minutes for a disk. */
   private static final long PREFETCH_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(3);
 
-  private static final long TRANSFER_POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
   private static final long TAKEOVER_POLL_NANOS = TimeUnit.SECONDS.toNanos(5);
 
   interface Placer<R> {
@@ -87,7 +89,9 @@ public final class Activation<R extends ResidentObject> {
   /** An earlier state of the object, which each load rolls forward if the history contains it. */
   private Pending<Optional<StateSnapshot>> baseState = new Pending<>();
 
-  private final Pending<HeadWitness> witness = new Pending<>();
+  /** Null while the head is that of a handover. */
+  private @Nullable HeadWitness witness;
+
   private final LoadMemory memory;
   private final ActivationQueue.Ticket ticket;
   private Cancellable prefetchTimer = Cancellable.NONE;
@@ -120,13 +124,8 @@ public final class Activation<R extends ResidentObject> {
   void start(@Nullable StoredHead knownHead) {
     baseState.complete(Optional.empty());
     if (knownHead == null) {
-      ticket.queueHeadRead(
-          () -> {
-            store.readHead(key, this::handleHead);
-            HeadWitness.read(host.node().objectBucket(), key, witness::complete);
-          });
+      ticket.queueHeadRead(this::searchHead);
     } else {
-      witness.complete(HeadWitness.ABSENT);
       route(knownHead);
     }
   }
@@ -147,56 +146,37 @@ public final class Activation<R extends ResidentObject> {
     return isCancelled;
   }
 
-  private void handleHead(HistoryResult<StoredHead> result) {
-    witness.await(known -> handleHead(result, known));
+  private void searchHead() {
+    new HeadSearch(ownership, id, key, () -> isCancelled || ownership.isEnded(), this::handleSearch)
+        .start(ticket::leaveStep);
   }
 
-  private void handleHead(HistoryResult<StoredHead> result, HeadWitness known) {
+  private void handleSearch(HeadSearch.Result result) {
     if (isCancelled) {
       return;
     }
     switch (result) {
-      case Success<StoredHead>(StoredHead stored) when known.isAheadOf(stored.head()) ->
-          routeWithLostHead(stored);
-      case Success<StoredHead>(StoredHead stored) when stored.etag() == null ->
-          routeWithoutHead(stored);
-      case Success<StoredHead>(StoredHead stored) -> route(stored);
-      case Failure<StoredHead> failure -> reportFailure(failure);
+      case HeadSearch.HeadFound(HeadStatus.Intact status) -> {
+        witness = status.witness();
+        route(status.stored());
+      }
+      case HeadSearch.OwnerFound(Member owner) -> reportOwner(owner);
+      case HeadSearch.Refused(HostError error) -> callback.accept(new Failed<>(error));
     }
   }
 
-  /** The object is new, unless the bucket has lost the head of one that a peer runs (R18). */
-  private void routeWithoutHead(StoredHead absent) {
-    ticket.leaveStep();
-    OwnerSearch.findOwnerWithoutHead(host, id, owner -> handleSearch(absent, owner));
-  }
-
-  /** Only this object waits for a peer that may run it and does not answer (R18). */
-  private void routeWithLostHead(StoredHead stored) {
-    ticket.leaveStep();
-    OwnerSearch.findOwnerOfLostHead(
-        host,
-        id,
-        owner -> handleSearch(stored, owner),
-        silent -> {
-          if (!isCancelled) {
-            callback.accept(new Failed<>(OwnerSearch.createSilenceError(id, silent)));
-          }
-        });
-  }
-
-  private void handleSearch(StoredHead stored, Optional<Member> owner) {
-    if (!isCancelled && !ownership.isEnded()) {
-      owner.ifPresentOrElse(this::reportOwner, () -> routeUnlessTransferring(stored));
+  /** Continues with a head that was read after the witness. */
+  private void handleHead(HistoryResult<StoredHead> result) {
+    if (isCancelled) {
+      return;
     }
-  }
-
-  /** The lost head may be that of a transfer, which the previous owner still sends here (R19). */
-  private void routeUnlessTransferring(StoredHead stored) {
-    if (ownership.expectsTransfer(id)) {
-      host.scheduler().schedule(TRANSFER_POLL_NANOS, () -> store.readHead(key, this::handleHead));
-    } else {
+    if (result instanceof Success<StoredHead>(StoredHead stored)
+        && stored.etag() != null
+        && witness != null
+        && !witness.isAheadOf(stored.head())) {
       route(stored);
+    } else {
+      searchHead();
     }
   }
 
@@ -303,10 +283,8 @@ public final class Activation<R extends ResidentObject> {
   private void startTransferred(StoredHead stored) {
     isClaiming = true;
     host.recordEvent("object_transferred");
-    Pending<HistoryResult<StateSnapshot>> loaded =
-        loadState(new History(key, stored.head().manifest()));
-    new ClaimWriter(host, key, _ -> loaded.await(state -> finish(stored, state)))
-        .checkImage(stored);
+    host.witnesses().recordHead(key, stored.head());
+    loadState(new History(key, stored.head().manifest())).await(state -> finish(stored, state));
   }
 
   /** Ends the accepted offer of the object, if any, and keeps its state for the next load. */
@@ -485,7 +463,7 @@ public final class Activation<R extends ResidentObject> {
                   history.getLast().position().equals(stored.head().getLastPosition())
                       ? "object_claimed"
                       : "object_claimed_with_tail");
-              loaded.await(state -> finish(claimed, state));
+              recordClaim(claimed.head(), () -> loaded.await(state -> finish(claimed, state)));
             }
             case HistoryStore.Replaced(HistoryResult<StoredHead> current) -> {
               host.recordEvent("claim_replaced");
@@ -497,17 +475,50 @@ public final class Activation<R extends ResidentObject> {
     long firstEpoch = host.node().identity().firstEpoch();
     prepareHead.accept(
         head ->
-            witness.await(
-                known ->
-                    new ClaimWriter(host, key, onResult)
-                        .writeClaim(
-                            stored,
-                            head.skipEpochsBelow(firstEpoch)
-                                .withNewEpoch(
-                                    id,
-                                    incarnation,
-                                    Math.max(host.scheduler().getWallMillis(), known.epoch() + 1)),
-                            known)));
+            writeClaim(
+                stored,
+                head.skipEpochsBelow(firstEpoch)
+                    .withNewEpoch(id, incarnation, host.scheduler().getWallMillis()),
+                onResult));
+  }
+
+  /** An image has only committed writes, so it is evidence against a current head (R18). */
+  private void writeClaim(
+      StoredHead stored, Head claim, Consumer<HistoryStore.WriteResult> onResult) {
+    Position imaged = host.images().findImagePosition(key);
+    if (imaged == null || claim.findUnexplainedLoss(imaged) == null) {
+      store.writeHead(key, stored, claim, onResult);
+      return;
+    }
+    isClaiming = false;
+    store.readHead(
+        key,
+        result -> {
+          if (result instanceof Success<StoredHead>(StoredHead current)
+              && Objects.equals(current.etag(), stored.etag())) {
+            new LossReporter(host, key)
+                .reportMissingWrite(
+                    stored.head(),
+                    imaged,
+                    null,
+                    () -> {
+                      host.images().removeImage(key);
+                      searchHead();
+                    });
+          } else {
+            handleHead(result);
+          }
+        });
+  }
+
+  /** Without a witness, the loss of this head would make the object look new (R18). */
+  private void recordClaim(Head claim, Runnable onStartAllowed) {
+    if (HeadWitness.ABSENT.equals(witness)) {
+      host.witnesses().createWitness(key, claim, onStartAllowed);
+    } else {
+      host.witnesses().recordHead(key, claim);
+      onStartAllowed.run();
+    }
   }
 
   /** Loads the latest state of {@code history} from the previous load, and replaces that one. */
@@ -542,7 +553,6 @@ public final class Activation<R extends ResidentObject> {
               "loaded state is not at the end of the history: id=%s, state=%s, head=%s"
                   .formatted(id, state.getPosition(), head.getLastPosition()));
         }
-        host.witnesses().recordHead(key, head);
         var object = new ClaimedObject<>(ownership, id, key, claimed, new ObjectState(state));
         object.start(memory.getReservation());
         callback.accept(new Local<>(object.getResident()));
@@ -552,7 +562,12 @@ public final class Activation<R extends ResidentObject> {
               key,
               claimed,
               head.advance(head.manifest(), 0).withoutOwner(),
-              _ -> reportFailure(failure));
+              result -> {
+                if (result instanceof HistoryStore.Written(StoredHead released)) {
+                  host.witnesses().recordHead(key, released.head());
+                }
+                reportFailure(failure);
+              });
     }
   }
 

@@ -56,7 +56,7 @@ public final class Locator<R extends ResidentObject> implements ObjectDirectory<
   private final HostContext<R> host;
   private final Map<ObjectId, Lookup> lookups = new LinkedHashMap<>();
 
-  /** Recent answers that repeat: a damaged object's error, or the target of a handover. */
+  /** Recent answers that repeat: the error of a damaged history, or the target of a handover. */
   private final ExpiringMap<ObjectId, Location<R>> recentAnswers;
 
   /** The types whose refusal was logged recently. */
@@ -401,7 +401,9 @@ public final class Locator<R extends ResidentObject> implements ObjectDirectory<
         host.factory()
             .recordActivation(resident, host.scheduler().getMonotonicNanos() - startNanos);
       }
-      if (location instanceof Failed<R>(HostError error) && error.hasCode(ErrorCode.CORRUPT_DATA)) {
+      if (location instanceof Failed<R>(HostError error)
+          && error.hasCode(ErrorCode.CORRUPT_DATA)
+          && !requireNonNull(activation).isSearching()) {
         recentAnswers.put(id, location);
       }
       // A state can be larger than its head shows. This node now knows, and passes requests on.

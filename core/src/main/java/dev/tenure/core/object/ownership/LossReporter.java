@@ -1,20 +1,23 @@
 package dev.tenure.core.object.ownership;
 
 import dev.tenure.api.Position;
+import dev.tenure.core.model.IncarnationId;
 import dev.tenure.core.model.ObjectKey;
 import dev.tenure.core.model.Pending;
 import dev.tenure.core.storage.history.Head;
+import dev.tenure.core.storage.history.HeadStatus;
 import dev.tenure.core.storage.history.LossReport;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Stores the {@link LossReport}s of one claim: those of clients once for each epoch, and a bounded
- * number in all.
+ * Stores the {@link LossReport}s of one object, and the records that its head lacks.
  *
  * <p>Thread: the event loop.
  */
@@ -32,46 +35,46 @@ public final class LossReporter {
   }
 
   /**
-   * Runs {@code onDone} when the report is stored, or after a timeout that does not end the upload.
+   * Stores a client's unverified {@code position}, once for each epoch and a bounded number of
+   * times. {@code onDone} runs afterwards, or after a timeout that does not end the upload.
    */
   void reportLoss(Position position, Position survivingPosition, Runnable onDone) {
     if (reportsByEpoch.size() < LossReport.MAX_SLOTS_PER_OBJECT
         || reportsByEpoch.containsKey(position.epoch())) {
       reportsByEpoch
-          .computeIfAbsent(
-              position.epoch(),
-              _ -> storeReport(position, survivingPosition, "a client at " + position))
+          .computeIfAbsent(position.epoch(), _ -> storeClientReport(position, survivingPosition))
           .await(_ -> onDone.run());
     } else {
       onDone.run();
     }
   }
 
-  /**
-   * Reports a loss if {@code head}, which holds the tail of its previous owner, lacks the committed
-   * write at {@code position} without an explanation.
-   *
-   * @param evidence what shows that write
-   * @return whether it found a loss; {@code onDone} runs in either case
-   */
-  boolean checkCommittedWrite(Head head, Position position, String evidence, Runnable onDone) {
-    Position surviving = head.findUnexplainedLoss(position);
-    if (surviving == null) {
-      onDone.run();
-      return false;
-    }
-    storeReport(new Position(position.epoch(), 0), surviving, evidence + " at " + position)
-        .await(_ -> onDone.run());
-    return true;
+  /** Makes {@code status} check the object's head. */
+  void reportDamage(HeadStatus.Damaged damaged, Runnable onStored) {
+    storeNodeReport(
+        damaged.witness().epoch(),
+        damaged.stored().head().getLastPosition(),
+        damaged.reason(),
+        onStored);
   }
 
   /**
-   * Reports that the object had no head, although {@code evidence} shows that it existed.
+   * Reports that the current {@code head} lacks the committed write at {@code position}, whose
+   * epoch has ended. The object then counts as damaged, unless it has continued in a later epoch.
    *
-   * @param lostEpoch the epoch of its last write, or 0 if that is unknown
+   * @param log the closed log that has the write, or null if an image shows it
    */
-  void reportLostHead(long lostEpoch, String evidence, Runnable onDone) {
-    storeReport(new Position(lostEpoch, 0), Position.START, evidence).await(_ -> onDone.run());
+  public void reportMissingWrite(
+      Head head, Position position, @Nullable IncarnationId log, Runnable onStored) {
+    String evidence = log == null ? "an image" : "log " + log;
+    Position surviving =
+        Objects.requireNonNullElse(head.findUnexplainedLoss(position), Position.START);
+    host.witnesses()
+        .recordMissingWrite(
+            objectKey,
+            position,
+            log,
+            () -> reportLostWrites(position, surviving, evidence, onStored));
   }
 
   /** Keeps the encoded {@code records} that no head has, once the cluster's format allows that. */
@@ -82,32 +85,37 @@ public final class LossReporter {
             host.scheduler(), () -> host.salvageStore().storeRecords(objectKey, records, onStored));
   }
 
-  /** Reports lost writes through {@code lastPosition}. {@code onStored} has no timeout. */
-  public void reportLostWrites(
+  void reportLostWrites(
       Position lastPosition, Position survivingPosition, String evidence, Runnable onStored) {
-    storeReport(
-        new Position(lastPosition.epoch(), 0),
-        survivingPosition,
-        evidence + " at " + lastPosition,
-        onStored);
+    storeNodeReport(
+        lastPosition.epoch(), survivingPosition, evidence + " at " + lastPosition, onStored);
   }
 
-  private Pending<Boolean> storeReport(
-      Position position, Position survivingPosition, String evidence) {
+  private Pending<Boolean> storeClientReport(Position position, Position survivingPosition) {
+    LOGGER.info(
+        "a client has presented a position that is not in the history: objectKey={}, position={}, survivingPosition={}",
+        objectKey,
+        position,
+        survivingPosition);
+    host.recordEvent("client_position_unknown");
     var isStored = new Pending<Boolean>();
     host.scheduler().schedule(STORE_TIMEOUT_NANOS, () -> isStored.complete(false));
-    storeReport(position, survivingPosition, evidence, () -> isStored.complete(true));
+    storeReport(position, survivingPosition, () -> isStored.complete(true));
     return isStored;
   }
 
-  private void storeReport(
-      Position position, Position survivingPosition, String evidence, Runnable onStored) {
+  private void storeNodeReport(
+      long epoch, Position survivingPosition, String evidence, Runnable onStored) {
     LOGGER.error(
-        "confirmed writes are lost without a loss record: objectKey={}, survivingPosition={}, evidence={}",
+        "the bucket's head lacks confirmed writes: objectKey={}, survivingPosition={}, evidence={}",
         objectKey,
         survivingPosition,
         evidence);
     host.recordEvent("loss_reported");
+    storeReport(new Position(epoch, 0), survivingPosition, onStored);
+  }
+
+  private void storeReport(Position position, Position survivingPosition, Runnable onStored) {
     new LossReport(
             objectKey.toString(), position, survivingPosition, host.scheduler().getWallMillis())
         .store(host.node().objectBucket(), onStored);

@@ -178,7 +178,7 @@ public final class OwnerSearch {
     return request.writeBoolean(isHeadAbsent);
   }
 
-  private static List<Member> listPeers(HostContext<?> host) {
+  static List<Member> listPeers(HostContext<?> host) {
     return host.cluster().getMembers().stream()
         .filter(member -> !host.placement().isOnLocalDisk(member))
         .toList();

@@ -43,6 +43,7 @@ public final class Ownership<R extends ResidentObject> {
   private final MemoryBudget budget;
   private final ExpiringMap<ObjectId, IncomingMove> incomingMoves;
   private final ExpiringMap<ObjectId, Boolean> failedPurges;
+  private final ExpiringMap<ObjectId, Boolean> refusedObjects;
   private final ObjectTable<ClaimedObject<R>> objects = new ObjectTable<>();
   private final ObjectMemory.Totals memoryTotals = new ObjectMemory.Totals();
   private final TaskLimiter checkpointLimiter;
@@ -60,6 +61,7 @@ public final class Ownership<R extends ResidentObject> {
     this.host = host;
     this.log = log;
     this.failedPurges = new ExpiringMap<>(host.scheduler(), Duration.ofMinutes(1));
+    this.refusedObjects = new ExpiringMap<>(host.scheduler(), Duration.ofSeconds(1));
     this.loader = new StateLoader(host.node(), host.images());
     this.checkpointLimiter = new TaskLimiter(host.node().getShardShare(MAX_CONCURRENT_CHECKPOINTS));
     this.budget = host.node().memory().getBudget();
@@ -105,6 +107,11 @@ public final class Ownership<R extends ResidentObject> {
    */
   ExpiringMap<ObjectId, Boolean> getFailedPurges() {
     return failedPurges;
+  }
+
+  /** Returns the damaged objects that all peers have just denied. */
+  ExpiringMap<ObjectId, Boolean> getRefusedObjects() {
+    return refusedObjects;
   }
 
   TaskLimiter getCheckpointLimiter() {

@@ -18,9 +18,7 @@ import dev.tenure.core.storage.history.HistoryStore;
 import dev.tenure.core.storage.history.Manifest;
 import dev.tenure.core.storage.history.ManifestWriter;
 import dev.tenure.core.storage.history.RecordRun;
-import dev.tenure.core.storage.history.StoredHead;
 import dev.tenure.core.storage.history.Tail;
-import dev.tenure.core.storage.state.WriteRecord;
 import dev.tenure.wire.ByteReader;
 import java.util.ArrayList;
 import java.util.List;
@@ -58,7 +56,7 @@ public final class Takeover {
   private Position lastPosition;
   private int schemaVersion;
   private boolean needsWakeUp;
-  private boolean hasGap;
+
   private boolean isClosed;
 
   public Takeover(HostContext<?> host, HistoryStore store, ObjectKey objectKey, Head head) {
@@ -76,8 +74,8 @@ public final class Takeover {
 
   /**
    * Fetches the tail, and passes on the history that includes it. It fails if the head is stale,
-   * because the owner checkpointed and raised its floor after the head was read. A current head
-   * that ends before the floor was rolled back, and gets no tail: the drain salvages that (R18).
+   * because the owner checkpointed and raised its floor after the head was read, or if the bucket
+   * has rolled it back (R18).
    */
   public void fetchTail(Consumer<HistoryResult<History>> callback) {
     requestPage(memory.getBudget().getSmallBytes(), callback);
@@ -101,29 +99,7 @@ public final class Takeover {
             objectKey,
             lastPosition,
             maxBytes,
-            page -> handlePage(page, callback));
-  }
-
-  private void handlePage(TailPage page, Consumer<HistoryResult<History>> callback) {
-    if (isClosed || !startsAfterGap(page)) {
-      addPage(page, callback);
-      return;
-    }
-    store.readHead(
-        objectKey,
-        result -> {
-          hasGap =
-              result instanceof HistoryResult.Success<StoredHead>(StoredHead current)
-                  && current.head().revision() == storedHead.revision();
-          addPage(hasGap ? TailPage.END : page, callback);
-        });
-  }
-
-  private boolean startsAfterGap(TailPage page) {
-    return lastPosition.equals(storedHead.getTailStart())
-        && !page.records().isEmpty()
-        && WriteRecord.peekPosition(page.records().getFirst()).sequence()
-            > lastPosition.sequence() + 1;
+            page -> addPage(page, callback));
   }
 
   private void addPage(TailPage page, Consumer<HistoryResult<History>> callback) {
@@ -218,16 +194,14 @@ public final class Takeover {
   private void uploadTail(Verdict verdict, int inlineBytes, Consumer<Head> callback) {
     long nowMillis = host.scheduler().getWallMillis();
     var nextHead = new Pending<Head>();
-    // A loss entry would explain the records after the gap, and the drain would delete them.
-    Verdict recorded = hasGap ? Verdict.COMPLETE : verdict;
     appendRuns(
         inlineBytes,
         extended ->
             nextHead.complete(
                 storedHead
                     .advance(extended, schemaVersion)
-                    .withoutClosedOwner(recorded, nowMillis)));
-    if (recorded == Verdict.POSSIBLE_LOSS) {
+                    .withoutClosedOwner(verdict, nowMillis)));
+    if (verdict == Verdict.POSSIBLE_LOSS) {
       host.recordEvent("loss_entry_prepared");
     }
     if (needsWakeUp) {

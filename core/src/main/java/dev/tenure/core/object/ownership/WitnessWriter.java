@@ -1,8 +1,9 @@
 package dev.tenure.core.object.ownership;
 
-import dev.tenure.core.bucket.BucketClient;
-import dev.tenure.core.cluster.EnabledFormat;
+import dev.tenure.api.ObjectId;
+import dev.tenure.api.Position;
 import dev.tenure.core.cluster.NodeContext;
+import dev.tenure.core.model.IncarnationId;
 import dev.tenure.core.model.ObjectKey;
 import dev.tenure.core.model.TaskLimiter;
 import dev.tenure.core.storage.history.Head;
@@ -10,10 +11,11 @@ import dev.tenure.core.storage.history.HeadWitness;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Stores the witnesses of confirmed heads in the background (R18). Of those that wait for one
- * object, only the latest is stored.
+ * Makes all of a node's writes of witnesses (R18). Those of confirmed heads are stored in the
+ * background, and of those that wait for one object, only the latest.
  *
  * <p>Thread: the event loop.
  */
@@ -21,15 +23,13 @@ public final class WitnessWriter {
   /** For the node. */
   private static final int MAX_CONCURRENT_WRITES = 64;
 
-  private final BucketClient bucket;
-  private final EnabledFormat enabledFormat;
+  private final NodeContext node;
   private final TaskLimiter limiter;
   private final Map<ObjectKey, HeadWitness> queuedWitnesses = new HashMap<>();
   private int pendingCount;
 
   WitnessWriter(NodeContext node) {
-    bucket = node.backgroundBucket();
-    enabledFormat = node.enabledFormat();
+    this.node = node;
     limiter = new TaskLimiter(node.getShardShare(MAX_CONCURRENT_WRITES));
   }
 
@@ -40,15 +40,37 @@ public final class WitnessWriter {
     pendingCount++;
     limiter.submit(
         onEnded ->
-            Objects.requireNonNull(queuedWitnesses.remove(objectKey))
-                .store(
-                    bucket,
-                    objectKey,
-                    enabledFormat.getVersion(),
-                    () -> {
-                      pendingCount--;
-                      onEnded.run();
-                    }));
+            storeWitness(
+                objectKey,
+                Objects.requireNonNull(queuedWitnesses.remove(objectKey)),
+                () -> {
+                  pendingCount--;
+                  onEnded.run();
+                }));
+  }
+
+  /** Stores the first witness of an object at once, because its clients wait. */
+  void createWitness(ObjectKey objectKey, Head head, Runnable onStored) {
+    HeadWitness.of(head)
+        .create(node.objectBucket(), objectKey, node.enabledFormat().getVersion(), onStored);
+  }
+
+  /** Tells the commands that no member runs the damaged object of {@code witness}. */
+  void recordRelease(ObjectKey objectKey, ObjectId id, HeadWitness witness, Runnable onStored) {
+    storeWitness(objectKey, witness.withoutOwner(id), onStored);
+  }
+
+  /** Makes a head count as damaged if it lacks the committed write at {@code position}. */
+  void recordMissingWrite(
+      ObjectKey objectKey, Position position, @Nullable IncarnationId writer, Runnable onStored) {
+    HeadWitness.read(
+        node.backgroundBucket(),
+        objectKey,
+        witness -> storeWitness(objectKey, witness.extendTo(position, writer), onStored));
+  }
+
+  private void storeWitness(ObjectKey objectKey, HeadWitness witness, Runnable onStored) {
+    witness.store(node.backgroundBucket(), objectKey, node.enabledFormat().getVersion(), onStored);
   }
 
   public boolean isBusy() {

@@ -26,6 +26,7 @@ import java.util.Iterator;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
@@ -182,12 +183,29 @@ public final class SalvageEdit implements StateEdit {
   }
 
   /**
-   * Reports the first writes between two kept epochs that neither the salvage nor the history has.
-   * The records of a restore are in no log, so they leave such a gap after the writes that it
-   * undid.
+   * Reports the first writes before a kept epoch that neither the salvage nor the history has. The
+   * records of a restore are in no log, so they leave such a gap after the writes that it undid.
    */
   private Optional<HostError> findGap(StateView state) {
     List<WriteRecord> lost = changes.getLostWrites().records();
+    if (!lost.isEmpty()) {
+      WriteRecord record = lost.getFirst();
+      Position first = record.position();
+      Position surviving =
+          Objects.requireNonNull(changes.getLostWrites().forksByEpoch().get(first.epoch()))
+              .surviving();
+      if (surviving.sequence() > 0
+          && first.epoch() > surviving.epoch()
+          && first.sequence() > surviving.sequence() + 1
+          && PositionRange.isSelected(selection, first)
+          && isKept(state, record)) {
+        return Optional.of(
+            createRefusal(
+                record,
+                "follows missing writes, which may have undone or purged the current state"
+                    + FORCE_ADVICE));
+      }
+    }
     for (int index = 1; index < lost.size(); index++) {
       WriteRecord before = lost.get(index - 1);
       Position previous = before.position();

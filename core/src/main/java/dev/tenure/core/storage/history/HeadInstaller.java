@@ -72,7 +72,7 @@ public record HeadInstaller(HistoryStore store, ClusterIdentity cluster, OwnerRe
   /** Keeps a damaged object's writes after {@code end}, whose blobs the new head makes garbage. */
   void salvageWritesAfter(
       Target target, Position end, Consumer<HistoryResult<List<Boolean>>> callback) {
-    if (target.status() instanceof HeadStatus.Intact && !target.getHead().isLive()) {
+    if (target.status() instanceof HeadStatus.Intact) {
       callback.accept(new Success<>(List.of()));
       return;
     }

@@ -114,11 +114,6 @@ public record HeadWitness(
     return epoch > DAMAGED.epoch && baseEpoch != UNKNOWN_EPOCH;
   }
 
-  /** Whether no deletion or import lies between {@code earlierEpoch} and {@code laterEpoch}. */
-  public boolean excludesDeletion(long earlierEpoch, long laterEpoch) {
-    return baseEpoch != UNKNOWN_EPOCH && baseEpoch < earlierEpoch && laterEpoch <= epoch;
-  }
-
   /** Returns the witness of an object that no node runs. It is never {@link #isUnknown}. */
   public HeadWitness withoutOwner(ObjectId objectId) {
     return isUnknown()

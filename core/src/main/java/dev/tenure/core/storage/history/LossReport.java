@@ -10,8 +10,6 @@ import dev.tenure.core.port.Bucket;
 import dev.tenure.wire.MalformedDataException;
 import java.util.Locale;
 import java.util.Optional;
-import java.util.function.Consumer;
-import java.util.function.LongPredicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
@@ -31,24 +29,6 @@ public record LossReport(
   public static final int MAX_SLOTS_PER_OBJECT = 4;
 
   private static final Pattern NODE_KEY = Pattern.compile(PREFIX + "([0-9a-f]{32})-[0-9]+[.]json");
-
-  private static final Pattern NODE_KEY_EPOCH = Pattern.compile("-([0-9]{1,18})[.]json$");
-
-  /** Finds whether a node has reported a loss of the object in an epoch that {@code isSelected}. */
-  public static void findNodeReport(
-      BucketClient bucket,
-      ObjectKey objectKey,
-      LongPredicate isSelected,
-      Consumer<Boolean> callback) {
-    bucket.listAll(
-        PREFIX + objectKey + "-",
-        entries ->
-            callback.accept(
-                entries.stream()
-                    .map(entry -> NODE_KEY_EPOCH.matcher(entry.key()))
-                    .anyMatch(
-                        epoch -> epoch.find() && isSelected.test(Long.parseLong(epoch.group(1))))));
-  }
 
   public static LossReport decode(String key, byte[] stored) {
     return Json.decode(key, stored, LossReport.class);

@@ -117,7 +117,16 @@ public final class ObjectImporter {
 
   /** Fails with {@link Cause#CONFLICT} for an object that has an owner or other writes. */
   public void importObject(Source source, Consumer<HistoryResult<Outcome>> callback) {
-    findTarget(source, callback, target -> createObject(source, target, callback));
+    findTarget(
+        source,
+        callback,
+        target ->
+            batch
+                .getInstaller()
+                .salvageWritesAfter(
+                    target,
+                    source.exportedPosition(),
+                    chain(callback, _ -> createObject(source, target, callback))));
   }
 
   /**

@@ -139,11 +139,8 @@ public final class ObjectRepair {
           () ->
               copier.copyChain(
                   chain(callback, copy -> installCopy(target, plan, copy, onInstalled)));
-      if (plan.dropsRemainingHead()) {
-        remains.salvageWritesAfter(Position.START, chain(callback, _ -> copyChain.run()));
-      } else {
-        copyChain.run();
-      }
+      Position end = plan.dropsRemainingHead() ? Position.START : plan.getChain().end();
+      remains.salvageWritesAfter(end, chain(callback, _ -> copyChain.run()));
     }
   }
 
