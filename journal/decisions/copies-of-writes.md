@@ -22,10 +22,14 @@ as the first allocation to fail.
 | A reused buffer shrinks to 1,000,000 bytes | 1 MiB took a page of 2 MiB in a small heap. |
 | Large input of a socket without an owner gets half of its pool | By reading, the attachment had copied it all at once. |
 
-Their separate gains were not measured. Together, `WritingContinuationsTest` passed 14 rounds. Round 55 passed three replays with 288 MiB in one run;
+Their separate gains were not measured. Together, `WritingContinuationsTest` passed 14 rounds, but failed in round 14 of a second run. Round 55 passed three replays with 288 MiB in one run;
 before, both runs had lost a node in their second replay. That is too few to show that the failure is gone.
 
 **Rejected.** A higher `WRITE_COPY_COUNT` would refuse the largest transaction on nodes that now take it, and a follower's copies are on another node. A lower budget would keep stored objects from loading.
+
+**Wrong guess.** After the first 14 rounds, that test was taken for fixed. The later dump had only 149 of 256 MiB live, and 137 reserved, so no reservation was missing:
+ZGC failed an allocation although the live heap left room. Probably other threads took each freed page, or garbage had been promoted. Neither another collector
+nor fewer large temporary arrays was tried.
 
 **Open.** Logs and their checkpoints may take about 40% of the budget, but only 20% is kept for them. Beside full states they exceed the budget, until unshipped entries can stay on disk.
 HTTP requests that wait for an owner have no room kept for their link's copy.

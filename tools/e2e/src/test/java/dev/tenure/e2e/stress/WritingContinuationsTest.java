@@ -13,6 +13,7 @@ import dev.tenure.harness.cluster.ApplicationJars;
 import dev.tenure.harness.cluster.ClusterOptions;
 import dev.tenure.harness.cluster.LocalCluster;
 import dev.tenure.harness.cluster.LocalNode;
+import dev.tenure.testing.ExpectedFailure;
 import java.io.IOException;
 import java.net.URI;
 import java.net.http.HttpClient;
@@ -31,8 +32,8 @@ import org.junit.jupiter.api.io.TempDir;
 class WritingContinuationsTest {
   private static final int OBJECT_COUNT = 90;
 
-  /** The copies of large writes coincide only in some rounds. */
-  private static final int ROUND_COUNT = 30;
+  /** About one round in 30 ends a node. */
+  private static final int ROUND_COUNT = 150;
 
   private static final Duration ROUND_DURATION = Duration.ofSeconds(12);
 
@@ -72,6 +73,7 @@ class WritingContinuationsTest {
   }
 
   @Test
+  @ExpectedFailure(message = "a node has exhausted its heap")
   void keepsEveryNodeRunning(@TempDir Path directory) throws IOException, InterruptedException {
     Path jar = directory.resolve("writer.jar");
     ApplicationJars.writeJar(jar, List.of(Writer.class));
