@@ -302,7 +302,11 @@ class RuleMutationTest {
             new Patch(
                 "storage.history.Claim",
                 "Math.max(epoch + 1, minEpoch)",
-                "epoch > baseEpoch ? epoch : minEpoch")),
+                "epoch > baseEpoch ? epoch : minEpoch"),
+            new Patch(
+                "storage.history.HeadTransitions",
+                "return \"a new owner needs a higher epoch\";",
+                "return null;")),
         new Mutation(
             "R13: an image is used without the epoch table",
             LossScenarioTest.class,
