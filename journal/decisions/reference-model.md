@@ -1,0 +1,66 @@
+# A reference model for the object lifecycle
+
+## Problem
+
+The random simulation never imported, backed up, applied salvage or lost a head, and most known losses were in
+combinations of those. Their tests were scripts, each written after someone had found the order by hand.
+
+## Running the commands
+
+| Option | Result |
+|---|---|
+| Real processes and the emulator | Not built: a seed would not replay, and each declared loss waits in real time. |
+| The core classes without the commands | Not built: it omits the commands' own logic and their exit codes. |
+| The unchanged commands behind `CommandEnvironment`, each on a coroutine | Chosen. The tasks of one command run one after another, so races inside a command are not covered. |
+
+A seed costs about 3 CPU seconds in a run of 300, and 5 without the optimizing compiler. The profile is flat: leases and
+ticks take about a third, and the model under a tenth. So the default is 16 seeds, which finds only frequent bugs. Run
+several hundred after a change of the lifecycle.
+
+## The oracle
+
+The existing checker needs one path through a tree of handler runs, which salvage, imports and repairs leave on purpose.
+Here a state is a set of runs. Two observations may differ only by what a command or fault between them permits.
+A command with an unknown outcome stays possible for 91 s, and a refused one permits nothing.
+
+The model is lenient in two places. After the operator has accepted a damaged object's loss, a write must stay only if `salvage` had
+listed it. A lost deletion excuses the absence of every earlier write, because salvage may repeat it at any time.
+
+## On the behaviour of `4cbd8af1`
+
+Seeds 1 to 200, by the first check that failed. `repair` did not exist.
+
+| Check | Without head damage | With it | Symptom |
+|---|---|---|---|
+| `damaged` | 0 | 31 | A read or a cut lacks confirmed writes after a head is lost. |
+| `erased` | 10 | 15 | Erased values stay in salvage, or return. The traced case was a deletion, a recovery and a late disk. |
+| `progress` | 0 | 20 | An object never answers again (13), or a node with a returned disk cannot shut down (7). |
+| `healthy` | 0 | 8 | `corrupt_data` after the damage has ended. |
+| `once` | 0 | 2 | A keyed request applies twice. |
+| `divergence` | 2 | 0 | A client continues from a position that is not in the history. |
+| `exit code` | 0 | 1 | `verify` fails at the end. |
+
+These seeds did not show that release's bugs in resumed imports or in cuts. Few kills hit the steps after a command's first head, so
+kills now prefer those. The old behaviour was not run again with that change.
+
+## What it found during the redesign
+
+| Finding | Seeds |
+|---|---|
+| A recovered object accepted a position of the object that it replaced, once its history had expired. Also in the release. | 2 of 150 |
+| `export` and `backup` exited with 0 over a lost or rolled-back head, once with deleted values. | 9 of 120 |
+| A cached refusal outlived a successful `repair` or forced deletion. | 5 of 120 |
+| A node could not shut down while it had salvage for a damaged object. | 3 of 120 |
+| A cut included the staged heads of a batch that never committed. | 1 of 300 |
+| `restore-backup` over a damaged head that no node had opened keeps the later writes, but `losses` lists nothing. Not fixed. | 1 of 200 |
+
+## Wrong guesses
+
+- A history's last sequence can fall: one batch may replace another's staged head.
+- Objects cannot be repaired one at a time. One that is deleting itself waits for a message to a damaged one.
+- The simulation's memory limit of 32 KiB refuses these objects, so the model does not draw it.
+
+## Invariants without a workload
+
+`BucketInvariant` runs under `ObjectFleet`, `NoteFleet`, `SimulatedCluster` and the model. It found no product bug in about 880 existing
+tests. Two had forged damage through the store's own API, and now bypass the observers.
