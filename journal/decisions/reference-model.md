@@ -54,6 +54,14 @@ kills now prefer those. The old behaviour was not run again with that change.
 | A cut included the staged heads of a batch that never committed. | 1 of 300 |
 | `restore-backup` over a damaged head that no node had opened keeps the later writes, but `losses` lists nothing. Not fixed. | 1 of 200 |
 
+With every operation, 11 of seeds 1 to 500 fail on `e4b80bec`. None is traced, so each may be a bug of the product or of the model.
+
+| Check | Seeds |
+|---|---|
+| `damaged` | 34, 138, 310, 377, 473 |
+| `once` | 104, 150, 212 |
+| `erased`, `salvage`, `durable` | 108, 284, 317 |
+
 ## Wrong guesses
 
 - A history's last sequence can fall: one batch may replace another's staged head.

@@ -28,14 +28,38 @@ class ReferenceModelTest {
   private static final int SEED_COUNT =
       Integer.getInteger("tenure.model.seeds", DEFAULT_SEED_COUNT);
   private static final long FIRST_SEED = Long.getLong("tenure.model.first", 1);
-  private static final String EXCLUDED_NAMES =
-      System.getProperty("tenure.model.without", "");
+  private static final String EXCLUDED_NAMES = System.getProperty("tenure.model.without", "");
 
   /** A run of the default size reaches each of these. */
-  private static final List<String> COMMON_EVENTS = List.of("loss_declared", "salvage_uploaded", "model_head_damaged", "model_answer_corrupt_data", "model_answer_deduplication_expired", "model_client_diverged", "model_cluster_restored", "model_cut_with_pending_send", "model_erasure_checked_in_bucket", "model_delete_exit_0", "model_import_exit_0", "model_purge_exit_0", "model_repair_exit_0", "model_restore-backup_exit_0");
+  private static final List<String> COMMON_EVENTS =
+      List.of(
+          "loss_declared",
+          "salvage_uploaded",
+          "model_head_damaged",
+          "model_answer_corrupt_data",
+          "model_answer_deduplication_expired",
+          "model_client_diverged",
+          "model_cluster_restored",
+          "model_cut_with_pending_send",
+          "model_erasure_checked_in_bucket",
+          "model_delete_exit_0",
+          "model_import_exit_0",
+          "model_purge_exit_0",
+          "model_repair_exit_0",
+          "model_restore-backup_exit_0");
 
-private static final int RARE_EVENT_SEED_COUNT = 500;
-private static final List<String> RARE_EVENTS = List.of("model_creation_resumed", "model_creation_resumed_after_deletion", "model_pending_work_recreated", "model_lost_write_kept", "model_kept_write_applied", "model_restore_exit_0", "model_answer_reply_erased", "model_backup_exit_137", "model_repair_exit_137");
+  private static final int RARE_EVENT_SEED_COUNT = 500;
+  private static final List<String> RARE_EVENTS =
+      List.of(
+          "model_creation_resumed",
+          "model_creation_resumed_after_deletion",
+          "model_pending_work_recreated",
+          "model_lost_write_kept",
+          "model_kept_write_applied",
+          "model_restore_exit_0",
+          "model_answer_reply_erased",
+          "model_backup_exit_137",
+          "model_repair_exit_137");
 
   @TempDir private Path directory;
 
@@ -78,16 +102,20 @@ private static final List<String> RARE_EVENTS = List.of("model_creation_resumed"
           failed.getFirst().failure());
     }
     assertReached(COMMON_EVENTS, DEFAULT_SEED_COUNT, seedCounts.keySet());
-assertReached(RARE_EVENTS, RARE_EVENT_SEED_COUNT, seedCounts.keySet());
-}
+    assertReached(RARE_EVENTS, RARE_EVENT_SEED_COUNT, seedCounts.keySet());
+  }
 
-private static void assertReached(List<String> expectedEvents, int minSeedCount, Set<String> events) {
-if (SEED_COUNT >= minSeedCount && EXCLUDED_NAMES.isEmpty()) {
-assertEquals(List.of(), expectedEvents.stream().filter(name -> !events.contains(name)).toList(), "paths that no seed has reached");
-}
-}
+  private static void assertReached(
+      List<String> expectedEvents, int minSeedCount, Set<String> events) {
+    if (SEED_COUNT >= minSeedCount && EXCLUDED_NAMES.isEmpty()) {
+      assertEquals(
+          List.of(),
+          expectedEvents.stream().filter(name -> !events.contains(name)).toList(),
+          "paths that no seed has reached");
+    }
+  }
 
-@Test
+  @Test
   void replaysASeedExactly() throws IOException {
     Set<Operation> operations = EnumSet.allOf(Operation.class);
 
