@@ -1,0 +1,36 @@
+# Which known issues belong to the fault model
+
+**Problem.** A design review called many known issues impossible to fix. A model that had not written the arguments tried to refute each,
+by reading the protocol and the tests. No design below was built, measured or model-checked.
+
+**Criterion.** An issue is impossible only if two runs look the same to whoever must act, and the promises require different actions in them.
+Cost is no proof. Accepting the whole list was rejected, because most arguments assume that no new evidence may be stored or requested.
+
+## The argument holds
+
+| Issue | Argument | Attempts |
+|---|---|---|
+| A volume rolls back while the write's other disk is away | The two remaining disks and the bucket equal those of a run in which only the owner had the write. That run has lost one disk, so it must continue. | A counter on the volume rolls back with it. The bucket and the third node may both be unreachable when the write is confirmed. Waiting for the third disk stops every failover, and a loss record for each failover says nothing. Confirming on three disks or in the bucket would restrict it to outages, but gives up confirmation on two disks. |
+| Writes are confirmed just after the prefix is deleted | Until a read returns, the node has seen what it sees at the start of an outage, in which it must confirm. | A read for each confirmation stops writes in an outage, and the deletion can still follow it. More frequent reads only shorten the interval. |
+| Erased writes are salvaged after head and witness are lost | The remaining log is the same whether the gap held a deletion or writes. Dropping it loses confirmed writes in the second run. | A third key with the erasure limit can be lost with the other two. |
+| Work applies again if its record was destroyed, or an earlier release's tombstone has none | The stored bytes are the same whether or not the id was applied. | Refusing every unknown id disables the name for good. A second copy can be destroyed too. |
+| An offline mirror is shown after a revocation | The client receives nothing in either run. | The token's expiry bounds it, and `loadsMirrors` gives up offline reads. |
+
+## The argument fails, at least in part
+
+These stay known issues.
+
+| Issue | Argument | Refutation and design | What would remain |
+|---|---|---|---|
+| A disk's copy starts beside its paused original | A paused process looks dead. | The kernel of a stopped process still accepts connections. Let a copy wait while the original's peer address, if it is not its own, accepts one without answering. A proxy can accept too, so `give-up-disk` must end the wait. | A paused or partitioned machine |
+| Head and witness are lost, and no blob exists | The name looks new. | Only the bucket looks so: the owner and its log's followers know the name. When a member is silent for 100 ms, ask its followers whether their copies name the object, and wait for the owner or its revocation if they do. Strict alternative: always wait, which delays new names by up to 3 s beside a silent node. | No node or log knows the name |
+| A repair, recovery or import proceeds beside an idle owner | The same. | A command can wait. Let it ask every member with an active lease, as an activation does, and refuse until each has denied or is revoked. | Nothing |
+| An expired `Idempotency-Key` counts as new | Bounded state must forget. | Only memory is bounded. Move full partitions of fingerprints to sorted blobs, behind a Bloom filter; such keys then need the bucket. Or accept a header with the time of the first attempt, as sockets do. | Keys without a time, if storage must be bounded |
+| Many principals fill the deduplication state | Bounded state must refuse someone. | It need not refuse those who write. The test's principals only get refusals. Give answers without a write their own share of the limit, and move their overflow to blobs. | Principals that may write can fill any state |
+| Nodes follow a wrong store clock | Of two clocks, either may be wrong. | A fleet has more than two. Put the unadjusted wall time in heartbeats, and keep the local clock while a majority of members agrees with it. Commands need that verdict too, so store the offset in the lease. | One node, or a majority that is wrong together |
+| A selection by time misses writes after a clock was ahead | The same. | In the test the owner's own clock steps back, which its monotonic clock shows. Derive record times from the monotonic clock, and accept a step only when the store or the peers confirm it. | The precision of that comparison |
+| `verify` passes a torn replica with its original's URL | It equals an earlier valid state. | That holds for keys and bodies. Where a store marks replicas in `x-amz-replication-status`, read that header of `cluster.anchor`, and require the comparison. | A store without such a mark |
+| A client invents a position | It equals a lost one. | The report is already marked as a client's and decides nothing. A MAC of object and position, under a cluster key, would separate the two. It changes the client protocol. | Clients that send no MAC |
+| `onClose` is skipped, and `onOpen` runs twice | Survivors cannot know that `onOpen` started. | They can know what it committed. Log the connection's id with its first write, and let the next owner close each id that does not resume. A shutdown or move can run `onClose` first. | Effects of `onOpen` outside the transaction |
+| Application code exhausts the heap | One heap is shared. | That is a choice. Check more allocating methods of the JDK and refuse thread creation when classes load; or run handlers in child processes with their own heaps. | Nothing with child processes, at the cost of a round trip for each turn |
+| A lack of memory drops continuations | The same. | A handler's need is unknown, but the wait of 10 s and the 100 ms of blocking are policies. Refuse a new request with `overloaded` before its handler starts, rather than run it without an allowance. Include state growth in the allowance. | A handler beyond its allowance |
