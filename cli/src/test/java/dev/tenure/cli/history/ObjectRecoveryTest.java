@@ -239,6 +239,9 @@ class ObjectRecoveryTest extends BackupFixtureTest {
   @Tag("long")
   @ExpectedFailure(message = "exit code beside an idle owner")
   void createsNoHeadBesideAnIdleOwnerWhoseWitnessLags() {
+    try (BucketSession session = openSession("test")) {
+      storeWitness(HeadWitness.of(session.readHead(LARGE_KEY).head().withNewEpoch(LARGE, null, 0)));
+    }
     checkRefusalBesideIdleOwner();
   }
 

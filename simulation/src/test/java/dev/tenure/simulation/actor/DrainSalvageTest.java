@@ -371,7 +371,7 @@ class DrainSalvageTest extends DamageFixture {
 
   @Test
   void erasesTheEarlierSalvageOfAnImportedObjectInAPurgeAtTheExportedPosition() {
-    Position earlier = writeInNewEpoch("put secret 1");
+    writeInNewEpoch("put secret 1");
     Position exported = writeInNewEpoch("clear;put a 1");
     Position lost = writeInNewEpoch("put b 2");
     killOwnerAndDrain(Map.of());

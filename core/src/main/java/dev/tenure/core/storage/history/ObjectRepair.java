@@ -33,6 +33,8 @@ public final class ObjectRepair {
   }
 
   /**
+   * What a repair has done.
+   *
    * @param position the end of the history that the repair installs
    * @param lastKnownPosition the end of the lost history, as far as anything shows it
    */
