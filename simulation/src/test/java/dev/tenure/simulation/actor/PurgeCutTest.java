@@ -18,6 +18,7 @@ import dev.tenure.core.storage.history.HistoryPoint;
 import dev.tenure.simulation.port.BucketStore;
 import java.time.Duration;
 import java.util.Map;
+import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
 
 /** Where a purge of a part of the history ends. */
@@ -101,11 +102,14 @@ class PurgeCutTest {
     objects.post(FIRST, "put a 1");
     objects.runFor(Duration.ofMinutes(1));
     BucketStore bucket = objects.fleet.getBucket();
-    String headKey = HistoryKeys.getHeadKey(ObjectKey.of(FIRST));
-    Map<String, byte[]> head = bucket.copyKeys(headKey);
-    bucket.replaceKeys(headKey, Map.of());
+    // Without its head, witness and blobs, the name equals a new one.
+    var lostKeys = new TreeMap<String, Map<String, byte[]>>();
+    for (String prefix : new String[] {HistoryKeys.HEAD_PREFIX, "witnesses/", "history/"}) {
+      lostKeys.put(prefix, bucket.copyKeys(prefix));
+      bucket.replaceKeys(prefix, Map.of());
+    }
     assertThat(objects.post(FIRST, "put later 1").position().sequence()).isOne();
-    bucket.replaceKeys(headKey, head);
+    lostKeys.descendingMap().forEach(bucket::replaceKeys);
     for (int index = 0; index < 4; index++) {
       objects.runFor(Duration.ofMinutes(1));
       objects.post(FIRST, "fill b 2000000;put b 3");

@@ -137,8 +137,8 @@ class RevocationTest {
 
   @ParameterizedTest
   @CsvSource({
-    "close;put secret 1;broadcast m;broadcast-to viewer m, Confirm",
-    "put secret 1;broadcast m;close, Change Message Confirm",
+    "close;put secret 1;broadcast m;broadcast-to viewer m, Confirm Close",
+    "put secret 1;broadcast m;close, Change Message Confirm Close",
     "unsubscribe secret;put secret 1, State Confirm",
     "put secret 1;unsubscribe secret, Change State Confirm",
     "unsubscribe secret;put secret 1;subscribe secret, State State Synced Confirm"
