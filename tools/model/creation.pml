@@ -19,9 +19,6 @@
 #ifndef MUTATION
 #define MUTATION 0
 #endif
-#ifndef MUTATION
-#  define MUTATION 0
-#endif
 #define MUTATED(name) (MUTATION == name)
 
 #define SENDER 0
