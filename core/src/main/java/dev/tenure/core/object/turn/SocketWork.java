@@ -25,13 +25,7 @@ public final class SocketWork {
 
     @Override
     public void run(ObjectRuntime runtime) {
-      HostedConnection.Admission admission = runtime.getConnections().findAdmission(session);
-      if (admission != null && admission.hasHeldInput() && cause == SessionEnd.CLOSED) {
-        // The messages that precede an orderly close still run if the socket is admitted.
-        admission.holdInput(runtime, this);
-      } else {
-        runBefore(runtime, null);
-      }
+      runBefore(runtime, null);
     }
 
     /**
@@ -42,8 +36,6 @@ public final class SocketWork {
       HostedConnection connection = removeConnection(runtime);
       if (connection != null && cause != SessionEnd.DETACHED) {
         runtime.execute(new CloseHandler(connection, next));
-      } else if (next != null) {
-        runtime.getOutput().setFollowUp(next);
       }
     }
 
@@ -58,11 +50,6 @@ public final class SocketWork {
     }
 
     private @Nullable HostedConnection removeConnection(ObjectRuntime runtime) {
-      HostedConnection.Admission admission = runtime.getConnections().findAdmission(session);
-      if (admission != null) {
-        admission.discardConnection(runtime);
-        return null;
-      }
       HostedConnection connection = runtime.getConnections().remove(session);
       if (connection != null) {
         connection.markRemoved();
@@ -124,7 +111,6 @@ public final class SocketWork {
       HostedConnection connection = runtime.findOpenConnection(session);
       // The Close of an ended session waits behind its queries, whose answers nobody would get.
       if (connection == null || session.isEnded()) {
-      DeferredAdmission.holdIfPending(runtime, session, this);
         return;
       }
       HandlerTransaction transaction = runtime.begin(session.getPrincipal(), true);
@@ -168,7 +154,6 @@ public final class SocketWork {
     public void run(ObjectRuntime runtime) {
       HostedConnection connection = runtime.findOpenConnection(session);
       if (connection == null) {
-      DeferredAdmission.holdIfPending(runtime, session, this);
         return;
       }
       Refusal refusal =
@@ -214,8 +199,6 @@ public final class SocketWork {
     HostedConnection connection = runtime.findOpenConnection(session);
     if (connection != null) {
       connection.fail(refusal);
-    } else if (runtime.getConnections().findAdmission(session) instanceof HostedConnection.Admission admission) {
-      admission.refuse(runtime, refusal);
     }
   }
 
