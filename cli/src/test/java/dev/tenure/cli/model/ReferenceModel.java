@@ -85,7 +85,10 @@ final class ReferenceModel {
    * Records that all objects of {@code cut} are back at it, so its pending work must apply anew.
    */
   void recordRewind(Cut cut, Interval creation) {
-    var undone = new Interval(cut.interval().getEndNanos(), creation.getStartNanos());
+    var undone =
+        new Interval(
+            /* startNanos= */ cut.interval().getEndNanos(),
+            /* endNanos= */ creation.getStartNanos());
     for (Write write : writes) {
       Write cause = getCause(write.workId());
       if (cause != null
@@ -119,7 +122,8 @@ final class ReferenceModel {
       Write write = writes.get(Integer.parseInt(matcher.group(1)));
       if (matcher.group().equals(write.getSecret())) {
         secretWrite = write;
-      } else if (writesByWorkId.put(write.workId(), write) instanceof Write other) {
+      } else if (writesByWorkId.putIfAbsent(write.workId(), write) != null) {
+        Write other = writesByWorkId.get(write.workId());
         throw new Violation("once", "one state has both %s and %s", other, write);
       }
     }

@@ -28,6 +28,8 @@ import org.jspecify.annotations.Nullable;
  */
 public final class SalvagedCopies {
   /**
+   * The lost writes with their copies merged.
+   *
    * @param errorsByPosition the records that cannot be applied, because their copy's leading pieces
    *     are neither salvaged nor in the history
    */

@@ -138,13 +138,13 @@ public record SendWork(Session session, ClientFrame.Send send) implements Work {
               object.onMessage(connection, message);
               runtime.getMemory().checkStoredReply(message.reply.length);
               if (maxOutcomeBytes != Long.MAX_VALUE
-                  && encodeOutcome(runtime, connection, message, null).length > maxOutcomeBytes) {
+                  && encodeOutcome(connection, message, null).length > maxOutcomeBytes) {
                 message.isOutcomeTooLarge = true;
                 throw new HostRefusedException(ErrorCode.OVERLOADED, describeFullState(runtime));
               }
             });
     connection.setChangeLogged(false);
-    byte[] outcome = encodeOutcome(runtime, connection, message, refusal);
+    byte[] outcome = encodeOutcome(connection, message, refusal);
     if (refusal != null && (message.isOutcomeTooLarge || outcome.length > maxOutcomeBytes)) {
       transaction.commit();
       connection.fail(Refusal.of(ErrorCode.OVERLOADED, describeFullState(runtime)));
@@ -159,10 +159,7 @@ public record SendWork(Session session, ClientFrame.Send send) implements Work {
   }
 
   private byte[] encodeOutcome(
-      ObjectRuntime runtime,
-      HostedConnection connection,
-      Incoming message,
-      @Nullable Refusal refusal) {
+      HostedConnection connection, Incoming message, @Nullable Refusal refusal) {
     return SendOutcome.encode(send.payload(), connection, message.reply, refusal);
   }
 

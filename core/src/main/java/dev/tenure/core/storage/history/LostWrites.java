@@ -20,6 +20,8 @@ import java.util.stream.Stream;
  */
 public record LostWrites(List<WriteRecord> records, Map<Long, Fork> forksByEpoch) {
   /**
+   * Where an epoch's lost writes diverge from the history.
+   *
    * @param surviving the last write in the history that is not after the epoch's lost writes
    * @param firstSequence that of the epoch's first lost write
    */
