@@ -9,5 +9,5 @@
 - **What cannot be fixed.** Writes are confirmed until the next of those reads, for up to 3 s, because a confirmation does
   not involve the bucket. They are on two disks. A confirmation that waited for the bucket would stop in every outage.
 - **Cost.** One more GET for each node every 3 s, and two for each object in `verify`.
-- **Test.** `HeadWitnessTest`, `LostBucketTest.pausesAfterARollbackToBeforeItsStart`, and the expected failure
-  `confirmsNoWriteAfterThePrefixIsDeleted`.
+- **Test.** `HeadWitnessTest`, `LostBucketTest.pausesAfterARollbackToBeforeItsStart`, and
+  `confirmsWritesOnlyUntilItDetectsTheDeletedPrefix`.
