@@ -26,7 +26,7 @@ public interface DurableObject {
     return Response.text(404, "This object does not serve HTTP requests.");
   }
 
-  /** Accepts a WebSocket. Throwing refuses it. */
+  /** Accepts a WebSocket. Throwing refuses it, and {@link Pending#admitWith} defers it. */
   default void onOpen(Connection connection) {}
 
   /**

@@ -21,6 +21,18 @@ public interface Pending<T> {
   Response respondWith(Function<T, Response> responder, Function<Failure, Response> onFailure);
 
   /**
+   * Defers the admission of the current socket until the result arrives. Call it once, in {@code
+   * onOpen} or in another {@code decision}. The socket is admitted when {@code decision} returns,
+   * and refused if it throws or closes the connection. Until then the socket receives nothing, is
+   * invisible to others, and its messages wait. A failure, or 10 s without a decision, closes it
+   * with the retryable error {@code unavailable}.
+   */
+  void admitWith(Consumer<T> decision);
+
+  /** Defers the admission, and lets {@code onFailure} choose the refusal for a failure. */
+  void admitWith(Consumer<T> decision, Function<Failure, RefusedException> onFailure);
+
+  /**
    * Why there is no result.
    *
    * @param isOutcomeUnknown whether the operation may have been applied nevertheless

@@ -267,6 +267,11 @@ public final class Actor implements ResidentObject, ObjectEndpoint, ActorHandle 
   }
 
   @Override
+  public void enqueueFirst(List<Work> items) {
+    items.reversed().forEach(mailbox::addFirst);
+  }
+
+  @Override
   public boolean tryAdmitTask(
       UUID taskId, Consumer<Runnable> attempt, Runnable onPostponementEnded) {
     return runner.tryAdmitTask(taskId, attempt, onPostponementEnded);

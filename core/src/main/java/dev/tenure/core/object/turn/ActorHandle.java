@@ -53,6 +53,9 @@ public interface ActorHandle {
   /** Queues work whose amount is bounded by its source. */
   void enqueue(Work work);
 
+  /** Returns {@code items} to the front of the mailbox. Only {@link Effect#prepare} may call it. */
+  void enqueueFirst(List<Work> items);
+
   /**
    * Starts an attempt of a task, unless a quarantine delays it. The attempt reports its end.
    *

@@ -56,7 +56,13 @@ final class ConnectionTable {
     return byClient == null ? null : byClient.get(new ClientKey(principalName, clientId));
   }
 
+  HostedConnection.@Nullable Admission findAdmission(Session session) {
+    HostedConnection connection = bySession.get(session);
+    return connection == null ? null : connection.getAdmission();
+  }
+
+  /** Omits the connections that wait for their admission. */
   Stream<HostedConnection> stream() {
-    return bySession.values().stream();
+    return bySession.values().stream().filter(connection -> !connection.isPending());
   }
 }

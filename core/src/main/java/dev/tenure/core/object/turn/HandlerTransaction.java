@@ -60,6 +60,8 @@ final class HandlerTransaction {
 
   private @Nullable Pending<?> deferredResult;
   private @Nullable Pending<?> startedCopy;
+  private @Nullable HostedConnection openingConnection;
+  private @Nullable Pending<?> admissionResult;
   private @Nullable Object token;
   private int operationCount;
   private long writtenBytes;
@@ -218,6 +220,7 @@ final class HandlerTransaction {
     restrictionsBeforeWrite = 0;
     changedConnections = List.of();
     deferredResult = null;
+    admissionResult = null;
     startedCopy = null;
     operationCount = 0;
     writtenBytes = 0;
@@ -321,6 +324,30 @@ final class HandlerTransaction {
 
   @Nullable Pending<?> getDeferredResult() {
     return deferredResult;
+  }
+
+  /** Notes that the handler decides on the admission of {@code connection}. */
+  void setOpeningConnection(HostedConnection connection) {
+    openingConnection = connection;
+  }
+
+  boolean isOpening(HostedConnection connection) {
+    return connection.equals(openingConnection);
+  }
+
+  void checkAdmissionDeferrable() {
+    if (openingConnection == null || admissionResult != null) {
+      throw new IllegalStateException(
+          "admitWith may be called once, in onOpen or in the decision of another admitWith");
+    }
+  }
+
+  void deferAdmission(Pending<?> result) {
+    admissionResult = result;
+  }
+
+  @Nullable Pending<?> getAdmissionResult() {
+    return admissionResult;
   }
 
   void startMigration() {

@@ -2,6 +2,7 @@ package dev.tenure.core.object.turn;
 
 import dev.tenure.api.Codec;
 import dev.tenure.api.Connection;
+import dev.tenure.api.DurableObject;
 import dev.tenure.api.Position;
 import dev.tenure.api.Principal;
 import dev.tenure.api.Request;
@@ -18,6 +19,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,6 +32,27 @@ final class HostedConnection implements Connection {
   private static final int MAX_ATTACHMENT_BYTES = 16 << 10;
   private static final int MAX_PRESENCE_BYTES = 4 << 10;
   private static final int MAX_CLOSE_REASON_BYTES = 123;
+
+  /** The deferred admission of a connection, which holds its input. */
+  interface Admission {
+    boolean hasHeldInput();
+
+    void holdInput(ObjectRuntime runtime, Work input);
+
+    /** Queues the held input of a connection that is admitted. */
+    void releaseInput(ObjectRuntime runtime);
+
+    /** Runs {@code decision}, unless the socket has been refused, closed or replaced. */
+    void runDecision(ObjectRuntime runtime, String handlerName, Consumer<DurableObject> decision);
+
+    /**
+     * Closes the socket unless it is admitted. {@code runtime} may be a rebuilt one, without it.
+     */
+    void refuse(ObjectRuntime runtime, Refusal refusal);
+
+    /** Removes the connection without {@code onClose}, and drops its input. */
+    void discardConnection(ObjectRuntime runtime);
+  }
 
   private final ObjectRuntime runtime;
 
@@ -45,6 +68,10 @@ final class HostedConnection implements Connection {
   private boolean needsSnapshot;
   private boolean isChangeLogged;
   private long requestedResendNumber;
+  private boolean hasSentMessage;
+
+  /** Null unless the connection waits for its admission. */
+  private @Nullable Admission admission;
 
   HostedConnection(ObjectRuntime runtime, Session session, ConnectionState committedState) {
     this.runtime = runtime;
@@ -183,6 +210,10 @@ final class HostedConnection implements Connection {
   void sendMessage(byte[] payload, boolean isText) {
     byte[] copy = Bytes.copyWithin("the message", payload, Limits.MAX_MESSAGE_BYTES);
     if (!isClosed()) {
+      if (isPending() && !runtime.getTransaction().isOpening(this)) {
+        throw createEarlySendError();
+      }
+      hasSentMessage = true;
       Session target = session;
       Effect effect =
           isPlain()
@@ -239,6 +270,38 @@ final class HostedConnection implements Connection {
     joinTransaction(transaction);
   }
 
+  void checkNothingSent() {
+    if (hasSentMessage) {
+      throw createEarlySendError();
+    }
+  }
+
+  void awaitAdmission(Admission deferred) {
+    admission = deferred;
+  }
+
+  /** Ends a deferral. The state so far becomes visible when {@code transaction} commits. */
+  void completeAdmission(HandlerTransaction transaction) {
+    if (admission != null) {
+      admission.releaseInput(runtime);
+      admission = null;
+      needsSnapshot = true;
+      joinTransaction(transaction);
+    }
+  }
+
+  @Nullable Admission getAdmission() {
+    return admission;
+  }
+
+  boolean isPending() {
+    return admission != null;
+  }
+
+  boolean isOpen() {
+    return !isClosed() && !isPending();
+  }
+
   Session getSession() {
     return session;
   }
@@ -275,6 +338,10 @@ final class HostedConnection implements Connection {
 
   /** Runs after the transaction's record is applied, so that a new subscription includes it. */
   void commit() {
+    if (admission != null) {
+      commitPending(admission);
+      return;
+    }
     boolean hasNewPrefixes = needsSnapshot || !state.prefixes().equals(committedState.prefixes());
     needsSnapshot = false;
     StateSnapshot snapshot = hasNewPrefixes ? runtime.getState().snapshot() : StateSnapshot.EMPTY;
@@ -294,6 +361,24 @@ final class HostedConnection implements Connection {
     state = committedState;
     pendingClose = null;
     isChanged = false;
+  }
+
+  /** The shard learns nothing of a pending connection, except for its close. */
+  private void commitPending(Admission deferred) {
+    committedState = state;
+    isChanged = false;
+    if (pendingClose != null) {
+      deferred.discardConnection(runtime);
+      // The prepare step is skipped, because the committed connections do not list this one.
+      Effect close = pendingClose;
+      runtime.getOutput().addTrailing(actor -> close.release(actor));
+      pendingClose = null;
+    }
+  }
+
+  private IllegalStateException createEarlySendError() {
+    return new IllegalStateException(
+        "connection %d is not admitted yet: send in the decision of admitWith".formatted(getId()));
   }
 
   private void setState(ConnectionState newState) {

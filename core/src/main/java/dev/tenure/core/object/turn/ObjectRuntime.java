@@ -467,7 +467,7 @@ public final class ObjectRuntime {
       connection = connections.find(session);
       lastConnection = connection;
     }
-    return connection == null || connection.isClosed() ? null : connection;
+    return connection == null || !connection.isOpen() ? null : connection;
   }
 
   /** Returns an upper bound of the sequence of the last write that changed a key. */

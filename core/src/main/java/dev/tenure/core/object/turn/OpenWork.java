@@ -1,5 +1,6 @@
 package dev.tenure.core.object.turn;
 
+import dev.tenure.api.DurableObject;
 import dev.tenure.api.Position;
 import dev.tenure.api.Request;
 import dev.tenure.core.session.ConnectionState;
@@ -9,6 +10,7 @@ import dev.tenure.core.session.SessionEnd;
 import dev.tenure.core.storage.state.Deduplication;
 import dev.tenure.wire.ErrorCode;
 import dev.tenure.wire.HostError;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -116,7 +118,7 @@ public record OpenWork(
   private boolean canMove(HostedConnection earlier) {
     Request request = session.createRequest();
     return earlier.getId() == movedConnectionId
-        && !earlier.isClosed()
+        && earlier.isOpen()
         && earlier.getSession().getClientId().equals(session.getClientId())
         && earlier.getRequest().path().equals(request.path())
         && earlier.getRequest().query().equals(request.query());
@@ -137,23 +139,64 @@ public record OpenWork(
       // This connection's Sends will drop the outcome from which the other one would resume.
       runtime.getFences().recordReplacedClient(session, session.getClientId());
     }
+    if (saved == null) {
+      runDecision(runtime, transaction, connection, "onOpen", object -> object.onOpen(connection));
+      return;
+    }
     Refusal refusal =
-        saved == null
-            ? runtime.invoke("onOpen", object -> object.onOpen(connection))
-            : runtime.invoke(
-                "onResume",
-                object -> {
-                  object.onResume(connection);
-                  connection.fenceResumedState(saved.state());
-                });
+        runtime.invoke(
+            "onResume",
+            object -> {
+              object.onResume(connection);
+              connection.fenceResumedState(saved.state());
+            });
+    applyDecision(runtime, transaction, connection, refusal);
+  }
+
+  /** Runs a {@code handler} that admits {@code connection}, refuses it, or defers its admission. */
+  void runDecision(
+      ObjectRuntime runtime,
+      HandlerTransaction transaction,
+      HostedConnection connection,
+      String handlerName,
+      Consumer<DurableObject> handler) {
+    transaction.setOpeningConnection(connection);
+    Refusal refusal =
+        runtime.invoke(
+            handlerName,
+            object -> {
+              handler.accept(object);
+              if (transaction.getAdmissionResult() != null) {
+                connection.checkNothingSent();
+              }
+            });
+    applyDecision(runtime, transaction, connection, refusal);
+  }
+
+  private void applyDecision(
+      ObjectRuntime runtime,
+      HandlerTransaction transaction,
+      HostedConnection connection,
+      @Nullable Refusal refusal) {
+    HostedConnection.Admission admission = connection.getAdmission();
     if (refusal != null) {
+      if (admission != null) {
+        admission.discardConnection(runtime);
+      }
       runtime.getConnections().remove(session);
       connection.markRemoved();
       refuse(runtime, refusal);
       return;
     }
-    Position position = runtime.getPosition();
-    runtime.emit(_ -> session.accept(position));
+    if (transaction.getAdmissionResult() instanceof PendingResult<?> result) {
+      admission = admission == null ? DeferredAdmission.start(runtime, this) : admission;
+      connection.awaitAdmission(admission);
+      result.bindAdmission(admission);
+    } else if (admission == null || !connection.isClosed()) {
+      Position position = runtime.getPosition();
+      runtime.emit(_ -> session.accept(position));
+      connection.completeAdmission(transaction);
+    }
     transaction.commit();
   }
 

@@ -3,6 +3,7 @@ package dev.tenure.core.object.turn;
 import dev.tenure.api.DurableObject;
 import dev.tenure.api.Pending;
 import dev.tenure.api.Principal;
+import dev.tenure.api.RefusedException;
 import dev.tenure.api.Response;
 import dev.tenure.core.memory.Reservation;
 import dev.tenure.core.storage.state.Operation;
@@ -40,6 +41,7 @@ final class PendingResult<T> implements Pending<T> {
   private @Nullable Function<T, Response> onSuccess;
   private @Nullable Function<Failure, Response> onFailure;
   private @Nullable HttpWork request;
+  private HostedConnection.@Nullable Admission admission;
   private int chainFingerprint;
   private int senderFingerprint;
 
@@ -95,6 +97,26 @@ final class PendingResult<T> implements Pending<T> {
     Response deferred = respondWith(responder);
     onFailure = failureResponder;
     return deferred;
+  }
+
+  @Override
+  public void admitWith(Consumer<T> decision) {
+    runtime.getTransaction().checkAdmissionDeferrable();
+    attach(withoutResponse(decision), null);
+    runtime.getTransaction().deferAdmission(this);
+  }
+
+  @Override
+  public void admitWith(Consumer<T> decision, Function<Failure, RefusedException> refusalFactory) {
+    admitWith(decision);
+    onFailure =
+        failure -> {
+          throw refusalFactory.apply(failure);
+        };
+  }
+
+  void bindAdmission(HostedConnection.Admission deferredAdmission) {
+    admission = deferredAdmission;
   }
 
   void bindRequest(HttpWork deferredRequest) {
@@ -157,6 +179,8 @@ final class PendingResult<T> implements Pending<T> {
     setWaiting(false);
     if (request != null) {
       request.refuse(current, refusal.withUnknownOutcome());
+    } else if (admission != null) {
+      admission.refuse(current, createAdmissionRefusal(refusal.error()));
     } else if (failure != null
         && refusal.error().hasCode(ErrorCode.OVERLOADED)
         && !hasStarted
@@ -189,7 +213,7 @@ final class PendingResult<T> implements Pending<T> {
         throw shortage;
       } else if (request != null && isReadOnly && shortage.isWorthWaiting()) {
         request.restart(current, null, shortage);
-      } else if (request != null) {
+      } else if (request != null || admission != null) {
         refuse(current, current.getMemory().createRefusal(shortage), null);
       }
     }
@@ -203,15 +227,16 @@ final class PendingResult<T> implements Pending<T> {
     boolean isLive = !hasStarted && current.getInstanceHolder().getGeneration().equals(generation);
     // An abandoned turn has discarded the instance, so its repetition cannot make the call.
     Refusal abandonment = isLive ? null : current.getCalls().findForcedRefusal(HANDLER_NAME);
-    if (request == null) {
+    if (admission != null) {
       if (isLive && handler != null) {
-        current.invokeAndCommit(
-            HANDLER_NAME,
-            principal,
-            isReadOnly,
-            object -> {
-              var _ = handler.apply(object);
-            });
+        admission.runDecision(current, HANDLER_NAME, ignoreResponse(handler));
+      } else {
+        admission.refuse(
+            current, abandonment == null ? createAdmissionRefusal(error) : abandonment);
+      }
+    } else if (request == null) {
+      if (isLive && handler != null) {
+        current.invokeAndCommit(HANDLER_NAME, principal, isReadOnly, ignoreResponse(handler));
       }
     } else if (abandonment != null) {
       request.refuse(current, abandonment, true);
@@ -244,6 +269,23 @@ final class PendingResult<T> implements Pending<T> {
   private <V> Response startHandler(Function<V, Response> handler, V input) {
     hasStarted = true;
     return handler.apply(input);
+  }
+
+  /**
+   * A client would take the code of {@code cause}, such as object_deleted, for its own object's.
+   */
+  private static Refusal createAdmissionRefusal(@Nullable HostError cause) {
+    return Refusal.of(
+        ErrorCode.UNAVAILABLE,
+        cause == null
+            ? "the instance was discarded while the socket waited for its admission"
+            : "the socket's admission failed with " + cause.code());
+  }
+
+  private static Consumer<DurableObject> ignoreResponse(Function<DurableObject, Response> handler) {
+    return object -> {
+      var _ = handler.apply(object);
+    };
   }
 
   private static <V> Function<V, Response> withoutResponse(Consumer<V> handler) {

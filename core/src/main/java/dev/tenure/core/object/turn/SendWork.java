@@ -37,6 +37,7 @@ public record SendWork(Session session, ClientFrame.Send send) implements Work {
   public void run(ObjectRuntime runtime) {
     HostedConnection connection = runtime.findOpenConnection(session);
     if (connection == null) {
+      DeferredAdmission.holdIfPending(runtime, session, this);
       return;
     }
     Principal principal = session.getPrincipal();

@@ -25,7 +25,13 @@ public final class SocketWork {
 
     @Override
     public void run(ObjectRuntime runtime) {
-      runBefore(runtime, null);
+      HostedConnection.Admission admission = runtime.getConnections().findAdmission(session);
+      if (admission != null && admission.hasHeldInput() && cause == SessionEnd.CLOSED) {
+        // The messages that precede an orderly close still run if the socket is admitted.
+        admission.holdInput(runtime, this);
+      } else {
+        runBefore(runtime, null);
+      }
     }
 
     /**
@@ -36,6 +42,8 @@ public final class SocketWork {
       HostedConnection connection = removeConnection(runtime);
       if (connection != null && cause != SessionEnd.DETACHED) {
         runtime.execute(new CloseHandler(connection, next));
+      } else if (next != null) {
+        runtime.getOutput().setFollowUp(next);
       }
     }
 
@@ -50,6 +58,11 @@ public final class SocketWork {
     }
 
     private @Nullable HostedConnection removeConnection(ObjectRuntime runtime) {
+      HostedConnection.Admission admission = runtime.getConnections().findAdmission(session);
+      if (admission != null) {
+        admission.discardConnection(runtime);
+        return null;
+      }
       HostedConnection connection = runtime.getConnections().remove(session);
       if (connection != null) {
         connection.markRemoved();
@@ -111,6 +124,7 @@ public final class SocketWork {
       HostedConnection connection = runtime.findOpenConnection(session);
       // The Close of an ended session waits behind its queries, whose answers nobody would get.
       if (connection == null || session.isEnded()) {
+        DeferredAdmission.holdIfPending(runtime, session, this);
         return;
       }
       HandlerTransaction transaction = runtime.begin(session.getPrincipal(), true);
@@ -154,6 +168,7 @@ public final class SocketWork {
     public void run(ObjectRuntime runtime) {
       HostedConnection connection = runtime.findOpenConnection(session);
       if (connection == null) {
+        DeferredAdmission.holdIfPending(runtime, session, this);
         return;
       }
       Refusal refusal =
@@ -197,8 +212,11 @@ public final class SocketWork {
 
   static void failConnection(ObjectRuntime runtime, Session session, Refusal refusal) {
     HostedConnection connection = runtime.findOpenConnection(session);
+    HostedConnection.Admission admission = runtime.getConnections().findAdmission(session);
     if (connection != null) {
       connection.fail(refusal);
+    } else if (admission != null) {
+      admission.refuse(runtime, refusal);
     }
   }
 

@@ -213,6 +213,15 @@ class ObjectApiTest {
   }
 
   @Test
+  void admitsOnlyTheSocketsThatAnotherObjectApproves() throws Exception {
+    cluster.runCommand("directory", "put member ada");
+
+    assertThat(sendFirstWrite("ada")).isEqualTo("confirmed");
+    assertThat(sendFirstWrite("outsider")).isEqualTo("not_a_member");
+    assertThat(cluster.readKey("guarded", "writer")).isEqualTo("ada");
+  }
+
+  @Test
   void keepsFieldsAcrossRefusals() throws Exception {
     try (var client = TenureClient.builder(cluster.nodes.getNodeUrls()).build()) {
       ObjectConnection connection = client.connect(toProbeId("limited"));
@@ -292,6 +301,18 @@ class ObjectApiTest {
     cluster.crashOwner("old");
     assertThat(cluster.readKey("old", "migrations")).isEqualTo("from 1;");
     assertThat(cluster.readKey("new", "migrations")).isEmpty();
+  }
+
+  /** Returns "confirmed", or the code of the error. */
+  private static String sendFirstWrite(String user) throws Exception {
+    try (var client =
+        TenureClient.builder(cluster.nodes.getNodeUrls()).setTokenSupplier(() -> user).build()) {
+      return client
+          .connect(toProbeId("guarded"), "?directory=directory", new RecordingListener())
+          .send(encode("put writer " + user))
+          .handle((_, error) -> error == null ? "confirmed" : ((TenureException) error).getCode())
+          .get();
+    }
   }
 
   private static byte[] encode(String text) {

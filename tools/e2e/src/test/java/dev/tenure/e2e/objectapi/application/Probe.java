@@ -24,6 +24,8 @@ import java.util.concurrent.locks.LockSupport;
 public abstract class Probe implements DurableObject {
   record Profile(String name, int age) {}
 
+  private static final String MEMBERSHIP_QUERY = "get-member";
+
   final Storage storage;
   private final ObjectContext context;
   private int admittedCount;
@@ -80,6 +82,18 @@ public abstract class Probe implements DurableObject {
     connection.setAttachment(encode("opened in epoch " + context.getPosition().epoch()));
     connection.setPresence(encode(team));
     connection.subscribe("");
+    connection.getRequest().getQueryParameter("directory").ifPresent(this::checkMembership);
+  }
+
+  private void checkMembership(String directoryName) {
+    context
+        .call(toProbeId(directoryName), encode(MEMBERSHIP_QUERY))
+        .admitWith(
+            member -> {
+              if (!Codec.STRING.decode(member).equals(context.getPrincipal().name())) {
+                throw new RefusedException(403, "not_a_member", "the directory lacks this user");
+              }
+            });
   }
 
   @Override
@@ -124,6 +138,9 @@ public abstract class Probe implements DurableObject {
 
   @Override
   public byte[] onCall(ObjectId caller, byte[] payload) {
+    if (Codec.STRING.decode(payload).equals(MEMBERSHIP_QUERY)) {
+      return encode(readText(storage, "member"));
+    }
     return encode(caller + " sent " + Codec.STRING.decode(payload));
   }
 
