@@ -345,7 +345,7 @@ final class ClusterNode implements ClusterServices, PeerNetwork.Listener, OwnerL
     context
         .scheduler()
         .schedule(
-            context.config().getLeaseNanos(),
+            context.config().getRevocationNanos(),
             () ->
                 AbandonedDisks.reclaimDisk(
                     context.leaseBucket(),

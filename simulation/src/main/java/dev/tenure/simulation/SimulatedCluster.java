@@ -206,10 +206,16 @@ public final class SimulatedCluster {
    */
   Duration getRecoveryTimeout() {
     ClusterConfig config = fleet.getConfig().cluster();
-    return config
-        .leaseDuration()
+    Duration revocationTimeout = Duration.ofNanos(config.getRevocationNanos());
+    // A recovery without a quorum also waits for the part of the lease that follows its revocation.
+    Duration expiryDelay =
+        config.leaseDuration().minus(revocationTimeout).multipliedBy(5).dividedBy(4);
+    return revocationTimeout
         .multipliedBy(3)
-        .plus(checker.getBudget().isLossAllowed() ? config.recoveryGrace() : Duration.ZERO);
+        .plus(
+            checker.getBudget().isLossAllowed()
+                ? config.recoveryGrace().plus(expiryDelay)
+                : Duration.ZERO);
   }
 
   private Application createApplication(UUID processId) {

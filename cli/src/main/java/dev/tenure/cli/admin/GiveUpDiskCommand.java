@@ -77,7 +77,7 @@ public final class GiveUpDiskCommand implements Callable<Integer> {
       output.print(
           new Result(diskId, owners),
           "Gave up disk %s, which holds logs of: %s".formatted(diskId, String.join(", ", owners)),
-          "A recovery ends no earlier than one lease duration after it began.");
+          "A recovery ends no earlier than 1.25 lease durations after the owner's last renewal.");
       return ExitCode.OK;
     }
   }

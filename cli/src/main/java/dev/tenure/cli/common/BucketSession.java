@@ -48,6 +48,7 @@ import dev.tenure.node.s3.LoopBucket;
 import dev.tenure.node.s3.S3Config;
 import dev.tenure.wire.MalformedDataException;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -211,7 +212,7 @@ public final class BucketSession implements AutoCloseable {
   /**
    * Blocks until each of {@code leases} is renewed, or has missed at least two renewals. The bucket
    * may reject the writes of a single key, so a lease that stays active is watched for its whole
-   * duration.
+   * revocation timeout.
    */
   public Map<IncarnationId, Liveness> probeLiveness(List<Lease> leases) {
     long intervalNanos =
@@ -222,11 +223,13 @@ public final class BucketSession implements AutoCloseable {
     List<Lease> silentLeases =
         leases.stream()
             .filter(lease -> results.get(lease.incarnation()) == Liveness.DOWN)
-            .filter(lease -> lease.durationMillis() > timeout.toMillis())
+            .filter(lease -> lease.getRevocationTimeout().compareTo(timeout) > 0)
             .filter(lease -> isLeaseActive(lease.incarnation()))
             .toList();
     if (!silentLeases.isEmpty()) {
-      Duration remainingTimeout = LivenessProbe.findLongestDuration(silentLeases).minus(timeout);
+      Duration remainingTimeout =
+          Collections.max(silentLeases.stream().map(Lease::getRevocationTimeout).toList())
+              .minus(timeout);
       results.putAll(watchLeases(silentLeases, remainingTimeout));
     }
     return results;

@@ -6,6 +6,10 @@ import java.time.Duration;
 /**
  * The settings of leases, logs and recovery.
  *
+ * @param leaseDuration how long the node serves after a renewal (R3), and so the longest bucket
+ *     outage that it serves through
+ * @param maxRevocationTimeout a lease that is unchanged for this long, or for its duration if that
+ *     is less, is revoked (R5)
  * @param suspicionTimeout the silence after which a peer counts as lost (R5), until its heartbeats
  *     are measured
  * @param targetLogBytes objects checkpoint so that the log above the floor stays below this
@@ -16,6 +20,7 @@ import java.time.Duration;
 public record ClusterConfig(
     String applicationVersion,
     Duration leaseDuration,
+    Duration maxRevocationTimeout,
     Duration recoveryGrace,
     Duration suspicionTimeout,
     Duration segmentInterval,
@@ -27,10 +32,14 @@ public record ClusterConfig(
     int maxFormat) {
 
   /**
-   * The default of {@code --lease-duration}. It covers a renewal interval, an outage of 30 s, and
-   * the timeouts and the backoff of the renewal that follows.
+   * The default of {@code --lease-duration}. It covers a renewal interval, an outage of 5 minutes,
+   * and the timeouts and the backoff of the renewal that follows. It is no longer, because a
+   * recovery without a quorum waits for the expiry (R10).
    */
-  public static final int NODE_LEASE_SECONDS = 38;
+  public static final int NODE_LEASE_SECONDS = 310;
+
+  /** It covers 30 s in which the bucket fails for one node only, with the same margins. */
+  public static final Duration MAX_REVOCATION_TIMEOUT = Duration.ofSeconds(38);
 
   /** Also bounds for how long a lost bucket or a rolled-back disk can go unnoticed. */
   private static final Duration MAX_RENEWAL_INTERVAL = Duration.ofSeconds(3);
@@ -45,6 +54,7 @@ public record ClusterConfig(
     return new ClusterConfig(
         applicationVersion,
         leaseDuration,
+        MAX_REVOCATION_TIMEOUT,
         recoveryGrace,
         Duration.ofSeconds(1),
         Duration.ofSeconds(1),
@@ -60,6 +70,7 @@ public record ClusterConfig(
     return new ClusterConfig(
         applicationVersion,
         leaseDuration,
+        maxRevocationTimeout,
         recoveryGrace,
         suspicionTimeout,
         segmentInterval,
@@ -86,14 +97,24 @@ public record ClusterConfig(
     return leaseDuration.toNanos();
   }
 
+  /** Returns the revocation timeout of this node's lease, from which most other timers derive. */
+  public long getRevocationNanos() {
+    return getRevocationNanos(leaseDuration.toMillis());
+  }
+
+  /** Returns the revocation timeout of a lease that lasts {@code durationMillis}. */
+  public long getRevocationNanos(long durationMillis) {
+    return Math.min(durationMillis, maxRevocationTimeout.toMillis()) * 1_000_000;
+  }
+
   public long getRenewalIntervalNanos() {
-    return Math.min(MAX_RENEWAL_INTERVAL.toNanos(), getRenewalIntervalNanos(leaseDuration));
+    return Math.min(MAX_RENEWAL_INTERVAL.toNanos(), getRevocationNanos() / 10);
   }
 
   /**
-   * Returns the longest interval with which any release renews a lease of {@code leaseDuration}.
+   * Returns an upper bound of the interval at which a lease of {@code leaseDuration} is renewed.
    */
   public static long getRenewalIntervalNanos(Duration leaseDuration) {
-    return leaseDuration.toNanos() / 10;
+    return Math.min(leaseDuration.toNanos(), MAX_REVOCATION_TIMEOUT.toNanos()) / 10;
   }
 }

@@ -179,7 +179,7 @@ public final class NodeOptions {
       showDefaultValue = ALWAYS,
       paramLabel = "DURATION",
       description =
-          "How long the node serves after a renewal. It renews every tenth of this, and at least every 3 s.")
+          "How long the node serves without the bucket. A recovery that has lost two disks waits 1.25 times this.")
   Duration leaseDuration;
 
   @Option(

@@ -51,6 +51,7 @@ public final class SimulationConfigs {
         new ClusterConfig(
             cluster.applicationVersion(),
             cluster.leaseDuration(),
+            cluster.maxRevocationTimeout(),
             recoveryGrace,
             cluster.suspicionTimeout(),
             cluster.segmentInterval(),
@@ -67,9 +68,12 @@ public final class SimulationConfigs {
 
   private static ClusterConfig drawClusterConfig(World world, Duration recoveryGrace) {
     int targetLogBytes = drawOneOf(world, 2 << 10, 16 << 10, 1 << 20);
+    int revocationSeconds = drawOneOf(world, 3, 5, 10);
     return new ClusterConfig(
         "simulation",
-        Duration.ofSeconds(drawOneOf(world, 3, 5, 10)),
+        // The short leases expire during faults, and the long one outlasts its revocation.
+        Duration.ofSeconds(revocationSeconds == 10 ? 40 : revocationSeconds),
+        Duration.ofSeconds(revocationSeconds),
         recoveryGrace,
         Duration.ofMillis(drawOneOf(world, 400, 1000)),
         Duration.ofMillis(drawOneOf(world, 200, 1000, 3000)),

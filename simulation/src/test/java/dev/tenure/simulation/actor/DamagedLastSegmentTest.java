@@ -214,6 +214,7 @@ class DamagedLastSegmentTest {
         new ClusterConfig(
             cluster.applicationVersion(),
             cluster.leaseDuration(),
+            cluster.maxRevocationTimeout(),
             cluster.recoveryGrace(),
             cluster.suspicionTimeout(),
             cluster.segmentInterval(),

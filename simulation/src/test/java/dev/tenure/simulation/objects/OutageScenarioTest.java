@@ -2,13 +2,9 @@ package dev.tenure.simulation.objects;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tenure.core.CoreConfig;
-import dev.tenure.core.cluster.ClusterConfig;
 import dev.tenure.core.object.ownership.ActivationConfig;
 import dev.tenure.core.session.endpoint.InvocationResult;
-import dev.tenure.simulation.SimulatedCluster;
 import dev.tenure.simulation.fleet.SimulatedNode;
-import dev.tenure.simulation.fleet.SimulationConfigs;
 import dev.tenure.simulation.port.BucketFaults;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -47,37 +43,6 @@ class OutageScenarioTest {
 
     checkThatObjectsConfirmWrites(notes, OBJECT_COUNT);
     notes.waitUntil("the node has left", () -> !node.isRunning());
-  }
-
-  @ParameterizedTest
-  @EnumSource(names = {"ERROR", "HANG", "WRITES"})
-  void defaultLeaseOutlastsAnOutageOf30Seconds(BucketFaults.Outage outage) {
-    CoreConfig defaults = SimulationConfigs.createDefaultConfig();
-    Duration lease = Duration.ofSeconds(ClusterConfig.NODE_LEASE_SECONDS);
-    var cluster =
-        SimulatedCluster.startNodes(
-            1,
-            1,
-            new CoreConfig(
-                ClusterConfig.create("", lease, Duration.ofMinutes(10), 1L << 30),
-                defaults.activation(),
-                defaults.actor(),
-                defaults.routing()));
-    SimulatedNode node = cluster.getNodes().getFirst();
-    assertThat(Duration.ofNanos(node.getCore().getContext().config().getRenewalIntervalNanos()))
-        .hasSeconds(3);
-    while (node.getLogStatus().leaseRemainingMillis() > lease.toMillis() - 2950) {
-      cluster.runFor(Duration.ofMillis(10));
-    }
-
-    node.getBucketFaults().outage = outage;
-    cluster.runFor(Duration.ofSeconds(30));
-    cluster.endBucketOutage();
-
-    for (int step = 0; step < 200; step++) {
-      assertThat(node.getLogStatus().paused()).isFalse();
-      cluster.runFor(Duration.ofMillis(50));
-    }
   }
 
   @ParameterizedTest

@@ -4,6 +4,7 @@ import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.Nulls;
 import dev.tenure.core.bucket.Json;
+import dev.tenure.core.cluster.ClusterConfig;
 import dev.tenure.core.log.LogPoint;
 import dev.tenure.core.model.IncarnationId;
 import dev.tenure.core.model.Member;
@@ -11,6 +12,7 @@ import dev.tenure.core.model.Peer;
 import dev.tenure.core.model.Verdict;
 import dev.tenure.core.port.Bucket.Found;
 import dev.tenure.wire.MalformedDataException;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -81,6 +83,12 @@ public record Lease(
   /** Returns the time after a renewal by which the owner has paused, even on a slow clock. */
   public long getOwnerExpiryNanos() {
     return durationMillis * 1_250_000;
+  }
+
+  /** Returns the time without a renewal after which a node revokes this lease (R5). */
+  public Duration getRevocationTimeout() {
+    return Duration.ofMillis(
+        Math.min(durationMillis, ClusterConfig.MAX_REVOCATION_TIMEOUT.toMillis()));
   }
 
   public Member getMember() {

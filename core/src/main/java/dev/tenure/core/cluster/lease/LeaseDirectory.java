@@ -177,7 +177,7 @@ public final class LeaseDirectory {
       context.events().recordEvent("lease_damaged");
       context
           .scheduler()
-          .schedule(context.config().getLeaseNanos(), () -> readAgain(incarnation, callback));
+          .schedule(context.config().getRevocationNanos(), () -> readAgain(incarnation, callback));
       return;
     }
     callback.accept(observe(new StoredLease(lease, found.orElseThrow().etag())));

@@ -139,8 +139,8 @@ public final class OwnLease {
 
   /** True after a bucket failure, and after a stall of this process. */
   private boolean isInterrupted() {
-    long leaseNanos = context.config().getLeaseNanos();
-    return context.getNowNanos() - (getExpiryNanos() - leaseNanos) > leaseNanos / 3;
+    long renewedNanos = getExpiryNanos() - context.config().getLeaseNanos();
+    return context.getNowNanos() - renewedNanos > context.config().getRevocationNanos() / 3;
   }
 
   /**

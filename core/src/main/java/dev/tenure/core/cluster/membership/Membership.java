@@ -153,7 +153,7 @@ public final class Membership {
     long intervalNanos =
         refreshRequested
             ? MIN_LIST_INTERVAL_NANOS
-            : intervalCount * context.config().getLeaseNanos() / 6;
+            : intervalCount * context.config().getRevocationNanos() / 6;
     long delayNanos = Math.max(0, lastListStartNanos + intervalNanos - context.getNowNanos());
     timer.cancel();
     timer = context.scheduler().schedule(delayNanos, this::listMembers);
@@ -205,7 +205,7 @@ public final class Membership {
     }
     updateActiveMembers();
     if (otherZoneSeenNanos != null
-        && startNanos - otherZoneSeenNanos > context.config().getLeaseNanos()) {
+        && startNanos - otherZoneSeenNanos > context.config().getRevocationNanos()) {
       otherZoneSeenNanos = null;
     }
   }

@@ -2,7 +2,6 @@ package dev.tenure.core.cluster.recovery;
 
 import dev.tenure.core.bucket.ConditionalWriter;
 import dev.tenure.core.bucket.Json;
-import dev.tenure.core.cluster.ClusterConfig;
 import dev.tenure.core.cluster.ClusterContext;
 import dev.tenure.core.cluster.lease.Lease;
 import dev.tenure.core.cluster.membership.MemberKeys;
@@ -14,7 +13,6 @@ import dev.tenure.core.port.Bucket;
 import dev.tenure.core.port.Cancellable;
 import dev.tenure.core.port.PeerNetwork;
 import dev.tenure.wire.MalformedDataException;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -213,8 +211,7 @@ public final class DuplicateDiskGuard {
       if (firstCounter == 0) {
         firstCounter = lease.counter();
       }
-      renewalIntervalNanos =
-          ClusterConfig.getRenewalIntervalNanos(Duration.ofMillis(lease.durationMillis()));
+      renewalIntervalNanos = context.config().getRevocationNanos(lease.durationMillis()) / 10;
       if (lease.state() != Lease.State.ACTIVE) {
         finish(onEnded);
       } else if (lease.counter() >= firstCounter + PROVING_RENEWAL_COUNT) {

@@ -171,6 +171,6 @@ public final class IsolationDetector {
   private boolean isRecentlyFenced() {
     return lastFencedNanos.isPresent()
         && cluster.getNowNanos() - lastFencedNanos.getAsLong()
-            < cluster.config().getLeaseNanos() / 2;
+            < cluster.config().getRevocationNanos() / 2;
   }
 }

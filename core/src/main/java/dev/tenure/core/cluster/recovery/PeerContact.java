@@ -91,7 +91,8 @@ final class PeerContact {
     return counterWhenLost > 0
         && known != null
         && known.getLease().counter() >= counterWhenLost + 2
-        && cluster.getNowNanos() - known.firstSeenNanos() < cluster.config().getLeaseNanos() / 2;
+        && cluster.getNowNanos() - known.firstSeenNanos()
+            < cluster.config().getRevocationNanos() / 2;
   }
 
   void close() {

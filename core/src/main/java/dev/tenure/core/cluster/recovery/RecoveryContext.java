@@ -61,7 +61,7 @@ public record RecoveryContext(
             cluster.events().recordEvent("segment_damaged");
             damagedLogs.recordFailure(
                 reader, closed, describeDamage(closed, end), cluster.getNowNanos());
-            cluster.scheduler().schedule(cluster.config().getLeaseNanos(), retry);
+            cluster.scheduler().schedule(cluster.config().getRevocationNanos(), retry);
           } else {
             onDrained.run();
           }

@@ -126,7 +126,7 @@ public final class RecoveryCoordinator {
 
   public void reportUnreachable(Member member) {
     if (!member.incarnation().equals(localIncarnation)) {
-      trackMember(member).keepTracking(2 * cluster.config().getLeaseNanos());
+      trackMember(member).keepTracking(2 * cluster.config().getRevocationNanos());
     }
   }
 
@@ -182,7 +182,7 @@ public final class RecoveryCoordinator {
     TrackedLog log = logs.get(incarnation);
     Revoker revoker = log == null ? null : log.getRevoker();
     if (revoker == null && !incarnation.equals(localIncarnation)) {
-      track(incarnation).keepTracking(cluster.config().getLeaseNanos());
+      track(incarnation).keepTracking(cluster.config().getRevocationNanos());
     }
     return revoker != null && revoker.confirmsLoss();
   }

@@ -112,7 +112,7 @@ final class Revoker {
     }
     long unchangedNanos =
         Math.min(nowNanos - observation.firstSeenNanos(), context.bucketWorkingNanos().getAsLong());
-    return unchangedNanos > lease.durationMillis() * 1_000_000
+    return unchangedNanos > cluster.config().getRevocationNanos(lease.durationMillis())
         ? Optional.of("the lease was not renewed while the bucket worked")
         : Optional.empty();
   }

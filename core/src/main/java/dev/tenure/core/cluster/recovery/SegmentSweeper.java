@@ -39,9 +39,9 @@ public final class SegmentSweeper {
     this.membership = membership;
   }
 
-  /** Runs a pass after a random delay of 2 to 4 lease durations, and so on indefinitely. */
+  /** Runs a pass after a random delay of 2 to 4 revocation timeouts, and so on indefinitely. */
   public void schedulePass() {
-    long maxDelayNanos = 4 * context.config().getLeaseNanos();
+    long maxDelayNanos = 4 * context.config().getRevocationNanos();
     context
         .scheduler()
         .schedule(context.random().nextLong(maxDelayNanos / 2, maxDelayNanos), this::startPass);

@@ -201,7 +201,8 @@ final class SlotFence implements Cancellable {
       scan =
           context
               .scheduler()
-              .schedule(context.config().getLeaseNanos(), () -> runWithPermit(this::scanSlots));
+              .schedule(
+                  context.config().getRevocationNanos(), () -> runWithPermit(this::scanSlots));
       releasePermit();
     } else if (passSegment(repaired.get())) {
       scanSlots();

@@ -127,7 +127,7 @@ final class TrackedLog {
   /** Reads the lease if the last sight of it is too old for what depends on it. */
   void pollLease(boolean leaving) {
     Observation known = context.leases().find(incarnation);
-    long intervalNanos = cluster.config().getLeaseNanos() / 3;
+    long intervalNanos = cluster.config().getRevocationNanos() / 3;
     if (!waiters.isEmpty() || (leaving && needsDisk())) {
       // A recovery that waits for a disk may take minutes.
       long waitedNanos = known == null ? 0 : cluster.getNowNanos() - known.firstSeenNanos();
@@ -211,7 +211,8 @@ final class TrackedLog {
     // Waiting clients activate their objects before the drain competes with them.
     boolean hasTails = !drained && lease.getClosure().endOffset() > lease.floor().offset();
     long firstDelayNanos = hasTails ? 2 * cluster.config().suspicionTimeout().toNanos() : 0;
-    long standbyDelayNanos = cluster.config().getLeaseNanos() * (hasCopy() || drained ? 1 : 3) / 2;
+    long standbyDelayNanos =
+        cluster.config().getRevocationNanos() * (hasCopy() || drained ? 1 : 3) / 2;
     if (drain == Step.PENDING
         && (!drained || context.membership().getListedMembers().contains(lease.getMember()))
         && isTurnDue(known, firstDelayNanos, standbyDelayNanos)) {
@@ -223,7 +224,7 @@ final class TrackedLog {
   /** A write that lands late can create the member key again, so a later listing is checked. */
   private void handleDrainDone() {
     drain = Step.DONE;
-    cluster.scheduler().schedule(cluster.config().getLeaseNanos(), () -> drain = Step.PENDING);
+    cluster.scheduler().schedule(cluster.config().getRevocationNanos(), () -> drain = Step.PENDING);
   }
 
   private long getRecoveryDelayNanos() {

@@ -24,7 +24,7 @@ import org.slf4j.LoggerFactory;
 public final class FormatGate {
   private static final Logger LOGGER = LoggerFactory.getLogger(FormatGate.class);
   private static final int MAX_FORMAT = SupportedVersions.LOCAL.maxFormat();
-  private static final int POLLS_PER_LEASE = 3;
+  private static final int POLLS_PER_REVOCATION_TIMEOUT = 3;
   private static final long ENABLE_RETRY_NANOS = 2_000_000_000;
 
   private final ClusterContext context;
@@ -77,7 +77,8 @@ public final class FormatGate {
         && context.enabledFormat().takeRequest()) {
       FormatProposal.enableFormat(
           context.leaseBucket(), context.random(), MAX_FORMAT, this::handleObstacles);
-    } else if (elapsedNanos >= context.config().getLeaseNanos() / POLLS_PER_LEASE) {
+    } else if (elapsedNanos
+        >= context.config().getRevocationNanos() / POLLS_PER_REVOCATION_TIMEOUT) {
       poll();
     } else {
       schedulePoll(lastPollNanos);

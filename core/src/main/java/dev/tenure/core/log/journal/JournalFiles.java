@@ -144,7 +144,7 @@ final class JournalFiles {
         deleteFile(file);
       }
     }
-    long oldestNanos = context.getNowNanos() - context.config().getLeaseNanos();
+    long oldestNanos = context.getNowNanos() - context.config().getRevocationNanos();
     while (!reusableFiles.isEmpty() && reusableFiles.getFirst().sinceNanos() - oldestNanos < 0) {
       deleteFile(reusableFiles.remove().file());
     }

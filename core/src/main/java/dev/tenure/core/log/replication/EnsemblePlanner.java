@@ -88,7 +88,7 @@ final class EnsemblePlanner {
       return;
     }
     List<Peer> preferred = getRanking(nowNanos);
-    boolean rebalance = nowNanos - rankedNanos > context.config().getLeaseNanos();
+    boolean rebalance = nowNanos - rankedNanos > context.config().getRevocationNanos();
     var candidates = new ArrayList<Peer>();
     getRemotes(ensemble.getCurrent())
         .filter(remote -> remote.getHealth() == Health.HEALTHY)
@@ -146,7 +146,7 @@ final class EnsemblePlanner {
   }
 
   private long getExclusionNanos() {
-    return context.config().getLeaseNanos() / 4;
+    return context.config().getRevocationNanos() / 4;
   }
 
   /** Returns the first offset that any follower of the lease holds, or 0 if there is none. */
@@ -195,11 +195,11 @@ final class EnsemblePlanner {
 
   private void excludeUnhealthyFollowers(long nowNanos) {
     removeExpired(slowUntilNanos, nowNanos);
-    long leaseNanos = context.config().getLeaseNanos();
+    long revocationNanos = context.config().getRevocationNanos();
     for (RemoteReplica remote : ensemble.getRemotes()) {
       Health health = remote.getHealth();
       if (health == Health.SLOW) {
-        slowUntilNanos.put(remote.getPeer(), nowNanos + 10 * leaseNanos);
+        slowUntilNanos.put(remote.getPeer(), nowNanos + 10 * revocationNanos);
       }
       if (health != Health.HEALTHY
           && excludedUntilNanos.put(remote.getPeer(), nowNanos + getExclusionNanos()) == null) {

@@ -63,7 +63,8 @@ public final class Follower {
             1,
             logs.values().stream()
                 .filter(
-                    log -> nowNanos - log.lastAppendNanos < context.config().getLeaseNanos() / 2)
+                    log ->
+                        nowNanos - log.lastAppendNanos < context.config().getRevocationNanos() / 2)
                 .count());
   }
 

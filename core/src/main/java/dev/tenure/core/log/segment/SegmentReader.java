@@ -168,7 +168,8 @@ public final class SegmentReader {
   }
 
   private long computeDeadlineNanos(Lease lease) {
-    long waitMillis = timeoutMillis == NO_WAIT ? 0 : lease.durationMillis() / 5 + timeoutMillis;
+    long waitMillis =
+        timeoutMillis == NO_WAIT ? 0 : lease.getRevocationTimeout().toMillis() / 5 + timeoutMillis;
     return scheduler.getMonotonicNanos() + TimeUnit.MILLISECONDS.toNanos(waitMillis);
   }
 
