@@ -11,13 +11,11 @@ import dev.tenure.client.TenureClient;
 import dev.tenure.client.TenureException;
 import dev.tenure.e2e.objectapi.application.ProbeVersion1;
 import dev.tenure.e2e.objectapi.application.ProbeVersion2;
-import dev.tenure.harness.cluster.LocalNode;
 import dev.tenure.harness.cluster.Polling;
 import dev.tenure.wire.ChangeOperation;
 import dev.tenure.wire.ServerFrame;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.net.URI;
 import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -126,16 +124,16 @@ class ObjectApiTest {
 
   @Test
   void resumesConnectionsWithTheirTagsAttachmentsAndPresence() throws Exception {
-    LocalNode owner = cluster.nodes.findOwner(toProbeId("room"));
-    List<URI> gatewayUrls =
-        cluster.nodes.getNodeUrls().stream().filter(url -> !url.equals(owner.getUrl())).toList();
     var redEvents = new RecordingListener();
     var blueEvents = new RecordingListener();
-    try (var client = TenureClient.builder(gatewayUrls).setTokenSupplier(() -> "member").build()) {
+    try (var pin = new OwnerPin(cluster, "room");
+        var client =
+            TenureClient.builder(pin.listGatewayUrls()).setTokenSupplier(() -> "member").build()) {
       ObjectConnection red = client.connect(toProbeId("room"), "?team=red", redEvents);
       ObjectConnection blue = client.connect(toProbeId("room"), "?team=blue", blueEvents);
       blue.send(encode("put before 1")).get();
       String attachment = red.query(new byte[0]).get().getText();
+      pin.release();
 
       cluster.crashOwner("room");
 
@@ -148,15 +146,12 @@ class ObjectApiTest {
       assertThat(blueEvents.events).doesNotContain("message hello", "disconnected");
       assertThat(cluster.readKey("room", "resumed")).startsWith("member;member;");
       blue.close();
-      cluster.waitUntilKeyEquals("room", "closed", "member;");
+      cluster.waitUntilKeyEquals("room", "closed", "pin;member;");
     }
   }
 
   @Test
   void excludesAnIdleViewerThatIsRevokedDuringFailover() throws Exception {
-    LocalNode owner = cluster.nodes.findOwner(toProbeId("private"));
-    var otherUrls =
-        cluster.nodes.getNodeUrls().stream().filter(url -> !url.equals(owner.getUrl())).toList();
     var failure = new CompletableFuture<String>();
     var listener =
         new ObjectListener() {
@@ -173,8 +168,10 @@ class ObjectApiTest {
             failure.complete(error.getCode());
           }
         };
-    try (var client = TenureClient.builder(otherUrls).build()) {
+    try (var pin = new OwnerPin(cluster, "private");
+        var client = TenureClient.builder(pin.listGatewayUrls()).build()) {
       client.connect(toProbeId("private"), "?team=red", listener).query(new byte[0]).get();
+      pin.release();
       // A socket that has seen no write for 3 s is reattached late.
       Thread.sleep(3500);
       cluster.nodes.findOwner(toProbeId("private")).kill();
