@@ -36,9 +36,22 @@ spec:
           whenUnsatisfiable: DoNotSchedule
           labelSelector:
             matchLabels: { app: tenure }
+      # Without a zone, all copies of a log could be in one. Kubernetes copies a node's zone label
+      # to its pods from version 1.35 on. Remove this in a cluster without zone labels.
+      initContainers:
+        - name: check-zone
+          image: &image tenure:0.2.0
+          command: [sh, -c, 'test -n "$TENURE_ZONE" || { echo "$0" >&2; exit 1; }', 'The pod has no label topology.kubernetes.io/zone; see docs/operations.md#zones-in-kubernetes']
+          terminationMessagePolicy: FallbackToLogsOnError
+          env:
+            - &zone
+              name: TENURE_ZONE
+              valueFrom: { fieldRef: { fieldPath: "metadata.labels['topology.kubernetes.io/zone']" } }
+          securityContext:
+            allowPrivilegeEscalation: false
       containers:
         - name: tenure
-          image: tenure:0.2.0
+          image: *image
           envFrom:
             - secretRef: { name: tenure }
           env:
@@ -46,9 +59,7 @@ spec:
             - { name: TENURE_REGION, value: eu-west-1 }
             - name: TENURE_NAME
               valueFrom: { fieldRef: { fieldPath: metadata.name } }
-            # Empty unless the cluster copies the node's topology labels to pods.
-            - name: TENURE_ZONE
-              valueFrom: { fieldRef: { fieldPath: "metadata.labels['topology.kubernetes.io/zone']" } }
+            - *zone
             - name: POD_IP
               valueFrom: { fieldRef: { fieldPath: status.podIP } }
             # The brackets suit both IPv4 and IPv6.
@@ -60,8 +71,10 @@ spec:
             - { name: client, containerPort: 7010 }
             - { name: peer, containerPort: 7011 }
             - { name: admin, containerPort: 7012 }
+          # The client port also fails this check at the connection limit, which would take full
+          # survivors out of the Service and block every rollout.
           readinessProbe:
-            httpGet: { path: /ready, port: client }
+            httpGet: { path: /ready, port: admin }
             periodSeconds: 2
           # /live does not depend on the bucket, so an outage restarts nothing.
           livenessProbe:

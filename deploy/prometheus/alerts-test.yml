@@ -26,13 +26,14 @@ tests:
       - { series: 'tenure_events_total{instance="a",event="lease_damaged"}', values: 0 1+0x19 }
       - { series: 'tenure_events_total{instance="a",event="incarnation_fenced"}', values: 0+1x20 }
       - { series: 'tenure_events_total{instance="a",event="gateway_overloaded"}', values: 0+9x20 }
+      - { series: 'tenure_client_refused_connections_total{instance="a"}', values: 0+9x20 }
       - { series: 'tenure_commit_seconds_bucket{instance="a",le="0.05"}', values: 0+0x20 }
       - { series: 'tenure_commit_seconds_bucket{instance="a",le="0.1"}', values: 0+9x20 }
       - { series: 'tenure_commit_seconds_bucket{instance="a",le="+Inf"}', values: 0+9x20 }
     promql_expr_test:
       - expr: count(count by (alertname) (ALERTS{alertstate="firing"}))
         eval_time: 15m
-        exp_samples: [{ labels: '{}', value: 10 }]
+        exp_samples: [{ labels: '{}', value: 11 }]
   - name: failing bucket requests
     interval: 15s
     input_series:

@@ -125,6 +125,13 @@ groups:
         annotations:
           summary: The node refuses work.
           runbook: Overload
+      - alert: TenureConnectionsRefused
+        expr: increase(tenure_client_refused_connections_total[5m]) > 0
+        for: 1m
+        labels: { severity: page }
+        annotations:
+          summary: The node is at its limit of connections, or has no memory for more.
+          runbook: Overload
       - alert: TenureHandlersSlow
         expr: rate(tenure_events_total{event="turn_slow"}[5m]) > 0
         for: 10m

@@ -4,11 +4,14 @@ import dev.tenure.cli.common.Output;
 import dev.tenure.node.admin.ZoneSpread;
 import dev.tenure.node.common.OperatorException;
 import dev.tenure.node.config.AdminTokenOption;
+import dev.tenure.node.config.NodeAdminPort;
 import java.net.HttpURLConnection;
 import java.net.URI;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
 import picocli.CommandLine.Mixin;
@@ -38,6 +41,19 @@ public final class WaitCommand implements Callable<Integer> {
   @Mixin private AdminTokenOption token;
 
   @Option(
+      names = "--node-config",
+      paramLabel = "FILE",
+      description =
+          "Take the admin port and its token from the TOML file of a node on this machine.")
+  private @Nullable Path nodeConfigFile;
+
+  @Option(
+      names = "--node-pid",
+      paramLabel = "PID",
+      description = "Exit with 1 as soon as the node's process on this machine has ended.")
+  private @Nullable Long nodePid;
+
+  @Option(
       names = "--timeout",
       defaultValue = "3m",
       paramLabel = "DURATION",
@@ -48,15 +64,27 @@ public final class WaitCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws InterruptedException {
-    var client = new AdminClient(adminUrl, token);
+    AdminClient client = createClient();
     long deadlineNanos = System.nanoTime() + timeout.toNanos();
     Result result = checkNode(client);
     while (!result.isBalanced() && System.nanoTime() - deadlineNanos < 0) {
+      if (nodePid != null && ProcessHandle.of(nodePid).isEmpty()) {
+        result = new Result(false, "The node's process %d has ended.".formatted(nodePid));
+        break;
+      }
       Thread.sleep(POLL_INTERVAL);
       result = checkNode(client);
     }
     output.print(result, result.description());
     return result.isBalanced() ? ExitCode.OK : ExitCode.SOFTWARE;
+  }
+
+  private AdminClient createClient() {
+    if (nodeConfigFile == null) {
+      return new AdminClient(adminUrl, token);
+    }
+    NodeAdminPort port = NodeAdminPort.read(nodeConfigFile, System.getenv());
+    return new AdminClient(port.url(), port.token());
   }
 
   private static Result checkNode(AdminClient client) throws InterruptedException {
@@ -107,7 +135,7 @@ public final class WaitCommand implements Callable<Integer> {
         ? new Result(true, name + " is ready, and every node carries its share.")
         : new Result(
             false,
-            "%d nodes lack their share of the sockets. `tenure status` shows which; check that the clients or the load balancer list them."
+            "%d nodes lack their share of the sockets. `tenure status` shows which; check that the clients or the load balancer list them, and that they refuse no connections."
                 .formatted(fillingCount));
   }
 }

@@ -51,7 +51,7 @@ final class HealthAssessor {
           node.name(),
           node.diskId(),
           "down",
-          "down without a clean shutdown; restart or replace the node, or run tenure forget-node");
+          "down without a clean shutdown, or paused or cut off; it rejoins by itself when it runs again. Run tenure forget-node only if it never will");
     }
     for (String name : bucket.findUnspreadLogOwners()) {
       assessor.addProblem(name, "the copies of the log are not yet spread over the zones");
@@ -78,6 +78,12 @@ final class HealthAssessor {
     if (cluster.path("diskFailing").asBoolean(false)) {
       conditions.add("disk failing");
       addProblem(name, "the journal cannot be written");
+    }
+    if (status.at("/gateway/refusalReason").isString()) {
+      addProblem(
+          name,
+          "refuses connections, because %s; add nodes"
+              .formatted(status.at("/gateway/refusalReason").asString()));
     }
     for (JsonNode recovery : cluster.path("recoveries")) {
       String subject = "the recovery of the log of " + recovery.path("ownerName").asString("");

@@ -84,6 +84,14 @@ final class StatusGauges {
   private static void addGatewayMetrics(Section<Gateway.Status> gateway) {
     gateway.addGauge("client.connections", "Client connections", Gateway.Status::connectionCount);
     gateway.addGauge(
+        "client.connection.limit",
+        "The limit of client connections",
+        Gateway.Status::connectionLimit);
+    gateway.addCounter(
+        "client.refused.connections",
+        "Connections beyond the limit or the memory",
+        Gateway.Status::refusedConnectionTotal);
+    gateway.addGauge(
         "client.unwritten.bytes", "Output not yet written", Gateway.Status::unwrittenOutputBytes);
     gateway.addCounter(
         "client.socket.writes",

@@ -47,11 +47,15 @@ public final class Gateway implements AutoCloseable {
   /**
    * The gauges and counters of the client port.
    *
+   * @param refusalReason why a connection was refused in the last 30 s, if one was
    * @param errorTotal host errors that were sent as a problem document, or that closed a socket
    * @param slowReaderTotal connections that were dropped because they did not read their output
    */
   public record Status(
       int connectionCount,
+      int connectionLimit,
+      long refusedConnectionTotal,
+      @Nullable String refusalReason,
       long unwrittenOutputBytes,
       long requestTotal,
       long errorTotal,
@@ -63,6 +67,7 @@ public final class Gateway implements AutoCloseable {
   private final EventLoopGroup group;
   private final Map<EventExecutor, IoWorker> workers = new HashMap<>();
   private final SocketBufferGuard bufferGuard;
+  private final ConnectionRefusals refusals = new ConnectionRefusals(System::nanoTime);
   private final Channel listener;
 
   private Gateway(
@@ -88,7 +93,7 @@ public final class Gateway implements AutoCloseable {
             .option(ChannelOption.SO_BACKLOG, ACCEPT_BACKLOG)
             .childOption(ChannelOption.TCP_NODELAY, true)
             .childOption(ChannelOption.ALLOW_HALF_CLOSURE, true)
-            .handler(new SocketLimiter(config, memory))
+            .handler(new SocketLimiter(config, memory, refusals))
             .childHandler(
                 new ChannelInitializer<>() {
                   @Override
@@ -170,6 +175,9 @@ public final class Gateway implements AutoCloseable {
   public Status getStatus() {
     return new Status(
         context.connectionCount.get(),
+        context.config.maxConnections(),
+        refusals.getRefusalTotal(),
+        refusals.findRecentReason(),
         context.unwrittenOutputBytes.get(),
         context.requestTotal.sum(),
         context.errorTotal.sum(),

@@ -35,6 +35,7 @@ final class SocketLimiter extends ChannelInboundHandlerAdapter {
   private static final int TLS_CONNECTION_BYTES = 40 << 10;
 
   private final MemoryBudget budget;
+  private final ConnectionRefusals refusals;
   private final int maxConnections;
   private final int connectionBytes;
   private final Semaphore permits;
@@ -42,8 +43,9 @@ final class SocketLimiter extends ChannelInboundHandlerAdapter {
 
   private record Refusal(String message, boolean allowsSmallRequest) {}
 
-  SocketLimiter(GatewayConfig config, MemoryBudget budget) {
+  SocketLimiter(GatewayConfig config, MemoryBudget budget, ConnectionRefusals refusals) {
     this.budget = budget;
+    this.refusals = refusals;
     maxConnections = config.maxConnections();
     connectionBytes = config.tls() == null ? PLAIN_CONNECTION_BYTES : TLS_CONNECTION_BYTES;
     permits = new Semaphore(maxConnections);
@@ -85,15 +87,18 @@ final class SocketLimiter extends ChannelInboundHandlerAdapter {
     Refusal refusal = admitConnection();
     if (refusal == null) {
       var _ = socket.closeFuture().addListener(_ -> releaseConnection());
-    } else if (excessPermits.tryAcquire()) {
+      handlerContext.fireChannelRead(socket);
+      return;
+    }
+    refusals.recordRefusal(refusal.message());
+    if (excessPermits.tryAcquire()) {
       socket.attr(REFUSAL).set(refusal);
       var _ = socket.closeFuture().addListener(_ -> excessPermits.release());
+      handlerContext.fireChannelRead(socket);
     } else {
       // A socket that is not registered with a thread can be closed in no other way.
       socket.unsafe().closeForcibly();
-      return;
     }
-    handlerContext.fireChannelRead(socket);
   }
 
   /** Returns null, or the reason for a refusal. */

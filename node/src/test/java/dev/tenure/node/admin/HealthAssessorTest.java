@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tenure.core.cluster.recovery.RecoveryStatus;
 import dev.tenure.core.model.IncarnationId;
+import dev.tenure.node.gateway.Gateway;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
@@ -12,6 +13,19 @@ import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 
 class HealthAssessorTest {
+  @Test
+  void reportsANodeThatRefusesConnections() {
+    var gateway = new Gateway.Status(9, 9, 4, "the node is full", 0, 0, 0, 0, 0);
+    JsonNode status =
+        JsonMapper.shared().valueToTree(Map.of("name", "a", "ready", true, "gateway", gateway));
+    var bucket = new BucketStatus(List.of(), List.of(), List.of(), List.of());
+
+    FleetHealth health = HealthAssessor.assessFleet(bucket, List.of(status), List.of(), List.of());
+
+    assertThat(health.problems())
+        .containsExactly("a: refuses connections, because the node is full; add nodes");
+  }
+
   @Test
   void reportsOnlyTheRecoveryThatWaitsForADamagedSegment() {
     var incarnation = new IncarnationId(new UUID(1, 2));

@@ -14,6 +14,7 @@ import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Stream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -35,12 +36,18 @@ class SocketLimiterTest {
             100_000,
             Duration.ZERO,
             Duration.ZERO);
-    var listener = new EmbeddedChannel(new SocketLimiter(config, budget));
+    var nanoClock = new AtomicLong();
+    var refusals = new ConnectionRefusals(nanoClock::get);
+    var listener = new EmbeddedChannel(new SocketLimiter(config, budget, refusals));
 
     Stream.generate(EmbeddedChannel::new).limit(1000).forEach(listener::writeInbound);
 
     List<Channel> kept = listener.inboundMessages().stream().map(Channel.class::cast).toList();
     assertThat(kept).hasSize(admittedCount + 256);
+    assertThat(refusals.getRefusalTotal()).isEqualTo(1000 - admittedCount);
+    assertThat(refusals.findRecentReason()).startsWith("the node has no memory");
+    nanoClock.set(Duration.ofSeconds(30).toNanos());
+    assertThat(refusals.findRecentReason()).isNull();
     Channel admitted = kept.get(admittedCount - 1);
     Channel excess = kept.get(admittedCount);
     for (HttpRequest head :
