@@ -10,7 +10,8 @@ package dev.tenure.api;
 public interface TaskRunner {
   /**
    * Runs {@code task} and returns its result. An exception causes a retry with backoff, except that
-   * {@link RefusedException} fails the task.
+   * {@link RefusedException} fails the task. The thread is interrupted at the task timeout, and
+   * when the object leaves this node, after which the result is ignored.
    */
   byte[] run(Task task) throws Exception;
 }

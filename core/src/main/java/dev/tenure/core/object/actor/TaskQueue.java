@@ -17,6 +17,7 @@ import dev.tenure.wire.ErrorCode;
 import dev.tenure.wire.HostError;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Set;
 import java.util.UUID;
@@ -29,7 +30,8 @@ import org.jspecify.annotations.Nullable;
  * Runs an object's committed tasks, and repeats those that fail.
  *
  * <p>Invariant: a task stays in the outbox until the transaction that takes its result, so it runs
- * at least once and its result applies once. Thread: the shard.
+ * at least once and its result applies once. Its run numbers rise, and all its runs are cancelled
+ * when the object stops. See journal/decisions/task-runs.md. Thread: the shard.
  */
 final class TaskQueue {
   static final int MAX_RUNNING_COUNT = 16;
@@ -40,6 +42,20 @@ final class TaskQueue {
 
   /** A large result that was refused memory this often may hold what its own handler needs. */
   private static final int MAX_OVERLOAD_COUNT = 3;
+
+  /** A task repeats at most once in many milliseconds, and an epoch is a time in milliseconds. */
+  private static final long RUNS_PER_EPOCH = 1000;
+
+  /** One run of a task. A repetition for memory has a new {@code number}, but is no new attempt. */
+  private record Run(int attempt, long number, int minResultBytes) {
+    static Run of(long epoch, int attempt) {
+      return new Run(attempt, epoch * RUNS_PER_EPOCH + attempt, 0);
+    }
+
+    Run createRetry() {
+      return new Run(attempt + 1, number + 1, 0);
+    }
+  }
 
   /** What the tasks of a shard share. No task starts unless {@code isActive}. */
   record Pool(TaskLimiter limiter, TaskMemory memory, BooleanSupplier isActive) {
@@ -66,6 +82,7 @@ final class TaskQueue {
   private final DeferredTasks deferred;
   private final TaskLimiter limiter = new TaskLimiter(MAX_RUNNING_COUNT);
 
+  private final Map<Slots, TaskAttempt> runningAttempts = new LinkedHashMap<>();
   private final Set<Slots> abandonedSlots = new HashSet<>();
 
   /** The results that wait for their transaction, by task id. */
@@ -82,9 +99,7 @@ final class TaskQueue {
     this.definition = definition;
     this.pool = pool;
     this.onRemoved = onRemoved;
-    this.deferred =
-        new DeferredTasks(
-            actor, betweenTurns, (entry, attempt) -> startAttempt(entry, attempt, 0), onMissing);
+    this.deferred = new DeferredTasks(actor, betweenTurns, this::startAttempt, onMissing);
   }
 
   DeferredTasks getDeferred() {
@@ -92,25 +107,30 @@ final class TaskQueue {
   }
 
   void add(OutsideTask entry) {
-    actor.getScheduler().defer(() -> startAttempt(entry, 1, 0));
+    actor.getScheduler().defer(() -> startAttempt(entry, 1));
   }
 
   void stop() {
     limiter.clear();
+    runningAttempts.values().forEach(TaskAttempt::cancel);
     resultReservations.values().forEach(Reservation::release);
     resultReservations.clear();
   }
 
+  private void startAttempt(OutsideTask entry, int attempt) {
+    startRun(entry, Run.of(actor.getOwned().getEpoch(), attempt));
+  }
+
   /** Waits for the object's limit first, so that one object cannot fill the shard's queue. */
-  private void startAttempt(OutsideTask entry, int attempt, int minResultBytes) {
+  private void startRun(OutsideTask entry, Run run) {
     Consumer<Slots> reserveMemory =
         slots ->
             pool.memory()
                 .reserveAttempt(
                     definition.type(),
                     entry.payload().length,
-                    minResultBytes,
-                    grant -> submit(entry, attempt, grant, slots));
+                    run.minResultBytes(),
+                    grant -> submit(entry, run, grant, slots));
     Consumer<Runnable> enterPool =
         onDone ->
             pool.limiter()
@@ -120,7 +140,7 @@ final class TaskQueue {
           if (!actor.tryAdmitTask(
               entry.taskId(),
               onEnded -> enterPool.accept(chainCallbacks(onEnded, onObjectDone)),
-              () -> startAttempt(entry, attempt, minResultBytes))) {
+              () -> startRun(entry, run))) {
             deferred.detachTask(entry);
             onObjectDone.run();
           }
@@ -134,35 +154,39 @@ final class TaskQueue {
     };
   }
 
-  private void submit(OutsideTask entry, int attempt, TaskMemory.Grant grant, Slots slots) {
+  private void submit(OutsideTask entry, Run run, TaskMemory.Grant grant, Slots slots) {
     Scheduler scheduler = actor.getScheduler();
     if (actor.isStopping()) {
       grant.reservation().release();
       slots.release();
     } else if (pool.isActive().getAsBoolean()) {
       ObjectId objectId = actor.getOwned().getId();
-      var task = new Task(objectId, entry.taskId(), entry.name(), entry.payload(), attempt);
-      scheduler.submitTurn(
+      var task =
+          new Task(
+              objectId, entry.taskId(), entry.name(), entry.payload(), run.attempt(), run.number());
+      var attempt =
           new TaskAttempt(
               actor,
               task,
               definition.taskRunner(),
               resultBytes -> pool.memory().tryKeep(grant, resultBytes),
-              (result, resultBytes) ->
-                  finishAttempt(entry, attempt, result, resultBytes, grant, slots),
-              result -> abandonAttempt(entry, attempt, result, slots)));
+              (result, resultBytes) -> finishAttempt(entry, run, result, resultBytes, grant, slots),
+              result -> abandonAttempt(entry, run, result, slots));
+      runningAttempts.put(slots, attempt);
+      scheduler.submitTurn(attempt);
     } else {
-      actor.scheduleRetry(1, () -> submit(entry, attempt, grant, slots));
+      actor.scheduleRetry(1, () -> submit(entry, run, grant, slots));
     }
   }
 
   private void finishAttempt(
       OutsideTask entry,
-      int attempt,
+      Run run,
       @Nullable TaskResult result,
       int resultBytes,
       TaskMemory.Grant grant,
       Slots slots) {
+    runningAttempts.remove(slots);
     if (abandonedSlots.remove(slots)) {
       grant.reservation().release();
       slots.onShardDone().run();
@@ -183,14 +207,14 @@ final class TaskQueue {
     if (result != null) {
       enqueueResult(entry, result, 1);
     } else if (resultBytes >= 0) {
-      repeatForMemory(entry, attempt, resultBytes);
-    } else {
-      retryTask(entry, attempt);
+      repeatForMemory(entry, run.attempt(), run.number(), resultBytes);
+    } else if (!actor.isStopping()) {
+      retryTask(entry, run);
     }
   }
 
   private void abandonAttempt(
-      OutsideTask entry, int attempt, @Nullable TaskResult result, Slots slots) {
+      OutsideTask entry, Run run, @Nullable TaskResult result, Slots slots) {
     if (abandonedSlots.size() >= MAX_ABANDONED_COUNT) {
       return;
     }
@@ -200,16 +224,16 @@ final class TaskQueue {
     }
     slots.onObjectDone().run();
     if (result == null) {
-      retryTask(entry, attempt);
+      retryTask(entry, run);
     } else {
       enqueueResult(entry, result, 1);
     }
   }
 
-  private void retryTask(OutsideTask entry, int attempt) {
+  private void retryTask(OutsideTask entry, Run run) {
     actor.recordEvent("task_retried");
     if (!deferred.tryDeferRetry(entry)) {
-      actor.scheduleRetry(attempt, () -> startAttempt(entry, attempt + 1, 0));
+      actor.scheduleRetry(run.attempt(), () -> startRun(entry, run.createRetry()));
     }
   }
 
@@ -232,17 +256,17 @@ final class TaskQueue {
         && result instanceof TaskResult.Succeeded(Task task, byte[] value)
         && value.length > MemoryBudget.MAX_SMALL_BYTES) {
       releaseResult(entry);
-      repeatForMemory(entry, task.attempt(), value.length);
+      repeatForMemory(entry, task.attempt(), task.run(), value.length);
     } else {
       actor.scheduleRetry(failureCount, () -> enqueueResult(entry, result, failureCount + 1));
     }
   }
 
   /** Runs a task again whose result was dropped, this time with the result's memory. */
-  private void repeatForMemory(OutsideTask entry, int attempt, int resultBytes) {
+  private void repeatForMemory(OutsideTask entry, int attempt, long runNumber, int resultBytes) {
     actor.recordEvent("task_result_dropped");
     deferred.detachTask(entry);
-    actor.scheduleRetry(1, () -> startAttempt(entry, attempt, resultBytes));
+    actor.scheduleRetry(1, () -> startRun(entry, new Run(attempt, runNumber + 1, resultBytes)));
   }
 
   private void releaseResult(OutsideTask entry) {

@@ -39,6 +39,8 @@ public final class TaskAttempt implements Turn {
   private @Nullable TaskResult result;
   private int resultBytes = -1;
   private Cancellable timeout = Cancellable.NONE;
+  private Runnable interruptThread = () -> {};
+  private volatile boolean isCancelled;
 
   /**
    * {@code onOverrun} reports an attempt that ignores its interrupt, with the result if it was the
@@ -61,7 +63,15 @@ public final class TaskAttempt implements Turn {
 
   @Override
   public void run() {
-    CurrentObject.runAs(task.objectId(), this::runTask);
+    if (!isCancelled) {
+      CurrentObject.runAs(task.objectId(), this::runTask);
+    }
+  }
+
+  /** Interrupts the runner, or keeps it from starting. The attempt still reports its end. */
+  public void cancel() {
+    isCancelled = true;
+    interruptThread.run();
   }
 
   private void runTask() {
@@ -74,6 +84,9 @@ public final class TaskAttempt implements Turn {
         result = new TaskResult.Succeeded(task, Bytes.takeResult(value));
       }
     } catch (Throwable thrown) {
+      if (isCancelled) {
+        return;
+      }
       String description = ApplicationException.describe(thrown);
       LOGGER.warn(
           "task failed: object={}, task={}, attempt={}: {}",
@@ -88,7 +101,7 @@ public final class TaskAttempt implements Turn {
   }
 
   private static Task replacePayload(Task task, byte[] payload) {
-    return new Task(task.objectId(), task.id(), task.name(), payload, task.attempt());
+    return new Task(task.objectId(), task.id(), task.name(), payload, task.attempt(), task.run());
   }
 
   @Override
@@ -98,7 +111,8 @@ public final class TaskAttempt implements Turn {
   }
 
   @Override
-  public void handleDetached(Runnable interruptThread) {
+  public void handleDetached(Runnable interrupter) {
+    interruptThread = interrupter;
     long timeoutNanos = actor.getConfig().taskTimeout().toNanos();
     Runnable interrupt =
         () -> {

@@ -210,6 +210,22 @@ class ObjectApiTest {
   }
 
   @Test
+  void interruptsASupersededTaskAndGivesItsNextRunAHigherNumber() throws IOException {
+    Path firstRunFile = directory.resolve("first-run");
+    String position = cluster.runCommandForPosition("render", "start-task sleep " + firstRunFile);
+    Polling.waitUntil("the first run has started", TIMEOUT, () -> Files.exists(firstRunFile));
+
+    cluster.restoreObject("render", position);
+
+    Polling.waitUntil(
+        "the first run is interrupted", TIMEOUT, () -> firstRunFile.toFile().length() > 0);
+    Polling.waitUntil(
+        "the task has a result", TIMEOUT, () -> !cluster.readKey("render", "tasks").isEmpty());
+    assertThat(Long.parseLong(cluster.readKey("render", "tasks").replace(";", "")))
+        .isGreaterThan(Long.parseLong(Files.readString(firstRunFile)));
+  }
+
+  @Test
   void admitsOnlyTheSocketsThatAnotherObjectApproves() throws Exception {
     cluster.runCommand("directory", "put member ada");
 

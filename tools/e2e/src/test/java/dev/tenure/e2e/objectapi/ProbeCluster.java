@@ -77,6 +77,19 @@ final class ProbeCluster implements AutoCloseable {
     return requireSuccess(postCommand(name, command));
   }
 
+  /** Runs a command that must succeed, and returns the position of its answer. */
+  String runCommandForPosition(String name, String command) {
+    HttpResponse<String> response = postCommand(name, command);
+    requireSuccess(response);
+    return response.headers().firstValue("Tenure-Position").orElseThrow();
+  }
+
+  /** Runs {@code tenure restore}, which also ends the object's epoch. */
+  void restoreObject(String name, String position) {
+    String adminUrl = "--admin-url=" + nodes.findOwner(toProbeId(name)).getAdminUrl();
+    nodes.runCommand("restore", "probe/" + name, "--at=" + position, adminUrl).requireSuccess();
+  }
+
   String readKey(String name, String key) {
     return requireSuccess(nodes.sendRequest("GET", toProbeId(name), "/" + key, ""));
   }
