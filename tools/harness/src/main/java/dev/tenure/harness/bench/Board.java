@@ -131,7 +131,7 @@ final class Board {
   }
 
   /** Checks and disconnects the participants, which must all belong to this thread. */
-  private void close(LoadContext context) {
+  void close(LoadContext context) {
     checkSubscribers(context);
     participants.forEach(Participant::close);
     baseDigest = getExpectedDigest();

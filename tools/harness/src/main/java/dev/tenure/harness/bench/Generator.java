@@ -92,8 +92,11 @@ final class Generator {
         () -> hasViolations() || (tasks.poll() && context.pendingWriteCount == 0);
     if (!runUntil(isFinished)) {
       throw new LoadFailedException(
-          "no board could be opened within %d s through %s"
-              .formatted(options.timeout.toSeconds(), context.nodeUrls.get()));
+          "no board could be opened within %d s through %s; the last disconnect was: %s"
+              .formatted(
+                  options.timeout.toSeconds(),
+                  context.nodeUrls.get(),
+                  context.lastDisconnectReason));
     }
     if (hasViolations()) {
       throw new LoadFailedException(context.statistics.violationDescriptions.getFirst());

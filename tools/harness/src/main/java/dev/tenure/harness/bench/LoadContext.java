@@ -54,6 +54,8 @@ final class LoadContext {
   /** Rises with every answer, so that a wait can tell slow progress from none. */
   long progressCount;
 
+  String lastDisconnectReason = "none";
+
   private final PollClock pollClock = new PollClock();
   private final @Nullable DirectSockets directSockets;
   private final Link.Factory linkFactory;

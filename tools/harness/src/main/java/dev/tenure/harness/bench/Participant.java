@@ -255,6 +255,7 @@ final class Participant implements SessionListener {
   @Override
   public void onDisconnected(String reason) {
     context.statistics.increment(Counter.DISCONNECTS);
+    context.lastDisconnectReason = reason;
   }
 
   @Override
