@@ -28,3 +28,6 @@ One node with 512 MiB ran each of these loads for 12 s, once, on shared CPUs:
 
 **Cost.** A read that lacks memory now repeats `onActivate`, and restarts the other GETs that wait in its instance. Beyond the allowance it drops continuations, which it did not before.
 A handler's need is unknown before it runs, so no finite reserve removes that case.
+
+**A later bug.** The check for an idle allowance stopped for good when it first found none. A turn that had waited 100 ms for its thread reserved one afterwards, and kept it while it blocked.
+The test's result therefore depended on one random delay. The checks now go on until the turn ends.

@@ -12,7 +12,6 @@ import dev.tenure.api.Request;
 import dev.tenure.api.Response;
 import dev.tenure.core.memory.MemoryBudget;
 import dev.tenure.core.memory.MemoryPurpose;
-import dev.tenure.testing.ExpectedFailure;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -121,7 +120,6 @@ class AllowanceTest {
   }
 
   @Test
-  @ExpectedFailure(message = "true 50331648")
   void takesTheAllowanceFromABlockedHandler() {
     fleet.post(FIRST, "poll");
     fleet.findOwner(FIRST).getLoop().setSlowTurnRate(1);

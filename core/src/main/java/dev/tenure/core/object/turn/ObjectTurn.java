@@ -281,12 +281,13 @@ public final class ObjectTurn implements Turn {
         actor.getScheduler().schedule(TurnAllowance.IDLE_CHECK_NANOS, this::checkAllowance);
   }
 
+  /** A turn that still waits for its thread reserves its allowance later, so the checks go on. */
   private void checkAllowance() {
     TurnAllowance allowance = runtime.getMemory().getAllowance();
     if (allowance != null) {
       allowance.releaseIfIdle();
-      scheduleAllowanceCheck();
     }
+    scheduleAllowanceCheck();
   }
 
   private void interrupt() {
