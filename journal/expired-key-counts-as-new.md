@@ -3,5 +3,13 @@
 - **Found by** a review of the documented limits, by a model.
 - **Symptom.** A request applies twice if its key is repeated after 24 hours, and after about 65,000 later keys of the object have expired too.
 - **Cause.** The table of expired keys is bounded at 512 KiB.
-- **Not fixed.** A key is an opaque string without an order or an age, so telling every old key from a new one takes memory that grows with all requests ever made. With bounded memory, either some old keys count as new, or a rising share of new keys is refused. Keeping every fingerprint would add about 250 MB a year to an object with one keyed write a second, until it refuses all new keys at its limit. A fix needs the client to state the age of a repeat, as a socket's client does.
-- **Test.** `ExpiredRequestsTest.remembersAKeyAfterAnyNumberOfLaterKeys` is expected to fail.
+- **Fix.** A request states the time of its first attempt in `Idempotency-Time`. An unknown key runs only within 12 hours of it, on either side. That window is one lifetime long, so the client's clock need not be right.
+- **What remains.** A key without a time is an opaque string. Two sets of used keys that leave the same bounded state differ in some key, which must be refused in one run and applied in the other.
+
+| Rejected | Why |
+|---|---|
+| Keep every fingerprint in the state | One keyed write a second adds 250 MB a year, until the object refuses all new keys for good. |
+| Move fingerprints to blobs, behind a Bloom filter | The filter grows with the keys too, or its false positives do. A new key then needs the bucket, and is refused in an outage. It would move the bound far out, at the cost of a blob kind in collection, backup and export. Not built. |
+| Read the time from a key that is a UUID of version 7 | It needs no header, but refuses programs that use an old row's id as the key. |
+
+- **Tests.** `IdempotencyTimeTest`, and `ExpiredRequestsTest` for what remains.

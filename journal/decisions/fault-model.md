@@ -14,6 +14,7 @@ Cost is no proof. Accepting the whole list was rejected, because most arguments 
 | Writes are confirmed just after the prefix is deleted | Until a read returns, the node has seen what it sees at the start of an outage, in which it must confirm. | A read for each confirmation stops writes in an outage, and the deletion can still follow it. More frequent reads only shorten the interval. |
 | Erased writes are salvaged after head and witness are lost | The remaining log is the same whether the gap held a deletion or writes. Dropping it loses confirmed writes in the second run. | A third key with the erasure limit can be lost with the other two. |
 | Work applies again if its record was destroyed, or an earlier release's tombstone has none | The stored bytes are the same whether or not the id was applied. | Refusing every unknown id disables the name for good. A second copy can be destroyed too. |
+| An expired `Idempotency-Key` without a time counts as new | A bounded state is the same for two sets of used keys. | [A header with the time, which is built, and blobs](../expired-key-counts-as-new.md). |
 | An offline mirror is shown after a revocation | The client receives nothing in either run. | The token's expiry bounds it, and `loadsMirrors` gives up offline reads. |
 
 ## The argument fails, at least in part
@@ -25,7 +26,6 @@ These stay known issues.
 | A disk's copy starts beside its paused original | A paused process looks dead. | The kernel of a stopped process still accepts connections. Let a copy wait while the original's peer address, if it is not its own, accepts one without answering. A proxy can accept too, so `give-up-disk` must end the wait. | A paused or partitioned machine |
 | Head and witness are lost, and no blob exists | The name looks new. | Only the bucket looks so: the owner and its log's followers know the name. When a member is silent for 100 ms, ask its followers whether their copies name the object, and wait for the owner or its revocation if they do. Strict alternative: always wait, which delays new names by up to 3 s beside a silent node. | No node or log knows the name |
 | A repair, recovery or import proceeds beside an idle owner | The same. | A command can wait. Let it ask every member with an active lease, as an activation does, and refuse until each has denied or is revoked. | Nothing |
-| An expired `Idempotency-Key` counts as new | Bounded state must forget. | Only memory is bounded. Move full partitions of fingerprints to sorted blobs, behind a Bloom filter; such keys then need the bucket. Or accept a header with the time of the first attempt, as sockets do. | Keys without a time, if storage must be bounded |
 | Many principals fill the deduplication state | Bounded state must refuse someone. | It need not refuse those who write. The test's principals only get refusals. Give answers without a write their own share of the limit, and move their overflow to blobs. | Principals that may write can fill any state |
 | Nodes follow a wrong store clock | Of two clocks, either may be wrong. | A fleet has more than two. Put the unadjusted wall time in heartbeats, and keep the local clock while a majority of members agrees with it. Commands need that verdict too, so store the offset in the lease. | One node, or a majority that is wrong together |
 | A selection by time misses writes after a clock was ahead | The same. | In the test the owner's own clock steps back, which its monotonic clock shows. Derive record times from the monotonic clock, and accept a step only when the store or the peers confirm it. | The precision of that comparison |

@@ -69,6 +69,14 @@ public record HttpWork(
     if (repeatStoredAnswer(runtime)) {
       return;
     }
+    Refusal untimely =
+        getKey() == null
+            ? null
+            : IdempotencyTime.findRefusal(http, runtime.getOutput().getTimeMillis());
+    if (untimely != null) {
+      refuse(runtime, untimely);
+      return;
+    }
     if (getKey() != null && runtime.refusesNewClients(http.principal())) {
       String message = "the deduplication state of " + runtime.getObjectId() + " is full";
       refuse(runtime, Refusal.of(ErrorCode.OVERLOADED, message));
