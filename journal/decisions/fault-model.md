@@ -15,6 +15,7 @@ Cost is no proof. Accepting the whole list was rejected, because most arguments 
 | Erased writes are salvaged after head and witness are lost | The remaining log is the same whether the gap held a deletion or writes. Dropping it loses confirmed writes in the second run. | A third key with the erasure limit can be lost with the other two. |
 | Work applies again if its record was destroyed, or an earlier release's tombstone has none | The stored bytes are the same whether or not the id was applied. | Refusing every unknown id disables the name for good. A second copy can be destroyed too. |
 | An expired `Idempotency-Key` without a time counts as new | A bounded state is the same for two sets of used keys. | [A header with the time, which is built, and blobs](../expired-key-counts-as-new.md). |
+| Many principals that may write fill the deduplication state | A bounded state must refuse someone, and nothing tells the last writer from the earlier ones. | Principals that only get refusals are told apart: answers without a write no longer get the end of the reserve. Such an answer is replaced by `overloaded`, because a repeat of one that was not stored could apply. |
 | An offline mirror is shown after a revocation | The client receives nothing in either run. | The token's expiry bounds it, and `loadsMirrors` gives up offline reads. |
 
 ## The argument fails, at least in part
@@ -26,7 +27,6 @@ These stay known issues.
 | A disk's copy starts beside its paused original | A paused process looks dead. | The kernel of a stopped process still accepts connections. Let a copy wait while the original's peer address, if it is not its own, accepts one without answering. A proxy can accept too, so `give-up-disk` must end the wait. | A paused or partitioned machine |
 | Head and witness are lost, and no blob exists | The name looks new. | Only the bucket looks so: the owner and its log's followers know the name. When a member is silent for 100 ms, ask its followers whether their copies name the object, and wait for the owner or its revocation if they do. Strict alternative: always wait, which delays new names by up to 3 s beside a silent node. | No node or log knows the name |
 | A repair, recovery or import proceeds beside an idle owner | The same. | A command can wait. Let it ask every member with an active lease, as an activation does, and refuse until each has denied or is revoked. | Nothing |
-| Many principals fill the deduplication state | Bounded state must refuse someone. | It need not refuse those who write. The test's principals only get refusals. Give answers without a write their own share of the limit, and move their overflow to blobs. | Principals that may write can fill any state |
 | Nodes follow a wrong store clock | Of two clocks, either may be wrong. | A fleet has more than two. Put the unadjusted wall time in heartbeats, and keep the local clock while a majority of members agrees with it. Commands need that verdict too, so store the offset in the lease. | One node, or a majority that is wrong together |
 | A selection by time misses writes after a clock was ahead | The same. | In the test the owner's own clock steps back, which its monotonic clock shows. Derive record times from the monotonic clock, and accept a step only when the store or the peers confirm it. | The precision of that comparison |
 | `verify` passes a torn replica with its original's URL | It equals an earlier valid state. | That holds for keys and bodies. Where a store marks replicas in `x-amz-replication-status`, read that header of `cluster.anchor`, and require the comparison. | A store without such a mark |

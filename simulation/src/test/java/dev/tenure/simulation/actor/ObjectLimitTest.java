@@ -1,5 +1,8 @@
 package dev.tenure.simulation.actor;
 
+import dev.tenure.api.Position;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
 import static dev.tenure.simulation.actor.ObjectFleet.FIRST;
 import static dev.tenure.simulation.actor.ObjectFleet.toBytes;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -12,7 +15,6 @@ import dev.tenure.core.object.model.ObjectDefinition;
 import dev.tenure.core.session.endpoint.Invocation;
 import dev.tenure.core.session.endpoint.InvocationResult;
 import dev.tenure.simulation.fleet.SimulatedNode;
-import dev.tenure.testing.ExpectedFailure;
 import dev.tenure.wire.ClientFrame;
 import dev.tenure.wire.ServerFrame;
 import java.time.Duration;
@@ -26,11 +28,7 @@ class ObjectLimitTest {
 
   @Test
   void admitsOthersAfterOnePrincipalHasFilledTheDeduplicationState() {
-    var fleet =
-        new ObjectFleet(
-            1,
-            ActorConfig.create(32 << 10, Duration.ofSeconds(10)),
-            ObjectDefinition.of("test", ScriptedObject::new));
+    ObjectFleet fleet = startSmallFleet();
     TestSocket socket = fleet.connect(FIRST, "client");
     socket.send("refuse");
     int storedCount = 0;
@@ -50,11 +48,7 @@ class ObjectLimitTest {
 
   @Test
   void admitsOthersAfterTheKnownClientsOfOnePrincipalGetLargeReplies() {
-    var fleet =
-        new ObjectFleet(
-            1,
-            ActorConfig.create(32 << 10, Duration.ofSeconds(10)),
-            ObjectDefinition.of("test", ScriptedObject::new));
+    ObjectFleet fleet = startSmallFleet();
     fleet.post(FIRST, "put large " + "x".repeat(1000));
     var sockets = new ArrayList<TestSocket>();
     for (int index = 0; index < 20; index++) {
@@ -133,21 +127,66 @@ class ObjectLimitTest {
     assertThat(fleet.post(FIRST, "broadcast x").status()).isEqualTo(413);
   }
 
-  @Test
-  @ExpectedFailure(message = "the editor's outcome")
-  void admitsOthersAfterManyPrincipalsHaveFilledTheDeduplicationState() {
-    var fleet =
-        new ObjectFleet(
-            1,
-            ActorConfig.create(32 << 10, Duration.ofSeconds(10)),
-            ObjectDefinition.of("test", ScriptedObject::new));
+  @ParameterizedTest
+  @ValueSource(strings = {"refuse", "get"})
+  void admitsOthersAfterManyPrincipalsHaveFilledTheDeduplicationState(String script) {
+    ObjectFleet fleet = startSmallFleet();
     for (int index = 0; index < 1000; index++) {
-      postAsPrincipal(fleet, "viewer-" + index, "refuse");
+      postAsPrincipal(fleet, "viewer-" + index, script);
     }
 
     assertThat(postAsPrincipal(fleet, "editor", "put a 1"))
         .as("the editor's outcome")
         .isInstanceOf(InvocationResult.Answered.class);
+    assertOverloaded(postAsPrincipal(fleet, "viewer-999", script));
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 20})
+  void admitsAWriterAfterTheSocketsOfManyPrincipalsAreRefused(int sendCount) {
+    ObjectFleet fleet = startSmallFleet();
+    // Each closed socket leaves a fence, whose bounded table exceeds the reserve of this limit.
+    for (int index = 0, closedCount = 0; closedCount < 20; index++) {
+      assertThat(index).isLessThan(1000);
+      var hello = new ClientFrame.Hello("client", "", Position.START, 0, 0, List.of());
+      var viewer = Principal.named("viewer-" + index);
+      var socket = new TestSocket(fleet, fleet.findOwner(FIRST), FIRST, viewer, hello);
+      for (int number = 1; number <= sendCount; number++) {
+        socket.write(new ClientFrame.Send(number, 0, toBytes("refuse")));
+      }
+      fleet.runFor(Duration.ofMillis(20));
+      closedCount += socket.getFrames(ServerFrame.Close.class).size();
+    }
+
+    assertOverloaded(postAsPrincipal(fleet, "viewer", "refuse"));
+    assertThat(fleet.connect(FIRST, "editor").send("put a 1"))
+        .isInstanceOf(ServerFrame.Confirm.class);
+  }
+
+  @Test
+  void refusesNewKeysAfterManyWritersHaveFilledTheDeduplicationState() {
+    ObjectFleet fleet = startSmallFleet();
+    for (int index = 0; index < 1000; index++) {
+      postAsPrincipal(fleet, "writer-" + index, "put a 1");
+    }
+
+    assertOverloaded(postAsPrincipal(fleet, "editor", "put a 2"));
+    assertThat(fleet.get(FIRST, "get").body()).isEqualTo("a=1");
+    assertThat(fleet.request(FIRST, "POST", "put a 2", null, null).status()).isEqualTo(200);
+  }
+
+  private static ObjectFleet startSmallFleet() {
+    return new ObjectFleet(
+        1,
+        ActorConfig.create(32 << 10, Duration.ofSeconds(10)),
+        ObjectDefinition.of("test", ScriptedObject::new));
+  }
+
+  private static void assertOverloaded(InvocationResult result) {
+    assertThat(result)
+        .isInstanceOfSatisfying(
+            InvocationResult.Failed.class,
+            failed -> assertThat(failed.error().code()).isEqualTo("overloaded"));
   }
 
   private static InvocationResult postAsPrincipal(ObjectFleet fleet, String name, String script) {

@@ -16,7 +16,8 @@ import org.jspecify.annotations.Nullable;
  * <p>Invariant: no principal can use up the room of the others. Beyond the limit lies a reserve of
  * a quarter of it, to which a principal is admitted only while it holds less than what is left.
  * Alarms and the outbox together count as one more principal. If the node's memory is the tighter
- * bound, the reserve is the last of that memory.
+ * bound, the reserve is the last of that memory. Answers without a write never get its last
+ * quarter, so no number of principals that cannot write locks out those that can.
  *
  * <p>Thread: a turn.
  */
@@ -70,6 +71,18 @@ final class HostTableLimit {
   /** The known clients of principals that are not admitted share half of the reserve. */
   boolean admitsOutcomeGrowth(String name) {
     return getRoomBytes() > limitBytes / RESERVE_DIVISOR / 2 || admitsPrincipal(name);
+  }
+
+  /** Whether a new client or key may store the answer of a transaction that changes nothing. */
+  boolean admitsEntryWithoutWrite() {
+    long byteCount = getTableBytes();
+    return getRoomBytes() > limitBytes / RESERVE_DIVISOR / 2
+        && memory.allowsHostTables(byteCount, byteCount / RESERVE_DIVISOR / 2);
+  }
+
+  /** Known clients go on for longer, because their later writes wait behind a refused message. */
+  boolean admitsGrowthWithoutWrite() {
+    return getRoomBytes() > limitBytes / RESERVE_DIVISOR / 4;
   }
 
   /**

@@ -78,8 +78,7 @@ public record HttpWork(
       return;
     }
     if (getKey() != null && runtime.refusesNewClients(http.principal())) {
-      String message = "the deduplication state of " + runtime.getObjectId() + " is full";
-      refuse(runtime, Refusal.of(ErrorCode.OVERLOADED, message));
+      refuse(runtime, runtime.createFullStateRefusal());
       return;
     }
     var headers = new LinkedHashMap<String, String>();
@@ -116,6 +115,9 @@ public record HttpWork(
   /** Runs one transaction of the request, which answers it or defers it again. */
   void respond(
       ObjectRuntime runtime, String handlerName, Function<DurableObject, Response> handler) {
+    String key = getKey();
+    boolean requiresWrite =
+        key != null && !hasApplied && !runtime.getHostTableLimit().admitsEntryWithoutWrite();
     HandlerTransaction transaction = runtime.begin(http.principal(), http.isReadOnly());
     var responses = new Response[1];
     Refusal refusal =
@@ -126,9 +128,17 @@ public record HttpWork(
               transaction.markHandlerReturned();
               responses[0] = checkResponse(response, transaction);
               runtime.getMemory().addOutput(responses[0].body().length);
+              if (requiresWrite && !transaction.hasSideEffects() && !isDeferred(response)) {
+                throw runtime.createFullStateException();
+              }
             });
 
-    String key = getKey();
+    if (refusal != null && requiresWrite) {
+      transaction.commit();
+      runtime.commitEmptyRecord();
+      refuse(runtime, runtime.createFullStateRefusal());
+      return;
+    }
     if (refusal == null
         && transaction.getDeferredResult() instanceof PendingResult<?> deferred
         && isDeferred(responses[0])) {

@@ -239,7 +239,7 @@ public final class ObjectRuntime {
     hostTransaction.commit();
   }
 
-  /** Commits a record that changes nothing: it deletes a system key that never exists. */
+  /** Commits a record that only lets entries expire: it deletes a system key that never exists. */
   void commitEmptyRecord() {
     commitOperations(new Operation.SystemDelete(SystemKeys.INBOX_PREFIX));
   }
@@ -384,6 +384,18 @@ public final class ObjectRuntime {
     commitEmptyRecord();
     requiresDeletion = !hostTableLimit.isExceeded();
     return !requiresDeletion;
+  }
+
+  HostRefusedException createFullStateException() {
+    return new HostRefusedException(ErrorCode.OVERLOADED, describeFullState());
+  }
+
+  Refusal createFullStateRefusal() {
+    return Refusal.of(ErrorCode.OVERLOADED, describeFullState());
+  }
+
+  private String describeFullState() {
+    return "the deduplication state of " + objectId + " is full";
   }
 
   public HandlerMemory getMemory() {

@@ -63,7 +63,7 @@ public record SendWork(Session session, ClientFrame.Send send) implements Work {
       connection.markResendRequested(send.number());
       runtime.emit(_ -> session.requestResend(send.number()));
     } else if (window == null && runtime.refusesNewClients(principal)) {
-      connection.fail(Refusal.of(ErrorCode.OVERLOADED, describeFullState(runtime)));
+      connection.fail(runtime.createFullStateRefusal());
     } else {
       runHandler(runtime, connection, principal, window);
     }
@@ -97,6 +97,7 @@ public record SendWork(Session session, ClientFrame.Send send) implements Work {
     return send.isShared()
             && window != null
             && !window.isFull(0)
+            && runtime.getHostTableLimit().admitsGrowthWithoutWrite()
             && runtime.getHostTableLimit().admitsPrincipal(principal.name())
         ? Math.min(send.confirmedThrough(), getDroppedThrough(window))
         : send.confirmedThrough();
@@ -128,6 +129,8 @@ public record SendWork(Session session, ClientFrame.Send send) implements Work {
         window == null || runtime.getHostTableLimit().admitsOutcomeGrowth(principal.name())
             ? Long.MAX_VALUE
             : window.getOutcomeBytes();
+    long maxBytesWithoutWrite =
+        Math.min(maxOutcomeBytes, getMaxBytesWithoutWrite(runtime, window, releasedThrough));
     var message = new Incoming();
     HandlerTransaction transaction = runtime.begin(principal, false);
     connection.setChangeLogged(true);
@@ -138,17 +141,19 @@ public record SendWork(Session session, ClientFrame.Send send) implements Work {
               message.payload = runtime.getMemory().copyInput(send.payload());
               object.onMessage(connection, message);
               runtime.getMemory().checkStoredReply(message.reply.length);
-              if (maxOutcomeBytes != Long.MAX_VALUE
-                  && encodeOutcome(connection, message, null).length > maxOutcomeBytes) {
+              if (maxBytesWithoutWrite != Long.MAX_VALUE
+                  && encodeOutcome(connection, message, null).length
+                      > (transaction.hasSideEffects() ? maxOutcomeBytes : maxBytesWithoutWrite)) {
                 message.isOutcomeTooLarge = true;
-                throw new HostRefusedException(ErrorCode.OVERLOADED, describeFullState(runtime));
+                throw runtime.createFullStateException();
               }
             });
     connection.setChangeLogged(false);
     byte[] outcome = encodeOutcome(connection, message, refusal);
-    if (refusal != null && (message.isOutcomeTooLarge || outcome.length > maxOutcomeBytes)) {
+    if (refusal != null && (message.isOutcomeTooLarge || outcome.length > maxBytesWithoutWrite)) {
       transaction.commit();
-      connection.fail(Refusal.of(ErrorCode.OVERLOADED, describeFullState(runtime)));
+      runtime.commitEmptyRecord();
+      connection.fail(runtime.createFullStateRefusal());
       return;
     }
     transaction.applyUnchecked(
@@ -159,13 +164,21 @@ public record SendWork(Session session, ClientFrame.Send send) implements Work {
     answer(runtime, runtime.getPosition(), message.reply, refusal);
   }
 
+  /** Returns the size up to which the outcome of a message that changes nothing is stored. */
+  private static long getMaxBytesWithoutWrite(
+      ObjectRuntime runtime, @Nullable ClientWindow window, long releasedThrough) {
+    HostTableLimit limit = runtime.getHostTableLimit();
+    if (window == null ? limit.admitsEntryWithoutWrite() : limit.admitsGrowthWithoutWrite()) {
+      return Long.MAX_VALUE;
+    }
+    return window != null && releasedThrough >= window.getLastNumber()
+        ? window.getOutcomeBytes()
+        : 0;
+  }
+
   private byte[] encodeOutcome(
       HostedConnection connection, Incoming message, @Nullable Refusal refusal) {
     return SendOutcome.encode(send.payload(), connection, message.reply, refusal);
-  }
-
-  private static String describeFullState(ObjectRuntime runtime) {
-    return "the deduplication state of " + runtime.getObjectId() + " is full";
   }
 
   /** Every client library answers this code by taking a new client id. */
