@@ -4,6 +4,6 @@
 - **Symptom.** A retried GET called 20 slow, healthy objects with the time as the payload, and then ended the process. Up to all 20 answered `quarantined`.
 - **Cause.** A call's fingerprint of its origin hashed only the caller, so three different interrupted calls counted as one.
 - **Fix.** A call has no such fingerprint any more.
-- **Cost.** A crashing call whose payload changes is not quarantined.
+- **Cost.** A crashing call whose payload changes was not quarantined, until [such crashes got a count of their own](decisions/varying-crashes.md).
 - **Limit.** By reading, a slow callee can still be quarantined if the payload is constant.
 - **Test.** `CrashOriginTest.doesNotQuarantineACalleeWhoseDifferentCallsAreInterrupted`.

@@ -19,7 +19,6 @@ import dev.tenure.core.object.model.ActorConfig;
 import dev.tenure.core.object.model.ObjectDefinition;
 import dev.tenure.core.session.endpoint.Invocation;
 import dev.tenure.simulation.fleet.SimulatedNode;
-import dev.tenure.testing.ExpectedFailure;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
@@ -64,6 +63,7 @@ class CrashOriginTest {
                 });
       }
       crashIfFaulty(principalName);
+      crashIfFaulty(command);
       if (command.equals("continue")) {
         return context
             .call(SECOND, toBytes("harmless " + crashCount))
@@ -83,9 +83,6 @@ class CrashOriginTest {
     @Override
     public byte[] onCall(ObjectId caller, byte[] payload) {
       crashIfFaulty(toText(payload));
-      if (toText(payload).startsWith("interrupted")) {
-        killOwner();
-      }
       return payload;
     }
 
@@ -278,7 +275,6 @@ class CrashOriginTest {
   }
 
   @Test
-  @ExpectedFailure(message = "the number of crashes")
   void quarantinesACallWhosePayloadDiffersInEachAttempt() {
     runRounds(() -> submitCall(new ObjectId("test", "third"), "harmless"), this::submitFaultyCall);
 
@@ -286,7 +282,6 @@ class CrashOriginTest {
   }
 
   @Test
-  @ExpectedFailure(message = "the number of crashes")
   void quarantinesAVaryingCallBesideHarmlessOnesOfItsCaller() {
     runRounds(() -> submitCall(SECOND, "harmless"), this::submitFaultyCall);
 
@@ -311,13 +306,31 @@ class CrashOriginTest {
     assertThat(fleet.get(SECOND, "get").status()).isEqualTo(200);
   }
 
-  /** The kill stands for a crash by another object while the callee's handler runs. */
+  @Test
+  void quarantinesARequestThatDiffersInEachAttempt() {
+    runRounds(() -> submitRead("user"), () -> submitCommand(FAULTY + crashCount));
+
+    checkQuarantined();
+  }
+
+  /** The callee has calls without a pause, so the kills meet one unless its calls are delayed. */
   @Test
   void doesNotQuarantineACalleeWhoseDifferentCallsAreInterrupted() {
     var callCount = new AtomicInteger();
-    runRounds(() -> {}, () -> submitCall(SECOND, "interrupted " + callCount.incrementAndGet()));
+    Runnable calls =
+        () -> {
+          SimulatedNode gateway = fleet.findOwner(FIRST);
+          for (int step = 0; step < 1000; step++) {
+            String command = "call harmless " + callCount.incrementAndGet();
+            fleet.submit(gateway, SECOND, "POST", command, null, null);
+            fleet.runFor(Duration.ofMillis(1));
+          }
+          killOwner();
+        };
+    runRounds(() -> {}, calls);
 
-    assertThat(fleet.getEventCount("probation_started")).isPositive();
+    assertThat(fleet.getEventCount("probation_started")).isGreaterThan(MAX_CRASH_COUNT);
+    assertThat(fleet.getEventCount("object_quarantined")).isZero();
     assertThat(fleet.get(FIRST, "get").status()).isEqualTo(200);
   }
 

@@ -104,7 +104,7 @@ class FalseQuarantineTest {
 
     for (Duration probation : List.of(Duration.ofSeconds(3), Duration.ofMinutes(1))) {
       fleet.restartOwner(FIRST);
-      assertThat(countRecordsOfAWrite()).isEqualTo(3);
+      assertThat(countRecordsOfAWrite()).isEqualTo(4);
       for (long second = 0; second <= probation.toSeconds(); second++) {
         fleet.runFor(Duration.ofSeconds(1));
         fleet.get(FIRST, "get");

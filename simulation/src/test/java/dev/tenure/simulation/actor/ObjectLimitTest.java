@@ -1,12 +1,10 @@
 package dev.tenure.simulation.actor;
 
-import dev.tenure.api.Position;
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
 import static dev.tenure.simulation.actor.ObjectFleet.FIRST;
 import static dev.tenure.simulation.actor.ObjectFleet.toBytes;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tenure.api.Position;
 import dev.tenure.api.Principal;
 import dev.tenure.api.Request;
 import dev.tenure.api.Response;
@@ -21,6 +19,8 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** An object's limits are inclusive, and one principal that reaches them affects no other. */
 class ObjectLimitTest {

@@ -324,21 +324,33 @@ final class CrashGuard {
     List<Integer> handlerFingerprints =
         computeFingerprints(batch, work -> !(work instanceof HostWork.TaskStart));
     List<CrashMarker.Attempt> handlerCrashes = findMostCrashes(marker, handlerFingerprints);
-    if (handlerCrashes.size() >= MAX_ATTEMPT_COUNT) {
+    List<CrashMarker.Attempt> requestCrashes =
+        RequestSuspicion.selectLatestRun(listCrashes(marker));
+    boolean hasRequest = RequestSuspicion.hasRequest(batch);
+    int requestCrashCount = hasRequest ? requestCrashes.size() : 0;
+    boolean isSameWork = handlerCrashes.size() >= MAX_ATTEMPT_COUNT;
+    if (isSameWork || requestCrashCount >= RequestSuspicion.CRASHES_BEFORE_QUARANTINE) {
       mailbox.putBack(batch, 0);
-      CrashMarker quarantine = createQuarantine(marker, handlerCrashes.getFirst());
+      CrashMarker quarantine =
+          isSameWork
+              ? createQuarantine(marker, handlerCrashes, "the same request")
+              : createQuarantine(marker, requestCrashes, "different requests or calls");
       mailbox.addFirst(new HostWork.CrashMarkerUpdate(quarantine, _ -> {}));
       return true;
     }
     var fingerprints = new ArrayList<>(computeFingerprints(batch, _ -> true));
     List<CrashMarker.Attempt> crashes = findMostCrashes(marker, fingerprints);
-    if (!crashes.isEmpty() && phase == Phase.IDLE && delayedItemCount == 0) {
+    int delayFactor =
+        Math.max(
+            crashes.size(),
+            requestCrashCount < RequestSuspicion.CRASHES_BEFORE_DELAY ? 0 : requestCrashCount);
+    if (delayFactor > 0 && phase == Phase.IDLE && delayedItemCount == 0) {
       mailbox.putBack(batch, 0);
       phase = Phase.DELAYING;
       actor
           .getScheduler()
           .schedule(
-              context.random().nextLong(crashes.size() * MAX_START_DELAY_NANOS),
+              context.random().nextLong(delayFactor * MAX_START_DELAY_NANOS),
               () -> {
                 phase = Phase.DELAYED;
                 delayedItemCount = Math.min(mailbox.getItemCount(), Work.MAX_COUNT_PER_TURN);
@@ -352,13 +364,19 @@ final class CrashGuard {
     markerBeforeBatch = marker;
     endedTaskFingerprints.clear();
     fingerprints.addAll(SenderSuspicion.computeMarks(batch));
-    var attempt =
-        new CrashMarker.Attempt(
-            context.cluster().getLocalPeer().processId(),
-            actor.getOwned().getLog().getIncarnation(),
-            fingerprints);
-    CrashMarker marked = marker.withAttempt(attempt);
-    mailbox.addFirst(new HostWork.BatchEnd(new Released(this, mailbox, marked, fingerprints)));
+    IncarnationId incarnation = actor.getOwned().getLog().getIncarnation();
+    var stored = new ArrayList<>(fingerprints);
+    stored.addAll(RequestSuspicion.computeMarks(batch, requestCrashes));
+    CrashMarker marked =
+        marker.withAttempt(
+            new CrashMarker.Attempt(
+                context.cluster().getLocalPeer().processId(), incarnation, stored));
+    // The mark ends before a reply leaves, because the caller may crash on that reply.
+    CrashMarker returned =
+        marked.withoutWork(List.of(RequestSuspicion.RUNNING_MARK), incarnation::equals);
+    mailbox.addFirst(
+        new HostWork.BatchEnd(
+            hasRequest ? returned : null, new Released(this, mailbox, returned, fingerprints)));
     mailbox.putBack(batch, 0);
     mailbox.addFirst(new HostWork.CrashMarkerUpdate(marked, new Marked(this)));
     return true;
@@ -409,8 +427,7 @@ final class CrashGuard {
   /** Returns the crashed attempts of the one of {@code fingerprints} that has the most. */
   private List<CrashMarker.Attempt> findMostCrashes(
       CrashMarker marker, List<Integer> fingerprints) {
-    List<CrashMarker.Attempt> crashes =
-        marker.attempts().stream().filter(attempt -> !hasProcessSurvived(attempt)).toList();
+    List<CrashMarker.Attempt> crashes = listCrashes(marker);
     return fingerprints.stream()
         .map(
             fingerprint ->
@@ -419,6 +436,10 @@ final class CrashGuard {
                     .toList())
         .max(Comparator.comparingInt(List::size))
         .orElse(List.of());
+  }
+
+  private List<CrashMarker.Attempt> listCrashes(CrashMarker marker) {
+    return marker.attempts().stream().filter(attempt -> !hasProcessSurvived(attempt)).toList();
   }
 
   private boolean hasProcessSurvived(CrashMarker.Attempt attempt) {
@@ -431,17 +452,19 @@ final class CrashGuard {
                         && !member.incarnation().equals(attempt.incarnation()));
   }
 
-  private CrashMarker createQuarantine(CrashMarker marker, CrashMarker.Attempt oldestCrash) {
+  private CrashMarker createQuarantine(
+      CrashMarker marker, List<CrashMarker.Attempt> crashes, String cause) {
 
     Duration duration = actor.getConfig().quarantineDuration();
     LOGGER.error(
-        "quarantining {} for {}: its host crashed {} times during the same request",
+        "quarantining {} for {}: its host crashed {} times during {}",
         actor.getOwned().getId(),
         duration,
-        MAX_ATTEMPT_COUNT);
+        crashes.size(),
+        cause);
     actor.recordEvent("object_quarantined");
     quarantineEndMillis = actor.getScheduler().getWallMillis() + duration.toMillis();
-    return marker.withQuarantine(quarantineEndMillis, oldestCrash);
+    return marker.withQuarantine(quarantineEndMillis, crashes.getFirst());
   }
 
   private void extendProbation() {

@@ -71,6 +71,11 @@ record CallWork(Exchange exchange, ObjectId caller, boolean isReadOnly, byte[] p
   }
 
   @Override
+  public boolean isRequest() {
+    return true;
+  }
+
+  @Override
   public byte[] getPayload() {
     return payload;
   }

@@ -4,6 +4,7 @@ import dev.tenure.core.object.model.CrashMarker;
 import dev.tenure.core.object.model.SystemKeys;
 import dev.tenure.core.storage.state.Operation;
 import java.util.UUID;
+import org.jspecify.annotations.Nullable;
 
 /** The host's small items of a mailbox. Thread: a turn. */
 public final class HostWork {
@@ -36,9 +37,14 @@ public final class HostWork {
     }
   }
 
-  public record BatchEnd(Effect effect) implements Work.WithoutHandler {
+  /** A {@code marker} commits before the output of its turn leaves. */
+  public record BatchEnd(@Nullable CrashMarker marker, Effect effect)
+      implements Work.WithoutHandler {
     @Override
     public void run(ObjectRuntime runtime) {
+      if (marker != null) {
+        runtime.commitOperations(marker.toOperation());
+      }
       runtime.emit(effect);
       runtime.getOutput().endTurn();
     }

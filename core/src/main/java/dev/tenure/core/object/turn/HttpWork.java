@@ -211,6 +211,11 @@ public record HttpWork(
   }
 
   @Override
+  public boolean isRequest() {
+    return true;
+  }
+
+  @Override
   public byte[] getPayload() {
     return http.body();
   }

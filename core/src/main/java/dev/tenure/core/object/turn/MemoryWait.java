@@ -62,6 +62,11 @@ public record MemoryWait(Work work, MemoryPurpose purpose, long byteCount, int w
     }
 
     @Override
+    default boolean isRequest() {
+      return work().isRequest();
+    }
+
+    @Override
     default int getFingerprint() {
       return work().getFingerprint();
     }

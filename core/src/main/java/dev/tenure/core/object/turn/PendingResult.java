@@ -307,6 +307,11 @@ final class PendingResult<T> implements Pending<T> {
     }
 
     @Override
+    public boolean isRequest() {
+      return result.request != null;
+    }
+
+    @Override
     public int getChainFingerprint() {
       return result.chainFingerprint;
     }

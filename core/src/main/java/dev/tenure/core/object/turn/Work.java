@@ -103,6 +103,11 @@ public interface Work {
     return getFingerprint();
   }
 
+  /** Whether this is part of an HTTP request or a call, whose sender may change it in a retry. */
+  default boolean isRequest() {
+    return false;
+  }
+
   /** Like {@link #getFingerprint}, but includes the client or sender. It is 0 without one. */
   default int getSenderFingerprint() {
     return 0;

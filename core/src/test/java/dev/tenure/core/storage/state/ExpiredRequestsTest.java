@@ -1,9 +1,9 @@
 package dev.tenure.core.storage.state;
 
-import java.util.stream.IntStream;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tenure.api.Position;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class ExpiredRequestsTest {
