@@ -1,0 +1,151 @@
+import type { Socket } from 'node:net';
+import { setImmediate } from 'node:timers';
+import { MAX_FRAME_BYTES } from './limits.js';
+import type { Bytes, Commit, HostMessage, WithBody, WorkerMessage } from './protocol.js';
+
+const LENGTH_BYTES = 4;
+const FLUSH_BYTES = 256 << 10;
+
+/** The binary part of a received frame. */
+export class FrameBlob {
+  readonly #bytes: Buffer;
+
+  constructor(bytes: Buffer) {
+    this.#bytes = bytes;
+  }
+
+  /** Returns a copy, so that a retained value does not retain its frame. */
+  copyBytes([offset, length]: Bytes): Uint8Array<ArrayBuffer> {
+    return new Uint8Array(this.#bytes.subarray(offset, offset + length));
+  }
+
+  copyBody<Wire extends { body: Bytes }>(wire: Wire): WithBody<Wire> {
+    return { ...wire, body: this.copyBytes(wire.body) };
+  }
+}
+
+/**
+ * Exchanges frames with the node: `u32 restLength, u32 jsonLength, JSON array of messages, blob`.
+ * The messages of one iteration of the event loop share a frame.
+ */
+export class Channel {
+  readonly #socket: Socket;
+  #input: Buffer[] = [];
+  #inputBytes = 0;
+  #requiredBytes = LENGTH_BYTES;
+  #messages: string[] = [];
+  #jsonLength = 0;
+  #blobParts: Uint8Array[] = [];
+  #blobBytes = 0;
+  #isFlushScheduled = false;
+
+  constructor(socket: Socket, handleMessage: (message: HostMessage, blob: FrameBlob) => void) {
+    this.#socket = socket;
+    socket.on('data', (chunk: Buffer) => {
+      this.#input.push(chunk);
+      this.#inputBytes += chunk.length;
+      if (this.#inputBytes >= this.#requiredBytes) {
+        this.#readFrames(handleMessage);
+      }
+    });
+  }
+
+  /** The next message that is sent must be the one that contains the result. */
+  moveBody<Value extends { body: Uint8Array }>(
+    value: Value,
+  ): Omit<Value, 'body'> & { body: Bytes } {
+    return { ...value, body: this.#addBytes(value.body) };
+  }
+
+  sendMessage(message: WorkerMessage): void {
+    this.#sendJson(JSON.stringify(message));
+  }
+
+  /** Throws, and sends nothing, if the commit does not fit in a frame. */
+  sendCommit({ g, sequence, event, ops, results, wantsRelease, isBusy }: Commit): void {
+    const [partCount, blobBytes] = [this.#blobParts.length, this.#blobBytes];
+    const json = JSON.stringify({
+      t: 'commit',
+      g,
+      sequence,
+      event,
+      ops: ops.map((operation) =>
+        operation.map((field) => (field instanceof Uint8Array ? this.#addBytes(field) : field)),
+      ),
+      results: results.map(({ event, response, reply, failure }) => ({
+        event,
+        response: response && this.moveBody(response),
+        reply: reply && this.#addBytes(reply),
+        failure,
+      })),
+      wantsRelease: wantsRelease || undefined,
+      isBusy: isBusy || undefined,
+    });
+    const commitBytes = Buffer.byteLength(json) + this.#blobBytes - blobBytes;
+    const maxCommitBytes = MAX_FRAME_BYTES - 4 * FLUSH_BYTES;
+    if (commitBytes > maxCommitBytes) {
+      this.#blobParts.length = partCount;
+      this.#blobBytes = blobBytes;
+      throw new RangeError(
+        `a transaction has ${commitBytes} bytes of output, but the limit is ${maxCommitBytes}`,
+      );
+    }
+    this.#sendJson(json);
+  }
+
+  /** A broadcast repeats one array, which the blob holds once. */
+  #addBytes(bytes: Uint8Array): Bytes {
+    if (this.#blobParts.at(-1) !== bytes) {
+      this.#blobParts.push(bytes);
+      this.#blobBytes += bytes.length;
+    }
+    return [this.#blobBytes - bytes.length, bytes.length];
+  }
+
+  #sendJson(json: string): void {
+    this.#messages.push(json);
+    this.#jsonLength += json.length;
+    if (this.#jsonLength + this.#blobBytes >= FLUSH_BYTES) {
+      this.#flush();
+    } else if (!this.#isFlushScheduled) {
+      this.#isFlushScheduled = true;
+      setImmediate(() => {
+        this.#isFlushScheduled = false;
+        this.#flush();
+      });
+    }
+  }
+
+  #flush(): void {
+    if (this.#messages.length === 0) {
+      return;
+    }
+    const json = Buffer.from(`[${this.#messages.join(',')}]`);
+    const header = Buffer.allocUnsafe(2 * LENGTH_BYTES);
+    header.writeUInt32BE(LENGTH_BYTES + json.length + this.#blobBytes);
+    header.writeUInt32BE(json.length, LENGTH_BYTES);
+    this.#socket.write(Buffer.concat([header, json, ...this.#blobParts]));
+    this.#messages = [];
+    this.#blobParts = [];
+    this.#jsonLength = this.#blobBytes = 0;
+  }
+
+  #readFrames(handleMessage: (message: HostMessage, blob: FrameBlob) => void): void {
+    let input = Buffer.concat(this.#input);
+    for (;;) {
+      this.#requiredBytes = LENGTH_BYTES + (input.length < LENGTH_BYTES ? 0 : input.readUInt32BE());
+      if (input.length < this.#requiredBytes) {
+        break;
+      }
+      const jsonEnd = 2 * LENGTH_BYTES + input.readUInt32BE(LENGTH_BYTES);
+      const blob = new FrameBlob(input.subarray(jsonEnd, this.#requiredBytes));
+      const json = input.toString('utf8', 2 * LENGTH_BYTES, jsonEnd);
+      input = input.subarray(this.#requiredBytes);
+      for (const message of JSON.parse(json) as HostMessage[]) {
+        handleMessage(message, blob);
+      }
+    }
+    this.#input = input.length > 0 ? [input] : [];
+    this.#inputBytes = input.length;
+  }
+}

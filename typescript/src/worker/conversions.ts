@@ -1,0 +1,37 @@
+import { types } from 'node:util';
+
+/** Returns undefined unless `value` is an `ArrayBuffer` or a view of one. */
+export function viewBytes(value: unknown): Uint8Array | undefined {
+  if (ArrayBuffer.isView(value)) {
+    return new Uint8Array(value.buffer, value.byteOffset, value.byteLength);
+  }
+  return types.isAnyArrayBuffer(value) ? new Uint8Array(value) : undefined;
+}
+
+/** Cloudflare's API converts an argument of any other type where it expects a string. */
+export function convertToString(value: unknown): string {
+  return String(value);
+}
+
+let lastCopy: Uint8Array = new Uint8Array();
+
+/** Returns bytes that nobody may modify. The sends of a broadcast share one copy. */
+export function copyBytes(value: unknown): Uint8Array {
+  const bytes = viewBytes(value);
+  if (bytes === undefined) {
+    return Buffer.from(convertToString(value));
+  }
+  if (Buffer.compare(bytes, lastCopy) !== 0) {
+    lastCopy = Buffer.from(bytes);
+  }
+  return lastCopy;
+}
+
+export function describeError(error: unknown): string {
+  return error instanceof Error ? error.message : convertToString(error);
+}
+
+/** Runs `action` at once, and turns its exception into a rejection. */
+export function callAsPromise<Value>(action: () => Value | Promise<Value>): Promise<Value> {
+  return new Promise((resolve) => resolve(action()));
+}

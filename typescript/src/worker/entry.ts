@@ -1,0 +1,100 @@
+/** The application's code that runs outside any object, on the node that accepted the client. */
+import { describeError } from './conversions.js';
+import { env, waitUntil } from './modules/cloudflare-workers.js';
+import { RefusedError } from './modules/tenure-objects.js';
+import type {
+  AuthorizeMessage,
+  BufferedRequest,
+  BufferedResponse,
+  ClosedUpgrade,
+  Failure,
+  Principal,
+} from './protocol.js';
+import { DurableObjectId } from './stubs/object-id.js';
+import { bufferResponse, createRequest, Response } from './web/http.js';
+import type { SocketState } from './web/web-socket.js';
+
+interface EntryHandler {
+  fetch?(request: Request, env: unknown, context: unknown): unknown;
+}
+
+interface AccessRule {
+  authorize(request: object, env: unknown): Promise<Partial<Principal> | null | undefined>;
+}
+
+const INTERNAL_ERROR_CLOSURE = 1011;
+const context = { waitUntil, passThroughOnException: () => undefined, props: {} };
+
+/** The entry holds no sockets. It can only explain a refusal, as browsers cannot read a status. */
+function describeClosedUpgrade({ queue }: SocketState): ClosedUpgrade {
+  const messages = queue.flatMap(([name, data]) => (name === 'send' ? [data] : []));
+  const close = queue.find((output) => output[0] === 'close');
+  if (close === undefined || !messages.every((message) => typeof message === 'string')) {
+    const reason = 'only an object can keep a WebSocket open or send binary messages';
+    return { messages: [], code: INTERNAL_ERROR_CLOSURE, reason };
+  }
+  return { messages, code: close[1], reason: close[2] };
+}
+
+/** `defaultExport` is an object with `fetch`, or a subclass of `WorkerEntrypoint`. */
+export async function serveEntry(
+  defaultExport: unknown,
+  request: BufferedRequest,
+): Promise<BufferedResponse> {
+  try {
+    const handler = (
+      typeof defaultExport === 'function' && !('fetch' in defaultExport)
+        ? Reflect.construct(defaultExport, [context, env])
+        : defaultExport
+    ) as EntryHandler;
+    const response = handler.fetch
+      ? await handler.fetch(createRequest(request), env, context)
+      : new Response('Not found', { status: 404 });
+    return await bufferResponse(response, describeClosedUpgrade);
+  } catch (error) {
+    console.error('Uncaught in fetch():', error);
+    const response = new Response('Internal Server Error', { status: 500 });
+    return bufferResponse(response, describeClosedUpgrade);
+  }
+}
+
+/** Asks the static `authorize` method of `objectClass`. Anything but a principal refuses. */
+export async function authorizeClient(
+  objectClass: unknown,
+  { type, name, token, isWebSocket }: AuthorizeMessage,
+  request: BufferedRequest,
+): Promise<{ principal: Principal } | { failure: Failure }> {
+  try {
+    const id = new DurableObjectId(type, name);
+    const accessRequest = { id, request: createRequest(request), token, isWebSocket };
+    const principal = await (objectClass as AccessRule).authorize(accessRequest, env);
+    if (!principal) {
+      return {
+        failure: { code: 'unauthorized', message: 'the credentials are missing or invalid' },
+      };
+    }
+    const { claims = {}, expiresAt } = principal;
+    const hasValidExpiry = expiresAt === undefined || Number.isSafeInteger(expiresAt);
+    const hasValidClaims = Object.values<unknown>(claims).every(
+      (claim) => typeof claim === 'string',
+    );
+    if (
+      typeof principal.name !== 'string' ||
+      !principal.name ||
+      !hasValidClaims ||
+      !hasValidExpiry
+    ) {
+      throw new TypeError(
+        'a principal needs a name, claims that are strings, and an integer expiresAt',
+      );
+    }
+    return { principal: { name: principal.name, claims, expiresAt } };
+  } catch (error) {
+    if (error instanceof RefusedError) {
+      const code = error.code === 'unauthorized' ? error.code : 'forbidden';
+      return { failure: { code, message: describeError(error) } };
+    }
+    console.error('Uncaught in authorize():', error);
+    return { failure: { code: 'internal_error', message: 'the access rule failed' } };
+  }
+}

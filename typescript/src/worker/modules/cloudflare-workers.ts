@@ -1,0 +1,33 @@
+/** The module `cloudflare:workers`. */
+import { getCurrentSection } from '../input-gate.js';
+
+/** The worker fills it before the application loads. */
+export const env: Record<string, unknown> = {};
+
+export class DurableObject<State = unknown> {
+  constructor(
+    protected readonly ctx: State,
+    protected readonly env: unknown,
+  ) {}
+}
+
+/** Only as the default export. */
+export class WorkerEntrypoint {
+  constructor(
+    protected readonly ctx: unknown,
+    protected readonly env: unknown,
+  ) {}
+}
+
+/** Libraries extend it, but an RPC cannot pass its instances. */
+export class RpcTarget {
+  readonly [Symbol.toStringTag] = 'RpcTarget';
+}
+
+/** Keeps the current object in memory until `promise` settles. */
+export function waitUntil(promise: unknown): void {
+  const release = getCurrentSection()?.gate.owner.retain();
+  void Promise.resolve(promise)
+    .catch((error: unknown) => console.error('Uncaught in waitUntil()', error))
+    .finally(release);
+}

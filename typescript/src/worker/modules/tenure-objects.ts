@@ -1,0 +1,62 @@
+/** The module `tenure:objects`. Its documentation is in `types/tenure.d.ts`. */
+import { copyBytes } from '../conversions.js';
+import { normalizeKey } from '../limits.js';
+import { copyPayload, type Connection } from '../objects/connections.js';
+import { DurableObjectState } from '../objects/object-state.js';
+import { appendBytes } from '../storage/key-value.js';
+import { DurableObjectId } from '../stubs/object-id.js';
+import { DurableObject } from './cloudflare-workers.js';
+
+const CODE_PATTERN = /^[a-z0-9_]{1,64}$/;
+
+export class RefusedError extends Error {
+  override readonly name = 'RefusedError';
+
+  constructor(
+    readonly code: string,
+    message: string,
+  ) {
+    super(message);
+    if (!CODE_PATTERN.test(code)) {
+      throw new TypeError(`the code of a refusal must match ${String(CODE_PATTERN)}: ${code}`);
+    }
+  }
+}
+
+/** Has no methods, since an RPC could call them. It marks a class that has `tenure.v1` handlers. */
+export class TenureObject extends DurableObject<DurableObjectState> {}
+
+export function getConnections(state: DurableObjectState, tag?: string): Connection[] {
+  const parts = DurableObjectState.getParts(state);
+  parts.emitOperation(['listSockets', tag === undefined ? null : normalizeKey('the tag', tag)]);
+  return [...parts.connections.values()].filter(
+    (connection) => connection.isOpen && (tag === undefined || connection.tags.includes(tag)),
+  );
+}
+
+export function broadcast(
+  state: DurableObjectState,
+  data: unknown,
+  { tag, except }: { tag?: string; except?: Connection } = {},
+): void {
+  DurableObjectState.getParts(state).emitOperation([
+    'broadcast',
+    copyPayload('the message', data),
+    tag === undefined ? null : normalizeKey('the tag', tag),
+    except?.id ?? null,
+  ]);
+}
+
+export function appendValue(state: DurableObjectState, key: string, data: unknown): void {
+  appendBytes(DurableObjectState.getParts(state).store, key, copyBytes(data));
+}
+
+export function deliver(state: DurableObjectState, target: DurableObjectId, data: unknown): void {
+  const { type, name } = DurableObjectId.getAddress(target);
+  const payload = copyPayload('the delivery', data);
+  DurableObjectState.getParts(state).emitOperation(['deliver', type, name, payload]);
+}
+
+export function deleteObject(state: DurableObjectState): void {
+  DurableObjectState.getParts(state).emitOperation(['deleteObject']);
+}

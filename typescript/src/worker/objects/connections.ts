@@ -1,0 +1,114 @@
+/** An instance's `tenure.v1` sockets. The node confirms, deduplicates and resumes them. */
+import { copyBytes } from '../conversions.js';
+import { checkSize, MAX_PAYLOAD_BYTES, MAX_PRESENCE_BYTES, normalizeKey } from '../limits.js';
+import type { Operation, Principal, WireSocket } from '../protocol.js';
+import { checkCloseFrame, decodeAttachment, encodeAttachment } from '../web/web-socket.js';
+import { normalizeTags } from './plain-sockets.js';
+
+export interface ConnectionOwner {
+  emitOperation(operation: Operation): void;
+  /** Runs `undo` if the current event is rolled back. */
+  addUndoAction(undo: () => void): void;
+}
+
+export function copyPayload(
+  subject: string,
+  data: unknown,
+  maxBytes = MAX_PAYLOAD_BYTES,
+): Uint8Array {
+  const bytes = copyBytes(data);
+  checkSize(subject, bytes, maxBytes);
+  return bytes;
+}
+
+interface ConnectionState {
+  readonly tags: readonly string[];
+  readonly attachment: Uint8Array;
+  readonly isOpen: boolean;
+}
+
+export class Connection {
+  readonly id: number;
+  /** A refreshed token can change its claims. */
+  principal: Principal;
+  readonly path: string;
+  readonly query: URLSearchParams;
+  readonly #owner: ConnectionOwner;
+  #state: ConnectionState;
+
+  constructor(owner: ConnectionOwner, socket: WireSocket, attachment: Uint8Array) {
+    this.#owner = owner;
+    this.id = socket.id;
+    this.principal = socket.principal;
+    this.path = socket.path;
+    this.query = new URLSearchParams(socket.query);
+    this.#state = { tags: socket.tags, attachment, isOpen: true };
+  }
+
+  static markClosed(connection: Connection): void {
+    connection.#state = { ...connection.#state, isOpen: false };
+  }
+
+  get isOpen(): boolean {
+    return this.#state.isOpen;
+  }
+
+  get tags(): string[] {
+    return [...this.#state.tags];
+  }
+
+  send(data: unknown): void {
+    this.#apply(['send', this.id, copyPayload('the message', data)]);
+  }
+
+  close(code = 1000, reason = ''): void {
+    checkCloseFrame(code, reason);
+    this.#apply(['close', this.id, code, reason.toWellFormed()], { isOpen: false });
+  }
+
+  subscribe(prefix: string): void {
+    if (prefix === '' || prefix.startsWith('\0')) {
+      throw new TypeError(
+        'a prefix must not be empty or start with U+0000, which reserved keys do',
+      );
+    }
+    this.#apply(['subscribe', this.id, normalizeKey('the prefix', prefix)]);
+  }
+
+  unsubscribe(prefix: string): void {
+    this.#apply(['unsubscribe', this.id, normalizeKey('the prefix', prefix)]);
+  }
+
+  setTags(newTags: readonly string[]): void {
+    const tags = normalizeTags(newTags);
+    this.#apply(['tags', this.id, tags], { tags });
+  }
+
+  serializeAttachment(value: unknown): void {
+    const attachment = encodeAttachment(value);
+    this.#apply(['attachment', this.id, attachment], { attachment });
+  }
+
+  deserializeAttachment(): unknown {
+    return decodeAttachment(this.#state.attachment);
+  }
+
+  setPresence(info: unknown): void {
+    this.#apply(['presence', this.id, copyPayload('the presence', info, MAX_PRESENCE_BYTES)]);
+  }
+
+  setEphemeralAllowed(isAllowed: boolean): void {
+    this.#apply(['ephemeral', this.id, isAllowed]);
+  }
+
+  #apply(operation: Operation, change?: Partial<ConnectionState>): void {
+    const oldState = this.#state;
+    if (oldState.isOpen) {
+      this.#owner.emitOperation(operation);
+      if (change !== undefined) {
+        this.#state = { ...oldState, ...change };
+        this.#owner.addUndoAction(() => (this.#state = oldState));
+      }
+    }
+  }
+}

@@ -1,0 +1,321 @@
+import type { Channel, FrameBlob } from '../channel.js';
+import { callAsPromise, describeError } from '../conversions.js';
+import { InputGate } from '../input-gate.js';
+import { MAX_QUERY_REPLY_BYTES, MAX_REPLY_BYTES } from '../limits.js';
+import { env } from '../modules/cloudflare-workers.js';
+import { RefusedError, TenureObject } from '../modules/tenure-objects.js';
+import type {
+  ActivateMessage,
+  AsynchronousEvent,
+  BufferedRequest,
+  BufferedResponse,
+  Failure,
+  ObjectEvent,
+  Operation,
+  Result,
+  TransactionalEvent,
+  WireSocket,
+} from '../protocol.js';
+import type { ObjectStore } from '../storage/object-store.js';
+import { DurableObjectId } from '../stubs/object-id.js';
+import { serveRpc } from '../stubs/rpc.js';
+import { bufferResponse, createRequest } from '../web/http.js';
+import { Committer } from './committer.js';
+import { Connection, copyPayload } from './connections.js';
+import { DurableObjectState, type InstanceParts } from './object-state.js';
+import { PlainSockets } from './plain-sockets.js';
+
+export type ObjectClass = new (state: DurableObjectState, env: unknown) => object;
+type Handler = (...parameters: unknown[]) => unknown;
+type Outcome = { readonly reply: Uint8Array | undefined } | { readonly error: unknown };
+
+export interface InstanceOptions {
+  readonly objectClass: ObjectClass;
+  readonly activation: ActivateMessage;
+  readonly blob: FrameBlob;
+  readonly entries: [string, Uint8Array][];
+  readonly channel: Channel;
+  readonly isAlarmDeletedWithAll: boolean;
+  readonly onClose: () => void;
+}
+
+const ANONYMOUS = Object.freeze({ name: 'anonymous', claims: Object.freeze({}) });
+const TRANSACTIONAL_HANDLERS = { send: 'onMessage', query: 'onQuery' } as const;
+
+/** One instance of an application's class, from its activation until it is discarded or aborted. */
+export class Instance implements InstanceParts {
+  readonly id: DurableObjectId;
+  readonly committer: Committer;
+  readonly gate: InputGate;
+  readonly store: ObjectStore;
+  readonly plainSockets: PlainSockets;
+  readonly connections = new Map<number, Connection>();
+  readonly #state: DurableObjectState;
+  #object: object = {};
+  #undoActions: (() => void)[] | undefined;
+  #lastAlarm: Promise<unknown> = Promise.resolve();
+
+  constructor(options: InstanceOptions) {
+    const { objectClass, activation, blob, entries, channel, isAlarmDeletedWithAll } = options;
+    this.id = new DurableObjectId(activation.type, activation.name);
+    this.committer = new Committer(
+      activation.g,
+      channel,
+      { entries, alarm: activation.alarm },
+      () => {
+        this.gate.close();
+        options.onClose();
+      },
+    );
+    this.gate = new InputGate(this.committer);
+    this.store = this.committer.store;
+    this.plainSockets = new PlainSockets(this.committer, (name, ...parameters) =>
+      this.#notifyHandler(name, ...parameters),
+    );
+    activation.sockets.forEach((socket) => this.#restoreSocket(socket, blob));
+    const hasAlarmHandler = 'alarm' in (objectClass.prototype as object);
+    this.#state = new DurableObjectState(this, { hasAlarmHandler, isAlarmDeletedWithAll });
+    this.gate.enqueueTask(() => {
+      try {
+        this.#object = new objectClass(this.#state, env);
+      } catch (error) {
+        this.committer.abort(error);
+      }
+    });
+  }
+
+  emitOperation(operation: Operation): void {
+    this.committer.emitOperation(operation);
+  }
+
+  addUndoAction(undo: () => void): void {
+    this.#undoActions?.push(undo);
+  }
+
+  enqueueEvent(event: ObjectEvent, blob: FrameBlob): void {
+    this.gate.enqueueTask(() => {
+      switch (event.kind) {
+        case 'open':
+        case 'send':
+        case 'query':
+        case 'delivery': {
+          this.#runTransaction(event.id, event, blob);
+          return;
+        }
+        case 'request':
+        case 'alarm':
+        case 'attach':
+        case 'message':
+        case 'close':
+          this.committer.startEvent(event.id);
+          {
+            this.#handleEvent(event.id, event, blob);
+            return;
+          }
+      }
+    });
+  }
+
+  #handleEvent(id: number, event: AsynchronousEvent, blob: FrameBlob): void {
+    switch (event.kind) {
+      case 'request': {
+        this.#answerEvent(id, this.#serveRequest(blob.copyBody(event.request)));
+        return;
+      }
+      case 'alarm': {
+        this.#answerEvent(id, this.#runAlarm(event.time, event.retryCount));
+        return;
+      }
+      case 'attach':
+        if (!this.plainSockets.attachClient(event.token, event.socket.id)) {
+          const failure = { code: 'unavailable', message: 'the accepted WebSocket has expired' };
+          this.committer.addResult({ event: id, failure });
+        }
+        return;
+      case 'message': {
+        const data =
+          typeof event.data === 'string' ? event.data : blob.copyBytes(event.data).buffer;
+        const pair = typeof data === 'string' ? this.#state.getWebSocketAutoResponse() : null;
+        const autoResponse = pair?.request === data ? pair.response : undefined;
+        this.plainSockets.handleMessage(event.socket, data, autoResponse);
+        return;
+      }
+      case 'close': {
+        this.#handleClose(event, blob);
+        return;
+      }
+    }
+  }
+
+  async #serveRequest(request: BufferedRequest): Promise<BufferedResponse> {
+    if (request.isRpc) {
+      return serveRpc(this.#object, request);
+    }
+    const response = await this.#callHandler('fetch', createRequest(request));
+    return bufferResponse(response, (state) => ({
+      ...DurableObjectId.getAddress(this.id),
+      token: this.plainSockets.getToken(state),
+    }));
+  }
+
+  /** An alarm that a running handler has set waits for that handler. */
+  async #runAlarm(scheduledTime: number, retryCount: number): Promise<undefined> {
+    const info = { scheduledTime, retryCount, isRetry: retryCount > 0 };
+    const run = () => this.store.runAlarm(scheduledTime, () => this.#callHandler('alarm', info));
+    await (this.#lastAlarm = this.#lastAlarm.then(run, run));
+  }
+
+  #handleClose(event: AsynchronousEvent & { kind: 'close' }, blob: FrameBlob): void {
+    const { socket, isSilent } = event;
+    if (!this.plainSockets.hasSocket(socket.id) && !this.connections.has(socket.id)) {
+      this.#restoreSocket(socket, blob);
+    }
+    this.plainSockets.handleClose(socket.id, isSilent ? undefined : event);
+    const connection = this.#removeConnection(socket.id);
+    if (connection && !isSilent && this.#object instanceof TenureObject) {
+      this.#notifyHandler('onClose', connection);
+    }
+  }
+
+  #restoreSocket(socket: WireSocket, blob: FrameBlob): void {
+    const attachment = blob.copyBytes(socket.attachment);
+    if (socket.isPlain) {
+      this.plainSockets.restoreSocket(socket.id, socket.tags, attachment);
+    } else {
+      this.connections.set(socket.id, new Connection(this, socket, attachment));
+    }
+  }
+
+  #removeConnection(id: number): Connection | undefined {
+    const connection = this.connections.get(id);
+    if (connection !== undefined) {
+      Connection.markClosed(connection);
+      this.connections.delete(id);
+    }
+    return connection;
+  }
+
+  #answerEvent(id: number, answer: Promise<BufferedResponse | undefined>): void {
+    const release = this.committer.retain();
+    const addResult = (result: Omit<Result, 'event'>) => {
+      release();
+      this.committer.addResult({ event: id, ...result });
+    };
+    answer.then(
+      (response) => addResult({ response }),
+      (error: unknown) => addResult({ failure: this.#reportFailure(error) }),
+    );
+  }
+
+  /** The handler's writes and output commit with its result, or not at all. */
+  #runTransaction(id: number, event: TransactionalEvent, blob: FrameBlob): void {
+    let outcome: Outcome | undefined;
+    this.#undoActions = [];
+    this.store.openSavepoint();
+    this.committer.startEvent(id, () => this.#finishTransaction(id, event, outcome));
+    callAsPromise(() => this.#callTransactionalHandler(event, blob))
+      .then((reply) => {
+        if (event.kind === 'query' && this.store.hasChanges) {
+          throw new Error('onQuery() must not write');
+        }
+        const maxBytes = event.kind === 'query' ? MAX_QUERY_REPLY_BYTES : MAX_REPLY_BYTES;
+        outcome = {
+          reply: reply === undefined ? reply : copyPayload('the reply', reply, maxBytes),
+        };
+      })
+      .catch((error: unknown) => (outcome = { error }));
+  }
+
+  #callTransactionalHandler(event: TransactionalEvent, blob: FrameBlob): unknown {
+    if (!(this.#object instanceof TenureObject)) {
+      throw new RefusedError(
+        'unsupported',
+        'the class of this object does not extend TenureObject',
+      );
+    }
+    if (event.kind === 'delivery') {
+      const sender = new DurableObjectId(event.sender.type, event.sender.name);
+      return this.#callHandler('onDelivery', sender, blob.copyBytes(event.data));
+    }
+    if (event.kind === 'open') {
+      const { socket, isResume } = event;
+      this.#restoreSocket(socket, blob);
+      this.addUndoAction(() => this.#removeConnection(socket.id));
+      return this.#findHandler(isResume ? 'onResume' : 'onOpen')?.(this.connections.get(socket.id));
+    }
+    const connection = this.connections.get(event.socket);
+    if (!connection?.isOpen) {
+      throw new RefusedError('unavailable', 'the socket is closed');
+    }
+    connection.principal = event.principal ?? ANONYMOUS;
+    return this.#callHandler(
+      TRANSACTIONAL_HANDLERS[event.kind],
+      connection,
+      blob.copyBytes(event.data),
+    );
+  }
+
+  #finishTransaction(id: number, event: TransactionalEvent, outcome: Outcome | undefined): void {
+    const undoActions = this.#undoActions ?? [];
+    this.#undoActions = undefined;
+    if (outcome !== undefined && 'reply' in outcome) {
+      this.store.releaseSavepoint();
+      if (outcome.reply !== undefined && (event.kind === 'send' || event.kind === 'query')) {
+        this.committer.addResult({ event: id, reply: outcome.reply });
+      }
+      return;
+    }
+    const { error } = outcome ?? {
+      error: new Error(
+        `the handler of a "${event.kind}" event awaited something other than storage`,
+      ),
+    };
+    const areFieldsValid = error instanceof RefusedError && !this.store.hasChanges;
+    this.store.rollBackSavepoint();
+    this.committer.dropEffects();
+    undoActions.reverse().forEach((undo) => undo());
+    const failure = areFieldsValid ? this.#reportFailure(error) : describeFailure(error);
+    this.committer.addResult({ event: id, failure });
+    if (!areFieldsValid) {
+      this.committer.abortAfterCommit(error);
+    }
+  }
+
+  #findHandler(name: string): Handler | undefined {
+    const handler: unknown = Reflect.get(this.#object, name);
+    return typeof handler === 'function' ? (handler as Handler).bind(this.#object) : undefined;
+  }
+
+  #callHandler(name: string, ...parameters: unknown[]): unknown {
+    const handler = this.#findHandler(name);
+    if (handler === undefined) {
+      throw new RefusedError('unsupported', `the class of this object has no ${name}() method`);
+    }
+    return handler(...parameters);
+  }
+
+  /** Calls a handler whose result nobody awaits, if the class has it. */
+  #notifyHandler(name: string, ...parameters: unknown[]): void {
+    const release = this.committer.retain();
+    callAsPromise(() => this.#findHandler(name)?.(...parameters)).then(
+      release,
+      (error: unknown) => {
+        release();
+        this.#reportFailure(error);
+      },
+    );
+  }
+
+  #reportFailure(error: unknown): Failure {
+    if (!(error instanceof RefusedError) && !this.committer.isClosed) {
+      const { type, name } = DurableObjectId.getAddress(this.id);
+      console.error('Uncaught in %s/%s:', type, name, error);
+    }
+    return describeFailure(error);
+  }
+}
+
+function describeFailure(error: unknown): Failure {
+  const code = error instanceof RefusedError ? error.code : 'handler_failed';
+  return { code, message: describeError(error) };
+}

@@ -1,0 +1,203 @@
+import { randomUUID } from 'node:crypto';
+import { convertToString } from '../conversions.js';
+import type { GateOwner } from '../input-gate.js';
+import { MAX_TAG_COUNT, normalizeKey } from '../limits.js';
+import type { Operation } from '../protocol.js';
+import { clearTimer, setTimeout } from '../web/timers.js';
+import {
+  CloseEvent,
+  listenerRegistries,
+  SocketState,
+  type SocketOutput,
+  type WebSocket,
+} from '../web/web-socket.js';
+
+const ATTACH_TIMEOUT_MILLIS = 30_000;
+const ABNORMAL_CLOSURE = 1006;
+
+export interface SocketOwner extends GateOwner {
+  emitOperation(operation: Operation): void;
+}
+
+/** Calls a method of the application's object, if it has it, and logs its exception. */
+type HandlerNotifier = (name: string, ...parameters: unknown[]) => void;
+
+export interface CloseFrame {
+  readonly code: number;
+  readonly reason: string;
+  readonly wasClean: boolean;
+}
+
+interface Entry {
+  readonly state: SocketState;
+  /** Undefined for a socket with event listeners, which cannot hibernate. */
+  readonly tags: readonly string[] | undefined;
+  readonly release?: () => void;
+  pendingClient?: { readonly token: string; readonly timer: ReturnType<typeof setTimeout> };
+  autoResponseTime?: Date;
+}
+
+export function normalizeTags(tags: readonly unknown[]): string[] {
+  if (tags.length > MAX_TAG_COUNT) {
+    throw new RangeError(`a socket has ${tags.length} tags, but the limit is ${MAX_TAG_COUNT}`);
+  }
+  return [...new Set(tags.map((tag) => normalizeKey('the tag', convertToString(tag))))];
+}
+
+/** An instance's sockets that carry the application's own frames, from acceptance to close. */
+export class PlainSockets {
+  readonly #owner: SocketOwner;
+  readonly #notifyHandler: HandlerNotifier;
+  readonly #entries = new WeakMap<SocketState, Entry>();
+  readonly #hibernatableEntries = new Set<Entry>();
+  readonly #entriesById = new Map<number, Entry>();
+  readonly #entriesByToken = new Map<string, Entry>();
+
+  constructor(owner: SocketOwner, notifyHandler: HandlerNotifier) {
+    this.#notifyHandler = notifyHandler;
+    this.#owner = owner;
+    listenerRegistries.set(owner, (state) =>
+      this.#awaitClient(this.#addEntry({ state, tags: undefined, release: owner.retain() })),
+    );
+  }
+
+  /** Adds a socket that an earlier instance accepted. */
+  restoreSocket(id: number, tags: readonly string[], attachment: Uint8Array): void {
+    const state = Object.assign(new SocketState(), { isAccepted: true, attachment });
+    this.#bindEntry(this.#addEntry({ state, tags }), id);
+  }
+
+  acceptHibernatable(state: SocketState, tags: readonly unknown[]): void {
+    if (state.isAccepted) {
+      throw new TypeError('acceptWebSocket() got a WebSocket that is already accepted');
+    }
+    const entry = { state, tags: normalizeTags(tags) };
+    state.accept();
+    this.#awaitClient(this.#addEntry(entry));
+  }
+
+  /** Returns what the client presents to attach to the socket. */
+  getToken(state: SocketState): string {
+    const token = this.#entries.get(state)?.pendingClient?.token;
+    if (token === undefined) {
+      throw new TypeError(
+        'the WebSocket of a response must be a new one that this object accepted',
+      );
+    }
+    return token;
+  }
+
+  /** Returns false if `token` is unknown or has expired. */
+  attachClient(token: string, id: number): boolean {
+    const entry = this.#entriesByToken.get(token);
+    if (entry === undefined) {
+      return false;
+    }
+    this.#stopAwaitingClient(entry);
+    this.#bindEntry(entry, id);
+    if (entry.tags?.length) {
+      this.#owner.emitOperation(['tags', id, entry.tags]);
+    }
+    entry.state.queue.splice(0).forEach(entry.state.emit);
+    return true;
+  }
+
+  hasSocket(id: number): boolean {
+    return this.#entriesById.has(id);
+  }
+
+  listSockets(tag: string | undefined): WebSocket[] {
+    return [...this.#hibernatableEntries]
+      .filter(({ tags }) => tag === undefined || tags?.includes(tag))
+      .map(({ state }) => state.webSocket);
+  }
+
+  getTags(state: SocketState): string[] {
+    const tags = this.#entries.get(state)?.tags;
+    if (tags === undefined) {
+      throw new Error('getTags() needs a WebSocket that was passed to acceptWebSocket()');
+    }
+    return [...tags];
+  }
+
+  getAutoResponseTime(state: SocketState): Date | null {
+    return this.#entries.get(state)?.autoResponseTime ?? null;
+  }
+
+  handleMessage(id: number, data: ArrayBuffer | string, autoResponse: string | undefined): void {
+    const entry = this.#entriesById.get(id);
+    if (entry === undefined) {
+      return;
+    }
+    const { webSocket, emit } = entry.state;
+    if (entry.tags === undefined) {
+      const isBlob = typeof data !== 'string' && webSocket.binaryType === 'blob';
+      const event = new MessageEvent('message', { data: isBlob ? new Blob([data]) : data });
+      webSocket.dispatchEvent(event);
+      webSocket.onmessage?.(event);
+    } else if (autoResponse === undefined) {
+      this.#notifyHandler('webSocketMessage', webSocket, data);
+    } else {
+      entry.autoResponseTime = new Date();
+      emit(['send', autoResponse]);
+    }
+  }
+
+  /** Without `frame`, no handler runs. */
+  handleClose(id: number, frame: CloseFrame | undefined): void {
+    const entry = this.#entriesById.get(id);
+    this.#entriesById.delete(id);
+    if (entry !== undefined) {
+      this.#closeEntry(entry, frame);
+    }
+  }
+
+  #addEntry(entry: Entry): Entry {
+    this.#entries.set(entry.state, entry);
+    if (entry.tags !== undefined) {
+      this.#hibernatableEntries.add(entry);
+    }
+    return entry;
+  }
+
+  #bindEntry(entry: Entry, id: number): void {
+    this.#entriesById.set(id, entry);
+    entry.state.emit = ([name, ...fields]: SocketOutput) =>
+      this.#owner.emitOperation([name, id, ...fields] as Operation);
+  }
+
+  /** The timer also prevents hibernation, which would lose the queued output. */
+  #awaitClient(entry: Entry): void {
+    const timer = setTimeout(() => {
+      this.#stopAwaitingClient(entry);
+      this.#closeEntry(entry, { code: ABNORMAL_CLOSURE, reason: '', wasClean: false });
+    }, ATTACH_TIMEOUT_MILLIS);
+    entry.pendingClient = { token: randomUUID(), timer };
+    this.#entriesByToken.set(entry.pendingClient.token, entry);
+  }
+
+  #stopAwaitingClient(entry: Entry): void {
+    clearTimer(entry.pendingClient?.timer);
+    this.#entriesByToken.delete(entry.pendingClient?.token ?? '');
+    entry.pendingClient = undefined;
+  }
+
+  #closeEntry(entry: Entry, frame: CloseFrame | undefined): void {
+    const { state, tags } = entry;
+    state.hasReceivedClose = true;
+    state.emit = () => undefined;
+    this.#hibernatableEntries.delete(entry);
+    entry.release?.();
+    if (frame === undefined) {
+      return;
+    }
+    if (tags === undefined) {
+      const event = new CloseEvent('close', frame);
+      state.webSocket.dispatchEvent(event);
+      state.webSocket.onclose?.(event);
+    } else {
+      const { code, reason, wasClean } = frame;
+      this.#notifyHandler('webSocketClose', state.webSocket, code, reason, wasClean);
+    }
+  }
+}

@@ -1,0 +1,166 @@
+/** The messages between a node and its worker. `g` is a generation: one instance of one object. */
+
+/** An offset and a length in the blob of the same frame. */
+export type Bytes = readonly [offset: number, length: number];
+
+export interface WireRequest {
+  method: string;
+  url: string;
+  headers: [string, string][];
+  body: Bytes;
+  /** Then `url` is the name of a method. Clients cannot set this. */
+  isRpc?: true;
+}
+
+/** A socket that an object has accepted, and that its client has yet to attach to. */
+export interface UpgradeTicket {
+  type: string;
+  name: string;
+  token: string;
+}
+
+/** A socket that the node closes after it has sent `messages`. */
+export interface ClosedUpgrade {
+  messages: string[];
+  code: number;
+  reason: string;
+}
+
+export interface WireResponse {
+  status: number;
+  headers: [string, string][];
+  body: Bytes;
+  socket?: UpgradeTicket | ClosedUpgrade;
+}
+
+/** A request or response whose body is not in a frame. */
+export type WithBody<Wire> = Omit<Wire, 'body'> & { body: Uint8Array };
+export type BufferedRequest = WithBody<WireRequest>;
+export type BufferedResponse = WithBody<WireResponse>;
+
+export interface Principal {
+  name: string;
+  claims: Record<string, string>;
+  expiresAt?: number;
+}
+
+export interface WireSocket {
+  id: number;
+  isPlain: boolean;
+  principal: Principal;
+  path: string;
+  query: string;
+  tags: string[];
+  attachment: Bytes;
+}
+
+export interface Failure {
+  code: string;
+  message: string;
+  isUnknown?: boolean;
+  isRetryable?: boolean;
+}
+
+export interface ObjectAddress {
+  type: string;
+  name: string;
+}
+
+/** Its result may follow in any commit, and an exception rolls nothing back. */
+export type AsynchronousEvent =
+  | { kind: 'request'; request: WireRequest; principal: Principal }
+  | { kind: 'alarm'; time: number; retryCount: number }
+  | { kind: 'attach'; socket: WireSocket; token: string }
+  | { kind: 'message'; socket: number; data: Bytes | string }
+  | {
+      kind: 'close';
+      socket: WireSocket;
+      code: number;
+      reason: string;
+      wasClean: boolean;
+      isSilent: boolean;
+    };
+
+/** Its result is in its own commit, which has no operations if it fails. */
+export type TransactionalEvent =
+  | { kind: 'open'; socket: WireSocket; isResume: boolean }
+  | { kind: 'send' | 'query'; socket: number; data: Bytes; principal?: Principal }
+  | { kind: 'delivery'; sender: ObjectAddress; data: Bytes };
+
+export type ObjectEvent = { id: number } & (AsynchronousEvent | TransactionalEvent);
+
+export interface StartMessage {
+  t: 'start';
+  timeoutMillis: number;
+  maxMemoryBytes: number;
+  settings: Record<string, string>;
+}
+
+export interface ActivateMessage extends ObjectAddress {
+  t: 'activate';
+  g: number;
+  alarm?: number;
+  sockets: WireSocket[];
+}
+
+export interface AuthorizeMessage extends ObjectAddress {
+  t: 'authorize';
+  id: number;
+  request: WireRequest;
+  token: string;
+  isWebSocket: boolean;
+}
+
+export type HostMessage =
+  | StartMessage
+  | ActivateMessage
+  | AuthorizeMessage
+  | { t: 'fetch'; id: number; request: WireRequest }
+  | { t: 'invoked'; id: number; response?: WireResponse; failure?: Failure }
+  | { t: 'load'; g: number; entries: [string, Bytes][] }
+  | ({ t: 'event'; g: number } & ObjectEvent)
+  | { t: 'released'; g: number; sequence: number }
+  | { t: 'discard'; g: number };
+
+/** The channel moves each `Uint8Array` of an operation to the blob. Nobody modifies it later. */
+export type Operation =
+  | ['put' | 'append', key: string, value: Uint8Array]
+  | ['overwrite', key: string, offset: number, bytes: Uint8Array]
+  | ['delete', key: string]
+  | ['deleteRange', start: string, end: string | null]
+  | ['setAlarm', timeMillis: number]
+  | ['deleteAlarm']
+  | ['send', socketIds: number | number[], data: Uint8Array | string]
+  | ['close', socketId: number, code: number, reason: string]
+  | ['tags', socketId: number, tags: readonly string[]]
+  | ['attachment' | 'presence', socketId: number, value: Uint8Array]
+  | ['subscribe' | 'unsubscribe', socketId: number, prefix: string]
+  | ['ephemeral', socketId: number, isAllowed: boolean]
+  | ['broadcast', data: Uint8Array, tag: string | null, exceptSocketId: number | null]
+  | ['listSockets', tag: string | null]
+  | ['deliver', type: string, name: string, payload: Uint8Array]
+  | ['deleteObject'];
+
+export interface Result {
+  event: number;
+  response?: BufferedResponse;
+  reply?: Uint8Array;
+  failure?: Failure;
+}
+
+export interface Commit {
+  g: number;
+  sequence: number;
+  event: number | undefined;
+  ops: Operation[];
+  results: Result[];
+  wantsRelease: boolean;
+  isBusy: boolean;
+}
+
+export type WorkerMessage =
+  | { t: 'ready' }
+  | { t: 'fetched'; id: number; response: WireResponse }
+  | { t: 'authorized'; id: number; principal?: Principal; failure?: Failure }
+  | ({ t: 'invoke'; id: number; request: WireRequest } & ObjectAddress)
+  | { t: 'abort'; g: number; message: string; repeatsEvents: boolean };

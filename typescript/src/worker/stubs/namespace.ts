@@ -1,0 +1,87 @@
+import { callAsPromise, convertToString } from '../conversions.js';
+import { getCurrentSection, runGatedIo } from '../input-gate.js';
+import type { BufferedRequest, BufferedResponse, ObjectAddress } from '../protocol.js';
+import { bufferRequest, createResponse, Request } from '../web/http.js';
+import { DurableObjectId } from './object-id.js';
+import { decodeRpcResponse, encodeRpcRequest } from './rpc.js';
+
+export type Invoker = (
+  target: ObjectAddress,
+  request: BufferedRequest,
+) => Promise<BufferedResponse>;
+
+/** Any member other than `id`, `name` and `fetch` is an RPC. Requests leave in the order of the calls. */
+function createStub(id: DurableObjectId, invoke: Invoker): object {
+  let lastRequest: Promise<unknown> = Promise.resolve();
+  const sendRequest = async (buildRequest: () => BufferedRequest | Promise<BufferedRequest>) => {
+    const buffering = Promise.allSettled([callAsPromise(buildRequest), lastRequest]);
+    lastRequest = buffering.then(() => undefined);
+    const [request] = await buffering;
+    if (request.status === 'rejected') {
+      throw request.reason;
+    }
+    const owner = getCurrentSection()?.gate.owner;
+    return runGatedIo(async () => {
+      await owner?.waitForOutputGate();
+      return invoke(DurableObjectId.getAddress(id), request.value);
+    });
+  };
+  const callMember = (member: string, parameters: unknown[] | null) =>
+    sendRequest(() => encodeRpcRequest(member, parameters)).then(decodeRpcResponse);
+  const fetch = (input: RequestInfo | URL, init?: RequestInit) =>
+    sendRequest(() => bufferRequest(new Request(input, init))).then(createResponse);
+
+  return new Proxy(
+    { id, name: id.name, fetch },
+    {
+      get(target, member): unknown {
+        // A stub must not be mistaken for a promise.
+        if (typeof member === 'symbol' || member === 'then' || member in target) {
+          return Reflect.get(target, member);
+        }
+        const readProperty: PromiseLike<unknown>['then'] = (onValue, onError) =>
+          callMember(member, null).then(onValue, onError);
+        const callMethod = (...parameters: unknown[]) => callMember(member, parameters);
+        return Object.assign(callMethod, { then: readProperty });
+      },
+    },
+  );
+}
+
+/** Cloudflare's `DurableObjectNamespace`. Location hints have no effect. */
+export class DurableObjectNamespace {
+  readonly #type: string;
+  readonly #invoke: Invoker;
+
+  constructor(type: string, invoke: Invoker) {
+    this.#type = type;
+    this.#invoke = invoke;
+  }
+
+  newUniqueId(options?: { jurisdiction?: string }): DurableObjectId {
+    return options?.jurisdiction ? this.jurisdiction() : DurableObjectId.createUnique(this.#type);
+  }
+
+  idFromName(name: unknown): DurableObjectId {
+    return DurableObjectId.fromName(this.#type, convertToString(name).toWellFormed());
+  }
+
+  idFromString(text: unknown): DurableObjectId {
+    return DurableObjectId.parse(this.#type, convertToString(text));
+  }
+
+  get(id: unknown): object {
+    if (!(id instanceof DurableObjectId) || DurableObjectId.getAddress(id).type !== this.#type) {
+      throw new TypeError(`get() needs an id from the namespace of the type ${this.#type}`);
+    }
+    return createStub(id, this.#invoke);
+  }
+
+  getByName(name: unknown): object {
+    return this.get(this.idFromName(name));
+  }
+
+  jurisdiction(): never {
+    throw new Error('Tenure does not support jurisdictions: objects live where the nodes do');
+  }
+}

@@ -1,0 +1,97 @@
+/** An RPC is a request whose `url` names a member, and whose body is its arguments, or null to read it. */
+import { types } from 'node:util';
+import { checkSize, MAX_PAYLOAD_BYTES, MAX_RESPONSE_BYTES } from '../limits.js';
+import { DurableObject } from '../modules/cloudflare-workers.js';
+import type { BufferedRequest, BufferedResponse } from '../protocol.js';
+import { createDataCloneError, decodeValue, encodeValue } from '../storage/value-codec.js';
+
+type Outcome = { value: unknown } | { error: unknown; properties: object };
+
+/** Handlers that only the runtime calls. */
+const RESERVED_NAMES = new Set(
+  `alarm connect constructor dup fetch webSocketClose webSocketError webSocketMessage`.split(' '),
+);
+const CLONED_CLASSES = [Date, RegExp, Error, ArrayBuffer];
+
+/** V8 would silently turn an instance of any other class, such as `Request`, into a plain object. */
+function checkCloneable(value: unknown, visited = new Set<unknown>()): void {
+  if (typeof value !== 'object' || value === null || visited.has(value)) {
+    return;
+  }
+  visited.add(value);
+  const prototype: unknown = Object.getPrototypeOf(value);
+  if (Array.isArray(value) || types.isMap(value) || types.isSet(value)) {
+    for (const element of value) {
+      checkCloneable(element, visited);
+    }
+  } else if (prototype === Object.prototype || prototype === null) {
+    Object.values(value).forEach((element) => checkCloneable(element, visited));
+  } else if (!ArrayBuffer.isView(value) && !CLONED_CLASSES.some((type) => value instanceof type)) {
+    throw createDataCloneError(`an RPC cannot pass an instance of ${value.constructor.name}`);
+  }
+}
+
+function encodeRpcValue(subject: string, value: unknown, maxBytes: number): Uint8Array {
+  checkCloneable(value);
+  const bytes = encodeValue(value);
+  checkSize(subject, bytes, maxBytes);
+  return bytes;
+}
+
+export function encodeRpcRequest(member: string, parameters: unknown[] | null): BufferedRequest {
+  const body = encodeRpcValue('the argument list', parameters, MAX_PAYLOAD_BYTES);
+  return { method: 'POST', url: member, headers: [], body, isRpc: true };
+}
+
+export function decodeRpcResponse({ body }: BufferedResponse): unknown {
+  const outcome = decodeValue(body) as Outcome;
+  if ('value' in outcome) {
+    return outcome.value;
+  }
+  const { error, properties } = outcome;
+  throw error instanceof Error ? Object.assign(error, properties, { remote: true }) : error;
+}
+
+/** Only the members of its classes are exposed, and not the fields of `target`. */
+function callMember(target: object, member: string, parameters: unknown[] | null): unknown {
+  if (!(target instanceof DurableObject)) {
+    throw new TypeError('RPC needs a class that extends DurableObject of "cloudflare:workers"');
+  }
+  const isExposed =
+    member in target &&
+    !(member in Object.prototype || Object.hasOwn(target, member) || RESERVED_NAMES.has(member));
+  const value: unknown = isExposed ? Reflect.get(target, member) : undefined;
+  if (!isExposed || (parameters !== null && typeof value !== 'function')) {
+    throw new TypeError(`The RPC receiver does not implement the method "${member}".`);
+  }
+  return parameters === null ? value : Reflect.apply(value as () => unknown, target, parameters);
+}
+
+function encodeError(error: unknown): Uint8Array {
+  if (!(error instanceof Error)) {
+    return encodeValue({ error, properties: {} });
+  }
+  const primitives = Object.entries(error).filter(([, value]) => Object(value) !== value);
+  // V8 does not clone a DOMException as an error.
+  const cloned = error instanceof DOMException ? new Error(error.message) : error;
+  const properties = { ...Object.fromEntries(primitives), name: error.name };
+  return encodeValue({ error: cloned, properties });
+}
+
+export async function serveRpc(
+  target: object,
+  request: BufferedRequest,
+): Promise<BufferedResponse> {
+  let body: Uint8Array;
+  try {
+    const value = await callMember(
+      target,
+      request.url,
+      decodeValue(request.body) as unknown[] | null,
+    );
+    body = encodeRpcValue('the result', { value }, MAX_RESPONSE_BYTES);
+  } catch (error) {
+    body = encodeError(error);
+  }
+  return { status: 200, headers: [], body };
+}

@@ -1,0 +1,38 @@
+// Cloudflare has these, and Node.js 20 does not.
+import 'core-js/es/iterator/index.js';
+import 'core-js/modules/es.array.from-async.js';
+import 'core-js/modules/es.map.group-by.js';
+import 'core-js/modules/es.object.group-by.js';
+import 'core-js/modules/es.promise.try.js';
+import 'core-js/modules/es.promise.with-resolvers.js';
+import 'core-js/es/set/index.js';
+import { fetch } from './fetch.js';
+import { Request, Response } from './http.js';
+import { clearTimer, scheduler, setInterval, setTimeout } from './timers.js';
+import {
+  CloseEvent,
+  WebSocket,
+  WebSocketPair,
+  WebSocketRequestResponsePair,
+} from './web-socket.js';
+
+export function installGlobals(): void {
+  const globals = {
+    self: globalThis,
+    fetch,
+    Request,
+    Response,
+    WebSocket,
+    WebSocketPair,
+    WebSocketRequestResponsePair,
+    CloseEvent,
+    setTimeout,
+    setInterval,
+    clearTimeout: clearTimer,
+    clearInterval: clearTimer,
+    scheduler,
+  };
+  for (const [name, value] of Object.entries(globals)) {
+    Object.defineProperty(globalThis, name, { value, writable: true, configurable: true });
+  }
+}

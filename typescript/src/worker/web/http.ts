@@ -1,0 +1,103 @@
+/** Cloudflare's extensions of `Request` and `Response`, and their conversion to and from messages. */
+import { checkSize, MAX_PAYLOAD_BYTES, MAX_RESPONSE_BYTES } from '../limits.js';
+import type { BufferedRequest, BufferedResponse } from '../protocol.js';
+import { getSocketState, SocketState, type WebSocket } from './web-socket.js';
+
+const SWITCHING_PROTOCOLS = 101;
+const STATUSES_WITHOUT_BODY = new Set([SWITCHING_PROTOCOLS, 204, 205, 304]);
+
+const { Request: NativeRequest, Response: NativeResponse } = globalThis;
+export type AnyRequest = globalThis.Request;
+export type AnyResponse = globalThis.Response;
+
+function isInstance(checkedClass: object, value: unknown): boolean {
+  const { prototype } = checkedClass as { prototype: object };
+  return Object.prototype.isPrototypeOf.call(prototype, value as object);
+}
+
+export class Request extends NativeRequest {
+  constructor(input: RequestInfo | URL, init?: RequestInit) {
+    // Node demands this option with a stream.
+    const needsDuplex = init?.body instanceof ReadableStream && !(init instanceof NativeRequest);
+    super(input, needsDuplex ? ({ ...init, duplex: 'half' } as RequestInit) : init);
+  }
+
+  /** `clone()` returns an instance of Node's class. */
+  static override [Symbol.hasInstance](value: unknown): boolean {
+    return isInstance(this === Request ? NativeRequest : this, value);
+  }
+}
+
+export class Response extends NativeResponse {
+  readonly webSocket: WebSocket | null;
+
+  constructor(body?: BodyInit | null, init?: ResponseInit & { webSocket?: WebSocket | null }) {
+    const webSocket = init?.webSocket ?? null;
+    if (webSocket !== null && init?.status !== SWITCHING_PROTOCOLS) {
+      throw new RangeError('Responses with a WebSocket must have status code 101.');
+    }
+    // Node refuses the status 101.
+    super(body, webSocket ? { headers: init?.headers } : init);
+    this.webSocket = webSocket;
+    if (webSocket !== null) {
+      Object.defineProperties(this, {
+        status: { value: SWITCHING_PROTOCOLS },
+        ok: { value: false },
+      });
+    }
+  }
+
+  /** `clone()` and the static methods return instances of Node's class. */
+  static override [Symbol.hasInstance](value: unknown): boolean {
+    return isInstance(this === Response ? NativeResponse : this, value);
+  }
+}
+
+export function createRequest({ method, url, headers, body }: BufferedRequest): Request {
+  const hasBody = method !== 'GET' && method !== 'HEAD' && body.length > 0;
+  const init = { method, headers, body: hasBody ? (body as BodyInit) : null };
+  return new Request(url, { ...init, redirect: 'manual' });
+}
+
+export function createResponse({ status, headers, body, socket }: BufferedResponse): Response {
+  const webSocket = socket && Object.assign(new SocketState(), { upgrade: socket }).webSocket;
+  const content = STATUSES_WITHOUT_BODY.has(status) ? null : (body as BodyInit);
+  return new Response(content, { status, headers, webSocket });
+}
+
+async function readBody(subject: string, message: Body, maxBytes: number): Promise<Uint8Array> {
+  const body =
+    message.body === null ? new Uint8Array() : new Uint8Array(await message.arrayBuffer());
+  checkSize(subject, body, maxBytes);
+  return body;
+}
+
+export async function bufferRequest(request: AnyRequest): Promise<BufferedRequest> {
+  const { method, url } = request;
+  const headers = [...request.headers];
+  return { method, url, headers, body: await readBody('the request', request, MAX_PAYLOAD_BYTES) };
+}
+
+/** `describeUpgrade` gets the end of a pair that stays in the worker. */
+export async function bufferResponse(
+  response: unknown,
+  describeUpgrade: (state: SocketState) => BufferedResponse['socket'],
+): Promise<BufferedResponse> {
+  if (!(response instanceof NativeResponse)) {
+    throw new TypeError(`fetch() must return a Response, but returned ${typeof response}`);
+  }
+  const { status, webSocket } = response as Partial<Response> & AnyResponse;
+  const headers = [...response.headers];
+  const body = await readBody('the response', response, MAX_RESPONSE_BYTES);
+  if (!webSocket) {
+    return { status, headers, body };
+  }
+  const { upgrade, peer } = getSocketState(webSocket);
+  if (upgrade !== undefined) {
+    return { status, headers, body, socket: upgrade };
+  }
+  if (!peer?.isAccepted) {
+    throw new TypeError('accept the other end of the WebSocketPair before returning the response');
+  }
+  return { status, headers, body, socket: describeUpgrade(peer) };
+}

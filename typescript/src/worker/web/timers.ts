@@ -1,0 +1,64 @@
+/** Timers that fire through their object's input gate, and end with its instance. */
+import * as nativeTimers from 'node:timers';
+import { getCurrentSection, runOutsideObject } from '../input-gate.js';
+
+type Callback = (...parameters: unknown[]) => void;
+type Timer = number | NodeJS.Timeout;
+
+const cancellersById = new Map<number, () => void>();
+let lastTimerId = 0;
+
+function startTimer(isRepeating: boolean, callback: () => void, delayMillis?: number): Timer {
+  const startNativeTimer = isRepeating ? nativeTimers.setInterval : nativeTimers.setTimeout;
+  const section = getCurrentSection();
+  if (section === undefined) {
+    return startNativeTimer(callback, delayMillis);
+  }
+  const id = ++lastTimerId;
+  let isQueued = false;
+  const runCallback = () => {
+    isQueued = false;
+    if (cancellersById.has(id)) {
+      if (!isRepeating) {
+        clearTimer(id);
+      }
+      callback();
+    }
+  };
+  const enqueueCallback = () => {
+    if (!isQueued) {
+      isQueued = true;
+      section.gate.enqueueTask(runCallback, section);
+    }
+  };
+  const timer = runOutsideObject(() => startNativeTimer(enqueueCallback, delayMillis));
+  let release: (() => void) | undefined = undefined;
+  cancellersById.set(id, () => {
+    nativeTimers.clearTimeout(timer);
+    release?.();
+  });
+  release = section.gate.owner.retain(() => clearTimer(id));
+  return id;
+}
+
+export function clearTimer(timer: Timer | null | undefined): void {
+  if (typeof timer === 'number') {
+    const cancel = cancellersById.get(timer);
+    cancellersById.delete(timer);
+    cancel?.();
+  } else {
+    nativeTimers.clearTimeout(timer ?? undefined);
+  }
+}
+
+export function setTimeout(callback: Callback, delayMillis?: number, ...values: unknown[]): Timer {
+  return startTimer(false, () => callback(...values), delayMillis);
+}
+
+export function setInterval(callback: Callback, delayMillis?: number, ...values: unknown[]): Timer {
+  return startTimer(true, () => callback(...values), delayMillis);
+}
+
+export const scheduler = {
+  wait: (delayMillis: number) => new Promise((resolve) => setTimeout(resolve, delayMillis)),
+};

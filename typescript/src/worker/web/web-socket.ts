@@ -1,0 +1,180 @@
+/** Cloudflare's WebSocket classes. One end of a pair stays in the object, and the other is the client. */
+import { convertToString, copyBytes, viewBytes } from '../conversions.js';
+import { getCurrentSection, type GateOwner } from '../input-gate.js';
+import { checkSize, MAX_ATTACHMENT_BYTES, MAX_PLAIN_MESSAGE_BYTES } from '../limits.js';
+import type { ClosedUpgrade, UpgradeTicket } from '../protocol.js';
+import { decodeValue, encodeValue } from '../storage/value-codec.js';
+
+const READY_STATES = { CONNECTING: 0, OPEN: 1, CLOSING: 2, CLOSED: 3 } as const;
+const NORMAL_CLOSURE = 1000;
+const MAX_REASON_BYTES = 123;
+
+export type SocketOutput =
+  | ['send', data: Uint8Array | string]
+  | ['close', code: number, reason: string]
+  | ['attachment', value: Uint8Array];
+
+/** Takes the sockets on which an object calls `accept()`. */
+export const listenerRegistries = new WeakMap<GateOwner, (state: SocketState) => void>();
+
+export function checkCloseFrame(code: number, reason: string): void {
+  const isStandard = code >= 1000 && code <= 1014 && (code <= 1003 || code >= 1007);
+  if (!Number.isInteger(code) || !(isStandard || (code >= 3000 && code <= 4999))) {
+    throw new TypeError(`Invalid WebSocket close code: ${code}.`);
+  }
+  checkSize('the close reason', reason, MAX_REASON_BYTES);
+}
+
+export function encodeAttachment(value: unknown): Uint8Array {
+  // An empty array would be stored as no attachment.
+  const bytes = encodeValue(value, { isRawAllowed: false });
+  checkSize('the attachment', bytes, MAX_ATTACHMENT_BYTES);
+  return bytes;
+}
+
+export function decodeAttachment(bytes: Uint8Array): unknown {
+  return bytes.length > 0 ? decodeValue(bytes) : null;
+}
+
+/** What the runtime knows about a socket, kept apart because libraries add properties to sockets. */
+export class SocketState {
+  peer: SocketState | undefined;
+  /** For the socket in a stub's response: how the node finds its other end. */
+  upgrade: UpgradeTicket | ClosedUpgrade | undefined;
+  isAccepted = false;
+  hasSentClose = false;
+  hasReceivedClose = false;
+  attachment: Uint8Array = new Uint8Array();
+  /** Holds the output until a client is attached. */
+  readonly queue: SocketOutput[] = [];
+  emit: (output: SocketOutput) => void = (output) => this.queue.push(output);
+  readonly webSocket: WebSocket = new WebSocket(this);
+
+  accept(): void {
+    if (this.upgrade !== undefined || this.peer?.isAccepted) {
+      throw new TypeError('one end of a WebSocket must be returned to a client in a response');
+    }
+    this.isAccepted = true;
+  }
+}
+
+export class CloseEvent extends Event {
+  readonly code: number;
+  readonly reason: string;
+  readonly wasClean: boolean;
+
+  constructor(type: string, init: { code?: number; reason?: string; wasClean?: boolean } = {}) {
+    super(type);
+    this.code = init.code ?? 0;
+    this.reason = init.reason ?? '';
+    this.wasClean = init.wasClean ?? false;
+  }
+}
+
+const states = new WeakMap<object, SocketState>();
+
+export function getSocketState(webSocket: unknown): SocketState {
+  const state = states.get(webSocket as object);
+  if (state === undefined) {
+    throw new TypeError(`expected a WebSocket, but got ${typeof webSocket}`);
+  }
+  return state;
+}
+
+export class WebSocket extends EventTarget {
+  static defaultBinaryType = 'arraybuffer';
+  binaryType = WebSocket.defaultBinaryType;
+  readonly #state: SocketState;
+  declare onmessage?: (event: Event) => void;
+  declare onclose?: (event: Event) => void;
+
+  constructor(state: unknown) {
+    super();
+    if (!(state instanceof SocketState)) {
+      throw new TypeError('Tenure does not support outbound WebSockets');
+    }
+    this.#state = state;
+    states.set(this, state);
+  }
+
+  get readyState(): number {
+    if (this.#state.hasReceivedClose) {
+      return READY_STATES.CLOSED;
+    }
+    return this.#state.hasSentClose ? READY_STATES.CLOSING : READY_STATES.OPEN;
+  }
+
+  accept(): void {
+    if (!this.#state.isAccepted) {
+      this.#state.accept();
+      const owner = getCurrentSection()?.gate.owner;
+      (owner && listenerRegistries.get(owner))?.(this.#state);
+    }
+  }
+
+  send(message: unknown): void {
+    this.#checkAccepted();
+    if (this.#state.hasSentClose) {
+      throw new TypeError("Can't call WebSocket send() after close().");
+    }
+    if (message instanceof Blob) {
+      throw new TypeError('send() takes a string, an ArrayBuffer or a view of one, but not a Blob');
+    }
+    const data = viewBytes(message) ? copyBytes(message) : convertToString(message).toWellFormed();
+    checkSize('the message', data, MAX_PLAIN_MESSAGE_BYTES);
+    this.#state.emit(['send', data]);
+  }
+
+  close(code = NORMAL_CLOSURE, reason = ''): void {
+    this.#checkAccepted();
+    if (!this.#state.hasSentClose && !this.#state.hasReceivedClose) {
+      checkCloseFrame(code, reason);
+      this.#state.emit(['close', code, reason.toWellFormed()]);
+    }
+    this.#state.hasSentClose = true;
+  }
+
+  serializeAttachment(value: unknown): void {
+    this.#state.attachment = encodeAttachment(value);
+    this.#state.emit(['attachment', this.#state.attachment]);
+  }
+
+  deserializeAttachment(): unknown {
+    return decodeAttachment(this.#state.attachment);
+  }
+
+  #checkAccepted(): void {
+    if (!this.#state.isAccepted) {
+      throw new TypeError('call accept() or acceptWebSocket() before using this WebSocket');
+    }
+  }
+}
+
+for (const [name, value] of Object.entries(READY_STATES)) {
+  for (const target of [WebSocket, WebSocket.prototype]) {
+    Object.assign(target, { [name]: value, [`READY_STATE_${name}`]: value });
+  }
+}
+Object.assign(WebSocket.prototype, { url: null, protocol: '', extensions: '', bufferedAmount: 0 });
+
+export class WebSocketPair {
+  readonly 0: WebSocket;
+  readonly 1: WebSocket;
+
+  constructor() {
+    const [first, second] = [new SocketState(), new SocketState()];
+    [first.peer, second.peer] = [second, first];
+    [this[0], this[1]] = [first.webSocket, second.webSocket];
+  }
+
+  [Symbol.iterator](): Iterator<WebSocket> {
+    return [this[0], this[1]].values();
+  }
+}
+
+export class WebSocketRequestResponsePair {
+  constructor(
+    readonly request: string,
+    readonly response: string,
+  ) {}
+}
