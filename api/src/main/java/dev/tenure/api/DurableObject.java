@@ -15,7 +15,14 @@ public interface DurableObject {
    */
   default void onMigrate(int fromVersion) {}
 
-  /** Runs on each new instance, after {@link #onMigrate} and before the other handlers. */
+  /**
+   * Runs once for each restore by an operator, on the restored storage, also without a client. The
+   * call commits with the restore, and no handler but {@link #onMigrate} runs until it has
+   * returned. If it throws, it is retried. See also {@link ObjectType#keptOnRestore}.
+   */
+  default void onRestore(Restore restore) {}
+
+  /** Runs on each new instance, after {@link #onRestore} and before the other handlers. */
   default void onActivate() {}
 
   /** Runs before an orderly release, and not after a crash. It can only read. */

@@ -28,4 +28,10 @@ public @interface ObjectType {
 
   /** Runs the tasks that {@link ObjectContext#startTask} starts. */
   Class<? extends TaskRunner> tasks() default TaskRunner.class;
+
+  /**
+   * The prefixes of the keys that an operator's restore neither writes nor deletes, such as those
+   * of an access list.
+   */
+  String[] keptOnRestore() default {};
 }

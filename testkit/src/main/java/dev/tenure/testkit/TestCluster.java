@@ -3,6 +3,7 @@ package dev.tenure.testkit;
 import dev.tenure.api.ObjectId;
 import dev.tenure.api.Principal;
 import dev.tenure.core.object.actor.Application;
+import dev.tenure.core.object.lifecycle.ObjectCommand;
 import dev.tenure.core.session.endpoint.Invocation;
 import dev.tenure.core.session.endpoint.InvocationResult;
 import dev.tenure.simulation.fleet.Fleet;
@@ -105,6 +106,23 @@ final class TestCluster {
                                 null,
                                 request,
                                 (outcome, owner) -> callback.accept(new Answer(outcome, owner)))));
+  }
+
+  ObjectCommand.Result executeCommand(ObjectId objectId, ObjectCommand command) {
+    SimulatedNode node = fleet.getNodes().getFirst();
+    ObjectCommand.Result result =
+        waitForResult(
+            "the command for " + objectId + " has ended",
+            callback ->
+                node.getLoop(objectId)
+                    .runTask(
+                        () ->
+                            node.getCore()
+                                .getShard(objectId)
+                                .getObjectHost()
+                                .execute(objectId, command, callback)));
+    fleet.runFor(REATTACHMENT_TIME);
+    return result;
   }
 
   /** Returns the owner, and activates the object with a HEAD request if necessary. */

@@ -8,12 +8,14 @@ import dev.tenure.api.Position;
 import dev.tenure.api.Principal;
 import dev.tenure.api.RefusedException;
 import dev.tenure.api.Request;
+import dev.tenure.core.object.lifecycle.ObjectCommand;
 import dev.tenure.core.object.turn.AccessErrors;
 import dev.tenure.core.object.turn.HostEnvironment;
 import dev.tenure.core.session.endpoint.Invocation;
 import dev.tenure.core.session.endpoint.InvocationResult;
 import dev.tenure.core.session.endpoint.RequestTokens;
 import dev.tenure.core.session.routing.SessionRequest;
+import dev.tenure.core.storage.history.HistoryPoint;
 import dev.tenure.wire.ErrorCode;
 import dev.tenure.wire.HostError;
 import dev.tenure.wire.Limits;
@@ -111,6 +113,14 @@ public final class TestObject {
    */
   public void forceFailover() {
     cluster.replaceNode(cluster.findOwner(id));
+  }
+
+  /** Restores the state at {@code position}, as {@code tenure restore} does. */
+  public void restoreState(Position position) {
+    var command = new ObjectCommand.Restore(new HistoryPoint.AtPosition(position));
+    if (cluster.executeCommand(id, command) instanceof ObjectCommand.Failed(HostError error)) {
+      throw new CallFailedException(error);
+    }
   }
 
   /** Applies the limits that a node's gateway checks. */

@@ -5,6 +5,7 @@ import dev.tenure.cli.common.CommandEnvironment;
 import dev.tenure.core.model.ObjectKey;
 import dev.tenure.core.storage.history.LifecycleMarks;
 import dev.tenure.core.storage.history.ObjectImporter.Source;
+import dev.tenure.core.storage.history.RestoreNotices;
 import dev.tenure.core.storage.history.WakeUpEntry;
 import dev.tenure.core.storage.state.Operation;
 import dev.tenure.core.storage.state.StateView;
@@ -17,9 +18,9 @@ public final class WakeUps {
 
   private WakeUps() {}
 
-  /** Returns an entry if {@code state} has an outbox entry, an erasure or an alarm. */
+  /** Returns an entry if {@code state} has an outbox entry, an erasure, a restore or an alarm. */
   public static Optional<WakeUpEntry> findEntry(ObjectKey key, StateView state) {
-    boolean isDue = state.scanOutbox(0).hasNext() || LifecycleMarks.hasPendingErasure(state);
+    boolean isDue = state.scanOutbox(0).hasNext() || LifecycleMarks.needsWakeUp(state);
     var alarms = state.scanAlarms();
     return isDue || alarms.hasNext()
         ? Optional.of(
@@ -52,7 +53,9 @@ public final class WakeUps {
     return switch (operation) {
       case Operation.SetAlarm alarm -> alarm.timeMillis();
       case Operation.AddOutboxEntry entry when entry.payload().length > 0 -> WakeUpEntry.AT_ONCE;
-      case Operation.SystemPut _ when LifecycleMarks.isDeletion(operation) -> WakeUpEntry.AT_ONCE;
+      case Operation.SystemPut _
+          when LifecycleMarks.isDeletion(operation) || RestoreNotices.isAddition(operation) ->
+          WakeUpEntry.AT_ONCE;
       default -> NO_WAKE_UP;
     };
   }

@@ -89,6 +89,7 @@ class ScriptedObject implements DurableObject {
       case "put" -> storage.put(words[1], toBytes(words[2]));
       case "fill" -> storage.put(words[1], new byte[Integer.parseInt(words[2])]);
       case "append" -> storage.append(words[1], toBytes(words[2]));
+      case "remove" -> storage.delete(words[1]);
       case "clear" -> storage.deleteRange(KeyRange.ALL);
       case "throw" -> throw new IllegalStateException("a secret");
       case "error" -> throw new AssertionError();

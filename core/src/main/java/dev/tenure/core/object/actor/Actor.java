@@ -8,6 +8,7 @@ import dev.tenure.core.monitoring.ObjectStatus;
 import dev.tenure.core.object.model.ActorConfig;
 import dev.tenure.core.object.model.ObjectDefinition;
 import dev.tenure.core.object.model.PurgeRequest;
+import dev.tenure.core.object.model.TypeOptions;
 import dev.tenure.core.object.ownership.OwnedObject;
 import dev.tenure.core.object.ownership.ResidentObject;
 import dev.tenure.core.object.turn.ActorHandle;
@@ -57,6 +58,7 @@ public final class Actor implements ResidentObject, ObjectEndpoint, ActorHandle 
 
   private final ActorHost host;
   private final OwnedObject owned;
+  private final TypeOptions typeOptions;
   private final CommittedConnections connections;
   private final TurnMeter meter;
   private final Mailbox mailbox;
@@ -76,6 +78,7 @@ public final class Actor implements ResidentObject, ObjectEndpoint, ActorHandle 
   Actor(ActorHost host, OwnedObject owned, ObjectDefinition definition) {
     this.host = host;
     this.owned = owned;
+    this.typeOptions = definition.options();
     this.connections = new CommittedConnections(getMemory());
     this.meter = new TurnMeter(host.getMonitor(), getScheduler(), owned.getId());
     this.mailbox = new Mailbox(getConfig(), host.getCounters(), getMemory());
@@ -196,6 +199,11 @@ public final class Actor implements ResidentObject, ObjectEndpoint, ActorHandle 
   @Override
   public int getConnectionCount() {
     return sessions.getCount();
+  }
+
+  @Override
+  public TypeOptions getTypeOptions() {
+    return typeOptions;
   }
 
   @Override

@@ -11,6 +11,7 @@ import dev.tenure.core.session.endpoint.SessionAttachment;
 import dev.tenure.core.storage.history.CopyMarks;
 import dev.tenure.core.storage.history.HistoryResult;
 import dev.tenure.core.storage.history.RestoreMarks;
+import dev.tenure.core.storage.history.RestoreNotices;
 import dev.tenure.core.storage.state.WriteRecord;
 import dev.tenure.wire.ClientFrame;
 import dev.tenure.wire.HostError;
@@ -91,6 +92,7 @@ record SocketDispatcher(Actor actor) implements SessionHandler, ChangeHistory {
   /** A subscriber that has missed such a record gets the state instead. */
   private static boolean isPartOfCopyOrRestore(WriteRecord record) {
     return CopyMarks.getRole(record) != CopyMarks.Role.NONE
-        || RestoreMarks.leavesPartialRestore(record);
+        || RestoreMarks.leavesPartialRestore(record)
+        || record.operations().stream().anyMatch(RestoreNotices::isAddition);
   }
 }

@@ -8,13 +8,14 @@ import dev.tenure.core.object.turn.AlarmWork;
 import dev.tenure.core.port.Cancellable;
 import dev.tenure.core.port.Scheduler;
 import dev.tenure.core.storage.history.LifecycleMarks;
+import dev.tenure.core.storage.history.RestoreNotices;
 import dev.tenure.core.storage.state.StateView;
 import java.time.Duration;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Follows what an object has to do without a client: fire its alarms, empty its outbox, purge its
- * history, and erase itself after a self-deletion.
+ * Follows what an object has to do without a client: fire its alarms, empty its outbox, run {@code
+ * onRestore}, purge its history, and erase itself after a self-deletion.
  *
  * <p>Invariant: the fields describe the state as of the last completed turn. Thread: the shard.
  */
@@ -26,6 +27,10 @@ final class WakeUpTimer {
   private long alarmMillis = ResidentObject.NO_WAKE_UP;
   private boolean hasOutboxEntries;
   private boolean isDeleted;
+
+  /** Only a stopped object is restored, so once this is false it stays so. */
+  private boolean hasRestoreNotice = true;
+
   private boolean isErasureDue;
   private boolean isErasing;
   private Cancellable timer = Cancellable.NONE;
@@ -50,6 +55,7 @@ final class WakeUpTimer {
       actor.getSessions().getSubscriptions().handlePurge(request.sequence());
     }
 
+    hasRestoreNotice = hasRestoreNotice && RestoreNotices.findOldest(state) != null;
     hasOutboxEntries = state.scanOutbox(0).hasNext();
     isDeleted = state.getSystemValue(LifecycleMarks.DELETED) != null;
     if (!isErasureDue && !hasOutboxEntries && isDeleted) {
@@ -81,7 +87,10 @@ final class WakeUpTimer {
 
   /** A resident object empties its outbox itself, so the index is only the fallback for that. */
   long getNextWakeUpMillis() {
-    if (!hasOutboxEntries && !isDeleted && (purge == null || !purge.isRequested())) {
+    if (!hasOutboxEntries
+        && !hasRestoreNotice
+        && !isDeleted
+        && (purge == null || !purge.isRequested())) {
       return alarmMillis;
     }
     long delayMillis = 2 * actor.getConfig().wakeUpScanInterval().toMillis();

@@ -7,7 +7,7 @@ import dev.tenure.core.model.Pending;
 import dev.tenure.core.object.lifecycle.ObjectCommand.Result;
 import dev.tenure.core.object.ownership.ClaimedObject;
 import dev.tenure.core.object.ownership.ResidentObject;
-import dev.tenure.core.object.ownership.StateEdit;
+import dev.tenure.core.object.ownership.RestoreEdit;
 import dev.tenure.core.storage.history.HistoryPoint;
 import dev.tenure.core.storage.history.HistoryResult;
 import dev.tenure.core.storage.history.HistoryResult.Failure;
@@ -83,7 +83,7 @@ final class RestoreCommands<R extends ResidentObject> {
 
     editRunner.applyEdit(
         object,
-        StateEdit.createRestore(old.state().snapshot()),
+        new RestoreEdit(old.state().snapshot(), object.getResident().getTypeOptions(), null),
         result -> {
           old.reservation().release();
           callback.accept(result);

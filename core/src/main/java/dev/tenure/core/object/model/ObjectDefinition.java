@@ -23,13 +23,23 @@ public record ObjectDefinition(
     int schemaVersion,
     Function<ObjectContext, DurableObject> factory,
     @Nullable AccessRule accessRule,
-    @Nullable TaskRunner taskRunner) {
+    @Nullable TaskRunner taskRunner,
+    TypeOptions options) {
 
   public ObjectDefinition {
     var _ = new ObjectId(type, "name");
     if (schemaVersion < 1) {
       throw new IllegalArgumentException("schemaVersion must be >= 1, got " + schemaVersion);
     }
+  }
+
+  public ObjectDefinition(
+      String type,
+      int schemaVersion,
+      Function<ObjectContext, DurableObject> factory,
+      @Nullable AccessRule accessRule,
+      @Nullable TaskRunner taskRunner) {
+    this(type, schemaVersion, factory, accessRule, taskRunner, TypeOptions.NONE);
   }
 
   /** Defines a public type of schema version 1 without tasks. */
@@ -61,7 +71,8 @@ public record ObjectDefinition(
               : createService(annotation.access(), environment),
           annotation.tasks() == TaskRunner.class
               ? null
-              : createService(annotation.tasks(), environment));
+              : createService(annotation.tasks(), environment),
+          TypeOptions.fromClass(objectClass, annotation));
     } catch (RuntimeException e) {
       throw new IllegalArgumentException(
           "invalid object type " + objectClass.getName() + ": " + e.getMessage(), e);

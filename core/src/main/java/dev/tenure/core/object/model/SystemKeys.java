@@ -18,6 +18,9 @@ public final class SystemKeys {
   /** Followed by a cluster id and a sender: an {@link InboxEntry}. */
   public static final String INBOX_PREFIX = "inbox/";
 
+  /** Fills a record that would be empty: it deletes a system key that never exists. */
+  public static final Operation NO_CHANGE = new Operation.SystemDelete(INBOX_PREFIX);
+
   private SystemKeys() {}
 
   public static String getInboxKey(UUID clusterId, ObjectId sender) {

@@ -16,6 +16,7 @@ import dev.tenure.core.object.model.PurgeRequest;
 import dev.tenure.core.object.ownership.HeadUpdates.ReleaseKind;
 import dev.tenure.core.port.Cancellable;
 import dev.tenure.core.storage.history.Claim;
+import dev.tenure.core.storage.history.CopyMarks;
 import dev.tenure.core.storage.history.ErasureLimit;
 import dev.tenure.core.storage.history.Head;
 import dev.tenure.core.storage.history.History;
@@ -58,12 +59,14 @@ public final class ClaimedObject<R extends ResidentObject> implements OwnedObjec
   public record Ending(Optional<StoredHead> lastHead) {}
 
   /** What is kept of a dropped state. */
-  private record LastMarks(boolean isDeleted, PurgeRequest purge, int schemaVersion) {
+  private record LastMarks(
+      boolean isDeleted, PurgeRequest purge, int schemaVersion, boolean hasPartialCopy) {
     LastMarks(ObjectState state) {
       this(
           state.getSystemValue(LifecycleMarks.DELETED) != null,
           PurgeMarks.getRequest(state),
-          state.getSchemaVersion());
+          state.getSchemaVersion(),
+          CopyMarks.hasPartialCopy(state));
     }
   }
 
@@ -421,7 +424,11 @@ public final class ClaimedObject<R extends ResidentObject> implements OwnedObjec
                   case Success<RestoredState>(RestoredState old) -> {
                     awaitEnding(_ -> old.reservation().release());
                     writeEdit(
-                        StateEdit.createRestore(old.state().snapshot(), true),
+                        new RestoreEdit(
+                            old.state().snapshot(),
+                            getResident().getTypeOptions(),
+                            new RestoreEdit.DroppedState(
+                                marks.schemaVersion(), marks.hasPartialCopy())),
                         null,
                         getEpoch(),
                         host.scheduler().getWallMillis());

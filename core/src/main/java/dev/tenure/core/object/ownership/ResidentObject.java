@@ -1,6 +1,7 @@
 package dev.tenure.core.object.ownership;
 
 import dev.tenure.core.object.model.PurgeRequest;
+import dev.tenure.core.object.model.TypeOptions;
 import dev.tenure.core.storage.state.StateSnapshot;
 import dev.tenure.core.storage.state.WriteRecord;
 import dev.tenure.wire.HostError;
@@ -54,6 +55,8 @@ public interface ResidentObject {
   boolean hasUndeliveredMessages();
 
   int getConnectionCount();
+
+  TypeOptions getTypeOptions();
 
   /** Returns the heap that the actor holds beside the state, and has not reserved. */
   long getRetainedBytes();

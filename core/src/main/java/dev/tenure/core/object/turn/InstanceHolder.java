@@ -3,9 +3,11 @@ package dev.tenure.core.object.turn;
 import dev.tenure.api.DurableObject;
 import dev.tenure.api.ObjectContext;
 import dev.tenure.api.Principal;
+import dev.tenure.api.Restore;
 import dev.tenure.core.object.model.SystemKeys;
 import dev.tenure.core.storage.history.CopyMarks;
 import dev.tenure.core.storage.history.LifecycleMarks;
+import dev.tenure.core.storage.history.RestoreNotices;
 import dev.tenure.core.storage.state.ObjectState;
 import dev.tenure.core.storage.state.Operation;
 import org.jspecify.annotations.Nullable;
@@ -14,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  * Creates, migrates, activates and discards an object's application instance.
  *
  * <p>Invariant: an activated instance sees storage of its own schema version that holds no partial
- * copy. Thread: a turn.
+ * copy and no restore that {@code onRestore} has not handled. Thread: a turn.
  */
 final class InstanceHolder {
   private final ObjectRuntime runtime;
@@ -73,10 +75,24 @@ final class InstanceHolder {
     if (fromVersion != 0 && fromVersion < runtime.getDefinition().schemaVersion()) {
       return migrate(fromVersion);
     }
+    Restore restore = RestoreNotices.findOldest(state);
+    if (restore != null) {
+      return reportRestore(restore);
+    }
     Refusal refusal =
         runtime.invokeAndCommit(
             HandlerCalls.ON_ACTIVATE, Principal.SYSTEM, false, DurableObject::onActivate);
     isActivated = refusal == null;
+    return refusal;
+  }
+
+  private @Nullable Refusal reportRestore(Restore restore) {
+    HandlerTransaction transaction = runtime.begin(Principal.SYSTEM, false);
+    Refusal refusal = runtime.invoke("onRestore", object -> object.onRestore(restore));
+    if (refusal == null) {
+      transaction.applyUnchecked(RestoreNotices.createRemoval(restore));
+    }
+    transaction.commit();
     return refusal;
   }
 

@@ -239,9 +239,9 @@ public final class ObjectRuntime {
     hostTransaction.commit();
   }
 
-  /** Commits a record that only lets entries expire: it deletes a system key that never exists. */
+  /** Commits a record that only lets entries expire. */
   void commitEmptyRecord() {
-    commitOperations(new Operation.SystemDelete(SystemKeys.INBOX_PREFIX));
+    commitOperations(SystemKeys.NO_CHANGE);
   }
 
   /**

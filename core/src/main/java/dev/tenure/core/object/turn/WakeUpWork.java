@@ -3,6 +3,7 @@ package dev.tenure.core.object.turn;
 import dev.tenure.api.Position;
 import dev.tenure.core.session.endpoint.Invocation;
 import dev.tenure.core.session.endpoint.InvocationResult;
+import dev.tenure.core.storage.history.RestoreNotices;
 
 /**
  * The call that a due entry of the wake-up index causes. It is answered after a checkpoint that
@@ -16,6 +17,9 @@ public record WakeUpWork(Exchange exchange, long entryMillis) implements CallHan
     var alarms = runtime.getState().scanAlarms();
     if (alarms.hasNext() && alarms.next().timeMillis() <= runtime.getOutput().getTimeMillis()) {
       runtime.getOutput().setFollowUp(AlarmWork.SINGLE_TURN);
+    } else if (RestoreNotices.findOldest(runtime.getState()) != null) {
+      // The activation that precedes this empty item runs onRestore.
+      runtime.getOutput().setFollowUp(_ -> {});
     }
     runtime.emit(createCompletion(runtime.getPosition()));
   }

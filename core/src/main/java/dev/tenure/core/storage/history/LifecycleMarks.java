@@ -16,12 +16,14 @@ public final class LifecycleMarks {
 
   private LifecycleMarks() {}
 
-  /** Whether the object has a deletion or a purge to finish, also without a client. */
-  public static boolean hasPendingErasure(StateView state) {
-    return state.getSystemValue(DELETED) != null || state.getSystemValue(PURGE) != null;
+  /** Whether the object has a deletion, a purge or a restore to finish, also without a client. */
+  public static boolean needsWakeUp(StateView state) {
+    return state.getSystemValue(DELETED) != null
+        || state.getSystemValue(PURGE) != null
+        || RestoreNotices.findOldest(state) != null;
   }
 
-  /** Whether {@code operation} makes {@link #hasPendingErasure} true. */
+  /** Whether {@code operation} requests a deletion or a purge. */
   public static boolean isErasureRequest(Operation operation) {
     return isDeletion(operation)
         || (operation instanceof Operation.SystemPut put && put.key().equals(PURGE));

@@ -165,7 +165,7 @@ public final class ObjectRepair {
     Runnable install = () -> installHead(target, plan, content, callback);
     if (state.scanAlarms().hasNext()
         || state.scanOutbox(0).hasNext()
-        || LifecycleMarks.hasPendingErasure(state)) {
+        || LifecycleMarks.needsWakeUp(state)) {
       new WakeUpEntry(objectKey, WakeUpEntry.AT_ONCE)
           .write(store.getBucket(), store.getRandom(), install);
     } else {

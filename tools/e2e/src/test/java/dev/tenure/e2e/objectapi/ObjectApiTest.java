@@ -226,6 +226,19 @@ class ObjectApiTest {
   }
 
   @Test
+  void keepsARevocationInARestoreAndUpdatesAnIndex() {
+    String position = cluster.runCommandForPosition("restored", "put title good");
+    cluster.runCommand("restored", "put title mistake");
+    cluster.runCommand("restored", "revoke guests");
+
+    cluster.restoreObject("restored", position);
+
+    cluster.waitUntilKeyEquals("restored-index", "inbox", "good;");
+    assertThat(cluster.readKey("restored", "title")).isEqualTo("good");
+    assertThat(cluster.readKey("restored", "revoked")).isEqualTo("guests");
+  }
+
+  @Test
   void admitsOnlyTheSocketsThatAnotherObjectApproves() throws Exception {
     cluster.runCommand("directory", "put member ada");
 

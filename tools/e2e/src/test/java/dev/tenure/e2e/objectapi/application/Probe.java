@@ -11,6 +11,7 @@ import dev.tenure.api.Position;
 import dev.tenure.api.RefusedException;
 import dev.tenure.api.Request;
 import dev.tenure.api.Response;
+import dev.tenure.api.Restore;
 import dev.tenure.api.Storage;
 import dev.tenure.api.StorageView;
 import dev.tenure.api.TaskResult;
@@ -115,6 +116,11 @@ public abstract class Probe implements DurableObject {
   @Override
   public void onClose(Connection connection) {
     appendText("closed", connection.getPrincipal().name());
+  }
+
+  @Override
+  public void onRestore(Restore restore) {
+    context.send(toProbeId(context.getId().name() + "-index"), encode(readText(storage, "title")));
   }
 
   @Override
