@@ -68,7 +68,9 @@ final class CatalogBuilder {
     var cut = new ConsistentCut(source, scan, List.of(), ConsistentCut.LOG_TIMEOUT_MILLIS);
     cut.visitCurrent(
         (key, etag) -> {
-          listedHashes.add(key.high());
+          synchronized (listedHashes) {
+            listedHashes.add(key.high());
+          }
           return findReusableItem(key)
               .filter(item -> item.headVersion() == ObjectScan.computeVersion(etag))
               .map(Catalog.Item::position);

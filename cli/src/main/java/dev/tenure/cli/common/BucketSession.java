@@ -331,11 +331,7 @@ public final class BucketSession implements AutoCloseable {
 
   /** Like {@link #readHead}, and throws if the bucket has lost the head or rolled it back. */
   public StoredHead readIntactHead(ObjectKey objectKey) {
-    return switch (classifyHead(objectKey)) {
-      case HeadStatus.Intact intact -> intact.stored();
-      case HeadStatus.Damaged damaged ->
-          throw new HistoryException(damaged.describe(damaged.findId()));
-    };
+    return read(new HeadCheck(store, objectKey)::readIntactHead);
   }
 
   public StoredHead readHead(ObjectKey objectKey) {

@@ -116,7 +116,9 @@ public final class CollectCommand implements Callable<Integer> {
             });
   }
 
-  /** Returns the new head, or the old one if there is nothing to cut or a node claims it first. */
+  /**
+   * Returns the latest head, or the old one if there is nothing to cut or a node claims it first.
+   */
   private Head cutHistory(
       BucketSession session, ObjectKey key, StoredHead stored, long timeMillis) {
     Head head = stored.head();
@@ -140,7 +142,8 @@ public final class CollectCommand implements Callable<Integer> {
       return head;
     }
     cutCount.incrementAndGet();
-    return next;
+    // The CAS also succeeds if the bucket has lost a later head, whose blobs must stay (R18).
+    return session.readIntactHead(key).head();
   }
 
   private static Manifest rewriteHistory(

@@ -71,7 +71,6 @@ public final class ExportCommand implements Callable<Integer> {
           "Export what the bucket holds, without waiting for the nodes' logs. Confirmed writes may be missing.")
   private boolean allowsIncomplete;
 
-  private volatile boolean hasDeletedObject;
   private final MemoryBudget memory = new MemoryBudget();
 
   @Override
@@ -135,15 +134,8 @@ public final class ExportCommand implements Callable<Integer> {
     long logTimeoutMillis =
         allowsIncomplete ? SegmentReader.NO_WAIT : ConsistentCut.LOG_TIMEOUT_MILLIS;
     var cut = new ConsistentCut(session, scan, objects.getIds(), logTimeoutMillis);
-    long firstEpoch = session.readFirstEpoch();
     ConsistentCut.Visitor visitor =
-        (object, position) -> {
-          if (object.head().isTombstone()
-              || object.head().erasureLimit().deletedEpoch() >= firstEpoch) {
-            hasDeletedObject = true;
-          }
-          exportObject(session, object, position, buffer);
-        };
+        (object, position) -> exportObject(session, object, position, buffer);
     if (point instanceof HistoryPoint.AtPosition(Position position)) {
       // The position is in the history or an error, so a lagging log does not matter.
       session.refreshLogs(logTimeoutMillis, null);
@@ -167,12 +159,6 @@ public final class ExportCommand implements Callable<Integer> {
     }
     List<String> warnings = cut.describeDefects();
     warnings.forEach(line -> output.getErr().println("warning: " + Output.escape(line)));
-    if (point instanceof HistoryPoint.AtTime && hasDeletedObject) {
-      output
-          .getErr()
-          .println(
-              "note: an object that was deleted after --at is missing, and so are the messages from and to it that were in transit then");
-    }
     boolean isAccepted = warnings.isEmpty() || allowsIncomplete;
     if (!isAccepted) {
       boolean isRetryable = point == null || cut.hasIncompleteLog();

@@ -25,6 +25,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.StringJoiner;
 import java.util.UUID;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ConcurrentSkipListMap;
@@ -187,9 +188,18 @@ public final class RepairCommand implements Callable<Integer> {
   }
 
   private static String describeLoss(ObjectRepair.Result result) {
-    return result.position().equals(result.lastKnownPosition())
-        ? "nothing shows whether writes followed " + result.position()
-        : "writes are missing between %s and %s"
-            .formatted(result.position(), result.lastKnownPosition());
+    var losses = new StringJoiner(", and ");
+    if (!result.hasAllWrites()) {
+      losses.add(
+          result.position().equals(result.lastKnownPosition())
+              ? "nothing shows whether writes followed " + result.position()
+              : "writes are missing between %s and %s"
+                  .formatted(result.position(), result.lastKnownPosition()));
+    }
+    if (!result.hasAppliedWork()) {
+      losses.add(
+          "the deduplication state from before a deletion of the name is missing, so a repeated request or message of that time applies again");
+    }
+    return losses.toString();
   }
 }

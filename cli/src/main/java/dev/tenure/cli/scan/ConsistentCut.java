@@ -23,6 +23,8 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.BiPredicate;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -61,7 +63,10 @@ public final class ConsistentCut {
 
   /** Lets a caller skip the objects that an earlier cut holds in full. */
   public interface UnchangedObjects {
-    /** Returns the last position of the object if its head with {@code etag} needs no visit. */
+    /**
+     * Returns the last position of the object if its head with {@code etag} needs no visit. Any
+     * thread calls it.
+     */
     Optional<Position> findPosition(ObjectKey key, String etag);
   }
 
@@ -153,6 +158,7 @@ public final class ConsistentCut {
     }
     var check = new MessageCheck(session, scan, reader, content, earlier, formatVersion);
     defects.addAll(check.lowerPositions(label));
+    defects.addAll(new ErasureCheck(session, scan, reader, content, earlier, null).findDefects());
     if (hasAllLogs) {
       check.getLoweredKeys().forEach(bounds::dropRequired);
       checkHold(content);
@@ -195,6 +201,8 @@ public final class ConsistentCut {
       defects.addAll(
           new MessageCheck(session, scan, reader, content, earlier, formatVersion)
               .lowerPositions(label));
+      defects.addAll(
+          new ErasureCheck(session, scan, reader, content, earlier, point).findDefects());
       addErasureDefects(content);
     }
   }
@@ -272,11 +280,9 @@ public final class ConsistentCut {
   }
 
   private void addErasureDefects(CutContent content) {
-    content.getErasedKeys().stream()
-        .map(session::readObjectName)
-        .sorted()
-        .map(MessageCheck.ERASURE_DEFECT::formatted)
-        .forEach(defects::add);
+    defects.addAll(
+        MessageCheck.describeObjects(
+            session, content.getErasedKeys(), MessageCheck.ERASURE_DEFECT));
   }
 
   /** Makes the reads of {@code pass} wait for the writes confirmed so far. */
@@ -320,29 +326,34 @@ public final class ConsistentCut {
       Function<StoredObject, Selection> findChecked,
       Function<StoredObject, Position> selector) {
     var heads = new CutHeads(session);
-    scan.visit(
-        objects,
+    BiPredicate<ObjectKey, String> needsVisit =
         (key, etag) -> {
           Optional<Position> known = unchanged.findPosition(key, etag);
           known.ifPresent(position -> content.addUnchangedObject(key, etag, position));
           return known.isEmpty();
-        },
-        label,
-        key ->
-            content.visitObject(
-                key,
-                object -> {
-                  heads.checkHead(key);
-                  return findChecked.apply(object);
-                },
-                selector));
+        };
+    Consumer<ObjectKey> visitObject =
+        key -> {
+          heads.markVisited(key);
+          content.visitObject(
+              key,
+              findChecked,
+              object -> {
+                Position position = selector.apply(object);
+                heads.checkBatch(object.head(), position);
+                return position;
+              });
+        };
+    scan.visit(objects, needsVisit, label, visitObject);
     if (objects.isEmpty()) {
+      // The listing may have missed a lost head or skipped a rolled-back one, which is back by now.
       scan.visitKeys(
-          heads.listUncheckedKeys(),
+          heads.listUnvisitedKeys(),
           "check witnesses",
           key -> {
-            if (content.isCovered(key)) {
-              heads.checkHead(key);
+            String etag = session.readIntactHead(key).etag();
+            if (etag != null && needsVisit.test(key, etag)) {
+              visitObject.accept(key);
             }
           });
     }

@@ -75,6 +75,7 @@ final class CutContent {
   private final Map<ObjectKey, MessageState> states = new HashMap<>();
   private final Set<ObjectKey> failedKeys = ConcurrentHashMap.newKeySet();
   private final Set<ObjectKey> erasedKeys = ConcurrentHashMap.newKeySet();
+  private final LongHashSet deletedHashes = new LongHashSet();
   private final LongHashSet unchangedEmptyVersions = new LongHashSet();
   private final List<Dependency> dependencies = new ArrayList<>();
 
@@ -144,6 +145,15 @@ final class CutContent {
     return erasedKeys;
   }
 
+  /** Whether the name was visited, and an object of that name had been deleted. */
+  synchronized boolean hasDeletion(ObjectKey key) {
+    return deletedHashes.contains(key.high());
+  }
+
+  synchronized boolean hasAnyDeletion() {
+    return !deletedHashes.isEmpty();
+  }
+
   Selection getSelection(ObjectKey key) {
     return findVisited(key).orElse(Selection.createAbsent(firstEpoch));
   }
@@ -179,6 +189,10 @@ final class CutContent {
     visitor.visitObject(object, position);
     synchronized (this) {
       selections.put(key.high(), Selection.create(object.head(), position));
+      if (object.head().isTombstone()
+          || object.head().erasureLimit().deletedEpoch() >= firstEpoch) {
+        deletedHashes.add(key.high());
+      }
       states.remove(key);
       if (state != null) {
         states.put(key, state);

@@ -1,23 +1,24 @@
 package dev.tenure.cli.scan;
 
+import dev.tenure.api.Position;
 import dev.tenure.cli.common.BucketSession;
 import dev.tenure.core.model.ObjectKey;
 import dev.tenure.core.storage.history.BatchRecord;
 import dev.tenure.core.storage.history.BatchStore;
+import dev.tenure.core.storage.history.CreationMark;
 import dev.tenure.core.storage.history.Head;
-import dev.tenure.core.storage.history.HeadCheck;
-import dev.tenure.core.storage.history.HeadStatus;
 import dev.tenure.core.storage.history.HeadWitness;
 import java.util.ArrayList;
-import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.UUID;
 import org.agrona.collections.LongHashSet;
 
 /**
- * Keeps the heads that no node would open out of a cut: damaged ones (R18) and staged ones (R21).
+ * Keeps the objects of an import or recovery out of a cut that could hold only a part of them
+ * (R21), and finds the objects whose heads the listing has not led to (R18).
  *
  * <p>Thread: any.
  */
@@ -25,53 +26,62 @@ final class CutHeads {
   private final BucketSession session;
   private final BatchStore batches;
 
-  /** One that commits during the listing may have heads that the listing has passed. */
-  private final Map<UUID, BatchRecord> stagedBatches = new HashMap<>();
+  /** The batches that had written all their heads, if they have alarms or outboxes. */
+  private final Set<String> committedBatchKeys;
 
-  private final LongHashSet checkedHashes = new LongHashSet();
+  private final LongHashSet visitedHashes = new LongHashSet();
 
   /** Precedes the listing of the heads. */
   CutHeads(BucketSession session) {
     this.session = session;
     this.batches = new BatchStore(session.getStore());
+    committedBatchKeys = new HashSet<>(session.listKeys(BatchStore.PREFIX));
     for (BatchRecord batch : session.readBucketStatus().openBatches()) {
       if (!batch.state().isCommitted()) {
-        stagedBatches.put(batch.id(), batch);
+        committedBatchKeys.remove(BatchStore.PREFIX + batch.id());
       }
     }
   }
 
-  /** Throws a {@link BucketSession.HistoryException} for such a head. */
-  void checkHead(ObjectKey key) {
-    markChecked(key);
-    HeadStatus status = session.read(new HeadCheck(session.getStore(), key)::classifyHead);
-    if (status instanceof HeadStatus.Damaged damaged) {
-      throw new BucketSession.HistoryException(damaged.describe(damaged.findId()));
-    }
-    Head head = status.stored().head();
+  /**
+   * Throws a {@link BucketSession.HistoryException} if the batch of {@code head} is not committed,
+   * or may have heads that the listing has passed and the cut has writes through {@code position}.
+   */
+  void checkBatch(Head head, Position position) {
     Optional<BatchRecord> batch =
-        session
-            .<Optional<BatchRecord>>read(callback -> batches.findUncommittedBatch(head, callback))
-            .or(
-                () ->
-                    Optional.ofNullable(head.creation())
-                        .filter(mark -> mark.isUnclaimedIn(head))
-                        .map(mark -> stagedBatches.get(mark.batchId())));
+        session.read(callback -> batches.findUncommittedBatch(head, callback));
     if (batch.isPresent()) {
       throw new BucketSession.HistoryException(head.id() + ": " + batch.get().describeState());
     }
+    CreationMark mark = head.creation();
+    if (mark != null
+        && position.sequence() > 0
+        && !committedBatchKeys.contains(BatchStore.PREFIX + mark.batchId())
+        && isCommitted(mark.batchId())) {
+      throw new BucketSession.HistoryException(
+          head.id() + ": was imported or recovered during this command; run it again");
+    }
+  }
+
+  /** A mark outlives the deletion of its object, and a restored cluster has none of the batches. */
+  private boolean isCommitted(UUID batchId) {
+    return session
+        .<Optional<BatchRecord>>read(callback -> batches.readBatch(batchId, callback))
+        .filter(batch -> batch.state().isCommitted())
+        .isPresent();
   }
 
   /** Lists the objects that have a witness, but whose heads were skipped or not listed. */
-  List<ObjectKey> listUncheckedKeys() {
+  List<ObjectKey> listUnvisitedKeys() {
     var keys = new ArrayList<ObjectKey>();
     session.visitEntries(
         HeadWitness.PREFIX,
-        entry -> HeadWitness.parseKey(entry.key()).filter(this::markChecked).ifPresent(keys::add));
+        entry -> HeadWitness.parseKey(entry.key()).filter(this::markVisited).ifPresent(keys::add));
     return keys;
   }
 
-  private synchronized boolean markChecked(ObjectKey key) {
-    return checkedHashes.add(key.high());
+  /** Returns false if the object was marked before. */
+  synchronized boolean markVisited(ObjectKey key) {
+    return visitedHashes.add(key.high());
   }
 }

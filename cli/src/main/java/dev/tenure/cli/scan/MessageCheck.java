@@ -41,9 +41,7 @@ final class MessageCheck {
   /** Each node's clock is within the tolerance of the store's, unless its check is disabled. */
   static final long MAX_SKEW_MILLIS = 2 * StoreClock.TOLERANCE_MILLIS;
 
-  private static final String CHECK_LABEL = "check messages";
-  private static final String DAMAGE_DEFECT =
-      "%s has a damaged history, so its messages were not checked and one may be lost or repeated";
+  static final String CHECK_LABEL = "check messages";
   private static final String UNDECIDED_DEFECT =
       "%s has delivered a message that its target lacks, which is lost unless a deletion or a declared loss has removed it";
 
@@ -60,7 +58,6 @@ final class MessageCheck {
   private final Set<ObjectKey> pendingKeys = ConcurrentHashMap.newKeySet();
   private final Set<ObjectKey> uncheckedKeys = ConcurrentHashMap.newKeySet();
   private final Set<ObjectKey> undecidedKeys = ConcurrentHashMap.newKeySet();
-  private final Set<ObjectKey> damagedKeys = ConcurrentHashMap.newKeySet();
 
   MessageCheck(
       BucketSession session,
@@ -104,21 +101,10 @@ final class MessageCheck {
                   this::capSelection,
                   object -> capSelection(object).findRetainedSuccessor(object)));
     }
-    if (earlier.hasPurgedSender()) {
-      // A target may have been written or created between its visit and the sender's.
-      if (content.getNamedKeys().isEmpty()) {
-        scan.visit(List.of(), CHECK_LABEL, this::checkErasedSenders);
-      } else {
-        scan.visitKeys(content.getNamedKeys(), CHECK_LABEL, this::checkErasedSenders);
-      }
-    }
-    damagedKeys.addAll(earlier.getDamagedKeys());
     return Stream.of(
-            describeObjects(uncheckedKeys, ERASURE_DEFECT),
-            describeObjects(undecidedKeys, UNDECIDED_DEFECT),
-            describeObjects(damagedKeys, DAMAGE_DEFECT))
+            describeObjects(session, uncheckedKeys, ERASURE_DEFECT),
+            describeObjects(session, undecidedKeys, UNDECIDED_DEFECT))
         .flatMap(List::stream)
-        .sorted()
         .toList();
   }
 
@@ -162,8 +148,8 @@ final class MessageCheck {
     return getSelection(key);
   }
 
-  private List<String> describeObjects(Set<ObjectKey> keys, String format) {
-    return keys.stream().map(session::readObjectName).map(format::formatted).toList();
+  static List<String> describeObjects(BucketSession session, Set<ObjectKey> keys, String format) {
+    return keys.stream().map(session::readObjectName).sorted().map(format::formatted).toList();
   }
 
   private Selection getSelection(ObjectKey key) {
@@ -244,46 +230,6 @@ final class MessageCheck {
           MessageState state = counterpartStates.get(event.getCounterpart());
           return state != null && !state.includes(event.findCause().orElseThrow());
         });
-  }
-
-  private void checkErasedSenders(ObjectKey targetKey) {
-    if (!content.isCovered(targetKey)) {
-      return;
-    }
-    try {
-      uncheckedKeys.addAll(session.readObjectOrTombstone(targetKey, this::findErasedSenders));
-    } catch (BucketSession.HistoryException e) {
-      damagedKeys.add(targetKey);
-    }
-  }
-
-  /**
-   * Finds the senders that have erased the removal of a message whose application is not selected.
-   */
-  private Set<ObjectKey> findErasedSenders(StoredObject target) {
-    Selection selected = getSelection(target.history().objectKey());
-    var senderKeys = new HashSet<ObjectKey>();
-    if (selected.position().sequence() < target.history().getLast().sequence()
-        && !selected.isErasedIn(target)
-        && !reader.readLatestState(target).getInbox().isEmpty()) {
-      reader.visitLaterEvents(
-          target,
-          selected.position(),
-          later -> {
-            MessageEvent event = later.event();
-            if (event.kind() == MessageEvent.Kind.APPLICATION && isRemovalPurged(event)) {
-              senderKeys.add(event.getCounterpart());
-            }
-          });
-    }
-    return senderKeys;
-  }
-
-  private boolean isRemovalPurged(MessageEvent application) {
-    return earlier
-        .findPurgedState(application.getCounterpart())
-        .filter(sender -> sender.isRemoved(application.order()))
-        .isPresent();
   }
 
   private List<Dependency> findViolations(StoredObject counterpart) {

@@ -13,6 +13,7 @@ import dev.tenure.core.storage.state.StateView;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
@@ -84,6 +85,13 @@ final class MessageState {
   /** Whether the message with {@code order} was sent, and will not be sent again. */
   boolean isRemoved(Position order) {
     return isSent(order) && !pendingOrders.contains(order);
+  }
+
+  /** Returns the application that each message in the outbox waits for. */
+  List<MessageEvent> listPendingApplications() {
+    return pendingRemovalsById.values().stream()
+        .map(removal -> removal.findCause().orElseThrow())
+        .toList();
   }
 
   Optional<MessageEvent> findPendingRemoval(long outboxId) {

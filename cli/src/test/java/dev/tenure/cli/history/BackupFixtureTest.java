@@ -119,6 +119,16 @@ abstract class BackupFixtureTest extends EmulatedBucketTest {
     }
   }
 
+  void storeCurrentWitness() {
+    try (BucketSession session = openSession("test")) {
+      HeadWitness witness = HeadWitness.of(session.readHead(LARGE_KEY).head());
+      session.runOperation(
+          onDone ->
+              witness.store(
+                  session.getBucketClient(), LARGE_KEY, FormatVersion.ERASURE_LIMIT, onDone));
+    }
+  }
+
   /** Decides as a command does, without its wait for the open logs. */
   OwnerResolver.Resolution resolveOwner() {
     try (BucketSession session = openSession("test")) {

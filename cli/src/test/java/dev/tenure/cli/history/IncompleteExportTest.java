@@ -133,14 +133,14 @@ class IncompleteExportTest extends MessageFixtureTest {
   /** The cut is at 3,600,000 ms. The name of the sender may be used again. */
   @ParameterizedTest
   @CsvSource({
-    "2, 2, false",
-    "2, 3640000, false",
-    "2, 3640000, true",
-    "3640000, 3640000, false",
-    "7200000, 7200000, false"
+    "2, 2, false, false",
+    "2, 3640000, false, true",
+    "2, 3640000, true, true",
+    "3600001, 3600001, false, false",
+    "7200000, 7200000, false, false"
   })
-  void omitsADeletedSenderWithItsUndeliveredMessagesAndSaysSo(
-      long sendMillis, long applicationMillis, boolean isNameReused) {
+  void reportsADeletedSenderOnlyIfItsMessageMayHaveBeenInTransit(
+      long sendMillis, long applicationMillis, boolean isNameReused, boolean isInTransit) {
     updateHead(ObjectKey.of(SIDE), head -> head.withNewEpoch(SIDE, null, sendMillis));
     deliverMessage(SIDE, sendMillis, MAIN, applicationMillis);
     eraseObject(SIDE, "delete");
@@ -150,9 +150,32 @@ class IncompleteExportTest extends MessageFixtureTest {
 
     Result result = run("export", "--at", "1970-01-01T01:00:00Z");
 
+    if (isInTransit) {
+      checkFailure(result, "board/main lacks a message");
+      assertThat(result.errorOutput())
+          .contains("--allow-incomplete")
+          .doesNotContain("run it again");
+      result = run("export", "--allow-incomplete", "--at", "1970-01-01T01:00:00Z");
+    }
     assertThat(findMainPosition(result)).isEqualTo(applicationMillis == 2 ? "2.2" : "1.1");
     assertThat(result.output()).doesNotContain(SIDE.name());
-    assertThat(result.errorOutput()).contains("deleted after --at");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"2, 2, 0", "2, 3640000, 1", "3640000, 3640000, 0"})
+  void reportsADeletedTargetOnlyIfItsMessageWasInTransit(
+      long sendMillis, long applicationMillis, int expectedExitCode) {
+    createClusterWithFormat(5);
+    OutboxEntry.Delivery message = sendMessage(MAIN, SIDE, sendMillis);
+    applyMessage(MAIN, message, applicationMillis);
+    removeMessage(MAIN, message, applicationMillis, new Position(2, 2));
+    eraseObject(SIDE, "delete");
+
+    Result result = run("export", "--at", "1970-01-01T01:00:00Z");
+
+    assertThat(result.exitCode()).as(result.errorOutput()).isEqualTo(expectedExitCode);
+    assertThat(result.errorOutput().contains("board/main has a message in transit"))
+        .isEqualTo(expectedExitCode == 1);
   }
 
   /** The sender's clock is behind the end of the target's log, which lacks the receipt. */

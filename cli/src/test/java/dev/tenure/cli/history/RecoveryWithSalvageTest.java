@@ -26,7 +26,6 @@ import dev.tenure.core.storage.history.StoredHead;
 import dev.tenure.core.storage.state.Operation;
 import dev.tenure.core.storage.state.StateSnapshot;
 import dev.tenure.core.storage.state.WriteRecord;
-import dev.tenure.testing.ExpectedFailure;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.util.List;
@@ -306,13 +305,31 @@ class RecoveryWithSalvageTest extends BackupFixtureTest {
   }
 
   @Test
-  @ExpectedFailure(message = "exists in the cluster")
-  void recoversAnObjectWithNewWritesWithoutErasingItsSalvage() {
+  void keepsTheSalvageOfAnObjectWithNewWritesIfTheOperatorFollowsTheRefusal() {
     writeAfterLossOfHead();
+    listKeys("leases/").forEach(key -> deleteKey("test", key));
+    checkFailure(runRestore("test", "board/large"), "'tenure backup --allow-incomplete' before");
+    checkWriteIsKept();
+
+    checkSuccess(runBackup("--allow-incomplete"));
+    listKeys("losses/").forEach(key -> deleteKey("test", key));
+    deleteObject(LARGE_KEY);
+    checkSuccess(runRestore("test", "board/large"));
+
+    assertThat(readHistory("test", "board/large")).contains("first").doesNotContain("\"new\"");
+    checkWriteIsKept();
+  }
+
+  @Test
+  void listsTheLossOfAHeadThatNoNodeHasOpened() {
+    appendValue("second");
+    storeCurrentWitness();
+    deleteKey("test", HEAD_KEY);
 
     checkSuccess(runRestore("test", "board/large"));
 
-    checkWriteIsKept();
+    assertThat(run("salvage").output()).startsWith("KEPT    board/large  2.2");
+    assertThat(run("losses").output()).contains("missing after 1.1 in board/large");
   }
 
   @Test

@@ -7,7 +7,6 @@ import dev.tenure.cli.common.BucketSession;
 import dev.tenure.core.storage.history.HeadWitness;
 import dev.tenure.core.storage.history.HistoryKeys;
 import dev.tenure.core.storage.history.LossReport;
-import dev.tenure.wire.FormatVersion;
 import java.io.IOException;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -80,15 +79,5 @@ class RepairCommandTest extends BackupFixtureTest {
     assertThat(run("repair").exitCode()).isEqualTo(2);
     assertThat(run("repair", "--all", "board/large").exitCode()).isEqualTo(2);
     checkFailure(run("repair", "board/unknown"), "does not exist");
-  }
-
-  private void storeCurrentWitness() {
-    try (BucketSession session = openSession("test")) {
-      HeadWitness witness = HeadWitness.of(session.readHead(LARGE_KEY).head());
-      session.runOperation(
-          onDone ->
-              witness.store(
-                  session.getBucketClient(), LARGE_KEY, FormatVersion.ERASURE_LIMIT, onDone));
-    }
   }
 }

@@ -54,7 +54,11 @@ class ReusedNameExportTest extends MessageFixtureTest {
       appendRecord(TARGET, 4000, WRITE);
     }
 
-    checkSuccess(exportAndImport(("export " + options).strip().split(" ", -1)));
+    if (!options.isEmpty()) {
+      checkFailure(run(("export " + options).split(" ", -1)), "has a message in transit");
+    }
+    String command = options.isEmpty() ? "export" : "export --allow-incomplete " + options;
+    checkSuccess(exportAndImport(command.split(" ", -1)));
 
     assertThat(
             runOnPrefix("imported", "export", "board/sender")
@@ -92,8 +96,7 @@ class ReusedNameExportTest extends MessageFixtureTest {
 
     Result export = run("export", "--at", Instant.ofEpochMilli(2000).toString());
 
-    checkSuccess(export);
-    assertThat(export.errorOutput()).contains("deleted after --at");
+    checkFailure(export, "its sender was deleted later");
   }
 
   @Test

@@ -10,6 +10,7 @@ import dev.tenure.core.model.ObjectKey;
 import dev.tenure.core.storage.history.SalvageBlob;
 import dev.tenure.core.storage.history.SalvageStore;
 import dev.tenure.core.storage.state.WriteRecord;
+import dev.tenure.testing.ExpectedFailure;
 import dev.tenure.wire.FormatVersion;
 import java.io.IOException;
 import java.util.List;
@@ -89,6 +90,22 @@ class SalvageMigrationTest extends BackupFixtureTest {
     assertThat(listKeys(SalvageBlob.PREFIX + FIRST_KEY)).isEmpty();
     assertThat(listWrites("test"))
         .containsExactlyInAnyOrderElementsOf(RELEASED_LISTING.subList(2, 9));
+  }
+
+  @Test
+  @ExpectedFailure(message = "the segments with erased values")
+  void erasesADeletedObjectFromASegmentWithAWrongChecksum()
+      throws IOException, InterruptedException {
+    for (Map.Entry<String, byte[]> segment : segments.entrySet()) {
+      byte[] body = segment.getValue().clone();
+      body[body.length - 1] ^= 1;
+      putObject(segment.getKey(), body);
+    }
+    deleteObject(FIRST_KEY);
+
+    migrateSegments();
+
+    assertThat(listSegmentKeys()).as("the segments with erased values").isEmpty();
   }
 
   @Test

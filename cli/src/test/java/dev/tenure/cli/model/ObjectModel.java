@@ -155,6 +155,13 @@ final class ObjectModel {
 
   /** Whether someone has asked for something that leaves {@code write} neither applied nor kept. */
   boolean mayBeDiscarded(Write write) {
+    // Salvage skips a write whose work has run again, also if that run was undone since.
+    return writes.stream()
+        .filter(each -> each.workId().equals(write.workId()) && each.id() >= write.id())
+        .anyMatch(this::mayDiscardRun);
+  }
+
+  private boolean mayDiscardRun(Write write) {
     var since = new Interval(keptSinceNanos.getOrDefault(write, write.timeNanos()));
     boolean mayBePurged =
         hasChange(since, Change.Purge.class::isInstance) || maySalvage(Write.Kind.PURGE, 0);

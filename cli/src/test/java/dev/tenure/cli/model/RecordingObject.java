@@ -6,6 +6,7 @@ import dev.tenure.api.Codec;
 import dev.tenure.api.DurableObject;
 import dev.tenure.api.ObjectContext;
 import dev.tenure.api.ObjectId;
+import dev.tenure.api.Position;
 import dev.tenure.api.Request;
 import dev.tenure.api.Response;
 import dev.tenure.api.TaskResult;
@@ -84,7 +85,12 @@ final class RecordingObject implements DurableObject {
 
   @Override
   public void onDelete() {
-    storeMarker("delete-" + context.getPosition(), Write.Kind.DELETE, null);
+    // Each object of a name starts at the same position.
+    Position position = context.getPosition();
+    storeMarker(
+        "delete-" + (position.sequence() == 0 ? context.getTime() : position),
+        Write.Kind.DELETE,
+        null);
   }
 
   private Write storeMarker(String workId, Write.Kind kind, ObjectId target) {

@@ -222,6 +222,12 @@ final class ReferenceModel {
       log.countPath("erasure_checked_in_bucket");
     }
     for (String key : bucket.listKeys("").stream().filter(keyFilter).toList()) {
+      // A flipped bit can turn another object's value into one of this object.
+      if (key.startsWith(HistoryKeys.HEAD_PREFIX)
+          && !key.equals(HistoryKeys.getHeadKey(ObjectKey.of(object.getId())))
+          && !ConditionalWriter.isIntact(bucket.getBody(key))) {
+        continue;
+      }
       for (String value : findValues(key, bucket.getBody(key))) {
         if (erasedValues.contains(value)) {
           throw new Violation(

@@ -74,10 +74,12 @@ public final class BucketInvariant implements BucketStore.Observer {
   }
 
   private void checkHeadChange(ObjectKey objectKey, Head previous, Head head) {
-    // A creation may replace the staged head of another, whose writes nobody has seen.
+    // A creation may replace the staged head of another, whose writes nobody has seen. A repair may
+    // replace a head that is behind its witness with another branch.
     if (head.isLive()
         && Objects.equals(head.creation(), previous.creation())
-        && head.getLastPosition().sequence() < previous.getLastPosition().sequence()) {
+        && head.getLastPosition().sequence() < previous.getLastPosition().sequence()
+        && (head.owner() != null || !inspector.readWitness(objectKey).isAheadOf(previous))) {
       throw new Violation(
           "P5",
           "the history of %s ends at %s after %s",

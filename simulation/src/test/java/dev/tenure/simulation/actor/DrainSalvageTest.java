@@ -9,6 +9,7 @@ import dev.tenure.core.storage.history.HeadWitness;
 import dev.tenure.core.storage.history.HistoryPoint;
 import dev.tenure.core.storage.history.LossReport;
 import dev.tenure.core.storage.history.ObjectImporter;
+import dev.tenure.core.storage.history.ObjectRepair;
 import dev.tenure.core.storage.history.SalvageStore;
 import dev.tenure.core.storage.state.AppliedWork;
 import dev.tenure.core.storage.state.Operation;
@@ -263,7 +264,9 @@ class DrainSalvageTest extends DamageFixture {
     killNodesAndRemoveKeys(HEAD_KEY);
 
     assertThat(listSalvagedPositions()).containsExactly(later);
-    checkCompleteRepair("a=1");
+    assertThat(repairObject(true)).matches(ObjectRepair.Result::hasAllWrites);
+    assertThat(listSalvagedPositions()).isEmpty();
+    checkRepairedState("a=1");
   }
 
   @Test

@@ -20,6 +20,7 @@ import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Which state a repair rebuilds, and when it asks the operator to accept a loss. */
@@ -67,7 +68,7 @@ class RepairTest extends DamageFixture {
     loseReleasedKeys(HEAD_KEY);
 
     assertThat(repairObject(false))
-        .isEqualTo(new ObjectRepair.Result(Outcome.LOSS_NOT_ACCEPTED, kept, lost));
+        .isEqualTo(new ObjectRepair.Result(Outcome.LOSS_NOT_ACCEPTED, kept, lost, false, true));
     checkRepairWithLoss("a=1 p=0");
 
     assertThat(presentPosition(kept)).isEqualTo(200);
@@ -145,7 +146,7 @@ class RepairTest extends DamageFixture {
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void keepsADeletedObjectDeleted(boolean isRolledBack) {
-    writeInNewEpoch("put secret 1");
+    objects.request(FIRST, "POST", "put secret 1", null, null);
     Map<String, byte[]> earlierHead = loseReleasedKeys();
     checkCommand(new ObjectCommand.RequestDeletion());
     objects.runFor(Duration.ofMinutes(1));
@@ -156,6 +157,73 @@ class RepairTest extends DamageFixture {
 
     assertThat(objects.readHead(FIRST).isTombstone()).isTrue();
     checkRepairedState("");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"false, false", "false, true", "true, false", "true, true"})
+  void declaresTheLossOfWhatADeletedObjectHasApplied(boolean isRolledBack, boolean isNameReused) {
+    writeInNewEpoch("put secret 1");
+    Map<String, byte[]> earlierHead = loseReleasedKeys();
+    checkCommand(new ObjectCommand.RequestDeletion());
+    if (isNameReused) {
+      writeChunk("put a 1");
+    }
+    objects.runFor(Duration.ofMinutes(1));
+    getBucket().replaceKeys(HEAD_KEY, isRolledBack ? earlierHead : Map.of());
+
+    assertThat(repairObject(false))
+        .matches(result -> result.hasAllWrites() && !result.hasAppliedWork());
+    checkRepairWithLoss(isNameReused ? "a=1 p=0" : "");
+  }
+
+  @Test
+  void keepsWhatADeletedObjectHasAppliedIfTheRemainingHeadHasIt() {
+    objects.request(FIRST, "POST", "put secret 1", "repeated", null);
+    checkCommand(new ObjectCommand.RequestDeletion());
+    Map<String, byte[]> tombstone = loseReleasedKeys();
+    writeChunk("put a 1");
+    loseReleasedKeys();
+    getBucket().replaceKeys(HEAD_KEY, tombstone);
+
+    checkCompleteRepair("a=1 p=0");
+
+    assertThat(objects.request(FIRST, "POST", "put secret 1", "repeated", null).body())
+        .startsWith("deduplication_expired");
+  }
+
+  /** The head is back while the first request's refusal waits for the report of the loss. */
+  @Test
+  void answersARequestThatFollowsTheEndOfTheDamage() {
+    writeChunk("put a 1");
+    Map<String, byte[]> head = loseReleasedKeys(HEAD_KEY);
+    objects.fleet.getNodes().forEach(node -> node.getBucketFaults().unavailablePrefix = "losses/");
+    objects.submit(FIRST, "GET", "get", null, null);
+    objects.waitUntil("the damage is found", () -> objects.getEventCount("loss_reported") > 0);
+    getBucket().replaceKeys(HEAD_KEY, head);
+
+    List<ObjectFleet.Answer> answers = objects.submit(FIRST, "GET", "get", null, null);
+    objects.runFor(Duration.ofMillis(50));
+    objects.fleet.getNodes().forEach(node -> node.getBucketFaults().clear());
+
+    objects.waitUntil("the request is answered", () -> !answers.isEmpty());
+    assertThat(answers.getFirst().body()).isEqualTo("a=1 p=0");
+  }
+
+  @Test
+  void cachesNoRefusalOfAHeadThatIsDamagedDuringItsClaim() {
+    writeChunk("put a 1");
+    Map<String, byte[]> head = loseReleasedKeys();
+    objects.fleet.getNodes().forEach(node -> node.getBucketFaults().conflictingPrefix = HEAD_KEY);
+    List<ObjectFleet.Answer> answers = objects.submit(FIRST, "GET", "get", null, null);
+    objects.runFor(Duration.ofMillis(100));
+    getBucket().corruptBody(HEAD_KEY);
+    objects.fleet.getNodes().forEach(node -> node.getBucketFaults().clear());
+    objects.waitUntil("the request is answered", () -> !answers.isEmpty());
+    assertThat(answers.getFirst().body()).startsWith("corrupt_data");
+
+    getBucket().replaceKeys(HEAD_KEY, head);
+
+    assertThat(objects.get(FIRST, "get").body()).isEqualTo("a=1 p=0");
   }
 
   /** The second epoch has repeated sequence 2, and that record is lost with the head. */

@@ -6,11 +6,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tenure.api.Alarm;
 import dev.tenure.api.ObjectContext;
+import dev.tenure.api.Position;
 import dev.tenure.core.object.lifecycle.ObjectCommand;
+import dev.tenure.core.object.salvage.PositionRange;
 import dev.tenure.core.storage.history.Pins;
+import dev.tenure.core.storage.state.Operation;
 import dev.tenure.core.storage.state.StateView;
 import dev.tenure.simulation.fleet.DataDirectory;
 import java.time.Duration;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 /** Salvage respects what an object has done since the loss without writing a key. */
@@ -26,6 +30,8 @@ class SalvagedAlarmAndPinTest {
     public void onAlarm(Alarm alarm) {
       if (alarm.name().startsWith("pin")) {
         context.getHistory().pin(alarm.name(), context.getPosition());
+      } else if (alarm.name().equals("counted")) {
+        context.getStorage().append("runs", ObjectFleet.toBytes("x"));
       } else {
         context.send(SECOND, ObjectFleet.toBytes("append m x"));
       }
@@ -49,6 +55,38 @@ class SalvagedAlarmAndPinTest {
 
     assertThat(objects.get(FIRST, "get").body()).isEqualTo("a=1");
     assertThat(objects.get(SECOND, "get").body()).isEqualTo("m=x");
+  }
+
+  /** Each of the two lost alarms has fired before the loss. */
+  @Test
+  void appliesEachLostRunOnceIfTheLastIsAppliedFirst() {
+    objects.post(FIRST, "put a 1");
+    Runnable runAlarm =
+        () -> {
+          objects.post(FIRST, "alarm counted 0");
+          objects.runFor(Duration.ofMillis(300));
+        };
+    DataDirectory disk =
+        objects.loseWrites(FIRST, () -> List.of(runAlarm, runAlarm).forEach(Runnable::run));
+    objects.post(FIRST, "put b 2");
+    objects.returnDisk(disk);
+    objects.runFor(Duration.ofSeconds(20));
+    Position lastRun =
+        SalvageSegments.listKeptRecords(objects).stream()
+            .filter(record -> record.operations().contains(new Operation.DeleteAlarm("counted")))
+            .toList()
+            .getLast()
+            .position();
+
+    for (var selection :
+        List.of(List.of(new PositionRange(lastRun, lastRun)), List.<PositionRange>of())) {
+      assertThat(objects.executeCommand(FIRST, new ObjectCommand.ApplySalvage(true, selection)))
+          .isInstanceOf(ObjectCommand.Done.class);
+      objects.runFor(Duration.ofSeconds(2));
+    }
+
+    assertThat(SalvageSegments.listKeptRecords(objects)).isEmpty();
+    assertThat(objects.get(FIRST, "get").body()).isEqualTo("a=1 b=2 runs=xx");
   }
 
   @Test

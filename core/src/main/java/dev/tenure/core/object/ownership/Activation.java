@@ -161,7 +161,11 @@ public final class Activation<R extends ResidentObject> {
         route(status.stored());
       }
       case HeadSearch.OwnerFound(Member owner) -> reportOwner(owner);
-      case HeadSearch.Refused(HostError error) -> callback.accept(new Failed<>(error));
+      case HeadSearch.Refused(HostError error) -> {
+        // The search may follow a failed claim. Its refusal must not be cached like a blob's.
+        isSearching = true;
+        callback.accept(new Failed<>(error));
+      }
     }
   }
 

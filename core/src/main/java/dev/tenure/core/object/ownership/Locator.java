@@ -176,6 +176,9 @@ public final class Locator<R extends ResidentObject> implements ObjectDirectory<
     final Consumer<Location<R>> callback;
     Cancellable timeout = Cancellable.NONE;
 
+    /** Whether the current activation may have read the bucket before this request arrived. */
+    boolean isLate;
+
     Waiter(Hints hints, Consumer<Location<R>> callback) {
       this.hints = hints;
       this.callback = callback;
@@ -208,6 +211,7 @@ public final class Locator<R extends ResidentObject> implements ObjectDirectory<
       }
       hasNewSocket |= waiterHints.isNewSocket();
       var waiter = new Waiter(waiterHints, callback);
+      waiter.isLate = activation != null;
       waiters.add(waiter);
       waiterCount++;
       waiter.timeout =
@@ -401,10 +405,13 @@ public final class Locator<R extends ResidentObject> implements ObjectDirectory<
         host.factory()
             .recordActivation(resident, host.scheduler().getMonotonicNanos() - startNanos);
       }
-      if (location instanceof Failed<R>(HostError error)
-          && error.hasCode(ErrorCode.CORRUPT_DATA)
-          && !requireNonNull(activation).isSearching()) {
-        recentAnswers.put(id, location);
+      if (location instanceof Failed<R>(HostError error) && error.hasCode(ErrorCode.CORRUPT_DATA)) {
+        if (!requireNonNull(activation).isSearching()) {
+          recentAnswers.put(id, location);
+        } else if (waiters.stream().anyMatch(waiter -> waiter.isLate)) {
+          searchAgainForLateWaiters(location);
+          return;
+        }
       }
       // A state can be larger than its head shows. This node now knows, and passes requests on.
       boolean hasOutgrownNode =
@@ -412,6 +419,15 @@ public final class Locator<R extends ResidentObject> implements ObjectDirectory<
               && location instanceof Failed<R>(HostError error)
               && error.hasCode(ErrorCode.OVERLOADED);
       complete(hasOutgrownNode ? findNextNode(0).orElse(location) : location);
+    }
+
+    /** A repair or a forced deletion may have ended the damage before those requests were sent. */
+    private void searchAgainForLateWaiters(Location<R> refusal) {
+      List<Waiter> refused = waiters.stream().filter(waiter -> !waiter.isLate).toList();
+      refused.forEach(waiters::remove);
+      waiters.forEach(waiter -> waiter.isLate = false);
+      restartActivation();
+      answerRemovedWaiters(refused, refusal);
     }
 
     void complete(Location<R> location) {
@@ -425,6 +441,10 @@ public final class Locator<R extends ResidentObject> implements ObjectDirectory<
     private void answerWaiters(Location<R> location) {
       List<Waiter> answered = List.copyOf(waiters);
       waiters.clear();
+      answerRemovedWaiters(answered, location);
+    }
+
+    private void answerRemovedWaiters(List<Waiter> answered, Location<R> location) {
       waiterCount -= answered.size();
       for (Waiter waiter : answered) {
         waiter.timeout.cancel();

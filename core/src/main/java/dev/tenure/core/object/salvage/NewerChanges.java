@@ -200,6 +200,7 @@ public final class NewerChanges {
     String name = findFiredAlarm(lost);
     return name != null
         && isNewer(firingsByName.get(name), lost)
+        && !isFiredLaterInEpoch(name, lost)
         && (state.getAlarm(name) == null || isNewer(replacementsByName.get(name), lost));
   }
 
@@ -217,6 +218,18 @@ public final class NewerChanges {
             .anyMatch(name -> !replayedAlarmNames.contains(name));
   }
 
+  /**
+   * Whether {@code lost} is the run of an alarm of which nothing shows how it was set or removed.
+   * An imported or recovered state of another branch may then have a run of its own.
+   */
+  boolean isRunOfUnknownAlarm(StateView state, WriteRecord lost) {
+    String name = findFiredAlarm(lost);
+    return name != null
+        && state.getAlarm(name) == null
+        && !replayedAlarmNames.contains(name)
+        && !isNewer(replacementsByName.get(name), lost);
+  }
+
   /** Records the alarms that the replayed record {@code lost} has fired and set. */
   void addReplayedAlarms(WriteRecord lost) {
     replayedAlarmNames.remove(findFiredAlarm(lost));
@@ -232,7 +245,16 @@ public final class NewerChanges {
     String name = findAlarmName(operation);
     return name != null
         && (isNewer(replacementsByName.get(name), lost)
+            || isFiredLaterInEpoch(name, lost)
             || (isRetry(operation) && isNewer(firingsByName.get(name), lost)));
+  }
+
+  /** Whether an operator has applied a lost run that followed {@code lost} before {@code lost}. */
+  private boolean isFiredLaterInEpoch(String name, WriteRecord lost) {
+    Position firing = firingsByName.get(name);
+    return firing != null
+        && isNewer(firing, lost)
+        && firing.epoch() == SalvageOrigin.getOriginalPosition(lost).epoch();
   }
 
   private static boolean isNewer(@Nullable Position change, WriteRecord record) {

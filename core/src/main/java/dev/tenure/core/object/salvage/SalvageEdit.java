@@ -17,6 +17,7 @@ import dev.tenure.core.storage.state.StateSnapshot;
 import dev.tenure.core.storage.state.StateView;
 import dev.tenure.core.storage.state.Transaction;
 import dev.tenure.core.storage.state.WriteRecord;
+import dev.tenure.wire.ErrorCode;
 import dev.tenure.wire.HostError;
 import dev.tenure.wire.Limits;
 import dev.tenure.wire.Outcome;
@@ -41,8 +42,12 @@ public final class SalvageEdit implements StateEdit {
 
   /** The work of such a record has probably run again, so only its position forces it. */
   private static final Set<SalvageReplay.Obstacle> PROBABLE_REPEATS =
-      Set.of(SalvageReplay.Obstacle.EXPIRED_ALARM_RUN, SalvageReplay.Obstacle.UNIDENTIFIED_TASK);
+      Set.of(
+          SalvageReplay.Obstacle.EXPIRED_ALARM_RUN,
+          SalvageReplay.Obstacle.UNKNOWN_ALARM_RUN,
+          SalvageReplay.Obstacle.UNIDENTIFIED_TASK);
 
+  private final List<WriteRecord> selectedRecords;
   private final List<WriteRecord> records;
   private final Map<Position, HostError> mergeErrorsByPosition;
   private final AppliedWork beforeDeletion;
@@ -58,11 +63,11 @@ public final class SalvageEdit implements StateEdit {
       AppliedWork beforeDeletion,
       boolean isForced,
       List<PositionRange> selection) {
-    this.records =
+    this.selectedRecords =
         merged.lost().records().stream()
             .filter(record -> PositionRange.isSelected(selection, record.position()))
-            .filter(record -> isKept(recentState, record))
             .toList();
+    this.records = selectedRecords.stream().filter(record -> isKept(recentState, record)).toList();
     this.mergeErrorsByPosition = merged.errorsByPosition();
     this.beforeDeletion = beforeDeletion;
     this.isForced = isForced;
@@ -108,7 +113,7 @@ public final class SalvageEdit implements StateEdit {
             current.getSchemaVersion(),
             OperationBatch.split(PRINCIPAL, StateEdit.listRollback(current)));
     var written = new ArrayList<>(rollback);
-    refusal = isForced ? Optional.empty() : findGap(current);
+    refusal = findPurge(current).or(() -> isForced ? Optional.empty() : findGap(current));
     if (refusal.isPresent()) {
       return rollback.iterator();
     }
@@ -180,6 +185,16 @@ public final class SalvageEdit implements StateEdit {
         .forEachRemaining(batches::add);
     batches.addAll(OperationBatch.split(write.principal(), otherOperations));
     return batches;
+  }
+
+  /** A purge may have committed after the salvage was read. */
+  private Optional<HostError> findPurge(StateView state) {
+    return selectedRecords.stream().allMatch(record -> PurgeMarks.isPurged(state, record))
+        ? Optional.of(
+            HostError.of(
+                ErrorCode.NOT_FOUND,
+                "nothing was applied, because a purge has erased the salvaged writes"))
+        : Optional.empty();
   }
 
   /**

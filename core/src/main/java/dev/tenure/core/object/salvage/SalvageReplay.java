@@ -44,6 +44,7 @@ public record SalvageReplay(
     POSSIBLY_IMPORTED("may be in the imported state, whose export does not list its epoch"),
     FORGOTTEN_MESSAGE("applies a message that is too old to be told from a repeat"),
     EXPIRED_ALARM_RUN("is the run of an alarm that may have fired again in the expired history"),
+    UNKNOWN_ALARM_RUN("is the run of an alarm that the object does not have, and may have run"),
     UNIDENTIFIED_TASK("is the result of a task that cannot be identified");
 
     private final String description;
@@ -77,6 +78,7 @@ public record SalvageReplay(
       case POSSIBLY_IMPORTED -> SalvageMarks.isPossiblyImported(state, record);
       case FORGOTTEN_MESSAGE -> hasForgottenMessage();
       case EXPIRED_ALARM_RUN -> changes.mayRepeatExpiredRun(record);
+      case UNKNOWN_ALARM_RUN -> changes.isRunOfUnknownAlarm(state, record);
       case UNIDENTIFIED_TASK -> record.operations().stream().anyMatch(this::isUnidentifiedRemoval);
     };
   }

@@ -77,17 +77,26 @@ public final class BucketHistories {
   private final Map<IncarnationId, Long> completionOrder = new HashMap<>();
   private final Set<IncarnationId> incompleteLogs = new LinkedHashSet<>();
   private final @Nullable CutHold hold;
+  private final boolean checksHeads;
 
+  /** Takes what the bucket holds, also a head that is behind its witness. */
   public BucketHistories(HistoryStore store) {
-    this(store, SegmentReader.NO_WAIT, null);
+    this(store, SegmentReader.NO_WAIT, null, false);
   }
 
   /**
    * Waits for each log's committed entries; see {@link SegmentReader} for the timeout. An object
-   * that is erased under {@code hold} is read as it was before that.
+   * that is erased under {@code hold} is read as it was before that. The read of a damaged head
+   * fails (R18); a separate check could see a head that its owner has stored again since.
    */
   public BucketHistories(HistoryStore store, long logTimeoutMillis, @Nullable CutHold hold) {
+    this(store, logTimeoutMillis, hold, true);
+  }
+
+  private BucketHistories(
+      HistoryStore store, long logTimeoutMillis, @Nullable CutHold hold, boolean checksHeads) {
     this.hold = hold;
+    this.checksHeads = checksHeads;
     this.store = store;
     this.segments = new SegmentReader(store.getBucket(), store.getScheduler(), logTimeoutMillis);
   }
@@ -126,7 +135,7 @@ public final class BucketHistories {
 
   private void readCurrent(ObjectKey objectKey, Consumer<HistoryResult<StoredObject>> callback) {
     long completedLogCount = completionOrder.size();
-    store.readHead(
+    readHead(
         objectKey,
         chain(
             callback,
@@ -141,6 +150,14 @@ public final class BucketHistories {
                 readLog(owner).await(_ -> readCurrent(objectKey, callback));
               }
             }));
+  }
+
+  private void readHead(ObjectKey objectKey, Consumer<HistoryResult<StoredHead>> callback) {
+    if (checksHeads) {
+      new HeadCheck(store, objectKey).readIntactHead(callback);
+    } else {
+      store.readHead(objectKey, callback);
+    }
   }
 
   /** Starts to read a log that many objects will need. */

@@ -60,6 +60,19 @@ public record HeadCheck(HistoryStore store, ObjectKey objectKey) {
                     })));
   }
 
+  /** Fails with {@link HistoryResult.Cause#DAMAGED} unless the head is {@link Intact}. */
+  public void readIntactHead(Consumer<HistoryResult<StoredHead>> callback) {
+    classifyHead(
+        chain(
+            callback,
+            status ->
+                callback.accept(
+                    status instanceof Damaged damaged
+                        ? new HistoryResult.Failure<>(
+                            HistoryResult.Cause.DAMAGED, damaged.describe(damaged.findId()))
+                        : new Success<>(status.stored()))));
+  }
+
   private void confirmStatus(
       HeadRead firstRead,
       HeadWitness witness,

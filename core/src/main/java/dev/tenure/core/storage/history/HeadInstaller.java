@@ -77,10 +77,20 @@ public record HeadInstaller(HistoryStore store, ClusterIdentity cluster, OwnerRe
       return;
     }
     var remains = new HistoryRemains(store, target.key(), target.status());
-    owners.salvageLoggedRecords(
-        target.key(),
-        target.getHead(),
-        () -> remains.readRemains(List.of(), () -> remains.salvageWritesAfter(end, callback)));
+    Runnable salvageRemains =
+        () -> remains.readRemains(List.of(), () -> remains.salvageWritesAfter(end, callback));
+    reportLoss(
+        target,
+        end,
+        () -> owners.salvageLoggedRecords(target.key(), target.getHead(), salvageRemains));
+  }
+
+  /** Stores the report that a node would have stored if it had been asked for the object. */
+  void reportLoss(Target target, Position survivingPosition, Runnable onStored) {
+    var lost = new Position(target.status().witness().epoch(), 0);
+    long nowMillis = store.getScheduler().getWallMillis();
+    new LossReport(target.key().toString(), lost, survivingPosition, nowMillis)
+        .store(store.getBucket(), onStored);
   }
 
   /**

@@ -8,6 +8,7 @@ import dev.tenure.core.bucket.Envelope;
 import dev.tenure.core.model.IncarnationId;
 import dev.tenure.core.model.ObjectKey;
 import dev.tenure.core.port.Bucket;
+import dev.tenure.core.storage.state.AppliedWork;
 import dev.tenure.wire.ByteReader;
 import dev.tenure.wire.ByteWriter;
 import dev.tenure.wire.FormatVersion;
@@ -27,6 +28,7 @@ import org.jspecify.annotations.Nullable;
  *     stored from {@link FormatVersion#ERASURE_LIMIT} on.
  * @param id null for a tombstone
  * @param epochs the epoch table of the history that ends at {@code lastPosition}
+ * @param appliedWorkDigest that of the head's {@link Claim#appliedWork}, or 0 if it is unknown
  */
 public record HeadWitness(
     long epoch,
@@ -35,7 +37,8 @@ public record HeadWitness(
     long baseEpoch,
     ErasureLimit erasureLimit,
     @Nullable ObjectId id,
-    EpochTable epochs) {
+    EpochTable epochs,
+    long appliedWorkDigest) {
   public static final String PREFIX = "witnesses/";
   public static final HeadWitness ABSENT = of(Head.ABSENT);
 
@@ -45,6 +48,7 @@ public record HeadWitness(
   private static final Envelope ENVELOPE = new Envelope("witness", "TNHW", 1 << 20);
 
   private static final long UNKNOWN_EPOCH = -1;
+  private static final long UNKNOWN_DIGEST = 0;
   private static final int OWNER_BYTES = 16;
 
   public HeadWitness(long epoch, Position lastPosition, @Nullable IncarnationId owner) {
@@ -53,7 +57,15 @@ public record HeadWitness(
 
   public HeadWitness(
       long epoch, Position lastPosition, @Nullable IncarnationId owner, long baseEpoch) {
-    this(epoch, lastPosition, owner, baseEpoch, ErasureLimit.NONE, null, EpochTable.EMPTY);
+    this(
+        epoch,
+        lastPosition,
+        owner,
+        baseEpoch,
+        ErasureLimit.NONE,
+        null,
+        EpochTable.EMPTY,
+        UNKNOWN_DIGEST);
   }
 
   public static HeadWitness of(Head head) {
@@ -64,7 +76,8 @@ public record HeadWitness(
         head.claim().baseEpoch(),
         head.erasureLimit(),
         head.id(),
-        head.manifest().epochs());
+        head.manifest().epochs(),
+        head.equals(Head.ABSENT) ? UNKNOWN_DIGEST : head.claim().appliedWork().getDigest());
   }
 
   /** Returns the object of a witness's key; empty for a key that Tenure did not write. */
@@ -104,6 +117,11 @@ public record HeadWitness(
         || !head.erasureLimit().includes(erasureLimit);
   }
 
+  /** Whether the latest head is known to have had other applied work than {@code work}. */
+  boolean contradictsAppliedWork(AppliedWork work) {
+    return appliedWorkDigest != UNKNOWN_DIGEST && appliedWorkDigest != work.getDigest();
+  }
+
   /** Whether the key is missing or damaged, so that {@link #owner} says nothing. */
   public boolean isUnknown() {
     return equals(ABSENT) || equals(DAMAGED);
@@ -117,8 +135,17 @@ public record HeadWitness(
   /** Returns the witness of an object that no node runs. It is never {@link #isUnknown}. */
   public HeadWitness withoutOwner(ObjectId objectId) {
     return isUnknown()
-        ? new HeadWitness(DAMAGED.epoch, lastPosition, null, 0, erasureLimit, objectId, epochs)
-        : new HeadWitness(epoch, lastPosition, null, baseEpoch, erasureLimit, objectId, epochs);
+        ? new HeadWitness(
+            DAMAGED.epoch, lastPosition, null, 0, erasureLimit, objectId, epochs, appliedWorkDigest)
+        : new HeadWitness(
+            epoch,
+            lastPosition,
+            null,
+            baseEpoch,
+            erasureLimit,
+            objectId,
+            epochs,
+            appliedWorkDigest);
   }
 
   /**
@@ -133,7 +160,8 @@ public record HeadWitness(
         isFromHead() ? baseEpoch : UNKNOWN_EPOCH,
         erasureLimit,
         id,
-        startsEpoch ? epochs.addSuccessor(lastPosition, epoch) : epochs);
+        startsEpoch ? epochs.addSuccessor(lastPosition, epoch) : epochs,
+        appliedWorkDigest);
   }
 
   /**
@@ -196,6 +224,9 @@ public record HeadWitness(
         isSameEpoch && stored.lastPosition.sequence() > lastPosition.sequence() ? stored : this;
     ErasureLimit limit = stored.erasureLimit.mergeWith(erasureLimit);
     ObjectId knownId = id == null ? stored.id : id;
+    boolean hasOlderDigest =
+        appliedWorkDigest == UNKNOWN_DIGEST
+            || (isSameEpoch && stored.erasureLimit.deletedEpoch() > erasureLimit.deletedEpoch());
     return new HeadWitness(
         epoch,
         furthest.lastPosition,
@@ -205,7 +236,10 @@ public record HeadWitness(
             : Math.max(baseEpoch, stored.baseEpoch),
         limit,
         epoch <= limit.deletedEpoch() ? null : knownId,
-        furthest.epochs.equals(EpochTable.EMPTY) && isSameEpoch ? stored.epochs : furthest.epochs);
+        furthest.epochs.equals(EpochTable.EMPTY) && isSameEpoch ? stored.epochs : furthest.epochs,
+        hasOlderDigest && stored.appliedWorkDigest != UNKNOWN_DIGEST
+            ? stored.appliedWorkDigest
+            : appliedWorkDigest);
   }
 
   private HeadWitness toBaselineFormat() {
@@ -223,7 +257,7 @@ public record HeadWitness(
       erasureLimit.write(writer.writeVarint(baseEpoch - UNKNOWN_EPOCH));
       Fields.writeOptional(writer, id, Fields::writeObjectId);
       epochs.write(writer);
-      return ENVELOPE.wrap(writer, FormatVersion.ERASURE_LIMIT);
+      return ENVELOPE.wrap(writer.writeVarint(appliedWorkDigest), FormatVersion.ERASURE_LIMIT);
     }
     if (owner != null) {
       writer.writeUuid(owner.value());
@@ -245,7 +279,8 @@ public record HeadWitness(
             reader.readVarint() + UNKNOWN_EPOCH,
             ErasureLimit.read(reader),
             Fields.readOptional(reader, Fields::readObjectId),
-            EpochTable.read(reader));
+            EpochTable.read(reader),
+            reader.readVarint());
       }
       return new HeadWitness(
           reader.readVarint(),

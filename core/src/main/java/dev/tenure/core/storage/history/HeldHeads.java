@@ -52,12 +52,11 @@ public final class HeldHeads {
       onDone.run();
       return;
     }
-    store.readHead(
+    checkCurrent(
         objectKey,
-        current -> {
-          // A successor may have confirmed later writes. The caller's CAS then fails.
-          if (current instanceof Success<StoredHead>(StoredHead stored)
-              && stored.head().revision() > head.revision()) {
+        head,
+        isCurrent -> {
+          if (!isCurrent) {
             onDone.run();
             return;
           }
@@ -78,6 +77,20 @@ public final class HeldHeads {
                                       _ -> onStored.run())),
               onDone);
         });
+  }
+
+  /**
+   * A successor may have confirmed later writes, and the caller's CAS then fails. Or the caller
+   * replaces a rolled-back head, which lacks writes and may have erased ones (R18).
+   */
+  private void checkCurrent(ObjectKey objectKey, Head head, Consumer<Boolean> callback) {
+    new HeadCheck(store, objectKey)
+        .classifyHead(
+            result ->
+                callback.accept(
+                    !(result instanceof Success<HeadStatus>(HeadStatus status))
+                        || (status.stored().head().revision() <= head.revision()
+                            && !status.witness().isAheadOf(head))));
   }
 
   /** Reads the object's held head of each hold that has not ended. */

@@ -37,8 +37,14 @@ public final class ObjectRepair {
    *
    * @param position the end of the history that the repair installs
    * @param lastKnownPosition the end of the lost history, as far as anything shows it
+   * @param hasAppliedWork false if repeats of what deleted objects of the name applied apply again
    */
-  public record Result(Outcome outcome, Position position, Position lastKnownPosition) {}
+  public record Result(
+      Outcome outcome,
+      Position position,
+      Position lastKnownPosition,
+      boolean hasAllWrites,
+      boolean hasAppliedWork) {}
 
   private final HistoryStore store;
   private final HistoryConfig config;
@@ -79,7 +85,8 @@ public final class ObjectRepair {
       return;
     }
     Head head = status.stored().head();
-    var intact = new Result(Outcome.INTACT, head.getLastPosition(), head.getLastPosition());
+    var intact =
+        new Result(Outcome.INTACT, head.getLastPosition(), head.getLastPosition(), true, true);
     new HistoryReader(store)
         .readLatestState(
             new History(objectKey, head.manifest()),
@@ -114,36 +121,48 @@ public final class ObjectRepair {
       boolean acceptsLoss,
       Consumer<HistoryResult<Result>> callback) {
     var plan = new RepairPlan(remains);
+    Position end = plan.getChain().end();
     Consumer<Outcome> report =
         outcome ->
             callback.accept(
                 new Success<>(
-                    new Result(outcome, plan.getChain().end(), plan.getLastKnownPosition())));
-    Head remaining = target.status().stored().head();
-    if (plan.isDeleted()) {
-      installHead(
-          target,
-          plan,
-          remaining.createTombstone().skipEpochsBelow(plan.getLostEpoch() + 1),
-          chain(callback, _ -> report.accept(Outcome.DELETED)));
-    } else if (id == null) {
+                    new Result(
+                        outcome,
+                        end,
+                        plan.getLastKnownPosition(),
+                        plan.hasAllWrites(),
+                        plan.hasAppliedWork())));
+    Consumer<Outcome> install =
+        outcome -> installPlan(target, remains, plan, chain(callback, _ -> report.accept(outcome)));
+    if (id == null && !plan.isDeleted()) {
       callback.accept(
           new Failure<>(
               HistoryResult.Cause.DAMAGED,
               "is damaged, and the bucket no longer has its name; run 'tenure repair TYPE/NAME'"));
-    } else if (!plan.isComplete() && !acceptsLoss) {
-      report.accept(Outcome.LOSS_NOT_ACCEPTED);
+    } else if (plan.isComplete()) {
+      install.accept(plan.isDeleted() ? Outcome.DELETED : Outcome.REPAIRED);
+    } else if (acceptsLoss) {
+      installer.reportLoss(target, end, () -> install.accept(Outcome.REPAIRED_WITH_LOSS));
     } else {
-      Outcome outcome = plan.isComplete() ? Outcome.REPAIRED : Outcome.REPAIRED_WITH_LOSS;
-      Consumer<HistoryResult<Head>> onInstalled = chain(callback, _ -> report.accept(outcome));
-      var copier = new ChainCopier(store, config, objectKey, target.baseRevision(), plan);
-      Runnable copyChain =
-          () ->
-              copier.copyChain(
-                  chain(callback, copy -> installCopy(target, plan, copy, onInstalled)));
-      Position end = plan.dropsRemainingHead() ? Position.START : plan.getChain().end();
-      remains.salvageWritesAfter(end, chain(callback, _ -> copyChain.run()));
+      report.accept(Outcome.LOSS_NOT_ACCEPTED);
     }
+  }
+
+  private void installPlan(
+      Target target,
+      HistoryRemains remains,
+      RepairPlan plan,
+      Consumer<HistoryResult<Head>> callback) {
+    if (plan.isDeleted()) {
+      Head tombstone = target.getHead().createTombstone().withAppliedWork(plan.selectAppliedWork());
+      installHead(target, plan, tombstone.skipEpochsBelow(plan.getLostEpoch() + 1), callback);
+      return;
+    }
+    var copier = new ChainCopier(store, config, objectKey, target.baseRevision(), plan);
+    Runnable copyChain =
+        () -> copier.copyChain(chain(callback, copy -> installCopy(target, plan, copy, callback)));
+    Position end = plan.dropsRemainingHead() ? Position.START : plan.getChain().end();
+    remains.salvageWritesAfter(end, chain(callback, _ -> copyChain.run()));
   }
 
   /** A node keeps the wake-up entry of a damaged object, so it can precede the head. */

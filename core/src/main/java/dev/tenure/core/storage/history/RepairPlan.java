@@ -4,6 +4,7 @@ import static dev.tenure.core.storage.history.SalvageStore.WRITE_ORDER;
 
 import dev.tenure.api.Position;
 import dev.tenure.core.storage.history.HistoryRemains.Range;
+import dev.tenure.core.storage.state.AppliedWork;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -74,8 +75,26 @@ final class RepairPlan {
     return latestWrite == null && baseEpoch > 0;
   }
 
-  /** Whether the witness shows where the lost history ended, and the chain has all of it. */
   boolean isComplete() {
+    return hasAllWrites() && hasAppliedWork();
+  }
+
+  /** Whether the repair still knows what the deleted objects of the name have applied (R16). */
+  boolean hasAppliedWork() {
+    return !witness.contradictsAppliedWork(selectAppliedWork());
+  }
+
+  /**
+   * Only a head stores it. An import or a recovery since the remaining head may have cleared it.
+   */
+  AppliedWork selectAppliedWork() {
+    return witness.appliedWorkDigest() == AppliedWork.NONE.getDigest()
+        ? AppliedWork.NONE
+        : remains.getHead().claim().appliedWork();
+  }
+
+  /** Whether the witness shows where the lost history ended, and the chain has all of it. */
+  boolean hasAllWrites() {
     Position witnessed = witness.lastPosition();
     return isDeleted()
         || (witness.isFromHead()
@@ -110,7 +129,11 @@ final class RepairPlan {
             .filter(epoch -> epoch > 0)
             .findFirst()
             .orElse(Long.MAX_VALUE);
-    return remains.getHead().claim().withBaseEpoch(Math.min(baseEpoch, firstEpoch - 1));
+    return remains
+        .getHead()
+        .claim()
+        .withBaseEpoch(Math.min(baseEpoch, firstEpoch - 1))
+        .withAppliedWork(selectAppliedWork());
   }
 
   /** Returns the first position of the chain's epochs, also of those before its start. */

@@ -8,6 +8,7 @@ import dev.tenure.core.bucket.ConditionalWriter;
 import dev.tenure.core.model.Countdown;
 import dev.tenure.core.model.ObjectKey;
 import dev.tenure.core.model.TaskLimiter;
+import dev.tenure.core.port.Bucket;
 import dev.tenure.core.storage.history.HistoryResult.Success;
 import dev.tenure.core.storage.state.WriteRecord;
 import dev.tenure.core.storage.state.WriteRecord.Stamp;
@@ -242,13 +243,42 @@ public final class SalvageStore {
   }
 
   private void listBlobs(String prefix, Consumer<List<SalvageBlob>> callback) {
-    bucket.listAll(
+    bucket.listAll(prefix, entries -> callback.accept(parseBlobs(entries)));
+  }
+
+  /**
+   * Several pages are no snapshot: an erasure may store the rest of a blob on a page that was read,
+   * and delete the blob from a later one. So they are read until two listings are equal.
+   */
+  private void listObjectBlobs(ObjectKey objectKey, Consumer<List<SalvageBlob>> callback) {
+    String prefix = SalvageBlob.getPrefix(objectKey);
+    bucket.listPage(
         prefix,
-        entries ->
-            callback.accept(
-                entries.stream()
-                    .flatMap(entry -> SalvageBlob.parseKey(entry.key()).stream())
-                    .toList()));
+        "",
+        page -> {
+          if (page.truncated()) {
+            listUntilUnchanged(prefix, List.of(), callback);
+          } else {
+            callback.accept(parseBlobs(page.entries()));
+          }
+        });
+  }
+
+  private void listUntilUnchanged(
+      String prefix, List<SalvageBlob> previous, Consumer<List<SalvageBlob>> callback) {
+    listBlobs(
+        prefix,
+        blobs -> {
+          if (blobs.equals(previous)) {
+            callback.accept(blobs);
+          } else {
+            listUntilUnchanged(prefix, blobs, callback);
+          }
+        });
+  }
+
+  private static List<SalvageBlob> parseBlobs(List<Bucket.Entry> entries) {
+    return entries.stream().flatMap(entry -> SalvageBlob.parseKey(entry.key()).stream()).toList();
   }
 
   private void readFilter(ObjectKey objectKey, Consumer<Filter> callback) {
@@ -280,8 +310,8 @@ public final class SalvageStore {
                 results, 1, (result, onDone) -> onDone.accept(result), callback);
           }
         };
-    listBlobs(
-        SalvageBlob.getPrefix(objectKey),
+    listObjectBlobs(
+        objectKey,
         listed -> {
           List<SalvageBlob> blobs = listed.stream().filter(blob -> !blob.isDiscarded()).toList();
           if (blobs.isEmpty()) {

@@ -65,6 +65,7 @@ public final class AppliedWork {
 
   private final byte[] encoded;
   private final int entryCount;
+  private final int hashCode;
 
   /** The offset of the first entry of each block of {@link #BLOCK_ENTRY_COUNT}. */
   private final int[] blockOffsets;
@@ -87,6 +88,7 @@ public final class AppliedWork {
       previous = fingerprint;
     }
     entryCount = index;
+    hashCode = Arrays.hashCode(encoded);
     blockOffsets = starts.build().toArray();
     blockFingerprints =
         Arrays.stream(blockOffsets).mapToLong(offset -> openReader(offset).readLong()).toArray();
@@ -102,6 +104,11 @@ public final class AppliedWork {
 
   public boolean isEmpty() {
     return encoded.length == 0;
+  }
+
+  /** Returns a positive hash of the content, which witnesses store. */
+  public long getDigest() {
+    return Integer.toUnsignedLong(hashCode) + 1;
   }
 
   /** Includes one copy, for the encoded head or the tombstone that is being written. */
@@ -174,7 +181,7 @@ public final class AppliedWork {
 
   @Override
   public int hashCode() {
-    return Arrays.hashCode(encoded);
+    return hashCode;
   }
 
   @Override

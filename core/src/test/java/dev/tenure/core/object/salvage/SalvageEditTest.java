@@ -3,6 +3,8 @@ package dev.tenure.core.object.salvage;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tenure.api.Position;
+import dev.tenure.api.Principal;
+import dev.tenure.core.object.model.PurgeMarks;
 import dev.tenure.core.storage.history.LostWrites;
 import dev.tenure.core.storage.state.AppliedWork;
 import dev.tenure.core.storage.state.ObjectState;
@@ -10,11 +12,13 @@ import dev.tenure.core.storage.state.Operation;
 import dev.tenure.core.storage.state.WriteRecord;
 import java.util.List;
 import java.util.Map;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
-/** A recovery from a backup leaves no salvage marks, so only the history shows a gap. */
 class SalvageEditTest {
+  /** A recovery from a backup leaves no salvage marks, so only the history shows a gap. */
   @ParameterizedTest
   @CsvSource({"1, 2, true", "2, 2, true", "1, 3, false", "2, 3, false"})
   void appliesATaskResultUnlessItFollowsAGap(long epoch, long sequence, boolean isApplied) {
@@ -41,6 +45,57 @@ class SalvageEditTest {
         .forEachRemaining(state::apply);
 
     assertThat(state.getValue("result") != null).isEqualTo(isApplied);
+  }
+
+  @Test
+  void refusesIfAPurgeHasErasedTheWritesSinceTheyWereRead() {
+    var state = new ObjectState();
+    WriteRecord lost = createRecord(new Position(1, 1), new Operation.Put("key", new byte[1]));
+    var lostWrites =
+        new LostWrites(List.of(lost), Map.of(1L, new LostWrites.Fork(Position.START, 1)));
+    var edit =
+        new SalvageEdit(
+            new SalvagedCopies.Merged(lostWrites, Map.of()),
+            state,
+            AppliedWork.NONE,
+            true,
+            List.of());
+    var purge = new Position(2, 1);
+    state.apply(createRecord(purge, PurgeMarks.createLimit(state, purge).orElseThrow()));
+
+    edit.createRecords(state.snapshot(), 3, 0).forEachRemaining(state::apply);
+
+    assertThat(state.getValue("key")).isNull();
+    assertThat(edit.getRefusal().orElseThrow().message()).contains("a purge has erased");
+  }
+
+  /** An import or a recovery may have installed a state in which the same alarm has run. */
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void appliesTheRunOfAnAlarmOnlyIfTheObjectHasTheAlarm(boolean hasAlarm) {
+    var state = new ObjectState();
+    String name = hasAlarm ? "charge" : "other";
+    state.apply(createRecord(new Position(1, 1), new Operation.SetAlarm(name, 1, new byte[0])));
+    var run =
+        new WriteRecord(
+            new Position(2, 2),
+            0,
+            Principal.SYSTEM.name(),
+            1,
+            List.of(new Operation.DeleteAlarm("charge"), new Operation.Put("run", new byte[1])));
+    var lostWrites =
+        new LostWrites(List.of(run), Map.of(2L, new LostWrites.Fork(state.getPosition(), 2)));
+
+    new SalvageEdit(
+            new SalvagedCopies.Merged(lostWrites, Map.of()),
+            state,
+            AppliedWork.NONE,
+            true,
+            List.of())
+        .createRecords(state.snapshot(), 3, 0)
+        .forEachRemaining(state::apply);
+
+    assertThat(state.getValue("run") != null).isEqualTo(hasAlarm);
   }
 
   private static WriteRecord createRecord(Position position, Operation... operations) {
