@@ -49,7 +49,12 @@ Messages stay exact. A client's writes to it and then to another object need not
 
 The command exited with 1 if a deleted object's message was applied after the time, because a tombstone cannot tell whether it was sent
 before. No rerun could help, and it mistook imported senders for deleted ones. Moving the target forward would be wrong for a later send.
-But the export lacks the sender's whole state anyway, and its outbox is a part of that. So it now succeeds with a note.
+For a while it succeeded with a note, because the export lacks the sender's whole state anyway. That was wrong: a transfer between two accounts
+vanished with exit code 0.
+
+It fails again, and advises a later time or `--allow-incomplete`. The false alarms came from two minutes of tolerance between the sender's epoch and the time.
+The epoch and the stamps come from one clock, so that is gone. A sender that was already open at the time, sent later and was deleted still counts:
+only a send time in each outbox entry, call and inbox record could tell, which every message would pay for. For a deleted target the sender's outbox tells exactly.
 
 ## Deleted names in an export
 

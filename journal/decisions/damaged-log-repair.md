@@ -22,7 +22,8 @@ A closure was final, and four places relied on that. The readers of a closed log
 again for a lower end. A drain that loses its CAS to a closed lease starts again; it used to delete the segments. A takeover reads the verdict
 after its tail.
 
-By reading, one case remains. A node with a stale COMPLETE lease can get its tail from a peer that has seen the repair. That head gets no loss
-entry. The loss record exists, and a client with a lost position is still told by the epoch table.
+A node with a stale COMPLETE lease could get its tail from a peer that had seen the repair, and then wrote no loss entry. Twelve seeds did not
+show it, because nodes poll the lease; with that read blocked, eight did. A request for a tail now states the verdict, and a peer that knows
+another one makes the node read the lease again. A read before every takeover would have added a request to each failover.
 
 The keys of requests in the damaged segment are lost with their effects. A repeat then applies once, as after any declared loss.

@@ -52,15 +52,29 @@ kills now prefer those. The old behaviour was not run again with that change.
 | A cached refusal outlived a successful `repair` or forced deletion. | 5 of 120 |
 | A node could not shut down while it had salvage for a damaged object. | 3 of 120 |
 | A cut included the staged heads of a batch that never committed. | 1 of 300 |
-| `restore-backup` over a damaged head that no node had opened keeps the later writes, but `losses` lists nothing. Not fixed. | 1 of 200 |
+| `restore-backup` over a damaged head that no node had opened keeps the later writes, but `losses` lists nothing. | 1 of 200 |
 
-With every operation, 11 of seeds 1 to 500 fail on `e4b80bec`. None is traced, so each may be a bug of the product or of the model.
+## The last two percent
 
-| Check | Seeds |
-|---|---|
-| `damaged` | 34, 138, 310, 377, 473 |
-| `once` | 104, 150, 212 |
-| `erased`, `salvage`, `durable` | 108, 284, 317 |
+With every operation, 17 of seeds 1 to 1,000 failed. Each fix changes what a seed draws, so each run was a new sample, and showed rarer causes.
+
+| Cause | Fix | Rejected |
+|---|---|---|
+| A cut listed or read a head, and checked it against the witness later. The owner had stored it again in between. | The read is the check, and the pass over the witnesses visits what the listing has missed. | A listing of the witnesses in all three passes. It matters only if a clock is also wrong by more than the wait for the logs. |
+| A forced deletion stored a rolled-back head for a hold. A cut then had erased writes, or the erasure met missing blobs. | A head behind its witness is not held. | |
+| Only the head has the applied work of deleted predecessors, and `repair` dropped it with "all writes". | The witness has its hash, and a mismatch needs `--accept-loss`. | A copy in the witness doubles each checkpoint's bytes. A key of its own needs an order against imports, which clear it. |
+| The CAS of `collect` succeeded on a lost head, and it deleted the blobs of the later one. | It checks the head again before it deletes. | |
+| An alarm's run was applied by position before the write that set it, or to an imported branch that had its own run. | A later run of the same epoch supersedes the set. A run of an alarm that nothing explains stays `KEPT`. | |
+| A purge committed during `salvage --apply`, which exited with 0. | It answers `not_found`. | |
+| A request joined an activation that had seen the damage before its end, or met a refusal that was cached after a failed claim. | Late waiters get a new search, and no refusal of a head is cached. | |
+
+Five failures were the checks' own:
+
+- A flipped bit turned one object's marker into another's.
+- Two empty objects of one name gave their `onDelete` the same work id.
+- Salvage skips work that has run again, also if a restore has undone that run.
+- It skips the task result of a request that its client has repeated.
+- A repair may replace a head that is behind its witness with a shorter branch.
 
 ## Wrong guesses
 

@@ -117,6 +117,7 @@ final class ObjectModel {
   void checkSalvaged(Write write, Interval listing, Observation read) {
     if (!read.state().containsWork(write.workId())
         && !maySalvage(Write.Kind.DELETE, 0)
+        && !isResultOfRepeatedTask(write)
         && writes.stream()
             .filter(each -> each.workId().equals(write.workId()))
             .noneMatch(
@@ -156,9 +157,22 @@ final class ObjectModel {
   /** Whether someone has asked for something that leaves {@code write} neither applied nor kept. */
   boolean mayBeDiscarded(Write write) {
     // Salvage skips a write whose work has run again, also if that run was undone since.
+    return isResultOfRepeatedTask(write)
+        || writes.stream()
+            .filter(each -> each.workId().equals(write.workId()) && each.id() >= write.id())
+            .anyMatch(this::mayDiscardRun);
+  }
+
+  /** Salvage skips a lost request that its client has repeated, and so the result of its task. */
+  private boolean isResultOfRepeatedTask(Write write) {
     return writes.stream()
-        .filter(each -> each.workId().equals(write.workId()) && each.id() >= write.id())
-        .anyMatch(this::mayDiscardRun);
+        .filter(start -> start.kind() == Write.Kind.TASK && mayBeLost(start))
+        .filter(start -> start.getFollowUpId().equals(write.workId()))
+        .anyMatch(
+            start ->
+                writes.stream()
+                    .anyMatch(
+                        each -> each.workId().equals(start.workId()) && each.id() > start.id()));
   }
 
   private boolean mayDiscardRun(Write write) {

@@ -10,6 +10,7 @@ import dev.tenure.core.log.TailPage;
 import dev.tenure.core.model.IncarnationId;
 import dev.tenure.core.model.ObjectKey;
 import dev.tenure.core.model.Peer;
+import dev.tenure.core.model.Verdict;
 import dev.tenure.core.peer.Service;
 import dev.tenure.core.port.Cancellable;
 import dev.tenure.core.port.PeerNetwork.Lane;
@@ -44,7 +45,9 @@ final class TailService {
     /** The server would have to read most of the log from segments, and was not asked to. */
     INCOMPLETE,
     /** The tail exceeds the server's memory, so the client reads it from segments itself. */
-    OVERSIZED
+    OVERSIZED,
+    /** An operator has declared a loss in the log, which the client takes for complete (R10). */
+    STALE_LEASE
   }
 
   private final RecoveryContext context;
@@ -198,6 +201,8 @@ final class TailService {
   private void serve(ByteReader message, Consumer<ByteWriter> reply) {
     PageRequest request = PageRequest.read(message);
     boolean mayLoad = message.readBoolean();
+    // An earlier release does not send it, and never runs beside a repaired log.
+    boolean expectsCompleteLog = message.hasRemaining() && message.readBoolean();
     long deadlineNanos = cluster.getNowNanos() + LOADING_REPLY_NANOS;
     Cancellable loadingReply =
         cluster
@@ -207,7 +212,15 @@ final class TailService {
         action -> {
           if (cluster.getNowNanos() - deadlineNanos < 0) {
             loadingReply.cancel();
-            action.run();
+            getClosedLease(
+                request.incarnation(),
+                latest -> {
+                  if (expectsCompleteLog && !isComplete(latest)) {
+                    reply.accept(encodeKind(PageKind.STALE_LEASE));
+                  } else {
+                    action.run();
+                  }
+                });
           }
         };
     getClosedLease(
@@ -230,6 +243,10 @@ final class TailService {
             replyIfInTime.accept(() -> reply.accept(encodeKind(PageKind.INCOMPLETE)));
           }
         });
+  }
+
+  private static boolean isComplete(Lease closed) {
+    return closed.getClosure().verdict() == Verdict.COMPLETE;
   }
 
   private static ByteWriter encodePage(Optional<TailPage> page) {
@@ -278,7 +295,10 @@ final class TailService {
               server.get(),
               Lane.BULK,
               Service.READ_TAIL,
-              request.encode().writeBoolean(isIncomplete(server.get())),
+              request
+                  .encode()
+                  .writeBoolean(isIncomplete(server.get()))
+                  .writeBoolean(isComplete(lease)),
               CALL_TIMEOUT_NANOS,
               page -> {
                 if (page.isPresent()) {
@@ -306,6 +326,12 @@ final class TailService {
           requestPage();
         }
         case OVERSIZED -> scanPage();
+        case STALE_LEASE ->
+            context
+                .leases()
+                .readAgain(
+                    lease.incarnation(),
+                    current -> new PageFetch(current.lease(), request, callback).requestPage());
       }
     }
 
