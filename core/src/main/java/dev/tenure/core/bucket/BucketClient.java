@@ -1,5 +1,6 @@
 package dev.tenure.core.bucket;
 
+import java.util.function.LongConsumer;
 import dev.tenure.core.port.Bucket;
 import dev.tenure.core.port.Bucket.Entry;
 import dev.tenure.core.port.Bucket.Failure;
@@ -110,6 +111,30 @@ public final class BucketClient {
 
   public Cancellable get(String key, Consumer<Optional<Found>> callback) {
     return run(key, READ_HEDGE_NANOS, createGet(key), callback);
+  }
+
+  /** Like {@link #get}, but passes on only the size of a body of over {@code maxBytes}. */
+  public void getBounded(
+      String key, long maxBytes, Consumer<Optional<Found>> onAnswer, LongConsumer onTooLarge) {
+    Attempt<Runnable> attempt =
+        (target, listener) ->
+            target.getBounded(
+                key,
+                maxBytes,
+                result -> {
+                  switch (result) {
+                    case Found found -> listener.succeed(() -> onAnswer.accept(Optional.of(found)));
+                    case Bucket.Absent _ -> listener.succeed(() -> onAnswer.accept(Optional.empty()));
+                    case Bucket.TooLarge(long size) -> listener.succeed(() -> onTooLarge.accept(size));
+                    case Failure failure -> listener.fail(failure);
+                  }
+                });
+    run(key, READ_HEDGE_NANOS, attempt, Runnable::run);
+  }
+
+  /** Like {@link #get}, for a body of which only one copy has memory. */
+  public void getWithoutHedge(String key, Consumer<Optional<Found>> callback) {
+    run(key, NO_HEDGE, createGet(key), callback);
   }
 
   /** Like {@link #get}, but reports the last of {@link #MAX_GET_FAILURE_COUNT} failures. */

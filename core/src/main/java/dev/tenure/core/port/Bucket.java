@@ -12,6 +12,17 @@ import org.jspecify.annotations.Nullable;
 public interface Bucket {
   void get(String key, Consumer<GetResult> callback);
 
+  /** Like {@link #get}, but a node's adapters do not buffer a body of over {@code maxBytes}. */
+  default void getBounded(String key, long maxBytes, Consumer<BoundedResult> callback) {
+    get(
+        key,
+        result ->
+            callback.accept(
+                result instanceof Found(byte[] body, _) && body.length > maxBytes
+                    ? new TooLarge(body.length)
+                    : result));
+  }
+
   /** Writes if the key has {@code expectedEtag}, or, if that is null, if the key is absent. */
   void putConditionally(
       String key, @Nullable String expectedEtag, byte[] body, Consumer<PutResult> callback);
@@ -27,7 +38,9 @@ public interface Bucket {
     callback.accept(new Deleted());
   }
 
-  sealed interface GetResult {}
+  sealed interface BoundedResult {}
+
+  sealed interface GetResult extends BoundedResult {}
 
   sealed interface PutResult {}
 
@@ -36,6 +49,8 @@ public interface Bucket {
   sealed interface DeleteResult {}
 
   record Found(byte[] body, String etag) implements GetResult {}
+
+  record TooLarge(long byteCount) implements BoundedResult {}
 
   /** NoSuchKey only. A 403 or a missing bucket is a {@link Failure}. */
   record Absent() implements GetResult {}

@@ -17,6 +17,11 @@ public record LoopBucket(Bucket pool, Executor loop) implements Bucket {
   }
 
   @Override
+  public void getBounded(String key, long maxBytes, Consumer<BoundedResult> callback) {
+    pool.getBounded(key, maxBytes, bindToLoop(callback));
+  }
+
+  @Override
   public void putConditionally(
       String key, @Nullable String expectedEtag, byte[] body, Consumer<PutResult> callback) {
     pool.putConditionally(key, expectedEtag, body, bindToLoop(callback));

@@ -111,6 +111,11 @@ public final class S3Bucket implements Bucket {
   }
 
   @Override
+  public void getBounded(String key, long maxBytes, Consumer<BoundedResult> callback) {
+    submit("get", key, 0, (s3, attempt) -> s3.get(key, maxBytes, attempt), failure -> failure, callback);
+  }
+
+  @Override
   public void putConditionally(
       String key, @Nullable String expectedEtag, byte[] body, Consumer<PutResult> callback) {
     submit(

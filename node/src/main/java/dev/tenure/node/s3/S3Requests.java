@@ -1,5 +1,7 @@
 package dev.tenure.node.s3;
 
+import dev.tenure.core.port.Bucket.TooLarge;
+import dev.tenure.core.port.Bucket.BoundedResult;
 import dev.tenure.core.port.Bucket.Absent;
 import dev.tenure.core.port.Bucket.DeleteResult;
 import dev.tenure.core.port.Bucket.Deleted;
@@ -50,6 +52,10 @@ record S3Requests(S3Client client, BucketUrl url, AtomicBoolean isVersioned) {
   private static final Failure WEB_PAGE = new Failure(200, "response is an HTML page");
 
   GetResult get(String key, Attempt attempt) throws IOException {
+    return (GetResult) get(key, Long.MAX_VALUE, attempt);
+  }
+
+  BoundedResult get(String key, long maxBytes, Attempt attempt) throws IOException {
     GetObjectRequest request =
         GetObjectRequest.builder().bucket(url.bucketName()).key(url.keyPrefix() + key).build();
     try (ResponseInputStream<GetObjectResponse> stream = client.getObject(request)) {
@@ -60,6 +66,10 @@ record S3Requests(S3Client client, BucketUrl url, AtomicBoolean isVersioned) {
         stream.abort();
         return new Failure(
             200, "unusable response: Content-Length=" + length + ", ETag=" + response.eTag());
+      }
+      if (length > maxBytes) {
+        stream.abort();
+        return new TooLarge(length);
       }
       return new Found(readFully(stream, length.intValue(), attempt), response.eTag());
     } catch (AwsServiceException e) {

@@ -113,7 +113,7 @@ public final class Activation<R extends ResidentObject> {
     this.ticket = ticket;
     this.ownership = ownership;
     this.host = ownership.getHost();
-    this.store = host.urgentStore();
+    this.store = host.urgentStore().withHeadMemory(this::reserveHead);
     this.id = id;
     this.key = key;
     this.placer = placer;
@@ -147,8 +147,26 @@ public final class Activation<R extends ResidentObject> {
   }
 
   private void searchHead() {
-    new HeadSearch(ownership, id, key, () -> isCancelled || ownership.isEnded(), this::handleSearch)
+    new HeadSearch(ownership, store, id, key, () -> isCancelled || ownership.isEnded(), this::handleSearch)
         .start(ticket::leaveStep);
+  }
+
+  /** Only a search can be refused, because a later step may have a load or a claim in progress. */
+  private void reserveHead(long byteCount, Consumer<Runnable> onGranted) {
+    Runnable proceed = () -> onGranted.accept(() -> {});
+    if (!isSearching || hasBaseState) {
+      proceed.run();
+      return;
+    }
+    ticket.leaveStep();
+    memory.reserveHead(
+        byteCount,
+        proceed,
+        error -> {
+          if (!isCancelled && tryCancel()) {
+            callback.accept(new Failed<>(error));
+          }
+        });
   }
 
   private void handleSearch(HeadSearch.Result result) {

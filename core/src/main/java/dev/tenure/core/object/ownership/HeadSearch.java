@@ -1,5 +1,6 @@
 package dev.tenure.core.object.ownership;
 
+import dev.tenure.core.storage.history.HistoryStore;
 import dev.tenure.api.ObjectId;
 import dev.tenure.core.model.IncarnationId;
 import dev.tenure.core.model.Member;
@@ -27,6 +28,7 @@ import java.util.function.Consumer;
  */
 record HeadSearch(
     Ownership<?> ownership,
+    HistoryStore store,
     ObjectId id,
     ObjectKey key,
     BooleanSupplier isCancelled,
@@ -128,7 +130,7 @@ record HeadSearch(
   }
 
   private void classifyHead(Runnable onListing, Consumer<HeadStatus> onStatus) {
-    new HeadCheck(getHost().urgentStore(), key)
+    new HeadCheck(store, key)
         .classifyHead(
             onListing,
             result -> {

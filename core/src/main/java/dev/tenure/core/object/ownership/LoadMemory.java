@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
  * The memory of a state that is being built. A head gives only bounds of the size, so a build that
  * outgrows its reservation is dropped, and starts again with a larger one.
  *
- * <p>Invariant: it waits only while it holds nothing, so loads cannot deadlock. Thread: the event
+ * <p>Invariant: it waits only while it holds nothing but a large head, and every wait has a timeout. Thread: the event
  * loop.
  */
 public final class LoadMemory {
@@ -30,6 +30,7 @@ public final class LoadMemory {
   private final MemoryPurpose purpose;
   private Reservation reservation;
   private @Nullable Reservation smallLoadBuffers;
+  private @Nullable Reservation headReservation;
   private @Nullable Takeover takeover;
   private long exceededBytes;
   private boolean exceedsCapacity;
@@ -76,7 +77,33 @@ public final class LoadMemory {
     if (smallLoadBuffers != null) {
       smallLoadBuffers.release();
     }
+    if (headReservation != null) {
+      headReservation.release();
+    }
     replaceTakeover(null);
+  }
+
+  /** Holds up to {@code byteCount} for the copies of a large head, until {@link #close}. */
+  void reserveHead(long byteCount, Runnable onGranted, Consumer<HostError> onRefused) {
+    if (headReservation != null) {
+      onGranted.run();
+      return;
+    }
+    Consumer<Reservation> keep =
+        granted -> {
+          if (isClosed || headReservation != null) {
+            granted.release();
+          } else {
+            headReservation = granted;
+          }
+          if (!isClosed) {
+            onGranted.run();
+          }
+        };
+    long maxBytes = budget.getCapacityBytes(MemoryPurpose.LOAD) - budget.getLimitBytes() / 16;
+    host.node()
+        .memory()
+        .reserve(objectId, MemoryPurpose.LOAD, Math.min(byteCount, maxBytes), keep, onRefused);
   }
 
   /** Takes over the state that {@code source} has built. Neither may have a build in progress. */

@@ -119,14 +119,7 @@ public record HeadCheck(HistoryStore store, ObjectKey objectKey) {
   }
 
   private void readHead(Consumer<HistoryResult<HeadRead>> callback) {
-    store
-        .getBucket()
-        .get(
-            HistoryKeys.getHeadKey(objectKey),
-            found ->
-                found.ifPresentOrElse(
-                    stored -> store.compute(() -> decodeHead(stored), callback),
-                    () -> callback.accept(new Success<>(new HeadRead(StoredHead.ABSENT, null)))));
+    store.readHead(objectKey, this::decodeHead, new HeadRead(StoredHead.ABSENT, null), callback);
   }
 
   private HeadRead decodeHead(Bucket.Found found) {

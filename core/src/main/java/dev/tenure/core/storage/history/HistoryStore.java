@@ -1,5 +1,6 @@
 package dev.tenure.core.storage.history;
 
+import java.util.function.BiConsumer;
 import dev.tenure.core.bucket.BucketClient;
 import dev.tenure.core.bucket.ConditionalWriter;
 import dev.tenure.core.bucket.ConditionalWriter.Applied;
@@ -53,6 +54,7 @@ public final class HistoryStore {
 
   private final MemoryAccount memory;
   private final LoadLimit loadLimit;
+  private final HeadMemory headMemory;
   private final BucketClient bucket;
   private final ConditionalWriter writer;
   private final Scheduler scheduler;
@@ -76,6 +78,18 @@ public final class HistoryStore {
       EventRecorder events,
       MemoryAccount memory,
       LoadLimit loadLimit) {
+    this(bucket, scheduler, random, events, memory, loadLimit, HeadMemory.createForReads(memory));
+  }
+
+  private HistoryStore(
+      BucketClient bucket,
+      Scheduler scheduler,
+      RandomGenerator random,
+      EventRecorder events,
+      MemoryAccount memory,
+      LoadLimit loadLimit,
+      HeadMemory headMemory) {
+    this.headMemory = headMemory;
     this.memory = memory;
     this.loadLimit = loadLimit;
     this.bucket = bucket;
@@ -86,20 +100,39 @@ public final class HistoryStore {
   }
 
   public HistoryStore withLoadLimit(LoadLimit limit) {
-    return new HistoryStore(bucket, scheduler, random, events, memory, limit);
+    return new HistoryStore(bucket, scheduler, random, events, memory, limit, headMemory);
+  }
+
+  public HistoryStore withHeadMemory(HeadMemory other) {
+    return new HistoryStore(bucket, scheduler, random, events, memory, loadLimit, other);
   }
 
   /** Reads a head; a missing key gives {@link StoredHead#ABSENT}. */
   public void readHead(ObjectKey objectKey, Consumer<HistoryResult<StoredHead>> callback) {
-    bucket.get(
-        HistoryKeys.getHeadKey(objectKey),
-        found -> {
-          if (found.isPresent()) {
-            decodeHead(objectKey, found.get(), callback);
-          } else {
-            callback.accept(new Success<>(StoredHead.ABSENT));
-          }
-        });
+    readHead(objectKey, found -> decodeHead(objectKey, found), StoredHead.ABSENT, callback);
+  }
+
+  /** Reads a head with {@code decoder}. A large one waits for the {@link HeadMemory} first. */
+  <T> void readHead(
+      ObjectKey objectKey,
+      Function<Found, T> decoder,
+      T ifAbsent,
+      Consumer<HistoryResult<T>> callback) {
+    String key = HistoryKeys.getHeadKey(objectKey);
+    BiConsumer<Optional<Found>, Consumer<HistoryResult<T>>> decode =
+        (found, onDecoded) ->
+            found.ifPresentOrElse(
+                stored -> compute(() -> decoder.apply(stored), onDecoded),
+                () -> onDecoded.accept(new Success<>(ifAbsent)));
+    Consumer<Runnable> readLargeHead =
+        release ->
+            bucket.getWithoutHedge(
+                key, found -> decode.accept(found, callback.andThen(_ -> release.run())));
+    bucket.getBounded(
+        key,
+        HeadMemory.getUnreservedBytes(memory.getBudget()),
+        found -> decode.accept(found, callback),
+        size -> headMemory.reserveHead(HeadMemory.STORED_SIZE_FACTOR * size, readLargeHead));
   }
 
   /**
@@ -115,7 +148,7 @@ public final class HistoryStore {
           switch (outcome) {
             case Applied(String etag) -> callback.accept(new Written(new StoredHead(head, etag)));
             case Superseded(Found found) ->
-                decodeHead(objectKey, found, current -> callback.accept(new Replaced(current)));
+                compute(() -> decodeHead(objectKey, found), current -> callback.accept(new Replaced(current)));
           }
         };
     String key = HistoryKeys.getHeadKey(objectKey);
@@ -280,8 +313,7 @@ public final class HistoryStore {
         key, onAnswer, _ -> probe.accept(() -> bucket.tryGet(key, onAnswer, onUnreadable)));
   }
 
-  private void decodeHead(
-      ObjectKey objectKey, Found found, Consumer<HistoryResult<StoredHead>> callback) {
-    compute(() -> new StoredHead(Head.decode(objectKey, found.body()), found.etag()), callback);
+  private static StoredHead decodeHead(ObjectKey objectKey, Found found) {
+    return new StoredHead(Head.decode(objectKey, found.body()), found.etag());
   }
 }

@@ -1,5 +1,6 @@
 package dev.tenure.e2e.stress;
 
+import java.net.http.HttpResponse;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tenure.api.ObjectId;
@@ -15,7 +16,6 @@ import dev.tenure.harness.cluster.ApplicationJars;
 import dev.tenure.harness.cluster.ClusterOptions;
 import dev.tenure.harness.cluster.LocalCluster;
 import dev.tenure.harness.cluster.LocalNode;
-import dev.tenure.testing.ExpectedFailure;
 import dev.tenure.wire.ByteWriter;
 import java.io.IOException;
 import java.net.URI;
@@ -38,7 +38,6 @@ class LargeTombstoneTest {
   private static final int SENDER_COUNT = 1_300_000;
 
   @Test
-  @ExpectedFailure(message = "the node has exhausted its heap")
   void survivesTheReuseOfSeveralNamesWithVeryManySenders(@TempDir Path directory)
       throws IOException, InterruptedException {
     Path jar = directory.resolve("cache.jar");
@@ -75,6 +74,12 @@ class LargeTombstoneTest {
       assertThat(node.readLog().contains("OutOfMemoryError"))
           .as("the node has exhausted its heap")
           .isFalse();
+      for (int index = 0; index < NAME_COUNT; index++) {
+        var request = HttpRequest.newBuilder(node.getUrl().resolve("/objects/cache/" + index));
+        HttpResponse<String> answer = client.send(request.build(), BodyHandlers.ofString());
+        assertThat(answer.headers().firstValue("Tenure-Position")).as(answer.body()).isPresent();
+        assertThat(answer.statusCode()).as(answer.body()).isLessThan(500);
+      }
     }
   }
 
