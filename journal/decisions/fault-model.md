@@ -16,6 +16,7 @@ Cost is no proof. Accepting the whole list was rejected, because most arguments 
 | Work applies again if its record was destroyed, or an earlier release's tombstone has none | The stored bytes are the same whether or not the id was applied. | Refusing every unknown id disables the name for good. A second copy can be destroyed too. |
 | An expired `Idempotency-Key` without a time counts as new | A bounded state is the same for two sets of used keys. | [A header with the time, which is built, and blobs](../expired-key-counts-as-new.md). |
 | Many principals that may write fill the deduplication state | A bounded state must refuse someone, and nothing tells the last writer from the earlier ones. | Principals that only get refusals are told apart: answers without a write no longer get the end of the reserve. Such an answer is replaced by `overloaded`, because a repeat of one that was not stored could apply. |
+| A lack of memory drops continuations | Two handlers look the same until one exceeds any finite reserve. It has changed fields by then, so it can only wait or end with its instance. | A handler that has lost its allowance now [waits for it](turn-allowance.md). A wait without a timeout deadlocks once the waiters hold all threads. Including state growth in the allowance only delays the refusal, because a state keeps its bytes. |
 | An offline mirror is shown after a revocation | The client receives nothing in either run. | The token's expiry bounds it, and `loadsMirrors` gives up offline reads. |
 
 ## The argument fails, at least in part
@@ -33,4 +34,3 @@ These stay known issues.
 | A client invents a position | It equals a lost one. | The report is already marked as a client's and decides nothing. A MAC of object and position, under a cluster key, would separate the two. It changes the client protocol. | Clients that send no MAC |
 | `onClose` is skipped, and `onOpen` runs twice | Survivors cannot know that `onOpen` started. | They can know what it committed. Log the connection's id with its first write, and let the next owner close each id that does not resume. A shutdown or move can run `onClose` first. | Effects of `onOpen` outside the transaction |
 | Application code exhausts the heap | One heap is shared. | That is a choice. Check more allocating methods of the JDK and refuse thread creation when classes load; or run handlers in child processes with their own heaps. | Nothing with child processes, at the cost of a round trip for each turn |
-| A lack of memory drops continuations | The same. | A handler's need is unknown, but the wait of 10 s and the 100 ms of blocking are policies. Refuse a new request with `overloaded` before its handler starts, rather than run it without an allowance. Include state growth in the allowance. | A handler beyond its allowance |

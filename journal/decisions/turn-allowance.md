@@ -31,3 +31,7 @@ A handler's need is unknown before it runs, so no finite reserve removes that ca
 
 **A later bug.** The check for an idle allowance stopped for good when it first found none. A turn that had waited 100 ms for its thread reserved one afterwards, and kept it while it blocked.
 The test's result therefore depended on one random delay. The checks now go on until the turn ends.
+
+**Waiting on the thread.** A turn that had blocked, or whose wait had timed out, ran without an allowance, and its first large write on a full node dropped the continuations. It now joins the queue
+for the allowance at that write, and blocks. Unlike the attempt that was undone, this is bounded, and occurs only for the bytes that an allowance covers. Refusing such a turn before it starts was rejected:
+it does not help a handler that blocks, and refuses the many handlers that need no memory.

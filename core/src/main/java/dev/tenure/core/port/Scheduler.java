@@ -1,5 +1,6 @@
 package dev.tenure.core.port;
 
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 
@@ -49,4 +50,10 @@ public interface Scheduler {
    * turns by more than a few milliseconds. The caller submits one turn per object at a time.
    */
   void submitTurn(Turn turn);
+
+  /**
+   * Blocks the calling turn until {@code condition} holds, for at most {@code timeoutNanos}. It may
+   * return earlier, as after an interrupt. Thread: a turn.
+   */
+  default void blockTurnUntil(BooleanSupplier condition, long timeoutNanos) {}
 }

@@ -1,5 +1,7 @@
 package dev.tenure.node.loop;
 
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.BooleanSupplier;
 import dev.tenure.core.port.Cancellable;
 import dev.tenure.core.port.Scheduler;
 import dev.tenure.core.port.Turn;
@@ -343,6 +345,16 @@ public final class CoreLoop implements Scheduler, Executor, AutoCloseable {
   @Override
   public void submitTurn(Turn turn) {
     turnRunner.submitTurn(turn);
+  }
+
+  @Override
+  public void blockTurnUntil(BooleanSupplier condition, long timeoutNanos) {
+    long startNanos = System.nanoTime();
+    while (!condition.getAsBoolean()
+        && System.nanoTime() - startNanos < timeoutNanos
+        && !Thread.currentThread().isInterrupted()) {
+      LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(2));
+    }
   }
 
   /**

@@ -1,5 +1,6 @@
 package dev.tenure.simulation.port;
 
+import java.util.function.BooleanSupplier;
 import dev.tenure.core.port.Cancellable;
 import dev.tenure.core.port.Scheduler;
 import dev.tenure.core.port.Turn;
@@ -34,6 +35,7 @@ public final class SimulatedProcess implements Scheduler {
   private boolean isAlive = true;
   private boolean isSuspended;
   private int stallCount;
+  private boolean isTurnOnLoop;
   private boolean isIterationEndScheduled;
   private long lastQueuedTaskNanos;
   private int stepCallCount;
@@ -193,6 +195,14 @@ public final class SimulatedProcess implements Scheduler {
     scheduleIterationEnd();
   }
 
+  /** Only a turn that has left its loop can run the simulation meanwhile. */
+  @Override
+  public void blockTurnUntil(BooleanSupplier condition, long timeoutNanos) {
+    if (!isTurnOnLoop) {
+      world.getQueue().runUntil(condition, timeoutNanos);
+    }
+  }
+
   /** The delay lets events that arrive close together share one batch. */
   private void scheduleIterationEnd() {
     if (!isIterationEndScheduled) {
@@ -224,7 +234,9 @@ public final class SimulatedProcess implements Scheduler {
 
   private void runTurn(Turn turn) {
     if (!turn.isSlow() && !world.drawChance(root.slowTurnRate)) {
+      isTurnOnLoop = true;
       turn.run();
+      isTurnOnLoop = false;
       turn.complete();
       return;
     }

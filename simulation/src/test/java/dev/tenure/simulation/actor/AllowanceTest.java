@@ -1,5 +1,6 @@
 package dev.tenure.simulation.actor;
 
+import dev.tenure.simulation.port.SimulatedProcess;
 import static dev.tenure.simulation.actor.ObjectFleet.FIRST;
 import static dev.tenure.simulation.actor.ObjectFleet.SECOND;
 import static dev.tenure.simulation.actor.ObjectFleet.toBytes;
@@ -31,6 +32,7 @@ class AllowanceTest {
           .map(node -> node.getCore().getContext().memory().getBudget())
           .toList();
   private long peakWriteBytes;
+  private Duration reserveHoldTime = Duration.ZERO;
 
   private final class Caller extends ScriptedObject {
     Caller(ObjectContext context) {
@@ -42,6 +44,14 @@ class AllowanceTest {
       switch (toText(request.body())) {
         case "poll" -> pollTarget();
         case "write-later" -> callTarget(this::writeLargeValue);
+        case "block-and-write" -> {
+          fleet.runFor(Duration.ofMillis(200));
+          ownerBudget.addBytes(MemoryPurpose.ALLOWANCE, ownerBudget.getAllowanceBytes());
+          fleet.world.schedule(
+              reserveHoldTime.toNanos(),
+              () -> ownerBudget.addBytes(MemoryPurpose.ALLOWANCE, -ownerBudget.getAllowanceBytes()));
+          writeLargeValue();
+        }
         case "block" -> {
           boolean hadAllowance = ownerBudget.getUsedBytes(MemoryPurpose.ALLOWANCE) > 0;
           fleet.runFor(Duration.ofMillis(200));
@@ -125,6 +135,40 @@ class AllowanceTest {
     fleet.findOwner(FIRST).getLoop().setSlowTurnRate(1);
 
     assertThat(fleet.post(FIRST, "block").body()).isEqualTo("true 0");
+  }
+
+  /** Another turn takes the reserve while the handler blocks. A new instance counts from 1. */
+  @ParameterizedTest
+  @CsvSource({"9900, 2", "10100, 1"})
+  void waitsOnItsThreadForTheAllowanceThatABlockedHandlerHasLost(long holdMillis, String count) {
+    reserveHoldTime = Duration.ofMillis(holdMillis);
+    fleet.post(FIRST, "count-in-field");
+    fleet.post(FIRST, "poll");
+    SimulatedProcess loop = fleet.findOwner(FIRST).getLoop();
+    loop.setSlowTurnRate(1);
+    addHandlerBytes(ownerBudget.getLimitBytes());
+
+    fleet.submit(FIRST, "POST", "block-and-write", null, null);
+    fleet.runFor(Duration.ofSeconds(15));
+    addHandlerBytes(-ownerBudget.getLimitBytes());
+    loop.setSlowTurnRate(0);
+
+    assertThat(fleet.post(FIRST, "count-in-field").body()).isEqualTo(count);
+    assertThat(fleet.getEventCount("handler_timed_out")).isZero();
+  }
+
+  @Test
+  void discardsTheInstanceButKeepsItsWritesIfTheStateCannotGrow() {
+    fleet.post(FIRST, "put a 1;count-in-field");
+    fleet.post(FIRST, "poll");
+    ownerBudget.addBytes(MemoryPurpose.STATE, ownerBudget.getCapacityBytes(MemoryPurpose.STATE));
+
+    var answers = fleet.submit(FIRST, "POST", LARGE_WRITE, null, null);
+    fleet.waitUntil("the request is answered", () -> !answers.isEmpty());
+
+    assertThat(answers.getFirst().body()).startsWith("overloaded");
+    assertThat(fleet.get(FIRST, "count-in-field").body()).isEqualTo("1");
+    assertThat(fleet.get(FIRST, "get").body()).isEqualTo("a=1");
   }
 
   private void addHandlerBytes(long difference) {

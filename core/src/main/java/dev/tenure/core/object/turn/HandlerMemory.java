@@ -13,7 +13,6 @@ import dev.tenure.wire.HostError;
 import dev.tenure.wire.Limits;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
-import java.util.function.LongSupplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -46,7 +45,7 @@ public final class HandlerMemory {
 
   private final ObjectId objectId;
   private final MemoryBudget budget;
-  private final LongSupplier monotonicNanos;
+  private final Scheduler scheduler;
   private ObjectState state;
   private long unreservedBytes;
   private long scratchBytes;
@@ -73,8 +72,8 @@ public final class HandlerMemory {
   private @Nullable MemoryShortage shortage;
 
   HandlerMemory(
-      ObjectId objectId, MemoryBudget budget, LongSupplier monotonicNanos, ObjectState state) {
-    this.monotonicNanos = monotonicNanos;
+      ObjectId objectId, MemoryBudget budget, Scheduler scheduler, ObjectState state) {
+    this.scheduler = scheduler;
     this.objectId = objectId;
     this.budget = budget;
     this.state = state;
@@ -104,7 +103,7 @@ public final class HandlerMemory {
     if (allowance != null) {
       return true;
     }
-    allowance = new TurnAllowance(budget, new Reservation(budget, MemoryPurpose.ALLOWANCE));
+    allowance = new TurnAllowance(budget, scheduler, new Reservation(budget, MemoryPurpose.ALLOWANCE));
     return allowance.tryReserve();
   }
 
@@ -268,7 +267,7 @@ public final class HandlerMemory {
     }
     long newBytes = state.getHeapBytes() + addedBytes;
 
-    long nowMillis = TimeUnit.NANOSECONDS.toMillis(monotonicNanos.getAsLong());
+    long nowMillis = TimeUnit.NANOSECONDS.toMillis(scheduler.getMonotonicNanos());
     long gapMillis = nowMillis - lastRefusalMillis;
     lastRefusalMillis = nowMillis;
     if (refusedStateBytes == 0 || gapMillis > 3 * RETRYABLE_GROWTH_MILLIS) {
@@ -321,7 +320,7 @@ public final class HandlerMemory {
     if (granted.getPurpose() == MemoryPurpose.WRITE) {
       writeReservation = granted;
     } else if (granted.getPurpose() == MemoryPurpose.ALLOWANCE) {
-      allowance = new TurnAllowance(budget, granted);
+      allowance = new TurnAllowance(budget, scheduler, granted);
     } else {
       handlerReservation = granted;
     }
@@ -336,7 +335,7 @@ public final class HandlerMemory {
    * Hands over the reservations that last until the turn's commit, as a task that releases them.
    * Thread: the shard.
    */
-  @Nullable Runnable takeReleaseTask(Scheduler scheduler) {
+  @Nullable Runnable takeReleaseTask() {
     Reservation written = writeReservation;
     TurnAllowance overdrawn = allowance;
     writeReservation = null;
@@ -350,7 +349,7 @@ public final class HandlerMemory {
         written.release();
       }
       if (hasLargeOutput) {
-        overdrawn.releaseAfterOutput(scheduler);
+        overdrawn.releaseAfterOutput();
       } else {
         overdrawn.release();
       }

@@ -106,7 +106,7 @@ public final class ObjectRuntime {
         new HandlerMemory(
             objectId,
             actor.getMemory().getBudget(),
-            actor.getScheduler()::getMonotonicNanos,
+            actor.getScheduler(),
             state);
     this.hostTableLimit =
         new HostTableLimit(

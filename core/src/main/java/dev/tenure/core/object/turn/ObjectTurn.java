@@ -1,5 +1,6 @@
 package dev.tenure.core.object.turn;
 
+import dev.tenure.core.memory.MemoryAccount;
 import dev.tenure.api.ObjectId;
 import dev.tenure.core.memory.MemoryPurpose;
 import dev.tenure.core.model.InvariantViolationException;
@@ -221,7 +222,7 @@ public final class ObjectTurn implements Turn {
   }
 
   public @Nullable Runnable takeReleaseTask() {
-    return runtime.getMemory().takeReleaseTask(actor.getScheduler());
+    return runtime.getMemory().takeReleaseTask();
   }
 
   public TurnOutput getOutput() {
@@ -272,7 +273,7 @@ public final class ObjectTurn implements Turn {
 
   private void startTimeout() {
     shouldEnd = true;
-    timer = actor.getScheduler().schedule(getTimeoutNanos(), this::interrupt);
+    timer = actor.getScheduler().schedule(getTimeoutNanos(), this::handleTimeout);
     scheduleAllowanceCheck();
   }
 
@@ -288,6 +289,16 @@ public final class ObjectTurn implements Turn {
       allowance.releaseIfIdle();
     }
     scheduleAllowanceCheck();
+  }
+
+  /** A wait for the allowance does not count toward the handler's timeout. */
+  private void handleTimeout() {
+    TurnAllowance allowance = runtime.getMemory().getAllowance();
+    if (allowance != null && allowance.hasWaited()) {
+      timer = actor.getScheduler().schedule(MemoryAccount.WAIT_TIMEOUT_NANOS, this::interrupt);
+    } else {
+      interrupt();
+    }
   }
 
   private void interrupt() {

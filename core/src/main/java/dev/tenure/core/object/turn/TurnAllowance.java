@@ -1,5 +1,8 @@
 package dev.tenure.core.object.turn;
 
+import dev.tenure.core.memory.MemoryAccount;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.Objects;
 import dev.tenure.core.memory.MemoryBudget;
 import dev.tenure.core.memory.MemoryPurpose;
 import dev.tenure.core.memory.Reservation;
@@ -25,12 +28,15 @@ final class TurnAllowance {
   private static final long OUTPUT_POLL_NANOS = Duration.ofMillis(20).toNanos();
 
   private final MemoryBudget budget;
-  private final Reservation reservation;
+  private final Scheduler scheduler;
   private final AtomicInteger remainingIdleChecks = new AtomicInteger();
+  private volatile Reservation reservation;
+  private volatile boolean hasWaited;
   private boolean isOverdrawn;
 
   /** {@code reservation} is empty if the wait for it has timed out. */
-  TurnAllowance(MemoryBudget budget, Reservation reservation) {
+  TurnAllowance(MemoryBudget budget, Scheduler scheduler, Reservation reservation) {
+    this.scheduler = scheduler;
     this.budget = budget;
     this.reservation = reservation;
   }
@@ -49,6 +55,12 @@ final class TurnAllowance {
       return true;
     }
     long addedBytes = byteCount - target.getByteCount();
+    if (turnBytes + addedBytes <= budget.getAllowanceBytes()
+        && budget.getUnusedBytes() < addedBytes
+        && !hasWaited
+        && !tryReserve()) {
+      waitForReservation();
+    }
     if (!budget.hasHeapRoom(addedBytes)) {
       return false;
     }
@@ -60,6 +72,31 @@ final class TurnAllowance {
     }
     isOverdrawn = true;
     return true;
+  }
+
+  /**
+   * A handler without its allowance cannot return to the mailbox, so it waits on its thread. The
+   * timeout is needed, because the holder of the reserve may wait for that thread.
+   */
+  private void waitForReservation() {
+    hasWaited = true;
+    var granted = new AtomicReference<Reservation>();
+    MemoryBudget.PendingReservation wait =
+        budget.reserveLater(MemoryPurpose.ALLOWANCE, budget.getAllowanceBytes(), granted::set);
+    scheduler.blockTurnUntil(() -> granted.get() != null, MemoryAccount.WAIT_TIMEOUT_NANOS);
+    if (!wait.tryCancel()) {
+      // Another thread may be between the grant and its callback.
+      while (granted.get() == null) {
+        scheduler.blockTurnUntil(() -> granted.get() != null, MemoryAccount.WAIT_TIMEOUT_NANOS);
+      }
+      remainingIdleChecks.set(IDLE_CHECKS_AFTER_USE);
+      reservation = Objects.requireNonNull(granted.get());
+    }
+  }
+
+  /** Whether the turn has started its one wait on a thread. Thread: any. */
+  boolean hasWaited() {
+    return hasWaited;
   }
 
   boolean isOverdrawn() {
@@ -76,10 +113,10 @@ final class TurnAllowance {
   }
 
   /** Waits while output keeps the node over its budget. Thread: the shard, after the commit. */
-  void releaseAfterOutput(Scheduler scheduler) {
+  void releaseAfterOutput() {
     if (budget.isOverLimit()
         && budget.getUsedBytes(MemoryPurpose.OUTPUT) > budget.getAllowanceBytes()) {
-      scheduler.schedule(OUTPUT_POLL_NANOS, () -> releaseAfterOutput(scheduler));
+      scheduler.schedule(OUTPUT_POLL_NANOS, this::releaseAfterOutput);
     } else {
       release();
     }

@@ -1,5 +1,6 @@
 package dev.tenure.core.object.turn;
 
+import dev.tenure.core.session.output.ManualScheduler;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -19,7 +20,7 @@ class HandlerMemoryTest {
   private final MemoryBudget budget =
       new MemoryBudget(433 << 20, 433 << 20, byteCount -> byteCount <= freeHeapBytes);
   private final HandlerMemory memory =
-      new HandlerMemory(new ObjectId("test", "first"), budget, () -> 0, new ObjectState());
+      new HandlerMemory(new ObjectId("test", "first"), budget, new ManualScheduler(), new ObjectState());
 
   @Test
   void reservesWhatIsAvailableForAnArrayThatExceedsIt() {

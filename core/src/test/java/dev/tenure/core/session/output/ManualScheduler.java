@@ -12,7 +12,7 @@ import java.util.function.Consumer;
 import java.util.function.Supplier;
 
 /** A loop whose clock and iterations the test advances. */
-final class ManualScheduler implements Scheduler {
+public final class ManualScheduler implements Scheduler {
   private static final long ITERATION_NANOS = 100_000;
 
   private record Timer(long dueNanos, Runnable task) {}
