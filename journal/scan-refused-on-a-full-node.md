@@ -8,7 +8,7 @@
   Here those steps, of 11 to 22 MiB, were the host's copies of values, which were garbage already.
 - **Fix.** When the host asks for room, the margin for a step may reach 85% of the heap after a collection, as it always could without one. The live heap and the
   request must still be below 75%. The checks in the application's code are unchanged. The same object then answered 18 of 20 reads, on busy CPUs.
-- **What remains.** A late sample still takes many copies for one step, so a single read can be refused. Subtracting the counted copies from the steps was
+- **Second fix.** A late sample still took many copies for one step, so a single read could be refused. The handler now ends a step itself after each MiB that the host has copied for it. Subtracting the counted copies from the steps was
   rejected: counts exceed allocations, and the difference would hide a runaway handler's steps.
 - **Test.** `HeapGuardTest`.
 - **Cost.** A handler on a nearly full heap can force more collections before it is refused.

@@ -1,6 +1,5 @@
 package dev.tenure.core.bucket;
 
-import java.util.function.LongConsumer;
 import dev.tenure.core.port.Bucket;
 import dev.tenure.core.port.Bucket.Entry;
 import dev.tenure.core.port.Bucket.Failure;
@@ -13,6 +12,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -124,8 +124,10 @@ public final class BucketClient {
                 result -> {
                   switch (result) {
                     case Found found -> listener.succeed(() -> onAnswer.accept(Optional.of(found)));
-                    case Bucket.Absent _ -> listener.succeed(() -> onAnswer.accept(Optional.empty()));
-                    case Bucket.TooLarge(long size) -> listener.succeed(() -> onTooLarge.accept(size));
+                    case Bucket.Absent _ ->
+                        listener.succeed(() -> onAnswer.accept(Optional.empty()));
+                    case Bucket.TooLarge(long size) ->
+                        listener.succeed(() -> onTooLarge.accept(size));
                     case Failure failure -> listener.fail(failure);
                   }
                 });

@@ -167,10 +167,10 @@ public final class BucketGuard {
       sendUnlessLost(() -> target.get(key, callback), callback);
     }
 
-  @Override
-  public void getBounded(String key, long maxBytes, Consumer<BoundedResult> callback) {
-    sendUnlessLost(() -> target.getBounded(key, maxBytes, callback), callback);
-  }
+    @Override
+    public void getBounded(String key, long maxBytes, Consumer<BoundedResult> callback) {
+      sendUnlessLost(() -> target.getBounded(key, maxBytes, callback), callback);
+    }
 
     @Override
     public void putConditionally(

@@ -369,6 +369,11 @@ public final class MemoryBudget {
     return hasHeapRoom(byteCount + getLedger().getUnusedGuarantee(MemoryPool.REPLICATION));
   }
 
+  /** Tells the heap's probe that the calling handler's allocations so far are separate copies. */
+  public void sampleHeap() {
+    var _ = heapProbe.test(0);
+  }
+
   /** Measures the heap, which may take a collection. */
   public boolean hasHeapRoom(long byteCount) {
     return heapProbe.test(byteCount);

@@ -66,7 +66,7 @@ public final class HeapGuard {
       return Sampler.THREADS.getThreadAllocatedBytes(thread.threadId()) - baselineBytes;
     }
 
-    /** Returns the largest step. Thread: the sampler. */
+    /** Returns the largest step. The caller holds the lock of {@link HeapGuard}. */
     long sampleStep() {
       long uncheckedBytes = getAllocatedBytes() - checkedBytes.get();
       long stepBytes = Math.max(largestStepBytes, uncheckedBytes - sampledBytes);
@@ -152,10 +152,15 @@ public final class HeapGuard {
   /**
    * Whether the host may allocate {@code requestedBytes} for the calling handler. It may run a
    * collection. The host's own copies are sampled as steps although nothing grows, so the margin
-   * for a step may reach the same threshold after a collection as without one.
+   * for a step may reach the same threshold after a collection as without one. Each call ends a
+   * step, so that a late sampler does not take many copies for one. A request of 0 does only that.
    */
   public static boolean hasRoomFor(long requestedBytes) {
-    return hasRoomFor(requestedBytes, COLLECTION_THRESHOLD_BYTES);
+    Watch watch = WATCHES.get(Thread.currentThread());
+    if (watch != null) {
+      sampleStep(watch);
+    }
+    return requestedBytes == 0 || hasRoomFor(requestedBytes, COLLECTION_THRESHOLD_BYTES);
   }
 
   /** {@code stepLimitBytes} bounds the live heap with the request and the margin for a step. */
@@ -187,11 +192,15 @@ public final class HeapGuard {
         isHeapLow = false;
         LockSupport.park();
       } else {
-        long stepBytes = WATCHES.values().stream().mapToLong(Watch::sampleStep).max().orElse(0);
+        long stepBytes = WATCHES.values().stream().mapToLong(HeapGuard::sampleStep).max().orElse(0);
         isHeapLow = getUsedBytes() + 2 * stepBytes >= COLLECTION_THRESHOLD_BYTES;
         LockSupport.parkNanos(SAMPLE_INTERVAL_NANOS);
       }
     }
+  }
+
+  private static synchronized long sampleStep(Watch watch) {
+    return watch.sampleStep();
   }
 
   private static long getUsedBytes() {

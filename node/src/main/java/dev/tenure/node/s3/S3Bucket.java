@@ -112,7 +112,13 @@ public final class S3Bucket implements Bucket {
 
   @Override
   public void getBounded(String key, long maxBytes, Consumer<BoundedResult> callback) {
-    submit("get", key, 0, (s3, attempt) -> s3.get(key, maxBytes, attempt), failure -> failure, callback);
+    submit(
+        "get",
+        key,
+        0,
+        (s3, attempt) -> s3.get(key, maxBytes, attempt),
+        failure -> failure,
+        callback);
   }
 
   @Override

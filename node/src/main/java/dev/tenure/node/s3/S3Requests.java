@@ -1,8 +1,7 @@
 package dev.tenure.node.s3;
 
-import dev.tenure.core.port.Bucket.TooLarge;
-import dev.tenure.core.port.Bucket.BoundedResult;
 import dev.tenure.core.port.Bucket.Absent;
+import dev.tenure.core.port.Bucket.BoundedResult;
 import dev.tenure.core.port.Bucket.DeleteResult;
 import dev.tenure.core.port.Bucket.Deleted;
 import dev.tenure.core.port.Bucket.Entry;
@@ -14,6 +13,7 @@ import dev.tenure.core.port.Bucket.Page;
 import dev.tenure.core.port.Bucket.PutResult;
 import dev.tenure.core.port.Bucket.Rejected;
 import dev.tenure.core.port.Bucket.Stored;
+import dev.tenure.core.port.Bucket.TooLarge;
 import dev.tenure.node.s3.KeyVersions.Outcome;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;

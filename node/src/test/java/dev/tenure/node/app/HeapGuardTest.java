@@ -46,8 +46,34 @@ final class HeapGuardTest {
     }
   }
 
+  /** Makes small copies while the sampler cannot run, and then lets it take its late sample. */
+  static final class LateSampleProbe {
+    @SuppressWarnings("LockOnNonEnclosingClassLiteral")
+    static void main() throws InterruptedException {
+      Probe.ARRAYS.add(new byte[Probe.getHeapBytes(12)]);
+      synchronized (HeapGuard.class) {
+        HeapGuard.watchThread(Thread.currentThread());
+        for (int count = 0; count < 15; count++) {
+          Probe.allocateGarbage(1);
+          var _ = HeapGuard.hasRoomFor(0);
+        }
+      }
+      Thread.sleep(100);
+      Probe.printRoom(52);
+    }
+  }
+
   @Test
   void allowsOnlyTheMarginForAStepBetweenTheThresholds() throws IOException {
+    assertThat(runProbe(Probe.class)).containsSequence("52%: false", "43%: true", "65%: false");
+  }
+
+  @Test
+  void takesTheHostsCopiesForSeparateStepsIfTheSamplerIsLate() throws IOException {
+    assertThat(runProbe(LateSampleProbe.class)).contains("52%: true");
+  }
+
+  private static List<String> runProbe(Class<?> mainClass) throws IOException {
     Process probe =
         new ProcessBuilder(
                 Path.of(System.getProperty("java.home"), "bin", "java").toString(),
@@ -56,11 +82,10 @@ final class HeapGuardTest {
                 "-XX:-UseTLAB",
                 "-cp",
                 System.getProperty("java.class.path"),
-                Probe.class.getName())
+                mainClass.getName())
             .redirectErrorStream(true)
             .start();
 
-    assertThat(new String(probe.getInputStream().readAllBytes(), UTF_8).lines())
-        .containsSequence("52%: false", "43%: true", "65%: false");
+    return new String(probe.getInputStream().readAllBytes(), UTF_8).lines().toList();
   }
 }

@@ -1,6 +1,5 @@
 package dev.tenure.simulation.actor;
 
-import dev.tenure.simulation.port.SimulatedProcess;
 import static dev.tenure.simulation.actor.ObjectFleet.FIRST;
 import static dev.tenure.simulation.actor.ObjectFleet.SECOND;
 import static dev.tenure.simulation.actor.ObjectFleet.toBytes;
@@ -13,6 +12,7 @@ import dev.tenure.api.Request;
 import dev.tenure.api.Response;
 import dev.tenure.core.memory.MemoryBudget;
 import dev.tenure.core.memory.MemoryPurpose;
+import dev.tenure.simulation.port.SimulatedProcess;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -49,7 +49,8 @@ class AllowanceTest {
           ownerBudget.addBytes(MemoryPurpose.ALLOWANCE, ownerBudget.getAllowanceBytes());
           fleet.world.schedule(
               reserveHoldTime.toNanos(),
-              () -> ownerBudget.addBytes(MemoryPurpose.ALLOWANCE, -ownerBudget.getAllowanceBytes()));
+              () ->
+                  ownerBudget.addBytes(MemoryPurpose.ALLOWANCE, -ownerBudget.getAllowanceBytes()));
           writeLargeValue();
         }
         case "block" -> {

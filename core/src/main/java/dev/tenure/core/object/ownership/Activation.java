@@ -147,7 +147,8 @@ public final class Activation<R extends ResidentObject> {
   }
 
   private void searchHead() {
-    new HeadSearch(ownership, store, id, key, () -> isCancelled || ownership.isEnded(), this::handleSearch)
+    new HeadSearch(
+            ownership, store, id, key, () -> isCancelled || ownership.isEnded(), this::handleSearch)
         .start(ticket::leaveStep);
   }
 

@@ -1,6 +1,5 @@
 package dev.tenure.core.object.ownership;
 
-import dev.tenure.core.storage.history.HistoryStore;
 import dev.tenure.api.ObjectId;
 import dev.tenure.core.model.IncarnationId;
 import dev.tenure.core.model.Member;
@@ -13,6 +12,7 @@ import dev.tenure.core.storage.history.HeadStatus.Intact;
 import dev.tenure.core.storage.history.HeadWitness;
 import dev.tenure.core.storage.history.HistoryResult.Failure;
 import dev.tenure.core.storage.history.HistoryResult.Success;
+import dev.tenure.core.storage.history.HistoryStore;
 import dev.tenure.wire.ErrorCode;
 import dev.tenure.wire.HostError;
 import java.util.Optional;

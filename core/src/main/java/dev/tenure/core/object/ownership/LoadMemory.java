@@ -20,8 +20,8 @@ import org.jspecify.annotations.Nullable;
  * The memory of a state that is being built. A head gives only bounds of the size, so a build that
  * outgrows its reservation is dropped, and starts again with a larger one.
  *
- * <p>Invariant: it waits only while it holds nothing but a large head, and every wait has a timeout. Thread: the event
- * loop.
+ * <p>Invariant: it waits only while it holds nothing but a large head, and every wait has a
+ * timeout. Thread: the event loop.
  */
 public final class LoadMemory {
   private final HostContext<?> host;

@@ -71,8 +71,7 @@ public final class HandlerMemory {
   private volatile @Nullable TurnAllowance allowance;
   private @Nullable MemoryShortage shortage;
 
-  HandlerMemory(
-      ObjectId objectId, MemoryBudget budget, Scheduler scheduler, ObjectState state) {
+  HandlerMemory(ObjectId objectId, MemoryBudget budget, Scheduler scheduler, ObjectState state) {
     this.scheduler = scheduler;
     this.objectId = objectId;
     this.budget = budget;
@@ -103,7 +102,8 @@ public final class HandlerMemory {
     if (allowance != null) {
       return true;
     }
-    allowance = new TurnAllowance(budget, scheduler, new Reservation(budget, MemoryPurpose.ALLOWANCE));
+    allowance =
+        new TurnAllowance(budget, scheduler, new Reservation(budget, MemoryPurpose.ALLOWANCE));
     return allowance.tryReserve();
   }
 
@@ -126,6 +126,7 @@ public final class HandlerMemory {
     if (scratchBytes <= coveredScratchBytes) {
       return;
     }
+    budget.sampleHeap();
     long nextBytes = scratchBytes + UNRESERVED_SCRATCH_FACTOR * unreservedBytes;
     if (!tryGrow(getHandlerReservation(), nextBytes + outputBytes)) {
       hasOvercommit = hasOvercommit || budget.tryStartOvercommit();

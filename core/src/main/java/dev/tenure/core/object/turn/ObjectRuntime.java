@@ -103,11 +103,7 @@ public final class ObjectRuntime {
     this.definition = definition;
     this.config = actor.getConfig();
     this.memory =
-        new HandlerMemory(
-            objectId,
-            actor.getMemory().getBudget(),
-            actor.getScheduler(),
-            state);
+        new HandlerMemory(objectId, actor.getMemory().getBudget(), actor.getScheduler(), state);
     this.hostTableLimit =
         new HostTableLimit(
             actor.getMemory().getBudget().getLimitBytes(),

@@ -1,7 +1,7 @@
 package dev.tenure.core.object.turn;
 
-import dev.tenure.core.memory.MemoryAccount;
 import dev.tenure.api.ObjectId;
+import dev.tenure.core.memory.MemoryAccount;
 import dev.tenure.core.memory.MemoryPurpose;
 import dev.tenure.core.model.InvariantViolationException;
 import dev.tenure.core.port.Cancellable;

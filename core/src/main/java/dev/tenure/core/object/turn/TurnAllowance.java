@@ -1,14 +1,14 @@
 package dev.tenure.core.object.turn;
 
 import dev.tenure.core.memory.MemoryAccount;
-import java.util.concurrent.atomic.AtomicReference;
-import java.util.Objects;
 import dev.tenure.core.memory.MemoryBudget;
 import dev.tenure.core.memory.MemoryPurpose;
 import dev.tenure.core.memory.Reservation;
 import dev.tenure.core.port.Scheduler;
 import java.time.Duration;
+import java.util.Objects;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicReference;
 
 /**
  * The memory that one turn reserves before its first handler, because a {@link MemoryShortage}

@@ -1,6 +1,5 @@
 package dev.tenure.core.storage.history;
 
-import java.util.function.BiConsumer;
 import dev.tenure.core.bucket.BucketClient;
 import dev.tenure.core.bucket.ConditionalWriter;
 import dev.tenure.core.bucket.ConditionalWriter.Applied;
@@ -23,6 +22,7 @@ import dev.tenure.wire.MalformedDataException;
 import java.util.List;
 import java.util.Optional;
 import java.util.UUID;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -148,7 +148,9 @@ public final class HistoryStore {
           switch (outcome) {
             case Applied(String etag) -> callback.accept(new Written(new StoredHead(head, etag)));
             case Superseded(Found found) ->
-                compute(() -> decodeHead(objectKey, found), current -> callback.accept(new Replaced(current)));
+                compute(
+                    () -> decodeHead(objectKey, found),
+                    current -> callback.accept(new Replaced(current)));
           }
         };
     String key = HistoryKeys.getHeadKey(objectKey);

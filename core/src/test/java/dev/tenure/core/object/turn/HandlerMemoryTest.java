@@ -1,6 +1,5 @@
 package dev.tenure.core.object.turn;
 
-import dev.tenure.core.session.output.ManualScheduler;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -9,6 +8,7 @@ import dev.tenure.api.ObjectId;
 import dev.tenure.api.Position;
 import dev.tenure.core.memory.MemoryBudget;
 import dev.tenure.core.memory.MemoryPurpose;
+import dev.tenure.core.session.output.ManualScheduler;
 import dev.tenure.core.storage.state.ObjectState;
 import dev.tenure.core.storage.state.Operation;
 import org.junit.jupiter.api.Test;
@@ -20,7 +20,8 @@ class HandlerMemoryTest {
   private final MemoryBudget budget =
       new MemoryBudget(433 << 20, 433 << 20, byteCount -> byteCount <= freeHeapBytes);
   private final HandlerMemory memory =
-      new HandlerMemory(new ObjectId("test", "first"), budget, new ManualScheduler(), new ObjectState());
+      new HandlerMemory(
+          new ObjectId("test", "first"), budget, new ManualScheduler(), new ObjectState());
 
   @Test
   void reservesWhatIsAvailableForAnArrayThatExceedsIt() {
