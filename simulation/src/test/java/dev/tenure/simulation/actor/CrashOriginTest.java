@@ -41,6 +41,7 @@ class CrashOriginTest {
   private int crashCount;
   private int slowAlarmCount;
   private boolean isActivationSlow;
+  private boolean isKillDue;
   private int answeredReadCount;
   private String interruptedName = "";
 
@@ -83,6 +84,7 @@ class CrashOriginTest {
     @Override
     public byte[] onCall(ObjectId caller, byte[] payload) {
       crashIfFaulty(toText(payload));
+      killOwnerIfDue();
       return payload;
     }
 
@@ -313,19 +315,20 @@ class CrashOriginTest {
     checkQuarantined();
   }
 
-  /** The callee has calls without a pause, so the kills meet one unless its calls are delayed. */
+  /** Each kill meets a call of the busy callee, if one runs in the last 20 ms of the round. */
   @Test
   void doesNotQuarantineACalleeWhoseDifferentCallsAreInterrupted() {
     var callCount = new AtomicInteger();
     Runnable calls =
         () -> {
           SimulatedNode gateway = fleet.findOwner(FIRST);
-          for (int step = 0; step < 1000; step++) {
+          for (int step = 0; step < 1000 && gateway.isRunning(); step++) {
+            isKillDue |= step == 980;
             String command = "call harmless " + callCount.incrementAndGet();
             fleet.submit(gateway, SECOND, "POST", command, null, null);
             fleet.runFor(Duration.ofMillis(1));
           }
-          killOwner();
+          killOwnerIfDue();
         };
     runRounds(() -> {}, calls);
 
@@ -423,6 +426,13 @@ class CrashOriginTest {
       crashCount++;
       killOwner();
     } else if (name.equals(interruptedName)) {
+      killOwner();
+    }
+  }
+
+  private void killOwnerIfDue() {
+    if (isKillDue) {
+      isKillDue = false;
       killOwner();
     }
   }
