@@ -34,6 +34,14 @@ tests:
       - expr: count(count by (alertname) (ALERTS{alertstate="firing"}))
         eval_time: 15m
         exp_samples: [{ labels: '{}', value: 11 }]
+  - name: a position from a client raises no loss alert
+    interval: 1m
+    input_series:
+      - { series: 'tenure_events_total{instance="a",event="client_position_unknown"}', values: 0 1+0x19 }
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS)
+        eval_time: 15m
+        exp_samples: [{ labels: '{alertname="TenureUnverifiedPosition"}', value: 1 }]
   - name: failing bucket requests
     interval: 15s
     input_series:

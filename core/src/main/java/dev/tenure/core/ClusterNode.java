@@ -1,5 +1,6 @@
 package dev.tenure.core;
 
+import dev.tenure.core.cluster.recovery.RevokedLogSearch;
 import dev.tenure.api.Position;
 import dev.tenure.core.cluster.Cluster;
 import dev.tenure.core.cluster.ClusterContext;
@@ -70,6 +71,7 @@ final class ClusterNode implements ClusterServices, PeerNetwork.Listener, OwnerL
   private final LeaseDirectory leases;
   private final Membership membership;
   private final FailureDetector detector;
+  private final RevokedLogSearch revokedLogs;
   private final ShardSet shards;
   private final LoadBalancer balancer;
 
@@ -95,6 +97,7 @@ final class ClusterNode implements ClusterServices, PeerNetwork.Listener, OwnerL
     this.leases = new LeaseDirectory(context);
     this.detector = new FailureDetector(context, network);
     this.membership = new Membership(context, leases, this::handleMembersChanged);
+    this.revokedLogs = new RevokedLogSearch(context.scheduler(), membership, leases, this);
     leases.addStateListener(this::handleLeaseState);
   }
 
@@ -239,6 +242,11 @@ final class ClusterNode implements ClusterServices, PeerNetwork.Listener, OwnerL
       IncarnationId incarnation, Consumer<Optional<LogPoint>> callback) {
     callback.accept(
         roles == null ? Optional.empty() : roles.recovery().findUploadedEndIfExpired(incarnation));
+  }
+
+  @Override
+  public void searchRevokedLogs(ObjectKey objectKey, Consumer<LogEvidence> callback) {
+    revokedLogs.searchLogs(objectKey, callback);
   }
 
   @Override

@@ -1,5 +1,6 @@
 package dev.tenure.cli.history;
 
+import java.util.concurrent.ConcurrentHashMap;
 import dev.tenure.api.ObjectId;
 import dev.tenure.cli.common.BucketSession;
 import dev.tenure.cli.common.ObjectIdConverter;
@@ -92,14 +93,19 @@ public final class RepairCommand implements Callable<Integer> {
       var scan = new ObjectScan(session, output.getErr());
       HeadInstaller installer = createInstaller(session);
       if (targets.selectsAll) {
+        var damagedHeads = new ConcurrentHashMap<ObjectKey, HeadStatus.Damaged>();
         scan.visitKeys(
             listObjectKeys(session),
             "repair",
             key -> {
               if (session.classifyHead(key) instanceof HeadStatus.Damaged damaged) {
-                repairObject(session, installer, scan, key, damaged.findId());
+                damagedHeads.put(key, damaged);
+                session.runOperation(
+                    onDone -> installer.owners().requestSearch(key, damaged, onDone));
               }
             });
+        damagedHeads.forEach(
+            (key, damaged) -> repairObject(session, installer, scan, key, damaged.findId()));
       } else {
         Workers.runAll(
             new LinkedHashSet<>(targets.ids),

@@ -19,7 +19,6 @@ import dev.tenure.core.storage.history.StoredHead;
 import dev.tenure.core.storage.history.WakeUpEntry;
 import dev.tenure.core.storage.state.Operation;
 import dev.tenure.core.storage.state.WriteRecord;
-import dev.tenure.testing.ExpectedFailure;
 import dev.tenure.wire.ByteWriter;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -237,7 +236,6 @@ class ObjectRecoveryTest extends BackupFixtureTest {
 
   @Test
   @Tag("long")
-  @ExpectedFailure(message = "exit code beside an idle owner")
   void createsNoHeadBesideAnIdleOwnerWhoseWitnessLags() {
     try (BucketSession session = openSession("test")) {
       storeWitness(HeadWitness.of(session.readHead(LARGE_KEY).head().withNewEpoch(LARGE, null, 0)));

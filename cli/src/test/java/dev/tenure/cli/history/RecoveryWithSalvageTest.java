@@ -94,7 +94,7 @@ class RecoveryWithSalvageTest extends BackupFixtureTest {
       writeLog(session, ObjectKey.of(new ObjectId("board", "other")), SALVAGED);
     }
 
-    assertThat(((OwnerResolver.Owned) resolveOwner()).reason()).contains("no valid witness");
+    assertThat(((OwnerResolver.Owned) resolveOwner()).reason()).contains("any node may run it");
   }
 
   @Test

@@ -11,6 +11,14 @@ import java.util.function.Consumer;
 
 /** The operations of the cluster layer. They run on the log's loop, where shards send them. */
 public interface ClusterServices {
+  /** What logs say about an object. A later constant overrides an earlier one. */
+  enum LogEvidence {
+    NO_RECORD,
+    /** A log cannot be read yet, as while its recovery waits for a disk. */
+    UNKNOWN,
+    HAS_RECORD
+  }
+
   /**
    * Determines the state of an incarnation that a head names. For a revoked one it waits for the
    * recovery, and runs it if no other node does. It reads the lease unless the incarnation is known
@@ -25,13 +33,16 @@ public interface ClusterServices {
    */
   void findUploadedEndIfExpired(IncarnationId incarnation, Consumer<Optional<LogPoint>> callback);
 
+  /** Looks for {@code objectKey} in the logs that are revoked and not drained, for up to 3 s. */
+  void searchRevokedLogs(ObjectKey objectKey, Consumer<LogEvidence> callback);
+
   /** Reports that {@code member} does not answer, so that its lease is watched for expiry (R5). */
   void reportUnreachable(Member member);
 
   /**
    * Fetches an object's records in a closed log that have the epoch of {@code after} and a higher
    * sequence, in order and up to {@code maxBytes}. If the log is drained, the page is empty and the
-   * last.
+   * last. {@link Position#START} selects the object's first epoch in the log.
    */
   void fetchTail(
       IncarnationId incarnation,

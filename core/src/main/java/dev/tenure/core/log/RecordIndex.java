@@ -57,16 +57,20 @@ public final class RecordIndex {
 
   /**
    * Returns the records that have the epoch of {@code after} and a higher sequence, and stops after
-   * the one that reaches {@code maxBytes}.
+   * the one that reaches {@code maxBytes}. {@link Position#START} selects the first epoch.
    */
   public List<byte[]> getTail(ObjectKey objectKey, Position after, long maxBytes) {
     LongArrayList objectLocations = getLocations(objectKey);
     var records = new ArrayList<byte[]>();
+    long epoch =
+        after.equals(Position.START) && !objectLocations.isEmpty()
+            ? readPosition(objectLocations.getLong(0)).epoch()
+            : after.epoch();
     long byteCount = 0;
     for (int index = findFirstAfter(objectLocations, after);
         index < objectLocations.size()
             && byteCount < maxBytes
-            && readPosition(objectLocations.getLong(index)).epoch() == after.epoch();
+            && readPosition(objectLocations.getLong(index)).epoch() == epoch;
         index++) {
       records.add(seek(objectLocations.getLong(index)).readBytes());
       byteCount += records.getLast().length;

@@ -103,6 +103,11 @@ final class ShardCluster implements Cluster {
   }
 
   @Override
+  public void searchRevokedLogs(ObjectKey objectKey, Consumer<LogEvidence> callback) {
+    cluster.call(scheduler, (target, reply) -> target.searchRevokedLogs(objectKey, reply), callback);
+  }
+
+  @Override
   public void reportUnreachable(Member member) {
     cluster.send(target -> target.reportUnreachable(member));
   }

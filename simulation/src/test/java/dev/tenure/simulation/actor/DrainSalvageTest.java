@@ -168,6 +168,7 @@ class DrainSalvageTest extends DamageFixture {
     } else {
       // The gap could as well hold writes on another node.
       assertThat(listSalvagedPositions()).contains(deletion, later);
+      checkRefusal();
       checkRepairWithLoss("");
     }
   }
@@ -274,6 +275,7 @@ class DrainSalvageTest extends DamageFixture {
     Position later = deleteAndSalvageSuccessor();
     killNodesAndRemoveKeys(HEAD_KEY, HeadWitness.PREFIX);
 
+    checkRefusal();
     checkRepairWithLoss("a=1");
 
     checkFailure(new ObjectCommand.ApplySalvage(false, List.of()), "--force");
@@ -332,6 +334,9 @@ class DrainSalvageTest extends DamageFixture {
   void keepsTheWritesOfAContinuedObjectUnlessItHasPurgedThem(boolean isPurged) {
     Position lost = loseHeadAndOwner();
     deleteKeys(HeadWitness.PREFIX);
+    // The name counts as new only while its log cannot be closed.
+    objects.setUnavailablePrefix("logs/");
+    assertThat(objects.get(FIRST, "get").status()).isEqualTo(200);
     objects.setUnavailablePrefix(LossReport.PREFIX);
     objects.post(FIRST, "fill a 2000000");
     if (isPurged) {

@@ -1,5 +1,8 @@
 package dev.tenure.simulation.actor;
 
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import dev.tenure.core.storage.history.ObjectRepair;
+import java.util.ArrayList;
 import static dev.tenure.simulation.actor.ObjectFleet.FIRST;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -9,7 +12,6 @@ import dev.tenure.core.storage.history.LossReport;
 import dev.tenure.core.storage.history.WakeUpEntry;
 import dev.tenure.simulation.fleet.SimulatedNode;
 import dev.tenure.simulation.port.BucketStore;
-import dev.tenure.testing.ExpectedFailure;
 import dev.tenure.wire.ClientFrame;
 import java.time.Duration;
 import java.util.List;
@@ -83,7 +85,6 @@ class HeadWitnessTest extends DamageFixture {
   }
 
   @Test
-  @ExpectedFailure(message = "the confirmed writes")
   void waitsForASlowOwnerWhoseWitnessIsLostToo() {
     writeAndRelease();
     SimulatedNode owner = objects.findOwner(FIRST);
@@ -101,6 +102,120 @@ class HeadWitnessTest extends DamageFixture {
     assertThat(objects.get(FIRST, "get").body())
         .as("the confirmed writes")
         .isEqualTo("a=1 b=2 c=3");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void refusesAnObjectWithoutKeysWhoseWritesAreInTheLogOfAFailedOwner(boolean isPaused) {
+    objects.post(FIRST, "put a 1");
+    SimulatedNode owner = objects.findOwner(FIRST);
+    List<SimulatedNode> others = new ArrayList<>(objects.fleet.getReadyNodes());
+    others.remove(owner);
+    if (isPaused) {
+      owner.suspend(true);
+    } else {
+      owner.kill();
+    }
+    deleteKeys(HEAD_KEY, HeadWitness.PREFIX);
+
+    var answers = objects.submit(others.getFirst(), FIRST, "POST", "put b 2", "key", null);
+    objects.waitUntil("the request is answered", () -> !answers.isEmpty());
+    waitForDrain();
+
+    assertThat(answers.getFirst().status()).isNotEqualTo(200);
+    assertThat(bucket.listKeys(HEAD_KEY)).isEmpty();
+    assertThat(listSalvagedPositions()).hasSize(1);
+  }
+
+  /** Nothing but a client's position tells this name from a new one. */
+  @Test
+  void opensAReleasedObjectWithoutKeysAsANewOne() {
+    Position lost = objects.post(FIRST, "put a 1").position();
+    loseReleasedKeys(HEAD_KEY, HeadWitness.PREFIX);
+
+    assertThat(objects.get(FIRST, "get").body()).isEmpty();
+    assertThat(presentPosition(lost)).isEqualTo(409);
+  }
+
+  @Test
+  void createsObjectsBesideANodeThatStaysCutOff() {
+    SimulatedNode gateway = objects.fleet.getNodes().getFirst();
+    List<Integer> isolated = List.of(objects.fleet.getNodes().getLast().getIndex());
+    List<Integer> others = List.of(0, 1);
+    objects.fleet.getNetwork().blockLinks(isolated, others);
+    objects.fleet.getNetwork().blockLinks(others, isolated);
+    objects.runFor(Duration.ofSeconds(20));
+
+    var answers = objects.submit(gateway, FIRST, "POST", "put a 1", "key", null);
+    objects.runFor(Duration.ofSeconds(1));
+
+    assertThat(answers).extracting(ObjectFleet.Answer::status).containsExactly(200);
+  }
+
+  @Test
+  void repairsARolledBackHeadWithoutAWitnessFromItsChunks() {
+    Map<String, byte[]> earlierHead = writeAndRelease();
+    writeChunk("put b 2");
+    writeChunk("put c 3");
+    loseReleasedKeys(HeadWitness.PREFIX);
+    bucket.replaceKeys(HEAD_KEY, earlierHead);
+
+    checkRefusal();
+    checkRepairWithLoss("a=1 b=2 c=3 p=0");
+  }
+
+  @Test
+  void findsTheOwnerOfARolledBackHeadWithoutAWitness() {
+    Map<String, byte[]> earlierHead = writeAndRelease();
+    connect(objects.findOwner(FIRST)).send("put b 2");
+    SimulatedNode other = addNode();
+    bucket.replaceKeys(HEAD_KEY, earlierHead);
+    deleteKeys(HeadWitness.PREFIX);
+
+    connect(other).send("put c 3");
+
+    assertOneOwnerHasAllWrites();
+  }
+
+  @Test
+  void repairsNothingBesideAnIdleOwnerWhoseWitnessLags() {
+    writeAndRelease();
+    objects.runFor(Duration.ofMinutes(15));
+    Map<String, byte[]> earlierWitness = bucket.copyKeys(HeadWitness.PREFIX);
+    TestSocket socket = connect(objects.findOwner(FIRST));
+    waitForWitness();
+    bucket.replaceKeys(HeadWitness.PREFIX, earlierWitness);
+    deleteKeys(HEAD_KEY);
+
+    assertThatThrownBy(() -> repairObject(true)).hasMessageContaining("any node may run it");
+
+    socket.send("put b 2");
+    socket.send("put c 3");
+    assertOneOwnerHasAllWrites();
+  }
+
+  @Test
+  void repairMakesTheNodesSearchForTheOwnerOfAnObjectThatNobodyRequests() {
+    objects.post(FIRST, "put a 1");
+    loseReleasedKeys(HEAD_KEY);
+
+    assertThat(repairObject(true).outcome()).isNotEqualTo(ObjectRepair.Outcome.LOSS_NOT_ACCEPTED);
+
+    assertThat(objects.post(FIRST, "put b 2").status()).isEqualTo(200);
+    objects.waitUntil("the entry is deleted", () -> bucket.listKeys(WakeUpEntry.PREFIX).isEmpty());
+  }
+
+  @Test
+  void startsAnObjectWhoseHeadIsPutBackOnlyOnceItsWitnessShowsTheOwner() {
+    objects.post(FIRST, "put a 1");
+    Map<String, byte[]> head = loseReleasedKeys(HEAD_KEY);
+    checkRefusal();
+    assertThat(classifyHead().witness().excludesOwner()).isTrue();
+    bucket.replaceKeys(HEAD_KEY, head);
+
+    assertThat(objects.get(FIRST, "get").body()).isEqualTo("a=1");
+
+    assertThat(classifyHead().witness().excludesOwner()).isFalse();
   }
 
   @Test

@@ -1,5 +1,7 @@
 package dev.tenure.simulation.actor;
 
+import dev.tenure.core.storage.history.HeadStatus;
+import dev.tenure.core.storage.history.HeadCheck;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tenure.api.Codec;
@@ -218,6 +220,15 @@ final class ObjectFleet {
   /** Runs one batch, without wake-up entries, and returns the errors. A rerun resumes it. */
   List<String> importObjects(boolean isStaged, ObjectImporter.Source... sources) {
     var access = new BucketAccess(fleet.getBucket());
+    for (ObjectImporter.Source source : sources) {
+      // No node runs while the command does, so a request has to start the search for an owner.
+      if (access.<HeadStatus>read(new HeadCheck(access.store, ObjectKey.of(source.id()))::classifyHead)
+              instanceof HeadStatus.Damaged damaged
+          && !damaged.witness().excludesOwner()) {
+        runFor(Duration.ofSeconds(1));
+        get(source.id(), "get");
+      }
+    }
     var owners = new OwnerResolver(access.store, SegmentReader.NO_WAIT);
     var installer = new HeadInstaller(access.store, new ClusterIdentity(new UUID(0, 0), 1), owners);
     byte[] digest = toBytes(Stream.of(sources).map(ObjectImporter.Source::id).toList().toString());

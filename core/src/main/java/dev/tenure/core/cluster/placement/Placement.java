@@ -141,9 +141,13 @@ public final class Placement {
     LoadReport report = balancer.getExchange().findReport(member);
     // The caller excludes this node from fresher facts than its last report.
     return isOnLocalDisk(member)
-        || (report == null
-            ? revokedPeers.get(member.peer()) == null
-            : report.canHost(type, schemaVersion));
+        || (report == null ? !mayBeCutOff(member) : report.canHost(type, schemaVersion));
+  }
+
+  /** Whether {@code member} has joined after its revocation, and has sent no report since. */
+  public boolean mayBeCutOff(Member member) {
+    return revokedPeers.get(member.peer()) != null
+        && balancer.getExchange().findReport(member) == null;
   }
 
   private boolean isOverloaded(Member member) {

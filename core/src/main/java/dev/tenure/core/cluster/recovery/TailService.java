@@ -103,7 +103,9 @@ final class TailService {
       Function<Optional<TailPage>, T> convert,
       Consumer<T> callback) {
     if (loaded.oversizedEpochEnds().containsKey(request.key())) {
-      callback.accept(convert.apply(Optional.empty()));
+      // A search needs no scan, because it only asks whether a record exists.
+      boolean isSearch = request.after().equals(Position.START);
+      callback.accept(convert.apply(Optional.of(new TailPage(List.of(), 1)).filter(_ -> isSearch)));
       return;
     }
     cluster

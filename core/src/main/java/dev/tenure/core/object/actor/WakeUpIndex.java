@@ -1,5 +1,6 @@
 package dev.tenure.core.object.actor;
 
+import java.util.function.Consumer;
 import dev.tenure.api.ObjectId;
 import dev.tenure.core.bucket.BucketClient;
 import dev.tenure.core.cluster.NodeContext;
@@ -189,25 +190,8 @@ final class WakeUpIndex {
               });
       return;
     }
-    bucket.get(
-        HistoryKeys.getHeadKey(objectKey),
-        found -> {
-          if (found.isEmpty()) {
-            deleteIfNeverCreated(key, objectKey, finish);
-            return;
-          }
-          ObjectId objectId;
-          try {
-            objectId = Head.decode(objectKey, found.get().body()).id();
-          } catch (MalformedDataException e) {
-            LOGGER.warn("cannot wake up the object of {}: {}", key, e.getMessage());
-            finish.run();
-            return;
-          }
-          if (objectId == null) {
-            bucket.delete(key, finish);
-            return;
-          }
+    Consumer<ObjectId> callObject =
+        objectId -> {
           host.recordEvent("object_woken_up");
           byte[] body = new ByteWriter().writeVarint(timeMillis).toByteArray();
           var call = new Invocation.Call(WakeUpWork.OPERATION, body, true);
@@ -227,21 +211,38 @@ final class WakeUpIndex {
                 failedKeys.put(key, true);
                 finish.run();
               });
+        };
+    bucket.get(
+        HistoryKeys.getHeadKey(objectKey),
+        found -> {
+          Head head = found.isEmpty() ? Head.ABSENT : decodeHead(key, objectKey, found.get());
+          if (head != null && head.id() != null) {
+            callObject.accept(head.id());
+            return;
+          }
+          // A head that the bucket has lost may be put back, and then still needs its entry (R18).
+          HeadWitness.read(
+              bucket,
+              objectKey,
+              witness -> {
+                if (head != null && !witness.isAheadOf(head)) {
+                  bucket.delete(key, finish);
+                } else if (witness.id() != null && !witness.isOwnerless()) {
+                  callObject.accept(witness.id());
+                } else {
+                  finish.run();
+                }
+              });
         });
   }
 
-  /** A head that the bucket has lost may be put back, and then still needs its entry (R18). */
-  private void deleteIfNeverCreated(String key, ObjectKey objectKey, Runnable onDone) {
-    HeadWitness.read(
-        context.backgroundBucket(),
-        objectKey,
-        witness -> {
-          if (witness.equals(HeadWitness.ABSENT)) {
-            context.backgroundBucket().delete(key, onDone);
-          } else {
-            onDone.run();
-          }
-        });
+  private static @Nullable Head decodeHead(String key, ObjectKey objectKey, Bucket.Found found) {
+    try {
+      return Head.decode(objectKey, found.body());
+    } catch (MalformedDataException e) {
+      LOGGER.warn("cannot wake up the object of {}: {}", key, e.getMessage());
+      return null;
+    }
   }
 
   private void scheduleScan() {

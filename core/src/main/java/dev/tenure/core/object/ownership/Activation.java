@@ -486,7 +486,7 @@ public final class Activation<R extends ResidentObject> {
                   history.getLast().position().equals(stored.head().getLastPosition())
                       ? "object_claimed"
                       : "object_claimed_with_tail");
-              recordClaim(claimed.head(), () -> loaded.await(state -> finish(claimed, state)));
+              recordClaim(stored.head(), claimed.head(), () -> loaded.await(state -> finish(claimed, state)));
             }
             case HistoryStore.Replaced(HistoryResult<StoredHead> current) -> {
               host.recordEvent("claim_replaced");
@@ -534,10 +534,11 @@ public final class Activation<R extends ResidentObject> {
         });
   }
 
-  /** Without a witness, the loss of this head would make the object look new (R18). */
-  private void recordClaim(Head claim, Runnable onStartAllowed) {
-    if (HeadWitness.ABSENT.equals(witness)) {
-      host.witnesses().createWitness(key, claim, onStartAllowed);
+  /** The witness may lag, unless the loss of this head would then hide that it has an owner (R18). */
+  private void recordClaim(Head previous, Head claim, Runnable onStartAllowed) {
+    if (witness != null
+        && (witness.equals(HeadWitness.ABSENT) || witness.excludesOwner() || previous.isTombstone())) {
+      host.witnesses().recordClaim(key, claim, witness, onStartAllowed);
     } else {
       host.witnesses().recordHead(key, claim);
       onStartAllowed.run();

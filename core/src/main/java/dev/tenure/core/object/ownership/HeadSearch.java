@@ -1,5 +1,7 @@
 package dev.tenure.core.object.ownership;
 
+import dev.tenure.core.cluster.ClusterServices.LogEvidence;
+import java.util.Objects;
 import dev.tenure.api.ObjectId;
 import dev.tenure.core.model.IncarnationId;
 import dev.tenure.core.model.Member;
@@ -21,8 +23,8 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 
 /**
- * Finds the head that an activation may act on. If the bucket has none, the peers decide whether
- * the object is new, runs on one of them, or is damaged (R18).
+ * Finds the head that an activation may act on. If no witness confirms it, the peers and their
+ * logs decide whether the object is new, runs on one of them, or is damaged (R18).
  *
  * <p>Thread: the event loop.
  */
@@ -46,21 +48,42 @@ record HeadSearch(
 
   /** {@code onHeadRead} runs before the search waits for a peer. */
   void start(Runnable onHeadRead) {
-    var owner = new Pending<Optional<Member>>();
-    Runnable askPeers = () -> OwnerSearch.findOwnerWithoutHead(getHost(), id, owner::complete);
+    var finding = new Pending<OwnerSearch.Finding>();
     classifyHead(
-        askPeers,
+        () -> ownership.getOwnerSearch().findOwnerWithoutWitness(id, finding::complete),
         status -> {
           onHeadRead.run();
           switch (status) {
             case Damaged damaged when ownership.getRefusedObjects().get(id) != null ->
                 refuseObject(damaged);
             case Damaged damaged -> findOwnerOfDamagedHead(damaged);
-            case Intact intact when intact.stored().etag() != null ->
+            case Intact intact when intact.witness().isFromHead() ->
                 callback.accept(new HeadFound(intact));
-            case Intact absent ->
-                owner.await(
-                    found -> handleOwner(found, () -> callback.accept(new HeadFound(absent))));
+            case Intact unconfirmed ->
+                finding.await(
+                    found ->
+                        handleOwner(
+                            found.owner(), () -> acceptHead(unconfirmed, found.isDelayed())));
+          }
+        });
+  }
+
+  /** The drain of a log with a record that no head has makes the object count as damaged. */
+  private void acceptHead(Intact status, boolean isStale) {
+    Runnable accept = () -> callback.accept(new HeadFound(status));
+    Runnable acceptIfCurrent = isStale ? () -> runIfUnchanged(status, accept) : accept;
+    if (status.stored().etag() != null) {
+      acceptIfCurrent.run();
+      return;
+    }
+    searchRevokedLogs(
+        evidence -> {
+          if (evidence == LogEvidence.HAS_RECORD) {
+            String message =
+                "the bucket lacks the head of %s, and the log of a failed node has its writes";
+            callback.accept(new Refused(HostError.of(ErrorCode.UNAVAILABLE, message.formatted(id))));
+          } else {
+            acceptIfCurrent.run();
           }
         });
   }
@@ -69,7 +92,7 @@ record HeadSearch(
     OwnerSearch.findOwnerOfLostHead(
         getHost(),
         id,
-        found -> handleOwner(found, () -> refuseIfUnchanged(damaged)),
+        found -> handleOwner(found, () -> refuseUnowned(damaged)),
         silent -> callback.accept(new Refused(OwnerSearch.createSilenceError(id, silent))));
   }
 
@@ -87,32 +110,41 @@ record HeadSearch(
     }
   }
 
-  /** An owner may have stored the head, and released the object, before it was asked. */
-  private void refuseIfUnchanged(Damaged damaged) {
+  /** No command may replace the head while a revoked owner's writes wait for their drain. */
+  private void refuseUnowned(Damaged damaged) {
+    Runnable report = () -> reportDamage(damaged);
+    Runnable recordAndReport =
+        () -> getHost().witnesses().recordOwnerless(key, id, damaged.witness(), report);
+    searchRevokedLogs(
+        evidence ->
+            runIfUnchanged(damaged, evidence == LogEvidence.NO_RECORD ? recordAndReport : report));
+  }
+
+  /** An owner or a drain may have stored the head or the witness before it was asked. */
+  private void runIfUnchanged(HeadStatus earlier, Runnable action) {
     classifyHead(
         () -> {},
         current -> {
-          if (current instanceof Damaged && current.witness().equals(damaged.witness())) {
-            clearOwner(damaged.witness(), () -> reportDamage(damaged));
+          if (current.getClass() == earlier.getClass()
+              && Objects.equals(current.stored().etag(), earlier.stored().etag())
+              && current.witness().equals(earlier.witness())) {
+            action.run();
           } else {
             start(() -> {});
           }
         });
   }
 
-  /**
-   * A revoked owner stays in the witness, so that no command replaces the head before its drain.
-   */
-  private void clearOwner(HeadWitness witness, Runnable onDone) {
-    IncarnationId owner = witness.owner();
-    if (owner == null
-        || owner.equals(ownership.getLog().getIncarnation())
-        || OwnerSearch.listPeers(getHost()).stream()
-            .anyMatch(peer -> peer.incarnation().equals(owner))) {
-      getHost().witnesses().recordRelease(key, id, witness, onDone);
-    } else {
-      onDone.run();
-    }
+  private void searchRevokedLogs(Consumer<LogEvidence> onEvidence) {
+    getHost()
+        .cluster()
+        .searchRevokedLogs(
+            key,
+            evidence -> {
+              if (!isCancelled.getAsBoolean()) {
+                onEvidence.accept(evidence);
+              }
+            });
   }
 
   private void reportDamage(Damaged damaged) {

@@ -62,14 +62,12 @@ public final class Locator<R extends ResidentObject> implements ObjectDirectory<
   /** The types whose refusal was logged recently. */
   private final ExpiringMap<String, Boolean> loggedSchemaRefusals;
 
-  private final OwnerSearch ownerSearch;
   private final ActivationQueue queue;
   private int waiterCount;
 
   public Locator(Ownership<R> ownership) {
     this.ownership = ownership;
     this.host = ownership.getHost();
-    this.ownerSearch = new OwnerSearch(host);
     this.queue =
         new ActivationQueue(host.scheduler(), host.cluster().getLocalPeer().getShardCount());
     this.loggedSchemaRefusals = new ExpiringMap<>(host.scheduler(), Duration.ofSeconds(10));
@@ -271,7 +269,7 @@ public final class Locator<R extends ResidentObject> implements ObjectDirectory<
                   SEARCH_DELAY_NANOS,
                   () -> {
                     if (!waiters.isEmpty() && requireNonNull(activation).isSearching()) {
-                      ownerSearch.findOwner(id, owner -> answerWaiters(new Remote<>(owner, true)));
+                      ownership.getOwnerSearch().findOwner(id, owner -> answerWaiters(new Remote<>(owner, true)));
                     }
                     scheduleSearch();
                   });

@@ -1,5 +1,6 @@
 package dev.tenure.core.object.ownership;
 
+import java.util.Set;
 import dev.tenure.api.ObjectId;
 import dev.tenure.core.model.Address;
 import dev.tenure.core.model.Countdown;
@@ -36,10 +37,30 @@ public final class OwnerSearch {
   /** For the node. */
   private static final int MAX_CALLS_PER_SECOND = 2000;
 
-  /** The longest that an unresponsive peer delays the creation of an object. */
-  private static final long CREATION_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+  /** A peer that does not answer in this time is asked through other nodes. */
+  private static final long DIRECT_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+
+  private static final long REVOCATION_POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
+
+  /**
+   * The result of {@link #findOwnerWithoutWitness}.
+   *
+   * @param isDelayed whether a peer was slow, so that the bucket may have changed meanwhile
+   */
+  record Finding(Optional<Member> owner, boolean isDelayed) {}
+
+  private enum Answer {
+    OWNER,
+    /** The peer has denied the object, or is revoked. */
+    NOT_OWNER,
+    SILENT
+  }
 
   private final HostContext<?> host;
+
+  /** These answered on no path, and delay no further creation until they answer again. */
+  private final Set<Member> unreachablePeers = new HashSet<>();
+
   private long windowStartNanos;
   private int callCount;
 
@@ -84,25 +105,48 @@ public final class OwnerSearch {
     }
     if (callCount < host.node().getShardShare(MAX_CALLS_PER_SECOND)) {
       callCount += host.cluster().getMembers().size() - 1;
-      askPeers(host, objectId, false, onFound, () -> {});
+      for (Member member : listPeers(host)) {
+        askDirectly(
+            objectId,
+            member,
+            false,
+            answer -> {
+              if (answer == Answer.OWNER) {
+                onFound.accept(member);
+              }
+            });
+      }
     }
   }
 
-  /** Reports the peer that runs an object whose head is absent, or empty if none has said so. */
-  static void findOwnerWithoutHead(
-      HostContext<?> host, ObjectId objectId, Consumer<Optional<Member>> callback) {
-    var owner = new Pending<Optional<Member>>();
-    owner.await(callback);
-    askPeers(
-        host,
-        objectId,
-        true,
-        member -> owner.complete(Optional.of(member)),
-        () -> owner.complete(Optional.empty()));
+  /**
+   * Finds the peer that runs an object which is probably new. It waits until each peer has answered
+   * or is revoked, apart from those that are cut off.
+   */
+  void findOwnerWithoutWitness(ObjectId objectId, Consumer<Finding> callback) {
+    var finding = new Pending<Finding>();
+    finding.await(callback);
+    List<Member> peers = listPeers(host);
+    unreachablePeers.removeIf(member -> !peers.contains(member));
+    var slowPeers = new HashSet<Member>();
+    Countdown.runAll(
+        peers,
+        (member, onReplied) ->
+            askUnlessCutOff(
+                objectId,
+                member,
+                () -> slowPeers.add(member),
+                answer -> {
+                  if (answer == Answer.OWNER) {
+                    finding.complete(new Finding(Optional.of(member), false));
+                  }
+                  onReplied.run();
+                }),
+        () -> finding.complete(new Finding(Optional.empty(), !slowPeers.isEmpty())));
   }
 
   /**
-   * Like {@link #findOwnerWithoutHead}, for a head that is known to be lost or rolled back. The
+   * Finds the peer that runs an object whose head is known to be lost or rolled back. The
    * result is empty only if every peer has denied the object or is revoked.
    *
    * @param onSilent runs instead of {@code callback} if a member answers on no path
@@ -114,21 +158,18 @@ public final class OwnerSearch {
       Consumer<Member> onSilent) {
     var owner = new Pending<Optional<Member>>();
     owner.await(callback);
-    List<Member> peers = listPeers(host);
     var denyingPeers = new HashSet<Member>();
     Countdown.runAll(
-        peers,
+        listPeers(host),
         (member, onReplied) ->
             askOnAnyPath(
                 host,
                 objectId,
                 member,
-                peers,
-                reply -> {
-                  if (reply.isPresent() && reply.get().readBoolean()) {
-                    host.recordEvent("owner_found_by_search");
+                answer -> {
+                  if (answer == Answer.OWNER) {
                     owner.complete(Optional.of(member));
-                  } else if (reply.isPresent()) {
+                  } else if (answer == Answer.NOT_OWNER) {
                     denyingPeers.add(member);
                   }
                   onReplied.run();
@@ -150,16 +191,42 @@ public final class OwnerSearch {
             .formatted(objectId, silent.peer().name()));
   }
 
+  private void askUnlessCutOff(
+      ObjectId objectId, Member member, Runnable onSlow, Consumer<Answer> callback) {
+    Consumer<Answer> onAnswer =
+        answer -> {
+          if (answer == Answer.SILENT) {
+            unreachablePeers.add(member);
+          } else {
+            unreachablePeers.remove(member);
+          }
+          callback.accept(answer);
+        };
+    askDirectly(
+        objectId,
+        member,
+        true,
+        answer -> {
+          if (answer != Answer.SILENT) {
+            onAnswer.accept(answer);
+          } else if (unreachablePeers.contains(member) || host.placement().mayBeCutOff(member)) {
+            callback.accept(answer);
+          } else {
+            onSlow.run();
+            askOnAnyPath(host, objectId, member, onAnswer);
+          }
+        });
+  }
+
   private static void askOnAnyPath(
-      HostContext<?> host,
-      ObjectId objectId,
-      Member member,
-      List<Member> peers,
-      Consumer<Optional<ByteReader>> callback) {
+      HostContext<?> host, ObjectId objectId, Member member, Consumer<Answer> callback) {
+    var answer = new Pending<Answer>();
+    answer.await(callback);
+    pollRevocation(host, member, answer);
     var caller = new IndirectCaller(host.node().messenger(), host.scheduler());
     caller.findPath(
         Address.ofObject(member.peer(), objectId),
-        peers.stream().map(Member::peer).toList(),
+        listPeers(host).stream().map(Member::peer).toList(),
         found ->
             found.ifPresentOrElse(
                 path ->
@@ -168,8 +235,27 @@ public final class OwnerSearch {
                         Service.OWNER_SEARCH,
                         encodeRequest(objectId, true),
                         TIMEOUT_NANOS,
-                        callback),
-                () -> callback.accept(Optional.empty())));
+                        reply -> answer.complete(decodeAnswer(host, reply))),
+                () -> answer.complete(Answer.SILENT)));
+  }
+
+  private static void pollRevocation(HostContext<?> host, Member member, Pending<Answer> answer) {
+    if (!host.cluster().getMembers().contains(member)) {
+      answer.complete(Answer.NOT_OWNER);
+    } else if (!answer.isComplete()) {
+      host.scheduler().schedule(REVOCATION_POLL_NANOS, () -> pollRevocation(host, member, answer));
+    }
+  }
+
+  private static Answer decodeAnswer(HostContext<?> host, Optional<ByteReader> reply) {
+    if (reply.isEmpty()) {
+      return Answer.SILENT;
+    }
+    if (!reply.get().readBoolean()) {
+      return Answer.NOT_OWNER;
+    }
+    host.recordEvent("owner_found_by_search");
+    return Answer.OWNER;
   }
 
   private static ByteWriter encodeRequest(ObjectId objectId, boolean isHeadAbsent) {
@@ -178,37 +264,22 @@ public final class OwnerSearch {
     return request.writeBoolean(isHeadAbsent);
   }
 
-  static List<Member> listPeers(HostContext<?> host) {
+  private static List<Member> listPeers(HostContext<?> host) {
     return host.cluster().getMembers().stream()
         .filter(member -> !host.placement().isOnLocalDisk(member))
         .toList();
   }
 
-  private static void askPeers(
-      HostContext<?> host,
-      ObjectId objectId,
-      boolean isHeadAbsent,
-      Consumer<Member> onFound,
-      Runnable onDone) {
-    ByteWriter request = encodeRequest(objectId, isHeadAbsent);
-    Countdown.runAll(
-        listPeers(host),
-        (member, onReplied) ->
-            host.node()
-                .messenger()
-                .call(
-                    Address.ofObject(member.peer(), objectId),
-                    PeerNetwork.Lane.INTERACTIVE,
-                    Service.OWNER_SEARCH,
-                    request,
-                    isHeadAbsent ? CREATION_TIMEOUT_NANOS : TIMEOUT_NANOS,
-                    reply -> {
-                      if (reply.isPresent() && reply.get().readBoolean()) {
-                        host.recordEvent("owner_found_by_search");
-                        onFound.accept(member);
-                      }
-                      onReplied.run();
-                    }),
-        onDone);
+  private void askDirectly(
+      ObjectId objectId, Member member, boolean isHeadAbsent, Consumer<Answer> callback) {
+    host.node()
+        .messenger()
+        .call(
+            Address.ofObject(member.peer(), objectId),
+            PeerNetwork.Lane.INTERACTIVE,
+            Service.OWNER_SEARCH,
+            encodeRequest(objectId, isHeadAbsent),
+            isHeadAbsent ? DIRECT_TIMEOUT_NANOS : TIMEOUT_NANOS,
+            reply -> callback.accept(decodeAnswer(host, reply)));
   }
 }

@@ -44,6 +44,8 @@ public final class Ownership<R extends ResidentObject> {
   private final ExpiringMap<ObjectId, IncomingMove> incomingMoves;
   private final ExpiringMap<ObjectId, Boolean> failedPurges;
   private final ExpiringMap<ObjectId, Boolean> refusedObjects;
+
+  private final OwnerSearch ownerSearch;
   private final ObjectTable<ClaimedObject<R>> objects = new ObjectTable<>();
   private final ObjectMemory.Totals memoryTotals = new ObjectMemory.Totals();
   private final TaskLimiter checkpointLimiter;
@@ -61,6 +63,7 @@ public final class Ownership<R extends ResidentObject> {
     this.host = host;
     this.log = log;
     this.failedPurges = new ExpiringMap<>(host.scheduler(), Duration.ofMinutes(1));
+    this.ownerSearch = new OwnerSearch(host);
     this.refusedObjects = new ExpiringMap<>(host.scheduler(), Duration.ofSeconds(1));
     this.loader = new StateLoader(host.node(), host.images());
     this.checkpointLimiter = new TaskLimiter(host.node().getShardShare(MAX_CONCURRENT_CHECKPOINTS));
@@ -112,6 +115,10 @@ public final class Ownership<R extends ResidentObject> {
   /** Returns the damaged objects that all peers have just denied. */
   ExpiringMap<ObjectId, Boolean> getRefusedObjects() {
     return refusedObjects;
+  }
+
+  OwnerSearch getOwnerSearch() {
+    return ownerSearch;
   }
 
   TaskLimiter getCheckpointLimiter() {

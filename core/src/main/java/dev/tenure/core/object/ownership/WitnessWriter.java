@@ -49,15 +49,19 @@ public final class WitnessWriter {
                 }));
   }
 
-  /** Stores the first witness of an object at once, because its clients wait. */
-  void createWitness(ObjectKey objectKey, Head head, Runnable onStored) {
-    HeadWitness.of(head)
-        .create(node.objectBucket(), objectKey, node.enabledFormat().getVersion(), onStored);
+  /** Stores the witness of a claim at once, because its clients wait. */
+  void recordClaim(ObjectKey objectKey, Head head, HeadWitness previous, Runnable onStored) {
+    int format = node.enabledFormat().getVersion();
+    if (previous.equals(HeadWitness.ABSENT)) {
+      HeadWitness.of(head).create(node.objectBucket(), objectKey, format, onStored);
+    } else {
+      HeadWitness.of(head).store(node.objectBucket(), objectKey, format, onStored);
+    }
   }
 
   /** Tells the commands that no member runs the damaged object of {@code witness}. */
-  void recordRelease(ObjectKey objectKey, ObjectId id, HeadWitness witness, Runnable onStored) {
-    storeWitness(objectKey, witness.withoutOwner(id), onStored);
+  void recordOwnerless(ObjectKey objectKey, ObjectId id, HeadWitness witness, Runnable onStored) {
+    storeWitness(objectKey, witness.markOwnerless(id), onStored);
   }
 
   /** Makes a head count as damaged if it lacks the committed write at {@code position}. */

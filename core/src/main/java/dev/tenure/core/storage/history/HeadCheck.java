@@ -17,8 +17,8 @@ import org.jspecify.annotations.Nullable;
  * Decides whether the bucket has lost, rolled back or corrupted an object's head (R18).
  *
  * <p>Invariant: a head is damaged only by a read that started after the evidence was read. Evidence
- * is stored after its head, so no concurrent writer causes that result. Blobs that precede a first
- * head have base revision 0, and are no evidence.
+ * is stored after its head, so no concurrent writer causes that result. A blob's base revision is
+ * that of a head which was stored before it, or 0.
  *
  * <p>Thread: the event loop.
  */
@@ -35,7 +35,7 @@ public record HeadCheck(HistoryStore store, ObjectKey objectKey) {
   /**
    * Like {@link #classifyHead(Consumer)}.
    *
-   * @param onListing runs when the check starts to list the blobs of a name that is probably new
+   * @param onListing runs when the check starts to list the blobs, because no witness confirms the head
    */
   public void classifyHead(Runnable onListing, Consumer<HistoryResult<HeadStatus>> callback) {
     var firstRead = new Pending<HistoryResult<HeadRead>>();
@@ -48,7 +48,8 @@ public record HeadCheck(HistoryStore store, ObjectKey objectKey) {
                 chain(
                     callback,
                     read -> {
-                      if (read.stored().etag() == null && !witness.isAheadOf(Head.ABSENT)) {
+                      if (!witness.isFromHead()
+ && getStatus(read, witness, 0) instanceof Intact) {
                         onListing.run();
                         store.findLastBlobRevision(
                             objectKey,
@@ -104,7 +105,7 @@ public record HeadCheck(HistoryStore store, ObjectKey objectKey) {
     }
     boolean isAbsent = stored.etag() == null;
     boolean isBehindWitness = witness.isAheadOf(stored.head());
-    if (!isBehindWitness && !(isAbsent && blobRevision > 0)) {
+    if (!isBehindWitness && blobRevision <= stored.head().revision()) {
       return new Intact(stored, witness);
     }
     return new Damaged(

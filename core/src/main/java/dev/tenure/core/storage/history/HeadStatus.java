@@ -15,7 +15,7 @@ public sealed interface HeadStatus {
   record Intact(StoredHead stored, HeadWitness witness) implements HeadStatus {}
 
   /**
-   * The head is unreadable, behind its witness, or absent beside blobs. A node may still run the
+   * The head is unreadable, or behind its witness or its blobs. A node may still run the
    * object, and then stores the head again.
    *
    * @param reason names the bucket keys

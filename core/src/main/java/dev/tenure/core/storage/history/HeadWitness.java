@@ -29,6 +29,7 @@ import org.jspecify.annotations.Nullable;
  * @param id null for a tombstone
  * @param epochs the epoch table of the history that ends at {@code lastPosition}
  * @param appliedWorkDigest that of the head's {@link Claim#appliedWork}, or 0 if it is unknown
+ * @param isOwnerless whether a node has found the head damaged, and no member or log with the object
  */
 public record HeadWitness(
     long epoch,
@@ -38,7 +39,8 @@ public record HeadWitness(
     ErasureLimit erasureLimit,
     @Nullable ObjectId id,
     EpochTable epochs,
-    long appliedWorkDigest) {
+    long appliedWorkDigest,
+ boolean isOwnerless) {
   public static final String PREFIX = "witnesses/";
   public static final HeadWitness ABSENT = of(Head.ABSENT);
 
@@ -65,7 +67,7 @@ public record HeadWitness(
         ErasureLimit.NONE,
         null,
         EpochTable.EMPTY,
-        UNKNOWN_DIGEST);
+        UNKNOWN_DIGEST, false);
   }
 
   public static HeadWitness of(Head head) {
@@ -77,7 +79,7 @@ public record HeadWitness(
         head.erasureLimit(),
         head.id(),
         head.manifest().epochs(),
-        head.equals(Head.ABSENT) ? UNKNOWN_DIGEST : head.claim().appliedWork().getDigest());
+        head.equals(Head.ABSENT) ? UNKNOWN_DIGEST : head.claim().appliedWork().getDigest(), false);
   }
 
   /** Returns the object of a witness's key; empty for a key that Tenure did not write. */
@@ -128,15 +130,21 @@ public record HeadWitness(
   }
 
   /** Whether it shows how far the heads have come, unlike one that has replaced a lost witness. */
-  boolean isFromHead() {
+  public boolean isFromHead() {
     return epoch > DAMAGED.epoch && baseEpoch != UNKNOWN_EPOCH;
   }
 
+  /** Whether no node runs a later epoch, because it would have stored its witness first. */
+  public boolean excludesOwner() {
+    long deletedEpoch = erasureLimit.deletedEpoch();
+    return isOwnerless || (id == null && deletedEpoch > 0 && epoch <= deletedEpoch + 1);
+  }
+
   /** Returns the witness of an object that no node runs. It is never {@link #isUnknown}. */
-  public HeadWitness withoutOwner(ObjectId objectId) {
+  public HeadWitness markOwnerless(ObjectId objectId) {
     return isUnknown()
         ? new HeadWitness(
-            DAMAGED.epoch, lastPosition, null, 0, erasureLimit, objectId, epochs, appliedWorkDigest)
+            DAMAGED.epoch, lastPosition, null, 0, erasureLimit, objectId, epochs, appliedWorkDigest, true)
         : new HeadWitness(
             epoch,
             lastPosition,
@@ -145,7 +153,7 @@ public record HeadWitness(
             erasureLimit,
             objectId,
             epochs,
-            appliedWorkDigest);
+            appliedWorkDigest, true);
   }
 
   /**
@@ -161,7 +169,7 @@ public record HeadWitness(
         erasureLimit,
         id,
         startsEpoch ? epochs.addSuccessor(lastPosition, epoch) : epochs,
-        appliedWorkDigest);
+        appliedWorkDigest, false);
   }
 
   /**
@@ -239,7 +247,8 @@ public record HeadWitness(
         furthest.epochs.equals(EpochTable.EMPTY) && isSameEpoch ? stored.epochs : furthest.epochs,
         hasOlderDigest && stored.appliedWorkDigest != UNKNOWN_DIGEST
             ? stored.appliedWorkDigest
-            : appliedWorkDigest);
+            : appliedWorkDigest,
+ isOwnerless || (isSameEpoch && stored.isOwnerless));
   }
 
   private HeadWitness toBaselineFormat() {
@@ -257,7 +266,7 @@ public record HeadWitness(
       erasureLimit.write(writer.writeVarint(baseEpoch - UNKNOWN_EPOCH));
       Fields.writeOptional(writer, id, Fields::writeObjectId);
       epochs.write(writer);
-      return ENVELOPE.wrap(writer.writeVarint(appliedWorkDigest), FormatVersion.ERASURE_LIMIT);
+      return ENVELOPE.wrap(writer.writeVarint(appliedWorkDigest).writeBoolean(isOwnerless), FormatVersion.ERASURE_LIMIT);
     }
     if (owner != null) {
       writer.writeUuid(owner.value());
@@ -280,7 +289,8 @@ public record HeadWitness(
             ErasureLimit.read(reader),
             Fields.readOptional(reader, Fields::readObjectId),
             EpochTable.read(reader),
-            reader.readVarint());
+            reader.readVarint(),
+ reader.readBoolean());
       }
       return new HeadWitness(
           reader.readVarint(),

@@ -1,5 +1,7 @@
 package dev.tenure.core.storage.history;
 
+import java.util.HashMap;
+import java.util.concurrent.TimeUnit;
 import static dev.tenure.core.storage.history.HistoryResult.chain;
 
 import dev.tenure.api.Position;
@@ -29,7 +31,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Decides from the bucket alone whether a node owns an object, or a log holds a tail for it. That
  * is possible for each log that is not drained, if the head or the witness of a damaged head names
- * it, or if it has a record that the head lacks.
+ * it, or if it has a record that the head lacks. A witness may lag a claim, so any log may
+ * own a damaged object until the nodes have searched for its owner (R18).
  *
  * <p>Invariant: a head is read after the logs, and after each lease that counts as drained. A
  * running cluster therefore causes no finding, and a result includes all that a drain has stored.
@@ -47,20 +50,24 @@ public final class OwnerResolver {
   /** {@code reason} continues a sentence about the object, and names the operator's next step. */
   public record Owned(HeadStatus status, String reason) implements Resolution {}
 
+  private static final long SEARCH_POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
+
   private final HistoryStore store;
+  private final long searchTimeoutNanos;
+  private final Map<ObjectKey, Long> searchDeadlinesNanos = new HashMap<>();
   private final SegmentReader segments;
   private final Map<ObjectKey, Map<IncarnationId, Position>> lastPositions = new LinkedHashMap<>();
 
   /** The logs that were not drained at the first call, with the names of their nodes. */
   private final Map<IncarnationId, String> nodeNames = new LinkedHashMap<>();
 
-  private final Set<IncarnationId> incompleteLogs = new LinkedHashSet<>();
   private final Set<IncarnationId> drainedLogs = new HashSet<>();
   private @Nullable Pending<Boolean> logsRead;
 
-  /** It reads the logs once, at the first call. See {@link SegmentReader} for the timeout. */
+  /** It reads the logs once, at the first call. See {@link SegmentReader} for the timeout. The nodes have three times that for a search. */
   public OwnerResolver(HistoryStore store, long logTimeoutMillis) {
     this.store = store;
+    this.searchTimeoutNanos = 3 * TimeUnit.MILLISECONDS.toNanos(logTimeoutMillis);
     this.segments = new SegmentReader(store.getBucket(), store.getScheduler(), logTimeoutMillis);
   }
 
@@ -69,6 +76,26 @@ public final class OwnerResolver {
         () ->
             new HeadCheck(store, key)
                 .classifyHead(chain(callback, status -> checkCandidates(key, status, callback))));
+  }
+
+  /**
+   * Asks the nodes to search for the owner of a damaged object, if {@link #resolveOwner} would wait
+   * for that. The searches for many objects thus overlap.
+   */
+  public void requestSearch(ObjectKey key, HeadStatus status, Runnable onDone) {
+    awaitLogs(
+        () -> {
+          if (isSearchPossible(status)
+              && !drainedLogs.containsAll(nodeNames.keySet())
+              && !searchDeadlinesNanos.containsKey(key)) {
+            searchDeadlinesNanos.put(
+                key, store.getScheduler().getMonotonicNanos() + searchTimeoutNanos);
+            new WakeUpEntry(key, WakeUpEntry.AT_ONCE)
+                .write(store.getBucket(), store.getRandom(), onDone);
+          } else {
+            onDone.run();
+          }
+        });
   }
 
   /** Reports the objects that have a record in a log which is not drained. */
@@ -110,7 +137,9 @@ public final class OwnerResolver {
   private void checkCandidates(
       ObjectKey key, HeadStatus status, Consumer<HistoryResult<Resolution>> callback) {
     IncarnationId log =
-        streamCandidates(key, status)
+        Stream.concat(
+                streamKnownOwners(key, status),
+                nodeNames.keySet().stream().filter(_ -> needsSearch(status)))
             .filter(candidate -> !drainedLogs.contains(candidate))
             .findFirst()
             .orElse(null);
@@ -124,6 +153,11 @@ public final class OwnerResolver {
               && lease.state() == Lease.State.DRAINED) {
             drainedLogs.add(log);
             resolveOwner(key, callback);
+          } else if (isSearchPossible(status)
+              && streamKnownOwners(key, status).noneMatch(log::equals)
+              && !hasSearchTimedOut(key)) {
+            Runnable poll = () -> resolveOwner(key, callback);
+            requestSearch(key, status, () -> store.getScheduler().schedule(SEARCH_POLL_NANOS, poll));
           } else {
             callback.accept(new Success<>(new Owned(status, describeOwner(key, status, log))));
           }
@@ -133,8 +167,24 @@ public final class OwnerResolver {
         .get(Lease.getKey(log), found -> store.compute(() -> Lease.decode(log, found), onLease));
   }
 
-  /** An idle owner's log has no record, so without a head and a witness any node may be it. */
-  private Stream<IncarnationId> streamCandidates(ObjectKey key, HeadStatus status) {
+  /** An idle owner's log has no record, so only the nodes can tell whether one runs the object. */
+  private static boolean needsSearch(HeadStatus status) {
+    return status instanceof HeadStatus.Damaged && !status.witness().excludesOwner();
+  }
+
+  /** A node needs the object's name. */
+  private static boolean isSearchPossible(HeadStatus status) {
+    return needsSearch(status)
+        && status instanceof HeadStatus.Damaged damaged
+        && damaged.findId() != null;
+  }
+
+  private boolean hasSearchTimedOut(ObjectKey key) {
+    Long deadlineNanos = searchDeadlinesNanos.get(key);
+    return deadlineNanos != null && store.getScheduler().getMonotonicNanos() - deadlineNanos >= 0;
+  }
+
+  private Stream<IncarnationId> streamKnownOwners(ObjectKey key, HeadStatus status) {
     Head head = status.stored().head();
     HeadWitness witness = status.witness();
     var candidates = new ArrayList<>(streamLogsAheadOf(key, head).toList());
@@ -144,10 +194,7 @@ public final class OwnerResolver {
       Map<IncarnationId, Position> positions = lastPositions.getOrDefault(key, Map.of());
       candidates.removeIf(
           log -> Objects.requireNonNull(positions.get(log)).epoch() <= witness.epoch());
-      owner = witness.epoch() >= head.epoch() ? witness.owner() : owner;
-      if (!witness.isFromHead()) {
-        candidates.addAll(witness.isUnknown() ? nodeNames.keySet() : incompleteLogs);
-      }
+      owner = witness.epoch() >= head.epoch() || witness.isOwnerless() ? witness.owner() : owner;
     }
     return Stream.concat(candidates.stream(), Stream.ofNullable(owner));
   }
@@ -170,9 +217,10 @@ public final class OwnerResolver {
       return "has confirmed writes in log " + log + advice;
     } else if (status instanceof HeadStatus.Intact) {
       return "is open on a node; stop its clients, and run this again after the node's idle timeout";
-    } else if (status.witness().isUnknown()) {
-      return "has a damaged head and no valid witness, so any node may run it. Send the object a"
-          + " request, which makes the nodes search for its owner, and run this again";
+    } else if (streamKnownOwners(key, status).noneMatch(log::equals)) {
+      return "has a damaged head, and any node may run it. Such a node stores the head again when it"
+          + " releases the object. Otherwise send the object a request, which makes the nodes search"
+          + " for its owner, and run this again once every node answers and no log awaits recovery";
     }
     return "is open on node " + nodeNames.getOrDefault(log, log.toString()) + advice;
   }
@@ -203,9 +251,6 @@ public final class OwnerResolver {
     segments.readLog(
         log,
         result -> {
-          if (!(result instanceof SegmentReader.Records read && read.isComplete())) {
-            incompleteLogs.add(log);
-          }
           if (result instanceof SegmentReader.Records records) {
             for (ObjectKey key : records.index().getObjectKeys()) {
               lastPositions
