@@ -1,5 +1,10 @@
 package dev.tenure.simulation;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
+import dev.tenure.simulation.objects.BucketAccess;
+import dev.tenure.core.cluster.recovery.AbandonedDisks;
+import java.util.UUID;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tenure.api.ObjectId;
@@ -8,7 +13,6 @@ import dev.tenure.simulation.check.Observation;
 import dev.tenure.simulation.fleet.SimulatedNode;
 import dev.tenure.simulation.port.BucketStore;
 import dev.tenure.simulation.workload.Ledger;
-import dev.tenure.testing.ExpectedFailure;
 import java.time.Duration;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -46,9 +50,11 @@ class DuplicateDiskScenarioTest {
     assertThat(cluster.read(OBJECT_ID).position()).isEqualTo(write.position());
   }
 
+  /** An original whose whole machine is paused or cut off equals one that has lost power. */
   @Test
-  void originalStopsIfACopyHasReplacedItDuringAPause() {
+  void originalStopsIfACopyHasReplacedItDuringAPauseOfItsMachine() {
     Runnable resume = original.suspend(true);
+    cluster.isolateNodes(original);
     duplicate.start();
     cluster.waitUntil("the copy is ready", duplicate::isReady);
 
@@ -61,15 +67,33 @@ class DuplicateDiskScenarioTest {
     assertThat(cluster.read(OBJECT_ID).position()).isEqualTo(write.position());
   }
 
-  /** A paused original cannot be told from the one in the next test. */
-  @Test
-  @ExpectedFailure(message = "the copy of a paused node runs")
-  void copyOfAPausedNodeStops() {
-    original.suspend(true);
+  @ParameterizedTest
+  @ValueSource(ints = {0, 60})
+  void copyOfAPausedNodeStops(int delaySeconds) {
+    Runnable resume = original.suspend(true);
+    cluster.runFor(Duration.ofSeconds(delaySeconds));
     duplicate.start();
     cluster.runFor(Duration.ofSeconds(10));
 
     assertThat(duplicate.isRunning()).as("the copy of a paused node runs").isFalse();
+    resume.run();
+    cluster.runFor(Duration.ofSeconds(10));
+    assertThat(original.isReady()).isTrue();
+    assertThat(cluster.read(OBJECT_ID).position()).isEqualTo(write.position());
+  }
+
+  @Test
+  void copyOfAPausedNodeStartsIfTheOperatorHasGivenUpItsDisk() {
+    UUID diskId = original.getCore().getContext().localPeer().diskId();
+    original.suspend(true);
+    var access = new BucketAccess(cluster.getFleet().getBucket());
+    access.runOperation(
+        (store, onDone) -> AbandonedDisks.giveUpDisk(store.getBucket(), diskId, 0, onDone));
+
+    duplicate.start();
+    cluster.runFor(Duration.ofSeconds(10));
+
+    assertThat(duplicate.isReady()).isTrue();
   }
 
   @Test

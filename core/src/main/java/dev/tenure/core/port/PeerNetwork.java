@@ -44,6 +44,12 @@ public interface PeerNetwork {
      * peer's address. A broken heartbeat connection is retried at once.
      */
     boolean isRefused();
+
+    /**
+     * Whether the peer's machine has accepted the latest connection, and no process has sent a byte
+     * on it. The kernel does that for a stopped process.
+     */
+    boolean isUnanswered();
   }
 
   interface Listener {

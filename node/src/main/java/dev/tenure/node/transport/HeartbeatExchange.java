@@ -33,6 +33,7 @@ final class HeartbeatExchange {
   private volatile long roundTripNanos;
   private volatile boolean replied;
   private volatile boolean refused;
+  private volatile boolean unanswered;
   private @Nullable Future<?> ticker;
   private @Nullable Channel channel;
   private boolean connecting;
@@ -87,6 +88,10 @@ final class HeartbeatExchange {
     return refused;
   }
 
+  boolean isUnanswered() {
+    return unanswered;
+  }
+
   private void handleTick() {
     silentTickCount.incrementAndGet();
     if (channel == null) {
@@ -109,12 +114,14 @@ final class HeartbeatExchange {
           Address.ofLog(peer),
           Purpose.HEARTBEAT,
           eventLoop,
+          isWaiting -> unanswered = isWaiting,
           this::handleConnectResult);
     }
   }
 
   private void handleConnectResult(PeerConnector.Result result) {
     connecting = false;
+    unanswered = false;
     switch (result) {
       case PeerConnector.Connected(Channel connected, _) when stopped ->
           PeerChannels.abortChannel(connected);

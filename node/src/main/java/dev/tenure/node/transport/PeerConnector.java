@@ -57,9 +57,20 @@ final class PeerConnector {
       Purpose purpose,
       EventLoop eventLoop,
       Consumer<Result> callback) {
+    connect(sourceLoopIndex, target, purpose, eventLoop, _ -> {}, callback);
+  }
+
+  /** {@code onWaiting} gets true when TCP connects, and false when the peer first answers. */
+  void connect(
+      int sourceLoopIndex,
+      Address target,
+      Purpose purpose,
+      EventLoop eventLoop,
+      Consumer<Boolean> onWaiting,
+      Consumer<Result> callback) {
     var hello =
         new Hello(new Address(localPeer, sourceLoopIndex), connectionCount.incrementAndGet());
-    eventLoop.execute(() -> new Attempt(target, purpose, hello, eventLoop, callback).start());
+    eventLoop.execute(() -> new Attempt(target, purpose, hello, eventLoop, onWaiting, callback).start());
   }
 
   private final class Attempt extends ChannelInboundHandlerAdapter {
@@ -68,6 +79,7 @@ final class PeerConnector {
     private final Purpose purpose;
     private final Hello hello;
     private final EventLoop eventLoop;
+    private final Consumer<Boolean> onWaiting;
     private final Consumer<Result> callback;
     private @Nullable Future<?> timeout;
     private @Nullable Channel channel;
@@ -80,7 +92,9 @@ final class PeerConnector {
         Purpose purpose,
         Hello hello,
         EventLoop eventLoop,
+        Consumer<Boolean> onWaiting,
         Consumer<Result> callback) {
+      this.onWaiting = onWaiting;
       this.peer = target.peer();
       this.loopIndex = target.loopIndex();
       this.purpose = purpose;
@@ -144,6 +158,7 @@ final class PeerConnector {
 
     @Override
     public void channelActive(ChannelHandlerContext context) {
+      onWaiting.accept(true);
       PeerChannels.configureSocket(context.channel());
       context.pipeline().addFirst(new Preamble.Decoder());
       var _ =
@@ -153,6 +168,7 @@ final class PeerConnector {
     @Override
     public void channelRead(ChannelHandlerContext context, Object message) throws IOException {
       if (message instanceof Preamble reply) {
+        onWaiting.accept(false);
         reply.checkVersion();
         protocolVersion = reply.version();
         context

@@ -65,6 +65,11 @@ final class PeerWatches {
           }
 
           @Override
+          public boolean isUnanswered() {
+            return shared.exchange().isUnanswered();
+          }
+
+          @Override
           public void cancel() {
             if (shared.watches().remove(this) && shared.watches().isEmpty()) {
               exchanges.remove(peer);

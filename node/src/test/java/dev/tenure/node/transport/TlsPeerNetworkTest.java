@@ -124,6 +124,24 @@ class TlsPeerNetworkTest {
   }
 
   @Test
+  void tellsAPortThatNoProcessServesFromARunningPeer() throws IOException {
+    try (var server = new ServerSocket(0, 0, InetAddress.getLoopbackAddress())) {
+      String address = "127.0.0.1:" + server.getLocalPort();
+      PeerNetwork.Watch paused =
+          sender.startWatch(
+              new Peer(
+                  UUID.randomUUID(), UUID.randomUUID(), "paused", "", address, sender.peer.fingerprint()));
+      PeerNetwork.Watch running = sender.startWatch(receiver.peer);
+      while (!paused.isUnanswered() || !running.hasReplied()) {
+        Thread.onSpinWait();
+      }
+
+      assertThat(paused.isRefused()).isFalse();
+      assertThat(running.isUnanswered()).isFalse();
+    }
+  }
+
+  @Test
   void reportsLossAndRefusalWhenAWatchedPeerEnds() throws InterruptedException {
     PeerNetwork.Watch watch = sender.startWatch(receiver.peer);
     sender.sendFrame(receiver.peer, Lane.INTERACTIVE, new byte[] {1});

@@ -61,6 +61,13 @@ final class Heartbeat {
       }
 
       @Override
+      public boolean isUnanswered() {
+        return target.isFrozen
+            && network.getReachability(source, target) == Reachability.REACHABLE
+            && !network.isBlocked(target, source);
+      }
+
+      @Override
       public void cancel() {
         if (!isCancelled && --watchCount == 0) {
           onLastWatchCancelled.run();

@@ -1,5 +1,6 @@
 package dev.tenure.core.cluster.recovery;
 
+import java.util.concurrent.TimeUnit;
 import dev.tenure.core.bucket.ConditionalWriter;
 import dev.tenure.core.bucket.Json;
 import dev.tenure.core.cluster.ClusterContext;
@@ -27,14 +28,19 @@ import org.slf4j.LoggerFactory;
  *
  * <p>Invariants: a process revokes nothing and votes for nothing until each listed process with its
  * disk id is gone or has stopped renewing, and it has replaced their {@link DiskClaim}. A duplicate
- * is reported only on proof that both processes ran at the same time, so a restart is never
- * refused. Thread: the log's loop.
+ * is reported only if the other process renews, or its port stays open without an answer. Thread: the log's loop.
  */
 public final class DuplicateDiskGuard {
   private static final Logger LOGGER = LoggerFactory.getLogger(DuplicateDiskGuard.class);
 
   /** One renewal can be a write of an ended process that landed late, but two cannot (R4). */
   private static final int PROVING_RENEWAL_COUNT = 2;
+
+  /** The time that a predecessor's machine has to accept a connection. */
+  private static final long ACCEPT_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+
+  /** Below the timeout of a handshake, which ends the connection. */
+  private static final long ANSWER_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(3);
 
   private final ClusterContext context;
   private final PeerNetwork network;
@@ -155,6 +161,25 @@ public final class DuplicateDiskGuard {
             .formatted(other, other.diskId()));
   }
 
+  /** A proxy can hold a connection open too, so an operator can state that the process is gone. */
+  private void reportPausedProcess(Peer other, Runnable onGivenUp) {
+    AbandonedDisks.findAbandoned(
+        context.leaseBucket(),
+        List.of(other.diskId()),
+        abandoned -> {
+          if (!abandoned.isEmpty()) {
+            onGivenUp.run();
+            return;
+          }
+          context.events().recordEvent("duplicate_disk");
+          onDuplicate.accept(
+              ("node %s has the same disk id %s and seems paused: %s accepts connections without"
+                      + " answering. Keep the original, and start this node on an empty directory;"
+                      + " or, if that process no longer exists, run 'tenure give-up-disk %2$s'")
+                  .formatted(other, other.diskId(), other.address()));
+        });
+  }
+
   /** Follows one predecessor through the bucket, which also works across a partition. */
   private final class Probe {
     private final Member member;
@@ -168,6 +193,9 @@ public final class DuplicateDiskGuard {
     private long lastChangeNanos;
     private long renewalIntervalNanos = context.config().getRenewalIntervalNanos();
     private long firstCounter;
+    private final long startNanos = context.getNowNanos();
+    private long unansweredSinceNanos = startNanos;
+    private boolean hasStoppedRenewing;
     private boolean isDone;
 
     Probe(Member member, Runnable onEnded) {
@@ -177,10 +205,17 @@ public final class DuplicateDiskGuard {
     }
 
     void poll() {
+      long nowNanos = context.getNowNanos();
+      boolean isUnanswered = watch != null && watch.isUnanswered();
+      unansweredSinceNanos = isUnanswered ? unansweredSinceNanos : nowNanos;
       if (watch != null && watch.isRefused()) {
         finish(onEnded);
+      } else if (hasStoppedRenewing && nowNanos - unansweredSinceNanos > ANSWER_TIMEOUT_NANOS) {
+        finish(() -> reportPausedProcess(member.peer(), onEnded));
+      } else if (hasStoppedRenewing && !isUnanswered && nowNanos - startNanos > ACCEPT_TIMEOUT_NANOS) {
+        finish(onEnded);
       } else if (!isDone) {
-        if (read == null) {
+        if (read == null && !hasStoppedRenewing) {
           read = context.leaseBucket().get(Lease.getKey(member.incarnation()), this::handleRead);
         }
         context.scheduler().schedule(ClusterContext.TICK_NANOS, this::poll);
@@ -203,7 +238,7 @@ public final class DuplicateDiskGuard {
           LOGGER.error("an earlier process on this disk has a damaged lease: {}", e.getMessage());
         }
       } else if (context.getNowNanos() - lastChangeNanos > renewalIntervalNanos * 3 / 2) {
-        finish(onEnded);
+        stopReading();
       }
     }
 
@@ -213,9 +248,16 @@ public final class DuplicateDiskGuard {
       }
       renewalIntervalNanos = context.config().getRevocationNanos(lease.durationMillis()) / 10;
       if (lease.state() != Lease.State.ACTIVE) {
-        finish(onEnded);
+        stopReading();
       } else if (lease.counter() >= firstCounter + PROVING_RENEWAL_COUNT) {
         finish(() -> reportDuplicate(member.peer()));
+      }
+    }
+
+    private void stopReading() {
+      hasStoppedRenewing = true;
+      if (watch == null) {
+        finish(onEnded);
       }
     }
 
