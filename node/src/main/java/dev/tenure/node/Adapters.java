@@ -1,5 +1,6 @@
 package dev.tenure.node;
 
+import dev.tenure.node.clock.NodeClock;
 import dev.tenure.core.bucket.BucketClient;
 import dev.tenure.core.model.Address;
 import dev.tenure.core.port.Bucket;
@@ -43,6 +44,7 @@ record Adapters(
     TlsPeerNetwork network,
     StartupProbe probe,
     Bucket objectPool,
+    NodeClock clock,
     Ports ports) {
 
   private static final int LEASE_CONNECTION_COUNT = 40;
@@ -60,8 +62,9 @@ record Adapters(
     DataDirectory directory = DataDirectory.open(config.getDataDirectory());
     StartupProbe probe = StartupProbe.start(store, config.getDataDirectory(), config.allowsTmpfs());
     NodeLoops loops = pendingLoops.join();
+    var clock = new NodeClock(store.getClock());
     if (config.checksClock()) {
-      loops.listByAddress().forEach(each -> each.setWallClock(store.getClock()::getWallMillis));
+      loops.listByAddress().forEach(each -> each.setWallClock(clock::getWallMillis));
     }
     CoreLoop loop = loops.log();
     NodeMetrics metrics = pendingMetrics.join();
@@ -107,7 +110,7 @@ record Adapters(
             shards);
     String fingerprint = certificate.join().getFingerprint();
     return new Adapters(
-        directory, loops, metrics, fingerprint, network, probe, objectBucket, ports);
+        directory, loops, metrics, fingerprint, network, probe, objectBucket, clock, ports);
   }
 
   private static <T> CompletableFuture<T> startStep(Supplier<T> step) {

@@ -1,5 +1,6 @@
 package dev.tenure.node;
 
+import dev.tenure.node.clock.ClockSurvey;
 import dev.tenure.api.ObjectId;
 import dev.tenure.core.CoreNode;
 import dev.tenure.core.Readiness;
@@ -205,6 +206,7 @@ public final class Node implements AdminBackend {
     running = started;
     core.start(this::stopAsRefused);
     registry.registerLocalNode();
+    new ClockSurvey(core.getContext(), core::getMembers, adapters.clock()).start();
     gateway.beginSlowStart(() -> core.isReady() ? core.getClusterStatus().memberCount() : 0);
     return started;
   }

@@ -88,7 +88,7 @@ class DuplicateDiskScenarioTest {
     original.suspend(true);
     var access = new BucketAccess(cluster.getFleet().getBucket());
     access.runOperation(
-        (store, onDone) -> AbandonedDisks.giveUpDisk(store.getBucket(), diskId, 0, onDone));
+        (_, onDone) -> AbandonedDisks.giveUpDisk(access.client, diskId, 0, onDone));
 
     duplicate.start();
     cluster.runFor(Duration.ofSeconds(10));

@@ -155,7 +155,12 @@ public final class BucketSession implements AutoCloseable {
     return histories;
   }
 
-  /** Returns the time that a node with the default {@code --check-clock} would use here. */
+  /** Whether the last read of the prefix's origin has shown that a replication wrote it. */
+  public boolean isReplica() {
+    return connection.isReplica().getAsBoolean();
+  }
+
+  /** Returns this machine's time, or the store's if the two differ by over a minute. */
   public long getStoreMillis() {
     return connection.storeClock().getAsLong();
   }

@@ -1,5 +1,6 @@
 package dev.tenure.cli.common;
 
+import java.util.function.BooleanSupplier;
 import dev.tenure.core.model.RandomIds;
 import dev.tenure.core.port.Bucket;
 import dev.tenure.core.port.Scheduler;
@@ -23,7 +24,7 @@ public interface CommandEnvironment {
   ScopedValue<CommandEnvironment> CURRENT = ScopedValue.newInstance();
 
   /** A connection to a prefix. The callbacks of {@code bucket} run on {@code loop}. */
-  record StoreConnection(Scheduler loop, Bucket bucket, LongSupplier storeClock, Runnable closer) {}
+  record StoreConnection(Scheduler loop, Bucket bucket, LongSupplier storeClock, BooleanSupplier isReplica, Runnable closer) {}
 
   record AdminResponse(int statusCode, String body) {}
 

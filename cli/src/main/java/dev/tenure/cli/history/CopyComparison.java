@@ -72,7 +72,7 @@ final class CopyComparison {
    */
   boolean checkCopy(BucketSession copy, ObjectScan scan, PrintWriter errorOutput) {
     var origin = new BucketOrigin(copy.getBucketClient(), copy.getConfig().url());
-    if (endpoint == null && !copy.<Boolean>await(origin::detectCopy)) {
+    if (endpoint == null && !copy.<Boolean>await(origin::detectCopy) && !copy.isReplica()) {
       return false;
     }
     long earlierErrorCount = scan.getErrorCount();

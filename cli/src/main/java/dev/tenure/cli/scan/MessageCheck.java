@@ -12,7 +12,7 @@ import dev.tenure.core.storage.history.Claim;
 import dev.tenure.core.storage.history.Head;
 import dev.tenure.core.storage.history.HistoryPoint;
 import dev.tenure.core.storage.history.LossEntry;
-import dev.tenure.node.s3.StoreClock;
+import dev.tenure.node.clock.StoreClock;
 import dev.tenure.wire.FormatVersion;
 import java.util.HashMap;
 import java.util.HashSet;

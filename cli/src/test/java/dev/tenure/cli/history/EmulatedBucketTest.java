@@ -141,9 +141,9 @@ abstract class EmulatedBucketTest {
             Object result = method.invoke(system, arguments);
             return result
                     instanceof
-                    CommandEnvironment.StoreConnection(var loop, var bucket, var clock, var closer)
+                    CommandEnvironment.StoreConnection(var loop, var bucket, var clock, var isReplica, var closer)
                 ? new CommandEnvironment.StoreConnection(
-                    loop, addPutHook(bucket, hookedKey, hook), clock, closer)
+                    loop, addPutHook(bucket, hookedKey, hook), clock, isReplica, closer)
                 : result;
           } catch (InvocationTargetException e) {
             throw e.getCause();

@@ -30,7 +30,7 @@ class StaleHeadTest extends BackupFixtureTest {
       putObject(headKey, earlierHead);
     }
 
-    checkFailure(run("verify"), "is out of date: history/");
+    checkFailure(run("verify"), "is older than history/");
   }
 
   @Test

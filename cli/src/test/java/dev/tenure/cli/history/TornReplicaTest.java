@@ -1,5 +1,19 @@
 package dev.tenure.cli.history;
 
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.ParameterizedTest;
+import java.util.Map;
+import java.io.PrintWriter;
+import java.io.StringWriter;
+import java.io.InputStream;
+import java.net.Proxy;
+import java.net.HttpURLConnection;
+import java.net.URL;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import dev.tenure.cli.Main;
+import com.sun.net.httpserver.HttpServer;
+import com.sun.net.httpserver.HttpExchange;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tenure.api.ObjectId;
@@ -59,6 +73,49 @@ class TornReplicaTest extends BackupFixtureTest {
     checkSuccess(result);
     assertThat(result.parseJson().required("comparedWithOriginal").asBoolean()).isFalse();
     assertThat(result.errorOutput()).contains("Not checked", "--original-endpoint");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"REPLICA, 1", "COMPLETED, 0"})
+  void verifyRequiresAComparisonIfTheStoreMarksTheReplica(String status, int expectedExitCode)
+      throws IOException {
+    var address = new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
+    HttpServer server = HttpServer.create(address, 0, "/", exchange -> forwardRead(exchange, status));
+    server.start();
+    try {
+      var errorOutput = new StringWriter();
+      String command =
+          "verify --bucket s3://tenure/test --region us-east-1 --access-key-id test"
+              + " --secret-access-key test --endpoint http://127.0.0.1:"
+              + server.getAddress().getPort();
+
+      int exitCode =
+          Main.createCommandLine(Map.of())
+              .setOut(new PrintWriter(new StringWriter()))
+              .setErr(new PrintWriter(errorOutput))
+              .execute(command.split(" ", -1));
+
+      assertThat(exitCode).as(errorOutput.toString()).isEqualTo(expectedExitCode);
+      assertThat(errorOutput.toString().contains("cannot be compared with its original"))
+          .isEqualTo(expectedExitCode == 1);
+    } finally {
+      server.stop(0);
+    }
+  }
+
+  private void forwardRead(HttpExchange exchange, String replicationStatus) throws IOException {
+    URL url = emulator.getEndpoint().resolve(exchange.getRequestURI()).toURL();
+    var connection = (HttpURLConnection) url.openConnection(Proxy.NO_PROXY);
+    int statusCode = connection.getResponseCode();
+    try (exchange;
+        InputStream body =
+            statusCode == 200 ? connection.getInputStream() : connection.getErrorStream()) {
+      Optional.ofNullable(connection.getHeaderField("ETag"))
+          .ifPresent(etag -> exchange.getResponseHeaders().add("ETag", etag));
+      exchange.getResponseHeaders().add("x-amz-replication-status", replicationStatus);
+      exchange.sendResponseHeaders(statusCode, connection.getContentLengthLong());
+      body.transferTo(exchange.getResponseBody());
+    }
   }
 
   private static void copyDirectory(Path source, Path target) throws IOException {

@@ -113,7 +113,7 @@ final class CommandProcess implements CommandEnvironment {
             super.putConditionally(key, expectedEtag, body, callback);
           }
         };
-    return new StoreConnection(loop, bucket, world::getWallMillis, loop::terminate);
+    return new StoreConnection(loop, bucket, world::getWallMillis, () -> false, loop::terminate);
   }
 
   @Override

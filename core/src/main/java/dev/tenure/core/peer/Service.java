@@ -18,5 +18,6 @@ public enum Service {
   OWNER_SEARCH,
   ECHO,
   INDIRECT_CALL,
-  OBJECT_STATUS
+  OBJECT_STATUS,
+  CLOCK
 }

@@ -91,7 +91,7 @@ public record ObjectCommandRequest(
   }
 
   /**
-   * Refuses a selection by time if writes are stamped by the store's clock, and neither this
+   * Refuses a selection by time if this machine's clock is outvoted, and neither this
    * machine's clock nor the caller's agrees with it.
    */
   public Optional<HostError> findClockConflict(long stampMillis, long machineMillis) {
@@ -105,7 +105,7 @@ public record ObjectCommandRequest(
       return Optional.empty();
     }
     String message =
-        ("writes are stamped by the store's clock, which differs from the caller's by %d s; give a"
+        ("writes are stamped by the store's clock or the peers', which differs from the caller's by %d s; give a"
                 + " position from 'tenure history' instead of a time, and correct the clock")
             .formatted((stampMillis - callerMillis) / 1000);
     return Optional.of(new HostError("clock_conflict", Outcome.REFUSED, message, 0));

@@ -319,7 +319,7 @@ public final class NodeOptions {
       showDefaultValue = ALWAYS,
       fallbackValue = "true",
       arity = "0..1",
-      description = "Use the store's clock while this machine's differs from it by over a minute.")
+      description = "Replace this machine's clock while the peers and the store outvote it.")
   boolean checksClock;
 
   /**

@@ -1,5 +1,6 @@
 package dev.tenure.node.probe;
 
+import dev.tenure.node.s3.ReplicaDetector;
 import dev.tenure.core.bucket.BucketClient;
 import dev.tenure.core.bucket.ConditionalWriter;
 import dev.tenure.core.bucket.Json;
@@ -36,7 +37,7 @@ import java.util.stream.Stream;
  */
 public final class BucketOrigin {
   private static final String ANCHOR_KEY = "cluster.anchor";
-  public static final String ORIGIN_KEY = "cluster.origin";
+  public static final String ORIGIN_KEY = ReplicaDetector.ORIGIN_KEY;
   private static final String VERIFIED_KEY = "cluster.verified";
   private static final int MAX_CONCURRENT_READS = 16;
 

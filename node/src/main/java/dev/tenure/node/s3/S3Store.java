@@ -1,5 +1,6 @@
 package dev.tenure.node.s3;
 
+import dev.tenure.node.clock.StoreClock;
 import java.net.URI;
 import java.time.Duration;
 import java.util.List;
@@ -43,6 +44,7 @@ public final class S3Store implements AutoCloseable {
   private final S3Config config;
   private final String clientName;
   private final StoreClock clock = new StoreClock();
+  private final ReplicaDetector replicaDetector = new ReplicaDetector();
   private final AwsIdentity identity;
   private final ProxyConfiguration proxy;
   private final List<S3Bucket> buckets = new CopyOnWriteArrayList<>();
@@ -94,6 +96,10 @@ public final class S3Store implements AutoCloseable {
     return clock;
   }
 
+  public ReplicaDetector getReplicaDetector() {
+    return replicaDetector;
+  }
+
   private S3Client createClient(int maxConnections) {
     SdkHttpClient httpClient =
         Apache5HttpClient.builder()
@@ -126,7 +132,7 @@ public final class S3Store implements AutoCloseable {
                     override
                         // A hidden retry can turn a write that succeeded into a 412 (R4).
                         .retryStrategy(AwsRetryStrategy.doNotRetry())
-                        .addExecutionInterceptor(clock)
+                        .addExecutionInterceptor(clock).addExecutionInterceptor(replicaDetector)
                         .putAdvancedOption(
                             SdkAdvancedClientOption.USER_AGENT_SUFFIX, "tenure/" + clientName));
     if (config.endpoint() != null) {

@@ -38,7 +38,7 @@ public final class BucketAccess {
   final BucketFaults faults = new BucketFaults();
   public final HistoryStore store;
   final HistoryReader reader;
-  private final BucketClient client;
+  public final BucketClient client;
 
   private final World world = new World(0, null);
 

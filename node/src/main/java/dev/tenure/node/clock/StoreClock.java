@@ -1,5 +1,6 @@
-package dev.tenure.node.s3;
+package dev.tenure.node.clock;
 
+import java.util.OptionalLong;
 import io.netty.handler.codec.DateFormatter;
 import java.util.ArrayDeque;
 import java.util.concurrent.TimeUnit;
@@ -40,8 +41,8 @@ public final class StoreClock implements ExecutionInterceptor {
   private volatile @Nullable Offset offset;
   private boolean isCorrecting;
 
-  StoreClock() {
-    this(System::currentTimeMillis, () -> TimeUnit.NANOSECONDS.toMillis(System.nanoTime()));
+  public StoreClock() {
+    this(System::currentTimeMillis, StoreClock::readMonotonicMillis);
   }
 
   StoreClock(LongSupplier wallMillis, LongSupplier monotonicMillis) {
@@ -49,13 +50,25 @@ public final class StoreClock implements ExecutionInterceptor {
     this.monotonicMillis = monotonicMillis;
   }
 
+  static long readMonotonicMillis() {
+    return TimeUnit.NANOSECONDS.toMillis(System.nanoTime());
+  }
+
   public long getWallMillis() {
-    Offset known = offset;
     long elapsedMillis = monotonicMillis.getAsLong();
-    long localMillis = wallMillis.getAsLong();
-    return known != null && known.excludes(localMillis - elapsedMillis)
-        ? elapsedMillis + known.estimateMillis()
-        : localMillis;
+    return elapsedMillis + correctOffset(wallMillis.getAsLong() - elapsedMillis);
+  }
+
+  /** Returns {@code localOffset}, or the store's offset if the two are over a minute apart. */
+  long correctOffset(long localOffset) {
+    Offset known = offset;
+    return known != null && known.excludes(localOffset) ? known.estimateMillis() : localOffset;
+  }
+
+  /** Returns the store's time minus the monotonic time, once a response has had a date. */
+  OptionalLong findOffset() {
+    Offset known = offset;
+    return known == null ? OptionalLong.empty() : OptionalLong.of(known.estimateMillis());
   }
 
   @Override

@@ -1,0 +1,90 @@
+package dev.tenure.node.clock;
+
+import dev.tenure.wire.ByteWriter;
+import dev.tenure.core.peer.Service;
+import dev.tenure.core.port.PeerNetwork;
+import dev.tenure.core.port.ExpiringMap;
+import dev.tenure.core.model.Peer;
+import dev.tenure.core.model.Member;
+import dev.tenure.core.cluster.ClusterContext;
+import java.time.Duration;
+import java.util.Comparator;
+import java.util.List;
+import java.util.UUID;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
+
+/**
+ * Reads the machine clocks of a few peers for a {@link NodeClock}, and answers theirs.
+ *
+ * <p>Thread: the log's loop.
+ */
+public final class ClockSurvey {
+  private static final int MAX_PEER_COUNT = 4;
+  private static final long INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
+  private static final long MAX_ROUND_TRIP_MILLIS = 1000;
+
+  private final ClusterContext context;
+  private final Supplier<List<Member>> members;
+  private final NodeClock clock;
+
+  /** A peer keeps its vote while it is slow or restarts. */
+  private final ExpiringMap<UUID, Long> offsetsByDisk;
+
+  public ClockSurvey(ClusterContext context, Supplier<List<Member>> members, NodeClock clock) {
+    this.context = context;
+    this.members = members;
+    this.clock = clock;
+    this.offsetsByDisk = new ExpiringMap<>(context.scheduler(), Duration.ofMinutes(10));
+  }
+
+  public void start() {
+    context
+        .messenger()
+        .registerCall(
+            Service.CLOCK,
+            (_, _, reply) -> reply.accept(new ByteWriter().writeLong(System.currentTimeMillis())));
+    surveyPeers();
+  }
+
+  /** It repeats sooner until it has joined, because a new node's first writes need the vote. */
+  private void surveyPeers() {
+    UUID localDiskId = context.localPeer().diskId();
+    List<Member> current = members.get();
+    current.stream()
+        .map(Member::peer)
+        .filter(peer -> !peer.diskId().equals(localDiskId))
+        // The successors in the members' order come first.
+        .sorted(Comparator.comparing(peer -> peer.diskId().compareTo(localDiskId) < 0))
+        .limit(MAX_PEER_COUNT)
+        .forEach(this::readClock);
+    updateVote();
+    context
+        .scheduler()
+        .schedule(current.isEmpty() ? INTERVAL_NANOS / 100 : INTERVAL_NANOS, this::surveyPeers);
+  }
+
+  private void readClock(Peer peer) {
+    long sendMillis = StoreClock.readMonotonicMillis();
+    context
+        .messenger()
+        .call(
+            peer,
+            PeerNetwork.Lane.BULK,
+            Service.CLOCK,
+            new ByteWriter(0),
+            INTERVAL_NANOS,
+            reply -> {
+              long roundTripMillis = StoreClock.readMonotonicMillis() - sendMillis;
+              if (reply.isPresent() && roundTripMillis <= MAX_ROUND_TRIP_MILLIS) {
+                offsetsByDisk.put(
+                    peer.diskId(), reply.get().readLong() - sendMillis - roundTripMillis / 2);
+                updateVote();
+              }
+            });
+  }
+
+  private void updateVote() {
+    clock.updateVote(offsetsByDisk.streamValues().toList());
+  }
+}
