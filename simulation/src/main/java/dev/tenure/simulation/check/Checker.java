@@ -1,5 +1,7 @@
 package dev.tenure.simulation.check;
 
+import dev.tenure.core.storage.state.WriteRecord;
+import dev.tenure.core.storage.history.ErasureLimit;
 import dev.tenure.api.ObjectId;
 import dev.tenure.api.Position;
 import dev.tenure.core.cluster.ClusterIdentity;
@@ -255,10 +257,22 @@ public final class Checker {
     }
   }
 
+  /** A purge also erases the lost writes on a disk that returns after it (R11). */
+  private boolean isPurged(Execution write) {
+    ErasureLimit limit = readHead(write.getObjectId()).erasureLimit();
+    return positions
+        .findPosition(write)
+        .filter(position -> limit.isPurged(new WriteRecord.Stamp(position, 0)))
+        .isPresent();
+  }
+
   private void checkLostWrite(Execution write, List<Volume> intactVolumes) {
     if (readHead(write.getObjectId()).claim().losses().isEmpty()
         && !budget.isClosedAfterRollback(write.getLogId())) {
       throw new Violation("P4", "%s is lost, but its head has no loss entry", write);
+    }
+    if (isPurged(write)) {
+      return;
     }
     for (Volume volume : intactVolumes) {
       if (durability.wasSyncedOn(write, volume) && !isInBucket(write)) {

@@ -1,5 +1,7 @@
 package dev.tenure.simulation.check;
 
+import java.util.Comparator;
+import java.util.Optional;
 import dev.tenure.api.ObjectId;
 import dev.tenure.api.Position;
 import java.util.HashMap;
@@ -31,6 +33,14 @@ final class UniquePositionInvariant implements Invariant {
       throw new Violation("P3", "position %s names both %s and %s", position, earlier, execution);
     }
     checkCommand(key);
+  }
+
+  /** Returns the first position at which {@code execution} was seen. */
+  Optional<Position> findPosition(Execution execution) {
+    return executions.entrySet().stream()
+        .filter(entry -> entry.getValue().equals(execution))
+        .map(entry -> entry.getKey().position())
+        .min(Comparator.comparingLong(Position::sequence).thenComparingLong(Position::epoch));
   }
 
   void expectCommand(ObjectId objectId, Position position, Command command) {
