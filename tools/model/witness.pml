@@ -1,14 +1,17 @@
 /*
  * One object whose head the bucket loses or rolls back once, and its repair (R18). Run it with bin/model-check.
  *
- * The fault strikes when the witness has caught up or does not exist yet, and nobody is between a check and its CAS.
- * A peer that does not answer is a step that is not taken. Epochs come from a shared clock.
+ * The fault strikes when the witness has caught up, does not exist yet, or lags a claim and is ahead of what is left.
+ * Nobody has then read the head that is left. A peer that does not answer is a step that is not taken.
+ * The clock stands still, except that it passes the epochs which a lagging witness does not show.
  */
 #define NODE_COUNT 2
 #ifndef MAX_EPOCH
 #define MAX_EPOCH 2
 #endif
+#ifndef WRITE_COUNT
 #define WRITE_COUNT 2
+#endif
 
 /* Each value of MUTATION breaks one rule, and must make an assertion fail. */
 #define CLAIMS_DAMAGED_HEAD 1     /* opens the object with what is left */
@@ -18,10 +21,12 @@
 #define SILENCE_IS_DENIAL 5       /* clears the witness's owner without the peer's answer */
 #define LOADER_DENIES 6           /* a node that has claimed, and still loads, denies the object */
 #define DRAIN_KEEPS_WITNESS 7     /* salvages records without raising the witness */
-#define REPAIR_BESIDE_OWNER 8     /* ignores the witness's owner */
-#define REVOCATION_IS_DENIAL 9    /* clears the witness's owner before its log is drained */
+#define REPAIR_BESIDE_OWNER 8     /* trusts a witness without an owner, which may lag */
+#define REVOCATION_IS_DENIAL 9    /* clears the witness's owner although a revoked log has records */
 #define REPAIR_ACROSS_GAP 10      /* appends salvage that does not continue the head */
 #define DRAIN_READS_ONCE 11       /* misses a head that was put back during the salvage */
+#define EPOCH_IGNORES_WITNESS 12  /* a repair continues the epochs of the head that is left */
+#define CLAIM_RECREATES_HEAD 13   /* a claim whose CAS finds no head creates it */
 #define MUTATED(name) (MUTATION == name)
 #ifndef MUTATION
 #define MUTATION 0
@@ -37,6 +42,8 @@
 #define IS_UNOWNED(key) (key.owner == NOBODY || nodes[key.owner].phase == DRAINED)
 #define HOLDS(state) (state.phase == LOADING || state.phase == RUNNING)
 #define IS_CHECKING(state) (state.phase == HEAD_READ || state.phase == WITNESS_READ || state.phase == CHECKED || state.phase == CLAIMING)
+#define HAS_READ(state, key) (IS_CHECKING(state) && EQUALS(state.seen, key))
+#define IS_UNREAD(key) (!HAS_READ(nodes[0], key) && !HAS_READ(nodes[1], key))
 #define IS_DRAINING(state) (state.phase == CLOSED || state.phase == SALVAGING || state.phase == SALVAGED)
 #define HAS_RECORDS(state) (IS_DRAINING(state) && state.sequence > state.written.sequence)
 
@@ -49,12 +56,18 @@ typedef Node { mtype phase = IDLE; Head seen; Head seenWitness; Head written; by
 
 Head head, witness, earlierHead, lostHead;
 Node nodes[NODE_COUNT];
-byte clock, confirmedSequence, salvageStart, salvageEnd;
-bool isHeadLost;
+byte clock, claimCount, usedEpochs, confirmedSequence, salvageStart, salvageEnd;
+bool isHeadLost, isOwnerless;
+
+inline startEpoch() {
+  head.epoch = (head.epoch > clock -> head.epoch : clock) + 1;
+  assert(!(usedEpochs & (1 << head.epoch))); /* P3 */
+  usedEpochs = usedEpochs | (1 << head.epoch)
+}
 
 inline mergeIntoWitness(newOwner, newEpoch, newSequence) {
   if
-  :: newEpoch > witness.epoch -> SET(witness, newOwner, newEpoch, newSequence)
+  :: newEpoch > witness.epoch -> SET(witness, newOwner, newEpoch, newSequence); isOwnerless = false
   :: newEpoch == witness.epoch ->
      witness.owner = (newOwner == NOBODY -> NOBODY : witness.owner);
      witness.sequence = (newSequence > witness.sequence -> newSequence : witness.sequence)
@@ -84,21 +97,23 @@ proctype Incarnation(byte node) {
   :: d_step { SELF.phase == CHECKED || SELF.phase == CLAIMING -> endCheck(IDLE) }
   /* The refusal, after the peer has denied the object. */
   :: d_step {
-       SELF.phase == CHECKED && IS_AHEAD(SELF.seenWitness, SELF.seen) && (!IS_DRAINING(PEER) || MUTATED(REVOCATION_IS_DENIAL)) &&
+       SELF.phase == CHECKED && IS_AHEAD(SELF.seenWitness, SELF.seen) && (!HAS_RECORDS(PEER) || MUTATED(REVOCATION_IS_DENIAL)) &&
          (!HOLDS(PEER) || MUTATED(SILENCE_IS_DENIAL) || (MUTATED(LOADER_DENIES) && PEER.phase == LOADING)) ->
-       mergeIntoWitness(NOBODY, SELF.seenWitness.epoch, 0); endCheck(IDLE)
+       mergeIntoWitness(NOBODY, SELF.seenWitness.epoch, 0);
+       isOwnerless = isOwnerless || witness.epoch == SELF.seenWitness.epoch; endCheck(IDLE)
      }
   :: d_step {
-       SELF.phase == CHECKED && IS_UNOWNED(SELF.seen) && clock < MAX_EPOCH &&
+       SELF.phase == CHECKED && IS_UNOWNED(SELF.seen) && claimCount < MAX_EPOCH &&
          (!IS_AHEAD(SELF.seenWitness, SELF.seen) || MUTATED(CLAIMS_DAMAGED_HEAD)) ->
        SELF.phase = CLAIMING;
-       witness.epoch = (MUTATED(WITNESS_BEFORE_HEAD) -> clock + 1 : witness.epoch)
+       witness.epoch = (MUTATED(WITNESS_BEFORE_HEAD) -> head.epoch + 1 : witness.epoch)
      }
   :: d_step {
-       SELF.phase == CLAIMING && EQUALS(head, SELF.seen) ->
+       SELF.phase == CLAIMING && (EQUALS(head, SELF.seen) || (MUTATED(CLAIM_RECREATES_HEAD) && head.epoch == 0)) ->
+       COPY(head, SELF.seen);
        assert(!HOLDS(PEER)); /* P2 */
        assert(head.sequence == confirmedSequence); /* P4 */
-       clock++; head.owner = node; head.epoch = clock;
+       claimCount++; head.owner = node; startEpoch();
        COPY(SELF.written, head); SELF.sequence = head.sequence; endCheck(LOADING)
      }
   :: d_step { SELF.phase == LOADING && (witness.epoch > 0 || MUTATED(START_BEFORE_WITNESS)) -> SELF.phase = RUNNING }
@@ -137,7 +152,7 @@ proctype Incarnation(byte node) {
 proctype Repair() {
   d_step {
     IS_AHEAD(witness, head) &&
-      (IS_UNOWNED(witness) || MUTATED(REPAIR_BESIDE_OWNER)) ->
+      (isOwnerless || (MUTATED(REPAIR_BESIDE_OWNER) && IS_UNOWNED(witness))) ->
     assert(!HOLDS(nodes[0]) && !HOLDS(nodes[1])); /* P2 */
     if
     :: salvageEnd > salvageStart && (salvageStart <= head.sequence || MUTATED(REPAIR_ACROSS_GAP)) ->
@@ -151,7 +166,8 @@ proctype Repair() {
     /* Only then does it ask the operator to accept a loss. */
     confirmedSequence = (head.sequence < witness.sequence -> head.sequence : confirmedSequence);
     assert(head.sequence == confirmedSequence); /* P4 */
-    clock++; head.owner = NOBODY; head.epoch = clock; COPY(witness, head)
+    head.owner = NOBODY; head.epoch = (MUTATED(EPOCH_IGNORES_WITNESS) -> head.epoch : witness.epoch); startEpoch();
+    COPY(witness, head); isOwnerless = false
   }
 }
 
@@ -159,10 +175,12 @@ init {
   atomic { run Incarnation(0); run Incarnation(1); run Repair() }
   d_step { COPY(earlierHead, head) }
   d_step {
-    IS_AHEAD(head, earlierHead) && (EQUALS(witness, head) || (witness.epoch == 0 && earlierHead.epoch == 0)) &&
-      !IS_CHECKING(nodes[0]) && !IS_CHECKING(nodes[1]) ->
+    IS_AHEAD(head, earlierHead) && IS_UNREAD(earlierHead) &&
+      (EQUALS(witness, head) || (witness.epoch == 0 && earlierHead.epoch == 0) ||
+        (witness.sequence == head.sequence && IS_AHEAD(witness, earlierHead))) ->
+    clock = (witness.epoch < head.epoch -> head.epoch : 0);
     COPY(lostHead, head); COPY(head, earlierHead); SET(earlierHead, NOBODY, 0, 0); isHeadLost = true
   }
-  /* The operator may put the head back instead of a repair. */
-  d_step { IS_AHEAD(witness, head) && IS_AHEAD(lostHead, head) -> COPY(head, lostHead); SET(lostHead, NOBODY, 0, 0) }
+  /* The operator may put the head back instead of a repair, but not within an activation that has read it. */
+  d_step { IS_AHEAD(witness, head) && IS_AHEAD(lostHead, head) && IS_UNREAD(lostHead) -> COPY(head, lostHead); SET(lostHead, NOBODY, 0, 0) }
 }

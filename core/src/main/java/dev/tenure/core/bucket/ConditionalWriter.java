@@ -1,5 +1,8 @@
 package dev.tenure.core.bucket;
 
+import dev.tenure.core.model.Pending;
+import java.util.function.BooleanSupplier;
+import java.util.Optional;
 import dev.tenure.core.bucket.BucketClient.AttemptListener;
 import dev.tenure.core.port.Bucket;
 import dev.tenure.core.port.Bucket.Failure;
@@ -61,7 +64,34 @@ public final class ConditionalWriter {
       byte[] body,
       Runnable onMissing,
       Consumer<Outcome> callback) {
-    start(new Write(key, expectedEtag, body, onMissing), callback);
+    BooleanSupplier recreatesKey =
+        () -> {
+          onMissing.run();
+          return true;
+        };
+    start(new Write(key, expectedEtag, body, recreatesKey), callback);
+  }
+
+  /** Like {@link #write}, but the result is empty if the key has been deleted. */
+  public void writeUnlessDeleted(
+      String key, @Nullable String expectedEtag, byte[] body, Consumer<Optional<Outcome>> callback) {
+    var isDeleted = new Pending<Boolean>();
+    Cancellable write =
+        start(
+            new Write(
+                key,
+                expectedEtag,
+                body,
+                () -> {
+                  isDeleted.complete(true);
+                  return false;
+                }),
+            outcome -> callback.accept(Optional.of(outcome)));
+    isDeleted.await(
+        _ -> {
+          write.cancel();
+          callback.accept(Optional.empty());
+        });
   }
 
   /**
@@ -158,10 +188,13 @@ public final class ConditionalWriter {
     private final String key;
     private final @Nullable String expectedEtag;
     private final byte[] body;
-    private final @Nullable Runnable onMissing;
+
+    /** Runs if the key has been deleted, and returns whether to create it. */
+    private final @Nullable BooleanSupplier onMissing;
+
     private @Nullable String damagedEtag;
 
-    Write(String key, @Nullable String expectedEtag, byte[] body, @Nullable Runnable onMissing) {
+    Write(String key, @Nullable String expectedEtag, byte[] body, @Nullable BooleanSupplier onMissing) {
       this.key = key;
       this.expectedEtag = expectedEtag;
       this.body = body;
@@ -204,8 +237,11 @@ public final class ConditionalWriter {
               }
               case Bucket.Absent _ when expectedEtag == null -> onUnchanged.run();
               case Bucket.Absent _ when onMissing != null -> {
-                onMissing.run();
-                new Write(key, null, body, null).start(bucket, listener);
+                if (onMissing.getAsBoolean()) {
+                  new Write(key, null, body, null).start(bucket, listener);
+                } else {
+                  listener.retry();
+                }
               }
               case Bucket.Absent _ ->
                   listener.fail(new Failure(404, "a key that Tenure never deletes is missing"));

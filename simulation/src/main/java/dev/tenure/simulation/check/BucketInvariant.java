@@ -25,6 +25,7 @@ public final class BucketInvariant implements BucketStore.Observer {
   private final BucketStore bucket;
   private final BucketInspector inspector;
   private final Map<String, byte[]> observedBodies = new HashMap<>();
+  private final Map<String, Integer> firstBlobHashes = new HashMap<>();
 
   private BucketInvariant(BucketStore bucket) {
     this.bucket = bucket;
@@ -60,8 +61,13 @@ public final class BucketInvariant implements BucketStore.Observer {
   }
 
   private void checkBlobChange(String key, byte @Nullable [] previousBody, byte @Nullable [] body) {
-    if (body != null && previousBody != null && ConditionalWriter.isIntact(previousBody)) {
-      throw new Violation("P5", "%s was rewritten", key);
+    if (body != null) {
+      int hash = Arrays.hashCode(body);
+      // An upload whose read finds its blob damaged repeats the same bytes (R4).
+      if (firstBlobHashes.computeIfAbsent(key, _ -> hash) != hash
+          || (previousBody != null && ConditionalWriter.isIntact(previousBody))) {
+        throw new Violation("P5", "%s was rewritten", key);
+      }
     }
     ObjectKey objectKey = ObjectKey.parse(key.split("/", -1)[1]);
     // If the bucket has lost this head, an operator may still put it back.

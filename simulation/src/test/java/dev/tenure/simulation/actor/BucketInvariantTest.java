@@ -64,6 +64,19 @@ class BucketInvariantTest {
   }
 
   @Test
+  void acceptsOnlyTheFirstContentOverADamagedBlob() {
+    byte[] head = writeAndRelease("fill a 3000000");
+    String key = bucket.listKeys("history/").getFirst();
+    byte[] content = bucket.getBody(key).clone();
+
+    bucket.corruptBody(key);
+    replaceKey(key, content);
+    bucket.corruptBody(key);
+
+    assertViolation("rewritten", () -> replaceKey(key, head));
+  }
+
+  @Test
   void rejectsALeaseThatIsActiveAgain() {
     String key = Lease.getKey(cluster.findOwner(FIRST).getLogStatus().incarnation());
     byte[] active = bucket.getBody(key);

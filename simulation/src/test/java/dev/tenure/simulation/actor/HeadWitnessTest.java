@@ -218,6 +218,23 @@ class HeadWitnessTest extends DamageFixture {
     assertThat(classifyHead().witness().excludesOwner()).isFalse();
   }
 
+  /** The claim cannot know that no later head was stored between its read and the loss. */
+  @Test
+  void refusesAHeadThatIsLostBetweenTheReadAndTheWriteOfAClaim() {
+    writeAndRelease();
+    List<SimulatedNode> nodes = objects.fleet.getNodes();
+    nodes.forEach(node -> node.getBucketFaults().conflictingPrefix = HEAD_KEY);
+    var answers = objects.submit(FIRST, "POST", "put b 2", "key", null);
+    objects.runFor(Duration.ofMillis(500));
+
+    deleteKeys(HEAD_KEY);
+    nodes.forEach(node -> node.getBucketFaults().conflictingPrefix = null);
+    objects.waitUntil("the request is answered", () -> !answers.isEmpty());
+
+    assertThat(answers.getFirst().body()).startsWith("corrupt_data");
+    assertThat(bucket.listKeys(HEAD_KEY)).isEmpty();
+  }
+
   @Test
   void keepsTheWakeUpEntryOfALostHead() {
     objects.post(FIRST, "alarm later 100");

@@ -175,7 +175,14 @@ class SocketMoveTest {
   @Test
   @ExpectedFailure(message = "the forwarded sockets after the scale-out")
   void movesForwardedSocketsToTheirOwnersInAScaleOut() {
-    objects.runFor(Duration.ofSeconds(10));
+    // Only some schedules fail.
+    for (int delaySeconds = 10; delaySeconds < 18; delaySeconds++) {
+      new SocketMoveTest().checkScaleOutWithForwardedSockets(Duration.ofSeconds(delaySeconds));
+    }
+  }
+
+  private void checkScaleOutWithForwardedSockets(Duration startDelay) {
+    objects.runFor(startDelay);
     // These objects activate on the first node, whichever node the balancer assigns them to.
     for (int index = 0; index < 12; index++) {
       users.add(new User(getId(index), Entry.FIRST_NODE));

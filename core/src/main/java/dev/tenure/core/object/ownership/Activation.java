@@ -510,7 +510,7 @@ public final class Activation<R extends ResidentObject> {
       StoredHead stored, Head claim, Consumer<HistoryStore.WriteResult> onResult) {
     Position imaged = host.images().findImagePosition(key);
     if (imaged == null || claim.findUnexplainedLoss(imaged) == null) {
-      store.writeHead(key, stored, claim, onResult);
+      store.writeNewEpoch(key, stored, claim, onResult);
       return;
     }
     isClaiming = false;

@@ -106,7 +106,7 @@ public record HeadInstaller(HistoryStore store, ClusterIdentity cluster, OwnerRe
             .raiseErasureLimit(target.status().witness().erasureLimit())
             // The time exceeds the revision of a lost head, which its blobs may not show.
             .advancePast(Math.max(target.baseRevision(), store.getScheduler().getWallMillis()));
-    store.writeHead(
+    store.writeNewEpoch(
         target.key(),
         target.status().stored(),
         next,

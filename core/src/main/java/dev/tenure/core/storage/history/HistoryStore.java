@@ -141,29 +141,63 @@ public final class HistoryStore {
    */
   public void writeHead(
       ObjectKey objectKey, StoredHead expected, Head head, Consumer<WriteResult> callback) {
-    HeadTransitions.checkTransition(objectKey, expected.head(), head);
-    UUID writerId = RandomIds.createId(random);
-    Consumer<ConditionalWriter.Outcome> onOutcome =
-        outcome -> {
-          switch (outcome) {
-            case Applied(String etag) -> callback.accept(new Written(new StoredHead(head, etag)));
-            case Superseded(Found found) ->
-                compute(
-                    () -> decodeHead(objectKey, found),
-                    current -> callback.accept(new Replaced(current)));
-          }
-        };
     String key = HistoryKeys.getHeadKey(objectKey);
     Runnable onMissing =
         () -> {
           LOGGER.error("the bucket has lost a head, which is written again: key={}", key);
           events.recordEvent("head_recreated");
         };
-    Runnable write =
-        () ->
-            runOffLoop(
-                () -> head.encode(objectKey, writerId),
-                body -> writer.writeOrRecreate(key, expected.etag(), body, onMissing, onOutcome));
+    encodeHead(
+        objectKey,
+        expected,
+        head,
+        body ->
+            writer.writeOrRecreate(
+                key,
+                expected.etag(),
+                body,
+                onMissing,
+                outcome -> reportWrite(objectKey, head, outcome, callback)));
+  }
+
+  /**
+   * Like {@link #writeHead}, but reports a lost head as replaced by {@link StoredHead#ABSENT}. The
+   * lost one may have been later than {@code expected}, which a new epoch would hide (R18).
+   */
+  public void writeNewEpoch(
+      ObjectKey objectKey, StoredHead expected, Head head, Consumer<WriteResult> callback) {
+    Consumer<Optional<ConditionalWriter.Outcome>> onResult =
+        result ->
+            result.ifPresentOrElse(
+                outcome -> reportWrite(objectKey, head, outcome, callback),
+                () -> callback.accept(new Replaced(new Success<>(StoredHead.ABSENT))));
+    encodeHead(
+        objectKey,
+        expected,
+        head,
+        body ->
+            writer.writeUnlessDeleted(
+                HistoryKeys.getHeadKey(objectKey), expected.etag(), body, onResult));
+  }
+
+  private void reportWrite(
+      ObjectKey objectKey,
+      Head head,
+      ConditionalWriter.Outcome outcome,
+      Consumer<WriteResult> callback) {
+    switch (outcome) {
+      case Applied(String etag) -> callback.accept(new Written(new StoredHead(head, etag)));
+      case Superseded(Found found) ->
+          compute(() -> decodeHead(objectKey, found), current -> callback.accept(new Replaced(current)));
+    }
+  }
+
+  /** Checks the transition, and first preserves what a hold needs of a head that it deletes. */
+  private void encodeHead(
+      ObjectKey objectKey, StoredHead expected, Head head, Consumer<byte[]> onEncoded) {
+    HeadTransitions.checkTransition(objectKey, expected.head(), head);
+    UUID writerId = RandomIds.createId(random);
+    Runnable write = () -> runOffLoop(() -> head.encode(objectKey, writerId), onEncoded);
     if (head.isTombstone() && expected.head().isLive()) {
       new HeldHeads(this).preserveFinalHead(objectKey, expected.head(), write);
     } else {
