@@ -1,7 +1,7 @@
 # Which known issues belong to the fault model
 
 **Problem.** A design review called many known issues impossible to fix. A model that had not written the arguments tried to refute each,
-by reading the protocol and the tests. No design below was built, measured or model-checked.
+by reading the protocol and the tests. The review built, measured and model-checked nothing.
 
 **Criterion.** An issue is impossible only if two runs look the same to whoever must act, and the promises require different actions in them.
 Cost is no proof. Accepting the whole list was rejected, because most arguments assume that no new evidence may be stored or requested.
@@ -21,7 +21,7 @@ Cost is no proof. Accepting the whole list was rejected, because most arguments 
 
 ## The argument fails, at least in part
 
-These stay known issues.
+These were the review's designs. [Lost heads](lost-heads-without-evidence.md) and [clocks and copies](clocks-and-copies.md) record what was built from the first ones.
 
 | Issue | Argument | Refutation and design | What would remain |
 |---|---|---|---|
