@@ -1,6 +1,5 @@
 package dev.tenure.core;
 
-import dev.tenure.core.cluster.recovery.RevokedLogSearch;
 import dev.tenure.api.Position;
 import dev.tenure.core.cluster.Cluster;
 import dev.tenure.core.cluster.ClusterContext;
@@ -17,6 +16,7 @@ import dev.tenure.core.cluster.recovery.DamagedLogs;
 import dev.tenure.core.cluster.recovery.DuplicateDiskGuard;
 import dev.tenure.core.cluster.recovery.RecoveryContext;
 import dev.tenure.core.cluster.recovery.RecoveryCoordinator;
+import dev.tenure.core.cluster.recovery.RevokedLogSearch;
 import dev.tenure.core.cluster.recovery.SegmentSweeper;
 import dev.tenure.core.cluster.startup.FormatGate;
 import dev.tenure.core.log.LogPoint;

@@ -1,6 +1,5 @@
 package dev.tenure.node;
 
-import dev.tenure.node.clock.NodeClock;
 import dev.tenure.core.bucket.BucketClient;
 import dev.tenure.core.model.Address;
 import dev.tenure.core.port.Bucket;
@@ -8,6 +7,7 @@ import dev.tenure.core.port.LoopBound;
 import dev.tenure.core.port.Ports;
 import dev.tenure.core.port.ShardPorts;
 import dev.tenure.node.admin.NodeMetrics;
+import dev.tenure.node.clock.NodeClock;
 import dev.tenure.node.config.NodeConfig;
 import dev.tenure.node.disk.DataDirectory;
 import dev.tenure.node.disk.FileDisk;

@@ -1,6 +1,5 @@
 package dev.tenure.node;
 
-import dev.tenure.node.clock.ClockSurvey;
 import dev.tenure.api.ObjectId;
 import dev.tenure.core.CoreNode;
 import dev.tenure.core.Readiness;
@@ -24,6 +23,7 @@ import dev.tenure.node.admin.ObjectView;
 import dev.tenure.node.admin.ObjectViewCollector;
 import dev.tenure.node.app.ApplicationJar;
 import dev.tenure.node.app.HeapGuard;
+import dev.tenure.node.clock.ClockSurvey;
 import dev.tenure.node.common.BlockingTasks;
 import dev.tenure.node.common.HostPort;
 import dev.tenure.node.common.OperatorException;

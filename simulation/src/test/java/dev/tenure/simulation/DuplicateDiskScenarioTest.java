@@ -1,21 +1,21 @@
 package dev.tenure.simulation;
 
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
-import dev.tenure.simulation.objects.BucketAccess;
-import dev.tenure.core.cluster.recovery.AbandonedDisks;
-import java.util.UUID;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tenure.api.ObjectId;
 import dev.tenure.core.cluster.lease.Lease;
+import dev.tenure.core.cluster.recovery.AbandonedDisks;
 import dev.tenure.simulation.check.Observation;
 import dev.tenure.simulation.fleet.SimulatedNode;
+import dev.tenure.simulation.objects.BucketAccess;
 import dev.tenure.simulation.port.BucketStore;
 import dev.tenure.simulation.workload.Ledger;
 import java.time.Duration;
+import java.util.UUID;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Two processes on copies of one data directory. */
 class DuplicateDiskScenarioTest {
@@ -87,8 +87,7 @@ class DuplicateDiskScenarioTest {
     UUID diskId = original.getCore().getContext().localPeer().diskId();
     original.suspend(true);
     var access = new BucketAccess(cluster.getFleet().getBucket());
-    access.runOperation(
-        (_, onDone) -> AbandonedDisks.giveUpDisk(access.client, diskId, 0, onDone));
+    access.runOperation((_, onDone) -> AbandonedDisks.giveUpDisk(access.client, diskId, 0, onDone));
 
     duplicate.start();
     cluster.runFor(Duration.ofSeconds(10));

@@ -1,6 +1,5 @@
 package dev.tenure.cli.common;
 
-import java.util.function.BooleanSupplier;
 import dev.tenure.core.model.RandomIds;
 import dev.tenure.core.port.Bucket;
 import dev.tenure.core.port.Scheduler;
@@ -11,6 +10,7 @@ import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeoutException;
+import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
 import java.util.random.RandomGenerator;
 
@@ -24,7 +24,12 @@ public interface CommandEnvironment {
   ScopedValue<CommandEnvironment> CURRENT = ScopedValue.newInstance();
 
   /** A connection to a prefix. The callbacks of {@code bucket} run on {@code loop}. */
-  record StoreConnection(Scheduler loop, Bucket bucket, LongSupplier storeClock, BooleanSupplier isReplica, Runnable closer) {}
+  record StoreConnection(
+      Scheduler loop,
+      Bucket bucket,
+      LongSupplier storeClock,
+      BooleanSupplier isReplica,
+      Runnable closer) {}
 
   record AdminResponse(int statusCode, String body) {}
 

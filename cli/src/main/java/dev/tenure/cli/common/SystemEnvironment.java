@@ -39,7 +39,7 @@ final class SystemEnvironment implements CommandEnvironment {
         loop,
         new UploadLimiter(bucket, loop::getMonotonicNanos),
         store.getClock()::getWallMillis,
- store.getReplicaDetector()::isReplica,
+        store.getReplicaDetector()::isReplica,
         () -> {
           store.close();
           loop.close();

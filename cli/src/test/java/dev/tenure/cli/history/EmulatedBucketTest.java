@@ -141,7 +141,12 @@ abstract class EmulatedBucketTest {
             Object result = method.invoke(system, arguments);
             return result
                     instanceof
-                    CommandEnvironment.StoreConnection(var loop, var bucket, var clock, var isReplica, var closer)
+                    CommandEnvironment.StoreConnection(
+                        var loop,
+                        var bucket,
+                        var clock,
+                        var isReplica,
+                        var closer)
                 ? new CommandEnvironment.StoreConnection(
                     loop, addPutHook(bucket, hookedKey, hook), clock, isReplica, closer)
                 : result;

@@ -1,34 +1,34 @@
 package dev.tenure.cli.history;
 
-import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.ParameterizedTest;
-import java.util.Map;
-import java.io.PrintWriter;
-import java.io.StringWriter;
-import java.io.InputStream;
-import java.net.Proxy;
-import java.net.HttpURLConnection;
-import java.net.URL;
-import java.net.InetAddress;
-import java.net.InetSocketAddress;
-import dev.tenure.cli.Main;
-import com.sun.net.httpserver.HttpServer;
-import com.sun.net.httpserver.HttpExchange;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.sun.net.httpserver.HttpExchange;
+import com.sun.net.httpserver.HttpServer;
 import dev.tenure.api.ObjectId;
+import dev.tenure.cli.Main;
 import dev.tenure.cli.common.BucketSession;
 import dev.tenure.core.model.ObjectKey;
 import dev.tenure.emulator.Emulator;
 import dev.tenure.node.probe.BucketOrigin;
 import java.io.IOException;
+import java.io.InputStream;
+import java.io.PrintWriter;
+import java.io.StringWriter;
+import java.net.HttpURLConnection;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.Proxy;
+import java.net.URL;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Map;
 import java.util.Optional;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** A second store has the same URL and modification times, and lacks the keys of one object. */
 class TornReplicaTest extends BackupFixtureTest {
@@ -80,7 +80,8 @@ class TornReplicaTest extends BackupFixtureTest {
   void verifyRequiresAComparisonIfTheStoreMarksTheReplica(String status, int expectedExitCode)
       throws IOException {
     var address = new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
-    HttpServer server = HttpServer.create(address, 0, "/", exchange -> forwardRead(exchange, status));
+    HttpServer server =
+        HttpServer.create(address, 0, "/", exchange -> forwardRead(exchange, status));
     server.start();
     try {
       var errorOutput = new StringWriter();

@@ -1,16 +1,16 @@
 package dev.tenure.core.bucket;
 
-import dev.tenure.core.model.Pending;
-import java.util.function.BooleanSupplier;
-import java.util.Optional;
 import dev.tenure.core.bucket.BucketClient.AttemptListener;
+import dev.tenure.core.model.Pending;
 import dev.tenure.core.port.Bucket;
 import dev.tenure.core.port.Bucket.Failure;
 import dev.tenure.core.port.Bucket.Found;
 import dev.tenure.core.port.Cancellable;
 import dev.tenure.wire.MalformedDataException;
 import java.util.Arrays;
+import java.util.Optional;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -74,7 +74,10 @@ public final class ConditionalWriter {
 
   /** Like {@link #write}, but the result is empty if the key has been deleted. */
   public void writeUnlessDeleted(
-      String key, @Nullable String expectedEtag, byte[] body, Consumer<Optional<Outcome>> callback) {
+      String key,
+      @Nullable String expectedEtag,
+      byte[] body,
+      Consumer<Optional<Outcome>> callback) {
     var isDeleted = new Pending<Boolean>();
     Cancellable write =
         start(
@@ -194,7 +197,11 @@ public final class ConditionalWriter {
 
     private @Nullable String damagedEtag;
 
-    Write(String key, @Nullable String expectedEtag, byte[] body, @Nullable BooleanSupplier onMissing) {
+    Write(
+        String key,
+        @Nullable String expectedEtag,
+        byte[] body,
+        @Nullable BooleanSupplier onMissing) {
       this.key = key;
       this.expectedEtag = expectedEtag;
       this.body = body;

@@ -104,7 +104,8 @@ final class ShardCluster implements Cluster {
 
   @Override
   public void searchRevokedLogs(ObjectKey objectKey, Consumer<LogEvidence> callback) {
-    cluster.call(scheduler, (target, reply) -> target.searchRevokedLogs(objectKey, reply), callback);
+    cluster.call(
+        scheduler, (target, reply) -> target.searchRevokedLogs(objectKey, reply), callback);
   }
 
   @Override

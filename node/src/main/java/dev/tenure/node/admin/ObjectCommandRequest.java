@@ -91,8 +91,8 @@ public record ObjectCommandRequest(
   }
 
   /**
-   * Refuses a selection by time if this machine's clock is outvoted, and neither this
-   * machine's clock nor the caller's agrees with it.
+   * Refuses a selection by time if this machine's clock is outvoted, and neither this machine's
+   * clock nor the caller's agrees with it.
    */
   public Optional<HostError> findClockConflict(long stampMillis, long machineMillis) {
     boolean selectsByTime =

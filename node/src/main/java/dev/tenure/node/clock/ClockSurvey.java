@@ -1,12 +1,12 @@
 package dev.tenure.node.clock;
 
-import dev.tenure.wire.ByteWriter;
-import dev.tenure.core.peer.Service;
-import dev.tenure.core.port.PeerNetwork;
-import dev.tenure.core.port.ExpiringMap;
-import dev.tenure.core.model.Peer;
-import dev.tenure.core.model.Member;
 import dev.tenure.core.cluster.ClusterContext;
+import dev.tenure.core.model.Member;
+import dev.tenure.core.model.Peer;
+import dev.tenure.core.peer.Service;
+import dev.tenure.core.port.ExpiringMap;
+import dev.tenure.core.port.PeerNetwork;
+import dev.tenure.wire.ByteWriter;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;

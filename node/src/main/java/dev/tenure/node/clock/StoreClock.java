@@ -1,8 +1,8 @@
 package dev.tenure.node.clock;
 
-import java.util.OptionalLong;
 import io.netty.handler.codec.DateFormatter;
 import java.util.ArrayDeque;
+import java.util.OptionalLong;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;

@@ -1,6 +1,5 @@
 package dev.tenure.node.probe;
 
-import dev.tenure.node.s3.ReplicaDetector;
 import dev.tenure.core.bucket.BucketClient;
 import dev.tenure.core.bucket.ConditionalWriter;
 import dev.tenure.core.bucket.Json;
@@ -10,6 +9,7 @@ import dev.tenure.core.model.Countdown;
 import dev.tenure.core.model.Pending;
 import dev.tenure.core.port.Bucket;
 import dev.tenure.node.s3.BucketUrl;
+import dev.tenure.node.s3.ReplicaDetector;
 import dev.tenure.wire.MalformedDataException;
 import java.nio.charset.StandardCharsets;
 import java.time.Instant;

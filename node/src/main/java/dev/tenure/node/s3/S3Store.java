@@ -132,7 +132,8 @@ public final class S3Store implements AutoCloseable {
                     override
                         // A hidden retry can turn a write that succeeded into a 412 (R4).
                         .retryStrategy(AwsRetryStrategy.doNotRetry())
-                        .addExecutionInterceptor(clock).addExecutionInterceptor(replicaDetector)
+                        .addExecutionInterceptor(clock)
+                        .addExecutionInterceptor(replicaDetector)
                         .putAdvancedOption(
                             SdkAdvancedClientOption.USER_AGENT_SUFFIX, "tenure/" + clientName));
     if (config.endpoint() != null) {

@@ -70,7 +70,8 @@ final class PeerConnector {
       Consumer<Result> callback) {
     var hello =
         new Hello(new Address(localPeer, sourceLoopIndex), connectionCount.incrementAndGet());
-    eventLoop.execute(() -> new Attempt(target, purpose, hello, eventLoop, onWaiting, callback).start());
+    eventLoop.execute(
+        () -> new Attempt(target, purpose, hello, eventLoop, onWaiting, callback).start());
   }
 
   private final class Attempt extends ChannelInboundHandlerAdapter {

@@ -130,7 +130,12 @@ class TlsPeerNetworkTest {
       PeerNetwork.Watch paused =
           sender.startWatch(
               new Peer(
-                  UUID.randomUUID(), UUID.randomUUID(), "paused", "", address, sender.peer.fingerprint()));
+                  UUID.randomUUID(),
+                  UUID.randomUUID(),
+                  "paused",
+                  "",
+                  address,
+                  sender.peer.fingerprint()));
       PeerNetwork.Watch running = sender.startWatch(receiver.peer);
       while (!paused.isUnanswered() || !running.hasReplied()) {
         Thread.onSpinWait();

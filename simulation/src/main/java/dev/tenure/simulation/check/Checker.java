@@ -1,15 +1,15 @@
 package dev.tenure.simulation.check;
 
-import dev.tenure.core.storage.state.WriteRecord;
-import dev.tenure.core.storage.history.ErasureLimit;
 import dev.tenure.api.ObjectId;
 import dev.tenure.api.Position;
 import dev.tenure.core.cluster.ClusterIdentity;
 import dev.tenure.core.cluster.lease.Lease;
 import dev.tenure.core.model.IncarnationId;
 import dev.tenure.core.model.ObjectKey;
+import dev.tenure.core.storage.history.ErasureLimit;
 import dev.tenure.core.storage.history.Head;
 import dev.tenure.core.storage.history.LossReport;
+import dev.tenure.core.storage.state.WriteRecord;
 import dev.tenure.simulation.port.BucketStore;
 import dev.tenure.simulation.port.Volume;
 import dev.tenure.simulation.port.World;

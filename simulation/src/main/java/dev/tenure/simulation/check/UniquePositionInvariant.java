@@ -1,11 +1,11 @@
 package dev.tenure.simulation.check;
 
-import java.util.Comparator;
-import java.util.Optional;
 import dev.tenure.api.ObjectId;
 import dev.tenure.api.Position;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Optional;
 
 /** P3: a position names one state of an object, for every client and in the bucket. */
 final class UniquePositionInvariant implements Invariant {

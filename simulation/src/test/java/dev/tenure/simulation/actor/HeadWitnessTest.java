@@ -1,19 +1,19 @@
 package dev.tenure.simulation.actor;
 
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import dev.tenure.core.storage.history.ObjectRepair;
-import java.util.ArrayList;
 import static dev.tenure.simulation.actor.ObjectFleet.FIRST;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tenure.api.Position;
 import dev.tenure.core.storage.history.HeadWitness;
 import dev.tenure.core.storage.history.LossReport;
+import dev.tenure.core.storage.history.ObjectRepair;
 import dev.tenure.core.storage.history.WakeUpEntry;
 import dev.tenure.simulation.fleet.SimulatedNode;
 import dev.tenure.simulation.port.BucketStore;
 import dev.tenure.wire.ClientFrame;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;

@@ -1,7 +1,5 @@
 package dev.tenure.simulation.actor;
 
-import dev.tenure.core.storage.history.HeadStatus;
-import dev.tenure.core.storage.history.HeadCheck;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tenure.api.Codec;
@@ -25,7 +23,9 @@ import dev.tenure.core.session.endpoint.InvocationResult;
 import dev.tenure.core.session.routing.RoutingConfig;
 import dev.tenure.core.storage.history.CreationBatch;
 import dev.tenure.core.storage.history.Head;
+import dev.tenure.core.storage.history.HeadCheck;
 import dev.tenure.core.storage.history.HeadInstaller;
+import dev.tenure.core.storage.history.HeadStatus;
 import dev.tenure.core.storage.history.HistoryConfig;
 import dev.tenure.core.storage.history.HistoryKeys;
 import dev.tenure.core.storage.history.HistoryResult;
@@ -222,7 +222,8 @@ final class ObjectFleet {
     var access = new BucketAccess(fleet.getBucket());
     for (ObjectImporter.Source source : sources) {
       // No node runs while the command does, so a request has to start the search for an owner.
-      if (access.<HeadStatus>read(new HeadCheck(access.store, ObjectKey.of(source.id()))::classifyHead)
+      if (access.<HeadStatus>read(
+                  new HeadCheck(access.store, ObjectKey.of(source.id()))::classifyHead)
               instanceof HeadStatus.Damaged damaged
           && !damaged.witness().excludesOwner()) {
         runFor(Duration.ofSeconds(1));

@@ -1,6 +1,5 @@
 package dev.tenure.core.cluster.recovery;
 
-import java.util.concurrent.TimeUnit;
 import dev.tenure.core.bucket.ConditionalWriter;
 import dev.tenure.core.bucket.Json;
 import dev.tenure.core.cluster.ClusterContext;
@@ -17,6 +16,7 @@ import dev.tenure.wire.MalformedDataException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -28,7 +28,8 @@ import org.slf4j.LoggerFactory;
  *
  * <p>Invariants: a process revokes nothing and votes for nothing until each listed process with its
  * disk id is gone or has stopped renewing, and it has replaced their {@link DiskClaim}. A duplicate
- * is reported only if the other process renews, or its port stays open without an answer. Thread: the log's loop.
+ * is reported only if the other process renews, or its port stays open without an answer. Thread:
+ * the log's loop.
  */
 public final class DuplicateDiskGuard {
   private static final Logger LOGGER = LoggerFactory.getLogger(DuplicateDiskGuard.class);
@@ -212,7 +213,9 @@ public final class DuplicateDiskGuard {
         finish(onEnded);
       } else if (hasStoppedRenewing && nowNanos - unansweredSinceNanos > ANSWER_TIMEOUT_NANOS) {
         finish(() -> reportPausedProcess(member.peer(), onEnded));
-      } else if (hasStoppedRenewing && !isUnanswered && nowNanos - startNanos > ACCEPT_TIMEOUT_NANOS) {
+      } else if (hasStoppedRenewing
+          && !isUnanswered
+          && nowNanos - startNanos > ACCEPT_TIMEOUT_NANOS) {
         finish(onEnded);
       } else if (!isDone) {
         if (read == null && !hasStoppedRenewing) {

@@ -1,13 +1,13 @@
 package dev.tenure.core.cluster.recovery;
 
 import dev.tenure.api.Position;
-import dev.tenure.core.model.Countdown;
 import dev.tenure.core.cluster.Cluster;
 import dev.tenure.core.cluster.ClusterServices;
 import dev.tenure.core.cluster.ClusterServices.LogEvidence;
 import dev.tenure.core.cluster.lease.Lease;
 import dev.tenure.core.cluster.lease.LeaseDirectory;
 import dev.tenure.core.cluster.membership.Membership;
+import dev.tenure.core.model.Countdown;
 import dev.tenure.core.model.IncarnationId;
 import dev.tenure.core.model.Member;
 import dev.tenure.core.model.ObjectKey;
@@ -104,7 +104,8 @@ public final class RevokedLogSearch {
                 Position.START,
                 0,
                 page ->
-                    onAnswer.accept(page.isLast() ? LogEvidence.NO_RECORD : LogEvidence.HAS_RECORD));
+                    onAnswer.accept(
+                        page.isLast() ? LogEvidence.NO_RECORD : LogEvidence.HAS_RECORD));
           } else {
             onAnswer.accept(LogEvidence.UNKNOWN);
           }

@@ -486,7 +486,10 @@ public final class Activation<R extends ResidentObject> {
                   history.getLast().position().equals(stored.head().getLastPosition())
                       ? "object_claimed"
                       : "object_claimed_with_tail");
-              recordClaim(stored.head(), claimed.head(), () -> loaded.await(state -> finish(claimed, state)));
+              recordClaim(
+                  stored.head(),
+                  claimed.head(),
+                  () -> loaded.await(state -> finish(claimed, state)));
             }
             case HistoryStore.Replaced(HistoryResult<StoredHead> current) -> {
               host.recordEvent("claim_replaced");
@@ -534,10 +537,14 @@ public final class Activation<R extends ResidentObject> {
         });
   }
 
-  /** The witness may lag, unless the loss of this head would then hide that it has an owner (R18). */
+  /**
+   * The witness may lag, unless the loss of this head would then hide that it has an owner (R18).
+   */
   private void recordClaim(Head previous, Head claim, Runnable onStartAllowed) {
     if (witness != null
-        && (witness.equals(HeadWitness.ABSENT) || witness.excludesOwner() || previous.isTombstone())) {
+        && (witness.equals(HeadWitness.ABSENT)
+            || witness.excludesOwner()
+            || previous.isTombstone())) {
       host.witnesses().recordClaim(key, claim, witness, onStartAllowed);
     } else {
       host.witnesses().recordHead(key, claim);

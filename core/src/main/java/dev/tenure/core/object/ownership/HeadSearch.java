@@ -1,9 +1,7 @@
 package dev.tenure.core.object.ownership;
 
-import dev.tenure.core.cluster.ClusterServices.LogEvidence;
-import java.util.Objects;
 import dev.tenure.api.ObjectId;
-import dev.tenure.core.model.IncarnationId;
+import dev.tenure.core.cluster.ClusterServices.LogEvidence;
 import dev.tenure.core.model.Member;
 import dev.tenure.core.model.ObjectKey;
 import dev.tenure.core.model.Pending;
@@ -11,20 +9,20 @@ import dev.tenure.core.storage.history.HeadCheck;
 import dev.tenure.core.storage.history.HeadStatus;
 import dev.tenure.core.storage.history.HeadStatus.Damaged;
 import dev.tenure.core.storage.history.HeadStatus.Intact;
-import dev.tenure.core.storage.history.HeadWitness;
 import dev.tenure.core.storage.history.HistoryResult.Failure;
 import dev.tenure.core.storage.history.HistoryResult.Success;
 import dev.tenure.core.storage.history.HistoryStore;
 import dev.tenure.wire.ErrorCode;
 import dev.tenure.wire.HostError;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 
 /**
- * Finds the head that an activation may act on. If no witness confirms it, the peers and their
- * logs decide whether the object is new, runs on one of them, or is damaged (R18).
+ * Finds the head that an activation may act on. If no witness confirms it, the peers and their logs
+ * decide whether the object is new, runs on one of them, or is damaged (R18).
  *
  * <p>Thread: the event loop.
  */
@@ -81,7 +79,8 @@ record HeadSearch(
           if (evidence == LogEvidence.HAS_RECORD) {
             String message =
                 "the bucket lacks the head of %s, and the log of a failed node has its writes";
-            callback.accept(new Refused(HostError.of(ErrorCode.UNAVAILABLE, message.formatted(id))));
+            callback.accept(
+                new Refused(HostError.of(ErrorCode.UNAVAILABLE, message.formatted(id))));
           } else {
             acceptIfCurrent.run();
           }

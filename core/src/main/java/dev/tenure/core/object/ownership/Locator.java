@@ -269,7 +269,9 @@ public final class Locator<R extends ResidentObject> implements ObjectDirectory<
                   SEARCH_DELAY_NANOS,
                   () -> {
                     if (!waiters.isEmpty() && requireNonNull(activation).isSearching()) {
-                      ownership.getOwnerSearch().findOwner(id, owner -> answerWaiters(new Remote<>(owner, true)));
+                      ownership
+                          .getOwnerSearch()
+                          .findOwner(id, owner -> answerWaiters(new Remote<>(owner, true)));
                     }
                     scheduleSearch();
                   });

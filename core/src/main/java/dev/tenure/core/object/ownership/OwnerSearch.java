@@ -1,6 +1,5 @@
 package dev.tenure.core.object.ownership;
 
-import java.util.Set;
 import dev.tenure.api.ObjectId;
 import dev.tenure.core.model.Address;
 import dev.tenure.core.model.Countdown;
@@ -17,6 +16,7 @@ import dev.tenure.wire.HostError;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -146,8 +146,8 @@ public final class OwnerSearch {
   }
 
   /**
-   * Finds the peer that runs an object whose head is known to be lost or rolled back. The
-   * result is empty only if every peer has denied the object or is revoked.
+   * Finds the peer that runs an object whose head is known to be lost or rolled back. The result is
+   * empty only if every peer has denied the object or is revoked.
    *
    * @param onSilent runs instead of {@code callback} if a member answers on no path
    */

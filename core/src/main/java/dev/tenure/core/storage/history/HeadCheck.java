@@ -35,7 +35,8 @@ public record HeadCheck(HistoryStore store, ObjectKey objectKey) {
   /**
    * Like {@link #classifyHead(Consumer)}.
    *
-   * @param onListing runs when the check starts to list the blobs, because no witness confirms the head
+   * @param onListing runs when the check starts to list the blobs, because no witness confirms the
+   *     head
    */
   public void classifyHead(Runnable onListing, Consumer<HistoryResult<HeadStatus>> callback) {
     var firstRead = new Pending<HistoryResult<HeadRead>>();
@@ -48,8 +49,7 @@ public record HeadCheck(HistoryStore store, ObjectKey objectKey) {
                 chain(
                     callback,
                     read -> {
-                      if (!witness.isFromHead()
- && getStatus(read, witness, 0) instanceof Intact) {
+                      if (!witness.isFromHead() && getStatus(read, witness, 0) instanceof Intact) {
                         onListing.run();
                         store.findLastBlobRevision(
                             objectKey,

@@ -15,8 +15,8 @@ public sealed interface HeadStatus {
   record Intact(StoredHead stored, HeadWitness witness) implements HeadStatus {}
 
   /**
-   * The head is unreadable, or behind its witness or its blobs. A node may still run the
-   * object, and then stores the head again.
+   * The head is unreadable, or behind its witness or its blobs. A node may still run the object,
+   * and then stores the head again.
    *
    * @param reason names the bucket keys
    */

@@ -29,7 +29,8 @@ import org.jspecify.annotations.Nullable;
  * @param id null for a tombstone
  * @param epochs the epoch table of the history that ends at {@code lastPosition}
  * @param appliedWorkDigest that of the head's {@link Claim#appliedWork}, or 0 if it is unknown
- * @param isOwnerless whether a node has found the head damaged, and no member or log with the object
+ * @param isOwnerless whether a node has found the head damaged, and no member or log with the
+ *     object
  */
 public record HeadWitness(
     long epoch,
@@ -40,7 +41,7 @@ public record HeadWitness(
     @Nullable ObjectId id,
     EpochTable epochs,
     long appliedWorkDigest,
- boolean isOwnerless) {
+    boolean isOwnerless) {
   public static final String PREFIX = "witnesses/";
   public static final HeadWitness ABSENT = of(Head.ABSENT);
 
@@ -67,7 +68,8 @@ public record HeadWitness(
         ErasureLimit.NONE,
         null,
         EpochTable.EMPTY,
-        UNKNOWN_DIGEST, false);
+        UNKNOWN_DIGEST,
+        false);
   }
 
   public static HeadWitness of(Head head) {
@@ -79,7 +81,8 @@ public record HeadWitness(
         head.erasureLimit(),
         head.id(),
         head.manifest().epochs(),
-        head.equals(Head.ABSENT) ? UNKNOWN_DIGEST : head.claim().appliedWork().getDigest(), false);
+        head.equals(Head.ABSENT) ? UNKNOWN_DIGEST : head.claim().appliedWork().getDigest(),
+        false);
   }
 
   /** Returns the object of a witness's key; empty for a key that Tenure did not write. */
@@ -144,7 +147,15 @@ public record HeadWitness(
   public HeadWitness markOwnerless(ObjectId objectId) {
     return isUnknown()
         ? new HeadWitness(
-            DAMAGED.epoch, lastPosition, null, 0, erasureLimit, objectId, epochs, appliedWorkDigest, true)
+            DAMAGED.epoch,
+            lastPosition,
+            null,
+            0,
+            erasureLimit,
+            objectId,
+            epochs,
+            appliedWorkDigest,
+            true)
         : new HeadWitness(
             epoch,
             lastPosition,
@@ -153,7 +164,8 @@ public record HeadWitness(
             erasureLimit,
             objectId,
             epochs,
-            appliedWorkDigest, true);
+            appliedWorkDigest,
+            true);
   }
 
   /**
@@ -169,7 +181,8 @@ public record HeadWitness(
         erasureLimit,
         id,
         startsEpoch ? epochs.addSuccessor(lastPosition, epoch) : epochs,
-        appliedWorkDigest, false);
+        appliedWorkDigest,
+        false);
   }
 
   /**
@@ -248,7 +261,7 @@ public record HeadWitness(
         hasOlderDigest && stored.appliedWorkDigest != UNKNOWN_DIGEST
             ? stored.appliedWorkDigest
             : appliedWorkDigest,
- isOwnerless || (isSameEpoch && stored.isOwnerless));
+        isOwnerless || (isSameEpoch && stored.isOwnerless));
   }
 
   private HeadWitness toBaselineFormat() {
@@ -266,7 +279,9 @@ public record HeadWitness(
       erasureLimit.write(writer.writeVarint(baseEpoch - UNKNOWN_EPOCH));
       Fields.writeOptional(writer, id, Fields::writeObjectId);
       epochs.write(writer);
-      return ENVELOPE.wrap(writer.writeVarint(appliedWorkDigest).writeBoolean(isOwnerless), FormatVersion.ERASURE_LIMIT);
+      return ENVELOPE.wrap(
+          writer.writeVarint(appliedWorkDigest).writeBoolean(isOwnerless),
+          FormatVersion.ERASURE_LIMIT);
     }
     if (owner != null) {
       writer.writeUuid(owner.value());
@@ -290,7 +305,7 @@ public record HeadWitness(
             Fields.readOptional(reader, Fields::readObjectId),
             EpochTable.read(reader),
             reader.readVarint(),
- reader.readBoolean());
+            reader.readBoolean());
       }
       return new HeadWitness(
           reader.readVarint(),

@@ -1,7 +1,5 @@
 package dev.tenure.core.storage.history;
 
-import java.util.HashMap;
-import java.util.concurrent.TimeUnit;
 import static dev.tenure.core.storage.history.HistoryResult.chain;
 
 import dev.tenure.api.Position;
@@ -16,14 +14,15 @@ import dev.tenure.core.model.Pending;
 import dev.tenure.core.storage.history.HistoryResult.Success;
 import dev.tenure.core.storage.state.WriteRecord;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -31,8 +30,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Decides from the bucket alone whether a node owns an object, or a log holds a tail for it. That
  * is possible for each log that is not drained, if the head or the witness of a damaged head names
- * it, or if it has a record that the head lacks. A witness may lag a claim, so any log may
- * own a damaged object until the nodes have searched for its owner (R18).
+ * it, or if it has a record that the head lacks. A witness may lag a claim, so any log may own a
+ * damaged object until the nodes have searched for its owner (R18).
  *
  * <p>Invariant: a head is read after the logs, and after each lease that counts as drained. A
  * running cluster therefore causes no finding, and a result includes all that a drain has stored.
@@ -64,7 +63,10 @@ public final class OwnerResolver {
   private final Set<IncarnationId> drainedLogs = new HashSet<>();
   private @Nullable Pending<Boolean> logsRead;
 
-  /** It reads the logs once, at the first call. See {@link SegmentReader} for the timeout. The nodes have three times that for a search. */
+  /**
+   * It reads the logs once, at the first call. See {@link SegmentReader} for the timeout. The nodes
+   * have three times that for a search.
+   */
   public OwnerResolver(HistoryStore store, long logTimeoutMillis) {
     this.store = store;
     this.searchTimeoutNanos = 3 * TimeUnit.MILLISECONDS.toNanos(logTimeoutMillis);
@@ -157,7 +159,8 @@ public final class OwnerResolver {
               && streamKnownOwners(key, status).noneMatch(log::equals)
               && !hasSearchTimedOut(key)) {
             Runnable poll = () -> resolveOwner(key, callback);
-            requestSearch(key, status, () -> store.getScheduler().schedule(SEARCH_POLL_NANOS, poll));
+            requestSearch(
+                key, status, () -> store.getScheduler().schedule(SEARCH_POLL_NANOS, poll));
           } else {
             callback.accept(new Success<>(new Owned(status, describeOwner(key, status, log))));
           }

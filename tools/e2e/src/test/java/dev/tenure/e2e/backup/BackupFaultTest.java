@@ -61,7 +61,10 @@ class BackupFaultTest {
   @Test
   void everyPublishedGenerationIsWholeAndConsistent() throws IOException, InterruptedException {
     clocks = new SkewedClocks(directory.resolve("clocks"));
-    ClusterOptions options = clocks.applyToNodes(AccountLoad.createClusterOptions(directory));
+    ClusterOptions options =
+        clocks
+            .applyToNodes(AccountLoad.createClusterOptions(directory))
+            .addNodeArguments("--check-clock=false");
     try (var started = LocalCluster.start(options);
         var load = new AccountLoad(started.getNodes().getFirst(), SEED)) {
       cluster = started;

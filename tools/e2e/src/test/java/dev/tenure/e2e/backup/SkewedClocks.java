@@ -44,7 +44,6 @@ final class SkewedClocks {
   }
 
   ClusterOptions applyToNodes(ClusterOptions options) {
-    options.addNodeArguments("--check-clock=false");
     options.addNodeCommandPrefix("sh", "-c", NODE_SCRIPT, directory.toString());
     environment.forEach((name, value) -> options.addNodeCommandPrefix(name + "=" + value));
     return options;
@@ -69,7 +68,7 @@ final class SkewedClocks {
     return offsets;
   }
 
-  private void setOffset(String name, int seconds) throws IOException {
+  void setOffset(String name, int seconds) throws IOException {
     Path next = Files.writeString(directory.resolve("next"), "%+d%n".formatted(seconds));
     Files.move(next, directory.resolve(name), StandardCopyOption.ATOMIC_MOVE);
   }

@@ -67,7 +67,7 @@ final class RestartScenarios {
             RestartScenarios::startForeignPeer),
         Scenario.create(
             "duplicate-disk",
-            "A node starts on a copy of a running node's disk, stops, and fences nobody.",
+            "A node starts on a copy of a running or paused node's disk, stops, and fences nobody.",
             RestartScenarios::startOnCopiedDisk),
         Scenario.create(
             "rolling-replacement",
@@ -251,6 +251,10 @@ final class RestartScenarios {
     duplicate.setDataDirectory(copy);
     context.expectStartRefused(duplicate, "is running with the same disk id");
     context.expect(incarnations.equals(context.cluster.listIncarnations()), "a node was fenced");
+    context.pause(original);
+    context.expectStartRefused(duplicate, "seems paused");
+    context.resume(original);
+    context.waitUntilHealthy();
   }
 
   private static void replaceEachNode(FaultContext context) {
