@@ -78,9 +78,9 @@ record HeadSearch(
         evidence -> {
           if (evidence == LogEvidence.HAS_RECORD) {
             String message =
-                "the bucket lacks the head of %s, and the log of a failed node has its writes";
-            callback.accept(
-                new Refused(HostError.of(ErrorCode.UNAVAILABLE, message.formatted(id))));
+                "the bucket lacks the head of %s, and the log of a failed node has its writes"
+                    .formatted(id);
+            callback.accept(new Refused(HostError.of(ErrorCode.UNAVAILABLE, message)));
           } else {
             acceptIfCurrent.run();
           }

@@ -188,7 +188,9 @@ public final class HistoryStore {
     switch (outcome) {
       case Applied(String etag) -> callback.accept(new Written(new StoredHead(head, etag)));
       case Superseded(Found found) ->
-          compute(() -> decodeHead(objectKey, found), current -> callback.accept(new Replaced(current)));
+          compute(
+              () -> decodeHead(objectKey, found),
+              current -> callback.accept(new Replaced(current)));
     }
   }
 
