@@ -28,6 +28,7 @@ import dev.tenure.cli.history.VerifyCommand;
 import dev.tenure.cli.init.InitCommand;
 import dev.tenure.cli.node.AotCacheCommand;
 import dev.tenure.cli.node.NodeCommand;
+import dev.tenure.cli.script.BuildCommand;
 import dev.tenure.harness.bench.BenchCommand;
 import dev.tenure.harness.bench.BenchMergeCommand;
 import dev.tenure.harness.fault.FaultRunCommand;
@@ -72,6 +73,7 @@ public final class Main {
   private static final List<Class<?>> COMMANDS =
       List.of(
           DevCommand.class,
+          BuildCommand.class,
           NodeCommand.class,
           StatusCommand.class,
           DrainCommand.class,

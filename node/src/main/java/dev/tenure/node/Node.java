@@ -31,6 +31,7 @@ import dev.tenure.node.config.NodeConfig;
 import dev.tenure.node.gateway.Gateway;
 import dev.tenure.node.heap.MemoryMonitor;
 import dev.tenure.node.probe.BucketOrigin;
+import dev.tenure.node.script.ScriptApplication;
 import dev.tenure.node.tracing.NodeTracer;
 import dev.tenure.wire.ErrorCode;
 import dev.tenure.wire.HostError;
@@ -63,6 +64,7 @@ public final class Node implements AdminBackend {
   private final NodeConfig config;
   private final Adapters adapters;
   private final ApplicationJar jar;
+  private final @Nullable ScriptApplication script;
   private final MemoryBudget memory;
   private final Gateway gateway;
   private final HostPort peerAddress;
@@ -83,11 +85,22 @@ public final class Node implements AdminBackend {
     memory = config.createMemoryBudget(HeapGuard::hasRoomFor);
     adapters = Adapters.open(config);
     try {
-      jar = ApplicationJar.load(config.getApplicationJar(), config.getApplicationEnvironment());
+      var candidate = new ScriptApplication();
+      jar =
+          ApplicationJar.load(
+              config.getApplicationJar(),
+              config.getApplicationEnvironment(),
+              candidate::readBundle);
+      script = candidate.hasBundle() ? candidate : null;
+      if (script != null) {
+        script.start(
+            config.createWorkerConfig(memory.getLimitBytes()), adapters.loops().shards(), memory);
+      }
       gateway =
           Gateway.bind(
               config.createGatewayConfig(),
               jar,
+              script,
               adapters.loops(),
               memory,
               adapters.metrics().getTracer());

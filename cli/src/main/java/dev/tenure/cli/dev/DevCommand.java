@@ -1,5 +1,6 @@
 package dev.tenure.cli.dev;
 
+import dev.tenure.cli.script.BundleBuilder;
 import dev.tenure.harness.cluster.Installation;
 import dev.tenure.node.common.OperatorException;
 import dev.tenure.node.disk.DirectoryLock;
@@ -8,6 +9,7 @@ import java.io.PrintWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
@@ -35,9 +37,9 @@ public final class DevCommand implements Callable<Integer> {
 
   @Option(
       names = "--app",
-      paramLabel = "JAR",
+      paramLabel = "PATH",
       description =
-          "The application, which is redeployed when it changes. Default: the whiteboard.")
+          "A jar or a TypeScript project, which is redeployed when it changes. Default: the whiteboard.")
   private @Nullable Path applicationJar;
 
   @Parameters(paramLabel = "NODE_OPTIONS", description = "After --, options for every node.")
@@ -49,17 +51,17 @@ public final class DevCommand implements Callable<Integer> {
     Installation installation = Installation.locate();
     Path jar =
         applicationJar == null ? installation.getWhiteboardJar() : applicationJar.toAbsolutePath();
-    if (!Files.isRegularFile(jar)) {
-      throw new OperatorException("--app: " + jar + " is not a file");
+    if (!Files.exists(jar)) {
+      throw new OperatorException("--app: " + jar + " is not a file or a directory");
     }
     var output = new PrintWriter(System.out, true, System.out.charset());
     try (var _ = DirectoryLock.acquire(layout.directory())) {
       layout.checkPortsAreFree();
+      if (Files.isDirectory(jar)) {
+        runProject(jar.normalize(), layout, installation, output);
+      }
       var watcher = new JarWatcher(jar);
-      var cluster = new DevCluster(layout, installation.getLauncher(), jar, nodeOptions);
-      Runtime.getRuntime().addShutdownHook(new Thread(cluster::stop, "tenure-dev-stop"));
-      cluster.start();
-      printAddresses(layout, output);
+      DevCluster cluster = startCluster(layout, installation, jar, output);
       if (applicationJar == null) {
         Thread.sleep(Long.MAX_VALUE);
       }
@@ -69,6 +71,42 @@ public final class DevCommand implements Callable<Integer> {
         cluster.restartNodes(output);
       }
     }
+  }
+
+  /** Builds and runs a TypeScript project, and does not return. */
+  private void runProject(
+      Path project, DevLayout layout, Installation installation, PrintWriter output)
+      throws IOException, InterruptedException {
+    var builder = new BundleBuilder(installation);
+    Path bundle = layout.directory().resolve("app.zip");
+    var watcher = new SourceWatcher(project, layout.directory());
+    builder.buildBundle(project, bundle);
+    // Each shard has a worker process.
+    nodeOptions.addAll(0, List.of("--shards", "2"));
+    DevCluster cluster = startCluster(layout, installation, bundle, output);
+    while (true) {
+      watcher.waitForChange();
+      byte[] deployed = Files.readAllBytes(bundle);
+      try {
+        builder.buildBundle(project, bundle);
+      } catch (OperatorException e) {
+        output.println(e.getMessage() + "\nThe previous version is still running.");
+      }
+      if (!Arrays.equals(deployed, Files.readAllBytes(bundle))) {
+        output.println(project.getFileName() + " changed; restarting the nodes one at a time");
+        cluster.restartNodes(output);
+      }
+    }
+  }
+
+  private DevCluster startCluster(
+      DevLayout layout, Installation installation, Path application, PrintWriter output)
+      throws IOException {
+    var cluster = new DevCluster(layout, installation.getLauncher(), application, nodeOptions);
+    Runtime.getRuntime().addShutdownHook(new Thread(cluster::stop, "tenure-dev-stop"));
+    cluster.start();
+    printAddresses(layout, output);
+    return cluster;
   }
 
   private static void printAddresses(DevLayout layout, PrintWriter output) {

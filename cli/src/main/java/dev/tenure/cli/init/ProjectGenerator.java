@@ -82,6 +82,12 @@ final class ProjectGenerator {
       throw new OperatorException(
           "--package must be an ASCII Java package name, got: " + packageName);
     }
+    checkDirectory(directory);
+  }
+
+  /** {@code directory} is absolute, and its name becomes that of the project. */
+  static void checkDirectory(Path directory) throws IOException {
+    String artifactId = Objects.toString(directory.getFileName(), "");
     if (!ARTIFACT_ID_PATTERN.matcher(artifactId).matches()) {
       throw new OperatorException(
           "the directory's name must match %s, got: %s".formatted(ARTIFACT_ID_PATTERN, artifactId));

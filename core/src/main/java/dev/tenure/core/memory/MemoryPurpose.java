@@ -55,7 +55,9 @@ public enum MemoryPurpose {
   /** The buffers of a small state's load for which the share of states has no room. */
   SMALL_LOAD(MemoryPool.WORK),
   /** What a turn of an instance with waiting continuations reserves in advance. */
-  ALLOWANCE(MemoryPool.WORK);
+  ALLOWANCE(MemoryPool.WORK),
+  /** The resident memory of the processes that run scripts. */
+  SCRIPT(MemoryPool.STATE);
 
   private static final int MAX_SMALL_INPUT_BYTES = 4 << 10;
 

@@ -3,6 +3,7 @@ package dev.tenure.node.app;
 import dev.tenure.api.Environment;
 import dev.tenure.api.ObjectType;
 import dev.tenure.core.object.actor.Application;
+import dev.tenure.core.object.model.ObjectDefinition;
 import java.io.IOException;
 import java.io.InputStream;
 import java.lang.classfile.Attributes;
@@ -16,13 +17,14 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.function.Function;
 import java.util.zip.CRC32C;
 import java.util.zip.ZipEntry;
 import java.util.zip.ZipFile;
 import tools.jackson.databind.json.JsonMapper;
 
 /**
- * An application jar: its object types and its static pages.
+ * An application jar or TypeScript bundle: its object types and its static pages.
  *
  * <p>Invariant: the jar is read whole at load time, so that a rebuild cannot change the code of a
  * running node. Thread: immutable.
@@ -42,14 +44,30 @@ public final class ApplicationJar {
 
   /** Loads {@code jarPath}. The message of the exception names the jar and the cause. */
   public static ApplicationJar load(Path jarPath, Environment environment) throws IOException {
-    if (!Files.isRegularFile(jarPath)) {
+    return load(jarPath, environment, entries -> Optional.empty());
+  }
+
+  /** {@code scriptReader} returns the types of an archive that is a bundle, from its files. */
+  public static ApplicationJar load(
+      Path jarPath,
+      Environment environment,
+      Function<Map<String, byte[]>, Optional<List<ObjectDefinition>>> scriptReader)
+      throws IOException {
+    if (Files.isDirectory(jarPath)) {
+      throw new IOException(
+          "the application %s is a directory; tenure build makes a bundle of it"
+              .formatted(jarPath));
+    } else if (!Files.isRegularFile(jarPath)) {
       throw new IOException("application jar does not exist: " + jarPath);
     }
     try {
       Map<String, byte[]> entries = readEntries(jarPath);
-      Class<?>[] objectClasses = loadObjectClasses(entries);
-      var application =
-          Application.fromClasses(computeVersion(entries), environment, objectClasses);
+      String version = computeVersion(entries);
+      Optional<List<ObjectDefinition>> scripts = scriptReader.apply(entries);
+      Application application =
+          scripts.isPresent()
+              ? new Application(version, environment, scripts.get())
+              : Application.fromClasses(version, environment, loadObjectClasses(entries));
       entries.putIfAbsent(NODE_LIST_ENTRY, encodeNodeList(environment));
       return new ApplicationJar(entries, application);
     } catch (IOException | IllegalArgumentException e) {

@@ -17,6 +17,7 @@ import dev.tenure.node.gateway.GatewayConfig;
 import dev.tenure.node.gateway.OriginPolicy;
 import dev.tenure.node.heap.ProcessMemory;
 import dev.tenure.node.s3.S3Config;
+import dev.tenure.node.script.WorkerConfig;
 import dev.tenure.wire.FormatVersion;
 import dev.tenure.wire.SupportedVersions;
 import java.io.IOException;
@@ -242,6 +243,17 @@ public final class NodeConfig {
   public MemoryBudget createMemoryBudget(LongPredicate heapProbe) {
     ProcessMemory memory = ProcessMemory.readFromProcess();
     return new MemoryBudget(memory.getBudgetBytes(), memory.getSocketBytes(), heapProbe);
+  }
+
+  public WorkerConfig createWorkerConfig(long budgetBytes) {
+    return new WorkerConfig(
+        getDataDirectory().toAbsolutePath().normalize().resolve("script"),
+        options.handlerTimeout,
+        ActorConfig.createDefault().quarantineDuration(),
+        options.workerMemory == null
+            ? Math.clamp(budgetBytes / 2 / getShardCount(), 256L << 20, 2L << 30)
+            : options.workerMemory.bytes(),
+        applicationEnvironment.listVariables());
   }
 
   public GatewayConfig createGatewayConfig() {

@@ -49,7 +49,7 @@ public final class NodeOptions {
       names = "--app",
       required = true,
       paramLabel = "JAR",
-      description = "The application's jar.")
+      description = "The application's jar, or the bundle from tenure build.")
   Path applicationJar;
 
   @Option(
@@ -282,6 +282,14 @@ public final class NodeOptions {
       paramLabel = "SIZE",
       description = "The largest state of one object.")
   ByteSize maxObjectSize;
+
+  @Option(
+      names = "--worker-memory",
+      paramLabel = "SIZE",
+      description =
+          "The most memory of one worker of a TypeScript application. Without it: half of the"
+              + " node's budget, divided by --shards, from 256MiB to 2GiB.")
+  @Nullable ByteSize workerMemory;
 
   @Option(
       names = "--shards",

@@ -13,6 +13,7 @@ import java.nio.file.attribute.PosixFilePermission;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.Objects;
 import java.util.Set;
+import java.util.stream.Stream;
 
 /** Blocking file operations that survive a power loss once they return. */
 public final class FileOperations {
@@ -94,7 +95,7 @@ public final class FileOperations {
    * Creates an absolute path's missing directories, and syncs their parents. The nearest existing
    * one is included, because its creator may have ended before that sync.
    */
-  static void createDirectories(Path directory) throws IOException {
+  public static void createDirectories(Path directory) throws IOException {
     Path parent = directory.getParent();
     if (parent == null) {
       return;
@@ -119,6 +120,17 @@ public final class FileOperations {
   static void writeFully(FileChannel file, ByteBuffer content, long offset) throws IOException {
     while (content.hasRemaining()) {
       file.write(content, offset + content.position());
+    }
+  }
+
+  /** Deletes {@code directory} with its content, if it exists. It follows no link. */
+  public static void deleteRecursively(Path directory) throws IOException {
+    if (Files.exists(directory)) {
+      try (Stream<Path> paths = Files.walk(directory)) {
+        for (Path path : paths.toList().reversed()) {
+          Files.delete(path);
+        }
+      }
     }
   }
 }

@@ -7,6 +7,7 @@ import dev.tenure.node.app.ApplicationJar;
 import dev.tenure.node.heap.SocketMemory;
 import dev.tenure.node.loop.NodeLoops;
 import dev.tenure.node.loop.SocketTransport;
+import dev.tenure.node.script.ScriptApplication;
 import dev.tenure.node.tracing.NodeTracer;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.Channel;
@@ -73,12 +74,13 @@ public final class Gateway implements AutoCloseable {
   private Gateway(
       GatewayConfig config,
       ApplicationJar jar,
+      @Nullable ScriptApplication script,
       NodeLoops loops,
       MemoryBudget memory,
       @Nullable NodeTracer tracer)
       throws IOException {
     certificate = config.tls() == null ? null : ServerCertificate.load(config.tls());
-    context = new GatewayContext(config, jar, loops, memory, tracer);
+    context = new GatewayContext(config, jar, script, loops, memory, tracer);
     group = SocketTransport.createEventLoopGroup("gateway", config.threadCount());
     group.forEach(executor -> workers.put(executor, new IoWorker(context, (EventLoop) executor)));
     var socketMemory = new SocketMemory();
@@ -118,11 +120,12 @@ public final class Gateway implements AutoCloseable {
   public static Gateway bind(
       GatewayConfig config,
       ApplicationJar jar,
+      @Nullable ScriptApplication script,
       NodeLoops loops,
       MemoryBudget memory,
       @Nullable NodeTracer tracer)
       throws IOException {
-    return new Gateway(config, jar, loops, memory, tracer);
+    return new Gateway(config, jar, script, loops, memory, tracer);
   }
 
   private void acceptConnection(Channel channel) {
@@ -146,6 +149,9 @@ public final class Gateway implements AutoCloseable {
   public void start(
       List<Router> routers, Supplier<Readiness> readiness, Predicate<String> mayPeerHaveType) {
     context.authorizer.setPeerTypes(mayPeerHaveType);
+    if (context.script != null) {
+      context.script.setRouters(routers);
+    }
     for (int index = 0; index < routers.size(); index++) {
       context.shards.get(index).setRouter(routers.get(index));
     }

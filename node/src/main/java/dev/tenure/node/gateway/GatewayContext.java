@@ -8,6 +8,7 @@ import dev.tenure.core.session.output.OutputSocket;
 import dev.tenure.node.app.ApplicationJar;
 import dev.tenure.node.loop.CoreLoop;
 import dev.tenure.node.loop.NodeLoops;
+import dev.tenure.node.script.ScriptApplication;
 import dev.tenure.node.tracing.NodeTracer;
 import io.netty.channel.Channel;
 import java.util.List;
@@ -27,6 +28,7 @@ final class GatewayContext {
 
   final GatewayConfig config;
   final ApplicationJar jar;
+  final @Nullable ScriptApplication script;
   final CoreLoop loop;
   final List<GatewayShard> shards;
   final Authorizer authorizer;
@@ -52,6 +54,7 @@ final class GatewayContext {
   GatewayContext(
       GatewayConfig config,
       ApplicationJar jar,
+      @Nullable ScriptApplication script,
       NodeLoops loops,
       MemoryBudget memory,
       @Nullable NodeTracer tracer) {
@@ -60,6 +63,7 @@ final class GatewayContext {
     maxChannelBytes = memory.getCapacityBytes(MemoryPurpose.SOCKET) / 2;
     this.config = config;
     this.jar = jar;
+    this.script = script;
     this.loop = loops.log();
     shards = loops.shards().stream().map(shard -> new GatewayShard(this, shard)).toList();
     placement = new SocketPlacement(shards.size());

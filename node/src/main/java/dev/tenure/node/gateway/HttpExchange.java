@@ -1,15 +1,20 @@
 package dev.tenure.node.gateway;
 
 import dev.tenure.api.ObjectId;
+import dev.tenure.api.Position;
 import dev.tenure.api.Principal;
 import dev.tenure.core.Readiness;
 import dev.tenure.core.session.endpoint.Invocation;
 import dev.tenure.core.session.endpoint.InvocationResult;
 import dev.tenure.core.session.routing.OutcomeCallback;
 import dev.tenure.node.app.StaticPage;
+import dev.tenure.node.script.ScriptApplication;
+import dev.tenure.node.script.ScriptRequest;
+import dev.tenure.node.script.ScriptResponse;
 import dev.tenure.node.tracing.RequestSpan;
 import dev.tenure.wire.ErrorCode;
 import dev.tenure.wire.HostError;
+import dev.tenure.wire.Outcome;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpHeaderValues;
 import io.netty.handler.codec.http.HttpMethod;
@@ -59,21 +64,32 @@ final class HttpExchange {
       if (target.isObjectPath()) {
         serveObject(target);
       } else {
-        serveNodePath(target.decodePath());
+        serveNodePath(target);
       }
     } catch (RequestRejectedException e) {
       sendProblem(e.getError());
     }
   }
 
-  private void serveNodePath(String path) throws RequestRejectedException {
+  private void serveNodePath(RequestTarget target) throws RequestRejectedException {
+    String path = target.decodePath();
     boolean isHealthCheck = path.equals("/ready") || path.equals("/live");
     Optional<StaticPage> page = isHealthCheck ? Optional.empty() : context.jar.findPage(path);
+    boolean isRead =
+        request.method().equals(HttpMethod.GET) || request.method().equals(HttpMethod.HEAD);
+    ScriptApplication script = context.script;
+    if (script != null
+        && script.hasEntry()
+        && !isHealthCheck
+        && (page.isEmpty() || !isRead || WebSocketUpgrade.isRequested(request))) {
+      serveEntry(script, target);
+      return;
+    }
     if (!isHealthCheck && page.isEmpty()) {
       throw new RequestRejectedException(
           ErrorCode.NOT_FOUND, "no such page; objects are at /objects/TYPE/NAME");
     }
-    if (!request.method().equals(HttpMethod.GET) && !request.method().equals(HttpMethod.HEAD)) {
+    if (!isRead) {
       HttpReply reply =
           HttpReply.createProblem(
               HostError.of(ErrorCode.METHOD_NOT_ALLOWED, "this path takes GET and HEAD only"));
@@ -118,6 +134,44 @@ final class HttpExchange {
     return HostError.of(ErrorCode.UNAVAILABLE, "not ready: " + readiness.getDescription());
   }
 
+  /** The entry decides which origins it serves, as on Cloudflare. */
+  private void serveEntry(ScriptApplication script, RequestTarget target)
+      throws RequestRejectedException {
+    context.origins.checkHost(request.headers());
+    var _ =
+        script
+            .fetch(createScriptRequest(target.path(), target.query()))
+            .thenAccept(
+                response ->
+                    connection.execute(
+                        () -> sendScriptResponse(response, Principal.ANONYMOUS, null, "")));
+  }
+
+  private ScriptRequest createScriptRequest(String path, String query) {
+    return ScriptMessages.createRequest(connection.channel, request, path, query, body.bytes());
+  }
+
+  private void sendScriptResponse(
+      ScriptResponse response, Principal principal, @Nullable Position position, String ownerName) {
+    try {
+      ScriptResponse.Upgrade accepted = response.findUpgrade();
+      if (accepted == null) {
+        sendReply(ScriptMessages.createReply(response).addSource(position, ownerName));
+        return;
+      }
+      ObjectRequest attachment = ScriptMessages.createAttachment(accepted, context.shards.size());
+      var upgrade = new WebSocketUpgrade(connection, request, attachment);
+      upgrade.acceptAsScript(response);
+      completeUpgrade(upgrade, attachment, principal);
+    } catch (RequestRejectedException e) {
+      sendProblem(e.getError());
+    } catch (RuntimeException e) {
+      sendProblem(
+          HostError.of(ErrorCode.HANDLER_FAILED, "the response is invalid: " + e.getMessage())
+              .withOutcome(Outcome.UNKNOWN));
+    }
+  }
+
   private void serveObject(RequestTarget target) throws RequestRejectedException {
     allowedOrigin = context.origins.checkOrigin(request.headers());
     if (OriginPolicy.isPreflight(request)) {
@@ -138,6 +192,9 @@ final class HttpExchange {
       if (upgrade.isFramed()) {
         // A browser can neither set headers nor see a refusal, so the Hello is authorized instead.
         completeUpgrade(upgrade, objectRequest, null);
+      } else if (context.script != null) {
+        // The script's own response accepts the socket.
+        authorize(objectRequest, true, principal -> submitRequest(objectRequest, principal));
       } else {
         authorize(
             objectRequest, true, principal -> completeUpgrade(upgrade, objectRequest, principal));
@@ -188,7 +245,12 @@ final class HttpExchange {
     GatewayShard shard = context.shards.get(objectRequest.shardIndex());
     Invocation.Http invocation =
         traceRequest(
-            objectRequest.objectId(), objectRequest.createInvocation(principal, body.bytes()));
+            objectRequest.objectId(),
+            context.script == null
+                ? objectRequest.createInvocation(principal, body.bytes())
+                : createScriptRequest(objectRequest.path(), objectRequest.query())
+                    .createInvocation(
+                        principal, objectRequest.idempotencyKey(), objectRequest.lastPosition()));
     OutcomeCallback callback =
         (outcome, ownerName) -> {
           byte[] responseBody =
@@ -196,7 +258,16 @@ final class HttpExchange {
           context.countResponse(responseBody, 1);
           connection.execute(
               () -> {
-                sendOutcome(outcome, ownerName);
+                if (context.script != null
+                    && outcome instanceof InvocationResult.Answered answered) {
+                  sendScriptResponse(
+                      ScriptResponse.fromAnswer(answered),
+                      principal,
+                      answered.position(),
+                      ownerName);
+                } else {
+                  sendOutcome(outcome, ownerName);
+                }
                 context.countResponse(responseBody, -1);
               });
         };

@@ -14,6 +14,7 @@ import io.netty.util.AsciiString;
 import java.nio.charset.StandardCharsets;
 import java.time.Instant;
 import java.util.Date;
+import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
@@ -66,7 +67,8 @@ record HttpReply(HttpResponseStatus status, HttpHeaders headers, byte[] body) {
     HttpReply reply =
         switch (outcome) {
           case InvocationResult.Answered answered ->
-              createAnswer(answered).addPosition(answered.position());
+              createAnswer(answered.status(), answered.headers(), answered.body())
+                  .addPosition(answered.position());
           case InvocationResult.Failed failed ->
               createProblem(failed.error()).addPosition(failed.position());
           case InvocationResult.Diverged(Position surviving, boolean mayHaveApplied) ->
@@ -78,20 +80,25 @@ record HttpReply(HttpResponseStatus status, HttpHeaders headers, byte[] body) {
                       surviving)
                   .addPosition(surviving);
         };
-    if (!ownerName.isEmpty()) {
-      reply.headers.add(OWNER, ownerName);
-    }
-    return reply;
+    return reply.addSource(null, ownerName);
   }
 
-  private static HttpReply createAnswer(InvocationResult.Answered answered) {
-    HttpReply reply = create(HttpResponseStatus.valueOf(answered.status()), answered.body());
-    if (answered.headers().stream()
+  HttpReply addSource(@Nullable Position position, String ownerName) {
+    addPosition(position);
+    if (!ownerName.isEmpty()) {
+      headers.add(OWNER, ownerName);
+    }
+    return this;
+  }
+
+  static HttpReply createAnswer(int status, List<Map.Entry<String, String>> headers, byte[] body) {
+    HttpReply reply = create(HttpResponseStatus.valueOf(status), body);
+    if (headers.stream()
         .anyMatch(
             header -> HttpHeaderNames.CACHE_CONTROL.contentEqualsIgnoreCase(header.getKey()))) {
       reply.headers.remove(HttpHeaderNames.CACHE_CONTROL);
     }
-    for (Map.Entry<String, String> header : answered.headers()) {
+    for (Map.Entry<String, String> header : headers) {
       if (!RESERVED_HEADERS.contains(header.getKey().toLowerCase(Locale.ROOT))) {
         reply.headers.add(header.getKey(), header.getValue().strip());
       }

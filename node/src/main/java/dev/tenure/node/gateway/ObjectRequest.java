@@ -44,13 +44,6 @@ record ObjectRequest(
       throws RequestRejectedException {
     ObjectId objectId = target.parseObjectId();
     ObjectKey objectKey = shardCount == 1 ? null : ObjectKey.of(objectId);
-    var headers = new ArrayList<Map.Entry<String, String>>(request.headers().size());
-    for (var iterator = request.headers().iteratorCharSequence(); iterator.hasNext(); ) {
-      Map.Entry<CharSequence, CharSequence> header = iterator.next();
-      headers.add(
-          Map.entry(
-              header.getKey().toString().toLowerCase(Locale.ROOT), header.getValue().toString()));
-    }
     return new ObjectRequest(
         objectId,
         objectKey,
@@ -58,9 +51,36 @@ record ObjectRequest(
         request.method().name(),
         target.getPathInObject(),
         target.query(),
-        headers,
+        listHeaders(request),
         parseIdempotencyKey(request.headers().get(IDEMPOTENCY_KEY)),
         parseLastPosition(request.headers().get(LAST_POSITION)));
+  }
+
+  /** Returns the request with which a socket joins the object that has accepted it. */
+  static ObjectRequest createAttachment(ObjectId objectId, String path, int shardCount) {
+    ObjectKey objectKey = ObjectKey.of(objectId);
+    return new ObjectRequest(
+        objectId,
+        objectKey,
+        objectKey.getShardIndex(shardCount),
+        "GET",
+        path,
+        "",
+        List.of(),
+        null,
+        null);
+  }
+
+  /** Returns a new list, with lower-case names. */
+  static List<Map.Entry<String, String>> listHeaders(HttpRequest request) {
+    var headers = new ArrayList<Map.Entry<String, String>>(request.headers().size());
+    for (var iterator = request.headers().iteratorCharSequence(); iterator.hasNext(); ) {
+      Map.Entry<CharSequence, CharSequence> header = iterator.next();
+      headers.add(
+          Map.entry(
+              header.getKey().toString().toLowerCase(Locale.ROOT), header.getValue().toString()));
+    }
+    return headers;
   }
 
   private static @Nullable String parseIdempotencyKey(@Nullable String key)

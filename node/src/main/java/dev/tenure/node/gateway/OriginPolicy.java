@@ -49,8 +49,8 @@ public final class OriginPolicy {
     return origin.equals(ANY_ORIGIN) || ORIGIN.matcher(origin.toLowerCase(Locale.ROOT)).matches();
   }
 
-  /** Returns the request's allowed origin, or null if it has none and so is not from a page. */
-  @Nullable String checkOrigin(HttpHeaders headers) throws RequestRejectedException {
+  /** Returns the request's Host. */
+  String checkHost(HttpHeaders headers) throws RequestRejectedException {
     String host = headers.get(HttpHeaderNames.HOST, "");
     if (isLoopback && !isAllowedOnLoopback(host.toLowerCase(Locale.ROOT))) {
       throw new RequestRejectedException(
@@ -58,6 +58,12 @@ public final class OriginPolicy {
           "Host %s is not a loopback address; behind a proxy, add its origin to --allow-origin"
               .formatted(host));
     }
+    return host;
+  }
+
+  /** Returns the request's allowed origin, or null if it has none and so is not from a page. */
+  @Nullable String checkOrigin(HttpHeaders headers) throws RequestRejectedException {
+    String host = checkHost(headers);
     String origin = headers.get(HttpHeaderNames.ORIGIN);
     if (origin == null || isAllowed(origin.toLowerCase(Locale.ROOT), host)) {
       return origin;

@@ -1,5 +1,6 @@
 package dev.tenure.node.gateway;
 
+import dev.tenure.api.Codec;
 import dev.tenure.api.Principal;
 import dev.tenure.core.session.endpoint.EncodedFrame;
 import dev.tenure.core.session.endpoint.PlainMessage;
@@ -15,6 +16,7 @@ import dev.tenure.wire.HostError;
 import dev.tenure.wire.MalformedDataException;
 import dev.tenure.wire.ServerFrame;
 import io.netty.buffer.ByteBuf;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -279,6 +281,14 @@ final class WebSocketHandler implements ClientConnection.Protocol, WebSocketRead
     bridge.openSession(request);
     authorization.setPrincipal(principal);
     connection.resumeInput();
+  }
+
+  /** Ends a plain socket that has no session. */
+  void sendAndClose(List<String> texts, int statusCode, String reason) {
+    for (String text : texts) {
+      writer.queueFrame(EncodedFrame.wrapPlain(new PlainMessage(Codec.STRING.encode(text), true)));
+    }
+    writer.close(statusCode, reason);
   }
 
   private void failProtocol(String message) {

@@ -1,11 +1,13 @@
 package dev.tenure.node.gateway;
 
 import dev.tenure.api.Principal;
+import dev.tenure.node.script.ScriptResponse;
 import dev.tenure.wire.ClientFrame;
 import dev.tenure.wire.ErrorCode;
 import dev.tenure.wire.Limits;
 import io.netty.channel.ChannelFuture;
 import io.netty.handler.codec.http.DefaultFullHttpResponse;
+import io.netty.handler.codec.http.EmptyHttpHeaders;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpHeaderValues;
 import io.netty.handler.codec.http.HttpHeaders;
@@ -33,7 +35,9 @@ final class WebSocketUpgrade {
   private final HttpRequest request;
   private final ObjectRequest objectRequest;
   private final List<String> offers;
-  private final @Nullable String subprotocol;
+  private @Nullable String subprotocol;
+  private @Nullable ScriptResponse scriptResponse;
+  private HttpHeaders scriptHeaders = EmptyHttpHeaders.INSTANCE;
 
   WebSocketUpgrade(ClientConnection connection, HttpRequest request, ObjectRequest objectRequest)
       throws RequestRejectedException {
@@ -97,6 +101,22 @@ final class WebSocketUpgrade {
     return ClientFrame.SUBPROTOCOL.equals(subprotocol);
   }
 
+  /** Answers with the subprotocol and the headers of a script's {@code response}. */
+  void acceptAsScript(ScriptResponse response) throws RequestRejectedException {
+    if (isFramed()) {
+      throw new RequestRejectedException(
+          ErrorCode.BAD_REQUEST, "tenure.v1 is served only at /objects/TYPE/NAME");
+    }
+    scriptResponse = response;
+    scriptHeaders = HttpReply.createAnswer(101, response.getHeaders(), new byte[0]).headers();
+    for (var header : response.getHeaders()) {
+      if (HttpHeaderNames.SEC_WEBSOCKET_PROTOCOL.contentEqualsIgnoreCase(header.getKey())
+          && offers.contains(header.getValue())) {
+        subprotocol = header.getValue();
+      }
+    }
+  }
+
   /** Switches the connection to WebSocket. {@code principal} is null if a Hello will supply it. */
   void complete(GatewayShard shard, @Nullable Principal principal) {
     int maxMessageBytes =
@@ -118,6 +138,9 @@ final class WebSocketUpgrade {
               handler.handleHandshakeWritten();
               if (!written.isSuccess()) {
                 connection.closeAfterException(written.cause());
+              } else if (scriptResponse != null
+                  && scriptResponse.findUpgrade() instanceof ScriptResponse.Closing closing) {
+                handler.sendAndClose(closing.messages(), closing.code(), closing.reason());
               } else if (principal != null) {
                 handler.openSession(principal, null);
               }
@@ -129,6 +152,13 @@ final class WebSocketUpgrade {
   private DefaultFullHttpResponse createResponse() {
     var response =
         new DefaultFullHttpResponse(HttpVersion.HTTP_1_1, HttpResponseStatus.SWITCHING_PROTOCOLS);
+    if (scriptResponse != null) {
+      response
+          .headers()
+          .add(scriptHeaders)
+          .remove(HttpHeaderNames.SEC_WEBSOCKET_PROTOCOL)
+          .remove(HttpHeaderNames.SEC_WEBSOCKET_EXTENSIONS);
+    }
     response
         .headers()
         .set(HttpHeaderNames.UPGRADE, HttpHeaderValues.WEBSOCKET)

@@ -11,6 +11,7 @@ import dev.tenure.core.object.model.PurgeRequest;
 import dev.tenure.core.object.model.TypeOptions;
 import dev.tenure.core.object.ownership.OwnedObject;
 import dev.tenure.core.object.ownership.ResidentObject;
+import dev.tenure.core.object.script.ScriptEvent;
 import dev.tenure.core.object.turn.ActorHandle;
 import dev.tenure.core.object.turn.AlarmWork;
 import dev.tenure.core.object.turn.CallHandler;
@@ -291,6 +292,11 @@ public final class Actor implements ResidentObject, ObjectEndpoint, ActorHandle 
   }
 
   @Override
+  public void dispatchScriptEvent(Work work, ScriptEvent event) {
+    runner.getScript().dispatchExclusively(work, event);
+  }
+
+  @Override
   public boolean startOperation() {
     return ++operationCount <= MAX_OPERATION_COUNT;
   }
@@ -490,6 +496,7 @@ public final class Actor implements ResidentObject, ObjectEndpoint, ActorHandle 
   private boolean hasPendingWork() {
     return runner.isBusy()
         || runner.hasMemoryWaits()
+        || runner.hasBusyScript()
         || !mailbox.isEmpty()
         || !gate.isEmpty()
         || !exchanges.isEmpty()

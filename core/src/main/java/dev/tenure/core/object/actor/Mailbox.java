@@ -80,6 +80,14 @@ final class Mailbox {
     return count == batch.length ? batch : Arrays.copyOf(batch, count);
   }
 
+  Work getFirst() {
+    return items.getFirst();
+  }
+
+  Work removeFirst() {
+    return take(1, Long.MAX_VALUE)[0];
+  }
+
   boolean containsItem(Work work) {
     return items.contains(work);
   }
@@ -102,7 +110,7 @@ final class Mailbox {
     }
   }
 
-  private static long getHeapBytes(Work work) {
+  static long getHeapBytes(Work work) {
     return MemoryBudget.getArrayBytes(work.getByteCount()) + ITEM_OVERHEAD_BYTES;
   }
 

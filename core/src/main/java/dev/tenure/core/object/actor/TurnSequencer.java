@@ -11,6 +11,7 @@ import dev.tenure.core.object.turn.MemoryWait;
 import dev.tenure.core.object.turn.ObjectRuntime;
 import dev.tenure.core.object.turn.ObjectTurn;
 import dev.tenure.core.object.turn.Refusal;
+import dev.tenure.core.object.turn.ScriptObject;
 import dev.tenure.core.object.turn.TurnOutput;
 import dev.tenure.core.object.turn.Work;
 import dev.tenure.core.storage.history.HistoryPoint;
@@ -21,6 +22,7 @@ import dev.tenure.core.storage.state.StateSnapshot;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.UUID;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
@@ -68,6 +70,10 @@ final class TurnSequencer implements ObjectTurn.Listener {
   private final ActorHost host;
   private final Mailbox mailbox;
   private final ObjectDefinition definition;
+
+  /** Null unless the object is a script. */
+  private final @Nullable ScriptPipeline script;
+
   private Phase phase = Phase.IDLE;
   private @Nullable ObjectRuntime runtime;
   private @Nullable ObjectTurn turn;
@@ -90,17 +96,27 @@ final class TurnSequencer implements ObjectTurn.Listener {
     this.host = host;
     this.mailbox = mailbox;
     this.definition = definition;
+    this.script =
+        definition.factory() instanceof ScriptObject.Factory(var hosts)
+            ? new ScriptPipeline(
+                actor, hosts.apply(host.getContext().shardIndex()), mailbox, this::requestTurn)
+            : null;
   }
 
   void start() {
     lastTurnNanos = host.getScheduler().getMonotonicNanos();
+    // A script cannot crash the node, and its host quarantines it.
     crashGuard =
-        CrashGuard.createIfSuspected(
-            actor, host.getContext(), host.getApplication().getVersion(), this::requestTurn);
+        script != null
+            ? null
+            : CrashGuard.createIfSuspected(
+                actor, host.getContext(), host.getApplication().getVersion(), this::requestTurn);
   }
 
   void requestTurn() {
-    if (!isRequested && !isBusy() && !mailbox.isEmpty()) {
+    if (!isRequested
+        && !isBusy()
+        && (!mailbox.isEmpty() || (script != null && script.needsTurn()))) {
       isRequested = true;
       host.requestTurn(this);
     }
@@ -118,7 +134,18 @@ final class TurnSequencer implements ObjectTurn.Listener {
     if (crashGuard != null && !crashGuard.admitTurn(mailbox)) {
       return;
     }
+    long queuedBytes = mailbox.getByteCount();
+    Work[] items =
+        script == null
+            ? mailbox.take(Work.MAX_COUNT_PER_TURN, TurnOutput.MAX_BYTES)
+            : script.takeItems();
+    if (script != null && items.length == 0) {
+      return;
+    }
     ObjectRuntime current = getOrCreateRuntime();
+    if (script != null) {
+      current.setQuarantineEnd(script.getQuarantineEndMillis());
+    }
     current.setBlocked(hasTooManyAbandonedThreads());
     current.getMemory().setOverMemoryLimit(actor.getOwned().isMemoryExhausted());
     boolean isSlow = detachedTurnsLeft > 0;
@@ -128,9 +155,10 @@ final class TurnSequencer implements ObjectTurn.Listener {
       turnStartSnapshot = current.getState().snapshot();
     }
     phase = Phase.RUNNING;
-    long queuedBytes = mailbox.getByteCount();
-    Work[] items = mailbox.take(Work.MAX_COUNT_PER_TURN, TurnOutput.MAX_BYTES);
-    long inputBytes = queuedBytes - mailbox.getByteCount();
+    long inputBytes =
+        script == null
+            ? queuedBytes - mailbox.getByteCount()
+            : Stream.of(items).mapToLong(Mailbox::getHeapBytes).sum();
     turn = new ObjectTurn(this, actor, current, items, inputBytes, timeMillis, isSlow);
     if (singleStepTurnsLeft > 0) {
       singleStepTurnsLeft--;
@@ -243,6 +271,9 @@ final class TurnSequencer implements ObjectTurn.Listener {
     host.recordEvent("turn_abandoned");
     actor.getMeter().recordTurn(abandoned, host.getScheduler().getMonotonicNanos());
     mailbox.putBack(repetition, 0);
+    if (script != null) {
+      script.failInstance(refusal.error().message());
+    }
     singleStepTurnsLeft = abandoned.getSuspectStepCount();
     abandoned.dropRuntime();
     runtime = null;
@@ -316,6 +347,9 @@ final class TurnSequencer implements ObjectTurn.Listener {
   }
 
   void dropRuntime(boolean runsOnDeactivate) {
+    if (script != null) {
+      script.close();
+    }
     ObjectRuntime dropped = runtime;
     runtime = null;
     if (dropped == null) {
@@ -349,6 +383,14 @@ final class TurnSequencer implements ObjectTurn.Listener {
   /** Whether an item waits for memory, and is therefore neither in the mailbox nor in a turn. */
   boolean hasMemoryWaits() {
     return memoryWaitCount > 0;
+  }
+
+  boolean hasBusyScript() {
+    return script != null && script.isBusy();
+  }
+
+  ScriptPipeline getScript() {
+    return Objects.requireNonNull(script);
   }
 
   boolean isHibernating() {

@@ -145,7 +145,7 @@ public final class NewerChanges {
         .forEach(
             origin -> addReplay(new Position(origin.epoch(), origin.lastSequence()), sequence));
     scannedSequence = sequence;
-    if (record.operations().stream().noneMatch(Operation.KeyOperation.class::isInstance)) {
+    if (record.operations().stream().noneMatch(Operation::changesValue)) {
       return;
     }
     hasKeyWrite |= origins.stream().noneMatch(origin -> lostEpochs.contains(origin.epoch()));

@@ -252,6 +252,11 @@ public final class SalvageEdit implements StateEdit {
     if (obstacles.contains(SalvageReplay.Obstacle.VALUE_LIMIT)) {
       return Optional.of(SalvageReplay.Obstacle.VALUE_LIMIT.getDescription());
     }
+    // An object applies such a write itself, unless it has changed since the loss.
+    if (replay.record().operations().stream().anyMatch(Operation::writesDatabasePage)) {
+      return Optional.of(
+          "changes pages of a SQL database that may have diverged; remove it with --position and --discard");
+    }
     if (erasesKeptWrites(replay.state(), replay.record())) {
       return Optional.of(
           "would delete the object, and erase the kept writes of a later epoch; remove it or them with --position and --discard");

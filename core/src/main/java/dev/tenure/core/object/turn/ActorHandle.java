@@ -6,6 +6,7 @@ import dev.tenure.core.memory.MemoryAccount;
 import dev.tenure.core.model.TaskLimiter;
 import dev.tenure.core.object.model.ActorConfig;
 import dev.tenure.core.object.ownership.OwnedObject;
+import dev.tenure.core.object.script.ScriptEvent;
 import dev.tenure.core.port.Scheduler;
 import dev.tenure.core.session.Session;
 import dev.tenure.core.session.SessionTable;
@@ -66,6 +67,9 @@ public interface ActorHandle {
 
   /** Reports that a task has its result, before its last attempt reports its end. */
   void finishTask(UUID taskId);
+
+  /** Sends {@code event} to the object's script, and runs {@code work} again with its commit. */
+  void dispatchScriptEvent(Work work, ScriptEvent event);
 
   /** Queues output that no turn produced at the output gate. */
   void submitOutput(Effect effect);

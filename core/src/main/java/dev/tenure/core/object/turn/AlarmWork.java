@@ -35,6 +35,11 @@ public record AlarmWork(int remainingCount, long startMillis, boolean isDeferrab
 
   @Override
   public void run(ObjectRuntime runtime) {
+    if (runtime.getDefinition().factory() instanceof ScriptObject.Factory) {
+      // A wake-up has started this one. The mailbox turns the next into a ScriptAlarmWork.
+      runtime.emit(actor -> actor.enqueue(FIRST));
+      return;
+    }
     Alarm alarm = findDueAlarm(runtime);
     if (alarm == null) {
       return;
@@ -66,6 +71,10 @@ public record AlarmWork(int remainingCount, long startMillis, boolean isDeferrab
 
   @Override
   public void refuse(ObjectRuntime runtime, Refusal refusal) {
+    postponeDueAlarm(runtime);
+  }
+
+  static void postponeDueAlarm(ObjectRuntime runtime) {
     Alarm alarm = findDueAlarm(runtime);
     if (alarm != null) {
       runtime.commitOperations(createRetry(runtime, alarm));

@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.BiConsumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * An object's connections as of its last completed turn, from which a runtime is rebuilt. Thread:
@@ -44,6 +45,17 @@ public final class CommittedConnections {
 
   void forEach(BiConsumer<Session, ConnectionState> action) {
     states.forEach(action);
+  }
+
+  /** Returns null if {@code session} has no connection, or a closed one. */
+  public @Nullable ConnectionState findOpenState(Session session) {
+    return isClosed(session) ? null : states.get(session);
+  }
+
+  public Map<Session, ConnectionState> getOpenStates() {
+    var openStates = new LinkedHashMap<>(states);
+    openStates.keySet().removeAll(closedSessions);
+    return openStates;
   }
 
   void markClosed(Session session) {

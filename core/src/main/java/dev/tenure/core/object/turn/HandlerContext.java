@@ -190,6 +190,10 @@ public final class HandlerContext implements ObjectContext {
     runtime.getTransaction().deleteObject();
   }
 
+  ObjectRuntime getRuntime() {
+    return runtime;
+  }
+
   private List<Connection> findConnections(@Nullable String tag) {
     runtime.getTransaction().checkStateIntact();
     runtime.getFences().recordLookup(tag);

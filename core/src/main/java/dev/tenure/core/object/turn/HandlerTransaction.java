@@ -78,6 +78,7 @@ final class HandlerTransaction {
   private int workFingerprint;
   private int alarmNameHash;
   private boolean deletesObject;
+  private boolean wasReset;
 
   /** An error, such as a stack overflow, ended a change of the state halfway. */
   static final class DamagedStateException extends RuntimeException {
@@ -118,7 +119,7 @@ final class HandlerTransaction {
     writes.apply(operation);
     phase = callerPhase;
     hasHandlerWrite |= callerPhase == Phase.HANDLER;
-    if (operation instanceof Operation.KeyOperation) {
+    if (operation.changesValue()) {
       hasKeyWrite = true;
       restrictionsBeforeWrite = restrictions == null ? 0 : restrictions.size();
     } else if (!(operation instanceof Operation.ClientMessage)) {
@@ -210,6 +211,7 @@ final class HandlerTransaction {
 
   /** Reverts everything. The transaction stays open for the host's record of the failure. */
   void reset() {
+    wasReset = true;
     if (writes != null) {
       writes.rollBack();
     }
@@ -235,6 +237,10 @@ final class HandlerTransaction {
     hasReturnedFromRead = false;
     migration = Migration.NONE;
     deletesObject = false;
+  }
+
+  boolean wasReset() {
+    return wasReset;
   }
 
   Principal getPrincipal() {

@@ -5,6 +5,7 @@ import dev.tenure.api.Environment;
 import java.io.OutputStream;
 import java.util.Map;
 import java.util.Optional;
+import java.util.TreeMap;
 import tools.jackson.core.JacksonException;
 import tools.jackson.core.util.ByteArrayBuilder;
 import tools.jackson.databind.DeserializationFeature;
@@ -31,6 +32,13 @@ public final class HostEnvironment implements Environment {
   @Override
   public Optional<String> getSecret(String name) {
     return Optional.ofNullable(secrets.get(name));
+  }
+
+  /** Returns all settings and secrets by name. */
+  public Map<String, String> listVariables() {
+    var variables = new TreeMap<>(settings);
+    variables.putAll(secrets);
+    return variables;
   }
 
   @Override

@@ -143,6 +143,12 @@ public final class ObjectRuntime {
     failsOnShortage = work.getShortagePolicy() == Work.ShortagePolicy.FAIL;
     try {
       runOrActivate(work, waitCount);
+    } catch (Work.Suspension _) {
+      HandlerTransaction suspended = Objects.requireNonNull(transaction);
+      suspended.leaveHandler();
+      memory.endHandler();
+      fences.takeOperations();
+      suspended.reset();
     } catch (MemoryShortage shortage) {
       if (!shortage.isWorthWaiting() || waitCount == MemoryWait.MAX_WAIT_COUNT) {
         work.refuse(this, memory.createRefusal(shortage));
@@ -260,6 +266,8 @@ public final class ObjectRuntime {
         long stateBytes = state.getByteSize();
         handler.accept(instanceHolder.getOrCreateInstance());
         freedBytes = stateBytes - state.getByteSize();
+      } catch (Work.Suspension suspension) {
+        throw suspension;
       } catch (Throwable thrown) {
 
         refusal = Refusal.fromThrowable(objectId, name, thrown);

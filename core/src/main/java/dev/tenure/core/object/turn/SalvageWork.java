@@ -247,7 +247,7 @@ public record SalvageWork(Check check, NewerChanges changes) implements Work {
           && record.operations().stream()
               .anyMatch(
                   operation ->
-                      operation instanceof Operation.KeyOperation
+                      operation.changesValue()
                           || (operation instanceof Operation.SetAlarm
                               && !changes.isSuperseded(record, operation)))
           && !SalvageMarks.isApplied(state, record);

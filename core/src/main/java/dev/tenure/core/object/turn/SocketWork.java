@@ -41,7 +41,7 @@ public final class SocketWork {
     void runBefore(ObjectRuntime runtime, @Nullable Work next) {
       HostedConnection connection = removeConnection(runtime);
       if (connection != null && cause != SessionEnd.DETACHED) {
-        runtime.execute(new CloseHandler(connection, next));
+        runtime.execute(new CloseHandler(connection, cause, next));
       } else if (next != null) {
         runtime.getOutput().setFollowUp(next);
       }
@@ -83,7 +83,8 @@ public final class SocketWork {
   }
 
   /** Calls {@code onClose}, which unlike the removal can run again after a memory shortage. */
-  private record CloseHandler(HostedConnection connection, @Nullable Work next) implements Work {
+  record CloseHandler(HostedConnection connection, SessionEnd cause, @Nullable Work next)
+      implements Work {
     @Override
     public void run(ObjectRuntime runtime) {
       runtime.invokeAndCommit(

@@ -40,6 +40,17 @@ public interface Work {
     }
   }
 
+  /**
+   * Ends an item without a trace, from inside its handler. Whoever throws it runs the item again.
+   */
+  final class Suspension extends RuntimeException {
+    private static final long serialVersionUID = 1L;
+
+    Suspension() {
+      super(null, null, false, false);
+    }
+  }
+
   /** What an item does after a {@link MemoryShortage}. */
   enum ShortagePolicy {
     /** It cannot run twice, so its handler fails with the refusal. */

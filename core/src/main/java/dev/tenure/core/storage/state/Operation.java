@@ -7,6 +7,22 @@ import org.jspecify.annotations.Nullable;
  * them, so nobody modifies them afterwards.
  */
 public sealed interface Operation {
+  /** Starts the keys of the pages of an object's SQL database. */
+  String DATABASE_PREFIX = "\0sql/";
+
+  /** Whether this changes a value of the application, whether or not subscribers see it. */
+  default boolean changesValue() {
+    return this instanceof KeyOperation || this instanceof Overwrite;
+  }
+
+  /**
+   * Whether this writes a page, which is valid only with the other pages that it was written on.
+   */
+  default boolean writesDatabasePage() {
+    return this instanceof Overwrite
+        || (this instanceof Put put && put.key().startsWith(DATABASE_PREFIX));
+  }
+
   /** A change of the application's keys, which subscribers see. */
   sealed interface KeyOperation extends Operation {}
 
@@ -22,7 +38,7 @@ public sealed interface Operation {
 
   /**
    * Replaces bytes within the existing value of {@code key}. It is for values that are consistent
-   * only together, such as database pages, so subscribers and salvage do not see it.
+   * only together, such as database pages, so subscribers do not see it.
    */
   record Overwrite(String key, long offset, byte[] bytes) implements Operation {}
 

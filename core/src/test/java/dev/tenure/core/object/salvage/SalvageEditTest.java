@@ -98,6 +98,30 @@ class SalvageEditTest {
     assertThat(state.getValue("run") != null).isEqualTo(hasAlarm);
   }
 
+  @Test
+  void appliesNoDatabasePageEvenIfForced() {
+    String key = Operation.DATABASE_PREFIX + "1";
+    WriteRecord surviving = createRecord(new Position(1, 1), new Operation.Put(key, new byte[1]));
+    WriteRecord lost =
+        createRecord(new Position(1, 2), new Operation.Overwrite(key, 0, new byte[] {7}));
+    var state = new ObjectState();
+    state.apply(surviving);
+    var lostWrites =
+        new LostWrites(List.of(lost), Map.of(1L, new LostWrites.Fork(surviving.position(), 2)));
+    var edit =
+        new SalvageEdit(
+            new SalvagedCopies.Merged(lostWrites, Map.of()),
+            state,
+            AppliedWork.NONE,
+            true,
+            List.of());
+
+    edit.createRecords(state.snapshot(), 2, 0).forEachRemaining(state::apply);
+
+    assertThat(state.getValue(key)).containsExactly(0);
+    assertThat(edit.getRefusal().orElseThrow().message()).contains("SQL database");
+  }
+
   private static WriteRecord createRecord(Position position, Operation... operations) {
     return new WriteRecord(position, 0, "user", 1, List.of(operations));
   }

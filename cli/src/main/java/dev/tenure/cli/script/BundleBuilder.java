@@ -1,0 +1,122 @@
+package dev.tenure.cli.script;
+
+import dev.tenure.core.model.Sha256;
+import dev.tenure.harness.cluster.Installation;
+import dev.tenure.node.common.OperatorException;
+import dev.tenure.node.disk.FileOperations;
+import dev.tenure.wire.ByteWriter;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.stream.Stream;
+import java.util.zip.ZipEntry;
+import java.util.zip.ZipOutputStream;
+
+/**
+ * Bundles a TypeScript project with the workers' runtime. The bundler and its packages are
+ * installed in the user's cache directory, because the installation may be read-only.
+ */
+public final class BundleBuilder {
+  private final Path sourceDirectory;
+
+  public BundleBuilder(Installation installation) {
+    sourceDirectory = installation.home().resolve("typescript");
+  }
+
+  /** Replaces {@code bundle} atomically. The tools' messages go to this process's own output. */
+  public void buildBundle(Path project, Path bundle) throws IOException, InterruptedException {
+    Path tools = installTools();
+    if (Files.exists(project.resolve("package.json"))
+        && !Files.exists(project.resolve("node_modules"))) {
+      System.err.println("Installing the packages of " + project);
+      runTool(project, "npm", "install", "--no-audit", "--no-fund", "--loglevel=error");
+    }
+    Path outputDirectory = Files.createTempDirectory("tenure-build-");
+    try {
+      String script = tools.resolve("build.mjs").toString();
+      runTool(project, "node", script, project.toString(), outputDirectory.toString());
+      Files.createDirectories(bundle.getParent());
+      FileOperations.replaceFile(bundle, createArchive(outputDirectory));
+    } finally {
+      FileOperations.deleteRecursively(outputDirectory);
+    }
+  }
+
+  /** A directory appears only when it is complete, so several commands may install at once. */
+  private Path installTools() throws IOException, InterruptedException {
+    List<Path> files = listFiles(sourceDirectory);
+    var content = new ByteWriter();
+    for (Path file : files) {
+      content.writeString(sourceDirectory.relativize(file).toString());
+      content.writeBytes(Files.readAllBytes(file));
+    }
+    String digest = HexFormat.of().formatHex(Sha256.computeDigest(content.toByteArray()), 0, 8);
+    Path cacheDirectory = Files.createDirectories(findCacheDirectory());
+    Path tools = cacheDirectory.resolve("typescript-" + digest);
+    if (Files.isDirectory(tools)) {
+      return tools;
+    }
+    System.err.println("Installing the bundler in " + tools);
+    Path staging = Files.createTempDirectory(cacheDirectory, "staging-");
+    try {
+      for (Path file : files) {
+        Path copy = staging.resolve(sourceDirectory.relativize(file));
+        Files.createDirectories(copy.getParent());
+        Files.copy(file, copy);
+      }
+      runTool(staging, "npm", "ci", "--omit=dev", "--no-audit", "--no-fund", "--loglevel=error");
+      if (!staging.toFile().renameTo(tools.toFile()) && !Files.isDirectory(tools)) {
+        throw new IOException("cannot create " + tools);
+      }
+    } finally {
+      FileOperations.deleteRecursively(staging);
+    }
+    return tools;
+  }
+
+  private static Path findCacheDirectory() {
+    String configured = System.getenv().getOrDefault("XDG_CACHE_HOME", "");
+    return configured.isEmpty()
+        ? Path.of(System.getProperty("user.home"), ".cache", "tenure")
+        : Path.of(configured, "tenure");
+  }
+
+  private static void runTool(Path directory, String... command) throws InterruptedException {
+    int exitCode;
+    try {
+      exitCode =
+          new ProcessBuilder(command).directory(directory.toFile()).inheritIO().start().waitFor();
+    } catch (IOException e) {
+      throw new OperatorException("install Node.js 20 or newer, with npm: " + e.getMessage(), e);
+    }
+    if (exitCode != 0) {
+      throw new OperatorException(
+          "the build failed: %s exited with code %d in %s"
+              .formatted(command[0], exitCode, directory));
+    }
+  }
+
+  /** Equal files give equal bytes. */
+  private static byte[] createArchive(Path directory) throws IOException {
+    var bytes = new ByteArrayOutputStream();
+    try (var archive = new ZipOutputStream(bytes)) {
+      for (Path file : listFiles(directory)) {
+        var entry = new ZipEntry(directory.relativize(file).toString());
+        entry.setTime(0);
+        archive.putNextEntry(entry);
+        Files.copy(file, archive);
+      }
+    }
+    return bytes.toByteArray();
+  }
+
+  /** Returns the files below {@code directory}, in the order of their paths. */
+  public static List<Path> listFiles(Path directory) throws IOException {
+    try (Stream<Path> paths = Files.walk(directory)) {
+      return paths.filter(Files::isRegularFile).sorted().toList();
+    }
+  }
+}

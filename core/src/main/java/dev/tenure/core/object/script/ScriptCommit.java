@@ -1,0 +1,47 @@
+package dev.tenure.core.object.script;
+
+import dev.tenure.api.Connection;
+import dev.tenure.api.ObjectContext;
+import dev.tenure.api.RefusedException;
+import dev.tenure.api.Response;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One transaction that an instance has already applied to its copy of the state. It is immutable.
+ *
+ * @param eventId the event that it starts or finishes, or {@link #NO_EVENT}
+ * @param result that of the event, unless a request or an alarm continues
+ * @param releaseSequence what to report once it has passed the output gate, or 0
+ * @param isBusy whether the instance holds timers, I/O or sockets that would end with it
+ */
+public record ScriptCommit(
+    long eventId,
+    List<Consumer<Target>> operations,
+    @Nullable Result result,
+    long releaseSequence,
+    boolean isBusy,
+    long byteCount) {
+  public static final long NO_EVENT = 0;
+
+  /** What operations act on, inside their transaction. */
+  public interface Target {
+    ObjectContext getContext();
+
+    /** Returns null if the connection is closed. */
+    @Nullable Connection findConnection(long connectionId);
+
+    /** Replaces bytes inside the existing value of {@code key}. */
+    void overwriteValue(String key, long offset, byte[] bytes);
+  }
+
+  /**
+   * The end of an event.
+   *
+   * @param response what a request gets, whether it has failed or not
+   * @param refusal why a handler that is one transaction has rolled back
+   */
+  public record Result(
+      @Nullable Response response, byte[] reply, @Nullable RefusedException refusal) {}
+}

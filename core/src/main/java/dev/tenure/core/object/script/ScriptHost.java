@@ -1,0 +1,51 @@
+package dev.tenure.core.object.script;
+
+import dev.tenure.api.ObjectId;
+import dev.tenure.core.storage.state.StateSnapshot;
+import java.util.List;
+
+/**
+ * Runs instances of objects outside this process, each on a copy of its state. No method waits. See
+ * journal/decisions/script-workers.md.
+ *
+ * <p>Thread: the shard that the host belongs to, which also runs the listeners.
+ */
+public interface ScriptHost {
+  /** The name of a script's only alarm. */
+  String ALARM_NAME = "alarm";
+
+  Instance activate(
+      ObjectId objectId, StateSnapshot state, List<ScriptEvent.Socket> sockets, Listener listener);
+
+  /** Returns the wall time until which {@code objectId} may not run, or 0. */
+  long getQuarantineEndMillis(ObjectId objectId);
+
+  /** Runs events in order. The first commit of each names its {@code eventId}. */
+  interface Instance {
+    void sendEvent(long eventId, ScriptEvent event);
+
+    /** Reports that the commit with this {@code releaseSequence} has passed the output gate. */
+    void reportReleased(long releaseSequence);
+
+    /** Ends the instance, after which its listener is not called. */
+    void discard();
+  }
+
+  /** Receives what an instance does. */
+  interface Listener {
+    void handleCommit(ScriptCommit commit);
+
+    /** The instance has ended. Its earlier commits are valid. */
+    void handleLoss(Loss loss);
+
+    /** Whether the instance has no work in progress, so that another could take its place. */
+    boolean isIdle();
+  }
+
+  /**
+   * Why an instance has ended.
+   *
+   * @param isOwnFailure whether the instance is the cause, so that its events must not run again
+   */
+  record Loss(String message, boolean isOwnFailure) {}
+}

@@ -1,0 +1,177 @@
+package dev.tenure.core.object.turn;
+
+import dev.tenure.api.Principal;
+import dev.tenure.api.Response;
+import dev.tenure.core.object.script.ScriptCommit;
+import dev.tenure.core.object.turn.ScriptObject.Application;
+import dev.tenure.core.storage.state.Operation;
+import dev.tenure.wire.ErrorCode;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Applies a script's commit, and continues the work that caused it.
+ *
+ * <p>Invariant: the instance's copy of the state includes {@code commit}, so no later commit
+ * applies unless this one has.
+ *
+ * @param cause the work of the commit's event, if it has one
+ * @param isInstanceLost shared by all commits of the instance
+ */
+public record ScriptCommitWork(
+    ScriptCommit commit, @Nullable Work cause, AtomicBoolean isInstanceLost, Completion completion)
+    implements Work {
+  private static final String HANDLER_NAME = "the script's transaction";
+
+  /** Learns what became of a commit. Thread: the shard. */
+  public interface Completion {
+    /** The commit's record, if it has one, has been passed to the log. */
+    void handleLogged(boolean isApplied);
+
+    /** The commit has applied, and has passed the output gate. */
+    void handleReleased();
+  }
+
+  private record Finished(Completion completion, boolean isApplied) implements Effect {
+    @Override
+    public void prepare(ActorHandle actor) {
+      completion.handleLogged(isApplied);
+    }
+
+    @Override
+    public void release(ActorHandle actor) {
+      if (isApplied) {
+        completion.handleReleased();
+      }
+    }
+  }
+
+  /** Refuses {@code work}, whose instance has ended, without running it. */
+  public record Abandonment(Work work, String message) implements Work.WithoutHandler {
+    @Override
+    public void run(ObjectRuntime runtime) {
+      work.refuse(runtime, Refusal.of(ErrorCode.HANDLER_FAILED, message));
+    }
+
+    @Override
+    public void cancel() {
+      work.cancel();
+    }
+  }
+
+  @Override
+  public void run(ObjectRuntime runtime) {
+    if (!isInstanceLost.get()) {
+      var object = (ScriptObject) runtime.getInstanceHolder().getOrCreateInstance();
+      finish(runtime, apply(runtime, object));
+    }
+  }
+
+  @Override
+  public void refuse(ObjectRuntime runtime, Refusal refusal) {
+    if (!isInstanceLost.get()) {
+      if (cause != null) {
+        cause.refuse(runtime, refusal);
+      }
+      finish(runtime, false);
+    }
+  }
+
+  @Override
+  public ShortagePolicy getShortagePolicy() {
+    return cause != null && cause.getShortagePolicy() == ShortagePolicy.FAIL
+        ? ShortagePolicy.FAIL
+        : ShortagePolicy.WAIT_IN_ORDER;
+  }
+
+  @Override
+  public long getByteCount() {
+    return commit.byteCount();
+  }
+
+  private void finish(ObjectRuntime runtime, boolean isConsistent) {
+    if (!isConsistent) {
+      isInstanceLost.set(true);
+    }
+    runtime.emit(new Finished(completion, isConsistent));
+  }
+
+  /** Returns whether the instance and the host still agree. */
+  private boolean apply(ObjectRuntime runtime, ScriptObject object) {
+    return switch (cause) {
+      case null -> applyAlone(runtime, object, Principal.SYSTEM, null) == null;
+      case HttpWork request -> applyToRequest(runtime, object, request);
+      case ScriptAlarmWork alarm -> {
+        boolean isApplied = applyAlone(runtime, object, Principal.SYSTEM, null) == null;
+        if (!isApplied || commit.result() != null) {
+          alarm.retryIfStillSet(runtime);
+        }
+        yield isApplied;
+      }
+      case SocketWork.Close detachment -> {
+        boolean isApplied = applyAlone(runtime, object, Principal.SYSTEM, null) == null;
+        detachment.run(runtime);
+        yield isApplied;
+      }
+      default -> applyInHandler(runtime, object, cause);
+    };
+  }
+
+  private boolean applyInHandler(ObjectRuntime runtime, ScriptObject object, Work work) {
+    Application application = object.runWithCommit(commit, () -> work.run(runtime));
+    if (application == Application.APPLIED) {
+      return true;
+    } else if (work instanceof OpenWork) {
+      return commit.result() != null
+          && commit.result().refusal() != null
+          && commit.operations().isEmpty();
+    } else if (commit.operations().isEmpty()) {
+      return true;
+    }
+    // The socket has closed meanwhile. Only work that is deduplicated needs its own transaction.
+    return application == Application.NO_HANDLER_RAN
+        && (work instanceof SocketWork.Plain || work instanceof SocketWork.Query)
+        && applyAlone(runtime, object, Principal.SYSTEM, null) == null;
+  }
+
+  /** A request that continues stores the marker of {@link HttpWork} with its first commit. */
+  private boolean applyToRequest(ObjectRuntime runtime, ScriptObject object, HttpWork request) {
+    Response response = commit.result() == null ? null : commit.result().response();
+    if (response != null) {
+      Runnable respond =
+          () ->
+              request.respond(
+                  runtime,
+                  HANDLER_NAME,
+                  _ -> {
+                    object.applyOperations();
+                    return response;
+                  });
+      return object.runWithCommit(commit, respond) == Application.APPLIED
+          || commit.operations().isEmpty();
+    }
+    String key = request.http().idempotencyKey();
+    Operation marker =
+        key == null || request.hasApplied()
+            ? null
+            : new Operation.IdempotentRequest(key, Bytes.EMPTY);
+    Refusal refusal = applyAlone(runtime, object, request.http().principal(), marker);
+    if (refusal != null) {
+      request.refuse(runtime, refusal);
+    }
+    return refusal == null;
+  }
+
+  private @Nullable Refusal applyAlone(
+      ObjectRuntime runtime, ScriptObject object, Principal principal, @Nullable Operation marker) {
+    HandlerTransaction transaction = runtime.begin(principal, false);
+    var refusals = new Refusal[1];
+    object.runWithCommit(
+        commit, () -> refusals[0] = runtime.invoke(HANDLER_NAME, _ -> object.applyOperations()));
+    if (refusals[0] == null && marker != null) {
+      transaction.applyUnchecked(marker);
+    }
+    transaction.commit();
+    return refusals[0];
+  }
+}

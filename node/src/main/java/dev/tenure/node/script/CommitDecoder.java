@@ -1,0 +1,214 @@
+package dev.tenure.node.script;
+
+import dev.tenure.api.Connection;
+import dev.tenure.api.KeyRange;
+import dev.tenure.api.ObjectContext;
+import dev.tenure.api.ObjectId;
+import dev.tenure.api.RefusedException;
+import dev.tenure.api.Storage;
+import dev.tenure.core.object.script.ScriptCommit;
+import dev.tenure.core.object.script.ScriptCommit.Target;
+import dev.tenure.core.object.script.ScriptHost;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import tools.jackson.databind.JsonNode;
+
+/**
+ * Decodes one {@code commit} message. Its operations call the object API, which checks the limits.
+ *
+ * <p>Thread: a worker's reader.
+ */
+final class CommitDecoder {
+  private static final int OPERATION_OVERHEAD_BYTES = 96;
+  private static final int DEFAULT_REFUSAL_STATUS = 400;
+
+  private final Frame frame;
+  private long byteCount = OPERATION_OVERHEAD_BYTES;
+
+  private CommitDecoder(Frame frame) {
+    this.frame = frame;
+  }
+
+  /** Returns the transaction, and then one commit for each result of an earlier event. */
+  static List<ScriptCommit> decode(JsonNode message, Frame frame) {
+    var decoder = new CommitDecoder(frame);
+    var operations = new ArrayList<Consumer<Target>>();
+    message.path("ops").forEach(operation -> operations.add(decoder.readOperation(operation)));
+    long eventId = message.path("event").longValue(ScriptCommit.NO_EVENT);
+    boolean isBusy = message.path("isBusy").booleanValue(false);
+    var commits = new ArrayList<ScriptCommit>(1);
+    ScriptCommit.Result ownResult = null;
+    for (JsonNode result : message.path("results")) {
+      long finishedId = result.required("event").longValue();
+      if (finishedId == eventId) {
+        ownResult = decoder.readResult(result);
+      } else {
+        var other = new CommitDecoder(frame);
+        commits.add(
+            new ScriptCommit(
+                finishedId, List.of(), other.readResult(result), 0, isBusy, other.byteCount));
+      }
+    }
+    long releaseSequence =
+        message.has("wantsRelease") ? message.required("sequence").longValue() : 0;
+    commits.addFirst(
+        new ScriptCommit(
+            eventId, operations, ownResult, releaseSequence, isBusy, decoder.byteCount));
+    return commits;
+  }
+
+  private ScriptCommit.Result readResult(JsonNode result) {
+    if (result.has("response") || result.has("failure")) {
+      ScriptResponse response = ScriptResponse.read(result, frame);
+      byteCount += response.body().length;
+      JsonNode failure = result.get("failure");
+      return new ScriptCommit.Result(
+          response.toResponse(), new byte[0], failure == null ? null : readRefusal(failure));
+    }
+    byte[] reply = result.has("reply") ? readBytes(result.get("reply")) : new byte[0];
+    return new ScriptCommit.Result(null, reply, null);
+  }
+
+  private static RefusedException readRefusal(JsonNode failure) {
+    return new RefusedException(
+        Math.clamp(failure.path("status").intValue(DEFAULT_REFUSAL_STATUS), 400, 599),
+        failure.required("code").stringValue(),
+        failure.path("message").asString(""));
+  }
+
+  private Consumer<Target> readOperation(JsonNode operation) {
+    byteCount += OPERATION_OVERHEAD_BYTES;
+    String name = operation.required(0).stringValue();
+    JsonNode first = operation.path(1);
+    JsonNode second = operation.path(2);
+    return switch (name) {
+      case "put" -> {
+        String key = readText(first);
+        byte[] value = readBytes(second);
+        yield onStorage(storage -> storage.put(key, value));
+      }
+      case "append" -> {
+        String key = readText(first);
+        byte[] suffix = readBytes(second);
+        yield onStorage(storage -> storage.append(key, suffix));
+      }
+      case "overwrite" -> {
+        String key = readText(first);
+        byte[] bytes = readBytes(operation.required(3));
+        yield target -> target.overwriteValue(key, second.longValue(), bytes);
+      }
+      case "delete" -> {
+        String key = readText(first);
+        yield onStorage(storage -> storage.delete(key));
+      }
+      case "deleteRange" -> {
+        var range = new KeyRange(readText(first), second.stringValue(null));
+        yield onStorage(storage -> storage.deleteRange(range));
+      }
+      case "setAlarm" ->
+          onContext(
+              context ->
+                  context.setAlarm(ScriptHost.ALARM_NAME, Instant.ofEpochMilli(first.longValue())));
+      case "deleteAlarm" -> onContext(context -> context.deleteAlarm(ScriptHost.ALARM_NAME));
+      case "deleteObject" -> onContext(ObjectContext::deleteObject);
+      case "deliver" -> {
+        byte[] payload = readBytes(operation.required(3));
+        yield onContext(
+            context ->
+                context.send(new ObjectId(first.stringValue(), second.stringValue()), payload));
+      }
+      case "listSockets" ->
+          onContext(
+              context -> {
+                var _ =
+                    first.isString()
+                        ? context.getConnections(first.stringValue())
+                        : context.getConnections();
+              });
+      case "broadcast" -> createBroadcast(readBytes(first), second, operation.path(3));
+      default -> onSockets(first, readSocketOperation(name, second, operation.path(3)));
+    };
+  }
+
+  private Consumer<Connection> readSocketOperation(String name, JsonNode first, JsonNode second) {
+    return switch (name) {
+      case "send" -> {
+        if (first.isString()) {
+          String text = readText(first);
+          yield connection -> connection.sendText(text);
+        }
+        byte[] payload = readBytes(first);
+        yield connection -> connection.send(payload);
+      }
+      case "close" -> connection -> connection.close(first.intValue(), second.stringValue(""));
+      case "tags" -> {
+        List<String> tags = first.valueStream().map(this::readText).toList();
+        yield connection -> {
+          connection.getTags().stream()
+              .filter(tag -> !tags.contains(tag))
+              .forEach(connection::removeTag);
+          tags.forEach(connection::addTag);
+        };
+      }
+      case "attachment" -> {
+        byte[] attachment = readBytes(first);
+        yield connection -> connection.setAttachment(attachment);
+      }
+      case "presence" -> {
+        byte[] info = readBytes(first);
+        yield connection -> connection.setPresence(info);
+      }
+      case "subscribe" -> connection -> connection.subscribe(first.stringValue());
+      case "unsubscribe" -> connection -> connection.unsubscribe(first.stringValue());
+      case "ephemeral" -> connection -> connection.setEphemeralAllowed(first.booleanValue());
+      default -> throw new IllegalArgumentException("unknown operation: " + name);
+    };
+  }
+
+  private static Consumer<Target> createBroadcast(byte[] payload, JsonNode tag, JsonNode exceptId) {
+    return target -> {
+      Connection excluded =
+          exceptId.isNumber() ? target.findConnection(exceptId.longValue()) : null;
+      if (tag.isString()) {
+        target.getContext().broadcastToTag(tag.stringValue(), payload);
+      } else if (excluded != null) {
+        target.getContext().broadcastExcept(excluded, payload);
+      } else {
+        target.getContext().broadcast(payload);
+      }
+    };
+  }
+
+  private static Consumer<Target> onContext(Consumer<ObjectContext> operation) {
+    return target -> operation.accept(target.getContext());
+  }
+
+  private static Consumer<Target> onStorage(Consumer<Storage> operation) {
+    return target -> operation.accept(target.getContext().getStorage());
+  }
+
+  /** {@code ids} is one socket or a list. A socket that has closed is skipped. */
+  private static Consumer<Target> onSockets(JsonNode ids, Consumer<Connection> operation) {
+    return target -> {
+      for (JsonNode id : ids.isArray() ? ids : List.of(ids)) {
+        Connection connection = target.findConnection(id.longValue());
+        if (connection != null) {
+          operation.accept(connection);
+        }
+      }
+    };
+  }
+
+  private String readText(JsonNode text) {
+    byteCount += text.stringValue().length();
+    return text.stringValue();
+  }
+
+  private byte[] readBytes(JsonNode reference) {
+    byte[] bytes = frame.copyBytes(reference);
+    byteCount += bytes.length;
+    return bytes;
+  }
+}

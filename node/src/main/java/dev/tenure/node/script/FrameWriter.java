@@ -1,0 +1,57 @@
+package dev.tenure.node.script;
+
+import dev.tenure.wire.ByteWriter;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.GatheringByteChannel;
+import tools.jackson.core.JsonGenerator;
+import tools.jackson.databind.json.JsonMapper;
+
+/**
+ * Collects messages to a worker into one frame: a JSON array, and the bytes that it refers to. See
+ * typescript/src/worker/protocol.ts.
+ *
+ * <p>Thread: one.
+ */
+final class FrameWriter {
+  private final ByteArrayOutputStream text = new ByteArrayOutputStream(4096);
+  private final ByteWriter blob = new ByteWriter(4096);
+  private final JsonGenerator json = JsonMapper.shared().createGenerator(text).writeStartArray();
+
+  /** Starts a message, which the caller ends with {@link JsonGenerator#writeEndObject}. */
+  JsonGenerator startMessage(String type) {
+    return json.writeStartObject().writeStringProperty("t", type);
+  }
+
+  JsonGenerator getJson() {
+    return json;
+  }
+
+  void writeBytes(byte[] bytes) {
+    json.writeStartArray().writeNumber(blob.size()).writeNumber(bytes.length).writeEndArray();
+    blob.writeRaw(bytes);
+  }
+
+  void writeBytesProperty(String name, byte[] bytes) {
+    json.writeName(name);
+    writeBytes(bytes);
+  }
+
+  int getByteCount() {
+    return text.size() + blob.size();
+  }
+
+  /** Ends the frame, and blocks until {@code channel} has taken it. */
+  void writeTo(GatheringByteChannel channel) throws IOException {
+    json.writeEndArray().close();
+    ByteBuffer header = ByteBuffer.allocate(2 * Integer.BYTES);
+    header.putInt(Integer.BYTES + getByteCount()).putInt(text.size()).flip();
+    ByteBuffer[] parts = {
+      header, ByteBuffer.wrap(text.toByteArray()), ByteBuffer.wrap(blob.getBuffer(), 0, blob.size())
+    };
+    while (parts[1].hasRemaining() || parts[2].hasRemaining()) {
+      channel.write(parts);
+    }
+  }
+}

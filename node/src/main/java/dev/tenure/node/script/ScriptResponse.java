@@ -1,0 +1,146 @@
+package dev.tenure.node.script;
+
+import dev.tenure.api.ObjectId;
+import dev.tenure.api.Response;
+import dev.tenure.core.session.endpoint.InvocationResult;
+import dev.tenure.wire.ErrorCode;
+import dev.tenure.wire.HostError;
+import dev.tenure.wire.Outcome;
+import java.util.Base64;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.core.JsonGenerator;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.json.JsonMapper;
+import tools.jackson.databind.node.ObjectNode;
+
+/**
+ * A script's response, or the failure in its place. It allows more than a {@link Response} does,
+ * such as status 101 and repeated headers, so its head travels and is stored in one header.
+ *
+ * @param head has {@code status}, {@code headers} and perhaps {@code socket}, or {@code failure}
+ */
+public record ScriptResponse(ObjectNode head, byte[] body) {
+  /** The path of a session whose socket an object has accepted. No URL has it. */
+  static final String ATTACH_PREFIX = "attach:";
+
+  private static final String HEAD_HEADER = "script-head";
+
+  /** What follows a response with status 101. */
+  public sealed interface Upgrade {}
+
+  /** The socket is connected to {@code objectId}, with {@code path}. */
+  public record Attach(ObjectId objectId, String path) implements Upgrade {}
+
+  /** The socket gets {@code messages}, and is closed. */
+  public record Closing(List<String> messages, int code, String reason) implements Upgrade {}
+
+  /** Reads the property {@code response} or {@code failure} of {@code message}. */
+  static ScriptResponse read(JsonNode message, Frame frame) {
+    if (message.get("response") instanceof ObjectNode response) {
+      byte[] body = frame.copyBytes(response.required("body"));
+      return new ScriptResponse(response.without("body"), body);
+    }
+    return new ScriptResponse(
+        createHead().set("failure", message.required("failure")), new byte[0]);
+  }
+
+  static ScriptResponse fromError(HostError error) {
+    ObjectNode head = createHead();
+    head.putObject("failure")
+        .put("code", error.code())
+        .put("message", error.message())
+        .put("isUnknown", error.outcome() == Outcome.UNKNOWN)
+        .put("isRetryable", error.isRetryable());
+    return new ScriptResponse(head, new byte[0]);
+  }
+
+  public static ScriptResponse fromAnswer(InvocationResult.Answered answer) {
+    for (Map.Entry<String, String> header : answer.headers()) {
+      if (header.getKey().equals(HEAD_HEADER)) {
+        JsonNode head = JsonMapper.shared().readTree(Base64.getDecoder().decode(header.getValue()));
+        return new ScriptResponse((ObjectNode) head, answer.body());
+      }
+    }
+    // The host has answered, or a Java version of the type has stored the answer.
+    ObjectNode head = createHead().put("status", answer.status());
+    var headers = head.putArray("headers");
+    answer
+        .headers()
+        .forEach(header -> headers.addArray().add(header.getKey()).add(header.getValue()));
+    return new ScriptResponse(head, answer.body());
+  }
+
+  static List<Map.Entry<String, String>> readHeaders(JsonNode message) {
+    return message
+        .required("headers")
+        .valueStream()
+        .map(pair -> Map.entry(pair.required(0).stringValue(), pair.required(1).stringValue()))
+        .toList();
+  }
+
+  Response toResponse() {
+    byte[] encoded = JsonMapper.shared().writeValueAsBytes(head);
+    return new Response(
+        200, Map.of(HEAD_HEADER, Base64.getEncoder().encodeToString(encoded)), body);
+  }
+
+  public int getStatus() {
+    return head.required("status").intValue();
+  }
+
+  public List<Map.Entry<String, String>> getHeaders() {
+    return readHeaders(head);
+  }
+
+  /** Returns the failure as a client gets it. An exception's message may hold secrets. */
+  public @Nullable HostError findError() {
+    JsonNode failure = head.get("failure");
+    if (failure == null) {
+      return null;
+    }
+    ErrorCode code =
+        ErrorCode.findByCode(failure.path("code").asString("")).orElse(ErrorCode.HANDLER_FAILED);
+    // A handler that throws keeps its earlier writes.
+    return code == ErrorCode.HANDLER_FAILED
+        ? HostError.of(code, "the handler threw; see the node's log").withOutcome(Outcome.UNKNOWN)
+        : HostError.of(code, failure.path("message").asString(""));
+  }
+
+  public @Nullable Upgrade findUpgrade() {
+    JsonNode socket = head.get("socket");
+    if (socket == null) {
+      return null;
+    } else if (socket.has("token")) {
+      return new Attach(
+          readObjectId(socket), ATTACH_PREFIX + socket.required("token").stringValue());
+    }
+    return new Closing(
+        socket.required("messages").valueStream().map(JsonNode::stringValue).toList(),
+        socket.required("code").intValue(),
+        socket.required("reason").stringValue());
+  }
+
+  static ObjectId readObjectId(JsonNode message) {
+    return new ObjectId(
+        message.required("type").stringValue(), message.required("name").stringValue());
+  }
+
+  /** Writes the property {@code response} or {@code failure}. */
+  void writeTo(FrameWriter frame) {
+    JsonGenerator json = frame.getJson();
+    if (head.has("failure")) {
+      json.writeName("failure").writeTree(head.get("failure"));
+      return;
+    }
+    json.writeObjectPropertyStart("response");
+    head.forEachEntry((name, value) -> json.writeName(name).writeTree(value));
+    frame.writeBytesProperty("body", body);
+    json.writeEndObject();
+  }
+
+  private static ObjectNode createHead() {
+    return JsonMapper.shared().createObjectNode();
+  }
+}

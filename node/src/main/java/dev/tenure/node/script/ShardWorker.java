@@ -1,0 +1,375 @@
+package dev.tenure.node.script;
+
+import dev.tenure.api.ObjectId;
+import dev.tenure.api.Principal;
+import dev.tenure.core.object.script.ScriptCommit;
+import dev.tenure.core.object.script.ScriptEvent;
+import dev.tenure.core.object.script.ScriptHost;
+import dev.tenure.core.port.Scheduler;
+import dev.tenure.core.session.endpoint.Invocation;
+import dev.tenure.core.session.endpoint.InvocationResult;
+import dev.tenure.core.storage.state.StateSnapshot;
+import dev.tenure.wire.ErrorCode;
+import dev.tenure.wire.HostError;
+import dev.tenure.wire.Limits;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import tools.jackson.databind.JsonNode;
+
+/**
+ * Supervises the worker of one shard. It keeps a process running, passes messages between it and
+ * the shard's objects in batches, and quarantines an object that has ended it.
+ *
+ * <p>Invariant: every instance and every call belongs to the current process. Thread: the shard,
+ * except where a method says otherwise.
+ */
+final class ShardWorker implements ScriptHost {
+  private static final Logger LOG = LoggerFactory.getLogger(ShardWorker.class);
+  private static final Duration START_TIMEOUT = Duration.ofMinutes(1);
+  private static final Duration RESTART_DELAY = Duration.ofSeconds(1);
+
+  /** The states of idle instances are dropped above this part of a worker's memory. */
+  private static final int STATE_MEMORY_DIVISOR = 3;
+
+  private static final long INSTANCE_OVERHEAD_BYTES = 16 << 10;
+  private static final long ENTRY_OVERHEAD_BYTES = 200;
+
+  /** Takes a stub's request to its object, and reports the outcome on any thread. */
+  interface Invoker {
+    void invokeObject(
+        ObjectId objectId, Invocation.Http request, Consumer<InvocationResult.Final> callback);
+  }
+
+  /** The answer to a call: the worker's message, or one with only a {@code failure}. */
+  record Answer(JsonNode message, Frame frame) {}
+
+  private final WorkerConfig config;
+  private final String name;
+  private final Scheduler scheduler;
+  private final Invoker invoker;
+  private final CompletableFuture<Boolean> firstStart = new CompletableFuture<>();
+
+  /** In the order of their last use. */
+  private final Map<Long, WorkerInstance> instances = new LinkedHashMap<>(16, 0.75f, true);
+
+  private final Map<Long, CompletableFuture<Answer>> calls = new HashMap<>();
+  private final Map<ObjectId, Long> quarantineEndMillis = new HashMap<>();
+  private List<WorkerProcess.Output> batch = new ArrayList<>();
+  private volatile @Nullable WorkerProcess process;
+  private boolean isReady;
+  private long exitCount;
+  private long lastId;
+  private long stateBytes;
+
+  ShardWorker(WorkerConfig config, int shardIndex, Scheduler scheduler, Invoker invoker) {
+    this.config = config;
+    this.name = "worker-" + shardIndex;
+    this.scheduler = scheduler;
+    this.invoker = invoker;
+  }
+
+  /** Completes when the application has loaded, or fails with the cause. Thread: any. */
+  CompletableFuture<?> start() {
+    scheduler.execute(this::startProcess);
+    return firstStart;
+  }
+
+  /** Returns what the process has allocated since it loaded the application. Thread: any. */
+  long readMemoryBytes() {
+    WorkerProcess current = process;
+    return current == null ? 0 : current.readGrowthBytes();
+  }
+
+  /** Sends a message that has one answer. The result fails if the worker exits. Thread: any. */
+  CompletableFuture<Answer> call(String type, Consumer<FrameWriter> properties) {
+    var answer = new CompletableFuture<Answer>();
+    scheduler.execute(
+        () -> {
+          long id = ++lastId;
+          calls.put(id, answer);
+          send(type, "id", id, properties);
+        });
+    return answer;
+  }
+
+  @Override
+  public Instance activate(
+      ObjectId objectId, StateSnapshot state, List<ScriptEvent.Socket> sockets, Listener listener) {
+    long byteCount =
+        INSTANCE_OVERHEAD_BYTES
+            + state.getStorageByteSize()
+            + state.getEntryCount() * ENTRY_OVERHEAD_BYTES;
+    var instance = new WorkerInstance(++lastId, objectId, listener, byteCount);
+    if (byteCount > config.maxMemoryBytes() / 2) {
+      String message =
+          "its state needs %d bytes in a worker, which is over half of --worker-memory of %d bytes"
+              .formatted(byteCount, config.maxMemoryBytes());
+      scheduler.defer(() -> listener.handleLoss(new Loss(message, true)));
+      return instance;
+    }
+    stateBytes += byteCount;
+    dropIdleInstances();
+    instances.put(instance.generation, instance);
+    send(EventEncoder.encodeActivation(instance.generation, objectId, state, sockets));
+    return instance;
+  }
+
+  @Override
+  public long getQuarantineEndMillis(ObjectId objectId) {
+    return quarantineEndMillis.getOrDefault(objectId, 0L);
+  }
+
+  private void dropIdleInstances() {
+    long excessBytes = stateBytes - config.maxMemoryBytes() / STATE_MEMORY_DIVISOR;
+    var dropped = new ArrayList<WorkerInstance>();
+    for (var oldest = instances.values().iterator(); excessBytes > 0 && oldest.hasNext(); ) {
+      WorkerInstance instance = oldest.next();
+      if (instance.listener.isIdle()) {
+        dropped.add(instance);
+        excessBytes -= instance.byteCount;
+      }
+    }
+    dropped.forEach(instance -> instance.end(new Loss("its worker needed the memory", false)));
+  }
+
+  private void startProcess() {
+    var started =
+        new WorkerProcess(
+            config, name, this::decodeFrame, exit -> scheduler.execute(() -> handleExit(exit)));
+    started.send(
+        List.of(
+            frame -> {
+              frame
+                  .startMessage("start")
+                  .writeNumberProperty("timeoutMillis", config.timeout().toMillis())
+                  .writeNumberProperty("maxMemoryBytes", config.maxMemoryBytes())
+                  .writePOJOProperty("settings", config.variables())
+                  .writeEndObject();
+              return true;
+            }));
+    process = started;
+    scheduler.schedule(
+        START_TIMEOUT.toNanos(),
+        () -> {
+          if (started.equals(process) && !isReady) {
+            started.kill("it did not start within %d s".formatted(START_TIMEOUT.toSeconds()));
+          }
+        });
+  }
+
+  private void handleExit(WorkerProcess.Exit exit) {
+    if (firstStart.completeExceptionally(new IllegalStateException(exit.message()))) {
+      return;
+    }
+    WorkerInstance guilty = instances.get(exit.guiltyGeneration());
+    LOG.warn(
+        "Restarting {} of the application: {}; quarantined={}",
+        name,
+        exit.message(),
+        guilty == null ? "none" : guilty.objectId);
+    if (guilty != null) {
+      long nowMillis = scheduler.getWallMillis();
+      quarantineEndMillis.values().removeIf(endMillis -> endMillis <= nowMillis);
+      quarantineEndMillis.put(guilty.objectId, nowMillis + config.quarantineDuration().toMillis());
+    }
+    long delayNanos = isReady ? 0 : RESTART_DELAY.toNanos();
+    process = null;
+    isReady = false;
+    exitCount++;
+    for (WorkerInstance instance : List.copyOf(instances.values())) {
+      instance.end(new Loss(exit.message(), false));
+    }
+    batch = new ArrayList<>();
+    calls
+        .values()
+        .forEach(call -> call.completeExceptionally(new IllegalStateException(exit.message())));
+    calls.clear();
+    scheduler.schedule(delayNanos, this::startProcess);
+  }
+
+  private void send(String type, String idName, long id, Consumer<FrameWriter> properties) {
+    send(
+        frame -> {
+          frame.startMessage(type).writeNumberProperty(idName, id);
+          properties.accept(frame);
+          frame.getJson().writeEndObject();
+          return true;
+        });
+  }
+
+  private void send(WorkerProcess.Output output) {
+    if (batch.isEmpty()) {
+      scheduler.defer(this::flush);
+    }
+    batch.add(output);
+  }
+
+  private void flush() {
+    WorkerProcess current = process;
+    if (current != null && isReady && !batch.isEmpty()) {
+      current.send(batch);
+      batch = new ArrayList<>();
+    }
+  }
+
+  /** Thread: the process's reader. */
+  private void decodeFrame(Frame frame) {
+    var tasks = new ArrayList<Runnable>(frame.messages().size());
+    frame.messages().forEach(message -> tasks.add(decodeMessage(message, frame)));
+    scheduler.execute(() -> tasks.forEach(Runnable::run));
+  }
+
+  /** Returns what the shard does for {@code message}. Thread: the process's reader. */
+  private Runnable decodeMessage(JsonNode message, Frame frame) {
+    String type = message.required("t").stringValue();
+    return switch (type) {
+      case "ready" -> {
+        Objects.requireNonNull(process).recordIdleBytes();
+        yield this::handleReady;
+      }
+      case "commit" -> {
+        List<ScriptCommit> commits = CommitDecoder.decode(message, frame);
+        yield onInstance(message, instance -> commits.forEach(instance.listener::handleCommit));
+      }
+      case "abort" -> {
+        var loss = new Loss(message.path("message").asString(""), !message.has("repeatsEvents"));
+        yield onInstance(message, instance -> instance.end(loss));
+      }
+      case "invoke" -> {
+        long id = message.required("id").longValue();
+        ScriptRequest request = ScriptRequest.read(message.required("request"), frame);
+        yield () -> invokeObject(id, message, request);
+      }
+      case "fetched", "authorized" -> {
+        long id = message.required("id").longValue();
+        yield () -> {
+          CompletableFuture<Answer> call = calls.remove(id);
+          if (call != null) {
+            call.complete(new Answer(message, frame));
+          }
+        };
+      }
+      default -> throw new IllegalArgumentException("unknown message type: " + type);
+    };
+  }
+
+  private Runnable onInstance(JsonNode message, Consumer<WorkerInstance> task) {
+    long generation = message.required("g").longValue();
+    return () -> {
+      WorkerInstance instance = instances.get(generation);
+      if (instance != null) {
+        task.accept(instance);
+      }
+    };
+  }
+
+  private void handleReady() {
+    isReady = true;
+    firstStart.complete(true);
+    flush();
+  }
+
+  private void invokeObject(long id, JsonNode target, ScriptRequest request) {
+    long processNumber = exitCount;
+    Consumer<ScriptResponse> answer =
+        response -> {
+          if (exitCount == processNumber) {
+            send("invoked", "id", id, response::writeTo);
+          }
+        };
+    ObjectId objectId;
+    String key = request.findHeader("idempotency-key");
+    try {
+      objectId = ScriptResponse.readObjectId(target);
+      checkLimits(request, key);
+    } catch (RuntimeException e) {
+      var error = HostError.of(ErrorCode.BAD_REQUEST, String.valueOf(e.getMessage()));
+      answer.accept(ScriptResponse.fromError(error));
+      return;
+    }
+    invoker.invokeObject(
+        objectId,
+        request.createInvocation(Principal.ANONYMOUS, key, null),
+        outcome -> scheduler.execute(() -> answer.accept(convertOutcome(outcome))));
+  }
+
+  private static void checkLimits(ScriptRequest request, @Nullable String key) {
+    if (request.body().length > Limits.MAX_MESSAGE_BYTES) {
+      throw new IllegalArgumentException(
+          "the body has %d bytes; the limit is %d"
+              .formatted(request.body().length, Limits.MAX_MESSAGE_BYTES));
+    } else if (key != null && (key.isEmpty() || key.length() > Limits.MAX_IDEMPOTENCY_KEY_BYTES)) {
+      throw new IllegalArgumentException(
+          "Idempotency-Key must have 1 to %d bytes, got %d"
+              .formatted(Limits.MAX_IDEMPOTENCY_KEY_BYTES, key.length()));
+    }
+  }
+
+  private static ScriptResponse convertOutcome(InvocationResult.Final outcome) {
+    return switch (outcome) {
+      case InvocationResult.Answered answered -> ScriptResponse.fromAnswer(answered);
+      case InvocationResult.Failed failed -> ScriptResponse.fromError(failed.error());
+      case InvocationResult.Diverged _ ->
+          throw new IllegalStateException("a stub's request has no last position");
+    };
+  }
+
+  private final class WorkerInstance implements Instance {
+    final long generation;
+    final ObjectId objectId;
+    final Listener listener;
+    final long byteCount;
+
+    WorkerInstance(long generation, ObjectId objectId, Listener listener, long byteCount) {
+      this.generation = generation;
+      this.objectId = objectId;
+      this.listener = listener;
+      this.byteCount = byteCount;
+    }
+
+    @Override
+    public void sendEvent(long eventId, ScriptEvent event) {
+      sendIfActive(
+          "event",
+          frame -> {
+            frame.getJson().writeNumberProperty("id", eventId);
+            EventEncoder.writeEvent(frame, event);
+          });
+    }
+
+    @Override
+    public void reportReleased(long releaseSequence) {
+      sendIfActive(
+          "released", frame -> frame.getJson().writeNumberProperty("sequence", releaseSequence));
+    }
+
+    @Override
+    public void discard() {
+      sendIfActive("discard", _ -> {});
+      if (instances.remove(generation) != null) {
+        stateBytes -= byteCount;
+      }
+    }
+
+    void end(Loss loss) {
+      discard();
+      listener.handleLoss(loss);
+    }
+
+    private void sendIfActive(String type, Consumer<FrameWriter> properties) {
+      if (instances.containsKey(generation)) {
+        send(type, "g", generation, properties);
+      }
+    }
+  }
+}

@@ -1,0 +1,20 @@
+package dev.tenure.node.script;
+
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Map;
+
+/**
+ * The settings of a node's workers.
+ *
+ * @param directory holds the bundle's files, and is replaced at each start
+ * @param timeout for one uninterrupted run of the application's code
+ * @param maxMemoryBytes the resident memory of one worker
+ * @param variables the application's settings and secrets
+ */
+public record WorkerConfig(
+    Path directory,
+    Duration timeout,
+    Duration quarantineDuration,
+    long maxMemoryBytes,
+    Map<String, String> variables) {}

@@ -1,0 +1,274 @@
+package dev.tenure.e2e.script;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.tenure.api.Codec;
+import dev.tenure.api.ObjectId;
+import dev.tenure.client.ObjectConnection;
+import dev.tenure.client.ObjectListener;
+import dev.tenure.client.Reply;
+import dev.tenure.client.TenureClient;
+import dev.tenure.client.TenureException;
+import dev.tenure.harness.cluster.ClusterOptions;
+import dev.tenure.harness.cluster.LocalCluster;
+import dev.tenure.harness.cluster.LocalNode;
+import dev.tenure.harness.cluster.LoopbackHttp;
+import dev.tenure.harness.cluster.Polling;
+import java.net.URI;
+import java.net.http.HttpResponse;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** TypeScript objects on three nodes, each with one worker, through the failures of both. */
+@Timeout(value = 180, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+class ScriptObjectTest {
+  private static final Duration TIMEOUT = Duration.ofSeconds(60);
+  private static final int SEND_COUNT = 1500;
+
+  @TempDir private static Path directory;
+  private static LocalCluster cluster;
+  private static TenureClient client;
+
+  @BeforeAll
+  static void startCluster() {
+    Path bundle = directory.resolve("app.zip");
+    Path project = Path.of(System.getProperty("tenure.root"), "typescript/test/failures");
+    cluster =
+        LocalCluster.start(
+            new ClusterOptions(directory)
+                .setNodeCount(0)
+                .setApplicationJar(bundle)
+                .addNodeArguments("--shards=1", "--handler-timeout=3s", "--idle-timeout=2s")
+                .addNodeArguments("--worker-memory=300MiB"));
+    cluster.runCommand("build", project.toString(), "--output=" + bundle).requireSuccess();
+    IntStream.range(0, 3).forEach(_ -> cluster.createNode());
+    cluster.startStoppedNodes();
+    client = TenureClient.builder(cluster.getNodeUrls()).setTokenSupplier(() -> "secret").build();
+  }
+
+  @AfterAll
+  static void stopCluster() {
+    client.close();
+    cluster.close();
+  }
+
+  @Test
+  void reachesOneObjectThroughTheEntryOfEveryNode() throws InterruptedException {
+    List<URI> urls = cluster.getNodeUrls();
+    assertThat(post(urls.get(0), "/fetch/entry", "increment").body()).isEqualTo("1");
+    assertThat(post(urls.get(1), "/rpc/entry", "increment").body()).isEqualTo("2");
+    try (var socket = new PlainSocket(urls.get(2), "/fetch/entry")) {
+      assertThat(socket.takeEvent()).isEqualTo("welcome");
+      assertThat(socket.exchangeText("increment")).isEqualTo("3");
+    }
+    assertThat(runCommand("entry", "read")).isEqualTo("3");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"x-other, immediate", "x-delay, delayed"})
+  void appliesAnIdempotencyKeyOnceThroughAnyNode(String header, String name) {
+    for (URI url : cluster.getNodeUrls()) {
+      for (String path : List.of("/fetch/" + name, "/objects/counter/" + name)) {
+        String expected = path.startsWith("/fetch") ? "1" : "2";
+        assertThat(post(url, path, "increment", "Idempotency-Key", path, header, "20").body())
+            .isEqualTo(expected);
+      }
+    }
+    assertThat(runCommand(name, "read")).isEqualTo("2");
+  }
+
+  @Test
+  void rollsBackAFailedSendAndAppliesThoseBehindIt() {
+    try (ObjectConnection connection = client.connect(toId("rollback"))) {
+      assertThat(send(connection, "increment").join().getText()).isEqualTo("1");
+      var refused = send(connection, "fail");
+      var crashed = send(connection, "crash");
+      assertThat(send(connection, "increment").join().getText()).isEqualTo("2");
+      assertFailsWith(refused, "failed_on_purpose");
+      assertFailsWith(crashed, "handler_failed");
+    }
+  }
+
+  @Test
+  void admitsClientsByTheAccessRuleAndByOnOpen() {
+    var guarded = new ObjectId("guarded", "a");
+    assertThat(cluster.sendRequest("POST", guarded, "/", "increment").statusCode()).isEqualTo(401);
+    try (ObjectConnection admitted = client.connect(guarded);
+        ObjectConnection refused = client.connect(guarded, "?refuse", new ObjectListener() {})) {
+      assertThat(admitted.query(new byte[0]).join().getText()).isEqualTo("editor 0");
+      assertFailsWith(send(refused, "increment"), "not_welcome");
+    }
+  }
+
+  @Test
+  void appliesEverySendOnceThroughAKilledWorkerAndACrashedOwner() {
+    try (ObjectConnection writer = client.connect(toId("failover"));
+        ObjectConnection reader = client.connect(toId("failover"))) {
+      var replies = new ArrayList<CompletableFuture<Reply>>();
+      List<Consumer<LocalNode>> faults =
+          List.of(ScriptObjectTest::killWorker, ScriptObjectTest::crashNode);
+      for (Consumer<LocalNode> fault : faults) {
+        LocalNode owner = cluster.findOwner(toId("failover"));
+        int firstIndex = replies.size();
+        IntStream.range(0, SEND_COUNT).forEach(_ -> replies.add(send(writer, "deliver copy")));
+        replies.get(firstIndex).join();
+        fault.accept(owner);
+      }
+      assertThat(replies.stream().map(reply -> Integer.valueOf(reply.join().getText())))
+          .containsExactlyElementsOf(IntStream.rangeClosed(1, replies.size()).boxed().toList());
+      String expected = String.valueOf(replies.size());
+      var mirror = reader.readMirror("count", replies.getLast().join().position()).join();
+      assertThat(mirror.entries().get("count")).isEqualTo(Codec.STRING.encode(expected));
+      waitUntilCountReaches("copy", replies.size());
+    }
+  }
+
+  @Test
+  void keepsAHibernatingSocketThroughAKilledWorker() throws InterruptedException {
+    try (var socket = new PlainSocket(cluster.getNodeUrls().getFirst(), "/objects/counter/kept")) {
+      assertThat(socket.takeEvent()).isEqualTo("welcome");
+      assertThat(socket.exchangeText("increment")).isEqualTo("1");
+      killWorker(cluster.findOwner(toId("kept")));
+      assertThat(socket.exchangeText("increment")).isEqualTo("2");
+    }
+  }
+
+  @Test
+  void retriesAnAlarmAfterItsOwnerHasCrashed() {
+    runCommand("alarm", "alarm 1500");
+    crashNode(cluster.findOwner(toId("alarm")));
+    // No request activates the object, so the wake-up index has to.
+    waitUntilCountReaches("witness", 1);
+    waitUntilCountReaches("alarm", 1);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"loop", "allocate"})
+  void quarantinesOnlyTheObjectThatEndsItsWorker(String command) {
+    runCommand(command, "increment");
+    LocalNode owner = cluster.findOwner(toId(command));
+    ObjectId neighbour =
+        IntStream.range(0, 200)
+            .mapToObj(index -> toId(command + index))
+            .filter(id -> cluster.findOwner(id).equals(owner))
+            .findFirst()
+            .orElseThrow();
+    // A socket keeps the object at its owner.
+    try (ObjectConnection guilty = client.connect(toId(command));
+        ObjectConnection innocent = client.connect(neighbour)) {
+      guilty.query(new byte[0]).join();
+      var response =
+          CompletableFuture.supplyAsync(
+              () -> cluster.sendRequest("POST", toId(command), "/", command));
+      int count = 0;
+      do {
+        assertThat(send(innocent, "increment").join().getText()).isEqualTo(String.valueOf(++count));
+      } while (!response.isDone());
+      assertThat(response.join().body()).contains("\"quarantined\"", "\"refused\"");
+      assertThat(send(innocent, "read").join().getText()).isEqualTo(String.valueOf(count));
+    }
+    assertThat(cluster.getNodes()).allMatch(LocalNode::isRunning);
+
+    crashNode(owner);
+    waitUntilCountReaches(command, 1);
+  }
+
+  @Test
+  void countsAWorkersMemoryInTheNodesBudget() {
+    runCommand("large", "retain");
+    Polling.waitUntil(
+        "a node counts 40 MB",
+        TIMEOUT,
+        () ->
+            cluster.getNodes().stream()
+                .anyMatch(
+                    node ->
+                        node.fetchAdminJson("/api/node").at("/memory/usedBytes/script").asLong()
+                            > 40e6));
+    runCommand("large", "release");
+  }
+
+  @Test
+  void restoresKeysAndTablesTogetherAndDeletesThem() {
+    String position =
+        cluster
+            .sendRequest("POST", toId("restored"), "/", "increment")
+            .headers()
+            .firstValue("Tenure-Position")
+            .orElseThrow();
+    assertThat(runCommand("restored", "increment")).isEqualTo("2");
+    String adminUrl = "--admin-url=" + cluster.getNodes().getFirst().getAdminUrl();
+    cluster
+        .runCommand("restore", "counter/restored", "--at=" + position, adminUrl)
+        .requireSuccess();
+    assertThat(runCommand("restored", "read")).isEqualTo("1");
+    runCommand("restored", "delete");
+    Polling.waitUntil("the object is empty", TIMEOUT, () -> readCount("restored") == 0);
+  }
+
+  private static ObjectId toId(String name) {
+    return new ObjectId("counter", name);
+  }
+
+  private static HttpResponse<String> post(URI url, String path, String body, String... headers) {
+    return LoopbackHttp.send("POST", url.resolve(path), body, headers);
+  }
+
+  private static String runCommand(String name, String command) {
+    HttpResponse<String> response = cluster.sendRequest("POST", toId(name), "/", command);
+    assertThat(response.statusCode()).as(response.body()).isEqualTo(200);
+    return response.body();
+  }
+
+  /** Returns -1 while the object does not answer. */
+  private static int readCount(String name) {
+    HttpResponse<String> response = cluster.sendRequest("GET", toId(name), "/", "");
+    return response.statusCode() == 200 ? Integer.parseInt(response.body()) : -1;
+  }
+
+  private static void waitUntilCountReaches(String name, int expected) {
+    Polling.waitUntil(name + " counts " + expected, TIMEOUT, () -> readCount(name) >= expected);
+    assertThat(readCount(name)).isEqualTo(expected);
+  }
+
+  private static CompletableFuture<Reply> send(ObjectConnection connection, String command) {
+    return connection.send(Codec.STRING.encode(command));
+  }
+
+  private static void assertFailsWith(CompletableFuture<Reply> reply, String code) {
+    assertThatThrownBy(reply::join)
+        .cause()
+        .isInstanceOfSatisfying(
+            TenureException.class, error -> assertThat(error.getCode()).isEqualTo(code));
+  }
+
+  private static void killWorker(LocalNode node) {
+    List<ProcessHandle> workers =
+        ProcessHandle.of(node.getPid())
+            .orElseThrow()
+            .children()
+            .filter(child -> child.info().commandLine().orElse("").contains("worker.mjs"))
+            .toList();
+    assertThat(workers).hasSize(1);
+    workers.getFirst().destroyForcibly();
+    workers.getFirst().onExit().join();
+  }
+
+  private static void crashNode(LocalNode node) {
+    node.kill();
+    cluster.startStoppedNodes();
+  }
+}
