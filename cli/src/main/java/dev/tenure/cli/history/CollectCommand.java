@@ -10,6 +10,7 @@ import dev.tenure.core.cluster.lease.Lease;
 import dev.tenure.core.model.IncarnationId;
 import dev.tenure.core.model.ObjectKey;
 import dev.tenure.core.storage.history.Head;
+import dev.tenure.core.storage.history.HeadWitness;
 import dev.tenure.core.storage.history.HeldHeads;
 import dev.tenure.core.storage.history.History;
 import dev.tenure.core.storage.history.HistoryCollector;
@@ -21,6 +22,7 @@ import dev.tenure.core.storage.history.Manifest;
 import dev.tenure.core.storage.history.Pins;
 import dev.tenure.core.storage.history.StoredHead;
 import dev.tenure.node.s3.BucketOptions;
+import dev.tenure.wire.FormatVersion;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.List;
@@ -143,7 +145,13 @@ public final class CollectCommand implements Callable<Integer> {
     }
     cutCount.incrementAndGet();
     // The CAS also succeeds if the bucket has lost a later head, whose blobs must stay (R18).
-    return session.readIntactHead(key).head();
+    Head latest = session.readIntactHead(key).head();
+    // Once its blobs are deleted, the previous head must count as damaged if it returns.
+    HeadWitness witness = HeadWitness.of(latest);
+    session.runOperation(
+        onStored ->
+            witness.store(session.getBucketClient(), key, FormatVersion.BASELINE, onStored));
+    return latest;
   }
 
   private static Manifest rewriteHistory(

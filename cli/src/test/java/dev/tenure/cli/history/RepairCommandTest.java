@@ -75,6 +75,21 @@ class RepairCommandTest extends BackupFixtureTest {
   }
 
   @Test
+  void repairsAHeadThatIsRolledBackToBeforeARetention() throws IOException, InterruptedException {
+    String entries = run("export", "board/large").parseJson().required("entries").toString();
+    try (BucketSession session = openSession("test")) {
+      byte[] earlierHead = session.readKey(HEAD_KEY).orElseThrow().body();
+      checkSuccess(run("collect", "--retention", "1d"));
+      putObject(HEAD_KEY, earlierHead);
+    }
+
+    checkFailure(run("collect"), ADVICE);
+
+    checkSuccess(run("repair", "board/large"));
+    assertThat(run("export", "board/large").parseJson().required("entries")).hasToString(entries);
+  }
+
+  @Test
   void rejectsAMissingOrAmbiguousSelection() {
     assertThat(run("repair").exitCode()).isEqualTo(2);
     assertThat(run("repair", "--all", "board/large").exitCode()).isEqualTo(2);

@@ -28,6 +28,7 @@ import org.jspecify.annotations.Nullable;
  *     stored from {@link FormatVersion#ERASURE_LIMIT} on.
  * @param id null for a tombstone
  * @param epochs the epoch table of the history that ends at {@code lastPosition}
+ * @param startSequence that history starts after it. A retention raises it without a write.
  * @param appliedWorkDigest that of the head's {@link Claim#appliedWork}, or 0 if it is unknown
  * @param isOwnerless whether a node has found the head damaged, and no member or log with the
  *     object
@@ -40,6 +41,7 @@ public record HeadWitness(
     ErasureLimit erasureLimit,
     @Nullable ObjectId id,
     EpochTable epochs,
+    long startSequence,
     long appliedWorkDigest,
     boolean isOwnerless) {
   public static final String PREFIX = "witnesses/";
@@ -68,6 +70,7 @@ public record HeadWitness(
         ErasureLimit.NONE,
         null,
         EpochTable.EMPTY,
+        0,
         UNKNOWN_DIGEST,
         false);
   }
@@ -81,6 +84,7 @@ public record HeadWitness(
         head.erasureLimit(),
         head.id(),
         head.manifest().epochs(),
+        head.manifest().getStart().sequence(),
         head.equals(Head.ABSENT) ? UNKNOWN_DIGEST : head.claim().appliedWork().getDigest(),
         false);
   }
@@ -119,6 +123,9 @@ public record HeadWitness(
   public boolean isAheadOf(Head head) {
     return epoch > head.epoch()
         || (epoch == head.epoch() && head.findUnexplainedLoss(lastPosition) != null)
+        || (epoch == head.epoch()
+            && head.isLive()
+            && startSequence > head.manifest().getStart().sequence())
         || !head.erasureLimit().includes(erasureLimit);
   }
 
@@ -154,6 +161,7 @@ public record HeadWitness(
             erasureLimit,
             objectId,
             epochs,
+            startSequence,
             appliedWorkDigest,
             true)
         : new HeadWitness(
@@ -164,6 +172,7 @@ public record HeadWitness(
             erasureLimit,
             objectId,
             epochs,
+            startSequence,
             appliedWorkDigest,
             true);
   }
@@ -181,6 +190,7 @@ public record HeadWitness(
         erasureLimit,
         id,
         startsEpoch ? epochs.addSuccessor(lastPosition, epoch) : epochs,
+        position.epoch() == epoch ? startSequence : 0,
         appliedWorkDigest,
         false);
   }
@@ -258,6 +268,7 @@ public record HeadWitness(
         limit,
         epoch <= limit.deletedEpoch() ? null : knownId,
         furthest.epochs.equals(EpochTable.EMPTY) && isSameEpoch ? stored.epochs : furthest.epochs,
+        isSameEpoch ? Math.max(startSequence, stored.startSequence) : startSequence,
         hasOlderDigest && stored.appliedWorkDigest != UNKNOWN_DIGEST
             ? stored.appliedWorkDigest
             : appliedWorkDigest,
@@ -279,6 +290,7 @@ public record HeadWitness(
       erasureLimit.write(writer.writeVarint(baseEpoch - UNKNOWN_EPOCH));
       Fields.writeOptional(writer, id, Fields::writeObjectId);
       epochs.write(writer);
+      writer.writeVarint(startSequence);
       return ENVELOPE.wrap(
           writer.writeVarint(appliedWorkDigest).writeBoolean(isOwnerless),
           FormatVersion.ERASURE_LIMIT);
@@ -304,6 +316,7 @@ public record HeadWitness(
             ErasureLimit.read(reader),
             Fields.readOptional(reader, Fields::readObjectId),
             EpochTable.read(reader),
+            reader.readVarint(),
             reader.readVarint(),
             reader.readBoolean());
       }
