@@ -18,5 +18,20 @@ Open.
 - **A later attempt, undone.** Continuations [waited for memory](memory-shortage-discarded-instances.md), `put` reserved before it copied, and a large reply beyond the budget
   failed its call. With that, 2 of 8 runs ended a node, under a much higher load. Refusing replies from two thirds of the budget ended one in 2 of 5.
   A wait of large writes while logs hold an eighth of the budget ended a node in its first run.
+- **Collector settings and tighter admission, none kept.** Unchanged, round 31 ended a node. For more failures, the application then held a static array. Two clusters ran at once, on seven shared CPUs.
+
+| Static array | Change | Rounds that ended a node |
+|---|---|---|
+| 24 MB | None | 0 of 11 |
+| 24 MB | `ZYoungCompactionLimit=5` | 3 of 11 |
+| 24 MB | The same with `MaxTenuringThreshold=1` | 2 of 11 |
+| 48 MB | None | 7 of 25 |
+| 48 MB | Concurrent large work leaves up to 48 MiB of the budget unused | 2 of 7 |
+| 48 MB | At most two allowances at once | 5 of 14 |
+| 48 MB | G1 | 1 of 24 |
+
+- **Wrong guess.** One dump had 182 MiB live while ZGC used 252, which suggested partly empty pages. The collector's own statistics of a later failure showed only 24 MiB of garbage, and 221 MiB live,
+  of which 100 MiB were 17 large arrays besides the static one. Limiting the local turns did not help, so the next suspects are the copies on followers and in transit.
+  G1 is no fix either, and a node measures its untracked memory only with ZGC.
 - **Not tried.** Reserving every copy of a write, on its followers too, and making a reply wait for the caller's memory.
-- **Test.** `WritingContinuationsTest` (long) is expected to fail. It repeats the load on new clusters until a node ends, at most 30 times.
+- **Test.** `WritingContinuationsTest` (long) is expected to fail. It repeats the load on new clusters until a node ends, at most 150 times.
