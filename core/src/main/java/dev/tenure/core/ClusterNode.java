@@ -108,7 +108,6 @@ final class ClusterNode implements ClusterServices, PeerNetwork.Listener, OwnerL
         context,
         journalDisk,
         () -> shards.notifyListeners(ClusterListener::handleDiskFull),
-        onRefused,
         copies -> {
           network.setListener(this);
           isJournalLoaded = true;
@@ -202,9 +201,7 @@ final class ClusterNode implements ClusterServices, PeerNetwork.Listener, OwnerL
         long uploadedEnd = lease.uploaded().max(copy.getUploaded()).offset();
         followedLogs.add(
             new ClusterStatus.FollowedLog(
-                lease.incarnation(),
-                lease.owner().diskId(),
-                copy.getEntries().countRecords(uploadedEnd)));
+                lease.incarnation(), lease.owner().diskId(), copy.countRecords(uploadedEnd)));
       }
     }
     return followedLogs;

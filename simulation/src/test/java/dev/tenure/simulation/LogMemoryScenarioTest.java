@@ -43,11 +43,14 @@ class LogMemoryScenarioTest {
     cluster.getNodes().forEach(SimulatedNode::kill);
     cluster.getFleet().setConfig(SMALL_CONFIG);
     var recoveryBytes = new LongSummaryStatistics();
+    var logBytes = new LongSummaryStatistics();
     for (SimulatedNode node : cluster.getNodes()) {
       node.setEventListener(
-          _ ->
-              recoveryBytes.accept(
-                  node.isReady() ? getUsedBytes(node, MemoryPurpose.RECOVERY) : 0));
+          event -> {
+            recoveryBytes.accept(node.isReady() ? getUsedBytes(node, MemoryPurpose.RECOVERY) : 0);
+            logBytes.accept(
+                event.equals("log_scanned") ? getUsedBytes(node, MemoryPurpose.LOG) : 0);
+          });
       node.start();
     }
 
@@ -55,7 +58,7 @@ class LogMemoryScenarioTest {
         (id, position) -> assertThat(cluster.read(id).position()).isEqualTo(position));
     cluster.checkFinalState();
 
-    assertThat(cluster.getEventCount("log_copy_evicted")).isPositive();
+    assertThat(logBytes.getMax()).isLessThanOrEqualTo(3L * MAX_LOG_BYTES);
     assertThat(cluster.getEventCount("log_scanned")).isGreaterThan(20);
     assertThat(cluster.getEventCount("loss_declared")).isZero();
     assertThat(recoveryBytes.getMax()).isBetween(1L, (long) MAX_LOG_BYTES);

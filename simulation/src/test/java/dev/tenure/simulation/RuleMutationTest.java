@@ -185,7 +185,7 @@ class RuleMutationTest {
             DiskDamageScenarioTest.class,
             "copyWithADamagedLastWriteDoesNotVote",
             "P1:",
-            new Patch("log.journal.JournalLoader", "if (parsed.hasDamagedEnd)", "if (false)")),
+            new Patch("log.journal.JournalLoader", "if (hasDamagedEnd)", "if (false)")),
         new Mutation(
             "R1: two disks commit without a commit mark",
             DiskDamageScenarioTest.class,
@@ -228,7 +228,10 @@ class RuleMutationTest {
             LossScenarioTest.class,
             "appliesSalvageFromADiskThatReturnsLate",
             "was not salvaged",
-            new Patch("cluster.recovery.Salvage", ".recordLoss();", ".onDone.run();")));
+            new Patch(
+                "cluster.recovery.Salvage",
+                ".readBatch(endOffset, provesLoss);",
+                ".onDone.run();")));
   }
 
   static List<Mutation> listShardMutations() {

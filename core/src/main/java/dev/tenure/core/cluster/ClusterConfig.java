@@ -14,7 +14,8 @@ import java.time.Duration;
  *     are measured
  * @param targetLogBytes objects checkpoint so that the log above the floor stays below this
  * @param targetLogAge the same for the age of the oldest record above the floor
- * @param maxLogBytes writes stop while the log above the floor exceeds this.
+ * @param maxLogBytes writes stop while the log above the floor exceeds this, apart from the backlog
+ *     of a bucket outage
  * @param maxFormat no higher stored format is enabled while this node is a member
  */
 public record ClusterConfig(
@@ -41,6 +42,9 @@ public record ClusterConfig(
   /** It covers 30 s in which the bucket fails for one node only, with the same margins. */
   public static final Duration MAX_REVOCATION_TIMEOUT = Duration.ofSeconds(38);
 
+  /** No node writes a larger segment, unless it has one entry. */
+  public static final int MAX_SEGMENT_BYTES = 16 << 20;
+
   /** Also bounds for how long a lost bucket or a rolled-back disk can go unnoticed. */
   private static final Duration MAX_RENEWAL_INTERVAL = Duration.ofSeconds(3);
 
@@ -58,7 +62,7 @@ public record ClusterConfig(
         recoveryGrace,
         Duration.ofSeconds(1),
         Duration.ofSeconds(1),
-        16 << 20,
+        MAX_SEGMENT_BYTES,
         Math.min(256L << 20, maxLogBytes / 4),
         Duration.ofMinutes(10),
         maxLogBytes,
@@ -91,6 +95,11 @@ public record ClusterConfig(
   /** Returns the memory for the copies of other logs. */
   public long getFollowedLogBytes() {
     return 2 * maxLogBytes;
+  }
+
+  /** Returns the memory for the entries of all copies. */
+  public long getCachedLogBytes() {
+    return maxLogBytes + getFollowedLogBytes();
   }
 
   public long getLeaseNanos() {

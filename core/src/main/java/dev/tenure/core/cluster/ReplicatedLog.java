@@ -38,6 +38,18 @@ public interface ReplicatedLog {
   /** Whether new writes may start. If not, they wait in bounded queues or are refused. */
   boolean hasCapacity();
 
+  /**
+   * Returns how much the node's objects may keep in the heap of their records that no head holds.
+   * It is the maximum long unless a bucket outage has left a backlog.
+   */
+  long getRecordHeapBytes();
+
+  /** While the records of a backlog cannot leave the heap, the log has no capacity. */
+  void setSpillFailing(boolean isFailing);
+
+  /** Ends the incarnation soon. Its recovery keeps every committed record. */
+  void abandonLog(String cause);
+
   /** Objects with a record below the result should checkpoint, to keep the log short. */
   long getCheckpointTarget();
 

@@ -23,6 +23,10 @@ public record EntryRun(long startOffset, List<LogEntry> entries) {
     return weight;
   }
 
+  public long countRecords() {
+    return entries.stream().mapToLong(LogEntry::countRecords).sum();
+  }
+
   /** Returns the number of bytes that {@link #write} adds, which is the same on every heap. */
   public long getEncodedSize() {
     long size = ByteWriter.getVarintSize(startOffset);

@@ -12,7 +12,6 @@ public final class EntryWindow {
   private EntryPages entries;
   private long startOffset;
   private long endOffset;
-  private long trimmedOffset;
 
   public EntryWindow(long startOffset) {
     this.entries = new EntryPages(startOffset);
@@ -26,11 +25,6 @@ public final class EntryWindow {
 
   public long getEndOffset() {
     return endOffset;
-  }
-
-  /** Returns the highest offset that was passed to {@link #trimBelow}, or 0. */
-  public long getTrimmedOffset() {
-    return trimmedOffset;
   }
 
   public long getWeight() {
@@ -74,7 +68,6 @@ public final class EntryWindow {
 
   /** Discards the entries below {@code offset}, which may be beyond the end. */
   public void trimBelow(long offset) {
-    trimmedOffset = Math.max(trimmedOffset, offset);
     if (offset <= startOffset) {
       return;
     }
@@ -112,17 +105,6 @@ public final class EntryWindow {
       offset++;
     }
     return getRun(offset, maxWeight);
-  }
-
-  /** Returns all entries from {@code fromOffset} on. */
-  public List<EntryRun> getRuns(long fromOffset, int maxRunWeight) {
-    var runs = new ArrayList<EntryRun>();
-    for (EntryRun run = getNextRun(fromOffset, maxRunWeight);
-        !run.entries().isEmpty();
-        run = getNextRun(run.getEndOffset(), maxRunWeight)) {
-      runs.add(run);
-    }
-    return runs;
   }
 
   private @Nullable LogEntry get(long offset) {

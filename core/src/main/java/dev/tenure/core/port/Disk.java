@@ -18,6 +18,15 @@ public interface Disk {
   /** Syncs a file and reads all of it, so that the content survives a later power loss. */
   void readFile(String name, Consumer<Result<byte[]>> callback);
 
+  /**
+   * Reads {@code length} bytes from {@code offset}, or fewer if the file ends before. This
+   * operation is not ordered with the others, and does not delay them.
+   */
+  void readRange(String name, long offset, int length, Consumer<Result<byte[]>> callback);
+
+  /** Returns the space that the previous call has measured, or the maximum long at the first. */
+  long pollFreeBytes();
+
   /** Creates or replaces a file atomically, and syncs the file and the directory. */
   void writeFile(String name, byte[] content, Consumer<Result<Done>> callback);
 

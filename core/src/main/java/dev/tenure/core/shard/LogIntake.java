@@ -50,6 +50,10 @@ final class LogIntake {
         });
   }
 
+  void submitAbandonment(String cause) {
+    logLoop.execute(() -> log.abandonLog(cause));
+  }
+
   boolean hasEnded() {
     return hasEnded;
   }
@@ -81,7 +85,8 @@ final class LogIntake {
         completedBarrier,
         offsets.getShardTarget(log.getCheckpointTarget()),
         log.getLease().getExpiryNanos(),
-        log.hasCapacity());
+        log.hasCapacity(),
+        log.getRecordHeapBytes());
   }
 
   private void appendBatch(LogEntry batch) {

@@ -10,4 +10,5 @@ record LogProgress(
     long completedBarrier,
     long checkpointTarget,
     long leaseExpiryNanos,
-    boolean hasCapacity) {}
+    boolean hasCapacity,
+    long recordHeapBytes) {}

@@ -35,6 +35,7 @@ final class ShardLog implements ReplicatedLog {
   private long sentBarrier;
   private long requestedBarrier;
   private boolean isFlushDeferred;
+  private boolean isSpillFailing;
 
   ShardLog(IncarnationId incarnation, Scheduler scheduler, LogIntake intake, LogProgress progress) {
     this.incarnation = incarnation;
@@ -96,7 +97,28 @@ final class ShardLog implements ReplicatedLog {
 
   @Override
   public boolean hasCapacity() {
-    return progress.hasCapacity() && intake.getQueuedBytes() < MAX_QUEUED_BYTES;
+    return progress.hasCapacity()
+        && intake.getQueuedBytes() < MAX_QUEUED_BYTES
+        && !(isSpillFailing && progress.recordHeapBytes() < Long.MAX_VALUE);
+  }
+
+  @Override
+  public long getRecordHeapBytes() {
+    return progress.recordHeapBytes();
+  }
+
+  @Override
+  public void setSpillFailing(boolean isFailing) {
+    if (isSpillFailing && !isFailing) {
+      // Its progress report starts the turns that wait for capacity.
+      var _ = startBarrier();
+    }
+    isSpillFailing = isFailing;
+  }
+
+  @Override
+  public void abandonLog(String cause) {
+    intake.submitAbandonment(cause);
   }
 
   @Override

@@ -97,7 +97,9 @@ final class EntryWindowTest {
 
   private static Map<Long, LogEntry> collectEntries(EntryWindow window) {
     var entries = new TreeMap<Long, LogEntry>();
-    for (EntryRun run : window.getRuns(0, Integer.MAX_VALUE)) {
+    for (EntryRun run = window.getNextRun(0, Integer.MAX_VALUE);
+        !run.entries().isEmpty();
+        run = window.getNextRun(run.getEndOffset(), Integer.MAX_VALUE)) {
       for (int index = 0; index < run.entries().size(); index++) {
         entries.put(run.startOffset() + index, run.entries().get(index));
       }

@@ -76,6 +76,25 @@ final class BlockWriter {
     }
   }
 
+  /** Bypasses the page cache if the writes do, so that no cached page can precede a write. */
+  static byte[] readRange(Path path, long offset, int length, SyncMode mode) throws IOException {
+    int skippedBytes = (int) (offset % Disk.BLOCK_BYTES);
+    int blockCount = Math.ceilDiv(skippedBytes + length, Disk.BLOCK_BYTES);
+    try (var arena = Arena.ofConfined();
+        var file =
+            mode == SyncMode.DIRECT ? FileChannel.open(path, DIRECT) : FileChannel.open(path)) {
+      ByteBuffer blocks =
+          arena.allocate((long) blockCount * Disk.BLOCK_BYTES, Disk.BLOCK_BYTES).asByteBuffer();
+      long startOffset = offset - skippedBytes;
+      while (blocks.hasRemaining() && startOffset + blocks.position() < file.size()) {
+        file.read(blocks, startOffset + blocks.position());
+      }
+      var content = new byte[Math.clamp(blocks.position() - skippedBytes, 0, length)];
+      blocks.get(skippedBytes, content);
+      return content;
+    }
+  }
+
   void writeAndSync(Path path, long offset, byte[] content, int length) throws IOException {
     if (buffer == null) {
       buffer = allocateAligned(BUFFER_BYTES);

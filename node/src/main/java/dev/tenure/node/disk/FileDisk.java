@@ -30,7 +30,7 @@ import org.slf4j.LoggerFactory;
  * succeeds only after its syncs have. A failed sync is reported and never retried.
  *
  * <p>Thread: called on the loop, where the callbacks run. One thread runs the ordered operations,
- * and another allocates files. The callers bound the operations in flight.
+ * another allocates files, and a third reads ranges. The callers bound the operations in flight.
  */
 public final class FileDisk implements Disk, AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(FileDisk.class);
@@ -50,6 +50,7 @@ public final class FileDisk implements Disk, AutoCloseable {
   private final BlockWriter blockWriter;
   private final OrderedExecutor orderedThread;
   private final ExecutorService allocationThread;
+  private final ExecutorService readThread;
   private final AtomicInteger pendingCloseCount = new AtomicInteger();
 
   private @Nullable Consumer<Runnable> inlineRunner;
@@ -57,6 +58,7 @@ public final class FileDisk implements Disk, AutoCloseable {
   private @Nullable OriginMarker copiedMarker;
 
   private volatile long meanSyncNanos;
+  private volatile long freeBytes = Long.MAX_VALUE;
 
   private interface FileAction {
     void run() throws IOException;
@@ -86,6 +88,7 @@ public final class FileDisk implements Disk, AutoCloseable {
             createThread(ThreadClass.LATENCY_CRITICAL, "tenure-disk-" + directory.getFileName()));
     allocationThread =
         createThread(ThreadClass.BACKGROUND, "tenure-allocate-" + directory.getFileName());
+    readThread = createThread(ThreadClass.BACKGROUND, "tenure-read-" + directory.getFileName());
   }
 
   private FileDisk(FileDisk source, Executor loop) {
@@ -96,6 +99,7 @@ public final class FileDisk implements Disk, AutoCloseable {
     blockWriter = source.blockWriter;
     orderedThread = source.orderedThread;
     allocationThread = source.allocationThread;
+    readThread = source.readThread;
   }
 
   /**
@@ -159,6 +163,21 @@ public final class FileDisk implements Disk, AutoCloseable {
   public void readFile(String name, Consumer<Result<byte[]>> callback) {
     submitOperation(
         orderedThread, () -> FileOperations.syncAndRead(directory.resolve(name)), callback);
+  }
+
+  @Override
+  public void readRange(String name, long offset, int length, Consumer<Result<byte[]>> callback) {
+    submitOperation(
+        readThread,
+        () -> BlockWriter.readRange(directory.resolve(name), offset, length, syncMode),
+        callback);
+  }
+
+  @Override
+  public long pollFreeBytes() {
+    long measuredBytes = freeBytes;
+    readThread.execute(() -> freeBytes = directory.toFile().getUsableSpace());
+    return measuredBytes;
   }
 
   @Override
@@ -314,6 +333,7 @@ public final class FileDisk implements Disk, AutoCloseable {
   /** Waits for the submitted operations. */
   @Override
   public void close() throws IOException {
+    readThread.close();
     allocationThread.close();
     orderedThread.close();
     blockWriter.close();

@@ -8,6 +8,7 @@ import dev.tenure.node.common.OperatorException;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
@@ -36,6 +37,13 @@ class FileDiskTest {
       runAction(done -> disk.writeAndSync("a", BLOCK, content, length, done));
 
       assertThat(readFile(disk, "a")).isEqualTo(expected);
+      for (int offset : new int[] {0, BLOCK + 7, expected.length - 5}) {
+        assertThat(
+                FileDiskTest.<byte[]>waitForResult(done -> disk.readRange("a", offset, 9000, done)))
+            .extracting("value")
+            .isEqualTo(
+                Arrays.copyOfRange(expected, offset, Math.min(offset + 9000, expected.length)));
+      }
     }
   }
 

@@ -53,6 +53,23 @@ public final class SimulatedDisk implements Disk {
   }
 
   @Override
+  public void readRange(String name, long offset, int length, Consumer<Result<byte[]>> callback) {
+    submitUnordered(
+        () ->
+            volume.hasFile(name)
+                ? new Success<>(volume.readRange(name, (int) offset, length))
+                : new Failure<>(Cause.NOT_FOUND, name),
+        callback);
+  }
+
+  @Override
+  public long pollFreeBytes() {
+    return volume.capacityBytes == Long.MAX_VALUE
+        ? Long.MAX_VALUE
+        : Math.max(0, volume.capacityBytes - volume.getUsedBytes());
+  }
+
+  @Override
   public void writeFile(String name, byte[] content, Consumer<Result<Done>> callback) {
     byte[] copy = content.clone();
     submit(() -> createFile(name, copy, false), () -> createFile(name, copy, false), callback);
@@ -78,12 +95,12 @@ public final class SimulatedDisk implements Disk {
         callback);
   }
 
-  private void submitUnordered(Supplier<Result<Done>> operation, Consumer<Result<Done>> callback) {
+  private <T> void submitUnordered(Supplier<Result<T>> operation, Consumer<Result<T>> callback) {
     world.schedule(
         4 * drawLatencyNanos(),
         () -> {
           if (process.isAlive()) {
-            Result<Done> result = operation.get();
+            Result<T> result = operation.get();
             process.post(drawLatencyNanos(), () -> callback.accept(result));
           }
         });

@@ -119,6 +119,12 @@ public final class Volume {
     return content.clone();
   }
 
+  byte[] readRange(String fileName, int offset, int length) {
+    byte[] content = getContent(fileName);
+    return Arrays.copyOfRange(
+        content, Math.min(offset, content.length), Math.min(offset + length, content.length));
+  }
+
   void createFile(String fileName, byte[] content, boolean isBlank) {
     deleteFile(fileName);
     files.put(fileName, content);

@@ -8,6 +8,8 @@ import dev.tenure.core.log.LogPoint;
 import dev.tenure.core.log.journal.LogCopy;
 import dev.tenure.core.log.segment.Segment;
 import dev.tenure.core.log.segment.SegmentScan;
+import dev.tenure.core.memory.MemoryPurpose;
+import dev.tenure.core.memory.Reservation;
 import dev.tenure.core.port.Cancellable;
 import java.util.ArrayList;
 import java.util.List;
@@ -31,6 +33,7 @@ final class ClosedLog implements TailSource {
   private final EntryWindow entries;
   private final LogIndex localIndex;
   private final List<Consumer<Loaded>> waiters = new ArrayList<>();
+  private final Reservation filledMemory;
   private Cancellable pending = Cancellable.NONE;
   private @Nullable Loaded index;
 
@@ -40,6 +43,7 @@ final class ClosedLog implements TailSource {
     this.context = context;
     this.cluster = context.cluster();
     this.lease = closed;
+    this.filledMemory = new Reservation(cluster.memory().getBudget(), MemoryPurpose.LOG);
     this.entries = localEntries;
   }
 
@@ -60,6 +64,7 @@ final class ClosedLog implements TailSource {
   @Override
   public void handleDrained() {
     pending.cancel();
+    filledMemory.release();
     publishIndex(LogIndex.createEmpty(0));
   }
 
@@ -103,7 +108,9 @@ final class ClosedLog implements TailSource {
   }
 
   private boolean mergeSegment(Segment segment) {
+    long previousWeight = entries.getWeight();
     entries.merge(segment.run());
+    filledMemory.resizeTo(filledMemory.getByteCount() + entries.getWeight() - previousWeight);
     return entries.findGap(segment.run().getEndOffset()) < context.getEndOffset(lease);
   }
 

@@ -5,6 +5,7 @@ import dev.tenure.core.cluster.lease.Lease;
 import dev.tenure.core.cluster.lease.StoredLease;
 import dev.tenure.core.log.EntryWindow;
 import dev.tenure.core.log.LogPoint;
+import dev.tenure.core.log.journal.LogCopy;
 import dev.tenure.core.model.Peer;
 import dev.tenure.core.peer.Service;
 import dev.tenure.core.port.PeerNetwork.Lane;
@@ -15,12 +16,14 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Seals the ensemble of a revoked log, and gathers the entries that may not be in the bucket.
+ * Seals the ensemble of a revoked log, and gathers the entries that may not be in the bucket. The
+ * transfers pause while a segment's worth is here, until the caller has uploaded it.
  *
- * <p>Invariant: a disk's vote counts only once all of its entries are here, so that losing the disk
- * afterwards loses nothing. Thread: the log's loop.
+ * <p>Invariant: a disk's vote counts only once all of its entries are here or in the bucket, so
+ * that losing the disk afterwards loses nothing. Thread: the log's loop.
  */
 final class CopyCollector {
   /** Applies to each page of a transfer, so it is a progress timeout. */
@@ -43,12 +46,22 @@ final class CopyCollector {
     Vote vote = Vote.PENDING;
     boolean failed;
 
+    /** Whether the last reply was a page that further ones follow. */
+    boolean hasMorePages;
+
+    boolean isPageBehindGap;
+
+    /** The process whose next page waits for an upload. */
+    @Nullable Peer pausedPeer;
+
     Source(Peer formerPeer) {
       this.formerPeer = formerPeer;
     }
 
     void requestIfPending() {
-      if (vote != Vote.COMPLETE) {
+      // Another disk may have reported segments that leave nothing here to upload.
+      if (vote != Vote.COMPLETE && (pausedPeer == null || !needsUpload())) {
+        pausedPeer = null;
         Peer current = context.membership().findCurrentProcess(formerPeer);
         // The listing may be older or newer than the lease, so both processes are asked.
         for (Peer peer : List.of(current, formerPeer)) {
@@ -78,6 +91,7 @@ final class CopyCollector {
 
     private void handleReply(Peer peer, Optional<ByteReader> encoded) {
       calledPeers.remove(peer);
+      hasMorePages = false;
       if (encoded.isEmpty() || stopped) {
         failed = true;
         return;
@@ -88,11 +102,19 @@ final class CopyCollector {
       if (hasEntries) {
         entries.merge(reply.run());
       }
-      if (hasEntries && reply.run().getEndOffset() < reply.endOffset()) {
+      isPageBehindGap = entries.findGap(uploaded.offset()) < reply.run().startOffset();
+      hasMorePages = hasEntries && reply.run().getEndOffset() < reply.endOffset();
+      if (hasMorePages && entries.getWeight() < context.cluster().config().maxSegmentBytes()) {
         request(peer, reply.run().getEndOffset());
         return;
       }
-      if (reply.complete()) {
+
+      if (hasMorePages) {
+        pausedPeer = peer;
+      }
+      if (hasMorePages && (reply.complete() || reply.isUnproven())) {
+        context.cluster().events().recordEvent("seal_transfer_paused");
+      } else if (reply.complete()) {
         vote = Vote.COMPLETE;
       } else if (reply.isUnproven() && vote != Vote.COMPLETE) {
         vote = Vote.UNPROVEN;
@@ -118,8 +140,12 @@ final class CopyCollector {
     this.revoked = revoked;
     this.onAnswer = onAnswer;
     this.uploaded = lease.uploaded();
-    // Starting from this disk's entries keeps the transfers short.
-    this.entries = context.copies().mergeEntries(lease.incarnation(), uploaded.offset());
+    // Starting from the entries in this heap keeps the transfers short.
+    this.entries =
+        context.copies().getCopies(lease.incarnation()).stream()
+                .anyMatch(LogCopy::hasEvictedEntries)
+            ? new EntryWindow(uploaded.offset())
+            : context.copies().mergeEntries(lease.incarnation(), uploaded.offset());
     this.sources = lease.ensemble().stream().map(copy -> new Source(copy.peer())).toList();
   }
 
@@ -128,6 +154,31 @@ final class CopyCollector {
     sources.forEach(Source::requestIfPending);
     if (sources.stream().anyMatch(source -> source.failed)) {
       context.membership().refreshIfOlderThan(10 * ClusterContext.TICK_NANOS);
+    }
+  }
+
+  /** Whether a transfer waits for the upload of entries that continue the log. */
+  boolean needsUpload() {
+    return sources.stream().anyMatch(source -> source.pausedPeer != null)
+        && entries.findGap(uploaded.offset()) > uploaded.offset();
+  }
+
+  /** Whether a disk is supplying entries. Pages behind a gap do not count. */
+  boolean isTransferring() {
+    return needsUpload()
+        || sources.stream().anyMatch(source -> source.hasMorePages && !source.isPageBehindGap);
+  }
+
+  /** Discards the entries that the segments below {@code end} hold, and resumes the transfers. */
+  void handleUploaded(LogPoint end) {
+    uploaded = uploaded.max(end);
+    entries.trimBelow(uploaded.offset());
+    for (Source source : sources) {
+      Peer peer = source.pausedPeer;
+      source.pausedPeer = null;
+      if (peer != null && !stopped) {
+        source.request(peer, uploaded.offset());
+      }
     }
   }
 
@@ -170,7 +221,7 @@ final class CopyCollector {
     return entries;
   }
 
-  /** Returns the end of the slots that the owner is known to have filled. */
+  /** Returns the end of the slots that are known to be filled. */
   LogPoint getUploaded() {
     return uploaded;
   }

@@ -8,7 +8,6 @@ import dev.tenure.core.model.Peer;
 import dev.tenure.core.model.Verdict;
 import dev.tenure.core.port.Cancellable;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -27,12 +26,13 @@ final class LogRecovery implements Cancellable {
   private final StoredLease revoked;
   private final Lease lease;
   private final CopyCollector collector;
+  private final SlotFence fence;
   private final long startNanos;
   private final LeaseDirectory.Observation observation;
   private long graceUsedNanos;
   private long lastTickNanos;
   private int tickCount;
-  private @Nullable SlotFence fence;
+  private boolean isUploadingPart;
   private boolean collecting = true;
   private boolean cancelled;
   private boolean readingAbandonedDisks;
@@ -43,7 +43,14 @@ final class LogRecovery implements Cancellable {
     this.revoked = observation.stored();
     this.observation = observation;
     this.lease = revoked.lease();
-    this.collector = new CopyCollector(context, revoked, this::fenceIfQuorum);
+    this.collector = new CopyCollector(context, revoked, this::advanceFence);
+    this.fence =
+        new SlotFence(
+            cluster,
+            lease.incarnation(),
+            collector.getEntries(),
+            context.oversizedFenceLimiter(),
+            this::handleFenced);
     this.startNanos = cluster.getNowNanos();
     this.lastTickNanos = startNanos;
   }
@@ -51,7 +58,7 @@ final class LogRecovery implements Cancellable {
   void start() {
     cluster.events().recordEvent("recovery_started");
     collector.requestAnswers();
-    fenceIfQuorum();
+    advanceFence();
   }
 
   @Override
@@ -59,9 +66,7 @@ final class LogRecovery implements Cancellable {
     cancelled = true;
     collecting = false;
     collector.stop();
-    if (fence != null) {
-      fence.cancel();
-    }
+    fence.cancel();
   }
 
   RecoveryStatus getStatus() {
@@ -69,8 +74,8 @@ final class LogRecovery implements Cancellable {
         lease.incarnation(),
         lease.owner().name(),
         (cluster.getNowNanos() - startNanos) / 1_000_000,
-        collecting ? collector.getMissingDisks() : List.of(),
-        fence == null ? null : fence.getDamage());
+        isWaitingForDisks() ? collector.getMissingDisks() : List.of(),
+        fence.getDamage());
   }
 
   void tick() {
@@ -82,6 +87,9 @@ final class LogRecovery implements Cancellable {
     lastTickNanos = nowNanos;
     if (++tickCount % 3 == 0) {
       collector.requestAnswers();
+    }
+    if (!isWaitingForDisks()) {
+      return;
     }
     if (tickCount % 300 == 30) {
       cluster.events().recordEvent("recovery_waiting");
@@ -108,7 +116,7 @@ final class LogRecovery implements Cancellable {
         collector.getMissingDisks().stream().map(Peer::diskId).toList(),
         diskIds -> {
           readingAbandonedDisks = false;
-          if (collecting && collector.isQuorumAbandoned(diskIds)) {
+          if (isWaitingForDisks() && collector.isQuorumAbandoned(diskIds)) {
             declarePossibleLoss();
           }
         });
@@ -118,28 +126,37 @@ final class LogRecovery implements Cancellable {
     fenceSlots(Verdict.POSSIBLE_LOSS);
   }
 
-  private void fenceIfQuorum() {
-    if (collecting && collector.hasQuorum()) {
+  private boolean isWaitingForDisks() {
+    return collecting && !isUploadingPart && !collector.isTransferring();
+  }
+
+  private void advanceFence() {
+    if (!collecting || isUploadingPart) {
+      return;
+    }
+    if (collector.hasQuorum()) {
       fenceSlots(Verdict.COMPLETE);
+    } else if (collector.needsUpload()) {
+      isUploadingPart = true;
+      fence.uploadPart(
+          collector.getUploaded(),
+          end -> {
+            isUploadingPart = false;
+            collector.handleUploaded(end);
+            advanceFence();
+          });
     }
   }
 
   private void fenceSlots(Verdict verdict) {
     collecting = false;
     collector.stop();
-    fence =
-        new SlotFence(
-            cluster,
-            lease.incarnation(),
-            collector.getUploaded(),
-            collector.getEntries(),
-            verdict,
-            context.oversizedFenceLimiter(),
-            this::handleFenced);
-    fence.start();
+    fence.endLog(collector.getUploaded(), verdict);
   }
 
   private void handleFenced(Lease.Closure closure) {
+    collecting = false;
+    collector.stop();
     if (closure.verdict() == Verdict.COMPLETE) {
       closeLease(closure);
       return;

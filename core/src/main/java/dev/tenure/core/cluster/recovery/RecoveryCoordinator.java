@@ -156,6 +156,7 @@ public final class RecoveryCoordinator {
       }
     }
     // After the logs have trimmed their copies, because an index retains entries too.
+    context.copies().evictEntries();
     indexer.indexCopies(listForeignCopies());
     getRunningRecoveries().forEach(LogRecovery::tick);
   }

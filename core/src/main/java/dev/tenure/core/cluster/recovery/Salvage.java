@@ -8,6 +8,7 @@ import dev.tenure.core.log.RecordIndex;
 import dev.tenure.core.model.Countdown;
 import dev.tenure.core.model.ObjectKey;
 import dev.tenure.core.model.Verdict;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
@@ -15,29 +16,26 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Saves this disk's entries beyond the end of a closed log, if they may have been acknowledged
- * (R11). Every step can be repeated, and the copies stay on disk until all are done.
+ * (R11). Every step can be repeated, and the copies stay on disk until all are done. Entries that
+ * exceed the heap are salvaged in several batches.
  */
 final class Salvage {
   private static final Logger LOGGER = LoggerFactory.getLogger(Salvage.class);
 
   private static final int MAX_CONCURRENT_OBJECTS = 16;
 
+  private final RecoveryContext context;
   private final ClusterContext cluster;
   private final Lease lease;
   private final LogConsumer consumer;
-  private final List<EntryRun> runs;
+  private final List<EntryRun> runs = new ArrayList<>();
   private final Runnable onDone;
 
-  private Salvage(
-      ClusterContext cluster,
-      Lease lease,
-      LogConsumer consumer,
-      List<EntryRun> runs,
-      Runnable onDone) {
-    this.cluster = cluster;
+  private Salvage(RecoveryContext context, Lease lease, LogConsumer consumer, Runnable onDone) {
+    this.context = context;
+    this.cluster = context.cluster();
     this.lease = lease;
     this.consumer = consumer;
-    this.runs = runs;
     this.onDone = onDone;
   }
 
@@ -47,15 +45,50 @@ final class Salvage {
     boolean provesLoss =
         context.copies().getCopies(closed.incarnation()).stream()
             .anyMatch(copy -> copy.getCommitMark() > endOffset);
-    List<EntryRun> runs =
-        context
-            .copies()
-            .mergeEntries(closed.incarnation(), endOffset)
-            .getRuns(endOffset, context.cluster().config().maxSegmentBytes());
-    if (provesLoss || (closed.getClosure().verdict() == Verdict.POSSIBLE_LOSS && !runs.isEmpty())) {
-      new Salvage(context.cluster(), closed, consumer, runs, onDone).recordLoss();
+    if (provesLoss || closed.getClosure().verdict() == Verdict.POSSIBLE_LOSS) {
+      new Salvage(context, closed, consumer, onDone).readBatch(endOffset, provesLoss);
     } else {
       onDone.run();
+    }
+  }
+
+  /** A disk that cannot be read is tried again, because it may hold the only copy. */
+  private void readBatch(long fromOffset, boolean provesLoss) {
+    long weight = runs.stream().mapToLong(EntryRun::getWeight).sum();
+    if (weight > cluster.config().getCachedLogBytes()) {
+      recordLoss();
+      return;
+    }
+    context
+        .copies()
+        .getReader()
+        .readRun(
+            context.copies().getCopies(lease.incarnation()),
+            fromOffset,
+            cluster.config().maxSegmentBytes(),
+            run -> {
+              if (run.isEmpty()) {
+                cluster
+                    .scheduler()
+                    .schedule(
+                        cluster.config().getRevocationNanos(),
+                        () -> readBatch(fromOffset, provesLoss));
+              } else if (!run.get().entries().isEmpty()) {
+                runs.add(run.get());
+                cluster.scheduler().defer(() -> readBatch(run.get().getEndOffset(), provesLoss));
+              } else if (provesLoss || !runs.isEmpty()) {
+                recordLoss();
+              } else {
+                onDone.run();
+              }
+            });
+  }
+
+  private void startNextBatch() {
+    if (runs.isEmpty()) {
+      onDone.run();
+    } else {
+      new Salvage(context, lease, consumer, onDone).readBatch(runs.getLast().getEndOffset(), false);
     }
   }
 
@@ -92,6 +125,6 @@ final class Salvage {
     Countdown.<ObjectKey>runAll(
         index.getObjectKeys(),
         (key, onDelivered) -> consumer.deliverSalvage(key, index.getRecords(key), onDelivered),
-        onDone);
+        this::startNextBatch);
   }
 }

@@ -10,12 +10,13 @@ import dev.tenure.core.peer.Service;
 import dev.tenure.wire.ByteReader;
 import dev.tenure.wire.ByteWriter;
 import dev.tenure.wire.MalformedDataException;
-import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
+import java.util.function.Consumer;
 
 /**
- * Seals this disk's copies of a revoked log and reads from them, in one operation (R8). It works
- * from memory, so a full or failed disk can answer.
+ * Seals this disk's copies of a revoked log and reads from them, in one operation (R8). It writes
+ * nothing, so a full disk can answer, and so can a failed one whose entries are in the heap.
  */
 final class SealService {
   private static final int MAX_REPLY_BYTES = 4 << 20;
@@ -59,19 +60,17 @@ final class SealService {
         .registerCall(
             Service.SEAL,
             (_, request, reply) ->
-                context
-                    .cluster()
-                    .scheduler()
-                    .runUrgently(
-                        sealAndRead(StoredLease.read(request), request.readVarint())::encode,
-                        reply));
+                sealAndRead(
+                    StoredLease.read(request),
+                    request.readVarint(),
+                    result -> context.cluster().scheduler().runUrgently(result::encode, reply)));
   }
 
   static ByteWriter encodeRequest(StoredLease revoked, long fromOffset) {
     return revoked.write(new ByteWriter()).writeVarint(fromOffset);
   }
 
-  private Reply sealAndRead(StoredLease revoked, long fromOffset) {
+  private void sealAndRead(StoredLease revoked, long fromOffset, Consumer<Reply> callback) {
     Lease lease = revoked.lease();
     if (lease.state() == Lease.State.ACTIVE) {
       throw new MalformedDataException("seal of active lease " + lease.incarnation());
@@ -84,28 +83,37 @@ final class SealService {
     }
     context.copies().seal(lease.incarnation());
     List<LogCopy> copies = context.copies().getCopies(lease.incarnation());
+    LogPoint uploaded =
+        copies.stream().map(LogCopy::getUploaded).reduce(lease.uploaded(), LogPoint::max);
+    context
+        .copies()
+        .getReader()
+        .readRun(
+            copies,
+            Math.max(fromOffset, uploaded.offset()),
+            Math.min(MAX_REPLY_BYTES, context.cluster().config().maxSegmentBytes()),
+            run -> callback.accept(createReply(lease, copies, uploaded, run)));
+  }
+
+  /** Follows the read, which may have found a gap. A disk that could not be read has no vote. */
+  private Reply createReply(
+      Lease lease, List<LogCopy> copies, LogPoint uploaded, Optional<EntryRun> run) {
     boolean complete = false;
     boolean isUnproven = false;
     long endOffset = 0;
-    LogPoint uploaded = lease.uploaded();
     for (LogCopy copy : copies) {
       endOffset = Math.max(endOffset, copy.getEndOffset());
-      uploaded = uploaded.max(copy.getUploaded());
       for (Lease.Copy member : lease.ensemble()) {
         if (member.copyId() == copy.getCopyId()
+            && run.isPresent()
+            && !copy.isDropped()
             && copy.isComplete(lease.uploaded().offset(), member.syncedEnd())) {
           isUnproven = context.copies().isUnproven(copy);
           complete = !isUnproven;
         }
       }
     }
-    long startOffset = Math.max(fromOffset, uploaded.offset());
-    EntryRun run =
-        copies.stream()
-            .map(copy -> copy.getEntries().getNextRun(startOffset, MAX_REPLY_BYTES))
-            .filter(candidate -> !candidate.entries().isEmpty())
-            .min(Comparator.comparingLong(EntryRun::startOffset))
-            .orElse(new EntryRun(startOffset, List.of()));
-    return new Reply(complete, endOffset, uploaded, run, isUnproven);
+    return new Reply(
+        complete, endOffset, uploaded, run.orElse(new EntryRun(0, List.of())), isUnproven);
   }
 }

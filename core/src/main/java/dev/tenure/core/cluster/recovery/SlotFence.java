@@ -1,6 +1,7 @@
 package dev.tenure.core.cluster.recovery;
 
 import dev.tenure.core.bucket.ConditionalWriter;
+import dev.tenure.core.cluster.ClusterConfig;
 import dev.tenure.core.cluster.ClusterContext;
 import dev.tenure.core.cluster.lease.Lease;
 import dev.tenure.core.log.EntryRun;
@@ -23,23 +24,36 @@ import org.slf4j.LoggerFactory;
  * the last as a final segment (R9). If it meets another recoverer's final segment, it adopts that
  * one's end and verdict.
  *
- * <p>A log from a larger heap can exceed this node's limit for a log. Such fences run one at a
- * time, and hold one segment at a time. Thread: the log's loop.
+ * <p>A backlog that exceeds the heap is uploaded in parts, before the verdict is known. Such fences
+ * run one at a time, and hold one segment at a time. Thread: the log's loop.
  */
 final class SlotFence implements Cancellable {
   private static final Logger LOGGER = LoggerFactory.getLogger(SlotFence.class);
   private static final long NO_UPLOAD = -1;
 
+  /** Leaves the next slots to a recoverer that has just filled some. */
+  private static final int STANDBY_TIMEOUT_COUNT = 3;
+
+  private sealed interface Goal {}
+
+  /** To store the entries that are here, or to pass the segments that others have stored. */
+  private record Part(Consumer<LogPoint> onUploaded) implements Goal {}
+
+  private record End(Verdict verdict) implements Goal {}
+
   private final ClusterContext context;
   private final IncarnationId incarnation;
   private final EntryWindow entries;
-  private final Verdict verdict;
   private final Consumer<Lease.Closure> onFenced;
-  private final boolean isOversized;
-  private final TaskLimiter limiter;
+  private final TaskLimiter oversizedLimiter;
+  private Goal goal = new Part(_ -> {});
+  private boolean isOversized;
   private Runnable permitRelease = () -> {};
   private boolean isCancelled;
-  private LogPoint next;
+  private LogPoint next = LogPoint.START;
+  private long scanStartSlot;
+  private long goalStartSlot;
+  private long repairWeight;
   private long fenceSlot = Long.MAX_VALUE;
   private Cancellable upload = Cancellable.NONE;
   private Cancellable scan = Cancellable.NONE;
@@ -48,23 +62,32 @@ final class SlotFence implements Cancellable {
   /** The slot whose segment is being encoded or uploaded. */
   private long uploadSlot = NO_UPLOAD;
 
-  /** Every slot below {@code uploaded} holds, or held, a segment of the owner. */
   SlotFence(
       ClusterContext context,
       IncarnationId incarnation,
-      LogPoint uploaded,
       EntryWindow entries,
-      Verdict verdict,
       TaskLimiter oversizedLimiter,
       Consumer<Lease.Closure> onFenced) {
     this.context = context;
     this.incarnation = incarnation;
-    this.next = uploaded;
     this.entries = entries;
-    this.verdict = verdict;
     this.onFenced = onFenced;
-    this.isOversized = entries.getWeight() > context.config().maxLogBytes();
-    this.limiter = isOversized ? oversizedLimiter : new TaskLimiter(1);
+    this.oversizedLimiter = oversizedLimiter;
+  }
+
+  /**
+   * Advances the segments beyond {@code uploaded}, which has an entry, without a final one. Here
+   * and below, every slot below that point was filled by the owner, or has been passed by this
+   * fence.
+   */
+  void uploadPart(LogPoint uploaded, Consumer<LogPoint> onUploaded) {
+    isOversized = true;
+    start(uploaded, new Part(onUploaded));
+  }
+
+  void endLog(LogPoint uploaded, Verdict verdict) {
+    isOversized |= entries.getWeight() > context.config().maxLogBytes();
+    start(uploaded, new End(verdict));
   }
 
   /**
@@ -72,7 +95,10 @@ final class SlotFence implements Cancellable {
    * slot without reporting it, which the read shows two large transfers sooner than a rejected
    * upload.
    */
-  void start() {
+  private void start(LogPoint uploaded, Goal newGoal) {
+    next = next.max(uploaded);
+    goal = newGoal;
+    goalStartSlot = next.slot();
     runWithPermit(
         () -> {
           if (!isOversized) {
@@ -95,15 +121,16 @@ final class SlotFence implements Cancellable {
   }
 
   private void runWithPermit(Runnable step) {
-    limiter.submit(
-        onEnded -> {
-          if (isCancelled) {
-            onEnded.run();
-          } else {
-            permitRelease = onEnded;
-            step.run();
-          }
-        });
+    (isOversized ? oversizedLimiter : new TaskLimiter(1))
+        .submit(
+            onEnded -> {
+              if (isCancelled) {
+                onEnded.run();
+              } else {
+                permitRelease = onEnded;
+                step.run();
+              }
+            });
   }
 
   private void releasePermit() {
@@ -120,10 +147,23 @@ final class SlotFence implements Cancellable {
   private void createSegment() {
     EntryRun run = entries.getRun(next.offset(), context.config().maxSegmentBytes());
     boolean isLast = entries.findGap(run.getEndOffset()) == run.getEndOffset();
-    Segment.Kind kind = isLast ? Segment.Kind.getFinalKind(verdict) : Segment.Kind.RECOVERED;
+    if (goal instanceof Part part && isLast && next.slot() > goalStartSlot) {
+      endPart(part);
+      return;
+    }
+
+    Segment.Kind kind =
+        isLast && goal instanceof End(Verdict verdict)
+            ? Segment.Kind.getFinalKind(verdict)
+            : Segment.Kind.RECOVERED;
     var segment = new Segment(incarnation, next.slot(), kind, run);
     uploadSlot = segment.slot();
     context.scheduler().runUrgently(segment::encode, body -> uploadSegment(segment, body));
+  }
+
+  private void endPart(Part part) {
+    releasePermit();
+    part.onUploaded().accept(next);
   }
 
   private void uploadSegment(Segment segment, byte[] body) {
@@ -153,6 +193,7 @@ final class SlotFence implements Cancellable {
   }
 
   private void scanSlots() {
+    scanStartSlot = next.slot();
     scan =
         new SegmentScan(
                 context.recoveryBucket(),
@@ -181,7 +222,13 @@ final class SlotFence implements Cancellable {
       return;
     }
     switch (end) {
+      case SegmentScan.FreeSlot _
+          when goal instanceof Part && next.slot() > Math.max(scanStartSlot, fenceSlot) ->
+          scanAgainAfter(STANDBY_TIMEOUT_COUNT * context.config().suspicionTimeout().toNanos());
       case SegmentScan.FreeSlot _ -> createSegment();
+      // A repair needs the entries of that segment, which the next part has.
+      case SegmentScan.Damaged _ when goal instanceof Part part && next.slot() > goalStartSlot ->
+          endPart(part);
       case SegmentScan.Damaged(String reason) -> {
         LOGGER.error("recovery waits for a damaged segment: {}", reason);
         context.events().recordEvent("segment_damaged");
@@ -197,16 +244,24 @@ final class SlotFence implements Cancellable {
   }
 
   private void handleRepairEnd(Optional<Segment> repaired) {
-    if (repaired.isEmpty()) {
-      scan =
-          context
-              .scheduler()
-              .schedule(
-                  context.config().getRevocationNanos(), () -> runWithPermit(this::scanSlots));
-      releasePermit();
+    long weight = entries.getWeight();
+    if (repaired.isEmpty()
+        && goal instanceof Part part
+        && weight != repairWeight
+        && weight < ClusterConfig.MAX_SEGMENT_BYTES) {
+      // The writer's segments may be larger than this node's, so more entries may help.
+      repairWeight = weight;
+      endPart(part);
+    } else if (repaired.isEmpty()) {
+      scanAgainAfter(context.config().getRevocationNanos());
     } else if (passSegment(repaired.get())) {
       scanSlots();
     }
+  }
+
+  private void scanAgainAfter(long delayNanos) {
+    scan = context.scheduler().schedule(delayNanos, () -> runWithPermit(this::scanSlots));
+    releasePermit();
   }
 
   /** Moves past a segment that is in the bucket, and returns whether the log continues. */

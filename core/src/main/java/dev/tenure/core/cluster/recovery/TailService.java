@@ -7,6 +7,7 @@ import dev.tenure.core.cluster.lease.LeaseDirectory;
 import dev.tenure.core.cluster.lease.StoredLease;
 import dev.tenure.core.log.EntryWindow;
 import dev.tenure.core.log.TailPage;
+import dev.tenure.core.log.journal.LogCopy;
 import dev.tenure.core.model.IncarnationId;
 import dev.tenure.core.model.ObjectKey;
 import dev.tenure.core.model.Peer;
@@ -126,9 +127,14 @@ final class TailService {
     long floorOffset = closed.floor().offset();
     EntryWindow entries = context.copies().mergeEntries(closed.incarnation(), floorOffset);
     long gapOffset = entries.findGap(floorOffset);
-    if (gapOffset < closed.getClosure().endOffset()
-        && (gapOffset < closed.uploaded().offset()
-            || context.copies().getCopies(closed.incarnation()).isEmpty())) {
+    List<LogCopy> copies = context.copies().getCopies(closed.incarnation());
+    Lease.Closure closure = closed.getClosure();
+    boolean mayLackMuch =
+        gapOffset < closed.uploaded().offset()
+            || closure.finalSlot() > closure.fenceSlot()
+            || copies.isEmpty()
+            || copies.stream().anyMatch(LogCopy::hasEvictedEntries);
+    if (gapOffset < closure.endOffset() && mayLackMuch) {
       return new ScannedLog(context, scanCache, closed, entries);
     }
     var log =

@@ -143,7 +143,6 @@ final class TrackedLog {
     if (known == null) {
       return;
     }
-    evictUploadedEntries(known.getLease());
     if (known.getLease().state() == Lease.State.ACTIVE) {
       advanceActive(known);
       return;
@@ -160,21 +159,6 @@ final class TrackedLog {
     }
   }
 
-  /** Frees memory at the cost of a slower failover. The copy keeps what its vote needs (R8). */
-  private void evictUploadedEntries(Lease lease) {
-    long maxBytes = cluster.config().maxLogBytes() + cluster.config().getFollowedLogBytes();
-    if (lease.isClosed() || context.copies().getWeight() <= maxBytes) {
-      return;
-    }
-    for (LogCopy copy : context.copies().getCopies(incarnation)) {
-      long offset = Math.min(lease.uploaded().offset(), copy.getEntries().getEndOffset());
-      if (offset > Math.max(lease.floor().offset(), copy.getEntries().getStartOffset())) {
-        cluster.events().recordEvent("log_copy_evicted");
-        copy.getEntries().trimBelow(offset);
-      }
-    }
-  }
-
   private void advanceActive(Observation known) {
     Lease lease = known.getLease();
     watchOwner(lease.owner());
@@ -183,8 +167,8 @@ final class TrackedLog {
     }
     for (LogCopy copy : context.copies().getCopies(incarnation)) {
       long floorOffset = lease.floor().offset();
-      copy.getEntries().trimBelow(Math.min(floorOffset, copy.getEntries().getEndOffset()));
-      if (!lease.dependsOn(copy.getCopyId()) && copy.getEntries().getWeight() == 0) {
+      copy.trimBelow(Math.min(floorOffset, copy.getEntries().getEndOffset()));
+      if (!lease.dependsOn(copy.getCopyId()) && copy.isEmpty()) {
         context.copies().dropCopy(copy);
       }
     }

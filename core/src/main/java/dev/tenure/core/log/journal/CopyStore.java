@@ -8,6 +8,7 @@ import dev.tenure.core.model.IncarnationId;
 import dev.tenure.core.model.InvariantViolationException;
 import dev.tenure.core.port.Disk;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -24,30 +25,36 @@ import java.util.function.Consumer;
 public final class CopyStore {
   private static final long MAX_UNCOUNTED_BYTES = 1 << 20;
 
+  /** A backlog leaves this much of the disk free, in journal files. */
+  private static final int RESERVED_FILE_COUNT = 16;
+
+  private final ClusterContext context;
+  private final Disk disk;
+  private final CopyReader reader;
   private final List<LogCopy> copies;
   private final Set<IncarnationId> sealedLogs = new HashSet<>();
   private final UnprovenCopies unprovenCopies;
   private final Journal journal;
   private final Reservation reservation;
+  private long spareDiskBytes;
 
   private CopyStore(
       ClusterContext context, Disk disk, JournalLoader.Content content, Runnable onDiskFull) {
+    this.context = context;
+    this.disk = disk;
+    this.reader = new CopyReader(context, disk);
     this.copies = new ArrayList<>(content.copies());
     this.unprovenCopies = new UnprovenCopies(disk);
     this.reservation = new Reservation(context.memory().getBudget(), MemoryPurpose.LOG);
     this.journal = new Journal(context, disk, content, unprovenCopies, this::getCopies, onDiskFull);
+    measureDisk();
   }
 
   public static void load(
-      ClusterContext context,
-      Disk disk,
-      Runnable onDiskFull,
-      Consumer<String> onRefused,
-      Consumer<CopyStore> onLoaded) {
+      ClusterContext context, Disk disk, Runnable onDiskFull, Consumer<CopyStore> onLoaded) {
     new JournalLoader(
             context,
             disk,
-            onRefused,
             content -> {
               var store = new CopyStore(context, disk, content, onDiskFull);
               store.unprovenCopies.load(content.copies(), () -> onLoaded.accept(store));
@@ -94,11 +101,15 @@ public final class CopyStore {
     return copies.stream().filter(copy -> copy.getIncarnation().equals(incarnation)).toList();
   }
 
-  /** Returns the union of this disk's entries of a log, from {@code startOffset} on. */
+  /** Returns the union of a log's entries in the heap, from {@code startOffset} on. */
   public EntryWindow mergeEntries(IncarnationId incarnation, long startOffset) {
     var merged = new EntryWindow(startOffset);
     getCopies(incarnation).forEach(copy -> merged.merge(copy.getEntries()));
     return merged;
+  }
+
+  public CopyReader getReader() {
+    return reader;
   }
 
   public void dropCopy(LogCopy copy) {
@@ -124,6 +135,26 @@ public final class CopyStore {
     return journal.isFailing();
   }
 
+  /** Returns how much more the logs' backlogs may take of the disk. */
+  public long getSpareDiskBytes() {
+    return isDiskFailing() ? 0 : spareDiskBytes;
+  }
+
+  /**
+   * Evicts entries of the largest copy if the heap holds too many, which slows its failover. A
+   * sealed log is left alone: it does not grow, and its recovery may hold the entries.
+   */
+  public void evictEntries() {
+    long excessWeight = getWeight() - context.config().getCachedLogBytes();
+    if (excessWeight > 0) {
+      context.events().recordEvent("log_copy_evicted");
+      copies.stream()
+          .filter(copy -> !isSealed(copy.getIncarnation()))
+          .max(Comparator.comparingLong(copy -> copy.getEntries().getWeight()))
+          .ifPresent(copy -> copy.evictEntries(copy.getEntries().getWeight() - excessWeight));
+    }
+  }
+
   /**
    * Counts the copies in the memory budget, and syncs the commit marks that no later entry has
    * taken to the disk. Without its mark, a copy that returns after a restart could not show that
@@ -141,5 +172,11 @@ public final class CopyStore {
   public void collectGarbage() {
     journal.collectGarbage();
     unprovenCopies.collectGarbage(copies);
+    measureDisk();
+  }
+
+  private void measureDisk() {
+    long reservedBytes = (long) RESERVED_FILE_COUNT * context.config().journalFileBytes();
+    spareDiskBytes = Math.max(0, disk.pollFreeBytes() - reservedBytes);
   }
 }

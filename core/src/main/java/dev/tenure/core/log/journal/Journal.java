@@ -62,6 +62,7 @@ final class Journal {
   private String currentName = "";
   private long currentSinceNanos;
   private int payloadPosition;
+  private boolean hasCurrentEntries;
   private boolean writeDeferred;
   private boolean writing;
   private boolean backingOff;
@@ -111,7 +112,7 @@ final class Journal {
     continueRelocation();
     if (!writing
         && current != null
-        && current.file().hasEntries()
+        && hasCurrentEntries
         && context.getNowNanos() - currentSinceNanos > context.config().targetLogAge().toNanos()) {
       retireCurrentFile();
       allCopies.get().stream().findAny().ifPresent(this::markDirty);
@@ -232,8 +233,7 @@ final class Journal {
   }
 
   private static CopyItem createTrimmedItem(LogCopy copy) {
-    return createItem(
-        copy, Kind.TRIMMED, new EntryRun(copy.getEntries().getTrimmedOffset(), List.of()));
+    return createItem(copy, Kind.TRIMMED, new EntryRun(copy.getTrimmedOffset(), List.of()));
   }
 
   private static CopyItem createItem(LogCopy copy, Kind kind, EntryRun run) {
@@ -265,15 +265,16 @@ final class Journal {
             retireCurrentFile();
             handleFailure(failure);
           } else {
-            payloadPosition = blockPosition + buffer.size();
-            completeWrite(file, copyItems);
+            var range = new Extent.FileRange(file, payloadPosition, blockPosition + buffer.size());
+            payloadPosition = range.endIndex();
+            completeWrite(range, copyItems);
           }
         });
   }
 
-  private void completeWrite(JournalFile file, List<CopyItem> copyItems) {
+  private void completeWrite(Extent.FileRange range, List<CopyItem> copyItems) {
     failing = false;
-    files.setMarkerFile(file);
+    files.setMarkerFile(range.file());
     int partialBytes = buffer.size() % JournalSectors.BLOCK_PAYLOAD_BYTES;
     byte[] bytes = buffer.getBuffer();
     System.arraycopy(bytes, buffer.size() - partialBytes, bytes, 0, partialBytes);
@@ -283,8 +284,10 @@ final class Journal {
       if (copyItem.item().kind() == Kind.ENTRIES) {
         LogCopy copy = copyItem.copy();
         EntryRun run = copyItem.item().run();
-        if (!run.entries().isEmpty()) {
-          file.recordEntries(copy, run.getEndOffset());
+        hasCurrentEntries |= !run.entries().isEmpty();
+        if (run.getEndOffset() > Math.max(run.startOffset(), copy.getTrimmedOffset())
+            && !copy.isDropped()) {
+          copy.getExtents().addRun(range, run, context.config().journalFileBytes());
         }
         copy.recordSyncedCommitMark(copyItem.item().commitMark());
         if (copyItem.relocated()) {
@@ -310,6 +313,7 @@ final class Journal {
       files.retire(current.file());
     }
     current = null;
+    hasCurrentEntries = false;
     payloadPosition = 0;
     buffer.truncate(0);
   }

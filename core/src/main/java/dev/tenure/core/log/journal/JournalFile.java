@@ -1,21 +1,18 @@
 package dev.tenure.core.log.journal;
 
 import java.util.HexFormat;
-import java.util.LinkedHashMap;
-import java.util.List;
 import java.util.Locale;
-import java.util.Map;
 import java.util.Optional;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
-/** One file of the journal, and the entries that keep it from being deleted. */
+/** One file of the journal, and the count of the extents that keep it from being deleted. */
 public final class JournalFile {
   private static final Pattern NAME_PATTERN = Pattern.compile("journal-([0-9]{12})-([0-9a-f]{16})");
 
   private final long number;
   private final long salt;
-  private final Map<LogCopy, Long> endOffsets = new LinkedHashMap<>();
+  private int extentCount;
   private boolean reusable;
 
   /** {@code salt} is random and starts each frame, so that stored data cannot pass for a frame. */
@@ -54,31 +51,15 @@ public final class JournalFile {
     return salt;
   }
 
-  void recordEntries(LogCopy copy, long endOffset) {
-    endOffsets.merge(copy, endOffset, Math::max);
+  void addExtent() {
+    extentCount++;
   }
 
-  boolean hasEntries() {
-    return !endOffsets.isEmpty();
-  }
-
-  /** Records that later files hold this file's entries of {@code copy}. */
-  void releaseEntries(LogCopy copy) {
-    endOffsets.remove(copy);
-  }
-
-  /** Returns the copies that have entries above their floor in this file. */
-  List<LogCopy> getRetainingCopies() {
-    return endOffsets.entrySet().stream()
-        .filter(
-            end ->
-                !end.getKey().isDropped()
-                    && end.getKey().getEntries().getStartOffset() < end.getValue())
-        .map(Map.Entry::getKey)
-        .toList();
+  void removeExtent() {
+    extentCount--;
   }
 
   boolean isObsolete() {
-    return getRetainingCopies().isEmpty();
+    return extentCount == 0;
   }
 }

@@ -6,7 +6,9 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -113,22 +115,29 @@ final class JournalFiles {
 
   /**
    * Returns a relocation if the retired files are more than twice the size of the entries that
-   * {@code copies} retain. It picks the smallest copy in the oldest file.
+   * {@code copies} retain. It picks the smallest copy in the oldest file, among those that are
+   * whole in the heap.
    */
   @Nullable Relocation planRelocation(List<LogCopy> copies) {
-    long retainedBytes = copies.stream().mapToLong(copy -> copy.getEntries().getWeight()).sum();
+    long retainedBytes = copies.stream().mapToLong(LogCopy::getWeight).sum();
     long excessFileCount = (long) retiredFiles.size() - RETIRED_FILE_ALLOWANCE;
     if (excessFileCount * context.config().journalFileBytes() <= 2 * retainedBytes) {
       return null;
     }
-    return retiredFiles.stream()
-        .filter(file -> !file.isObsolete())
-        .min(Comparator.comparingLong(JournalFile::getNumber))
-        .flatMap(
-            file ->
-                file.getRetainingCopies().stream()
-                    .min(Comparator.comparingLong(copy -> copy.getEntries().getWeight())))
-        .map(copy -> new Relocation(copy, List.copyOf(retiredFiles)))
+    Set<JournalFile> oldFiles = Set.copyOf(retiredFiles);
+    ToLongFunction<LogCopy> getOldestFileNumber =
+        copy ->
+            copy.getExtents()
+                .streamExtents()
+                .filter(extent -> oldFiles.contains(extent.file))
+                .mapToLong(extent -> extent.file.getNumber())
+                .min()
+                .orElse(Long.MAX_VALUE);
+    return copies.stream()
+        .filter(copy -> !copy.hasEvictedEntries())
+        .filter(copy -> getOldestFileNumber.applyAsLong(copy) < Long.MAX_VALUE)
+        .min(Comparator.comparingLong(getOldestFileNumber).thenComparingLong(LogCopy::getWeight))
+        .map(copy -> new Relocation(copy, oldFiles))
         .orElse(null);
   }
 

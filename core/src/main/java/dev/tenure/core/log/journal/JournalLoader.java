@@ -8,10 +8,8 @@ import dev.tenure.core.log.journal.JournalFormat.Item;
 import dev.tenure.core.model.IncarnationId;
 import dev.tenure.core.port.Disk;
 import dev.tenure.wire.MalformedDataException;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.HashMap;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -22,7 +20,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Rebuilds the copies that earlier processes left in the journal. Files are read newest first,
- * because later ones tell which entries of earlier ones need no memory.
+ * because later ones tell which entries of earlier ones are trimmed. The heap gets the entries of
+ * as many files as fit, and the others are only indexed.
  *
  * <p>Corruption may hide the last entries of any copy, so it damages them all. A later marker
  * states a copy's true end and clears that; entries that are missing below it show as a gap.
@@ -30,7 +29,7 @@ import org.slf4j.LoggerFactory;
 final class JournalLoader {
   private static final Logger LOGGER = LoggerFactory.getLogger(JournalLoader.class);
 
-  /** Entries this far below later ones are under the floor, in a file that another copy retains. */
+  /** Entries this far below later ones are evicted, because a gap takes memory too. */
   private static final long MAX_GAP = 1 << 24;
 
   record Content(
@@ -38,37 +37,37 @@ final class JournalLoader {
 
   private record CopyKey(IncarnationId incarnation, long copyId) {}
 
-  /** A file, with only those of its items that matter. */
-  private record ParsedFile(JournalFile file, List<Frame> frames, boolean hasDamagedEnd) {}
+  /** What the files so far say about one copy. */
+  private static final class LoadedCopy {
+    final LogCopy copy;
+    final List<EntryRun> cachedRuns = new ArrayList<>();
+    long trimmedOffset;
+    long evictedEnd;
+    long markerPosition = -1;
+    boolean isMarkedIntact;
+
+    LoadedCopy(CopyKey key) {
+      copy = new LogCopy(key.incarnation(), key.copyId(), 0);
+    }
+  }
 
   private final ClusterContext context;
   private final Disk disk;
-  private final long maxEntryBytes;
-  private final Consumer<String> onRefused;
   private final Consumer<Content> onLoaded;
-  private final Map<CopyKey, LogCopy> copies = new LinkedHashMap<>();
-  private final Map<LogCopy, List<EntryRun>> runsByCopy = new LinkedHashMap<>();
+  private final Map<CopyKey, LoadedCopy> copies = new LinkedHashMap<>();
   private final List<JournalFile> readFiles = new ArrayList<>();
-  private final Map<CopyKey, Long> trimmedOffsets = new HashMap<>();
-
-  /** Applies each file that has been read, oldest first. */
-  private final ArrayDeque<Runnable> fileActions = new ArrayDeque<>();
-
   private long nextFileNumber = 1;
   private long markerFileNumber;
 
-  /** The memory that the entries need. Beyond {@link #maxEntryBytes} they are only counted. */
-  private long entryBytes;
+  /** Of the latest corruption, as {@link #getPosition} orders them. */
+  private long corruptionPosition = -1;
 
-  JournalLoader(
-      ClusterContext context, Disk disk, Consumer<String> onRefused, Consumer<Content> onLoaded) {
+  private long cachedWeight;
+  private boolean isCacheFull;
+
+  JournalLoader(ClusterContext context, Disk disk, Consumer<Content> onLoaded) {
     this.context = context;
     this.disk = disk;
-    this.maxEntryBytes =
-        Math.max(
-            context.memory().getBudget().getLimitBytes(),
-            context.config().maxLogBytes() + context.config().getFollowedLogBytes());
-    this.onRefused = onRefused;
     this.onLoaded = onLoaded;
   }
 
@@ -91,46 +90,29 @@ final class JournalLoader {
   }
 
   private void readNextFile(Iterator<JournalFile> files) {
-    if (!files.hasNext() && entryBytes > maxEntryBytes) {
-      // A budget is at least half of its heap.
-      onRefused.accept(
-          "the logs in the journal need %d MiB of memory, and the budget is %d MiB. Start the node with a heap of %d MiB or more, and lower it only after a clean shutdown"
-              .formatted(
-                  entryBytes >> 20, maxEntryBytes >> 20, Math.ceilDiv(2 * entryBytes, 1 << 20)));
-      return;
-    }
     if (!files.hasNext()) {
-      fileActions.forEach(Runnable::run);
-      fileActions.clear();
-      runsByCopy.forEach(JournalLoader::mergeRuns);
-      copies.forEach(
-          (key, copy) ->
-              copy.getEntries()
-                  .trimBelow(Math.min(trimmedOffsets.getOrDefault(key, 0L), copy.getEndOffset())));
-      runsByCopy.clear();
+      List<LogCopy> completed = copies.values().stream().map(this::completeCopy).toList();
+      copies.clear();
       onLoaded.accept(
-          new Content(readFiles, nextFileNumber, markerFileNumber, List.copyOf(copies.values())));
+          new Content(readFiles.reversed(), nextFileNumber, markerFileNumber, completed));
       return;
     }
+
     JournalFile file = files.next();
     nextFileNumber = Math.max(nextFileNumber, file.getNumber() + 1);
     disk.readFile(
         file.getName(),
         result -> {
           switch (result) {
-            case Disk.Success(byte[] content) -> {
-              ParsedFile parsed = parseFile(file, content);
-              fileActions.addFirst(() -> applyFile(parsed));
-            }
+            case Disk.Success(byte[] content) -> applyFile(file, content);
             // The file is not in readFiles, so it is left on disk for a later start.
-            case Disk.Failure<byte[]> failure ->
-                fileActions.addFirst(() -> recordCorruption(file, failure.reason()));
+            case Disk.Failure<byte[]> failure -> recordCorruption(file, 0, failure.reason());
           }
           readNextFile(files);
         });
   }
 
-  private ParsedFile parseFile(JournalFile file, byte[] content) {
+  private void applyFile(JournalFile file, byte[] content) {
     int damageEnd = JournalSectors.decodeInPlace(content);
     List<Frame> frames;
     try {
@@ -138,95 +120,86 @@ final class JournalLoader {
     } catch (MalformedDataException e) {
       throw new MalformedDataException("cannot read " + file.getName() + ": " + e.getMessage(), e);
     }
-    var retainedFrames = new ArrayList<Frame>();
+
+    readFiles.add(file);
+    int framesEnd = frames.isEmpty() ? 0 : frames.getLast().endIndex();
+    isCacheFull |= cachedWeight + framesEnd > context.config().getCachedLogBytes();
+    int startIndex = 0;
     for (Frame frame : frames) {
       markerFileNumber = Math.max(markerFileNumber, file.getNumber());
-      List<Item> items = selectItems(frame.items());
-      if (!items.isEmpty() || frame.followsCorruption()) {
-        retainedFrames.add(new Frame(frame.followsCorruption(), items, frame.endIndex()));
-      }
-    }
-    return new ParsedFile(
-        file, retainedFrames, damageEnd > (frames.isEmpty() ? 0 : frames.getLast().endIndex()));
-  }
-
-  /**
-   * Drops the entries that a later file states as trimmed. That file has a marker of their copy.
-   */
-  private List<Item> selectItems(List<Item> items) {
-    var selected = new ArrayList<Item>(items.size());
-    for (Item item : items) {
-      var key = new CopyKey(item.incarnation(), item.copyId());
-      if (item.kind() == JournalFormat.Kind.TRIMMED) {
-        trimmedOffsets.merge(key, item.run().startOffset(), Math::max);
-      } else if (item.run().entries().isEmpty()
-          || item.run().getEndOffset() > trimmedOffsets.getOrDefault(key, 0L)) {
-        entryBytes += item.run().getWeight();
-        if (entryBytes <= maxEntryBytes) {
-          selected.add(
-              new Item(
-                  item.kind(),
-                  item.incarnation(),
-                  item.copyId(),
-                  item.commitMark(),
-                  item.run().copyEntries()));
-        }
-      }
-    }
-    return selected;
-  }
-
-  private void applyFile(ParsedFile parsed) {
-    JournalFile file = parsed.file;
-    readFiles.add(file);
-    for (Frame frame : parsed.frames) {
       if (frame.followsCorruption()) {
-        recordCorruption(file, "an invalid frame precedes a valid one");
+        recordCorruption(file, startIndex, "an invalid frame precedes a valid one");
       }
-      frame.items().forEach(item -> applyItem(file, item));
+      var range = new Extent.FileRange(file, startIndex, frame.endIndex());
+      frame.items().forEach(item -> applyItem(range, item));
+      startIndex = frame.endIndex();
     }
-    if (parsed.hasDamagedEnd) {
-      recordCorruption(file, "a damaged sector follows the last valid frame");
+
+    boolean hasDamagedEnd = damageEnd > framesEnd;
+    if (hasDamagedEnd) {
+      recordCorruption(file, framesEnd, "a damaged sector follows the last valid frame");
     }
   }
 
-  private void applyItem(JournalFile file, Item item) {
-    long startOffset = item.run().startOffset();
-    LogCopy copy =
-        copies.computeIfAbsent(
-            new CopyKey(item.incarnation(), item.copyId()),
-            key -> {
-              var unmarked = new LogCopy(key.incarnation(), key.copyId(), startOffset);
-              unmarked.setDamaged(true);
-              return unmarked;
-            });
-    copy.advanceCommitMark(item.commitMark());
-    copy.recordSyncedCommitMark(item.commitMark());
-    copy.recordSync(item.run().getEndOffset());
-    if (item.kind() != JournalFormat.Kind.ENTRIES) {
-      copy.setDamaged(item.kind() == JournalFormat.Kind.DAMAGED_MARKER);
-    } else if (!item.run().entries().isEmpty()) {
-      runsByCopy.computeIfAbsent(copy, _ -> new ArrayList<>()).add(item.run());
-      file.recordEntries(copy, item.run().getEndOffset());
+  private void applyItem(Extent.FileRange range, Item item) {
+    LoadedCopy loaded =
+        copies.computeIfAbsent(new CopyKey(item.incarnation(), item.copyId()), LoadedCopy::new);
+    EntryRun run = item.run();
+    if (item.kind() == JournalFormat.Kind.TRIMMED) {
+      loaded.trimmedOffset = Math.max(loaded.trimmedOffset, run.startOffset());
+      return;
+    }
+
+    loaded.copy.advanceCommitMark(item.commitMark());
+    loaded.copy.recordSyncedCommitMark(item.commitMark());
+    loaded.copy.recordSync(run.getEndOffset());
+    long position = getPosition(range.file(), range.endIndex() - 1);
+    if (item.kind() != JournalFormat.Kind.ENTRIES && position >= loaded.markerPosition) {
+      loaded.markerPosition = position;
+      loaded.isMarkedIntact = item.kind() == JournalFormat.Kind.MARKER;
+    }
+    if (run.entries().isEmpty() || run.getEndOffset() <= loaded.trimmedOffset) {
+      return;
+    }
+
+    Extent extent =
+        loaded.copy.getExtents().addRun(range, run, context.config().journalFileBytes());
+    if (isCacheFull) {
+      extent.recordCount += run.countRecords();
+      loaded.evictedEnd = Math.max(loaded.evictedEnd, run.getEndOffset());
+    } else {
+      cachedWeight += run.getWeight();
+      loaded.cachedRuns.add(run.copyEntries());
     }
   }
 
   /** Runs are not in offset order in the journal, because a relocation repeats old ones. */
-  private static void mergeRuns(LogCopy copy, List<EntryRun> runs) {
+  private LogCopy completeCopy(LoadedCopy loaded) {
+    LogCopy copy = loaded.copy;
+    copy.setDamaged(!loaded.isMarkedIntact || corruptionPosition > loaded.markerPosition);
+
+    List<EntryRun> runs = loaded.cachedRuns;
     runs.sort(Comparator.comparingLong(EntryRun::startOffset));
     EntryWindow entries = copy.getEntries();
-    entries.reset(runs.getFirst().startOffset());
+    long firstOffset = runs.isEmpty() ? copy.getSyncedEnd() : runs.getFirst().startOffset();
+    entries.reset(Math.max(firstOffset, loaded.evictedEnd));
     for (EntryRun run : runs) {
       if (run.startOffset() - entries.getEndOffset() > MAX_GAP) {
         entries.trimBelow(run.startOffset());
       }
       entries.merge(run);
     }
+    copy.trimBelow(Math.min(loaded.trimmedOffset, copy.getEndOffset()));
+    return copy;
   }
 
-  private void recordCorruption(JournalFile file, String reason) {
+  private static long getPosition(JournalFile file, int payloadIndex) {
+    return file.getNumber() << Integer.SIZE | payloadIndex;
+  }
+
+  private void recordCorruption(JournalFile file, int payloadIndex, String reason) {
     LOGGER.error("journal file is corrupt: file={}, reason={}", file.getName(), reason);
     context.events().recordEvent("journal_corrupt");
-    copies.values().forEach(copy -> copy.setDamaged(true));
+    corruptionPosition = Math.max(corruptionPosition, getPosition(file, payloadIndex));
   }
 }

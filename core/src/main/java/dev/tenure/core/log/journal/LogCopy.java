@@ -1,19 +1,25 @@
 package dev.tenure.core.log.journal;
 
+import dev.tenure.core.log.EntryRun;
 import dev.tenure.core.log.EntryWindow;
 import dev.tenure.core.log.LogPoint;
 import dev.tenure.core.model.IncarnationId;
+import java.util.stream.Stream;
 
 /**
- * One ensemble member's copy of a log: its entries in memory, and its state on disk.
+ * One ensemble member's copy of a log. The journal holds its entries, and the heap caches the
+ * latest of them. Earlier ones are evicted, and {@link CopyReader} reads them.
  *
- * <p>Invariant: only the process that opened a copy appends to it (R7), and every entry that it
- * retains up to {@link #getSyncedEnd} is in the journal. Thread: the log's loop.
+ * <p>Invariants: only the process that opened a copy appends to it (R7). Every entry that it
+ * retains up to {@link #getSyncedEnd} is in the journal, and only such an entry is evicted. Thread:
+ * the log's loop.
  */
 public final class LogCopy {
   private final IncarnationId incarnation;
   private final long copyId;
-  private EntryWindow entries;
+  private final ExtentIndex extents = new ExtentIndex();
+  private final EntryWindow entries;
+  private long trimmedOffset;
   private long syncedEnd;
   private long commitMark;
   private long syncedCommitMark;
@@ -39,8 +45,75 @@ public final class LogCopy {
     return copyId;
   }
 
+  /** Returns the entries that are in the heap. */
   public EntryWindow getEntries() {
     return entries;
+  }
+
+  /** Returns the highest offset that was passed to {@link #trimBelow}, or 0. */
+  public long getTrimmedOffset() {
+    return trimmedOffset;
+  }
+
+  /** Discards the entries below {@code offset}, which may be beyond the end, also on disk. */
+  public void trimBelow(long offset) {
+    if (offset > trimmedOffset) {
+      trimmedOffset = offset;
+      entries.trimBelow(offset);
+      extents.removeExtents(extent -> extent.endOffset <= offset);
+    }
+  }
+
+  /** Evicts the earliest extents while the heap holds over {@code maxWeight}. */
+  public void evictEntries(long maxWeight) {
+    if (entries.getWeight() <= maxWeight) {
+      return;
+    }
+    extents.closeExtent();
+    extents
+        .streamExtents()
+        .filter(extent -> extent.endOffset > entries.getStartOffset())
+        .takeWhile(_ -> entries.getWeight() > maxWeight)
+        .forEachOrdered(
+            extent -> {
+              long startOffset = Math.max(extent.startOffset, entries.getStartOffset());
+              extent.recordCount =
+                  new EntryRun(startOffset, entries.listEntries(startOffset, extent.endOffset))
+                      .countRecords();
+              entries.trimBelow(extent.endOffset);
+            });
+  }
+
+  public boolean hasEvictedEntries() {
+    return findEvictedExtents(0).findAny().isPresent();
+  }
+
+  public boolean isEmpty() {
+    return entries.getWeight() == 0 && !hasEvictedEntries();
+  }
+
+  /** Returns the number of records from {@code fromOffset} on. An evicted extent counts whole. */
+  public long countRecords(long fromOffset) {
+    return entries.countRecords(fromOffset)
+        + findEvictedExtents(fromOffset).mapToLong(extent -> extent.recordCount).sum();
+  }
+
+  /** Returns the size of all retained entries. An evicted extent counts whole. */
+  long getWeight() {
+    return entries.getWeight() + findEvictedExtents(0).mapToLong(extent -> extent.weight).sum();
+  }
+
+  /** Returns the extents with retained entries from {@code fromOffset} on that the heap lacks. */
+  Stream<Extent> findEvictedExtents(long fromOffset) {
+    long offset = Math.max(fromOffset, trimmedOffset);
+    return extents
+        .streamExtents()
+        .takeWhile(extent -> Math.max(offset, extent.startOffset) < entries.getStartOffset())
+        .filter(extent -> extent.endOffset > offset);
+  }
+
+  ExtentIndex getExtents() {
+    return extents;
   }
 
   public long getSyncedEnd() {
@@ -92,7 +165,8 @@ public final class LogCopy {
   public boolean isComplete(long fromOffset, long expectedEnd) {
     return !damaged
         && getEndOffset() >= expectedEnd
-        && entries.findGap(fromOffset) >= getEndOffset();
+        && entries.findGap(fromOffset < trimmedOffset ? fromOffset : extents.findGap(fromOffset))
+            >= getEndOffset();
   }
 
   public boolean isDropped() {
@@ -118,9 +192,9 @@ public final class LogCopy {
     return isUnsynced;
   }
 
-  /** The budget no longer counts its entries, but a journal file can refer to it for hours. */
   void markDropped() {
-    entries = new EntryWindow(entries.getEndOffset());
+    entries.reset(entries.getEndOffset());
+    extents.removeExtents(_ -> true);
     syncListener = () -> {};
     dropped = true;
   }

@@ -1,7 +1,7 @@
 package dev.tenure.core.log.journal;
 
 import dev.tenure.core.log.EntryRun;
-import java.util.List;
+import java.util.Set;
 
 /**
  * Writes one copy's entries to the journal again, so that older files no longer hold it. Without
@@ -16,11 +16,11 @@ final class Relocation {
   private static final int MAX_RUN_BYTES = 128 << 10;
 
   private final LogCopy copy;
-  private final List<JournalFile> oldFiles;
+  private final Set<JournalFile> oldFiles;
   private final long endOffset;
   private long nextOffset;
 
-  Relocation(LogCopy copy, List<JournalFile> oldFiles) {
+  Relocation(LogCopy copy, Set<JournalFile> oldFiles) {
     this.copy = copy;
     this.oldFiles = oldFiles;
     this.endOffset = copy.getSyncedEnd();
@@ -43,11 +43,14 @@ final class Relocation {
     nextOffset = run.getEndOffset();
   }
 
-  /** Returns whether no entry is left to write, in which case the old files are released. */
+  /**
+   * Returns whether no entry is left to write. The old files are then released, unless an eviction
+   * has made this skip entries.
+   */
   boolean releaseFilesIfComplete() {
     boolean complete = getNextRun().entries().isEmpty();
-    if (complete) {
-      oldFiles.forEach(file -> file.releaseEntries(copy));
+    if (complete && !copy.hasEvictedEntries()) {
+      copy.getExtents().removeExtents(extent -> oldFiles.contains(extent.file));
     }
     return complete;
   }

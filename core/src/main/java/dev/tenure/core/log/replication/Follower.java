@@ -107,7 +107,7 @@ public final class Follower {
     log.lastAppendNanos = context.getNowNanos();
     log.copy.advanceCommitMark(append.commitMark());
     log.copy.advanceUploaded(append.uploaded());
-    entries.trimBelow(append.floorOffset());
+    log.copy.trimBelow(append.floorOffset());
     boolean hasGap = append.run().startOffset() > entries.getEndOffset();
     if (!hasGap) {
       entries.merge(append.run());
@@ -133,6 +133,13 @@ public final class Follower {
     }
   }
 
+  /** Returns how much of one log this node takes. Without disk space, that is its heap's share. */
+  private long getCapacityBytes() {
+    return copies.getSpareDiskBytes() > 0
+        ? Long.MAX_VALUE
+        : context.config().getFollowedLogBytes() / activeLogCount;
+  }
+
   private boolean readsCommitMarks(Peer owner) {
     return context.messenger().getProtocolVersion(Address.ofLog(owner), Lane.INTERACTIVE)
         >= AppendAck.COMMIT_MARK_PROTOCOL;
@@ -151,7 +158,7 @@ public final class Follower {
               copy.getEndOffset(),
               copy.getSyncedEnd(),
               log.barrier,
-              context.config().getFollowedLogBytes() / activeLogCount,
+              getCapacityBytes(),
               readsCommitMarks(log.owner)
                   ? copy.getSyncedCommitMark()
                   : AppendAck.UNREPORTED_COMMIT_MARK));

@@ -10,6 +10,7 @@ import dev.tenure.core.cluster.membership.Membership;
 import dev.tenure.core.log.EntryRun;
 import dev.tenure.core.log.EntryWindow;
 import dev.tenure.core.log.LogEntry;
+import dev.tenure.core.log.LogPoint;
 import dev.tenure.core.log.journal.CopyStore;
 import dev.tenure.core.log.journal.LogCopy;
 import dev.tenure.core.model.Address;
@@ -20,7 +21,9 @@ import dev.tenure.core.port.PeerNetwork.Lane;
 import dev.tenure.wire.ByteReader;
 import dev.tenure.wire.ByteWriter;
 import dev.tenure.wire.MalformedDataException;
+import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import org.agrona.collections.LongArrayQueue;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -64,6 +67,7 @@ public final class OwnerLog implements OwnLease.Holder, SegmentUploader.Listener
   private final EntryWindow entries;
   private final OwnLease lease;
   private final SegmentUploader uploader;
+  private final LogCapacity capacity;
   private final Ensemble ensemble = new Ensemble();
   private final EnsemblePlanner planner;
 
@@ -73,11 +77,6 @@ public final class OwnerLog implements OwnLease.Holder, SegmentUploader.Listener
   /** When each uncommitted entry was appended. */
   private final LongArrayQueue appendNanos = new LongArrayQueue();
 
-  /** The least that a follower can hold of this log. */
-  private long followerMemoryBytes = Long.MAX_VALUE;
-
-  private long publishingUploadedBytes;
-  private long publishedUploadedBytes;
   private long committedEnd;
   private long requestedCommitMark;
   private long checkpointedEnd;
@@ -114,7 +113,8 @@ public final class OwnerLog implements OwnLease.Holder, SegmentUploader.Listener
     this.localCopy = new LogCopy(incarnation, EnsemblePlanner.LOCAL_COPY_ID, 0);
     this.entries = localCopy.getEntries();
     this.lease = new OwnLease(context, incarnation, this);
-    this.uploader = new SegmentUploader(context, incarnation, entries, this);
+    this.uploader = new SegmentUploader(context, localCopy, this::readEntries, this);
+    this.capacity = new LogCapacity(context.config().maxLogBytes(), uploader);
     var local = new Replica.Local(context.localPeer(), localCopy);
     this.planner = new EnsemblePlanner(context, membership, detector, ensemble, local);
   }
@@ -166,14 +166,24 @@ public final class OwnerLog implements OwnLease.Holder, SegmentUploader.Listener
     return phase == Phase.STOPPED || lease.isExpired();
   }
 
+  /** Entries that the journal has not synced cannot leave the heap. */
   public boolean hasCapacity() {
-    return entries.getWeight() < context.config().maxLogBytes()
-        && getUnpublishedBytes() < followerMemoryBytes;
+    return entries.getWeight() < context.config().maxLogBytes() && capacity.hasCapacity();
   }
 
-  /** Returns the bytes that the lease does not list as uploaded, which no follower can discard. */
-  private long getUnpublishedBytes() {
-    return uploader.getUploadedBytes() + uploader.getUnuploadedBytes() - publishedUploadedBytes;
+  /**
+   * Returns how much the objects may keep in the heap of their records that no head holds, or the
+   * maximum long while the log's fixed limit bounds them.
+   */
+  public long getRecordHeapBytes() {
+    return capacity.hasBacklog() ? context.config().maxLogBytes() / 4 : Long.MAX_VALUE;
+  }
+
+  /** Ends the incarnation, so that a recovery takes the log from the other disks. */
+  public void abandonLog(String cause) {
+    if (phase != Phase.STOPPED) {
+      listener.handleFenced(cause);
+    }
   }
 
   public long getCheckpointTarget() {
@@ -197,7 +207,7 @@ public final class OwnerLog implements OwnLease.Holder, SegmentUploader.Listener
   }
 
   public boolean isEmpty() {
-    return entries.getStartOffset() == entries.getEndOffset();
+    return localCopy.getTrimmedOffset() == entries.getEndOffset();
   }
 
   public LogStatus getStatus() {
@@ -207,13 +217,13 @@ public final class OwnerLog implements OwnLease.Holder, SegmentUploader.Listener
         lease.isCreated() && isPaused(),
         lease.getRemainingNanos() / 1_000_000,
         ensemble.getCurrent().stream().map(replica -> replica.getPeer().name()).toList(),
-        entries.getStartOffset(),
+        localCopy.getTrimmedOffset(),
         uploader.getUploaded().offset(),
         committedEnd,
         entries.getEndOffset(),
-        entries.getWeight(),
+        capacity.getRetainedBytes(),
         uploader.getUnuploadedBytes(),
-        entries.countRecords(uploader.getUploaded().offset()));
+        localCopy.countRecords(uploader.getUploaded().offset()));
   }
 
   public void tick() {
@@ -224,27 +234,32 @@ public final class OwnerLog implements OwnLease.Holder, SegmentUploader.Listener
     ensemble.getRemotes().forEach(remote -> remote.tick(previousTickEnd));
     previousTickEnd = entries.getEndOffset();
     previousTickBarrier = startedBarrier;
-    followerMemoryBytes =
+    capacity.updateLimits(
         ensemble.getRemotes().stream()
             .mapToLong(RemoteReplica::getMemoryBytes)
             .min()
-            .orElse(Long.MAX_VALUE);
+            .orElse(Long.MAX_VALUE),
+        isBucketFailing(),
+        copies.getSpareDiskBytes() > 0);
+    if (capacity.hasBacklog()) {
+      localCopy.evictEntries(context.config().maxLogBytes() / 4);
+    }
     long sizeTarget =
         uploader.updateCheckpointTarget(
-            Math.min(context.config().targetLogBytes(), followerMemoryBytes / 2));
+            Math.min(context.config().targetLogBytes(), capacity.getFollowerBytes() / 2));
     // While no follower's copy reaches down to the floor, a failover would read the log from
     // segments.
     boolean lacksCompleteFollower = checkpointedEnd < planner.getFollowersStartOffset();
     checkpointTarget =
         Math.max(
             checkpointTarget, lacksCompleteFollower ? uploader.getUploaded().offset() : sizeTarget);
-    if (uploader.getUploadedBytes() - publishedUploadedBytes > followerMemoryBytes / 2) {
+    if (capacity.needsUploadsPublished()) {
       lease.renewIfOlderThan(context.config().getRenewalIntervalNanos() / 3);
     }
     // Publishing a floor early frees memory; stores limit a key to about one write a second.
-    boolean needsSpace =
-        phase == Phase.EMPTYING || entries.getWeight() > context.config().maxLogBytes() / 2;
-    if (needsSpace && uploader.updateFloor(checkpointedEnd).offset() > entries.getStartOffset()) {
+    boolean needsSpace = phase == Phase.EMPTYING || capacity.getExcessBytes() > 0;
+    if (needsSpace
+        && uploader.updateFloor(checkpointedEnd).offset() > localCopy.getTrimmedOffset()) {
       lease.renewIfOlderThan(
           phase == Phase.EMPTYING ? 0 : context.config().getRenewalIntervalNanos() / 3);
     }
@@ -261,12 +276,25 @@ public final class OwnerLog implements OwnLease.Holder, SegmentUploader.Listener
     ensemble.setRequiresTwoZones(membership.mayHaveOtherZone());
   }
 
-  /** Reconsiders the followers. No change starts that an unavailable bucket could not complete. */
+  private boolean isBucketFailing() {
+    return lease.isWriteSlowerThan(10 * ClusterContext.TICK_NANOS) || isUploadStalled();
+  }
+
+  private boolean isUploadStalled() {
+    return uploader.isUploadSlowerThan(2 * context.config().getRenewalIntervalNanos());
+  }
+
+  /**
+   * Reconsiders the followers. No change starts that an unavailable bucket could not complete, and
+   * none while a backlog ships from the disk, which a recruit would have to copy.
+   */
   private void planEnsemble() {
+    boolean isShippingBacklog =
+        uploader.getUploaded().offset() < entries.getStartOffset() && !isUploadStalled();
     if (phase != Phase.STOPPED
         && lease.isCreated()
         && (ensemble.getPhase() != Ensemble.Phase.STABLE
-            || !lease.isWriteSlowerThan(10 * ClusterContext.TICK_NANOS))) {
+            || !(isShippingBacklog || lease.isWriteSlowerThan(10 * ClusterContext.TICK_NANOS)))) {
       planner.planChange(uploader.getUploaded().offset(), entries.getEndOffset());
     }
     updateProgress();
@@ -274,12 +302,13 @@ public final class OwnerLog implements OwnLease.Holder, SegmentUploader.Listener
 
   @Override
   public OwnLease.Content createContent() {
-    publishingUploadedBytes = uploader.getUploadedBytes();
-    wasUploadStalled = uploader.isUploadSlowerThan(2 * context.config().getRenewalIntervalNanos());
+    LogPoint floor = uploader.updateFloor(checkpointedEnd);
+    capacity.handlePublishing();
+    wasUploadStalled = isUploadStalled();
     return new OwnLease.Content(
         ensemble.createLeaseEnsemble(),
         planner.getSettledCopyId(),
-        uploader.updateFloor(checkpointedEnd),
+        floor,
         uploader.getUploaded(),
         uploader.getUploadedThroughMillis(),
         checkpointedEnd > uploader.getUploaded().offset() ? checkpointedEnd : 0);
@@ -297,12 +326,12 @@ public final class OwnerLog implements OwnLease.Holder, SegmentUploader.Listener
       LOGGER.info(
           "ensemble changed: incarnation={}, members={}", incarnation, getStatus().ensemble());
     }
-    publishedUploadedBytes = publishingUploadedBytes;
+    capacity.handlePublished();
     // The bucket has taken a later write than the segment, so heads may bring the records there.
     if (wasUploadStalled && stored.lease().uploaded().equals(uploader.getUploaded())) {
       checkpointTarget = Math.max(checkpointTarget, committedEnd);
     }
-    entries.trimBelow(stored.lease().floor().offset());
+    localCopy.trimBelow(stored.lease().floor().offset());
     uploader.deleteSegmentsBelow(stored.lease().floor());
     if (stored.lease().counter() == 1) {
       copies.openCopy(localCopy);
@@ -439,16 +468,26 @@ public final class OwnerLog implements OwnLease.Holder, SegmentUploader.Listener
     Append previous = null;
     byte[] frame = null;
     for (RemoteReplica remote : ensemble.getRemotes()) {
+      if (remote.beginEvictedRead(localCopy)) {
+        readEntries(
+            remote.getNextOffset(),
+            RemoteReplica.MAX_APPEND_BYTES,
+            evicted -> {
+              remote.completeEvictedRead(evicted);
+              deferFlush();
+            });
+      }
+
       EntryRun run;
       while ((run =
-              remote.takeNextRun(entries, localCopy.getCommitMark(), startedBarrier, nowNanos))
+              remote.takeNextRun(localCopy, localCopy.getCommitMark(), startedBarrier, nowNanos))
           != null) {
         var append =
             new Append(
                 incarnation,
                 remote.isOpened() ? 0 : remote.getCopyId(),
                 localCopy.getCommitMark(),
-                entries.getStartOffset(),
+                localCopy.getTrimmedOffset(),
                 uploader.getUploaded(),
                 startedBarrier,
                 run,
@@ -462,6 +501,28 @@ public final class OwnerLog implements OwnLease.Holder, SegmentUploader.Listener
         context.messenger().sendFrame(Address.ofLog(remote.getPeer()), Lane.INTERACTIVE, frame);
       }
     }
+  }
+
+  /**
+   * Reads from {@code fromOffset}, or from the floor if that passes it. It may do so in the call.
+   */
+  private void readEntries(long fromOffset, int maxWeight, Consumer<EntryRun> callback) {
+    copies
+        .getReader()
+        .readRun(
+            List.of(localCopy),
+            fromOffset,
+            maxWeight,
+            result -> {
+              if (result.isPresent()
+                  && (fromOffset < localCopy.getTrimmedOffset()
+                      || (result.get().startOffset() == fromOffset
+                          && !result.get().entries().isEmpty()))) {
+                callback.accept(result.get());
+              } else {
+                abandonLog("the journal cannot supply offset " + fromOffset);
+              }
+            });
   }
 
   private void confirmBarrierByLease() {

@@ -4,6 +4,7 @@ import dev.tenure.core.cluster.ClusterContext;
 import dev.tenure.core.cluster.membership.FailureDetector;
 import dev.tenure.core.log.EntryRun;
 import dev.tenure.core.log.EntryWindow;
+import dev.tenure.core.log.journal.LogCopy;
 import dev.tenure.core.model.Peer;
 import java.util.ArrayDeque;
 import java.util.List;
@@ -16,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  * <p>Invariant: the entries that are sent and not yet synced are bounded. Thread: the log's loop.
  */
 final class RemoteReplica implements Replica {
-  private static final int MAX_APPEND_BYTES = 1 << 20;
+  static final int MAX_APPEND_BYTES = 1 << 20;
   private static final long MAX_UNSYNCED_BYTES = 16 << 20;
   private static final long KEEPALIVE_NANOS = TimeUnit.SECONDS.toNanos(1);
 
@@ -60,6 +61,8 @@ final class RemoteReplica implements Replica {
   private long lastCurrentNanos;
   private long memoryBytes = Long.MAX_VALUE;
   private long lastRewindOffset = -1;
+  private @Nullable EntryRun evictedRun;
+  private boolean isReadingEvicted;
   private boolean opened;
   private boolean refusing;
   private boolean probeDue = true;
@@ -136,13 +139,40 @@ final class RemoteReplica implements Replica {
     return opened && syncedEnd >= catchUpOffset;
   }
 
-  /** Returns the next run to send, which is empty for a probe or a barrier, or null for none. */
-  @Nullable EntryRun takeNextRun(
-      EntryWindow entries, long commitMark, long barrier, long nowNanos) {
-    nextOffset = Math.max(nextOffset, entries.getStartOffset());
+  long getNextOffset() {
+    return nextOffset;
+  }
+
+  /** Returns whether the caller must read the entries from {@link #getNextOffset} on. */
+  boolean beginEvictedRead(LogCopy copy) {
+    nextOffset = Math.max(nextOffset, copy.getTrimmedOffset());
+    if (evictedRun != null && evictedRun.startOffset() != nextOffset) {
+      evictedRun = null;
+    }
+    boolean isDue =
+        nextOffset < copy.getEntries().getStartOffset() && evictedRun == null && !isReadingEvicted;
+    isReadingEvicted |= isDue;
+    return isDue;
+  }
+
+  void completeEvictedRead(EntryRun run) {
+    isReadingEvicted = false;
+    evictedRun = run.entries().isEmpty() ? null : run;
+  }
+
+  /**
+   * Returns the next run to send, which is empty for a probe or a barrier, or null for none. It
+   * follows {@link #beginEvictedRead}.
+   */
+  @Nullable EntryRun takeNextRun(LogCopy copy, long commitMark, long barrier, long nowNanos) {
+    EntryWindow entries = copy.getEntries();
+    boolean hasEntries =
+        evictedRun != null
+            || (nextOffset >= entries.getStartOffset() && nextOffset < entries.getEndOffset());
     EntryRun run;
-    if (opened && nextOffset < entries.getEndOffset() && unsyncedBytes < MAX_UNSYNCED_BYTES) {
-      run = entries.getRun(nextOffset, MAX_APPEND_BYTES);
+    if (opened && hasEntries && unsyncedBytes < MAX_UNSYNCED_BYTES) {
+      run = evictedRun != null ? evictedRun : entries.getRun(nextOffset, MAX_APPEND_BYTES);
+      evictedRun = null;
       nextOffset = run.getEndOffset();
       sentCommitMark = commitMark;
       unsyncedRuns.add(new SentRun(nextOffset, run.getWeight()));

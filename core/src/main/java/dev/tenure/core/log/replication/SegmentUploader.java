@@ -6,6 +6,7 @@ import dev.tenure.core.log.EntryRun;
 import dev.tenure.core.log.EntryWindow;
 import dev.tenure.core.log.LogEntry;
 import dev.tenure.core.log.LogPoint;
+import dev.tenure.core.log.journal.LogCopy;
 import dev.tenure.core.log.segment.Segment;
 import dev.tenure.core.memory.MemoryBudget;
 import dev.tenure.core.memory.MemoryPurpose;
@@ -14,6 +15,7 @@ import dev.tenure.core.model.IncarnationId;
 import dev.tenure.core.port.Cancellable;
 import dev.tenure.core.port.SlicedVisit;
 import java.util.ArrayDeque;
+import java.util.function.Consumer;
 import java.util.stream.LongStream;
 
 /**
@@ -37,6 +39,11 @@ final class SegmentUploader {
     void handleFenced();
   }
 
+  interface EntrySource {
+    /** Reads at least one entry from {@code fromOffset} on, unless the log ends first. */
+    void readEntries(long fromOffset, int maxWeight, Consumer<EntryRun> callback);
+  }
+
   /** Everything that needs a pass over the entries, which is made off the loop. */
   private record EncodedSegment(LogPoint end, long weight, byte[] body) {
     static EncodedSegment encode(Segment segment) {
@@ -50,6 +57,7 @@ final class SegmentUploader {
   private final ClusterContext context;
   private final IncarnationId incarnation;
   private final EntryWindow entries;
+  private final EntrySource source;
   private final Listener listener;
   private final Reservation segmentMemory;
   private final int maxSegmentBytes;
@@ -61,6 +69,7 @@ final class SegmentUploader {
   private long checkpointTarget;
   private long appendedWeight;
   private long uploadedWeight;
+  private long floorWeight;
   private long targetWeight;
   private long lastUploadStartNanos;
   private long uploadedThroughMillis;
@@ -69,11 +78,11 @@ final class SegmentUploader {
   private boolean uploading;
   private boolean stopped;
 
-  SegmentUploader(
-      ClusterContext context, IncarnationId incarnation, EntryWindow entries, Listener listener) {
+  SegmentUploader(ClusterContext context, LogCopy copy, EntrySource source, Listener listener) {
     this.context = context;
-    this.incarnation = incarnation;
-    this.entries = entries;
+    this.incarnation = copy.getIncarnation();
+    this.entries = copy.getEntries();
+    this.source = source;
     this.listener = listener;
     MemoryBudget budget = context.memory().getBudget();
     this.segmentMemory = new Reservation(budget, MemoryPurpose.LOG);
@@ -98,6 +107,14 @@ final class SegmentUploader {
       uploadingThroughMillis = uploadedThroughMillis;
     }
     return uploadedThroughMillis;
+  }
+
+  long getAppendedBytes() {
+    return appendedWeight;
+  }
+
+  long getFloorBytes() {
+    return floorWeight;
   }
 
   long getUploadedBytes() {
@@ -130,20 +147,23 @@ final class SegmentUploader {
         || nowNanos - lastUploadStartNanos >= context.config().segmentInterval().toNanos()) {
       uploading = true;
       lastUploadStartNanos = nowNanos;
-      EntryRun run = entries.getRun(uploaded.offset(), maxSegmentBytes);
-      if (run.getEndOffset() == entries.getEndOffset()) {
-        uploadingThroughMillis = context.scheduler().getWallMillis();
-      }
-      long maxWeight =
-          Math.max(
-              run.entries().getFirst().getWeight(),
-              Math.min(getUnuploadedBytes(), maxSegmentBytes));
-      segmentMemory.resizeTo(ENCODING_COPY_COUNT * maxWeight);
-      var segment = new Segment(incarnation, uploaded.slot(), Segment.Kind.DATA, run);
-      context
-          .scheduler()
-          .runInBackground(() -> EncodedSegment.encode(segment), this::createSegment);
+      source.readEntries(uploaded.offset(), maxSegmentBytes, this::encodeSegment);
     }
+  }
+
+  private void encodeSegment(EntryRun run) {
+    if (stopped) {
+      return;
+    }
+    if (run.getEndOffset() == entries.getEndOffset()) {
+      uploadingThroughMillis = context.scheduler().getWallMillis();
+    }
+    long maxWeight =
+        Math.max(
+            run.entries().getFirst().getWeight(), Math.min(getUnuploadedBytes(), maxSegmentBytes));
+    segmentMemory.resizeTo(ENCODING_COPY_COUNT * maxWeight);
+    var segment = new Segment(incarnation, uploaded.slot(), Segment.Kind.DATA, run);
+    context.scheduler().runInBackground(() -> EncodedSegment.encode(segment), this::createSegment);
   }
 
   /** Returns the offset below which objects should checkpoint. It is a segment boundary. */
@@ -162,6 +182,7 @@ final class SegmentUploader {
   /** Returns the last segment boundary at or below {@code checkpointedEnd}. */
   LogPoint updateFloor(long checkpointedEnd) {
     while (!aboveFloor.isEmpty() && aboveFloor.getFirst().end().offset() <= checkpointedEnd) {
+      floorWeight += aboveFloor.getFirst().weight();
       floor = aboveFloor.remove().end();
     }
     return floor;

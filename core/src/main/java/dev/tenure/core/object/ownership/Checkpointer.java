@@ -21,6 +21,7 @@ import dev.tenure.core.storage.history.Manifest;
 import dev.tenure.core.storage.history.ManifestWriter;
 import dev.tenure.core.storage.history.RecordBuffer;
 import dev.tenure.core.storage.history.RecordRun;
+import dev.tenure.core.storage.history.RunSource;
 import dev.tenure.core.storage.history.StoredHead;
 import dev.tenure.core.storage.state.StateSnapshot;
 import dev.tenure.core.storage.state.WriteRecord;
@@ -32,6 +33,7 @@ import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.ObjIntConsumer;
 import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -70,9 +72,15 @@ final class Checkpointer {
   private final HistoryConfig config;
   private final Retention retention;
   private StoredHead stored;
+
+  /** The records between {@link #uploadingRuns} and {@link #buffer}, and their size. */
+  private List<RunSource> spilledRuns = List.of();
+
+  private long spilledBytes;
   private RecordBuffer buffer;
   private long firstBufferedOffset = NO_OFFSET;
-  private List<RecordRun> uploadingRuns = List.of();
+  private List<RunSource> uploadingRuns = List.of();
+  private long uploadingHeapBytes;
   private long firstUploadingOffset = NO_OFFSET;
   private long lastOffset = -1;
   private int schemaVersion;
@@ -149,6 +157,7 @@ final class Checkpointer {
 
   History getHistory() {
     var runs = new ArrayList<>(uploadingRuns);
+    runs.addAll(spilledRuns);
     runs.addAll(buffer.getRuns());
     return new History(objectKey, stored.head().manifest(), runs);
   }
@@ -172,16 +181,29 @@ final class Checkpointer {
 
   /** Returns the bytes of the records that no checkpoint has started on. */
   long getBufferedBytes() {
-    return buffer.getByteCount();
+    return spilledBytes + buffer.getByteCount();
   }
 
-  /** Returns the bytes of the records that no confirmed head holds. */
+  /** Returns the memory of the records that no confirmed head holds, and that are not spilled. */
   long getUncheckpointedBytes() {
-    long heapBytes = buffer.getHeapBytes();
-    for (RecordRun run : uploadingRuns) {
-      heapBytes += MemoryBudget.getArrayBytes(run.length());
+    return uploadingHeapBytes + buffer.getHeapBytes();
+  }
+
+  /** Passes the buffered records to {@code spill} if they take more than {@code maxHeapBytes}. */
+  void spillRecords(RecordSpill spill, long maxHeapBytes) {
+    if (buffer.getByteCount() > maxHeapBytes) {
+      if (spilledRuns.isEmpty()) {
+        spilledRuns = new ArrayList<>();
+      }
+      spilledBytes += buffer.getByteCount();
+      takeBufferedRuns().forEach(run -> spilledRuns.add(spill.addRun(run)));
     }
-    return heapBytes;
+  }
+
+  private List<RecordRun> takeBufferedRuns() {
+    List<RecordRun> runs = buffer.getRuns();
+    buffer = new RecordBuffer(buffer.getLast(), config.chunkBytes());
+    return runs;
   }
 
   /** Returns the offset of the first record that no confirmed head holds, or the maximum long. */
@@ -201,15 +223,19 @@ final class Checkpointer {
     // After a large deletion, a load would otherwise need the memory of the earlier state.
     Manifest manifest = stored.head().manifest();
     long storedBytes = manifest.snapshot() == null ? 0 : manifest.snapshot().byteCount();
-    return manifest.isSnapshotDue(buffer.getByteCount(), config)
+    return manifest.isSnapshotDue(getBufferedBytes(), config)
         || storedBytes > 2 * stateBytes + config.minSnapshotIntervalBytes();
   }
 
   /** Checkpoints every record so far. The result is false if another writer has the head. */
   void writeCheckpoint(Request request, Consumer<Boolean> callback) {
-    uploadingRuns = buffer.getRuns();
+    List<RecordRun> heapRuns = takeBufferedRuns();
+    uploadingRuns = Stream.<RunSource>concat(spilledRuns.stream(), heapRuns.stream()).toList();
+    uploadingHeapBytes =
+        heapRuns.stream().mapToLong(run -> MemoryBudget.getArrayBytes(run.length())).sum();
     firstUploadingOffset = firstBufferedOffset;
-    buffer = new RecordBuffer(buffer.getLast(), config.chunkBytes());
+    spilledRuns = List.of();
+    spilledBytes = 0;
     firstBufferedOffset = NO_OFFSET;
     int loggedSchemaVersion = schemaVersion;
     ErasureLimit loggedLimit = getStorableLimit();
@@ -233,7 +259,7 @@ final class Checkpointer {
                 .uploadRecords(manifest, writeHead);
           }
         };
-    List<RecordRun> runs = uploadingRuns;
+    List<RunSource> runs = uploadingRuns;
     ownership.waitForCommit(lastOffset, () -> upload(request, runs, addEdits));
   }
 
@@ -269,7 +295,7 @@ final class Checkpointer {
         : changed.resetTakeoversIfAhead(ownership.getHost().scheduler().getWallMillis());
   }
 
-  private void upload(Request request, List<RecordRun> runs, Consumer<Manifest> callback) {
+  private void upload(Request request, List<RunSource> runs, Consumer<Manifest> callback) {
     HostContext<?> host = ownership.getHost();
     var uploaded = new Pending<Manifest>();
     new ManifestWriter(request.store(), config, objectKey, stored.head())
@@ -319,6 +345,7 @@ final class Checkpointer {
           ownership.getHost().witnesses().recordHead(objectKey, head);
           retention.handleHeadWritten();
           uploadingRuns = List.of();
+          uploadingHeapBytes = 0;
           firstUploadingOffset = NO_OFFSET;
           deleteDroppedBlobs(before, head);
           outcome.complete(true);

@@ -630,6 +630,10 @@ public final class ClaimedObject<R extends ResidentObject> implements OwnedObjec
     return memory.getByteCount();
   }
 
+  void spillRecords(RecordSpill spill, long maxHeapBytes) {
+    checkpointer.spillRecords(spill, maxHeapBytes);
+  }
+
   void measureMemory() {
     long headBytes =
         getHead().manifest().inline().length() + getClaim().appliedWork().getHeapBytes();

@@ -100,6 +100,7 @@ public final class ImageCache {
         .listFiles(
             result -> {
               if (result instanceof Success<List<String>>(List<String> names)) {
+                RecordSpill.deleteLeftovers(node, names);
                 node.scheduler().runInBackground(() -> parseImages(names), this::addListedImages);
               } else {
                 changedKeys = null;

@@ -11,12 +11,14 @@ import dev.tenure.core.storage.history.HistoryKeys;
 import dev.tenure.core.storage.history.HistoryResult.Success;
 import dev.tenure.core.storage.history.HistoryStore;
 import dev.tenure.core.storage.history.RecordRun;
+import dev.tenure.core.storage.history.RunSource;
 import dev.tenure.core.storage.history.StoredHead;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.UUID;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -104,21 +106,23 @@ record OwnerHeadWriter(Ownership<?> ownership, HistoryStore store, ObjectKey obj
       return;
     }
     var reporter = new LossReporter(ownership.getHost(), objectKey);
-    List<RecordRun> runs =
-        history.getRunsInMemory().stream().filter(run -> !run.isEmpty()).toList();
-    Runnable salvage =
-        () ->
-            Countdown.runAll(
-                runs,
-                1,
-                (run, onStored) ->
+    List<RunSource> runs = history.getLocalRuns().stream().filter(run -> run.length() > 0).toList();
+    BiConsumer<RunSource, Runnable> salvageRun =
+        (source, onStored) ->
+            source.readRun(
+                result -> {
+                  // A run is unreadable only if the log ends.
+                  if (result instanceof Success<RecordRun>(RecordRun run)) {
                     ownership
                         .getHost()
                         .scheduler()
                         .runInBackground(
                             run::listEncodedRecords,
-                            records -> reporter.salvageRecords(records, onStored)),
-                onDone);
+                            records -> reporter.salvageRecords(records, onStored));
+                  }
+                });
+    Runnable salvage = () -> Countdown.runAll(runs, 1, salvageRun, onDone);
+
     ownership.waitForCommit(
         lastOffset,
         () ->

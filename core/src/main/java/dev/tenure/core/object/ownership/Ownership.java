@@ -40,6 +40,7 @@ public final class Ownership<R extends ResidentObject> {
   private final ReplicatedLog log;
   private final ByteWriter recordWriter = new ByteWriter();
   private final StateLoader loader;
+  private final RecordSpill spill;
   private final MemoryBudget budget;
   private final ExpiringMap<ObjectId, IncomingMove> incomingMoves;
   private final ExpiringMap<ObjectId, Boolean> failedPurges;
@@ -65,6 +66,7 @@ public final class Ownership<R extends ResidentObject> {
     this.failedPurges = new ExpiringMap<>(host.scheduler(), Duration.ofMinutes(1));
     this.ownerSearch = new OwnerSearch(host);
     this.refusedObjects = new ExpiringMap<>(host.scheduler(), Duration.ofSeconds(1));
+    this.spill = new RecordSpill(host.node(), log);
     this.loader = new StateLoader(host.node(), host.images());
     this.checkpointLimiter = new TaskLimiter(host.node().getShardShare(MAX_CONCURRENT_CHECKPOINTS));
     this.budget = host.node().memory().getBudget();
@@ -234,15 +236,19 @@ public final class Ownership<R extends ResidentObject> {
    */
   public void measureObjects(Consumer<ClaimedObject<R>> visitor, Runnable onDone) {
     long[] floor = {log.getCommittedEnd()};
+    long maxRecordBytes = spill.getObjectShareBytes(objects.getCount());
     visitObjects(
         object -> {
           floor[0] = Math.min(floor[0], object.getFirstUncheckpointedOffset());
+          object.spillRecords(spill, maxRecordBytes);
           object.measureMemory();
           visitor.accept(object);
         },
         () -> {
-          log.advanceFloor(
-              heldOffsets.isEmpty() ? floor[0] : Math.min(floor[0], heldOffsets.element()));
+          long floorOffset =
+              heldOffsets.isEmpty() ? floor[0] : Math.min(floor[0], heldOffsets.element());
+          log.advanceFloor(floorOffset);
+          spill.advanceFloor(floorOffset);
           onDone.run();
         });
   }
@@ -297,6 +303,7 @@ public final class Ownership<R extends ResidentObject> {
   /** Returns the visit that aborts the objects. Until then they wait as in a pause (R3). */
   public SlicedVisit<?> end() {
     isEnded = true;
+    spill.advanceFloor(Long.MAX_VALUE);
     commitWaiters.clear();
     barrierWaiters.clear();
     return SlicedVisit.start(

@@ -12,7 +12,8 @@ import org.jspecify.annotations.Nullable;
  * @param recentRuns the records of one epoch that follow the manifest: an owner's uncheckpointed
  *     writes, or a tail
  */
-public record History(ObjectKey objectKey, Manifest manifest, List<RecordRun> recentRuns) {
+public record History(
+    ObjectKey objectKey, Manifest manifest, List<? extends RunSource> recentRuns) {
   public History(ObjectKey objectKey, Manifest manifest) {
     this(objectKey, manifest, List.of());
   }
@@ -57,7 +58,7 @@ public record History(ObjectKey objectKey, Manifest manifest, List<RecordRun> re
   /** Returns an upper estimate of the bytes of the records after {@code sequence}. */
   public long estimateBytesAfter(long sequence) {
     long byteCount = manifest.estimateBytesAfter(sequence);
-    for (RecordRun run : recentRuns) {
+    for (RunSource run : recentRuns) {
       byteCount += run.last().sequence() > sequence ? run.length() : 0;
     }
     return byteCount;
@@ -71,7 +72,7 @@ public record History(ObjectKey objectKey, Manifest manifest, List<RecordRun> re
     for (IndexEntry entry : manifest.index()) {
       byteCount += entry.byteCount() * getShareAfter(sequence, entry.previous(), entry.last());
     }
-    for (RecordRun run : getRunsInMemory()) {
+    for (RunSource run : getLocalRuns()) {
       byteCount += run.length() * getShareAfter(sequence, run.previous(), run.last());
     }
     return (long) byteCount;
@@ -83,8 +84,8 @@ public record History(ObjectKey objectKey, Manifest manifest, List<RecordRun> re
   }
 
   /** Returns the runs that follow the index, which need no bucket request. */
-  public List<RecordRun> getRunsInMemory() {
-    var runs = new ArrayList<>(List.of(manifest.inline()));
+  public List<RunSource> getLocalRuns() {
+    var runs = new ArrayList<RunSource>(List.of(manifest.inline()));
     runs.addAll(recentRuns);
     return runs;
   }

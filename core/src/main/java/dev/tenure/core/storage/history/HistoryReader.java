@@ -46,8 +46,14 @@ public final class HistoryReader {
     } else if (point.includes(history.getLast())) {
       callback.accept(new Success<>(new Prefix(history.getLast(), manifest.permanentSnapshot())));
     } else if (point.includes(manifest.inline().previous())) {
-      RecordRun run = findFirstExcluded(history.getRunsInMemory(), RecordRun::last, point);
-      store.compute(() -> new Prefix(findLast(run, point), manifest.permanentSnapshot()), callback);
+      findFirstExcluded(history.getLocalRuns(), RunSource::last, point)
+          .readRun(
+              chain(
+                  callback,
+                  run ->
+                      store.compute(
+                          () -> new Prefix(findLast(run, point), manifest.permanentSnapshot()),
+                          callback)));
     } else {
       descend(history.objectKey(), manifest.index(), point, callback);
     }
@@ -191,14 +197,12 @@ public final class HistoryReader {
     }
     Consumer<List<RecordRun>> onChunks =
         chunks -> {
-          var runs = new ArrayList<>(chunks);
+          var runs = new ArrayList<RunSource>(chunks);
           long end = chunks.isEmpty() ? afterSequence : chunks.getLast().last().sequence();
           if (end >= manifest.inline().previous().sequence()) {
-            history.getRunsInMemory().stream()
-                .filter(run -> run.last().sequence() > end)
-                .forEach(runs::add);
+            runs.addAll(selectLocalRuns(history, end, maxBytes));
           }
-          callback.accept(new Success<>(runs));
+          Parallel.map(runs, MAX_CONCURRENT_READS, RunSource::readRun, callback);
         };
     listChunks(
         history.objectKey(),
@@ -328,7 +332,8 @@ public final class HistoryReader {
             callback,
             chunks -> {
               chunks.forEach(chunk -> plan.addChunk(chunk, lastSequence));
-              plan.addFinalRuns(history.getRunsInMemory(), lastSequence);
+              plan.addFinalRuns(
+                  selectLocalRuns(history, afterSequence, Long.MAX_VALUE), lastSequence);
               plan.buildState(callback);
             }));
   }
@@ -385,6 +390,23 @@ public final class HistoryReader {
       if (entry.last().sequence() > afterSequence) {
         selected.add(entry);
         byteCount += entry.previous().sequence() >= afterSequence ? entry.byteCount() : 0;
+      }
+    }
+    return selected;
+  }
+
+  /** Like {@link #selectRange}. Only the runs on disk count toward {@code maxBytes}. */
+  private static List<RunSource> selectLocalRuns(
+      History history, long afterSequence, long maxBytes) {
+    var selected = new ArrayList<RunSource>();
+    long byteCount = 0;
+    for (RunSource run : history.getLocalRuns()) {
+      if (!run.isInHeap() && byteCount >= maxBytes && !selected.isEmpty()) {
+        break;
+      }
+      if (run.last().sequence() > afterSequence) {
+        selected.add(run);
+        byteCount += run.isInHeap() || run.previous().sequence() < afterSequence ? 0 : run.length();
       }
     }
     return selected;

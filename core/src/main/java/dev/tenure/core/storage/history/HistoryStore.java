@@ -10,6 +10,7 @@ import dev.tenure.core.memory.MemoryPurpose;
 import dev.tenure.core.model.InvariantViolationException;
 import dev.tenure.core.model.ObjectKey;
 import dev.tenure.core.model.RandomIds;
+import dev.tenure.core.model.TaskLimiter;
 import dev.tenure.core.port.Bucket;
 import dev.tenure.core.port.Bucket.Found;
 import dev.tenure.core.port.EventRecorder;
@@ -52,6 +53,12 @@ public final class HistoryStore {
   /** A blob is in this many arrays while it is encoded. */
   private static final int ENCODING_COPY_COUNT = 3;
 
+  /**
+   * For each shard. Few, so that a backlog leaves the network and the processors to live writes.
+   */
+  private static final int MAX_BACKLOG_UPLOADS = 2;
+
+  private final TaskLimiter backlogLimiter = new TaskLimiter(MAX_BACKLOG_UPLOADS);
   private final MemoryAccount memory;
   private final LoadLimit loadLimit;
   private final HeadMemory headMemory;
@@ -280,6 +287,11 @@ public final class HistoryStore {
         HistoryKeys.getPartKey(objectKey, snapshot.id(), partIndex),
         stored -> BlobCodec.decodePart(objectKey, snapshot, partIndex, stored, decoder),
         callback);
+  }
+
+  /** Limits the uploads of records from the local disk. */
+  TaskLimiter getBacklogLimiter() {
+    return backlogLimiter;
   }
 
   MemoryAccount getMemory() {

@@ -8,6 +8,7 @@ import dev.tenure.core.storage.state.SnapshotEncoder;
 import dev.tenure.core.storage.state.StateSnapshot;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
@@ -25,14 +26,12 @@ public final class ManifestWriter {
   /** The head keeps this many pages' worth of the chunks that an activation reads. */
   private static final int MAX_RECENT_PAGE_COUNT = 4;
 
-  private record Upload(String key, int byteCount, Supplier<byte[]> encoder) {}
-
   private final HistoryStore store;
   private final HistoryConfig config;
   private final ObjectKey objectKey;
   private final long baseRevision;
   private final Manifest base;
-  private final List<Upload> uploads = new ArrayList<>();
+  private final List<Consumer<Runnable>> uploads = new ArrayList<>();
   private final List<IndexEntry> index;
 
   /** Prepares one attempt to replace {@code head}. Another attempt needs another writer. */
@@ -62,12 +61,12 @@ public final class ManifestWriter {
    * @param inlineBytes how many bytes of records may stay in the head
    */
   public void append(
-      List<RecordRun> runs,
+      List<? extends RunSource> runs,
       @Nullable StateSnapshot state,
       int inlineBytes,
       Consumer<Manifest> callback) {
-    var pendingRuns = new ArrayList<>(List.of(base.inline()));
-    for (RecordRun run : runs) {
+    var pendingRuns = new ArrayList<RunSource>(List.of(base.inline()));
+    for (RunSource run : runs) {
       checkFollows(pendingRuns.getLast().last().position(), run.previous().position());
       pendingRuns.add(run);
     }
@@ -80,14 +79,19 @@ public final class ManifestWriter {
                     new Position(last.position().epoch(), base.getLast().sequence() + 1),
                     config.maxEpochCount());
     if (state == null && RecordRun.sumLengths(pendingRuns) <= inlineBytes) {
-      finish(
-          base.snapshot(),
-          base.permanentSnapshot(),
-          RecordRun.concatenate(pendingRuns),
-          epochs,
-          callback);
+      readRuns(
+          pendingRuns,
+          loaded ->
+              finish(
+                  base.snapshot(),
+                  base.permanentSnapshot(),
+                  RecordRun.concatenate(loaded),
+                  epochs,
+                  callback),
+          () -> {});
       return;
     }
+
     addChunks(pendingRuns);
     RecordRun inline = RecordRun.createEmpty(last);
     if (state == null) {
@@ -106,9 +110,9 @@ public final class ManifestWriter {
             });
   }
 
-  private void addChunks(List<RecordRun> runs) {
-    var group = new ArrayList<RecordRun>();
-    for (RecordRun run : runs) {
+  private void addChunks(List<RunSource> runs) {
+    var group = new ArrayList<RunSource>();
+    for (RunSource run : runs) {
       long groupBytes = RecordRun.sumLengths(group);
       // A few inline records join the full run after them instead of costing a PUT of their own.
       if (groupBytes > config.inlineBytes() && groupBytes + run.length() > config.chunkBytes()) {
@@ -122,7 +126,7 @@ public final class ManifestWriter {
     }
   }
 
-  private void addChunk(List<RecordRun> runs) {
+  private void addChunk(List<RunSource> runs) {
     BlobId id = store.createBlobId(baseRevision);
     var entry =
         new IndexEntry(
@@ -133,22 +137,64 @@ public final class ManifestWriter {
             RecordRun.sumLengths(runs),
             base.permanentSnapshot());
     index.add(entry);
+    BiConsumer<Runnable, Runnable> upload =
+        (onCreated, onFailure) ->
+            readRuns(
+                runs,
+                loaded ->
+                    store.createBlob(
+                        HistoryKeys.getEntryKey(objectKey, entry),
+                        Math.toIntExact(entry.byteCount()),
+                        () -> BlobCodec.encodeChunk(objectKey, id, RecordRun.concatenate(loaded)),
+                        onCreated),
+                onFailure);
     uploads.add(
-        new Upload(
-            HistoryKeys.getEntryKey(objectKey, entry),
-            Math.toIntExact(entry.byteCount()),
-            () -> BlobCodec.encodeChunk(objectKey, id, RecordRun.concatenate(runs))));
+        onCreated -> {
+          if (runs.stream().allMatch(RunSource::isInHeap)) {
+            upload.accept(onCreated, () -> {});
+          } else {
+            store
+                .getBacklogLimiter()
+                .submit(
+                    onEnded ->
+                        upload.accept(
+                            () -> {
+                              onEnded.run();
+                              onCreated.run();
+                            },
+                            onEnded));
+          }
+        });
+  }
+
+  /** A run is unreadable only once its incarnation ends, so no head waits for the manifest then. */
+  private static void readRuns(
+      List<RunSource> runs, Consumer<List<RecordRun>> onRead, Runnable onFailure) {
+    Parallel.<RunSource, RecordRun>map(
+        runs,
+        MAX_CONCURRENT_UPLOADS,
+        RunSource::readRun,
+        result -> {
+          if (result instanceof HistoryResult.Success(List<RecordRun> loaded)) {
+            onRead.accept(loaded);
+          } else {
+            onFailure.run();
+          }
+        });
+  }
+
+  private void addUpload(String key, int byteCount, Supplier<byte[]> encoder) {
+    uploads.add(onCreated -> store.createBlob(key, byteCount, encoder, onCreated));
   }
 
   private SnapshotRef addSnapshot(SnapshotPlan plan, Mark mark, long byteCount) {
     BlobId id = store.createBlobId(baseRevision);
     SnapshotEncoder encoder = plan.encoder();
     for (int partIndex : IntStream.range(0, encoder.getPartCount()).toArray()) {
-      uploads.add(
-          new Upload(
-              HistoryKeys.getPartKey(objectKey, id, partIndex),
-              encoder.estimatePartBytes(partIndex),
-              () -> BlobCodec.encodePart(objectKey, id, partIndex, encoder)));
+      addUpload(
+          HistoryKeys.getPartKey(objectKey, id, partIndex),
+          encoder.estimatePartBytes(partIndex),
+          () -> BlobCodec.encodePart(objectKey, id, partIndex, encoder));
     }
     return new SnapshotRef(
         id, mark, encoder.getPartCount(), byteCount, encoder.getByteSize(), plan.parent());
@@ -178,11 +224,10 @@ public final class ManifestWriter {
 
   private IndexEntry addPage(List<IndexEntry> children) {
     IndexEntry page = IndexEntry.summarize(store.createBlobId(baseRevision), children);
-    uploads.add(
-        new Upload(
-            HistoryKeys.getEntryKey(objectKey, page),
-            0,
-            () -> BlobCodec.encodePage(objectKey, page.id(), children)));
+    addUpload(
+        HistoryKeys.getEntryKey(objectKey, page),
+        0,
+        () -> BlobCodec.encodePage(objectKey, page.id(), children));
     return page;
   }
 
@@ -203,11 +248,7 @@ public final class ManifestWriter {
             epochs,
             base.pinned());
     Countdown.runAll(
-        uploads,
-        MAX_CONCURRENT_UPLOADS,
-        (upload, onDone) ->
-            store.createBlob(upload.key(), upload.byteCount(), upload.encoder(), onDone),
-        () -> callback.accept(manifest));
+        uploads, MAX_CONCURRENT_UPLOADS, Consumer::accept, () -> callback.accept(manifest));
   }
 
   private void checkFollows(Position expected, Position actual) {

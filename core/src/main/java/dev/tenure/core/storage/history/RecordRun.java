@@ -8,6 +8,7 @@ import dev.tenure.wire.MalformedDataException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 
 /**
@@ -16,7 +17,7 @@ import java.util.function.Predicate;
  *
  * @param previous the end of the history before the first record
  */
-public record RecordRun(Mark previous, Mark last, byte[] bytes, int length) {
+public record RecordRun(Mark previous, Mark last, byte[] bytes, int length) implements RunSource {
   private static final byte[] NO_BYTES = {};
 
   /** A decoded record, its encoded size, and the end of the history after it. */
@@ -24,6 +25,16 @@ public record RecordRun(Mark previous, Mark last, byte[] bytes, int length) {
 
   public static RecordRun createEmpty(Mark end) {
     return new RecordRun(end, end, NO_BYTES, 0);
+  }
+
+  @Override
+  public boolean isInHeap() {
+    return true;
+  }
+
+  @Override
+  public void readRun(Consumer<HistoryResult<RecordRun>> callback) {
+    callback.accept(new HistoryResult.Success<>(this));
   }
 
   public boolean isEmpty() {
@@ -101,8 +112,8 @@ public record RecordRun(Mark previous, Mark last, byte[] bytes, int length) {
         runs.getFirst().previous, runs.getLast().last, writer.getBuffer(), writer.size());
   }
 
-  public static long sumLengths(List<RecordRun> runs) {
-    return runs.stream().mapToLong(RecordRun::length).sum();
+  public static long sumLengths(List<? extends RunSource> runs) {
+    return runs.stream().mapToLong(RunSource::length).sum();
   }
 
   void write(ByteWriter writer) {

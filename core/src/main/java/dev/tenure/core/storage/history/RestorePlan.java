@@ -52,13 +52,16 @@ final class RestorePlan {
   }
 
   void addChunk(IndexEntry chunk, long lastSequence) {
+    addRun(chunk.byteCount(), onRun -> store.readChunk(objectKey, chunk, onRun), lastSequence);
+  }
+
+  private void addRun(
+      long byteCount, Consumer<Consumer<HistoryResult<RecordRun>>> read, long lastSequence) {
     steps.add(
         new Step(
-            chunk.byteCount(),
+            byteCount,
             onTask ->
-                store.readChunk(
-                    objectKey,
-                    chunk,
+                read.accept(
                     chain(
                         onTask,
                         run ->
@@ -67,11 +70,15 @@ final class RestorePlan {
   }
 
   /** Adds the last runs, which must reach {@code lastSequence}. */
-  void addFinalRuns(List<RecordRun> runs, long lastSequence) {
+  void addFinalRuns(List<RunSource> runs, long lastSequence) {
+    for (RunSource run : runs) {
+      if (run.previous().sequence() < lastSequence) {
+        addRun(run.isInHeap() ? 0 : run.length(), run::readRun, lastSequence);
+      }
+    }
     steps.add(
         Step.of(
             () -> {
-              runs.forEach(run -> run.applyTo(state, lastSequence));
               if (state.getPosition().sequence() != lastSequence) {
                 throw new MalformedDataException(
                     "history ends at %s, expected sequence %d"

@@ -24,8 +24,9 @@ import java.util.Random;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Tag;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Nodes crash with writes that are only on their disks, and restart with heaps of 256 MiB. */
 @Tag("long")
@@ -50,17 +51,9 @@ class SmallerHeapRecoveryTest {
     }
   }
 
-  @Test
-  void recoversLogsThatExceedTheLimitsOfTheNewHeap(@TempDir Path directory) throws IOException {
-    restartAfterWrites(directory, 70, false);
-  }
-
-  @Test
-  void namesAHeapThatRecoversLogsWhichExceedTheNewOne(@TempDir Path directory) throws IOException {
-    restartAfterWrites(directory, 260, true);
-  }
-
-  private static void restartAfterWrites(Path directory, int writeCount, boolean expectsRefusal)
+  @ParameterizedTest
+  @ValueSource(ints = {70, 260})
+  void recoversLogsThatExceedTheNewHeap(int writeCount, @TempDir Path directory)
       throws IOException {
     Path jar = directory.resolve("blob.jar");
     ApplicationJars.writeJar(jar, List.of(Blob.class));
@@ -88,17 +81,6 @@ class SmallerHeapRecoveryTest {
 
       options.setNodeJavaOptions("-Xmx256m -XX:ActiveProcessorCount=2");
       cluster.getNodes().forEach(LocalNode::start);
-      if (expectsRefusal) {
-        List<String> heapSizes =
-            cluster.getNodes().stream()
-                .map(SmallerHeapRecoveryTest::waitForRequiredHeapMib)
-                .toList();
-        for (int index = 0; index < heapSizes.size(); index++) {
-          options.setNodeJavaOptions(
-              "-Xmx" + heapSizes.get(index) + "m -XX:ActiveProcessorCount=2");
-          cluster.getNodes().get(index).start();
-        }
-      }
       Polling.waitUntil(
           "the logs are drained",
           StoreClient.TIMEOUT,
@@ -112,13 +94,6 @@ class SmallerHeapRecoveryTest {
       cluster.waitUntilHealthy();
       assertThat(ids).map(id -> sendUntilSuccess(cluster, "GET", id)).containsOnly("true");
     }
-  }
-
-  private static String waitForRequiredHeapMib(LocalNode node) {
-    Polling.waitUntil(node + " exits", StoreClient.TIMEOUT, () -> !node.isRunning());
-    var advice = Pattern.compile("with a heap of (\\d+) MiB").matcher(node.readLog());
-    assertThat(advice.find()).as(node::readLogExcerpt).isTrue();
-    return advice.group(1);
   }
 
   private static List<String> listKeys(URI listing) {

@@ -43,8 +43,12 @@ final class VolumeScenarios {
             .withNodeJavaOptions("-Xmx1g"),
         Scenario.create(
             "log-limit",
-            "Clients write until the log is at its limit in an outage, and are refused retryably.",
+            "Clients write until failing checkpoints fill the log, and are refused retryably.",
             VolumeScenarios::fillLogInOutage),
+        Scenario.create(
+            "disk-backlog",
+            "An outage of uploads and checkpoints leaves a backlog that exceeds the heaps.",
+            VolumeScenarios::writeBacklogInOutage),
         Scenario.create(
             "long-history",
             "A board with 200,000 writes is restored for clients that give up after 50 ms.",
@@ -109,9 +113,7 @@ final class VolumeScenarios {
     String body = "x".repeat(MIB);
     LoopbackHttp.sendExpectingSuccess("PUT", shape, body);
     context.setBucketFaults(
-        Outage.WRITES.toRuleForKeys("logs/"),
-        Outage.WRITES.toRuleForKeys("history/"),
-        Outage.WRITES.toRuleForKeys("heads/"));
+        Outage.WRITES.toRuleForKeys("history/"), Outage.WRITES.toRuleForKeys("heads/"));
     var lastConfirmedNanos = new AtomicLong(System.nanoTime());
     var refusal = new CompletableFuture<String>();
     Runnable writeUntilRefused =
@@ -140,6 +142,23 @@ final class VolumeScenarios {
     }
     context.waitForProgress();
     LoopbackHttp.sendExpectingSuccess("PUT", shape, "after the outage");
+  }
+
+  private static void writeBacklogInOutage(FaultContext context) {
+    try (var board = new BulkBoard(context, "backlog")) {
+      board.write(1, MIB);
+      context.setBucketFaults(
+          Outage.WRITES.toRuleForKeys("logs/"),
+          Outage.WRITES.toRuleForKeys("history/"),
+          Outage.WRITES.toRuleForKeys("heads/"));
+      context.expectNoEpochChange(
+          () -> {
+            board.write(400, MIB);
+            context.clearBucketFaults();
+            context.cluster.waitUntilUploaded();
+          });
+      board.checkShapes();
+    }
   }
 
   private static void restoreLongHistory(FaultContext context) {
