@@ -53,8 +53,15 @@ public interface DurableObject {
     throw new RefusedException("unsupported", "this object does not accept queries");
   }
 
-  /** Runs after a socket has closed, unless the socket and the owner were lost together. */
+  /** Runs after a socket has closed at this owner. See also {@link #onConnectionLost}. */
   default void onClose(Connection connection) {}
+
+  /**
+   * Runs in place of {@link #onClose} for an admitted connection that has ended with an earlier
+   * owner, or has not resumed within 10 s. Its client may be about to connect again. If a type
+   * overrides this handler, the host stores the id of each connection.
+   */
+  default void onConnectionLost(long connectionId) {}
 
   /** Handles an alarm, which this transaction removes. If it throws, it is retried. */
   default void onAlarm(Alarm alarm) {}

@@ -27,6 +27,7 @@ final class TestCluster {
   private static final Duration TIMEOUT = Duration.ofMinutes(5);
   private static final Duration DELIVERY_TIME = Duration.ofMillis(100);
   private static final Duration REATTACHMENT_TIME = Duration.ofSeconds(2);
+  private static final Duration CONNECTION_LOSS_TIME = Duration.ofSeconds(11);
   private static final Duration CLOCK_JUMP_DETECTION_TIME = Duration.ofMinutes(1);
 
   private final Fleet fleet;
@@ -145,6 +146,19 @@ final class TestCluster {
     fleet.runFor(REATTACHMENT_TIME);
     node.setDirectory(fleet.createDataDirectory());
     startNode(node);
+  }
+
+  /** Crashes and restarts all nodes, and lets the object give up its earlier connections. */
+  void loseConnections(ObjectId objectId) {
+    fleet.runFor(DELIVERY_TIME);
+    fleet.getNodes().forEach(SimulatedNode::kill);
+    for (SimulatedNode node : fleet.getNodes()) {
+      node.start();
+      node.getLoop().setWallOffsetMillis(skippedMillis);
+    }
+    fleet.runUntilSettled(TIMEOUT);
+    var _ = findOwner(objectId);
+    fleet.runFor(CONNECTION_LOSS_TIME);
   }
 
   void deploy(Application newApplication) {

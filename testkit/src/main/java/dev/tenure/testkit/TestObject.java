@@ -115,6 +115,14 @@ public final class TestObject {
     cluster.replaceNode(cluster.findOwner(id));
   }
 
+  /**
+   * Crashes and restarts all nodes, which loses every socket, and lets {@code onConnectionLost} run
+   * for this object's. Open connections connect again, through {@code onOpen}.
+   */
+  public void loseConnections() {
+    cluster.loseConnections(id);
+  }
+
   /** Restores the state at {@code position}, as {@code tenure restore} does. */
   public void restoreState(Position position) {
     var command = new ObjectCommand.Restore(new HistoryPoint.AtPosition(position));

@@ -3,6 +3,7 @@ package dev.tenure.cli.scan;
 import dev.tenure.cli.common.BucketSession;
 import dev.tenure.cli.common.CommandEnvironment;
 import dev.tenure.core.model.ObjectKey;
+import dev.tenure.core.storage.history.ConnectionMarks;
 import dev.tenure.core.storage.history.LifecycleMarks;
 import dev.tenure.core.storage.history.ObjectImporter.Source;
 import dev.tenure.core.storage.history.RestoreNotices;
@@ -18,7 +19,7 @@ public final class WakeUps {
 
   private WakeUps() {}
 
-  /** Returns an entry if {@code state} has an outbox entry, an erasure, a restore or an alarm. */
+  /** Returns an entry if {@code state} has an alarm or other work that needs no client. */
   public static Optional<WakeUpEntry> findEntry(ObjectKey key, StateView state) {
     boolean isDue = state.scanOutbox(0).hasNext() || LifecycleMarks.needsWakeUp(state);
     var alarms = state.scanAlarms();
@@ -54,7 +55,9 @@ public final class WakeUps {
       case Operation.SetAlarm alarm -> alarm.timeMillis();
       case Operation.AddOutboxEntry entry when entry.payload().length > 0 -> WakeUpEntry.AT_ONCE;
       case Operation.SystemPut _
-          when LifecycleMarks.isDeletion(operation) || RestoreNotices.isAddition(operation) ->
+          when LifecycleMarks.isDeletion(operation)
+              || RestoreNotices.isAddition(operation)
+              || ConnectionMarks.isAddition(operation) ->
           WakeUpEntry.AT_ONCE;
       default -> NO_WAKE_UP;
     };

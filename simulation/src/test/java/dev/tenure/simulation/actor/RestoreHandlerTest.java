@@ -30,7 +30,7 @@ import org.junit.jupiter.params.provider.EnumSource;
 /** The keys that a type keeps out of a restore, and its {@code onRestore}. */
 class RestoreHandlerTest {
   private static final TypeOptions OPTIONS =
-      new TypeOptions(List.of("role/", "access/user/", "access/", "access0"), true);
+      new TypeOptions(List.of("role/", "access/user/", "access/", "access0"), true, false);
 
   /** The ways in which an owner applies a restore. */
   enum Mode {

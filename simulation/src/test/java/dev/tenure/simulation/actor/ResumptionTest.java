@@ -13,7 +13,6 @@ import dev.tenure.core.object.model.ActorConfig;
 import dev.tenure.core.object.model.ObjectDefinition;
 import dev.tenure.core.object.ownership.ActivationConfig;
 import dev.tenure.simulation.fleet.SimulatedNode;
-import dev.tenure.testing.ExpectedFailure;
 import dev.tenure.wire.ClientFrame;
 import dev.tenure.wire.ServerFrame;
 import java.time.Duration;
@@ -243,18 +242,6 @@ class ResumptionTest {
 
     assertThat(bystanders)
         .allMatch(each -> each.closeCode == 0 && describe(each).equals("[]seated"));
-  }
-
-  @Test
-  @ExpectedFailure(message = "calls of onClose")
-  void runsOnCloseForASocketThatIsLostWithItsOwner() {
-    new TestSocket(fleet, owner, FIRST, null).writePlain("put a 1");
-    fleet.runFor(Duration.ofSeconds(1));
-
-    fleet.restartOwner(FIRST);
-    fleet.runFor(Duration.ofMinutes(2));
-
-    assertThat(closeCount).as("calls of onClose").isEqualTo(1);
   }
 
   /** Commits {@code script}, of which the gateway learns nothing, and returns its number. */

@@ -107,6 +107,7 @@ public final class Actor implements ResidentObject, ObjectEndpoint, ActorHandle 
     }
     outbox.load(owned.getState());
     wakeUpTimer.refresh(owned.getState());
+    wakeUpTimer.startConnectionScans();
   }
 
   @Override
@@ -294,6 +295,11 @@ public final class Actor implements ResidentObject, ObjectEndpoint, ActorHandle 
   @Override
   public void dispatchScriptEvent(Work work, ScriptEvent event) {
     runner.getScript().dispatchExclusively(work, event);
+  }
+
+  @Override
+  public void scheduleConnectionScan() {
+    wakeUpTimer.scheduleConnectionScan();
   }
 
   @Override
@@ -503,6 +509,7 @@ public final class Actor implements ResidentObject, ObjectEndpoint, ActorHandle 
         || operationCount > 0
         || outbox.getTaskCount() > 0
         || wakeUpTimer.isPurging()
+        || wakeUpTimer.isConnectionScanScheduled()
         || sessions.getSubscriptions().hasTransfers();
   }
 

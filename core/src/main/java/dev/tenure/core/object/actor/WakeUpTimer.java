@@ -5,8 +5,10 @@ import dev.tenure.core.object.model.PurgeRequest;
 import dev.tenure.core.object.ownership.ResidentObject;
 import dev.tenure.core.object.turn.ActorHandle;
 import dev.tenure.core.object.turn.AlarmWork;
+import dev.tenure.core.object.turn.LostConnections;
 import dev.tenure.core.port.Cancellable;
 import dev.tenure.core.port.Scheduler;
+import dev.tenure.core.storage.history.ConnectionMarks;
 import dev.tenure.core.storage.history.LifecycleMarks;
 import dev.tenure.core.storage.history.RestoreNotices;
 import dev.tenure.core.storage.state.StateView;
@@ -15,7 +17,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Follows what an object has to do without a client: fire its alarms, empty its outbox, run {@code
- * onRestore}, purge its history, and erase itself after a self-deletion.
+ * onRestore} and {@code onConnectionLost}, purge its history, and erase itself after a
+ * self-deletion.
  *
  * <p>Invariant: the fields describe the state as of the last completed turn. Thread: the shard.
  */
@@ -23,9 +26,17 @@ final class WakeUpTimer {
   /** The wall clock may jump, so a distant alarm is looked at again after this long. */
   private static final long MAX_SLEEP_MILLIS = 30_000;
 
+  /** How long a connection has to resume before it counts as lost. */
+  private static final Duration RESUME_TIMEOUT = Duration.ofSeconds(10);
+
+  /** An object with connections has a wake-up this often, in case its owner fails unnoticed. */
+  private static final long CONNECTION_WAKE_UP_MILLIS = Duration.ofMinutes(10).toMillis();
+
   private final ActorHandle actor;
   private long alarmMillis = ResidentObject.NO_WAKE_UP;
   private boolean hasOutboxEntries;
+  private boolean hasConnectionMarks;
+  private @Nullable Cancellable connectionScan;
   private boolean isDeleted;
 
   /** Only a stopped object is restored, so once this is false it stays so. */
@@ -56,12 +67,32 @@ final class WakeUpTimer {
     }
 
     hasRestoreNotice = hasRestoreNotice && RestoreNotices.findOldest(state) != null;
+    hasConnectionMarks = ConnectionMarks.hasMarks(state);
     hasOutboxEntries = state.scanOutbox(0).hasNext();
     isDeleted = state.getSystemValue(LifecycleMarks.DELETED) != null;
     if (!isErasureDue && !hasOutboxEntries && isDeleted) {
       isErasureDue = true;
       actor.getOwned().requireLatestFormat(this::startErasure);
     }
+  }
+
+  /** Looks for the connections that an earlier activation has left. */
+  void startConnectionScans() {
+    if (hasConnectionMarks) {
+      actor.enqueue(new LostConnections.Scan(true));
+      scheduleConnectionScan();
+    }
+  }
+
+  void scheduleConnectionScan() {
+    if (hasConnectionMarks && connectionScan == null && !actor.isStopping()) {
+      connectionScan =
+          actor.getScheduler().schedule(RESUME_TIMEOUT.toNanos(), this::scanConnections);
+    }
+  }
+
+  boolean isConnectionScanScheduled() {
+    return connectionScan != null;
   }
 
   HistoryPurge getPurge() {
@@ -87,18 +118,31 @@ final class WakeUpTimer {
 
   /** A resident object empties its outbox itself, so the index is only the fallback for that. */
   long getNextWakeUpMillis() {
+    long nowMillis = actor.getScheduler().getWallMillis();
+    long nextMillis =
+        hasConnectionMarks
+            ? Math.min(alarmMillis, nowMillis + CONNECTION_WAKE_UP_MILLIS)
+            : alarmMillis;
     if (!hasOutboxEntries
         && !hasRestoreNotice
         && !isDeleted
         && (purge == null || !purge.isRequested())) {
-      return alarmMillis;
+      return nextMillis;
     }
     long delayMillis = 2 * actor.getConfig().wakeUpScanInterval().toMillis();
-    return Math.min(alarmMillis, actor.getScheduler().getWallMillis() + delayMillis);
+    return Math.min(nextMillis, nowMillis + delayMillis);
   }
 
   void stop() {
     timer.cancel();
+    if (connectionScan != null) {
+      connectionScan.cancel();
+    }
+  }
+
+  private void scanConnections() {
+    connectionScan = null;
+    actor.enqueue(new LostConnections.Scan(false));
   }
 
   private void startErasure() {

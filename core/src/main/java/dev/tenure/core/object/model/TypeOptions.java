@@ -11,9 +11,11 @@ import java.util.List;
  *
  * @param keptOnRestore the prefixes of the keys that a restore leaves unchanged, sorted
  * @param handlesRestore whether the type implements {@link DurableObject#onRestore}
+ * @param tracksConnections whether it implements {@link DurableObject#onConnectionLost}
  */
-public record TypeOptions(List<String> keptOnRestore, boolean handlesRestore) {
-  public static final TypeOptions NONE = new TypeOptions(List.of(), false);
+public record TypeOptions(
+    List<String> keptOnRestore, boolean handlesRestore, boolean tracksConnections) {
+  public static final TypeOptions NONE = new TypeOptions(List.of(), false, false);
 
   public TypeOptions {
     for (String prefix : keptOnRestore) {
@@ -29,7 +31,8 @@ public record TypeOptions(List<String> keptOnRestore, boolean handlesRestore) {
   static TypeOptions fromClass(Class<?> objectClass, ObjectType annotation) {
     return new TypeOptions(
         List.of(annotation.keptOnRestore()),
-        overridesHandler(objectClass, "onRestore", Restore.class));
+        overridesHandler(objectClass, "onRestore", Restore.class),
+        overridesHandler(objectClass, "onConnectionLost", long.class));
   }
 
   private static boolean overridesHandler(

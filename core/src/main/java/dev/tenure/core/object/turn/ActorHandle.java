@@ -71,6 +71,9 @@ public interface ActorHandle {
   /** Sends {@code event} to the object's script, and runs {@code work} again with its commit. */
   void dispatchScriptEvent(Work work, ScriptEvent event);
 
+  /** Looks for {@link LostConnections} once the detached ones have had time to resume. */
+  void scheduleConnectionScan();
+
   /** Queues output that no turn produced at the output gate. */
   void submitOutput(Effect effect);
 

@@ -9,6 +9,7 @@ import dev.tenure.api.Request;
 import dev.tenure.core.session.ConnectionState;
 import dev.tenure.core.session.Session;
 import dev.tenure.core.session.endpoint.PlainMessage;
+import dev.tenure.core.storage.history.ConnectionMarks;
 import dev.tenure.core.storage.state.StateSnapshot;
 import dev.tenure.wire.ErrorCode;
 import dev.tenure.wire.Limits;
@@ -308,6 +309,10 @@ final class HostedConnection implements Connection {
 
   ConnectionState getState() {
     return state;
+  }
+
+  ConnectionMarks.Mark getMark() {
+    return new ConnectionMarks.Mark(getId(), isPlain());
   }
 
   boolean hasMoved() {

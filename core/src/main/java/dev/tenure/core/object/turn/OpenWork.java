@@ -7,6 +7,7 @@ import dev.tenure.core.session.ConnectionState;
 import dev.tenure.core.session.SavedConnection;
 import dev.tenure.core.session.Session;
 import dev.tenure.core.session.SessionEnd;
+import dev.tenure.core.storage.history.ConnectionMarks;
 import dev.tenure.core.storage.state.Deduplication;
 import dev.tenure.wire.ErrorCode;
 import dev.tenure.wire.HostError;
@@ -47,8 +48,13 @@ public record OpenWork(
     HostedConnection earlier = findEarlierConnection(runtime);
     Resumption resumption = Resumption.resolve(runtime, session, savedState, resendAgeMillis > 0);
     Refusal refusal = findRefusal(runtime, earlier, resumption);
+    var mark = new ConnectionMarks.Mark(session.getId(), session.isPlain());
     if (refusal != null) {
       refuse(runtime, refusal);
+    } else if (earlier == null && resumption.saved() == null && mark.isStored(runtime.getState())) {
+      // An earlier onOpen for this socket has committed, and its result was lost.
+      LostConnections.reportLoss(runtime, mark);
+      runtime.getOutput().setFollowUp(this);
     } else if (earlier == null) {
       openConnection(runtime, resumption.saved());
     } else if (canMove(earlier)) {
@@ -196,6 +202,10 @@ public record OpenWork(
       Position position = runtime.getPosition();
       runtime.emit(_ -> session.accept(position));
       connection.completeAdmission(transaction);
+      if (runtime.getDefinition().options().tracksConnections()
+          && !connection.getMark().isStored(runtime.getState())) {
+        transaction.applyUnchecked(connection.getMark().createAddition());
+      }
     }
     transaction.commit();
   }

@@ -76,6 +76,9 @@ public final class SocketWork {
             runtime.getFences().recordEnd(connection.getId(), sequence);
           }
         }
+        if (cause == SessionEnd.DETACHED) {
+          runtime.emit(ActorHandle::scheduleConnectionScan);
+        }
         runtime.emit(new Removed(session, hasLeft, runtime.getFences().getDetachments()));
       }
       return connection;
@@ -87,8 +90,12 @@ public final class SocketWork {
       implements Work {
     @Override
     public void run(ObjectRuntime runtime) {
-      runtime.invokeAndCommit(
-          "onClose", connection.getPrincipal(), false, object -> object.onClose(connection));
+      HandlerTransaction transaction = runtime.begin(connection.getPrincipal(), false);
+      var _ = runtime.invoke("onClose", object -> object.onClose(connection));
+      if (connection.getMark().isStored(runtime.getState())) {
+        transaction.applyUnchecked(connection.getMark().createRemoval());
+      }
+      transaction.commit();
       queueNext(runtime);
     }
 

@@ -21,6 +21,7 @@ public record WakeUpWork(Exchange exchange, long entryMillis) implements CallHan
       // The activation that precedes this empty item runs onRestore.
       runtime.getOutput().setFollowUp(_ -> {});
     }
+    runtime.emit(ActorHandle::scheduleConnectionScan);
     runtime.emit(createCompletion(runtime.getPosition()));
   }
 

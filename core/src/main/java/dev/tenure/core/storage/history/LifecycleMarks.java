@@ -16,11 +16,15 @@ public final class LifecycleMarks {
 
   private LifecycleMarks() {}
 
-  /** Whether the object has a deletion, a purge or a restore to finish, also without a client. */
+  /**
+   * Whether the object has a deletion, a purge, a restore or a connection to finish, also without a
+   * client.
+   */
   public static boolean needsWakeUp(StateView state) {
     return state.getSystemValue(DELETED) != null
         || state.getSystemValue(PURGE) != null
-        || RestoreNotices.findOldest(state) != null;
+        || RestoreNotices.findOldest(state) != null
+        || ConnectionMarks.hasMarks(state);
   }
 
   /** Whether {@code operation} requests a deletion or a purge. */

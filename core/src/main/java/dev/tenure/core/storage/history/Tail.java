@@ -38,7 +38,8 @@ public record Tail(List<RecordRun> runs, int schemaVersion, boolean needsWakeUp)
         needsWakeUp |=
             operation instanceof SetAlarm
                 || operation instanceof AddOutboxEntry
-                || LifecycleMarks.isErasureRequest(operation);
+                || LifecycleMarks.isErasureRequest(operation)
+                || ConnectionMarks.isAddition(operation);
       }
     }
     return new Tail(buffer.getRuns(), buffer.getSchemaVersion(), needsWakeUp);

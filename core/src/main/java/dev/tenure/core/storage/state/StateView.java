@@ -146,6 +146,13 @@ public abstract sealed class StateView permits ObjectState, StateSnapshot {
     return getBytes(hostTables, HostTable.SYSTEM.createKey(key));
   }
 
+  /** Whether a system key starts with {@code prefix}. */
+  public final boolean hasSystemKeys(String prefix) {
+    TreeScanner scanner =
+        HostTable.SYSTEM.openScanner(hostTables, HostTable.SYSTEM.createKey(prefix));
+    return scanner.advance() && Keys.decode(scanner.getKey(), 1).startsWith(prefix);
+  }
+
   /** Returns the system keys that start with {@code prefix}. */
   public final List<String> listSystemKeys(String prefix) {
     var keys = new ArrayList<String>();

@@ -5,6 +5,7 @@ import static dev.tenure.e2e.objectapi.ProbeCluster.toProbeId;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tenure.api.Codec;
+import dev.tenure.api.ObjectId;
 import dev.tenure.client.ObjectConnection;
 import dev.tenure.client.ObjectListener;
 import dev.tenure.client.TenureClient;
@@ -16,6 +17,7 @@ import dev.tenure.wire.ChangeOperation;
 import dev.tenure.wire.ServerFrame;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.net.URI;
 import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -23,6 +25,7 @@ import java.time.Instant;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.Supplier;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.MethodOrderer;
@@ -236,6 +239,21 @@ class ObjectApiTest {
     cluster.waitUntilKeyEquals("restored-index", "inbox", "good;");
     assertThat(cluster.readKey("restored", "title")).isEqualTo("good");
     assertThat(cluster.readKey("restored", "revoked")).isEqualTo("guests");
+  }
+
+  @Test
+  void freesTheSeatOfASocketThatIsLostWithItsOwner() {
+    var room = new ObjectId("seats", "room");
+    Supplier<String> readSeatCount = () -> cluster.nodes.sendRequest("GET", room, "/", "").body();
+    URI ownerUrl = cluster.nodes.findOwner(room).getUrl();
+    try (var client = TenureClient.builder(List.of(ownerUrl)).build()) {
+      client.connect(room, "", new RecordingListener());
+      Polling.waitUntil("the seat is taken", TIMEOUT, () -> readSeatCount.get().equals("1"));
+      cluster.nodes.findOwner(room).kill();
+    }
+    cluster.nodes.startStoppedNodes();
+
+    Polling.waitUntil("the seat is free", TIMEOUT, () -> readSeatCount.get().equals("0"));
   }
 
   @Test

@@ -6,6 +6,7 @@ import dev.tenure.api.ObjectId;
 import dev.tenure.e2e.objectapi.application.Probe;
 import dev.tenure.e2e.objectapi.application.ProbeAccess;
 import dev.tenure.e2e.objectapi.application.ProbeTasks;
+import dev.tenure.e2e.objectapi.application.Seats;
 import dev.tenure.harness.cluster.ApplicationJars;
 import dev.tenure.harness.cluster.ClusterOptions;
 import dev.tenure.harness.cluster.LocalCluster;
@@ -60,7 +61,7 @@ final class ProbeCluster implements AutoCloseable {
   /** Packages {@code version} as the jar that nodes load when they next start. */
   void writeApplicationJar(Class<? extends Probe> version) throws IOException {
     var classes = new ArrayList<>(List.of(Probe.class.getNestMembers()));
-    classes.addAll(List.of(ProbeAccess.class, ProbeTasks.class, version));
+    classes.addAll(List.of(ProbeAccess.class, ProbeTasks.class, Seats.class, version));
     ApplicationJars.writeJar(applicationJar, classes);
   }
 
