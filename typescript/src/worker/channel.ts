@@ -124,7 +124,15 @@ export class Channel {
     const header = Buffer.allocUnsafe(2 * LENGTH_BYTES);
     header.writeUInt32BE(LENGTH_BYTES + json.length + this.#blobBytes);
     header.writeUInt32BE(json.length, LENGTH_BYTES);
-    this.#socket.write(Buffer.concat([header, json, ...this.#blobParts]));
+    const parts = [header, json, ...this.#blobParts];
+    if (this.#blobBytes < 4 * FLUSH_BYTES) {
+      this.#socket.write(Buffer.concat(parts));
+    } else {
+      // Without another copy of the large values.
+      this.#socket.cork();
+      parts.forEach((part) => this.#socket.write(part));
+      this.#socket.uncork();
+    }
     this.#messages = [];
     this.#blobParts = [];
     this.#jsonLength = this.#blobBytes = 0;

@@ -13,7 +13,7 @@ export function convertToString(value: unknown): string {
   return String(value);
 }
 
-let lastCopy: Uint8Array = new Uint8Array();
+let lastCopy: Uint8Array | undefined;
 
 /** Returns bytes that nobody may modify. The sends of a broadcast share one copy. */
 export function copyBytes(value: unknown): Uint8Array {
@@ -21,7 +21,10 @@ export function copyBytes(value: unknown): Uint8Array {
   if (bytes === undefined) {
     return Buffer.from(convertToString(value));
   }
-  if (Buffer.compare(bytes, lastCopy) !== 0) {
+  if (lastCopy === undefined) {
+    queueMicrotask(() => (lastCopy = undefined));
+  }
+  if (lastCopy === undefined || Buffer.compare(bytes, lastCopy) !== 0) {
     lastCopy = Buffer.from(bytes);
   }
   return lastCopy;

@@ -341,8 +341,8 @@ public final class Session implements SessionInput {
     writer.sendFrame(frame, payloadBytes);
   }
 
-  public void sendPlainMessage(PlainMessage message) {
-    writer.sendEvent(new SessionEvent.Frame(EncodedFrame.wrapPlain(message), false));
+  public void sendPlainFrame(EncodedFrame frame) {
+    writer.sendEvent(new SessionEvent.Frame(frame, false));
   }
 
   public void acknowledgePlainMessage() {

@@ -119,8 +119,9 @@ final class WebSocketUpgrade {
 
   /** Switches the connection to WebSocket. {@code principal} is null if a Hello will supply it. */
   void complete(GatewayShard shard, @Nullable Principal principal) {
-    int maxMessageBytes =
-        isFramed() ? Limits.MAX_CLIENT_WEBSOCKET_MESSAGE_BYTES : Limits.MAX_MESSAGE_BYTES;
+    int maxPlainBytes =
+        scriptResponse == null ? Limits.MAX_MESSAGE_BYTES : Limits.MAX_SCRIPT_MESSAGE_BYTES;
+    int maxMessageBytes = isFramed() ? Limits.MAX_CLIENT_WEBSOCKET_MESSAGE_BYTES : maxPlainBytes;
     var handler =
         new WebSocketHandler(connection, shard, objectRequest, isFramed(), maxMessageBytes);
     if (offers.contains(ClientFrame.SPLIT_FRAMES_OFFER)) {

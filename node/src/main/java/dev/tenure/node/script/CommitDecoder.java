@@ -9,10 +9,13 @@ import dev.tenure.api.Storage;
 import dev.tenure.core.object.script.ScriptCommit;
 import dev.tenure.core.object.script.ScriptCommit.Target;
 import dev.tenure.core.object.script.ScriptHost;
+import dev.tenure.core.session.endpoint.PlainMessage;
+import java.nio.charset.StandardCharsets;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import tools.jackson.databind.JsonNode;
 
 /**
@@ -128,20 +131,13 @@ final class CommitDecoder {
                         : context.getConnections();
               });
       case "broadcast" -> createBroadcast(readBytes(first), second, operation.path(3));
-      default -> onSockets(first, readSocketOperation(name, second, operation.path(3)));
+      case "send" -> createSend(first, second);
+      default -> onSocket(first, readSocketOperation(name, second, operation.path(3)));
     };
   }
 
   private Consumer<Connection> readSocketOperation(String name, JsonNode first, JsonNode second) {
     return switch (name) {
-      case "send" -> {
-        if (first.isString()) {
-          String text = readText(first);
-          yield connection -> connection.sendText(text);
-        }
-        byte[] payload = readBytes(first);
-        yield connection -> connection.send(payload);
-      }
       case "close" -> connection -> connection.close(first.intValue(), second.stringValue(""));
       case "tags" -> {
         List<String> tags = first.valueStream().map(this::readText).toList();
@@ -190,15 +186,21 @@ final class CommitDecoder {
   }
 
   /** {@code ids} is one socket or a list. A socket that has closed is skipped. */
-  private static Consumer<Target> onSockets(JsonNode ids, Consumer<Connection> operation) {
+  private static Consumer<Target> onSocket(JsonNode id, Consumer<Connection> operation) {
     return target -> {
-      for (JsonNode id : ids.isArray() ? ids : List.of(ids)) {
-        Connection connection = target.findConnection(id.longValue());
-        if (connection != null) {
-          operation.accept(connection);
-        }
+      Connection connection = target.findConnection(id.longValue());
+      if (connection != null) {
+        operation.accept(connection);
       }
     };
+  }
+
+  private Consumer<Target> createSend(JsonNode ids, JsonNode data) {
+    long[] connectionIds =
+        (ids.isArray() ? ids.valueStream() : Stream.of(ids)).mapToLong(JsonNode::longValue).toArray();
+    byte[] payload = data.isString() ? readText(data).getBytes(StandardCharsets.UTF_8) : readBytes(data);
+    var message = new PlainMessage(payload, data.isString());
+    return target -> target.sendMessage(connectionIds, message);
   }
 
   private String readText(JsonNode text) {

@@ -4,6 +4,7 @@ import dev.tenure.api.Connection;
 import dev.tenure.api.ObjectContext;
 import dev.tenure.api.RefusedException;
 import dev.tenure.api.Response;
+import dev.tenure.core.session.endpoint.PlainMessage;
 import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -31,6 +32,9 @@ public record ScriptCommit(
 
     /** Returns null if the connection is closed. */
     @Nullable Connection findConnection(long connectionId);
+
+    /** Sends one copy of {@code message} to those connections that are open. */
+    void sendMessage(long[] connectionIds, PlainMessage message);
 
     /** Replaces bytes inside the existing value of {@code key}. */
     void overwriteValue(String key, long offset, byte[] bytes);

@@ -8,6 +8,7 @@ import dev.tenure.api.Principal;
 import dev.tenure.api.Request;
 import dev.tenure.core.session.ConnectionState;
 import dev.tenure.core.session.Session;
+import dev.tenure.core.session.endpoint.EncodedFrame;
 import dev.tenure.core.session.endpoint.PlainMessage;
 import dev.tenure.core.storage.history.ConnectionMarks;
 import dev.tenure.core.storage.state.StateSnapshot;
@@ -210,17 +211,26 @@ final class HostedConnection implements Connection {
 
   void sendMessage(byte[] payload, boolean isText) {
     byte[] copy = Bytes.copyWithin("the message", payload, Limits.MAX_MESSAGE_BYTES);
+    if (isPlain()) {
+      sendPlainFrame(EncodedFrame.wrapPlain(new PlainMessage(copy, isText)), copy.length);
+    } else {
+      addOutput(new Effect.Frame(session, new ServerFrame.Message(copy), copy.length), copy.length);
+    }
+  }
+
+  /** {@code addedBytes} is 0 if the transaction already sends {@code frame} to another socket. */
+  void sendPlainFrame(EncodedFrame frame, int addedBytes) {
+    Session target = session;
+    addOutput(_ -> target.sendPlainFrame(frame), addedBytes);
+  }
+
+  private void addOutput(Effect effect, int byteCount) {
     if (!isClosed()) {
       if (isPending() && !runtime.getTransaction().isOpening(this)) {
         throw createEarlySendError();
       }
       hasSentMessage = true;
-      Session target = session;
-      Effect effect =
-          isPlain()
-              ? _ -> target.sendPlainMessage(new PlainMessage(copy, isText))
-              : new Effect.Frame(session, new ServerFrame.Message(copy), copy.length);
-      runtime.getTransaction().addOutput(effect, copy.length);
+      runtime.getTransaction().addOutput(effect, byteCount);
     }
   }
 

@@ -13,9 +13,13 @@ import dev.tenure.core.object.script.ScriptCommit;
 import dev.tenure.core.object.script.ScriptEvent;
 import dev.tenure.core.object.script.ScriptHost;
 import dev.tenure.core.session.SessionEnd;
+import dev.tenure.core.session.endpoint.EncodedFrame;
 import dev.tenure.core.session.endpoint.PlainMessage;
 import dev.tenure.core.storage.state.Operation;
 import dev.tenure.wire.ErrorCode;
+import dev.tenure.wire.Limits;
+import java.lang.ref.WeakReference;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
@@ -36,6 +40,7 @@ public final class ScriptObject implements DurableObject, ScriptCommit.Target {
   private final HandlerContext context;
   private final ObjectRuntime runtime;
   private final Map<Long, HostedConnection> connectionsById = new HashMap<>();
+  private WeakReference<EncodedFrame> lastLargeFrame = new WeakReference<>(null);
   private @Nullable ScriptCommit nextCommit;
   private @Nullable HandlerTransaction commitTransaction;
 
@@ -176,6 +181,38 @@ public final class ScriptObject implements DurableObject, ScriptCommit.Target {
           .forEach(each -> connectionsById.put(each.getId(), each));
     }
     return connectionsById.get(connectionId);
+  }
+
+  @Override
+  public void sendMessage(long[] connectionIds, PlainMessage message) {
+    int addedBytes = message.payload().length;
+    Bytes.checkSize("the message", addedBytes, Limits.MAX_SCRIPT_MESSAGE_BYTES);
+    EncodedFrame frame = shareFrame(EncodedFrame.wrapPlain(message));
+    for (long id : connectionIds) {
+      if (findConnection(id) instanceof HostedConnection connection) {
+        if (connection.isPlain()) {
+          connection.sendPlainFrame(frame, addedBytes);
+          addedBytes = 0;
+        } else {
+          connection.send(message.payload());
+        }
+      }
+    }
+  }
+
+  /** Newcomers often get the same large document, which then waits in memory only once. */
+  private EncodedFrame shareFrame(EncodedFrame frame) {
+    if (frame.getLength() < EncodedFrame.LARGE_BYTES) {
+      return frame;
+    }
+    EncodedFrame last = lastLargeFrame.get();
+    if (last != null
+        && last.getType() == frame.getType()
+        && Arrays.equals(last.getBuffer(), frame.getBuffer())) {
+      return last;
+    }
+    lastLargeFrame = new WeakReference<>(frame);
+    return frame;
   }
 
   @Override
