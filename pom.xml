@@ -24,7 +24,6 @@
     <module>examples/whiteboard</module>
     <module>examples/chat</module>
     <module>examples/counter</module>
-    <module>examples/yjs</module>
     <module>simulation</module>
     <module>testkit</module>
     <module>tools/harness</module>

@@ -1,4 +1,4 @@
-# A Yjs sync erases a marker that was redundant in an earlier version (open above 4 MB)
+# A Yjs sync erases a marker that was redundant in an earlier version
 
 **Found by** a model that read [the division of a sync](yjs-partial-sync-erases-formatting.md).
 
@@ -29,3 +29,5 @@ from their timeout of 30 s, and drop stalled ones. That was not tried. `yjs-smal
 
 **Test.** `yjs.test.ts`, "keeps a format marker that was redundant in an earlier version", is expected to fail with 4,000,000 bytes of padding,
 and passes with up to 3,900,000.
+
+This describes the Java example, which [one on the real library](decisions/yjs-on-the-library.md) has replaced.

@@ -9,3 +9,5 @@
 **Fix.** Open. Splitting updates at 128 KiB [erased formatting](yjs-partial-sync-erases-formatting.md), so that change was reverted.
 
 **Test.** `yjs.test.ts`, "sends a large update and its deletions to a newcomer in small messages", is an expected failure.
+
+This describes the Java example, which [one on the real library](decisions/yjs-on-the-library.md) has replaced.

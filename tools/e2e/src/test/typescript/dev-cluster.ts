@@ -1,9 +1,10 @@
-import { spawn, type ChildProcess } from 'node:child_process';
+import { execFile, execFileSync, spawn, type ChildProcess } from 'node:child_process';
 import { once } from 'node:events';
 import { existsSync, mkdtempSync, readFileSync, rmSync } from 'node:fs';
 import { createServer, type Server } from 'node:net';
 import { tmpdir } from 'node:os';
 import { join, resolve } from 'node:path';
+import { promisify } from 'node:util';
 import { afterEach, vi } from 'vitest';
 
 export const ROOT_DIRECTORY = resolve(import.meta.dirname, '../../../../..');
@@ -21,7 +22,8 @@ export interface DevNode {
 }
 
 interface ClusterFile {
-  readonly bucket: { readonly endpoint: string };
+  readonly bucket: { readonly url: string; readonly endpoint: string };
+  readonly environment: Record<string, string>;
   readonly nodes: readonly DevNode[];
 }
 
@@ -93,6 +95,21 @@ export class DevCluster {
   crashNodeAndWipeDisk(node: DevNode): void {
     process.kill(node.pid, 'SIGKILL');
     rmSync(node.dataDir, { recursive: true, maxRetries: 10 });
+  }
+
+  /** Kills the Node.js processes in which the nodes run TypeScript objects. */
+  killWorkers(): void {
+    const parents = this.nodes.map(({ pid }) => pid).join();
+    const pids = execFileSync('pgrep', ['-P', parents], { encoding: 'utf8' }).trim().split('\n');
+    pids.forEach((pid) => process.kill(Number(pid), 'SIGKILL'));
+  }
+
+  /** Runs a `tenure` command on the cluster's bucket, and returns its output. */
+  async runBucketCommand(...commandLine: string[]): Promise<string> {
+    const { bucket, environment } = this.#readClusterFile();
+    const options = ['--bucket', bucket.url, '--endpoint', bucket.endpoint];
+    const env = { ...process.env, ...environment };
+    return (await promisify(execFile)(TENURE_COMMAND, [...commandLine, ...options], { env, maxBuffer: Infinity })).stdout;
   }
 
   async setBucketFaults(faults: object): Promise<void> {

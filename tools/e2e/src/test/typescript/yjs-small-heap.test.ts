@@ -3,7 +3,6 @@ import { afterAll, beforeAll, expect, onTestFinished, test } from 'vitest';
 import NodeWebSocket from 'ws';
 import * as Y from 'yjs';
 import { ByteWriter } from '../../../../../clients/typescript/src/bytes.js';
-import { expectFailure } from '../../../../testing/src/main/typescript/expect-failure.js';
 import { DevCluster, ROOT_DIRECTORY } from './dev-cluster.js';
 
 const SYNC_MESSAGE = 0;
@@ -14,14 +13,14 @@ const cluster = new DevCluster();
 
 beforeAll(() =>
   cluster.start(
-    ['--nodes', '1', '--app', join(ROOT_DIRECTORY, 'examples/yjs/target/tenure-yjs.jar')],
+    ['--nodes', '1', '--app', join(ROOT_DIRECTORY, 'examples/yjs')],
     '256m',
   ),
 );
 afterAll(() => cluster.stop());
 
 /**
- * Sends `updates`, requests the document, and pauses the socket inside the first page.
+ * Sends `updates`, requests the document, and pauses the socket inside its answer.
  * `result` is "synced", or the reason of an earlier close.
  */
 async function startSync(room: string, updates: Uint8Array[] = []) {
@@ -35,33 +34,25 @@ async function startSync(room: string, updates: Uint8Array[] = []) {
     updates.forEach((update) => sendSync(UPDATE_STEP, update));
     sendSync(STATE_VECTOR_STEP, Y.encodeStateVector(new Y.Doc()));
   });
-  let hasUpdate = false;
   const result = new Promise<string>((resolve) => {
     socket.on('error', ({ message }) => resolve(message));
     socket.on('close', (code, reason) => resolve(`${code} ${reason.toString()}`));
     socket.on('message', ([type, step]: Buffer) => {
-      if (type !== SYNC_MESSAGE) {
-        return;
-      }
-      hasUpdate ||= step === UPDATE_STEP;
-      if (step === MISSING_UPDATES_STEP) {
+      if (type === SYNC_MESSAGE && step === MISSING_UPDATES_STEP) {
         resolve('synced');
-      } else if (step === STATE_VECTOR_STEP && hasUpdate) {
-        // Requests the next page.
-        sendSync(MISSING_UPDATES_STEP, Y.encodeStateAsUpdate(new Y.Doc()));
       }
     });
   });
   const paused = new Promise<void>((resolve) => {
     socket.on('upgrade', ({ socket: stream }) => {
-      const pauseInPage = () => {
+      const pauseInMessage = () => {
         if (stream.bytesRead > 10_000) {
-          stream.off('data', pauseInPage);
+          stream.off('data', pauseInMessage);
           socket.pause();
           resolve();
         }
       };
-      socket.on('open', () => stream.on('data', pauseInPage));
+      socket.on('open', () => stream.on('data', pauseInMessage));
     });
   });
   await Promise.race([paused, result]);
@@ -92,12 +83,6 @@ test.each([false, true])(
     }
     const results = await Promise.all(newcomers.map(finishSync));
 
-    const closeReasons = results.filter((result) => result !== 'synced');
-    const expectNoClose = () => expect(closeReasons, 'close reasons').toEqual([]);
-    if (isFormatted) {
-      await expectFailure('close reasons', expectNoClose);
-    } else {
-      expectNoClose();
-    }
+    expect(results.filter((result) => result !== 'synced')).toEqual([]);
   },
 );

@@ -10,7 +10,7 @@ import { DevCluster, ROOT_DIRECTORY } from './dev-cluster.js';
 const cluster = new DevCluster();
 
 beforeAll(() =>
-  cluster.start(['--app', join(ROOT_DIRECTORY, 'examples/yjs/target/tenure-yjs.jar')]),
+  cluster.start(['--app', join(ROOT_DIRECTORY, 'examples/yjs'), '--', '--worker-memory', '1GiB'], '2g'),
 );
 afterAll(() => cluster.stop());
 
@@ -95,19 +95,11 @@ async function readSequence(room: string): Promise<number> {
   return Number((await cluster.locateObject(`yjs/${room}`)).position?.split('.')[1]);
 }
 
-/** Returns the sizes of the updates that a new client receives, once it equals `author`. */
-async function measureFirstSync(author: WebsocketProvider): Promise<number[]> {
-  const reader = await connect(cluster.urls[1], author.roomname);
-  await waitUntilEqual(reader, author);
-  const sizes: number[] = [];
+async function fetchDocument(room: string): Promise<Y.Doc> {
   const document = new Y.Doc();
-  document.on('update', (update) => sizes.push(update.length));
-  await waitUntilEqual(
-    await connect(cluster.urls[2], author.roomname, undefined, document),
-    author,
-  );
-  expect(document.getText('text').toJSON()).toBe(readText(author));
-  return sizes;
+  const response = await fetch(`${cluster.urls[0] ?? ''}/objects/yjs/${room}`);
+  Y.applyUpdate(document, new Uint8Array(await response.arrayBuffer()));
+  return document;
 }
 
 async function waitUntilEqual(left: { doc: Y.Doc }, right: { doc: Y.Doc }): Promise<void> {
@@ -161,7 +153,14 @@ test('syncs a newcomer to a document of 30 MB on one socket', async () => {
   console.info(`syncing took ${Math.round(performance.now() - startMillis)} ms`);
 
   expect(newcomer.doc.getMap('files').size).toBe(30);
-  expect(closeReasons.join()).not.toContain('slow_reader');
+  expect(closeReasons).toEqual([]);
+
+  // Beyond the limit of a message, a newcomer is told to load the document over HTTP first.
+  author.doc.getMap('files').set('last', new Uint8Array(2_000_000));
+  await waitUntilEqual(author, newcomer);
+  createProvider(cluster.urls[2], 'large', (reason) => closeReasons.push(reason));
+  await expect.poll(() => closeReasons[0]).toContain('load the document with GET');
+  await waitUntilEqual(author, await connect(cluster.urls[2], 'large', undefined, await fetchDocument('large')));
 });
 
 test('shows awareness to a newcomer, and removes it on close', async () => {
@@ -235,7 +234,7 @@ test.each([0, 600_000, 4_000_000])(
   },
 );
 
-test.each([0, 600_000, 3_900_000, 4_000_000])(
+test.each([0, 600_000, 4_000_000, 9_000_000])(
   'keeps a format marker that was redundant in an earlier version with %i bytes of padding',
   async (paddingBytes) => {
     const room = `redundant-${paddingBytes}`;
@@ -262,10 +261,7 @@ test.each([0, 600_000, 3_900_000, 4_000_000])(
     const newcomer = await connect(cluster.urls[2], room, undefined, createDocument(3));
 
     await waitUntilEqual(newcomer, first);
-    const checkFormatting = () =>
-      expect(findFormattedSpan(first), 'formatting after the sync').toEqual(expected);
-    if (paddingBytes < 4_000_000) checkFormatting();
-    else await expectFailure('formatting after the sync', checkFormatting);
+    expect(findFormattedSpan(first)).toEqual(expected);
   },
 );
 
@@ -413,42 +409,21 @@ test('syncs a newcomer to 500,000 separate deletions', async () => {
   await expectFirstSync('deletions');
 });
 
-test('sends a large update and its deletions to a newcomer in small messages', async () => {
-  const author = await connect(cluster.urls[0], 'small-messages');
-  const delta = Array.from({ length: 200 }, (_, step) =>
-    step % 2 ? { delete: 1 } : { retain: 1 },
-  );
-  author.doc.transact(() => {
-    for (let index = 0; index < 300; index++) {
-      const text = author.doc.getText(`page-${index}`);
-      text.insert(0, 'ab'.repeat(100));
-      text.applyDelta(delta);
-    }
-  });
-  appendText(author, '[]');
-  author.doc.getText('text').insert(1, 'aé😀'.repeat(90_000));
-
-  const sizes = await measureFirstSync(author);
-
-  await expectFailure('largest update', () =>
-    expect(Math.max(...sizes), 'largest update').toBeLessThan(200_000),
-  );
-});
-
-test('syncs over 4 MiB of offline edits', async () => {
+test('syncs 28 MB of offline edits', async () => {
   const author = await connect(cluster.urls[0], 'offline');
   const reader = await connect(cluster.urls[1], 'offline');
   let isRefused = false;
   author.on('connection-close', (event) => (isRefused ||= event?.code === 1009));
   author.disconnect();
   for (const name of ['first', 'second']) {
-    author.doc.getMap('files').set(name, new Uint8Array(2_200_000));
+    author.doc.getMap('files').set(name, new Uint8Array(14_000_000));
   }
 
   author.connect();
 
   await expect.poll(() => isRefused || reader.doc.getMap('files').size === 2).toBe(true);
-  await expectFailure('closed with 1009', () => expect(isRefused, 'closed with 1009').toBe(false));
+  expect(isRefused).toBe(false);
+  expect((await fetchDocument('offline')).getMap('files').size).toBe(2);
 });
 
 test.each([20_000, 2_000_000])('relays an awareness state of %i bytes', async (byteCount) => {
@@ -517,6 +492,52 @@ test('shows the awareness of others to a client that has reconnected', async () 
   await expectFailure('awareness after the reconnect', () =>
     expect(readAwareness(reader, author), 'awareness after the reconnect').toEqual({ cursor: 1 }),
   );
+});
+
+test('opens a document of the Java example', async () => {
+  const exportPath = join(ROOT_DIRECTORY, 'tools/e2e/src/test/resources/yjs-java-example.jsonl');
+  await cluster.runBucketCommand('import', exportPath);
+
+  const reader = await connect(cluster.urls[0], 'from-java');
+
+  expect(readText(reader)).toBe('written by the Java example');
+  expect(findFormattedSpan(reader)).toEqual({ insert: 'written', attributes: { bold: true } });
+});
+
+test('compacts its updates, and loads them in a new instance', async () => {
+  const author = await connect(cluster.urls[0], 'compacted');
+  const reader = await connect(cluster.urls[1], 'compacted');
+  const files = author.doc.getMap('files');
+  files.set('kept', new Uint8Array(5_000_000).map((_, index) => index % 251));
+  for (let index = 0; index < 2000; index++) {
+    files.set('replaced', new Uint8Array(5000));
+    appendText(author, String(index));
+  }
+  await waitUntilEqual(author, reader);
+  [author, reader].forEach((provider) => provider.disconnect());
+  const exported = await cluster.runBucketCommand('export', 'yjs/compacted');
+  const { entries } = JSON.parse(exported) as { entries: { key: string }[] };
+  cluster.killWorkers();
+
+  const newcomer = await connect(cluster.urls[2], 'compacted');
+
+  expect(entries.map(({ key }) => key)).not.toContain('update/v2/000000000000');
+  expect(entries.length).toBeLessThan(2500);
+  expect(readText(newcomer)).toBe(readText(author));
+  const [actual, expected] = [newcomer.doc.getMap('files'), files].map((map) => map.get('kept'));
+  expect(Buffer.compare(actual as Uint8Array, expected as Uint8Array)).toBe(0);
+}, 180_000);
+
+test('closes a socket after a malformed update, and keeps the document', async () => {
+  const author = await connect(cluster.urls[0], 'malformed');
+  const closeReasons: string[] = [];
+  const sender = await connect(cluster.urls[1], 'malformed', (reason) => closeReasons.push(reason));
+
+  sendUpdate(sender, Uint8Array.of(1, 5, 1));
+
+  await expect.poll(() => closeReasons[0]).toContain('not in the protocol');
+  appendText(author, 'intact');
+  await waitUntilEqual(author, await connect(cluster.urls[2], 'malformed'));
 });
 
 test('converges through a crash of the owner', async () => {
