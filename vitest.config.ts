@@ -6,7 +6,7 @@ export default defineConfig({
     alias: { '@tenure/client': `${import.meta.dirname}/clients/typescript/src/index.ts` },
   },
   test: {
-    include: ['{clients,examples,tools/e2e,tools/testing}/**/*.test.ts'],
+    include: ['{clients,examples,tools/e2e,tools/testing,typescript/test}/**/*.test.ts'],
     exclude: [
       '**/node_modules',
       '**/target',

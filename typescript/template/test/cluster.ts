@@ -10,8 +10,10 @@ export interface Cluster {
   stop(): Promise<void>;
 }
 
-/** Runs this project on one node with empty storage. It uses up to 20 ports from `basePort`. */
-export async function startCluster(basePort = 7100): Promise<Cluster> {
+/** Runs this project on one node with empty storage. It uses 20 ports from `basePort`. */
+export async function startCluster(
+  basePort = Number(process.env.TENURE_TEST_PORT ?? 7100),
+): Promise<Cluster> {
   const directory = mkdtempSync(join(tmpdir(), 'tenure-test-'));
   const options = ['--nodes', '1', '--data-dir', directory, '--base-port', String(basePort)];
   const child = spawn(

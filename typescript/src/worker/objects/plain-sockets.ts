@@ -191,12 +191,12 @@ export class PlainSockets {
     if (frame === undefined) {
       return;
     }
+    const { code, reason, wasClean } = { ...frame, ...state.ownCloseFrame };
     if (tags === undefined) {
-      const event = new CloseEvent('close', frame);
+      const event = new CloseEvent('close', { code, reason, wasClean });
       state.webSocket.dispatchEvent(event);
       state.webSocket.onclose?.(event);
     } else {
-      const { code, reason, wasClean } = frame;
       this.#notifyHandler('webSocketClose', state.webSocket, code, reason, wasClean);
     }
   }

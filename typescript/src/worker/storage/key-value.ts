@@ -1,5 +1,6 @@
 import { normalizeKey } from '../limits.js';
-import { compareKeys, type ObjectStore } from './object-store.js';
+import type { ObjectStore } from './object-store.js';
+import { compareKeys } from './sorted-entries.js';
 import { decodeValue, encodeValue, hasHeader } from './value-codec.js';
 
 /** Starts the runtime's own keys. */

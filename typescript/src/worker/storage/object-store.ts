@@ -1,11 +1,9 @@
-import sortedBtree from 'sorted-btree';
 import { checkSize, MAX_TRANSACTION_BYTES, MAX_VALUE_BYTES } from '../limits.js';
 import type { Operation } from '../protocol.js';
 import { Database, TransactionLostError } from '../sql/database.js';
 import { PAGE_KEY_PREFIX, PageFile } from '../sql/page-file.js';
 import type { QueryResult } from '../sql/statement.js';
-
-const BTree = sortedBtree.default;
+import { SortedEntries } from './sorted-entries.js';
 
 /** The most that the node adds to the size of a write. */
 const OPERATION_OVERHEAD_BYTES = 16;
@@ -22,17 +20,6 @@ interface Savepoint {
   readonly byteCount: number;
 }
 
-/** Orders keys as their UTF-8 bytes, in which surrogates follow all other code units. */
-export function compareKeys(left: string, right: string): number {
-  const length = Math.min(left.length, right.length);
-  for (let index = 0; index < length; index++) {
-    if (left.charCodeAt(index) !== right.charCodeAt(index)) {
-      return (left.codePointAt(index) ?? 0) - (right.codePointAt(index) ?? 0);
-    }
-  }
-  return left.length - right.length;
-}
-
 /**
  * The worker's copy of an object's keys, alarm and database, and their uncommitted changes.
  *
@@ -40,7 +27,7 @@ export function compareKeys(left: string, right: string): number {
  */
 export class ObjectStore {
   readonly #owner: StoreOwner;
-  readonly #entries = new BTree<string, Uint8Array>(undefined, compareKeys);
+  readonly #entries = new SortedEntries();
   readonly #file = new PageFile((operation) => this.#operations.push(operation));
   readonly #savepoints: Savepoint[] = [];
   #database: Database | undefined;
@@ -74,24 +61,8 @@ export class ObjectStore {
     return this.#entries.get(key);
   }
 
-  /** Starts at `start`, or before `end` if `isReversed`. No write may happen during the iteration. */
-  *list(
-    start: string,
-    end: string | undefined,
-    isReversed: boolean,
-  ): Generator<[string, Uint8Array]> {
-    const entries = isReversed
-      ? this.#entries.entriesReversed(end, undefined, true)
-      : this.#entries.entries(start);
-    for (const entry of entries) {
-      if (
-        compareKeys(entry[0], start) < 0 ||
-        (end !== undefined && compareKeys(entry[0], end) >= 0)
-      ) {
-        return;
-      }
-      yield entry;
-    }
+  list(...range: Parameters<SortedEntries['list']>): Iterable<[string, Uint8Array]> {
+    return this.#entries.list(...range);
   }
 
   /** If `value` is the old value followed by `suffix`, only `suffix` is logged. */
@@ -104,7 +75,7 @@ export class ObjectStore {
   }
 
   delete(key: string): boolean {
-    if (!this.#entries.has(key)) {
+    if (this.#entries.get(key) === undefined) {
       return false;
     }
     this.#record(['delete', key], Buffer.byteLength(key));

@@ -2,7 +2,8 @@ import { callAsPromise, convertToString } from '../conversions.js';
 import { runGatedIo, type InputGate } from '../input-gate.js';
 import { SqlStorageCursor } from '../sql/cursor.js';
 import { SyncKvStorage, type ListOptions } from './key-value.js';
-import { compareKeys, type ObjectStore } from './object-store.js';
+import type { ObjectStore } from './object-store.js';
+import { compareKeys } from './sorted-entries.js';
 
 export interface StorageOptions {
   readonly hasAlarmHandler: boolean;

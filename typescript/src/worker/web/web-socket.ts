@@ -43,6 +43,8 @@ export class SocketState {
   upgrade: UpgradeTicket | ClosedUpgrade | undefined;
   isAccepted = false;
   hasSentClose = false;
+  /** The frame with which the application has started the close, and which a client echoes. */
+  ownCloseFrame: { code: number; reason: string } | undefined;
   hasReceivedClose = false;
   attachment: Uint8Array = new Uint8Array();
   /** Holds the output until a client is attached. */
@@ -129,6 +131,7 @@ export class WebSocket extends EventTarget {
     this.#checkAccepted();
     if (!this.#state.hasSentClose && !this.#state.hasReceivedClose) {
       checkCloseFrame(code, reason);
+      this.#state.ownCloseFrame = { code, reason };
       this.#state.emit(['close', code, reason.toWellFormed()]);
     }
     this.#state.hasSentClose = true;

@@ -109,7 +109,12 @@ export class DevCluster {
     const { bucket, environment } = this.#readClusterFile();
     const options = ['--bucket', bucket.url, '--endpoint', bucket.endpoint];
     const env = { ...process.env, ...environment };
-    return (await promisify(execFile)(TENURE_COMMAND, [...commandLine, ...options], { env, maxBuffer: Infinity })).stdout;
+    return (
+      await promisify(execFile)(TENURE_COMMAND, [...commandLine, ...options], {
+        env,
+        maxBuffer: Infinity,
+      })
+    ).stdout;
   }
 
   async setBucketFaults(faults: object): Promise<void> {

@@ -7,6 +7,9 @@ import { ROOT_DIRECTORY } from './dev-cluster.js';
 /** Lets a snippet use `client` without creating one. */
 const GLOBALS = "declare const client: import('@tenure/client').TenureClient;";
 
+/** Marks a snippet that runs in an object, where Cloudflare's globals replace the browser's. */
+const OBJECT_IMPORT = /from '(cloudflare:workers|tenure:objects)'/;
+
 function writeSnippetFiles(outputDirectory: string): string[] {
   const pages = ['.', 'docs'].flatMap((directory) =>
     readdirSync(join(ROOT_DIRECTORY, directory)).map((name) => join(directory, name)),
@@ -36,10 +39,20 @@ test('every TypeScript snippet of the documentation passes the strict type check
   const config: unknown = JSON.parse(readFileSync(join(ROOT_DIRECTORY, 'tsconfig.json'), 'utf8'));
   const { options } = ts.parseJsonConfigFileContent(config, ts.sys, ROOT_DIRECTORY);
 
-  const program = ts.createProgram([globalsPath, ...snippetPaths], options);
+  const objectPaths = snippetPaths.filter((path) => OBJECT_IMPORT.test(readFileSync(path, 'utf8')));
+  const clientPaths = snippetPaths.filter((path) => !objectPaths.includes(path));
 
-  expect(snippetPaths).not.toHaveLength(0);
-  expect(
-    ts.formatDiagnostics(ts.getPreEmitDiagnostics(program), ts.createCompilerHost(options)),
-  ).toBe('');
+  const programs = [
+    ts.createProgram([globalsPath, ...clientPaths], options),
+    ts.createProgram([join(ROOT_DIRECTORY, 'typescript/types/tenure.d.ts'), ...objectPaths], {
+      ...options,
+      lib: ['lib.es2024.d.ts'],
+      types: ['@cloudflare/workers-types'],
+    }),
+  ];
+
+  expect(clientPaths).not.toHaveLength(0);
+  expect(objectPaths).not.toHaveLength(0);
+  const diagnostics = programs.flatMap((program) => ts.getPreEmitDiagnostics(program));
+  expect(ts.formatDiagnostics(diagnostics, ts.createCompilerHost(options))).toBe('');
 });

@@ -12,10 +12,7 @@ const NEWCOMER_COUNT = 30;
 const cluster = new DevCluster();
 
 beforeAll(() =>
-  cluster.start(
-    ['--nodes', '1', '--app', join(ROOT_DIRECTORY, 'examples/yjs')],
-    '256m',
-  ),
+  cluster.start(['--nodes', '1', '--app', join(ROOT_DIRECTORY, 'examples/yjs')], '256m'),
 );
 afterAll(() => cluster.stop());
 

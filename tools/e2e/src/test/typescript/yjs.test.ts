@@ -10,7 +10,10 @@ import { DevCluster, ROOT_DIRECTORY } from './dev-cluster.js';
 const cluster = new DevCluster();
 
 beforeAll(() =>
-  cluster.start(['--app', join(ROOT_DIRECTORY, 'examples/yjs'), '--', '--worker-memory', '1GiB'], '2g'),
+  cluster.start(
+    ['--app', join(ROOT_DIRECTORY, 'examples/yjs'), '--', '--worker-memory', '1GiB'],
+    '2g',
+  ),
 );
 afterAll(() => cluster.stop());
 
@@ -160,7 +163,10 @@ test('syncs a newcomer to a document of 30 MB on one socket', async () => {
   await waitUntilEqual(author, newcomer);
   createProvider(cluster.urls[2], 'large', (reason) => closeReasons.push(reason));
   await expect.poll(() => closeReasons[0]).toContain('load the document with GET');
-  await waitUntilEqual(author, await connect(cluster.urls[2], 'large', undefined, await fetchDocument('large')));
+  await waitUntilEqual(
+    author,
+    await connect(cluster.urls[2], 'large', undefined, await fetchDocument('large')),
+  );
 });
 
 test('shows awareness to a newcomer, and removes it on close', async () => {
@@ -508,7 +514,10 @@ test('compacts its updates, and loads them in a new instance', async () => {
   const author = await connect(cluster.urls[0], 'compacted');
   const reader = await connect(cluster.urls[1], 'compacted');
   const files = author.doc.getMap('files');
-  files.set('kept', new Uint8Array(5_000_000).map((_, index) => index % 251));
+  files.set(
+    'kept',
+    new Uint8Array(5_000_000).map((_, index) => index % 251),
+  );
   for (let index = 0; index < 2000; index++) {
     files.set('replaced', new Uint8Array(5000));
     appendText(author, String(index));

@@ -197,8 +197,11 @@ final class CommitDecoder {
 
   private Consumer<Target> createSend(JsonNode ids, JsonNode data) {
     long[] connectionIds =
-        (ids.isArray() ? ids.valueStream() : Stream.of(ids)).mapToLong(JsonNode::longValue).toArray();
-    byte[] payload = data.isString() ? readText(data).getBytes(StandardCharsets.UTF_8) : readBytes(data);
+        (ids.isArray() ? ids.valueStream() : Stream.of(ids))
+            .mapToLong(JsonNode::longValue)
+            .toArray();
+    byte[] payload =
+        data.isString() ? readText(data).getBytes(StandardCharsets.UTF_8) : readBytes(data);
     var message = new PlainMessage(payload, data.isString());
     return target -> target.sendMessage(connectionIds, message);
   }

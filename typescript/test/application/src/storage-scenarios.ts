@@ -1,0 +1,104 @@
+import { captureError, type Scenario } from './environment.js';
+
+export const cloneValues: Scenario = async ({ storage }) => {
+  const bytes = Uint8Array.of(1, 2);
+  const object = { date: new Date(5), map: new Map([[1n, bytes]]), text: 'é\ud800' };
+  await storage.put({ bytes, object, text: 'é😀', lone: '\ud800', null: null, empty: '' });
+  await storage.put('header', Uint8Array.of(0xff, 0x00, 0x4a, 0x53, 1, 65));
+  bytes.fill(9);
+  (await storage.get<Uint8Array>('bytes'))?.fill(8);
+  (await storage.get<typeof object>('object'))?.map.get(1n)?.fill(8);
+  const copy = await storage.get<typeof object>('object');
+  return {
+    bytes: [...((await storage.get<Uint8Array>('bytes')) ?? [])],
+    header: [...((await storage.get<Uint8Array>('header')) ?? [])],
+    object: [copy?.date.getTime(), [...(copy?.map.get(1n) ?? [])], copy?.text],
+    others: [...(await storage.get(['text', 'missing', 'null', 'lone', 'empty']))],
+    functionError: await captureError(() => storage.put('key', () => 1)),
+    undefinedError: await captureError(() => storage.put('key', undefined)),
+  };
+};
+
+export const listKeys: Scenario = async ({ storage }) => {
+  for (const key of ['b/2', '😀', 'a', '\uffff', 'b/1', 'b0', 'b/3', '']) {
+    await storage.put(key, 1);
+  }
+  const list = async (options: DurableObjectListOptions) => [
+    ...(await storage.list(options)).keys(),
+  ];
+  return {
+    all: await list({}),
+    prefix: await list({ prefix: 'b/' }),
+    range: await list({ start: 'b/2', end: 'b0' }),
+    after: await list({ startAfter: 'b/1', prefix: 'b/', limit: 1 }),
+    reversed: await list({ prefix: 'b/', end: 'b/3', reverse: true }),
+    last: await list({ reverse: true, limit: 2 }),
+    empty: await list({ start: 'c', end: 'a', reverse: true }),
+    synchronous: [...storage.kv.list({ prefix: 'a' })],
+    deleted: [
+      await storage.delete(['a', 'b0', 'c']),
+      await storage.delete('a'),
+      storage.kv.delete(''),
+    ],
+  };
+};
+
+export const rollBackTransactions: Scenario = async ({ storage }) => {
+  const { sql, kv } = storage;
+  const write = (value: string) => {
+    kv.put(value, 1);
+    sql.exec('INSERT INTO log VALUES (?)', value);
+  };
+  const writeAndThrow = (value: string) => {
+    write(value);
+    kv.delete('before');
+    throw new Error(value);
+  };
+  sql.exec('CREATE TABLE log (value TEXT)');
+  write('before');
+  const errors = [await captureError(() => storage.transactionSync(() => writeAndThrow('sync')))];
+  await storage.sync();
+  storage.transactionSync(() => {
+    void captureError(() => storage.transactionSync(() => writeAndThrow('inner')));
+    storage.transactionSync(() => write('nested'));
+    write('outer');
+  });
+  errors.push(
+    await captureError(() =>
+      storage.transaction(async (transaction) => {
+        await transaction.put('early', 1);
+        await transaction.setAlarm(Date.now() + 60_000);
+        await scheduler.wait(5);
+        writeAndThrow('async');
+      }),
+    ),
+  );
+  await storage.transaction(async (transaction) => {
+    await transaction.put('explicit', 1);
+    transaction.rollback();
+  });
+  const result = await storage.transaction(async (transaction) => {
+    await transaction.put('committed', 1);
+    return 'result';
+  });
+  return {
+    errors,
+    result,
+    alarm: await storage.getAlarm(),
+    keys: [...(await storage.list()).keys()],
+    rows: [...sql.exec('SELECT value FROM log').raw()].flat(),
+  };
+};
+
+export const deleteAll: Scenario = async ({ storage }) => {
+  await storage.put('key', 1);
+  await storage.setAlarm(Date.now() + 60_000);
+  storage.sql.exec('CREATE TABLE old (value)');
+  await storage.sync();
+  await storage.deleteAll();
+  return {
+    keyCount: (await storage.list()).size,
+    alarm: await storage.getAlarm(),
+    tableError: await captureError(() => storage.sql.exec('SELECT * FROM old')),
+  };
+};

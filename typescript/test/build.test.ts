@@ -1,0 +1,145 @@
+import { execFile, spawnSync } from 'node:child_process';
+import {
+  existsSync,
+  mkdirSync,
+  mkdtempSync,
+  readFileSync,
+  rmSync,
+  symlinkSync,
+  writeFileSync,
+} from 'node:fs';
+import { tmpdir } from 'node:os';
+import { dirname, join } from 'node:path';
+import { promisify } from 'node:util';
+import { expect, onTestFinished, test } from 'vitest';
+import {
+  findFreePortRange,
+  ROOT_DIRECTORY,
+  TENURE_COMMAND,
+} from '../../tools/e2e/src/test/typescript/dev-cluster.js';
+
+const MAIN = 'export class ChatRoom {} export class HTTPRoom {} export class Chat_Room {}';
+
+function createDirectory(): string {
+  const directory = mkdtempSync(join(tmpdir(), 'tenure-project-'));
+  onTestFinished(() => rmSync(directory, { recursive: true }));
+  return directory;
+}
+
+/** Builds a project whose `wrangler.json` has `settings`, unless `files` replaces it. */
+function buildProject(settings: object, files: Record<string, string> = {}) {
+  const directory = createDirectory();
+  const configuration = JSON.stringify({ main: 'main.ts', ...settings });
+  for (const [name, text] of Object.entries({
+    'main.ts': MAIN,
+    'wrangler.json': configuration,
+    ...files,
+  })) {
+    mkdirSync(dirname(join(directory, name)), { recursive: true });
+    writeFileSync(join(directory, name), text);
+  }
+  const outputDirectory = createDirectory();
+  const buildPath = join(import.meta.dirname, '../build.mjs');
+  const { status, stderr } = spawnSync(process.execPath, [buildPath, directory, outputDirectory], {
+    encoding: 'utf8',
+  });
+  const readManifest = (): unknown =>
+    JSON.parse(readFileSync(join(outputDirectory, 'tenure-script.json'), 'utf8'));
+  return { status, stderr: stderr.replaceAll(`${directory}/`, ''), outputDirectory, readManifest };
+}
+
+function bindClasses(...classNames: string[]) {
+  return { durable_objects: { bindings: classNames.map((name) => ({ name, class_name: name })) } };
+}
+
+test('names a type after its class, or the first name of a renamed class', () => {
+  const { stderr, readManifest } = buildProject({
+    ...bindClasses('HTTPRoom'),
+    migrations: [
+      { tag: 'v1', new_classes: ['Lobby'] },
+      { tag: 'v2', renamed_classes: [{ from: 'Lobby', to: 'Hall' }] },
+      { tag: 'v3', renamed_classes: [{ from: 'Hall', to: 'ChatRoom' }] },
+    ],
+    tenure: { classes: { HTTPRoom: { access: 'public' } } },
+  });
+
+  expect(stderr).toBe('');
+  expect(readManifest()).toEqual({
+    protocol: 1,
+    hasEntry: false,
+    types: [
+      { type: 'lobby', access: 'none' },
+      { type: 'http-room', access: 'public' },
+    ],
+  });
+});
+
+test('names each setting that it ignores', () => {
+  const { status, stderr } = buildProject({
+    name: 'irrelevant',
+    r2_buckets: [],
+    assets: { directory: '.', binding: 'ASSETS' },
+    migrations: [{ tag: 'v1', transferred_classes: [] }],
+    compatibility_flags: ['nodejs_compat', 'python_workers'],
+  });
+
+  expect(status).toBe(0);
+  expect(Array.from(stderr.matchAll(/support (.*),/g), ([, name]) => name)).toEqual([
+    'r2_buckets',
+    'assets.binding',
+    'migrations[0].transferred_classes',
+    'the flag python_workers',
+  ]);
+});
+
+test('publishes no hidden file or dependency of the asset directory', () => {
+  const files = { '.dev.vars': '', 'node_modules/a': '', '.well-known/a': '', 'index.html': '' };
+
+  const { outputDirectory } = buildProject({ assets: { directory: '.' } }, files);
+
+  const published = Object.keys(files).filter((name) =>
+    existsSync(join(outputDirectory, 'public', name)),
+  );
+  expect(published).toEqual(['.well-known/a', 'index.html']);
+});
+
+test.each([
+  ['main.ts does not export the class Missing', bindClasses('Missing'), {}],
+  [
+    'the type "chat-room" of Chat_Room is also that of ChatRoom',
+    bindClasses('ChatRoom', 'Chat_Room'),
+    {},
+  ],
+  ['tenure.classes.Typo is in no binding', { tenure: { classes: { Typo: {} } } }, {}],
+  ['Unrecognized key: "acess"', { tenure: { classes: { ChatRoom: { acess: 'rule' } } } }, {}],
+  ['wrangler.json: line 2: ValueExpected', {}, { 'wrangler.json': '{\n"main": }' }],
+  ['main.ts:1:7', {}, { 'main.ts': 'import "missing";' }],
+  [
+    'does not provide the module "cloudflare:sockets"',
+    {},
+    { 'main.ts': 'import "cloudflare:sockets";' },
+  ],
+])('fails with: %s', (message, settings, files) => {
+  const { status, stderr } = buildProject(settings, files);
+
+  expect(stderr).toContain(message);
+  expect(status).toBe(1);
+});
+
+test('a new project passes its type check and its test', { timeout: 300_000 }, async () => {
+  const directory = join(createDirectory(), 'chat');
+  const env = {
+    ...process.env,
+    TENURE_TEST_PORT: String(await findFreePortRange()),
+    NO_COLOR: '1',
+  };
+  const run = promisify(execFile);
+  await run(TENURE_COMMAND, ['init', '--language', 'typescript', directory]);
+  // The workspace has the template's dependencies.
+  symlinkSync(join(ROOT_DIRECTORY, 'node_modules'), join(directory, 'node_modules'));
+
+  await run('npm', ['run', 'check'], { cwd: directory });
+  const { stdout } = await run('npm', ['test'], { cwd: directory, env });
+
+  expect(stdout).toMatch(/Tests +1 passed/);
+});

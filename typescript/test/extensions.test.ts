@@ -1,0 +1,122 @@
+/** What Tenure adds to Cloudflare's API, and where it differs. */
+import { decodeText, TenureClient } from '@tenure/client';
+import { once } from 'node:events';
+import { readFileSync } from 'node:fs';
+import { createServer } from 'node:http';
+import type { AddressInfo } from 'node:net';
+import { join } from 'node:path';
+import { afterAll, beforeAll, expect, onTestFinished, test } from 'vitest';
+import { DevCluster } from '../../tools/e2e/src/test/typescript/dev-cluster.js';
+
+const PROJECT_DIRECTORY = join(import.meta.dirname, 'tenure-application');
+const cluster = new DevCluster();
+
+beforeAll(() =>
+  cluster.start(['--app', PROJECT_DIRECTORY, '--', '--setting', 'GREETING=from the node']),
+);
+afterAll(() => cluster.stop());
+
+function connect(name: string, parameters: Record<string, string> = {}): TenureClient {
+  const client = new TenureClient({ urls: cluster.urls, type: 'ledger', name, parameters });
+  onTestFinished(() => client.close());
+  return client;
+}
+
+async function queryLedger(client: TenureClient): Promise<unknown> {
+  return JSON.parse(decodeText((await client.query('')).reply));
+}
+
+function readLog(client: TenureClient): string {
+  return decodeText(client.getMirror('log').entries.get('log') ?? new Uint8Array());
+}
+
+function fetchLedger(path: string): Promise<Response> {
+  return fetch(`${cluster.urls[0] ?? ''}/objects/ledger/${path}`);
+}
+
+test.each([
+  ['throw', 'handler_failed'],
+  ['refuse', 'not_now'],
+  ['wait', 'handler_failed'],
+])('"%s" rolls back keys, rows, output, attachments and fields', async (command, code) => {
+  const listener = connect(command, { tag: 'listener' });
+  const messages: string[] = [];
+  listener.on('message', (payload) => messages.push(decodeText(payload)));
+  await queryLedger(listener);
+  const writer = connect(command);
+  expect(decodeText((await writer.send('write a')).reply)).toBe('stored a');
+
+  await expect(writer.send(`${command} b`)).rejects.toMatchObject({ code });
+
+  expect(await queryLedger(writer)).toEqual({
+    rows: ['a'],
+    attachment: 'a',
+    unstoredWriteCount: 0,
+    listenerCount: 1,
+  });
+  await writer.send('write c');
+  await expect.poll(() => [readLog(listener), messages.at(-1)]).toEqual(['a;c;', 'c']);
+  expect(messages).toEqual(['a', 'c']);
+});
+
+test('fails a query that writes', async () => {
+  const client = connect('query');
+
+  await expect(client.query('write')).rejects.toMatchObject({ code: 'handler_failed' });
+
+  expect(await queryLedger(client)).toMatchObject({ rows: [] });
+});
+
+test('delivers a message of the outbox', async () => {
+  const receiver = connect('receiver');
+
+  await connect('sender').send('deliver receiver');
+
+  await expect.poll(() => readLog(receiver)).toBe('delivered by sender;');
+});
+
+test('fails a request whose write is refused, although it is not awaited', async () => {
+  expect((await fetchLedger('oversized/oversized')).status).toBe(500);
+});
+
+test('maps stack traces to the sources, and lets a setting override a variable', async () => {
+  const sourcePath = join(PROJECT_DIRECTORY, 'src/index.ts');
+  const lineIndex = readFileSync(sourcePath, 'utf8')
+    .split('\n')
+    .findIndex((line) => line.includes("'marker'"));
+
+  expect(await (await fetchLedger('trace')).json()).toEqual({
+    greeting: 'from the node',
+    stack: expect.stringContaining(`${sourcePath}:${lineIndex + 1}:`) as unknown,
+  });
+});
+
+test('sends an outbound request only after the write before it is durable', async () => {
+  const { owner } = await cluster.locateObject('ledger/gated');
+  const others = cluster.nodes.filter(({ pid }) => pid !== owner.pid);
+  const signalOthers = (signal: string) => others.forEach(({ pid }) => process.kill(pid, signal));
+  let isDurabilityPossible = false;
+  const origin = createServer((_request, response) => response.end(String(isDurabilityPossible)));
+  await once(origin.listen(0, '127.0.0.1'), 'listening');
+  onTestFinished(() => void origin.close());
+  const originUrl = `http://127.0.0.1:${(origin.address() as AddressInfo).port}`;
+  // An earlier request has loaded Node's HTTP client, so an ungated one would arrive at once.
+  const url = `${owner.url}/objects/ledger/gated/notify?url=${originUrl}`;
+  await (await fetch(url)).text();
+  const countCalls = () =>
+    readFileSync(join(cluster.directory, `${owner.name}.log`), 'utf8').split('calling fetch')
+      .length - 1;
+
+  await cluster.setBucketFaults({ outage: 'hang' });
+  signalOthers('SIGSTOP');
+  const response = fetch(url);
+  try {
+    await expect.poll(countCalls, { interval: 200 }).toBe(2);
+  } finally {
+    isDurabilityPossible = true;
+    signalOthers('SIGCONT');
+    await cluster.setBucketFaults({});
+  }
+
+  expect(await (await response).text()).toBe('true');
+});

@@ -1,0 +1,85 @@
+import {
+  appendValue,
+  broadcast,
+  deliver,
+  getConnections,
+  RefusedError,
+  TenureObject,
+  type Connection,
+} from 'tenure:objects';
+
+interface Env {
+  GREETING: string;
+  LEDGERS: DurableObjectNamespace<Ledger>;
+}
+
+/** Uses what Tenure adds to Cloudflare's API. A message is a command and its argument. */
+export class Ledger extends TenureObject<Env> {
+  #unstoredWriteCount = 0;
+
+  constructor(ctx: DurableObjectState, env: Env) {
+    super(ctx, env);
+    ctx.storage.sql.exec('CREATE TABLE IF NOT EXISTS entries (text TEXT)');
+  }
+
+  override onOpen(connection: Connection): void {
+    connection.subscribe('log');
+    connection.setTags(connection.query.getAll('tag'));
+  }
+
+  override async onMessage(connection: Connection, payload: Uint8Array): Promise<string> {
+    const [command, argument = ''] = new TextDecoder().decode(payload).split(' ');
+    this.#unstoredWriteCount++;
+    this.#write(argument);
+    connection.serializeAttachment(argument);
+    broadcast(this.ctx, argument, { tag: 'listener' });
+    if (command === 'throw') {
+      throw new Error('thrown by onMessage');
+    } else if (command === 'refuse') {
+      throw new RefusedError('not_now', 'refused after a write');
+    } else if (command === 'wait') {
+      await scheduler.wait(1);
+      this.#write('late');
+    } else if (command === 'deliver') {
+      deliver(this.ctx, this.env.LEDGERS.idFromName(argument), 'delivered');
+    }
+    await this.ctx.storage.get('log');
+    this.#unstoredWriteCount--;
+    return `stored ${argument}`;
+  }
+
+  override onQuery(connection: Connection, payload: Uint8Array): string {
+    if (payload.length > 0) {
+      this.#write('query');
+    }
+    return JSON.stringify({
+      rows: [...this.ctx.storage.sql.exec('SELECT text FROM entries').raw()].flat(),
+      attachment: connection.deserializeAttachment(),
+      unstoredWriteCount: this.#unstoredWriteCount,
+      listenerCount: getConnections(this.ctx, 'listener').length,
+    });
+  }
+
+  override onDelivery(sender: DurableObjectId, payload: Uint8Array): void {
+    this.#write(`${new TextDecoder().decode(payload)} by ${sender.name ?? ''}`);
+  }
+
+  override async fetch(request: Request): Promise<Response> {
+    const { pathname, searchParams } = new URL(request.url);
+    if (pathname === '/notify') {
+      this.#write('notified');
+      console.log('calling fetch');
+      return fetch(searchParams.get('url') ?? '');
+    }
+    if (pathname === '/oversized') {
+      void this.ctx.storage.put('key', new Uint8Array(9 << 20));
+      return new Response('confirmed');
+    }
+    return Response.json({ greeting: this.env.GREETING, stack: new Error('marker').stack });
+  }
+
+  #write(text: string): void {
+    this.ctx.storage.sql.exec('INSERT INTO entries VALUES (?)', text);
+    appendValue(this.ctx, 'log', `${text};`);
+  }
+}
