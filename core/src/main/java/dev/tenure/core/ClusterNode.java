@@ -5,6 +5,8 @@ import dev.tenure.core.cluster.Cluster;
 import dev.tenure.core.cluster.ClusterContext;
 import dev.tenure.core.cluster.ClusterListener;
 import dev.tenure.core.cluster.ClusterServices;
+import dev.tenure.core.cluster.health.HealthMonitor;
+import dev.tenure.core.cluster.health.Impairment;
 import dev.tenure.core.cluster.lease.Lease;
 import dev.tenure.core.cluster.lease.LeaseDirectory;
 import dev.tenure.core.cluster.membership.FailureDetector;
@@ -64,6 +66,7 @@ final class ClusterNode implements ClusterServices, PeerNetwork.Listener, OwnerL
       CopyStore copies,
       Follower follower,
       RecoveryCoordinator recovery,
+      HealthMonitor health,
       DuplicateDiskGuard guard,
       FormatGate formatGate) {}
 
@@ -82,6 +85,10 @@ final class ClusterNode implements ClusterServices, PeerNetwork.Listener, OwnerL
   private Pending<Boolean> diskReclaimed = new Pending<>();
   private boolean isJournalLoaded;
   private boolean serving;
+
+  /** Whether the node has served without a withdrawal at any time in this incarnation. */
+  private boolean mayOwnObjects;
+
   private boolean leaving;
   private long tickCount;
 
@@ -130,11 +137,13 @@ final class ClusterNode implements ClusterServices, PeerNetwork.Listener, OwnerL
             new DamagedLogs(),
             new TaskLimiter(1),
             () -> log == null ? 0 : log.getLease().getBucketWorkingNanos());
+    var recovery = new RecoveryCoordinator(recoveryContext, shards);
     roles =
         new Roles(
             copies,
             new Follower(context, copies),
-            new RecoveryCoordinator(recoveryContext, shards),
+            recovery,
+            new HealthMonitor(context, membership, detector, recovery::handleResignation),
             guard,
             formatGate);
     formatGate.schedulePoll();
@@ -165,12 +174,12 @@ final class ClusterNode implements ClusterServices, PeerNetwork.Listener, OwnerL
       return Readiness.BUCKET_LOST;
     } else if (roles == null) {
       return isJournalLoaded ? Readiness.WAITING_FOR_LEASE : Readiness.LOADING_JOURNAL;
-    } else if (isIsolated()) {
-      return Readiness.ISOLATED;
+    } else if (getImpairment() != null) {
+      return Readiness.ofImpairment(getImpairment());
     } else if (!serving) {
       return Readiness.WAITING_FOR_LEASE;
     }
-    return roles.recovery().getIsolation().isAddressChecked()
+    return roles.health().isAddressChecked()
         ? Readiness.READY
         : Readiness.UNREACHED;
   }
@@ -182,7 +191,9 @@ final class ClusterNode implements ClusterServices, PeerNetwork.Listener, OwnerL
         roles == null ? 0 : roles.copies().getCopies().size(),
         roles == null ? List.of() : listFollowedLogs(roles.copies()),
         roles == null ? List.of() : roles.recovery().getRecoveries(),
-        isIsolated(),
+        getImpairment() != null,
+        getImpairment(),
+        roles == null ? List.of() : roles.health().listWithdrawnPeers(),
         context.bucketGuard().isLost(),
         leaving,
         roles != null && roles.copies().isDiskFailing(),
@@ -219,8 +230,8 @@ final class ClusterNode implements ClusterServices, PeerNetwork.Listener, OwnerL
     return getMembers().stream().filter(member -> !detector.isLost(member.peer())).toList();
   }
 
-  private boolean isIsolated() {
-    return roles != null && roles.recovery().getIsolation().isIsolated();
+  private @Nullable Impairment getImpairment() {
+    return roles == null ? null : roles.health().getImpairment();
   }
 
   @Override
@@ -295,6 +306,7 @@ final class ClusterNode implements ClusterServices, PeerNetwork.Listener, OwnerL
     if (created.equals(log)) {
       LOGGER.info("incarnation started: incarnation={}", created.getIncarnation());
       serving = true;
+      mayOwnObjects = getImpairment() == null;
       shards.startIncarnation(created);
       balancer.startIncarnation(created.getIncarnation());
     }
@@ -312,7 +324,7 @@ final class ClusterNode implements ClusterServices, PeerNetwork.Listener, OwnerL
     }
     LOGGER.warn("fenced: incarnation={}, cause={}", log.getIncarnation(), cause);
     context.events().recordEvent("incarnation_fenced");
-    getRoles().recovery().getIsolation().handleFenced();
+    getRoles().health().handleFenced();
     endIncarnation(log);
     // Also while leaving: peers find this disk, and accept this process, only by a member key.
     startIncarnation(createIncarnationId());
@@ -362,6 +374,7 @@ final class ClusterNode implements ClusterServices, PeerNetwork.Listener, OwnerL
     ended.stop();
     if (serving) {
       serving = false;
+      mayOwnObjects = false;
       shards.endIncarnation();
       balancer.endIncarnation();
     }
@@ -397,16 +410,28 @@ final class ClusterNode implements ClusterServices, PeerNetwork.Listener, OwnerL
       log.tick();
     }
     loaded.recovery().tick();
-    loaded.recovery().getIsolation().tick(serving && log != null ? log.getLease() : null);
+    updateHealth(loaded.health());
     loaded.copies().tick();
     shards.reportProgress();
-    shards.setIsolated(isIsolated());
+    shards.setWithdrawn(getImpairment() != null);
     if (++tickCount % TICKS_PER_GARBAGE_COLLECTION == 0) {
       loaded.copies().collectGarbage();
       loaded.follower().forgetDroppedCopies();
     }
     if (onLeft != null) {
       advanceLeaving(loaded, onLeft);
+    }
+  }
+
+  /** A failover needs nothing from this node, and is quicker than a release of each object. */
+  private void updateHealth(HealthMonitor health) {
+    health.tick(serving);
+    mayOwnObjects |= serving && health.getImpairment() == null;
+    if (mayOwnObjects && log != null && health.shouldResign()) {
+      context.events().recordEvent("incarnation_resigned");
+      health.announceResignation(log.getIncarnation());
+      endIncarnation(log);
+      startIncarnation(createIncarnationId());
     }
   }
 

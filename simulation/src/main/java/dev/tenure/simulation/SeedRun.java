@@ -25,7 +25,7 @@ public final class SeedRun {
   private static final List<Integer> SHARD_COUNTS = List.of(1, 2, 2, 3, 4);
   private static final int MAX_NODE_COUNT = 9;
   private static final double BEYOND_BUDGET_SHARE = 0.2;
-  private static final double LASTING_FAULT_SHARE = 0.1;
+  private static final double LASTING_FAULT_SHARE = 0.2;
 
   /** Longer than all faults together, so that no recovery within the budget gives up. */
   private static final Duration LONG_GRACE = Duration.ofMinutes(3);
@@ -108,12 +108,12 @@ public final class SeedRun {
     workload.start();
     fleet.runFor(Duration.ofNanos(world.drawNanos(10, 10_000)));
     world.countEvent("fault", "fault_lasting");
-    world
+    Runnable endFault = world
         .drawElement(List.of(LastingFault.values()))
         .start(fleet, world.drawElement(fleet.getNodes()));
     fleet.runFor(Duration.ofSeconds(world.getRandom().nextInt(8, 20)));
     workload.finish(() -> ANSWER_TIMEOUT.plus(cluster.getRecoveryTimeout()));
-    fleet.getNetwork().unblockLinks();
+    endFault.run();
     cluster.checkQuiescence(true);
   }
 

@@ -31,7 +31,7 @@ class CutOffScenarioTest {
 
     assertThat(cluster.measureDuration(() -> cluster.writeAndWaitForAck(socket)))
         .isLessThan(Duration.ofSeconds(2));
-    assertThat(cluster.getEventCount("gateway_isolated")).isPositive();
+    assertThat(cluster.getEventCount("gateway_withdrawn")).isPositive();
   }
 
   @ParameterizedTest
@@ -80,6 +80,6 @@ class CutOffScenarioTest {
     cluster.endBucketOutage();
 
     assertThat(cluster.writeAndWaitForAck(socket).position().epoch()).isEqualTo(epoch);
-    assertThat(cluster.getEventCount("gateway_isolated")).isZero();
+    assertThat(cluster.getEventCount("gateway_withdrawn")).isZero();
   }
 }

@@ -85,7 +85,7 @@ class ObjectScenarioTest {
   }
 
   @Test
-  void socketLeavesAReleasedObjectWhoseOutputNeverPassesTheGate() {
+  void socketLeavesADroppedObjectWhoseOutputNeverPassesTheGate() {
     SimulatedNode owner = cluster.activateObject(OBJECT_ID);
     SocketClient socket = cluster.connectSocket(OBJECT_ID);
     socket.getClient().setNodeFilter(owner::equals);
@@ -94,14 +94,14 @@ class ObjectScenarioTest {
     owner.getBucketFaults().unavailablePrefix = Lease.getKey(owner.getLogStatus().incarnation());
     socket.query();
     cluster.waitUntil(
-        "the isolated owner releases the object",
+        "the isolated owner drops the object",
         () -> owner.getShardStatus().objects().residentCount() == 0);
 
     cluster.healNetwork();
     cluster.endBucketOutage();
 
     cluster.waitUntil("the query is answered", () -> socket.getPendingCallCount() == 0);
-    assertThat(cluster.getEventCount("incarnation_fenced")).isEqualTo(1);
+    assertThat(cluster.getEventCount("incarnation_resigned")).isEqualTo(1);
   }
 
   @Test

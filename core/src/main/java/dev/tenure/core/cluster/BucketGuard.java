@@ -1,5 +1,6 @@
 package dev.tenure.core.cluster;
 
+import dev.tenure.core.bucket.FailedRequests;
 import dev.tenure.core.port.Bucket;
 import dev.tenure.core.port.EventRecorder;
 import dev.tenure.core.port.Scheduler;
@@ -39,6 +40,7 @@ public final class BucketGuard {
   private final EventRecorder events;
   private final UUID clusterId;
   private final long intervalNanos;
+  private final FailedRequests failedRequests = new FailedRequests();
   private volatile boolean isLost;
   private boolean isRolledBack;
   private @Nullable OwnKeys ownKeys;
@@ -63,6 +65,11 @@ public final class BucketGuard {
   /** Names the keys of an incarnation once both are stored. */
   public void setOwnKeys(OwnKeys keys) {
     ownKeys = keys;
+  }
+
+  /** Returns the failures of the requests that have passed {@link #guardBucket}. */
+  public FailedRequests getFailedRequests() {
+    return failedRequests;
   }
 
   public boolean isLost() {
@@ -164,40 +171,40 @@ public final class BucketGuard {
 
     @Override
     public void get(String key, Consumer<GetResult> callback) {
-      sendUnlessLost(() -> target.get(key, callback), callback);
+      sendUnlessLost(0, callback, callback::accept, onResult -> target.get(key, onResult));
     }
 
     @Override
     public void getBounded(String key, long maxBytes, Consumer<BoundedResult> callback) {
-      sendUnlessLost(() -> target.getBounded(key, maxBytes, callback), callback);
+      sendUnlessLost(0, callback, callback::accept, onResult -> target.getBounded(key, maxBytes, onResult));
     }
 
     @Override
     public void putConditionally(
         String key, @Nullable String expectedEtag, byte[] body, Consumer<PutResult> callback) {
-      sendUnlessLost(() -> target.putConditionally(key, expectedEtag, body, callback), callback);
+      sendUnlessLost(body.length, callback, callback::accept, onResult -> target.putConditionally(key, expectedEtag, body, onResult));
     }
 
     @Override
     public void list(String prefix, String startAfter, Consumer<ListResult> callback) {
-      sendUnlessLost(() -> target.list(prefix, startAfter, callback), callback);
+      sendUnlessLost(0, callback, callback::accept, onResult -> target.list(prefix, startAfter, onResult));
     }
 
     @Override
     public void delete(String key, Consumer<DeleteResult> callback) {
-      sendUnlessLost(() -> target.delete(key, callback), callback);
+      sendUnlessLost(0, callback, callback::accept, onResult -> target.delete(key, onResult));
     }
 
     @Override
     public void deleteEarlierVersions(String key, Consumer<DeleteResult> callback) {
-      sendUnlessLost(() -> target.deleteEarlierVersions(key, callback), callback);
+      sendUnlessLost(0, callback, callback::accept, onResult -> target.deleteEarlierVersions(key, onResult));
     }
 
-    private void sendUnlessLost(Runnable request, Consumer<? super Failure> callback) {
+    private <T> void sendUnlessLost(int bodyBytes, Consumer<T> callback, Consumer<Failure> onNotSent, Consumer<Consumer<T>> request) {
       if (isLost) {
-        loop.schedule(0, () -> callback.accept(NOT_SENT));
+        loop.schedule(0, () -> onNotSent.accept(NOT_SENT));
       } else {
-        request.run();
+        request.accept(failedRequests.observeRequest(loop, bodyBytes, callback));
       }
     }
   }

@@ -17,11 +17,8 @@ public interface Cluster extends ClusterServices {
    */
   List<Member> getMembers();
 
-  /**
-   * Whether this node reaches no peer, and either sees them renewing or has an expired lease. It
-   * then holds no object.
-   */
-  boolean isIsolated();
+  /** Whether this node cannot serve, and so sends its clients away and claims no object. */
+  boolean isWithdrawn();
 
   sealed interface Resolution {}
 

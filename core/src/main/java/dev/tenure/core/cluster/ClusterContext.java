@@ -16,6 +16,7 @@ import java.util.random.RandomGenerator;
  * @param segmentBucket for this node's segments
  * @param recoveryBucket for the segments of other incarnations
  * @param cleanupBucket for deletions
+ * @param probeBucket for health probes, which must not wait behind a backlog
  */
 public record ClusterContext(
     ClusterConfig config,
@@ -30,6 +31,7 @@ public record ClusterContext(
     BucketClient segmentBucket,
     BucketClient recoveryBucket,
     BucketClient cleanupBucket,
+    BucketClient probeBucket,
     BucketGuard bucketGuard,
     MemoryAccount memory) {
 

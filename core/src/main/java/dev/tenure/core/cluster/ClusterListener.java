@@ -18,8 +18,8 @@ public interface ClusterListener {
 
   default void handleMembersChanged() {}
 
-  /** Repeated on every tick while {@link Cluster#isIsolated} holds. */
-  default void handleIsolation() {}
+  /** Repeated on every tick while {@link Cluster#isWithdrawn} holds. */
+  default void handleWithdrawal() {}
 
   /** The journal found the disk full, so caches on it should be evicted. */
   default void handleDiskFull() {}

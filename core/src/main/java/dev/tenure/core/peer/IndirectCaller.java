@@ -49,9 +49,14 @@ public final class IndirectCaller {
   public void registerHandlers() {
     messenger.registerCall(
         Service.ECHO,
-        (_, _, reply) -> reply.accept(new ByteWriter().writeLong(scheduler.getMonotonicNanos())));
+        (_, _, reply) -> reply.accept(createEchoReply(scheduler)));
     messenger.registerCall(
         Service.INDIRECT_CALL, (_, request, reply) -> forwardCall(request, reply));
+  }
+
+  /** Returns the start of every reply to {@link Service#ECHO}. */
+  public static ByteWriter createEchoReply(Scheduler scheduler) {
+    return new ByteWriter().writeLong(scheduler.getMonotonicNanos());
   }
 
   /** Reports the first path on which {@code target} answers, or nothing if there is none. */

@@ -31,7 +31,7 @@ final class ShardCluster implements Cluster {
   private final LoopBound<ClusterServices> cluster;
   private final List<ClusterListener> listeners = new ArrayList<>();
   private List<Member> members = List.of();
-  private boolean isIsolated;
+  private boolean isWithdrawn;
   private @Nullable ShardLog log;
 
   ShardCluster(Peer localPeer, Scheduler scheduler, LoopBound<ClusterServices> cluster) {
@@ -56,10 +56,10 @@ final class ShardCluster implements Cluster {
     notifyListeners(ClusterListener::handleMembersChanged);
   }
 
-  void setIsolated(boolean isNowIsolated) {
-    isIsolated = isNowIsolated;
-    if (isIsolated) {
-      notifyListeners(ClusterListener::handleIsolation);
+  void setWithdrawn(boolean isNowWithdrawn) {
+    isWithdrawn = isNowWithdrawn;
+    if (isWithdrawn) {
+      notifyListeners(ClusterListener::handleWithdrawal);
     }
   }
 
@@ -83,8 +83,8 @@ final class ShardCluster implements Cluster {
   }
 
   @Override
-  public boolean isIsolated() {
-    return isIsolated;
+  public boolean isWithdrawn() {
+    return isWithdrawn;
   }
 
   @Override

@@ -39,7 +39,7 @@ public final class ShardSet implements LogConsumer {
   private final Scheduler logLoop;
   private final List<LoopBound<Shard>> shards = new ArrayList<>();
   private final List<Writer> writers = new ArrayList<>();
-  private boolean wasIsolated;
+  private boolean wasWithdrawn;
 
   public ShardSet(Scheduler logLoop) {
     this.logLoop = logLoop;
@@ -93,11 +93,11 @@ public final class ShardSet implements LogConsumer {
   }
 
   /** It is called on every tick. */
-  public void setIsolated(boolean isIsolated) {
-    if (isIsolated || wasIsolated) {
-      sendToAll(cluster -> cluster.setIsolated(isIsolated));
+  public void setWithdrawn(boolean isWithdrawn) {
+    if (isWithdrawn || wasWithdrawn) {
+      sendToAll(cluster -> cluster.setWithdrawn(isWithdrawn));
     }
-    wasIsolated = isIsolated;
+    wasWithdrawn = isWithdrawn;
   }
 
   public void notifyListeners(Consumer<ClusterListener> event) {

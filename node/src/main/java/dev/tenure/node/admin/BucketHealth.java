@@ -4,7 +4,7 @@ import dev.tenure.node.s3.S3Bucket;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Whether this node's requests to the bucket succeed. Reads and writes are judged apart, because a
+ * Whether this node's requests to the bucket succeed. Reads, writes and deletions are judged apart, because a
  * store that refuses writes may still answer reads.
  *
  * <p>Thread: any.
@@ -14,7 +14,7 @@ public final class BucketHealth {
   private static final int MIN_CONSECUTIVE_FAILURE_COUNT = 3;
 
   /** Each failure is a description of the latest one, or null while such requests succeed. */
-  public record Status(String url, @Nullable String readFailure, @Nullable String writeFailure) {}
+  public record Status(String url, @Nullable String readFailure, @Nullable String writeFailure, @Nullable String deleteFailure) {}
 
   private static final class FailureRun {
     private long failureCount;
@@ -35,16 +35,18 @@ public final class BucketHealth {
 
   private final FailureRun reads = new FailureRun();
   private final FailureRun writes = new FailureRun();
+  private final FailureRun deletions = new FailureRun();
 
   void recordSample(S3Bucket.Sample sample) {
     switch (sample.operation()) {
       case "get", "list" -> reads.recordSample(sample);
       case "put" -> writes.recordSample(sample);
+      case "delete" -> deletions.recordSample(sample);
       default -> {}
     }
   }
 
   public Status getStatus(String url) {
-    return new Status(url, reads.describeFailure(), writes.describeFailure());
+    return new Status(url, reads.describeFailure(), writes.describeFailure(), deletions.describeFailure());
   }
 }

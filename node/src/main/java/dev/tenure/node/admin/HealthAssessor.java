@@ -1,5 +1,7 @@
 package dev.tenure.node.admin;
 
+import dev.tenure.core.Readiness;
+import dev.tenure.core.cluster.health.Impairment;
 import dev.tenure.core.model.Peer;
 import dev.tenure.node.admin.FleetHealth.NodeHealth;
 import java.util.ArrayList;
@@ -14,11 +16,13 @@ import tools.jackson.databind.JsonNode;
 
 /** Derives one {@link FleetHealth} from the nodes' answers and from the bucket. */
 final class HealthAssessor {
+  private static final String WITHDRAWN = "withdrawn";
   private static final int MAX_NAMED_NODE_COUNT = 5;
 
   private final BucketStatus bucket;
   private final List<JsonNode> statuses;
   private final List<NodeHealth> nodes = new ArrayList<>();
+  private final Map<String, Impairment> impairmentsByName = new HashMap<>();
   private final Map<String, List<String>> nodeNamesByProblem = new LinkedHashMap<>();
 
   private HealthAssessor(BucketStatus bucket, List<JsonNode> statuses) {
@@ -66,6 +70,7 @@ final class HealthAssessor {
     String name = status.path("name").asString("");
     addBucketProblem(name, status.path("bucket"), "readFailure", "reads from");
     addBucketProblem(name, status.path("bucket"), "writeFailure", "writes to");
+    addBucketProblem(name, status.path("bucket"), "deleteFailure", "deletions in");
     var conditions = new ArrayList<String>();
     if (!status.path("ready").asBoolean(false)) {
       conditions.add(describeUnreadyState(cluster));
@@ -84,6 +89,10 @@ final class HealthAssessor {
           name,
           "refuses connections, because %s; add nodes"
               .formatted(status.at("/gateway/refusalReason").asString()));
+    }
+    for (JsonNode peer : cluster.path("withdrawnPeers")) {
+      Impairment impairment = Impairment.valueOf(peer.path("impairment").asString());
+      impairmentsByName.put(peer.path("name").asString(""), impairment);
     }
     for (JsonNode recovery : cluster.path("recoveries")) {
       String subject = "the recovery of the log of " + recovery.path("ownerName").asString("");
@@ -120,7 +129,7 @@ final class HealthAssessor {
     if (cluster.path("leaving").asBoolean(false)) {
       return "leaving";
     }
-    return cluster.path("isolated").asBoolean(false) ? "isolated" : "not ready";
+    return cluster.path("isolated").asBoolean(false) ? WITHDRAWN : "not ready";
   }
 
   private void addBucketProblem(String name, JsonNode health, String field, String requests) {
@@ -134,8 +143,10 @@ final class HealthAssessor {
 
   private void addSilentNode(String name, UUID diskId, String state, String problem) {
     Long writeCount = countFollowedWrites(diskId);
-    nodes.add(new NodeHealth(name, state, writeCount, null));
-    addProblem(name, problem);
+    // A node without the bucket cannot be a member, but still reports to its peers.
+    Impairment impairment = impairmentsByName.get(name);
+    nodes.add(new NodeHealth(name, impairment == null ? state : WITHDRAWN, writeCount, null));
+    addProblem(name, impairment == null ? problem : Readiness.ofImpairment(impairment).getDescription());
     if (writeCount != null && writeCount > 0) {
       addProblem(name, "up to " + writeCount + " writes are only on disks; discard no disk");
     }

@@ -56,10 +56,15 @@ public final class StartupProbe implements AutoCloseable {
       findStatus(results, Status.UNKNOWN)
           .ifPresent(result -> LOGGER.warn("waiting for the bucket: {}", result.detail()));
     }
-    failure.complete(
+    Optional<CheckResult> unfit =
         findStatus(results, Status.FAIL)
-            .or(() -> findStatus(List.of(libraryCheck.join()), Status.FAIL)));
+            .or(() -> findStatus(List.of(libraryCheck.join()), Status.FAIL));
+    if (unfit.isPresent()) {
+      failure.complete(unfit);
+    }
+    // Without deletions, alarms are late and no shutdown completes.
     CheckResult deletion = storeProbe.deleteKeys();
+    failure.complete(findStatus(List.of(deletion), Status.FAIL));
     if (!closed) {
       logWarning(deletion);
     }

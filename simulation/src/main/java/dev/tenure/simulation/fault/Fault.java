@@ -25,7 +25,7 @@ public enum Fault {
   PARTITION,
   ONE_WAY_PARTITION,
   /** A {@link LastingFault}, for a while. */
-  BLOCKED_DIALS,
+  PARTIAL_FAULT,
   /** A node reaches neither its peers nor the bucket, but still its clients. */
   ISOLATION,
   LOSSY_NETWORK,

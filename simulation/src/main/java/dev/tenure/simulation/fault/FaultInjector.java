@@ -137,7 +137,7 @@ public final class FaultInjector {
           links.startPrefixOutage(side);
         }
       }
-      case BLOCKED_DIALS -> links.blockDials(node);
+      case PARTIAL_FAULT -> links.startPartialFault(node);
       case LOSSY_NETWORK -> links.degradeNetwork();
       case BUCKET_OUTAGE -> links.startOutage(drawAffectedNodes(node), 200, 20_000);
       case BUCKET_ERRORS -> links.startBucketErrors(drawAffectedNodes(node));

@@ -5,6 +5,7 @@ import dev.tenure.simulation.fleet.SimulatedNode;
 import dev.tenure.simulation.port.BucketFaults;
 import dev.tenure.simulation.port.SimulatedNetwork;
 import dev.tenure.simulation.port.World;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.function.Consumer;
 
@@ -50,12 +51,13 @@ final class LinkFaults {
     schedulePartitionEnd();
   }
 
-  void blockDials(SimulatedNode node) {
+  void startPartialFault(SimulatedNode node) {
     if (fleet.getNodes().size() == 1) {
       return;
     }
-    world.drawElement(List.of(LastingFault.values())).start(fleet, node);
-    schedulePartitionEnd();
+    // Other faults end and pause processes, which a throttle does not expect.
+    List<LastingFault> faults = List.copyOf(EnumSet.complementOf(EnumSet.of(LastingFault.SLOW_CPU)));
+    schedule.runLater(300, 20_000, world.drawElement(faults).start(fleet, node));
   }
 
   private void schedulePartitionEnd() {

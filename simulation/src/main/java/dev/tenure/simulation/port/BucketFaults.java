@@ -36,6 +36,12 @@ public final class BucketFaults {
   /** A read of a key with this prefix gets an error page with status 200, and a write gets 405. */
   public @Nullable String errorPagePrefix;
 
+  /** Every request with this method gets a 403: GET, PUT, LIST or DELETE. */
+  public @Nullable String failingMethod;
+
+  /** A PUT with a larger body is not answered. */
+  public int maxBodyBytes = Integer.MAX_VALUE;
+
   /** Whether every request gets the 404 of a deleted bucket. */
   public boolean isBucketMissing;
 
@@ -52,6 +58,8 @@ public final class BucketFaults {
     conflictingPrefix = null;
     unavailablePrefix = null;
     errorPagePrefix = null;
+    failingMethod = null;
+    maxBodyBytes = Integer.MAX_VALUE;
     isBucketMissing = false;
   }
 }

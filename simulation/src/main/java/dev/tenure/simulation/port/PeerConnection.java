@@ -47,7 +47,11 @@ final class PeerConnection {
   }
 
   void send(byte[] frame) {
-    frames.add(new InFlightFrame(frame, world.getNowNanos() + network.drawLatencyNanos()));
+    long arrivalNanos = world.getNowNanos() + network.drawLatencyNanos();
+    for (FrameFaults faults : network.listFrameFaults(source, target)) {
+      arrivalNanos += faults.drawRetransmissionNanos(world, frame);
+    }
+    frames.add(new InFlightFrame(frame, arrivalNanos));
     scheduleDelivery();
   }
 
@@ -89,7 +93,8 @@ final class PeerConnection {
       return;
     }
     Reachability reachability = network.getReachability(source, target);
-    if (reachability == Reachability.SILENT) {
+    if (reachability == Reachability.SILENT
+ || (reachability == Reachability.REACHABLE && isNextFrameBlocked())) {
       startStallTimeout();
     } else if (reachability == Reachability.REFUSED || world.drawChance(network.resetRate)) {
       close(world.drawChance(0.5));
@@ -105,6 +110,15 @@ final class PeerConnection {
           route.target().loopIndex(), receiver -> receiver.handleFrame(source.peer, lane, frame));
       scheduleDelivery();
     }
+  }
+
+  private boolean isNextFrameBlocked() {
+    for (FrameFaults faults : network.listFrameFaults(source, target)) {
+      if (faults.isBlocked(lane, frames.element().bytes())) {
+        return true;
+      }
+    }
+    return false;
   }
 
   private void authorize() {

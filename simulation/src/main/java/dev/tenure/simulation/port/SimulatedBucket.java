@@ -67,7 +67,9 @@ public final class SimulatedBucket implements Bucket {
     Runnable rejectWith412 = () -> request.respond(new Rejected(412));
     request.start(
         () -> {
-          if (hasPrefix(key, faults.errorPagePrefix) && !hasPrefix(key, faults.conflictingPrefix)) {
+          if (body.length > faults.maxBodyBytes) {
+ request.fail(TIMEOUT);
+ } else if (hasPrefix(key, faults.errorPagePrefix) && !hasPrefix(key, faults.conflictingPrefix)) {
             request.respond(new Failure(405, "MethodNotAllowed"));
           } else if (world.drawChance(faults.spurious409Rate)
               || hasPrefix(key, faults.conflictingPrefix)) {
@@ -117,6 +119,8 @@ public final class SimulatedBucket implements Bucket {
               fail(TIMEOUT);
             } else if (faults.isBucketMissing) {
               fail(new Failure(404, "NoSuchBucket: the bucket does not exist"));
+            } else if (method.equals(faults.failingMethod)) {
+ fail(new Failure(403, "AccessDenied"));
             } else if (faults.outage == Outage.RESET) {
               fail(new Failure(0, "connection reset"));
             } else if (faults.outage == Outage.ERROR

@@ -5,9 +5,12 @@ import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.UUID;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,6 +33,8 @@ public final class SimulatedNetwork {
   private final Set<Link> blockedLinks = new HashSet<>();
   private final Set<Link> blockedDials = new HashSet<>();
   private final Set<Integer> silentMachines = new HashSet<>();
+
+  private final Map<Integer, FrameFaults> frameFaultsByMachine = new HashMap<>();
 
   public double maxLatencyMillis = 1;
 
@@ -84,7 +89,22 @@ public final class SimulatedNetwork {
     refreshEndpoints();
   }
 
+  /** The faults end with {@link #unblockLinks}. */
+  public void setFrameFaults(int machine, FrameFaults faults) {
+    frameFaultsByMachine.put(machine, faults);
+  }
+
+  List<FrameFaults> listFrameFaults(NetworkEndpoint source, NetworkEndpoint target) {
+    return frameFaultsByMachine.isEmpty()
+        ? List.of()
+        : Stream.of(source.machine, target.machine)
+            .map(frameFaultsByMachine::get)
+            .filter(Objects::nonNull)
+            .toList();
+  }
+
   public void unblockLinks() {
+    frameFaultsByMachine.clear();
     blockedDials.clear();
     blockedLinks.clear();
     refreshEndpoints();

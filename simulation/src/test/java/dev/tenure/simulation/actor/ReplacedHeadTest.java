@@ -157,6 +157,8 @@ class ReplacedHeadTest extends DamageFixture {
   void unansweredReleaseDoesNotReplaceTheDamagedHeadOfASuccessor() {
     objects.post(FIRST, "put a 1");
     SimulatedNode owner = objects.findOwner(FIRST);
+    // The owner would withdraw before the release if its peers passed the bucket probe.
+    objects.fleet.getNodes().forEach(node -> node.getBucketFaults().unavailablePrefix = "probe/");
     owner.getBucketFaults().appliedThenFailedRate = 1;
     objects.waitUntil("the release is applied", () -> objects.readHead(FIRST).owner() == null);
     owner.getBucketFaults().clear();

@@ -11,6 +11,7 @@ import java.util.ArrayList;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 
 /** Nothing that a node starts by choice during a bucket outage makes a resident object wait. */
@@ -71,17 +72,23 @@ class OutageScenarioTest {
     notes.waitUntil("an object is evicted", () -> notes.getEventCount("object_released") > 0);
   }
 
-  @Test
-  void nodeWithoutTheBucketIsGivenNoObject() {
+  /** A node that fails only for some keys passes the bucket probe, and so stays a candidate. */
+  @ParameterizedTest
+  @CsvSource({"'',node_withdrawn", "heads/,handover_declined"})
+  void nodeWithoutTheBucketIsGivenNoObject(String unavailablePrefix, String expectedEvent) {
     NoteFleet notes = openObjects(ActivationConfig.create(Duration.ofDays(1), null, 1L << 30, 0));
     notes.fleet.runFor(Duration.ofSeconds(20));
     SimulatedNode added = notes.fleet.addNode("zone-0");
     notes.fleet.runFor(Duration.ofSeconds(3));
 
-    added.getBucketFaults().outage = BucketFaults.Outage.HANG;
+    if (unavailablePrefix.isEmpty()) {
+      added.getBucketFaults().outage = BucketFaults.Outage.HANG;
+    } else {
+      added.getBucketFaults().unavailablePrefix = unavailablePrefix;
+    }
     notes.fleet.runFor(Duration.ofSeconds(22));
 
-    assertThat(notes.getEventCount("handover_declined")).isPositive();
+    assertThat(notes.getEventCount(expectedEvent)).isPositive();
     assertThat(notes.getEventCount("object_handed_over")).isZero();
   }
 

@@ -43,6 +43,11 @@ public final class FailureDetector {
       return heartbeats.isRefused();
     }
 
+    /** Returns the current timeout as a multiple of the initial one. */
+    public double getTimeoutCount() {
+      return timeout.getNanos() / context.config().suspicionTimeout().toNanos();
+    }
+
     @Override
     public void cancel() {
       watches.remove(this);

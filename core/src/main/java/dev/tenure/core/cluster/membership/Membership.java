@@ -12,6 +12,7 @@ import dev.tenure.core.port.Bucket;
 import dev.tenure.core.port.Cancellable;
 import dev.tenure.wire.MalformedDataException;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -101,6 +102,16 @@ public final class Membership {
    */
   public boolean mayHaveOtherZone() {
     return otherZoneSeenNanos != null;
+  }
+
+  /** Returns {@code members}, which are in disk id order, starting at this node's disk. */
+  public List<Member> rotateToSuccessors(List<Member> members) {
+    UUID diskId = context.localPeer().diskId();
+    long precedingCount =
+        members.stream().filter(member -> member.peer().diskId().compareTo(diskId) < 0).count();
+    var rotated = new ArrayList<>(members);
+    Collections.rotate(rotated, (int) -precedingCount);
+    return rotated;
   }
 
   /** Returns the newest known process on the disk of {@code formerPeer}. */

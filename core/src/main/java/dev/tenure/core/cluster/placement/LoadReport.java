@@ -11,7 +11,7 @@ import java.util.TreeMap;
  * What a node tells its peers for their placement decisions.
  *
  * @param sequence orders the reports of one incarnation
- * @param isAccepting false while it drains, is isolated or is out of memory
+ * @param isAccepting false while it drains, has withdrawn or is out of memory
  * @param isOverloaded whether its load has stayed above the bound. The node decides this itself, so
  *     that all peers agree.
  * @param isSaturated whether it is overloaded, and either often congested or so by the number of

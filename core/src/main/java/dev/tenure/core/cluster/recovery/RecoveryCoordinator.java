@@ -34,13 +34,13 @@ import org.jspecify.annotations.Nullable;
 public final class RecoveryCoordinator {
 
   private static final long ACTIVE_CACHE_NANOS = ClusterContext.TICK_NANOS;
+  private static final int LIVE_SUCCESSOR_COUNT = 2;
 
   private final RecoveryContext context;
   private final ClusterContext cluster;
   private final LogConsumer consumer;
   private final CopyIndexer indexer;
   private final TailService tails;
-  private final IsolationDetector isolation;
   private final Map<IncarnationId, TrackedLog> logs = new LinkedHashMap<>();
   private @Nullable IncarnationId localIncarnation;
   private boolean leaving;
@@ -51,7 +51,6 @@ public final class RecoveryCoordinator {
     this.consumer = consumer;
     this.indexer = new CopyIndexer(context);
     this.tails = new TailService(context, indexer);
-    this.isolation = new IsolationDetector(context);
     new SealService(context).register();
     cluster
         .messenger()
@@ -73,8 +72,14 @@ public final class RecoveryCoordinator {
     leaving = true;
   }
 
-  public IsolationDetector getIsolation() {
-    return isolation;
+  /** Revokes an incarnation that its own process has ended (R5). */
+  public void handleResignation(Member member) {
+    if (!context.leases().isKnownRevoked(member.incarnation())) {
+      TrackedLog log = trackMember(member);
+      log.keepTracking(10 * ClusterContext.TICK_NANOS);
+      Optional.ofNullable(log.getRevoker()).ifPresent(Revoker::handleResignation);
+      log.advance();
+    }
   }
 
   /** Whether a log other than this node's current one depends on its disk. */
@@ -142,9 +147,7 @@ public final class RecoveryCoordinator {
   public void tick() {
     listForeignCopies()
         .forEach(copy -> track(copy.getIncarnation()).keepTracking(ClusterContext.TICK_NANOS));
-    isolation
-        .probeSuccessors(localIncarnation)
-        .forEach(member -> trackMember(member).keepTracking(ClusterContext.TICK_NANOS));
+    trackSuccessors();
     for (var entry : List.copyOf(logs.entrySet())) {
       TrackedLog log = entry.getValue();
       if (log.isIdle()) {
@@ -159,6 +162,20 @@ public final class RecoveryCoordinator {
     context.copies().evictEntries();
     indexer.indexCopies(listForeignCopies());
     getRunningRecoveries().forEach(LogRecovery::tick);
+  }
+
+  /** Walks the ring past lost members, twice as far for each. */
+  private void trackSuccessors() {
+    int budget = LIVE_SUCCESSOR_COUNT;
+    for (Member member :
+        context.membership().rotateToSuccessors(context.membership().getListedMembers())) {
+      if (budget > 0 && !member.incarnation().equals(localIncarnation)) {
+        TrackedLog log = trackMember(member);
+        log.keepTracking(ClusterContext.TICK_NANOS);
+        Revoker revoker = log.getRevoker();
+        budget += revoker == null || revoker.isOwnerLost() ? 1 : -1;
+      }
+    }
   }
 
   private List<LogCopy> listForeignCopies() {

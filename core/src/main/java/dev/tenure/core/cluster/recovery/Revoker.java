@@ -38,6 +38,7 @@ final class Revoker {
   /** Exists while this follower has lost the owner and asks the other. */
   private @Nullable Suspicion suspicion;
 
+  private boolean hasOwnerResigned;
   private boolean asking;
   private boolean closed;
 
@@ -54,6 +55,10 @@ final class Revoker {
 
   boolean isOwnerLost() {
     return watch == null || context.detector().isLost(watch, 1);
+  }
+
+  void handleResignation() {
+    hasOwnerResigned = true;
   }
 
   /** Answers the other follower. */
@@ -93,6 +98,8 @@ final class Revoker {
     long nowNanos = cluster.getNowNanos();
     if (watch == null) {
       return Optional.of("this process holds the owner's disk");
+    } else if (hasOwnerResigned) {
+      return Optional.of("the owner has resigned, because it cannot serve");
     }
     if (isOwnerLost() && lease.ensemble().stream().anyMatch(copy -> isLocalDisk(copy.peer()))) {
       List<Peer> otherFollowers =

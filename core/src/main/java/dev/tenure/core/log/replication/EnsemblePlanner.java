@@ -76,6 +76,11 @@ final class EnsemblePlanner {
    * New copies start at {@code uploadedEnd}, and join when they have reached {@code appendedEnd}.
    */
   void planChange(long uploadedEnd, long appendedEnd) {
+    if (ensemble.getPhase() == Ensemble.Phase.STABLE
+        && getRemotes(ensemble.getCurrent()).filter(RemoteReplica::isBrieflySilent).count() == FOLLOWER_COUNT) {
+      // The fault is probably this node's. If it resigns, its followers fail over quickest.
+      return;
+    }
     long nowNanos = context.getNowNanos();
     excludeUnhealthyFollowers(nowNanos);
     Ensemble.Phase phase = ensemble.getPhase();

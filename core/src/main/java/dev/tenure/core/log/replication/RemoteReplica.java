@@ -240,6 +240,11 @@ final class RemoteReplica implements Replica {
     return detector.isLost(watch, 0.6);
   }
 
+  /** Whether the follower is silent, but not for as long as a stalled one is kept. */
+  boolean isBrieflySilent() {
+    return isSilent() && !detector.isLost(watch, STALLED_TIMEOUT_COUNT);
+  }
+
   Health getHealth() {
     long nowNanos = context.getNowNanos();
     if (refusing

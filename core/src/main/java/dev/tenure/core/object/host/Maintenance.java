@@ -39,9 +39,7 @@ final class Maintenance<R extends ResidentObject> {
     if (!object.isRunning()) {
       return;
     }
-    if (host.cluster().isIsolated()) {
-      object.requestRelease(_ -> host.cluster().isIsolated());
-    } else if (mayRelease && isIdle(object)) {
+    if (mayRelease && isIdle(object)) {
       object.requestRelease(_ -> isIdle(object) && isIdleReleaseAllowed());
     } else if (isBehindTarget(object, ownership.getLog().getCheckpointTarget())
         || object.getBufferedBytes() >= host.config().checkpointBytes()) {

@@ -180,7 +180,7 @@ public final class Ownership<R extends ResidentObject> {
 
   /** Whether this node claims objects, memory aside. */
   public boolean isAccepting() {
-    return !isEnded && !isDraining && !host.cluster().isIsolated();
+    return !isEnded && !isDraining && !host.cluster().isWithdrawn();
   }
 
   /** Whether this node may claim an object that needs {@code addedBytes} of memory. */

@@ -211,7 +211,7 @@ final class OutboundLink {
       }
     }
     return monitor.getSilentTicks() >= LinkStream.SILENCE_TIMEOUT_TICKS
-        || monitor.isLostToIsolation();
+        || monitor.isLostToWithdrawal();
   }
 
   /** Hands back all work except invocations that cannot be repeated, which may yet be answered. */

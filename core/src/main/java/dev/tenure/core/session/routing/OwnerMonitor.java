@@ -66,9 +66,9 @@ final class OwnerMonitor {
         && Integer.bitCount(silentTicks / UNREACHABLE_TICKS) == 1;
   }
 
-  /** Whether the owner is silent and this node reaches no peer, so that waiting is pointless. */
-  boolean isLostToIsolation() {
-    return isSuspected() && context.cluster.isIsolated();
+  /** Whether the owner is silent and this node has withdrawn, so that waiting is pointless. */
+  boolean isLostToWithdrawal() {
+    return isSuspected() && context.cluster.isWithdrawn();
   }
 
   int getSilentTicks() {

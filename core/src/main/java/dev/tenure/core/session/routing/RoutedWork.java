@@ -84,8 +84,8 @@ abstract sealed class RoutedWork implements EndpointDirectory.Callback
   }
 
   final void findOwner() {
-    if (!isFinished() && context.cluster.isIsolated()) {
-      fail(context.reportIsolation());
+    if (!isFinished() && context.cluster.isWithdrawn()) {
+      fail(context.reportWithdrawal());
     }
     if (isFinished()) {
       return;

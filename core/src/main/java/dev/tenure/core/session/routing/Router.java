@@ -77,13 +77,13 @@ public final class Router {
               }
 
               @Override
-              public void handleIsolation() {
+              public void handleWithdrawal() {
                 SlicedVisit.forEach(
                     context.scheduler,
                     List.copyOf(context.sessions),
                     session -> {
-                      if (context.cluster.isIsolated() && context.sessions.contains(session)) {
-                        session.fail(context.reportIsolation());
+                      if (context.cluster.isWithdrawn() && context.sessions.contains(session)) {
+                        session.fail(context.reportWithdrawal());
                       }
                     });
               }

@@ -113,10 +113,10 @@ final class RoutingContext {
     return shardDirectories;
   }
 
-  /** An isolated node still answers pings, so a client that waited here would try no other. */
-  HostError reportIsolation() {
-    events.recordEvent("gateway_isolated");
-    return HostError.of(ErrorCode.UNAVAILABLE, "this node reaches no peer; use another");
+  /** A withdrawn node still answers pings, so a client that waited here would try no other. */
+  HostError reportWithdrawal() {
+    events.recordEvent("gateway_withdrawn");
+    return HostError.of(ErrorCode.UNAVAILABLE, "this node cannot serve; use another");
   }
 
   HostError reportSlowReader(long backlogBytes) {

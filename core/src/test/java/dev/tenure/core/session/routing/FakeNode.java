@@ -44,7 +44,7 @@ final class FakeNode implements ObjectDirectory<FakeNode.Resident> {
   final MemoryBudget budget;
   ClusterListener listener;
   boolean isPaused;
-  boolean isIsolated;
+  boolean isWithdrawn;
   int lookupCount;
 
   /** Where this node wrongly believes the object to be, or null if it knows the truth. */
@@ -118,8 +118,8 @@ final class FakeNode implements ObjectDirectory<FakeNode.Resident> {
             : new Cluster.Active(fleet.owner.member));
   }
 
-  public boolean isIsolated() {
-    return isIsolated;
+  public boolean isWithdrawn() {
+    return isWithdrawn;
   }
 
   public boolean isPaused() {

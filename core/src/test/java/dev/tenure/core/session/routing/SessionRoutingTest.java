@@ -419,7 +419,7 @@ final class SessionRoutingTest {
   void sendsItsClientsElsewhereWhenItReachesNoPeer() {
     FakeClient client = openAttachedClient();
     fleet.isBlocked = (_, _) -> true;
-    gateway.isIsolated = true;
+    gateway.isWithdrawn = true;
 
     fleet.runUntil(() -> client.closeStatusCode != 0);
 

@@ -1,0 +1,170 @@
+package dev.tenure.core.cluster.health;
+
+import dev.tenure.core.bucket.BucketClient;
+import dev.tenure.core.bucket.ConditionalWriter;
+import dev.tenure.core.cluster.ClusterContext;
+import dev.tenure.core.memory.MemoryPurpose;
+import dev.tenure.core.memory.Reservation;
+import dev.tenure.core.model.Peer;
+import java.nio.ByteBuffer;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.OptionalInt;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Tells a fault of this node's access to the bucket from one of the bucket. After a request has
+ * failed, it writes, reads, lists and deletes a key of that size. If that stalls, it asks its peers
+ * to do the same. An idle peer would otherwise prove nothing, and an idle node not its own repair.
+ *
+ * <p>Invariant: at most one probe runs, until it passes. Thread: the log's loop.
+ */
+final class BucketProbe {
+  private static final int MIN_BODY_BYTES = 16 << 10;
+
+  /** The bound of a segment of several entries, as a part of the memory budget. */
+  private static final int BODY_BUDGET_DIVISOR = 40;
+
+  /** Stores limit the writes of one key, and a bounded set of keys bounds what a crash leaves. */
+  private static final int KEY_COUNT = 8;
+
+  private static final int INTERVAL_TICKS = 10;
+  private static final int STALL_TICKS = 3;
+  private static final int REQUIRED_PEER_PASS_COUNT = 4;
+  private static final int MIN_LEAD_TICKS = 15;
+  private static final int MAX_LEAD_TICKS = 100;
+  private static final int BODY_BYTES_PER_LEAD_TICK = 512 << 10;
+
+  /** A peer's progress during one probe of this node. */
+  private static final class PeerProgress {
+    final long initialPassedCount;
+    long passCount;
+    long firstPassTick;
+
+    PeerProgress(long initialPassedCount) {
+      this.initialPassedCount = initialPassedCount;
+    }
+  }
+
+  private static final class Run {
+    final int bodyBytes;
+    final Map<Peer, PeerProgress> peers = new HashMap<>();
+    long tickCount;
+
+    Run(int bodyBytes) {
+      this.bodyBytes = bodyBytes;
+    }
+  }
+
+  private final ClusterContext context;
+  private final BucketClient bucket;
+  private final Reservation memory;
+  private @Nullable Run run;
+  private long idleTickCount = INTERVAL_TICKS;
+  private long passedCount;
+  private int passedBytes;
+  private long passedTickCount;
+
+  BucketProbe(ClusterContext context) {
+    this.context = context;
+    this.bucket = context.probeBucket();
+    this.memory = new Reservation(context.memory().getBudget(), MemoryPurpose.LOG);
+  }
+
+  /**
+   * @param requestedBytes the largest probe that a peer asks for, or 0
+   * @param isRepeating whether to repeat the last probe although no request has failed
+   */
+  void tick(long requestedBytes, boolean isRepeating) {
+    if (run != null) {
+      run.tickCount++;
+    } else if (requestedBytes > 0) {
+      startRun(requestedBytes);
+    } else if (++idleTickCount >= INTERVAL_TICKS) {
+      OptionalInt failedBytes = context.bucketGuard().getFailedRequests().takeMaxBodyBytes();
+      if (isRepeating || failedBytes.isPresent()) {
+        startRun(Math.max(failedBytes.orElse(0), isRepeating ? passedBytes : 0));
+      }
+    }
+  }
+
+  void handleReport(Peer peer, HealthReport report) {
+    if (run == null) {
+      return;
+    }
+    PeerProgress progress =
+        run.peers.computeIfAbsent(peer, _ -> new PeerProgress(report.passedProbeCount()));
+    if (report.passedProbeBytes() >= run.bodyBytes) {
+      if (progress.passCount == 0) {
+        progress.firstPassTick = run.tickCount;
+      }
+      progress.passCount = report.passedProbeCount() - progress.initialPassedCount;
+    }
+  }
+
+  /**
+   * Whether {@code peer} has kept passing while this node's probe is stalled. Nodes return from an
+   * outage at different times, so a peer that has stalled too needs a lead of that length.
+   */
+  boolean isOutperformedBy(Peer peer) {
+    PeerProgress progress = run == null ? null : run.peers.get(peer);
+    return run != null
+        && progress != null
+        && progress.passCount >= REQUIRED_PEER_PASS_COUNT
+        && run.tickCount - progress.firstPassTick
+            >= Math.clamp(progress.firstPassTick, MIN_LEAD_TICKS, MAX_LEAD_TICKS)
+                + run.bodyBytes / BODY_BYTES_PER_LEAD_TICK;
+  }
+
+  /** Returns the body size of the running probe if it is stalled, and otherwise 0. */
+  int getStalledBytes() {
+    return run != null && run.tickCount >= STALL_TICKS ? run.bodyBytes : 0;
+  }
+
+  /** Whether the probe has stalled in this tick, so that the peers do not know it yet. */
+  boolean hasJustStalled() {
+    return getRunningTicks() == STALL_TICKS;
+  }
+
+  long getRunningTicks() {
+    return run == null ? 0 : run.tickCount;
+  }
+
+  /** Returns the duration of the last probe that passed, or of the running one if it is longer. */
+  long getDurationTicks() {
+    return Math.max(passedTickCount, getRunningTicks());
+  }
+
+  long getPassedCount() {
+    return passedCount;
+  }
+
+  int getPassedBytes() {
+    return passedBytes;
+  }
+
+  private void startRun(long requiredBytes) {
+    long maxBytes =
+        Math.min(
+            context.config().maxSegmentBytes(),
+            context.memory().getBudget().getLimitBytes() / BODY_BUDGET_DIVISOR);
+    var started = new Run((int) Math.max(MIN_BODY_BYTES, Math.min(requiredBytes, maxBytes)));
+    run = started;
+    memory.resizeTo(started.bodyBytes - MIN_BODY_BYTES);
+    String key = "probe/" + context.localPeer().diskId() + "/" + passedCount % KEY_COUNT;
+    // A key that an earlier probe has left must not pass for this write.
+    byte[] body = ByteBuffer.allocate(started.bodyBytes).putLong(context.random().nextLong()).array();
+    Runnable deleteKey = () -> bucket.delete(key, () -> completeRun(started));
+    Runnable listKey = () -> bucket.listPage(key, "", _ -> deleteKey.run());
+    new ConditionalWriter(bucket).write(key, null, body, _ -> bucket.get(key, _ -> listKey.run()));
+  }
+
+  private void completeRun(Run passed) {
+    run = null;
+    memory.release();
+    idleTickCount = 0;
+    passedCount++;
+    passedBytes = passed.bodyBytes;
+    passedTickCount = passed.tickCount;
+  }
+}

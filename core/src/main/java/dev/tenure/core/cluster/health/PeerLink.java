@@ -1,0 +1,135 @@
+package dev.tenure.core.cluster.health;
+
+import dev.tenure.core.cluster.membership.FailureDetector;
+import dev.tenure.core.port.PeerNetwork.Lane;
+import java.util.EnumMap;
+import java.util.EnumSet;
+import java.util.Map;
+import java.util.Set;
+
+/**
+ * This node's measurement of its link to one peer, from echoes on both lanes. Heartbeats do not
+ * suffice: they are small, bypass the loops, and return on this node's own connection.
+ *
+ * <p>Any reply counts as progress, however old its request is, so a congested link is not impaired.
+ *
+ * <p>Thread: the log's loop.
+ */
+final class PeerLink {
+  /** A lane is late after one timeout without a reply, and stalled after this many. */
+  private static final double STALL_TIMEOUT_COUNT = 2;
+
+  /** In initial timeouts. A first reply needs two handshakes, perhaps in a JVM that just started. */
+  private static final double FIRST_REPLY_TIMEOUT_COUNT = 5;
+
+  /** More than one delay can add, so that a single pause or partition leaves no trace. */
+  private static final int UNSTABLE_LATE_TICKS = 15;
+
+  static final int MAX_LATE_TICKS_PER_DELAY = 10;
+  private static final int MAX_STEADY_LATE_TICKS = 2;
+  private static final double FORGOTTEN_LATE_TICKS_PER_TICK = 0.1;
+
+  private final FailureDetector detector;
+  private final FailureDetector.Watch watch;
+  private final Map<Lane, Long> unansweredSinceNanos = new EnumMap<>(Lane.class);
+  private final Set<Lane> answeredLanes = EnumSet.noneOf(Lane.class);
+  private boolean isLate;
+  private boolean isDown;
+  private boolean isUnstable;
+  private int delayTicks;
+  private double recentLateTicks;
+
+  /** {@code recentLateTicks} is 0, or the result of {@link #getLateTicksAtRemoval} for the same process. */
+  PeerLink(FailureDetector detector, FailureDetector.Watch watch, double recentLateTicks) {
+    this.recentLateTicks = recentLateTicks;
+    this.detector = detector;
+    this.watch = watch;
+  }
+
+  void recordRequest(Lane lane, long nowNanos) {
+    if (watch.hasReplied()) {
+      unansweredSinceNanos.putIfAbsent(lane, nowNanos);
+    }
+  }
+
+  void recordReply(Lane lane) {
+    answeredLanes.add(lane);
+    unansweredSinceNanos.remove(lane);
+  }
+
+  /** {@code timeoutCount} is the timeout of a reply, in initial timeouts. */
+  void tick(long nowNanos, double timeoutCount) {
+    isDown = isSilent();
+    isLate = isDown;
+    unansweredSinceNanos.forEach(
+        (lane, sinceNanos) -> {
+          long elapsedNanos = nowNanos - sinceNanos;
+          double stallCount = STALL_TIMEOUT_COUNT * timeoutCount;
+          if (answeredLanes.contains(lane)) {
+            isLate |= detector.hasTimedOut(elapsedNanos, timeoutCount);
+          } else {
+            stallCount = Math.max(stallCount, FIRST_REPLY_TIMEOUT_COUNT);
+          }
+          isDown |= detector.hasTimedOut(elapsedNanos, stallCount);
+        });
+    delayTicks = isLate ? delayTicks + 1 : 0;
+    if (!isLate) {
+      recentLateTicks = Math.max(0, recentLateTicks - FORGOTTEN_LATE_TICKS_PER_TICK);
+    } else if (delayTicks <= MAX_LATE_TICKS_PER_DELAY && !answeredLanes.isEmpty()) {
+      recentLateTicks = Math.min(UNSTABLE_LATE_TICKS, recentLateTicks + 1);
+    }
+    isUnstable = recentLateTicks >= UNSTABLE_LATE_TICKS || (isUnstable && recentLateTicks > 0);
+  }
+
+  /** Returns the heartbeats' adaptive timeout, in initial timeouts. */
+  double getTimeoutCount() {
+    return watch.getTimeoutCount();
+  }
+
+  /** Whether the heartbeats fail. */
+  boolean isSilent() {
+    return detector.isLost(watch, 1);
+  }
+
+  /** Whether the heartbeats fail or a lane is stalled. */
+  boolean isDown() {
+    return isDown;
+  }
+
+  /** Whether the link is down, or has been late repeatedly, as with packet loss or a slow CPU. */
+  boolean isImpaired() {
+    return isDown || isUnstable;
+  }
+
+  /** Whether the peer has answered and is not down. A new link is neither up nor down. */
+  boolean isUp() {
+    return answeredLanes.contains(Lane.INTERACTIVE) && !isDown;
+  }
+
+  boolean isOnTime() {
+    return answeredLanes.size() == Lane.values().length && !isDown && !isLate && !isUnstable;
+  }
+
+  /** Whether the link is on time and has been, so that it stands out from an impaired one. */
+  boolean isSteady() {
+    return isOnTime() && recentLateTicks <= MAX_STEADY_LATE_TICKS;
+  }
+
+  /** Whether {@code lane} has neither a reply nor a request that counts. */
+  boolean isUntried(Lane lane) {
+    return !answeredLanes.contains(lane) && !unansweredSinceNanos.containsKey(lane);
+  }
+
+  void close() {
+ watch.cancel();
+ }
+
+  /** Returns the recent lateness. A revocation ends a delay early, so that counts as a long one. */
+  double getLateTicksAtRemoval() {
+    if (watch.isRefused()) {
+ return 0;
+ }
+    boolean isCutShort = isLate && !answeredLanes.isEmpty();
+ return recentLateTicks + (isCutShort ? Math.max(0, MAX_LATE_TICKS_PER_DELAY - delayTicks) : 0);
+  }
+}

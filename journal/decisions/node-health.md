@@ -1,0 +1,38 @@
+# Judging a node against its peers
+
+## Problem
+
+A node counted as healthy if small heartbeats passed, its lease was renewed, or it reached any one peer. On real processes,
+clients stalled without end when one node lost large packets (16 of 36), when a zone of two lost its uplink (20 of 70), and for
+37 s when one node lost only the bucket. Each earlier fix had added a case to `IsolationDetector`.
+
+## Options
+
+| Question | Option | Result |
+|---|---|---|
+| What is measured | The progress of real commits, uploads and activations alone | Not built. An idle peer proves nothing, a hot node looks impaired, and a withdrawn node is idle, so it would return and fail again. |
+| | Real requests trigger a probe that all nodes run alike | Chosen for the bucket. It costs nothing in steady state, and also tells when the fault has ended. |
+| | Constant echoes, padded on one lane | Chosen for links: about 90 kB/s for a node with five peers, by calculation. Padding both lanes would block the reports too. |
+| Who decides | The majority revokes | Not built. A restarted minority is never fenced, and each new incarnation would be revoked again. |
+| | The node itself, if lost peers renew their leases | The earlier rule. It takes 3 to 6 s, and withdraws every node if all links fail. |
+| | The node itself, if a majority keeps changing one key | Chosen. The change also proves that a revocation can be written. |
+| How objects leave | A release of each | The earlier rule. It needs the bucket and several writes for each object. |
+| | The node ends its incarnation and asks for revocation | Chosen. It is an ordinary failover, and the model already allows a revocation at any time. |
+
+## What failed
+
+In the simulation, with clients on every node and S3's latencies:
+
+- A node that could not dial removed both followers after 1.8 s and resigned after 2.7 s. Its peers then waited for a tail from the
+  only copy: 5.4 s. It now keeps two silent followers for four timeouts: 4.0 s.
+- A node that could not be dialled was revoked, so its peers had no impaired link and wrote no beacon until it had rejoined: 6.7 s. A link that was
+  lost before its revocation now counts for 10 s: 3.8 s.
+- A node with a hundredth of a CPU never withdrew, because each revocation erased what its peers had measured. That is now kept for the process.
+- With all nodes pausing at random, five withdrew in a minute: by chance, two links were worse than the third. A majority now needs links
+  that have been steady, not only unimpaired.
+- In a fleet of 12, a node returned while its new links had not yet carried a large echo. Both lanes must now have answered.
+
+## Two zones in a bucket outage
+
+With one node in the second zone, an owner cannot tell its failure from the loss of its own uplink, so this changes nothing for
+[that stall](../two-zones-stalled-in-an-outage.md).

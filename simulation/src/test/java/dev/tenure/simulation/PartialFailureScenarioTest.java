@@ -1,0 +1,262 @@
+package dev.tenure.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tenure.core.cluster.health.HealthMonitor.WithdrawnPeer;
+import dev.tenure.core.cluster.health.Impairment;
+import dev.tenure.simulation.check.Command;
+import dev.tenure.simulation.fault.CpuThrottle;
+import dev.tenure.simulation.fault.LastingFault;
+import dev.tenure.simulation.fleet.Fleet;
+import dev.tenure.simulation.fleet.SimulatedNode;
+import dev.tenure.simulation.port.BucketFaults;
+import dev.tenure.simulation.port.FrameFaults;
+import dev.tenure.simulation.workload.Ledger;
+import dev.tenure.simulation.workload.SocketClient;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Which nodes withdraw when some or all are impaired, and how long clients wait meanwhile. */
+class PartialFailureScenarioTest {
+  private static final Duration SERVICE_TIMEOUT = Duration.ofSeconds(5);
+  private static final Duration WRITE_INTERVAL = Duration.ofMillis(250);
+  private static final int PADDING_BYTES = 2000;
+  private static final long SEED = Long.getLong("tenure.simulation.seed", 1);
+
+  /** Clients that write one at a time. Each object has a client on every node. */
+  private static final class Writers {
+    private final SimulatedCluster cluster;
+    private final List<SocketClient> sockets = new ArrayList<>();
+    private final Map<SocketClient, Long> sendNanos = new LinkedHashMap<>();
+    private int objectCount;
+    private long maxWaitNanos;
+
+    Writers(SimulatedCluster cluster) {
+      this.cluster = cluster;
+      cluster.getNodes().forEach(node -> node.getBucketFaults().hasS3Latency = true);
+      cluster.getNodes().forEach(this::addObject);
+      writeFor(Duration.ofSeconds(3));
+    }
+
+    /** The client on {@code firstNode} comes first, so that node usually becomes the owner. */
+    void addObject(SimulatedNode firstNode) {
+      int objectIndex = objectCount++;
+      Stream.concat(Stream.of(firstNode), cluster.getNodesExcept(firstNode).stream().limit(4))
+          .forEach(
+              node -> {
+                SocketClient socket = cluster.connectSocket(Ledger.getObjectId(objectIndex));
+                socket.getClient().setNodeFilter(other -> other.equals(node) || !node.isReady());
+                sockets.add(socket);
+                if (node.equals(firstNode)) {
+                  writeFor(WRITE_INTERVAL);
+                }
+              });
+    }
+
+    /** Returns the longest wait of a write so far, those that still wait included. */
+    Duration writeFor(Duration duration) {
+      for (long count = duration.dividedBy(WRITE_INTERVAL); count > 0; count--) {
+        for (SocketClient socket : sockets) {
+          if (sendNanos.putIfAbsent(socket, getNowNanos()) == null) {
+            socket.write(Command.Kind.WRITE, 0, PADDING_BYTES, _ -> recordWait(sendNanos.remove(socket)));
+          }
+        }
+        cluster.runFor(WRITE_INTERVAL);
+      }
+      sendNanos.values().forEach(this::recordWait);
+      return Duration.ofNanos(maxWaitNanos);
+    }
+
+    private void recordWait(long startNanos) {
+      maxWaitNanos = Math.max(maxWaitNanos, getNowNanos() - startNanos);
+    }
+
+    private long getNowNanos() {
+      return cluster.getFleet().getWorld().getNowNanos();
+    }
+  }
+
+  static Stream<Arguments> listFaultsAndNodeCounts() {
+    return Stream.concat(
+        Stream.of(LastingFault.values())
+            .flatMap(fault -> Stream.of(Arguments.of(fault, 3), Arguments.of(fault, 5))),
+        Stream.of(
+                LastingFault.LARGE_FRAMES_LOST,
+                LastingFault.ZONE_LOSES_PEERS,
+                LastingFault.ZONE_LOSES_UPLINK,
+                LastingFault.ZONE_LOSES_BUCKET)
+            .map(fault -> Arguments.of(fault, 12)));
+  }
+
+  @ParameterizedTest
+  @MethodSource("listFaultsAndNodeCounts")
+  void servesEveryClientDuringAPartialFault(LastingFault fault, int nodeCount) {
+    var cluster = SimulatedCluster.startNodes(nodeCount, SEED);
+    Fleet fleet = cluster.getFleet();
+    SimulatedNode node = cluster.getNodes().getFirst();
+    var writers = new Writers(cluster);
+
+    Runnable endFault = fault.start(fleet, node);
+    writers.addObject(node);
+    writers.writeFor(Duration.ofSeconds(10));
+    writers.addObject(node);
+    Duration maxWait = writers.writeFor(Duration.ofSeconds(10));
+
+    assertThat(maxWait).isLessThan(SERVICE_TIMEOUT);
+    List<SimulatedNode> affected = fault.listAffectedNodes(fleet, node);
+    assertThat(fleet.getNodes()).allMatch(each -> each.isReady() || affected.contains(each));
+    assertThat(cluster.getEventCount("node_withdrawn")).isLessThanOrEqualTo(affected.size());
+    endFault.run();
+    fleet.runUntilSettled(Duration.ofSeconds(30));
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "LARGE_FRAMES_LOST,PEERS",
+    "BUCKET_HANGS,BUCKET",
+    "LARGE_UPLOADS_FAIL,BUCKET",
+    "BUCKET_DELETES_FAIL,BUCKET"
+  })
+  void idleNodeStaysWithdrawnAndItsPeersNameTheCause(LastingFault fault, Impairment expected) {
+    var cluster = SimulatedCluster.startNodes(3, SEED);
+    SimulatedNode node = cluster.getNodes().getFirst();
+    var writers = new Writers(cluster);
+
+    fault.start(cluster.getFleet(), node);
+    writers.writeFor(Duration.ofSeconds(5));
+    cluster.runFor(Duration.ofMinutes(12));
+
+    assertThat(node.getCore().getClusterStatus().impairment()).isEqualTo(expected);
+    assertThat(cluster.getNodes().getLast().getCore().getClusterStatus().withdrawnPeers())
+        .containsExactly(new WithdrawnPeer(node.toString(), expected));
+    assertThat(cluster.getEventCount("node_withdrawn")).isEqualTo(1);
+  }
+
+  @ParameterizedTest
+  @EnumSource(mode = EnumSource.Mode.MATCH_NONE, names = {"ZONE.*", "BROKEN_LINK", "PACKET_LOSS"})
+  void noNodeResignsIfAllHaveTheFault(LastingFault fault) {
+    var cluster = SimulatedCluster.startNodes(3, SEED);
+    var writers = new Writers(cluster);
+
+    cluster.getNodes().forEach(node -> fault.start(cluster.getFleet(), node));
+    writers.writeFor(Duration.ofSeconds(20));
+
+    assertThat(cluster.getEventCount("incarnation_resigned")).isZero();
+  }
+
+  @ParameterizedTest
+  @ValueSource(doubles = {0.05, 0.15, 0.3})
+  void noNodeResignsIfAllLosePackets(double lossRate) {
+    var cluster = SimulatedCluster.startNodes(3, SEED);
+    var writers = new Writers(cluster);
+    var faults = new FrameFaults();
+    faults.packetLossRate = lossRate;
+
+    cluster.getNodes().forEach(node -> cluster.getFleet().getNetwork().setFrameFaults(node.getIndex(), faults));
+    writers.writeFor(Duration.ofSeconds(60));
+
+    assertThat(cluster.getEventCount("incarnation_resigned")).isZero();
+  }
+
+  @Test
+  void noNodeWithdrawsOnAnOverloadedMachine() {
+    var cluster = SimulatedCluster.startNodes(3, SEED);
+    var writers = new Writers(cluster);
+
+    cluster.getNodes().forEach(node -> new CpuThrottle(cluster.getFleet().getWorld(), node, 30, false).start());
+    writers.writeFor(Duration.ofSeconds(60));
+
+    assertThat(cluster.getEventCount("node_withdrawn")).isZero();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {500, 1000, 2500, 6000})
+  void nodeDoesNotWithdrawAfterOnePause(int pauseMillis) {
+    var cluster = SimulatedCluster.startNodes(3, SEED);
+    var writers = new Writers(cluster);
+
+    Runnable resume = cluster.getNodes().getFirst().suspend(true);
+    writers.writeFor(Duration.ofMillis(pauseMillis));
+    resume.run();
+    writers.writeFor(Duration.ofSeconds(10));
+
+    assertThat(cluster.getEventCount("node_withdrawn")).isZero();
+  }
+
+  @Test
+  void noNodeWithdrawsIfNodesReturnFromAnOutageAtDifferentTimes() {
+    var cluster = SimulatedCluster.startNodes(3, SEED);
+    var writers = new Writers(cluster);
+    cluster.startBucketOutage();
+    writers.writeFor(Duration.ofSeconds(20));
+
+    for (SimulatedNode node : cluster.getNodes()) {
+      node.getBucketFaults().clear();
+      writers.writeFor(Duration.ofSeconds(5));
+    }
+
+    assertThat(cluster.getEventCount("node_withdrawn")).isZero();
+  }
+
+  @Test
+  void minorityServesWhenTheMajorityHasLostPower() {
+    var cluster = SimulatedCluster.startNodes(5, SEED);
+    cluster.getNodes().subList(2, 5).forEach(SimulatedNode::losePower);
+
+    cluster.runFor(Duration.ofSeconds(60));
+
+    assertThat(cluster.getEventCount("node_withdrawn")).isZero();
+  }
+
+  @Test
+  void noMajorityWithdrawsAtOnce() {
+    var cluster = SimulatedCluster.startNodes(5, SEED);
+    var writers = new Writers(cluster);
+
+    cluster.getNodes().subList(0, 3).forEach(node -> node.getBucketFaults().maxBodyBytes = 1500);
+    writers.writeFor(Duration.ofSeconds(20));
+
+    assertThat(cluster.getFleet().getReadyNodes()).hasSize(5);
+  }
+
+  @Test
+  void withdrawnNodeReturnsWhenTheOthersFail() {
+    var cluster = SimulatedCluster.startNodes(3, SEED);
+    SimulatedNode node = cluster.getNodes().getFirst();
+    LastingFault.LARGE_FRAMES_LOST.start(cluster.getFleet(), node);
+    cluster.runFor(Duration.ofSeconds(10));
+    assertThat(node.isReady()).isFalse();
+
+    cluster.getNodesExcept(node).forEach(SimulatedNode::kill);
+    cluster.runFor(Duration.ofSeconds(20));
+
+    assertThat(node.isReady()).isTrue();
+  }
+
+  @Test
+  void nodeWithAnIntermittentFaultStaysAwayLongerEachTime() {
+    var cluster = SimulatedCluster.startNodes(3, SEED);
+    SimulatedNode node = cluster.getNodes().getFirst();
+
+    for (int count = 0; count < 12; count++) {
+      node.getBucketFaults().outage = BucketFaults.Outage.ERROR;
+      cluster.runFor(Duration.ofSeconds(10));
+      node.getBucketFaults().clear();
+      cluster.runFor(Duration.ofSeconds(10));
+    }
+
+    assertThat(cluster.getEventCount("node_withdrawn")).isEqualTo(3);
+    cluster.getFleet().runUntilSettled(Duration.ofSeconds(30));
+  }
+}
