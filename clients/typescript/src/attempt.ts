@@ -24,6 +24,7 @@ function createSocketId(): number {
 /** One connection to one URL: it gets a token, opens a socket, and keeps the token fresh. */
 export class Attempt {
   readonly url: URL;
+  readonly attemptNumber: number;
   /** The id in this attempt's Hello, once that is sent. */
   clientId = '';
   readonly socketId = createSocketId();
@@ -42,12 +43,14 @@ export class Attempt {
 
   constructor(options: SocketOptions, tokens: TokenSource, listener: AttemptListener) {
     this.url = options.url;
+    this.attemptNumber = options.attemptNumber;
     this.#options = options;
     this.#tokens = tokens;
     this.listener = listener;
     this.#requestToken((firstToken) => {
       const socket: FrameSocket = new FrameSocket(options, {
         isAwaitingAnswer: () => this.listener.isAwaitingAnswer(),
+        getStallShare: () => this.listener.getStallShare?.() ?? Infinity,
         onFrames: (frames) => this.listener.onFrames(frames),
         onSuspicionChanged: (isSuspected) => this.listener.onSuspicionChanged(isSuspected),
         onFailure: (error) => this.listener.onFailure(error),

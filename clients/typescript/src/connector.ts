@@ -28,6 +28,9 @@ const INITIAL_RECONNECT_DELAY_MILLIS = 50;
 const STABLE_CONNECTION_MILLIS = 2000;
 /** Refused upgrades cycle through this many attempt numbers, and so return to the first node. */
 const UPGRADE_ROUND_SIZE = 3;
+const STALL_SHARE = 0.25;
+const CONTROL_STALL_SHARE = 0.1;
+const MAX_STALL_DOUBLINGS = 3;
 const IDLE_MILLIS = 3000;
 const IDLE_DELAY_MILLIS = { min: 300, spread: 1200, poll: 50 };
 /** A refused token is no reason for a load balancer to choose another node. */
@@ -37,6 +40,9 @@ const TOKEN_CODES = ['unauthorized', 'token_expired'];
  * Keeps a client connected. While its primary attempt is silent, a hedge tries other URLs. The
  * hedge is a standby socket, which the object does not see. It is activated, and replaces the
  * primary, if it gets Ready before the primary gets any message.
+ *
+ * If the primary is only stalled, the first hedge is a control on the same node. Its Ready shows
+ * that the object is slow and the node is not, so that no other node would do better.
  *
  * Invariant: only the primary carries requests and delivers frames. The client therefore does not
  * advance while a hedge exists, and the hedge's Hello stays valid. A hedge and a move never exist
@@ -60,6 +66,7 @@ export class Connector {
   #refusedHelloCount = 0;
   #refusedUpgradeCount = 0;
   #hedgeCount = 0;
+  #isHedgeControl = false;
   #lastWriteAtMillis = performance.now();
   #welcomedAtMillis = Infinity;
 
@@ -136,8 +143,10 @@ export class Connector {
 
   /** Starts the primary attempt, or the hedge if there is a primary. */
   #startAttempt(): void {
-    this.#hedgeCount += this.#primary === undefined ? 0 : 1;
-    const destination = {
+    const primary = this.#primary;
+    this.#isHedgeControl = this.#hedgeCount === 0 && this.socket?.isOnlyStalled === true;
+    this.#hedgeCount += primary === undefined ? 0 : 1;
+    const destination = primary !== undefined && this.#isHedgeControl ? { url: primary.url, attemptNumber: primary.attemptNumber } : {
       url: this.#urlSelector.selectNextUrl(this.#primary?.url),
       attemptNumber:
         this.#refusedHelloCount +
@@ -167,11 +176,22 @@ export class Connector {
     return {
       isAwaitingAnswer: () =>
         getAttempt() === this.#hedge || !this.#isWelcomed || this.#listener.hasPendingRequests(),
+      getStallShare: () => this.#getStallShare(getAttempt()),
       onOpen: (socket, token) => this.#sendHello(getAttempt(), socket, token),
       onFrames: (frames) => frames.forEach((frame) => this.#handleFrame(getAttempt(), frame)),
       onSuspicionChanged: (isSuspected) => this.#handleSuspicion(getAttempt(), isSuspected),
       onFailure: (error) => this.#handleLoss(getAttempt(), error),
     };
+  }
+
+  /** While no node reaches the object, as in an outage, the hedges become rare. */
+  #getStallShare(attempt: Attempt): number {
+    if (attempt !== this.#hedge) {
+      return STALL_SHARE;
+    }
+    return this.#isHedgeControl
+      ? CONTROL_STALL_SHARE
+      : STALL_SHARE * 2 ** Math.min(this.#hedgeCount - 1, MAX_STALL_DOUBLINGS);
   }
 
   #handleLoss(attempt: Attempt, error: TenureError): void {
@@ -213,8 +233,12 @@ export class Connector {
     if (attempt === this.#hedge && frame.type === 'close') {
       this.#replaceHedge(frame.error.retryAfterMillis);
     } else if (attempt === this.#hedge && frame.type !== 'pong') {
-      const message = `the node is silent, and ${attempt.url.origin} answers`;
-      this.#promoteHedge(new TenureError('connection_timeout', 'unknown', message, 1));
+      if (this.#isHedgeControl && this.socket?.isOnlyStalled === true) {
+        this.socket.dismissStall();
+      } else {
+        const message = `the node is silent or stalled, and ${attempt.url.origin} answers`;
+        this.#promoteHedge(new TenureError('connection_timeout', 'unknown', message, 1));
+      }
     }
     // An earlier frame or a listener may have ended the attempt.
     if (attempt !== this.#primary) {

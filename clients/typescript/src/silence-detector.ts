@@ -5,12 +5,15 @@ const TICKS_BEFORE_SUSPICION = 3;
 /** Spreads the second sockets of a stalled node's clients, and spares most after a short stall. */
 const MAX_JITTER_TICKS = 2;
 const TICKS_PER_HANDSHAKE = 4;
+const MIN_TICKS_PER_STALL = 6;
 const MIN_TICKS_PER_TIMEOUT = 6;
 /** A Ping is due this often, also during a download, which delays the node's own pings. */
 const PING_INTERVAL_MILLIS = 4000;
 
 export interface SilenceListener {
   isAwaitingAnswer(): boolean;
+  /** Returns the share of the timeout after which a node that sends only Pongs is stalled. */
+  getStallShare?(): number;
   sendPing(): void;
   onSuspicionChanged(isSuspected: boolean): void;
   onTimeout(): void;
@@ -20,6 +23,9 @@ export interface SilenceListener {
  * Detects that the node of one socket is paused or unreachable: it is suspected after a few round
  * trips without a message, and given up after the timeout. Counting timer ticks, not time, keeps a
  * throttled background tab from blaming the node.
+ *
+ * A node that answers Pings is also suspected, as stalled, if an awaited answer is overdue and no
+ * other frame arrives. That alone never ends the socket.
  */
 export class SilenceDetector {
   /** Another socket would repeat a large transfer, so a suspicion then takes half the timeout. */
@@ -36,7 +42,10 @@ export class SilenceDetector {
   #millisSincePing = 0;
   #suspicionTickCount = TICKS_PER_HANDSHAKE;
   #hasReceivedSinceTick = false;
-  #isSuspected = false;
+  #stalledMillis = 0;
+  #stallFactor = 1;
+  #isSilent = false;
+  #isStalled = false;
   #isIdle = false;
 
   constructor(timeoutMillis: number, roundTrip: RoundTripEstimate, listener: SilenceListener) {
@@ -44,6 +53,10 @@ export class SilenceDetector {
     this.#roundTrip = roundTrip;
     this.#listener = listener;
     this.#scheduleTick();
+  }
+
+  get isOnlyStalled(): boolean {
+    return this.#isStalled && !this.#isSilent;
   }
 
   stop(): void {
@@ -54,7 +67,22 @@ export class SilenceDetector {
   recordInput(): void {
     this.#hasReceivedSinceTick = true;
     this.#suspicionTickCount = TICKS_BEFORE_SUSPICION;
-    this.#setSuspected(false);
+    if (this.#isSilent) {
+      // The silence, perhaps of the client's own link, explains the wait.
+      this.#endSuspicion();
+    }
+  }
+
+  /** Records a frame other than a Pong. */
+  recordProgress(): void {
+    this.#stallFactor = 1;
+    this.#endSuspicion();
+  }
+
+  /** Ends a stall that is the object's and not the node's. The next one takes twice as long. */
+  dismissStall(): void {
+    this.#stallFactor *= 2;
+    this.#endSuspicion();
   }
 
   recordCallSent(): void {
@@ -86,9 +114,7 @@ export class SilenceDetector {
       if (this.#silentTickCount === 1 || this.#millisSincePing >= PING_INTERVAL_MILLIS) {
         this.#sendPing();
       }
-      if (this.#isSuspicionDue()) {
-        this.#setSuspected(true);
-      }
+      this.#setSuspicion(this.#isSuspicionDue() || this.#isSilent, this.#advanceStall(tickMillis));
     }
   }
 
@@ -101,10 +127,27 @@ export class SilenceDetector {
     );
   }
 
-  #setSuspected(isSuspected: boolean): void {
-    if (isSuspected !== this.#isSuspected) {
-      this.#isSuspected = isSuspected;
-      this.#listener.onSuspicionChanged(isSuspected);
+  /** Returns whether the node is stalled. */
+  #advanceStall(tickMillis: number): boolean {
+    const isWaiting =
+      this.#listener.isAwaitingAnswer() && !this.isTransferring && !this.isNodeOverloaded;
+    this.#stalledMillis = isWaiting ? this.#stalledMillis + tickMillis : 0;
+    const share = (this.#listener.getStallShare?.() ?? Infinity) * this.#stallFactor;
+    const minMillis = (MIN_TICKS_PER_STALL + this.#jitterTickCount) * tickMillis;
+    return this.#isStalled || this.#stalledMillis >= Math.max(share * this.#timeoutMillis, minMillis);
+  }
+
+  #endSuspicion(): void {
+    this.#stalledMillis = 0;
+    this.#setSuspicion(false, false);
+  }
+
+  #setSuspicion(isSilent: boolean, isStalled: boolean): void {
+    const wasSuspected = this.#isSilent || this.#isStalled;
+    this.#isSilent = isSilent;
+    this.#isStalled = isStalled;
+    if ((isSilent || isStalled) !== wasSuspected) {
+      this.#listener.onSuspicionChanged(!wasSuspected);
     }
   }
 

@@ -26,6 +26,8 @@ export interface SocketOptions {
 
 export interface SocketListener {
   isAwaitingAnswer(): boolean;
+  /** See `SilenceListener`. Without it, the socket is never stalled. */
+  getStallShare?(): number;
   onOpen(): void;
   onFrames(frames: ServerFrame[]): void;
   onSuspicionChanged(isSuspected: boolean): void;
@@ -112,6 +114,15 @@ export class FrameSocket {
     return this.#mayBeRefused;
   }
 
+  /** Whether the socket is suspected although its node answers Pings. */
+  get isOnlyStalled(): boolean {
+    return this.#silenceDetector.isOnlyStalled;
+  }
+
+  dismissStall(): void {
+    this.#silenceDetector.dismissStall();
+  }
+
   /** Adds `frame` to the current batch, which `flush` sends. The socket must be open. */
   writeFrame(frame: ClientFrame): void {
     writeClientFrame(this.#batch, frame);
@@ -183,6 +194,9 @@ export class FrameSocket {
       return;
     }
     this.#trackTransfers(frames);
+    if (frames.some((frame) => frame.type !== 'pong')) {
+      this.#silenceDetector.recordProgress();
+    }
     this.#listener.onFrames(frames);
   }
 

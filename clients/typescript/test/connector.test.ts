@@ -83,6 +83,41 @@ test.each([1, 100_000])('moves a write of %i bytes off a silent node', async (by
   expect(errorCodes).toEqual(['connection_timeout', undefined]);
 });
 
+/** Returns a client with a write that its node does not answer, and the control on that node. */
+async function startClientOfStalledNode() {
+  const second = await startServer();
+  const { server, client } = await startClient({ livenessTimeoutMillis: 4000 }, [second.url]);
+  const stalled = await welcomeClient(server);
+  await waitUntil(() => client.status === 'connected');
+  const errorCodes: unknown[] = [];
+  client.on('status', ({ error }) => errorCodes.push(error?.code));
+  const answer = client.send('a');
+  const control = await server.acceptConnection();
+  return { answer, stalled, control, errorCodes, secondServer: second.server };
+}
+
+test('moves a write off a node that answers only Pings', async () => {
+  const { answer, control, errorCodes, secondServer } = await startClientOfStalledNode();
+
+  await confirmFirstWrite(await welcomeClient(secondServer));
+
+  await answer;
+  expect(control.hellos[0]?.isStandby).toBe(true);
+  expect(errorCodes).toEqual(['connection_timeout', undefined]);
+});
+
+test('stays with a slow object that its node reaches', async () => {
+  const { answer, stalled, control, errorCodes } = await startClientOfStalledNode();
+
+  control.sendFrame(READY);
+  await waitUntil(() => control.socket.readyState === control.socket.CLOSED);
+  await confirmFirstWrite(stalled);
+
+  await answer;
+  expect(control.activations).toEqual([]);
+  expect(errorCodes).toEqual([]);
+});
+
 test('activates a hedge once, after its Ready', async () => {
   const { client, silent, secondServer } = await startClientOfSilentNode();
   const answer = client.send('a');

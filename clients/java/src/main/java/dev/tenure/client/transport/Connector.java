@@ -18,6 +18,9 @@ import org.jspecify.annotations.Nullable;
  * The hedge is a standby socket, which the object does not see. It is activated, and replaces the
  * primary, if it gets Ready before the primary gets any byte.
  *
+ * <p>If the primary is only stalled, the first hedge is a control on the same node. Its Ready shows
+ * that the object is slow and the node is not, so that no other node would do better.
+ *
  * <p>Invariant: only the primary carries calls and delivers frames. The session therefore does not
  * advance while a hedge exists, and the hedge's Hello stays valid. A hedge and a {@link
  * ConnectionMove} never exist together.
@@ -27,6 +30,9 @@ import org.jspecify.annotations.Nullable;
 final class Connector implements FrameSocket.Listener, ConnectionMove.Host {
   private static final long FIRST_BACKOFF_MILLIS = 25;
   private static final long MAX_BACKOFF_MILLIS = 2000;
+  private static final double STALL_SHARE = 0.25;
+  private static final double CONTROL_STALL_SHARE = 0.1;
+  private static final int MAX_STALL_DOUBLINGS = 3;
   private static final long BUDGET_POLL_MILLIS = 100;
   private static final long STANDBY_DELAY_MILLIS = 250;
   private static final long IDLE_NANOS = TimeUnit.SECONDS.toNanos(3);
@@ -76,6 +82,7 @@ final class Connector implements FrameSocket.Listener, ConnectionMove.Host {
   private int refusedHelloCount;
   private int hedgeCount;
   private boolean hasToken;
+  private boolean isHedgeControl;
 
   Connector(
       EventLoop eventLoop,
@@ -109,7 +116,9 @@ final class Connector implements FrameSocket.Listener, ConnectionMove.Host {
       }
       budgetedUrl = primary.getNodeUrl();
     }
-    URI nodeUrl = nodeSelector.selectNextUrl(primary == null ? null : primary.getNodeUrl());
+    isHedgeControl = primary != null && primary.isOnlyStalled() && hedgeCount == 0;
+    URI primaryUrl = primary == null ? null : primary.getNodeUrl();
+    URI nodeUrl = isHedgeControl ? primaryUrl : nodeSelector.selectNextUrl(primaryUrl);
     if (nodeUrl == null) {
       scheduleAttempt(0);
       return;
@@ -121,7 +130,7 @@ final class Connector implements FrameSocket.Listener, ConnectionMove.Host {
       hedge = socket;
       hedgeCount++;
     }
-    socket.connect(refusedHelloCount + hedgeCount, false);
+    socket.connect(isHedgeControl ? primary.getAttemptNumber() : refusedHelloCount + hedgeCount, false);
   }
 
   void reconnect(long minimumDelayMillis) {
@@ -210,6 +219,17 @@ final class Connector implements FrameSocket.Listener, ConnectionMove.Host {
     return socket.equals(hedge) || session.getPendingCallCount() > 0 || !session.isAttached();
   }
 
+  /** While no node reaches the object, as in an outage, the hedges become rare. */
+  @Override
+  public double getStallShare(FrameSocket socket) {
+    if (!socket.equals(hedge)) {
+      return STALL_SHARE;
+    }
+    return isHedgeControl
+        ? CONTROL_STALL_SHARE
+        : STALL_SHARE * (1 << Math.min(hedgeCount - 1, MAX_STALL_DOUBLINGS));
+  }
+
   @Override
   public void onOpened(FrameSocket socket) {
     sendHello(socket, 0);
@@ -224,11 +244,14 @@ final class Connector implements FrameSocket.Listener, ConnectionMove.Host {
       if (frame instanceof ServerFrame.Close(HostError error)) {
         replaceHedge(socket, error.retryAfterMillis());
         return;
+      } else if (isHedgeControl && primary != null && primary.isOnlyStalled()) {
+        primary.dismissStall();
+        return;
       }
       replacedUrl = budgetedUrl;
       promoteHedge(
           socket,
-          "the node is silent, and " + socket.getNodeUrl() + " answers",
+          "the node is silent or stalled, and " + socket.getNodeUrl() + " answers",
           session::handleHelloSent);
       if (!socket.equals(primary)) {
         return;

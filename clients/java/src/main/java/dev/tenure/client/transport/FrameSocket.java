@@ -30,6 +30,11 @@ final class FrameSocket implements Link.Handler, SilenceDetector.Handler {
   interface Listener {
     boolean isAwaitingAnswer(FrameSocket socket);
 
+    /** See {@link SilenceDetector.Handler#getStallShare}. */
+    default double getStallShare(FrameSocket socket) {
+      return Double.POSITIVE_INFINITY;
+    }
+
     /** The socket needs its Hello before this method returns. */
     void onOpened(FrameSocket socket);
 
@@ -128,6 +133,16 @@ final class FrameSocket implements Link.Handler, SilenceDetector.Handler {
     return silenceDetector.isSuspected();
   }
 
+  /** Whether the socket is suspected although its node answers Pings. */
+  boolean isOnlyStalled() {
+    return silenceDetector.isOnlyStalled();
+  }
+
+  void dismissStall() {
+    silenceDetector.dismissStall();
+    listener.onSuspicionChanged(this);
+  }
+
   void writeMessage(ByteWriter frames) {
     boolean isLarge = frames.size() >= LARGE_MESSAGE_BYTES;
     if (isLarge && hasSentHello) {
@@ -182,6 +197,11 @@ final class FrameSocket implements Link.Handler, SilenceDetector.Handler {
   }
 
   @Override
+  public double getStallShare() {
+    return listener.getStallShare(this);
+  }
+
+  @Override
   public void sendPing() {
     if (isOpen) {
       sendWithPing(new ByteWriter(), getTimestampMillis());
@@ -211,7 +231,7 @@ final class FrameSocket implements Link.Handler, SilenceDetector.Handler {
     silenceDetector.recordBytesReceived();
     // Until a frame follows, these bytes are part of a large message.
     silenceDetector.setTransferring(isOpen);
-    if (wasSuspected) {
+    if (wasSuspected && !isSuspected()) {
       listener.onSuspicionChanged(this);
     }
   }
@@ -244,8 +264,17 @@ final class FrameSocket implements Link.Handler, SilenceDetector.Handler {
       if (frame instanceof ServerFrame.Pong(long id)) {
         handlePong(id);
       } else if (frame != null) {
+        recordProgress();
         listener.onFrame(this, frame);
       }
+    }
+  }
+
+  private void recordProgress() {
+    boolean wasSuspected = isSuspected();
+    silenceDetector.recordProgress();
+    if (wasSuspected) {
+      listener.onSuspicionChanged(this);
     }
   }
 

@@ -9,6 +9,9 @@ import org.jspecify.annotations.Nullable;
  * Detects that the node of one socket is paused or unreachable: it is suspected after a few round
  * trips without received bytes, and given up after the timeout.
  *
+ * <p>A node that answers Pings is also suspected, as stalled, if an awaited answer is overdue and no
+ * other frame arrives. That alone never ends the socket.
+ *
  * <p>It counts timer ticks of about one round trip, so a stall of this process costs one tick and
  * causes no false timeout.
  *
@@ -24,6 +27,7 @@ final class SilenceDetector {
   private static final int MAX_JITTER_TICKS = 2;
 
   private static final int TICKS_PER_HANDSHAKE = 4;
+  private static final int MIN_TICKS_PER_STALL = 6;
   private static final int MIN_TICKS_PER_TIMEOUT = 6;
 
   /** A Ping is due this often, also during a download, which delays the node's own pings. */
@@ -34,7 +38,10 @@ final class SilenceDetector {
 
     void sendPing();
 
-    /** Called once for each period of silence. */
+    /** Returns the share of the timeout after which a node that sends only Pongs is stalled. */
+    double getStallShare();
+
+    /** Called once for each period of silence or stall. */
     void onSuspected();
 
     void onTimeout();
@@ -54,7 +61,10 @@ final class SilenceDetector {
   private boolean hasReceivedSinceTick;
   private boolean isTransferring;
   private boolean isNodeOverloaded;
-  private boolean isSuspected;
+  private long stalledMillis;
+  private long stallFactor = 1;
+  private boolean isSilent;
+  private boolean isStalled;
   private boolean isIdle;
 
   SilenceDetector(
@@ -80,13 +90,38 @@ final class SilenceDetector {
   }
 
   boolean isSuspected() {
-    return isSuspected;
+    return isSilent || isStalled;
+  }
+
+  boolean isOnlyStalled() {
+    return isStalled && !isSilent;
+  }
+
+  /** Records a frame other than a Pong. */
+  void recordProgress() {
+    endStall();
+    stallFactor = 1;
+  }
+
+  /** Ends a stall that is the object's and not the node's. The next one takes twice as long. */
+  void dismissStall() {
+    endStall();
+    stallFactor *= 2;
+  }
+
+  private void endStall() {
+    stalledMillis = 0;
+    isStalled = false;
   }
 
   void recordBytesReceived() {
     hasReceived = true;
     hasReceivedSinceTick = true;
-    isSuspected = false;
+    if (isSilent) {
+      // The silence, perhaps of the client's own link, explains the wait.
+      endStall();
+    }
+    isSilent = false;
   }
 
   /**
@@ -129,10 +164,20 @@ final class SilenceDetector {
       if (silentTickCount == 1 || millisSincePing >= PING_INTERVAL_MILLIS) {
         sendPing();
       }
-      if (!isSuspected && isSuspicionDue()) {
-        isSuspected = true;
-        handler.onSuspected();
-      }
+      updateSuspicion();
+    }
+  }
+
+  private void updateSuspicion() {
+    boolean wasSuspected = isSuspected();
+    boolean isWaiting = handler.isAwaitingAnswer() && !isTransferring && !isNodeOverloaded;
+    stalledMillis = isWaiting ? stalledMillis + tickMillis : 0;
+    isSilent |= isSuspicionDue();
+    isStalled |=
+        stalledMillis >= handler.getStallShare() * stallFactor * timeoutMillis
+            && stalledMillis >= (MIN_TICKS_PER_STALL + jitterTickCount) * tickMillis;
+    if (isSuspected() && !wasSuspected) {
+      handler.onSuspected();
     }
   }
 

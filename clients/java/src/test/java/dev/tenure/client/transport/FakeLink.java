@@ -13,11 +13,14 @@ import java.util.List;
 
 /** A link that opens at once, records the client's frames, and delivers what a test says. */
 public final class FakeLink implements Link {
+  private final URI uri;
   private final Handler handler;
   private final List<FakeLink> openLinks;
   private final List<List<ClientFrame>> sentMessages = new ArrayList<>();
+  private int answeredPingCount;
 
-  private FakeLink(Handler handler, List<FakeLink> openLinks) {
+  private FakeLink(URI uri, Handler handler, List<FakeLink> openLinks) {
+    this.uri = uri;
     this.handler = handler;
     this.openLinks = openLinks;
   }
@@ -28,8 +31,8 @@ public final class FakeLink implements Link {
         () -> List.of(URI.create("http://127.0.0.1:1")),
         () -> "",
         Duration.ofHours(1),
-        (eventLoop, _, _, handler) -> {
-          openLinks.add(new FakeLink(handler, openLinks));
+        (eventLoop, uri, _, handler) -> {
+          openLinks.add(new FakeLink(uri, handler, openLinks));
           eventLoop.execute(handler::onOpened);
           return openLinks.getLast();
         },
@@ -40,6 +43,17 @@ public final class FakeLink implements Link {
   public void receiveFrame(ServerFrame frame) {
     handler.onBytesReceived();
     handler.onMessage(Unpooled.wrappedBuffer(ServerFrameCodec.encode(frame)));
+  }
+
+  URI getUri() {
+    return uri;
+  }
+
+  void answerPings() {
+    List<ClientFrame.Ping> pings = listSentFrames(ClientFrame.Ping.class);
+    while (answeredPingCount < pings.size()) {
+      receiveFrame(new ServerFrame.Pong(pings.get(answeredPingCount++).id()));
+    }
   }
 
   public void refuseUpgrade(int httpStatus) {

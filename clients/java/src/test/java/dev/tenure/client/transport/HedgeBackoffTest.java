@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tenure.api.Position;
 import dev.tenure.client.protocol.SessionListener;
+import dev.tenure.wire.ClientFrame;
 import dev.tenure.wire.ServerFrame;
 import io.netty.channel.embedded.EmbeddedChannel;
 import java.net.URI;
@@ -11,12 +12,13 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** One session with a pending write on a silent node, whose hedges are refused, in virtual time. */
+/** The hedges of one session with a pending write on a silent or stalled node, in virtual time. */
 final class HedgeBackoffTest {
   private static final int STEP_MILLIS = 10;
 
@@ -38,6 +40,64 @@ final class HedgeBackoffTest {
 
     assertThat(countRefusedHedges(Duration.ofMillis(4900))).isZero();
     assertThat(countRefusedHedges(Duration.ofSeconds(1))).isPositive();
+  }
+
+  @Test
+  void leavesANodeThatAnswersOnlyPings() {
+    connectToNode(0);
+    FakeLink stalled = openLinks.getFirst();
+
+    List<FakeLink> hedges = listHedgesWhileAnsweringPings(Duration.ofMillis(4500), _ -> {});
+    hedges.getLast().receiveFrame(new ServerFrame.Ready(false));
+
+    assertThat(hedges).hasSize(2);
+    assertThat(hedges.getFirst().getUri()).isEqualTo(stalled.getUri());
+    assertThat(openLinks).containsExactly(hedges.getLast());
+    assertThat(hedges.getLast().getUri()).isNotEqualTo(stalled.getUri());
+    assertThat(hedges.getLast().listSentFrames(ClientFrame.Activate.class)).hasSize(1);
+  }
+
+  @Test
+  void staysWithASlowObjectThatItsNodeReaches() {
+    connectToNode(0);
+    FakeLink primary = openLinks.getFirst();
+
+    List<FakeLink> hedges =
+        listHedgesWhileAnsweringPings(
+            Duration.ofSeconds(60), hedge -> hedge.receiveFrame(new ServerFrame.Ready(false)));
+
+    assertThat(hedges).hasSizeBetween(1, 4).allMatch(hedge -> hedge.getUri().equals(primary.getUri()));
+    assertThat(openLinks).containsExactly(primary);
+  }
+
+  @Test
+  void keepsItsSocketAndHedgesRarelyWhileNoNodeReachesTheObject() {
+    connectToNode(0);
+    FakeLink primary = openLinks.getFirst();
+
+    assertThat(listHedgesWhileAnsweringPings(Duration.ofSeconds(120), _ -> {})).hasSizeBetween(2, 10);
+    assertThat(openLinks).contains(primary);
+  }
+
+  @Test
+  void opensNoHedgeWhileAnOverloadedNodeAnswersPings() {
+    connectToNode(0);
+    openLinks.getFirst().receiveFrame(new ServerFrame.Window(100, 100));
+
+    assertThat(listHedgesWhileAnsweringPings(Duration.ofSeconds(60), _ -> {})).isEmpty();
+  }
+
+  private List<FakeLink> listHedgesWhileAnsweringPings(Duration duration, Consumer<FakeLink> onHedge) {
+    var hedges = new ArrayList<FakeLink>();
+    for (int step = 0; step < duration.toMillis() / STEP_MILLIS; step++) {
+      runStep();
+      List.copyOf(openLinks).forEach(FakeLink::answerPings);
+      if (openLinks.size() > 1 && !hedges.contains(openLinks.getLast())) {
+        hedges.add(openLinks.getLast());
+        onHedge.accept(hedges.getLast());
+      }
+    }
+    return hedges;
   }
 
   private void connectToNode(int nodeRank) {
