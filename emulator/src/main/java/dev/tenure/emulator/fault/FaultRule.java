@@ -33,6 +33,7 @@ final class FaultRule {
   private final String keyPrefix;
   private final List<String> nodes;
   private final List<String> operations;
+  private final int minBodyBytes;
   private final LatencyProfile latencyProfile;
   private final int latencyMillis;
   private final Outage outage;
@@ -61,6 +62,7 @@ final class FaultRule {
       throw new IllegalArgumentException(
           "operations must be among %s, got %s".formatted(OPERATIONS, operations));
     }
+    minBodyBytes = fields.readInt("minBodyBytes", 0, 0);
     latencyProfile = fields.readEnum("latencyProfile", LatencyProfile.values());
     latencyMillis = fields.readInt("latencyMillis", 0, 0);
     outage = fields.readEnum("outage", Outage.values());
@@ -93,6 +95,7 @@ final class FaultRule {
   boolean matches(S3Request request) {
     return request.getKeyOrPrefix().startsWith(keyPrefix)
         && (operations.isEmpty() || operations.contains(request.getOperation()))
+        && request.body().length >= minBodyBytes
         && (nodes.isEmpty() || nodes.stream().anyMatch(node -> isSentBy(request, node)));
   }
 

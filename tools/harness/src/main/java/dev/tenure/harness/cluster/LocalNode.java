@@ -4,6 +4,7 @@ import java.net.URI;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 
@@ -21,6 +22,7 @@ public final class LocalNode extends ServerProcess {
   private volatile String name;
   private Path dataDirectory;
   private List<String> extraArguments = List.of();
+  private Map<String, String> extraEnvironment = Map.of();
   private int renameCount;
 
   LocalNode(ClusterOptions options, PortBlock portBlock, List<String> bucketArguments, int index) {
@@ -71,6 +73,11 @@ public final class LocalNode extends ServerProcess {
     extraArguments = List.of(arguments);
   }
 
+  /** Sets environment variables for the next start. */
+  public void setExtraEnvironment(Map<String, String> variables) {
+    extraEnvironment = variables;
+  }
+
   public void wipeDisk() {
     requireStopped();
     Directories.deleteRecursively(dataDirectory);
@@ -119,6 +126,7 @@ public final class LocalNode extends ServerProcess {
     builder.environment().put("TENURE_JAVA_OPTS", options.getNodeJavaOptions());
     builder.environment().put("TENURE_ALLOW_ANONYMOUS", "true");
     builder.environment().put("TENURE_ALLOW_TMPFS", "true");
+    builder.environment().putAll(extraEnvironment);
     if (options.hasSeparateGroupIds()) {
       builder.command().addAll(0, List.of("setpriv", "--clear-groups", "--regid=" + getGroupId()));
     }

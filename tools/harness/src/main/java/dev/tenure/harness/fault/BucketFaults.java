@@ -60,6 +60,14 @@ final class BucketFaults {
         .formatted(delaySeconds * 1000, formatNodeFilter(node), formatKeyFilter("leases/"));
   }
 
+  static String createHangingUploads(LocalNode node, int minBodyBytes) {
+    return Outage.HANG.toRule(", \"minBodyBytes\": " + minBodyBytes + ", " + formatNodeFilter(node));
+  }
+
+  static String createDenial(LocalNode node, String operation) {
+    return "{\"accessDenied\": true, \"operations\": [\"%s\"], %s}".formatted(operation, formatNodeFilter(node));
+  }
+
   static String createIgnoredPreconditions(LocalNode node) {
     return "{\"preconditions\": \"ignored\", " + formatNodeFilter(node) + "}";
   }

@@ -35,6 +35,7 @@ public final class FaultRunCommand implements Callable<Integer> {
               BucketScenarios.list(),
               RestartScenarios.list(),
               PeerScenarios.list(),
+              PartialScenarios.list(),
               VolumeScenarios.list())
           .flatMap(List::stream)
           .toList();

@@ -10,6 +10,9 @@ import java.util.concurrent.atomic.AtomicInteger;
  * packet's mark.
  */
 final class PeerFirewall {
+  /** Matches the connections that have opened since {@link #markBulkConnections}. */
+  static final String BULK_LANE_MATCH = "ct mark 1";
+
   private static final AtomicInteger TABLE_COUNT = new AtomicInteger();
   private static final String CREATE_TABLE =
       """
@@ -38,7 +41,17 @@ final class PeerFirewall {
 
   /** Drops a share of the packets that {@code source} sends on its connections to the target. */
   void dropPackets(LocalNode source, LocalNode target, int percentage) {
-    addRule(source, target, "numgen random mod 100 < " + percentage + " drop");
+    dropMatching(source, target, "numgen random mod 100 < " + percentage);
+  }
+
+  /** Drops the packets that meet {@code match}, an expression of nftables. */
+  void dropMatching(LocalNode source, LocalNode target, String match) {
+    addRule(source, target, match + " drop");
+  }
+
+  /** Recognizes the magic and the purpose of the preamble, behind a TCP header with timestamps. */
+  void markBulkConnections() {
+    addRules("add rule TABLE outgoing tcp doff 8 @th,256,32 0x544e5250 @th,304,8 & 3 == 2 ct mark set 1");
   }
 
   void heal() {
@@ -55,8 +68,12 @@ final class PeerFirewall {
         add rule TABLE incoming meta mark %1$d tcp dport %2$d %3$s
         """
             .formatted(source.getGroupId(), target.getPeerPort(), action);
+    addRules(rule);
+  }
+
+  private void addRules(String rules) {
     PrivateNamespaces.runCommand(
-        "nft", ((active ? "" : CREATE_TABLE) + rule).replace("TABLE", table));
+        "nft", ((active ? "" : CREATE_TABLE) + rules).replace("TABLE", table));
     active = true;
   }
 }
