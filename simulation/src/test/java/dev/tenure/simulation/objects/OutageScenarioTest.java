@@ -9,6 +9,7 @@ import dev.tenure.simulation.port.BucketFaults;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -72,20 +73,17 @@ class OutageScenarioTest {
     notes.waitUntil("an object is evicted", () -> notes.getEventCount("object_released") > 0);
   }
 
-  /** A node that fails only for some keys passes the bucket probe, and so stays a candidate. */
+  /** If its peers fail the bucket probe too, the node does not withdraw, and gets offers. */
   @ParameterizedTest
-  @CsvSource({"'',node_withdrawn", "heads/,handover_declined"})
-  void nodeWithoutTheBucketIsGivenNoObject(String unavailablePrefix, String expectedEvent) {
+  @CsvSource({",node_withdrawn", "probe/,handover_declined"})
+  void nodeWithoutTheBucketIsGivenNoObject(@Nullable String unavailablePrefix, String expectedEvent) {
     NoteFleet notes = openObjects(ActivationConfig.create(Duration.ofDays(1), null, 1L << 30, 0));
     notes.fleet.runFor(Duration.ofSeconds(20));
     SimulatedNode added = notes.fleet.addNode("zone-0");
     notes.fleet.runFor(Duration.ofSeconds(3));
 
-    if (unavailablePrefix.isEmpty()) {
-      added.getBucketFaults().outage = BucketFaults.Outage.HANG;
-    } else {
-      added.getBucketFaults().unavailablePrefix = unavailablePrefix;
-    }
+    notes.fleet.getNodes().forEach(node -> node.getBucketFaults().unavailablePrefix = unavailablePrefix);
+    added.getBucketFaults().outage = BucketFaults.Outage.HANG;
     notes.fleet.runFor(Duration.ofSeconds(22));
 
     assertThat(notes.getEventCount(expectedEvent)).isPositive();
