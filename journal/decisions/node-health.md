@@ -12,7 +12,7 @@ clients stalled without end when one node lost large packets (16 of 36), when a 
 |---|---|---|
 | What is measured | The progress of real commits, uploads and activations alone | Not built. An idle peer proves nothing, a hot node looks impaired, and a withdrawn node is idle, so it would return and fail again. |
 | | Real requests trigger a probe that all nodes run alike | Chosen for the bucket. It costs nothing in steady state, and also tells when the fault has ended. |
-| | Constant echoes, padded on one lane | Chosen for links: about 90 kB/s for a node with five peers, by calculation. Padding both lanes would block the reports too. |
+| | Constant echoes, padded on one lane | Chosen for links: about 180 kB/s for a node with five peers, by calculation. Padding both lanes would block the reports too. |
 | Who decides | The majority revokes | Not built. A restarted minority is never fenced, and each new incarnation would be revoked again. |
 | | The node itself, if lost peers renew their leases | The earlier rule. It takes 3 to 6 s, and withdraws every node if all links fail. |
 | | The node itself, if a majority keeps changing one key | Chosen. The change also proves that a revocation can be written. |

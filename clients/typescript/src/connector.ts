@@ -146,13 +146,16 @@ export class Connector {
     const primary = this.#primary;
     this.#isHedgeControl = this.#hedgeCount === 0 && this.socket?.isOnlyStalled === true;
     this.#hedgeCount += primary === undefined ? 0 : 1;
-    const destination = primary !== undefined && this.#isHedgeControl ? { url: primary.url, attemptNumber: primary.attemptNumber } : {
-      url: this.#urlSelector.selectNextUrl(this.#primary?.url),
-      attemptNumber:
-        this.#refusedHelloCount +
-        (this.#refusedUpgradeCount % UPGRADE_ROUND_SIZE) +
-        this.#hedgeCount,
-    };
+    const destination =
+      primary !== undefined && this.#isHedgeControl
+        ? { url: primary.url, attemptNumber: primary.attemptNumber }
+        : {
+            url: this.#urlSelector.selectNextUrl(this.#primary?.url),
+            attemptNumber:
+              this.#refusedHelloCount +
+              (this.#refusedUpgradeCount % UPGRADE_ROUND_SIZE) +
+              this.#hedgeCount,
+          };
     const attempt: Attempt = this.#createAttempt(
       destination,
       false,

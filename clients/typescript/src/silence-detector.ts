@@ -134,7 +134,9 @@ export class SilenceDetector {
     this.#stalledMillis = isWaiting ? this.#stalledMillis + tickMillis : 0;
     const share = (this.#listener.getStallShare?.() ?? Infinity) * this.#stallFactor;
     const minMillis = (MIN_TICKS_PER_STALL + this.#jitterTickCount) * tickMillis;
-    return this.#isStalled || this.#stalledMillis >= Math.max(share * this.#timeoutMillis, minMillis);
+    return (
+      this.#isStalled || this.#stalledMillis >= Math.max(share * this.#timeoutMillis, minMillis)
+    );
   }
 
   #endSuspicion(): void {

@@ -179,9 +179,7 @@ final class ClusterNode implements ClusterServices, PeerNetwork.Listener, OwnerL
     } else if (!serving) {
       return Readiness.WAITING_FOR_LEASE;
     }
-    return roles.health().isAddressChecked()
-        ? Readiness.READY
-        : Readiness.UNREACHED;
+    return roles.health().isAddressChecked() ? Readiness.READY : Readiness.UNREACHED;
   }
 
   ClusterStatus getStatus() {

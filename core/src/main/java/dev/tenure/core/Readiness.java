@@ -8,8 +8,7 @@ public enum Readiness {
   WAITING_FOR_BUCKET("the node is starting, and checks the bucket"),
   LOADING_JOURNAL("the node is starting, and reads its journal"),
   WAITING_FOR_LEASE("the node waits for the bucket to store its lease"),
-  UNREACHED(
-      "the node is starting, and waits for a peer to connect"),
+  UNREACHED("the node is starting, and waits for a peer to connect"),
   ISOLATED(
       "the node has withdrawn, because its links to most peers fail or stall; check --peer-listen"
           + " (loopback by default), --advertise, the network, its MTU and the node's CPU"),

@@ -108,9 +108,10 @@ public final class SeedRun {
     workload.start();
     fleet.runFor(Duration.ofNanos(world.drawNanos(10, 10_000)));
     world.countEvent("fault", "fault_lasting");
-    Runnable endFault = world
-        .drawElement(List.of(LastingFault.values()))
-        .start(fleet, world.drawElement(fleet.getNodes()));
+    Runnable endFault =
+        world
+            .drawElement(List.of(LastingFault.values()))
+            .start(fleet, world.drawElement(fleet.getNodes()));
     fleet.runFor(Duration.ofSeconds(world.getRandom().nextInt(8, 20)));
     workload.finish(() -> ANSWER_TIMEOUT.plus(cluster.getRecoveryTimeout()));
     endFault.run();

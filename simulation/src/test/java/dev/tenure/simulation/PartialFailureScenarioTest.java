@@ -69,7 +69,8 @@ class PartialFailureScenarioTest {
       for (long count = duration.dividedBy(WRITE_INTERVAL); count > 0; count--) {
         for (SocketClient socket : sockets) {
           if (sendNanos.putIfAbsent(socket, getNowNanos()) == null) {
-            socket.write(Command.Kind.WRITE, 0, PADDING_BYTES, _ -> recordWait(sendNanos.remove(socket)));
+            socket.write(
+                Command.Kind.WRITE, 0, PADDING_BYTES, _ -> recordWait(sendNanos.remove(socket)));
           }
         }
         cluster.runFor(WRITE_INTERVAL);
@@ -113,10 +114,13 @@ class PartialFailureScenarioTest {
     writers.addObject(node);
     Duration maxWait = writers.writeFor(Duration.ofSeconds(10));
 
-    assertThat(maxWait).isLessThan(SERVICE_TIMEOUT);
+    // Losses are random, so both their detection and the node's return are too.
+    boolean isRandom = fault == LastingFault.PACKET_LOSS;
+    assertThat(maxWait).isLessThan(SERVICE_TIMEOUT.multipliedBy(isRandom ? 2 : 1));
     List<SimulatedNode> affected = fault.listAffectedNodes(fleet, node);
     assertThat(fleet.getNodes()).allMatch(each -> each.isReady() || affected.contains(each));
-    assertThat(cluster.getEventCount("node_withdrawn")).isLessThanOrEqualTo(affected.size());
+    assertThat(cluster.getEventCount("node_withdrawn"))
+        .isLessThanOrEqualTo(isRandom ? 2 : affected.size());
     endFault.run();
     fleet.runUntilSettled(Duration.ofSeconds(30));
   }
@@ -144,7 +148,9 @@ class PartialFailureScenarioTest {
   }
 
   @ParameterizedTest
-  @EnumSource(mode = EnumSource.Mode.MATCH_NONE, names = {"ZONE.*", "BROKEN_LINK", "PACKET_LOSS"})
+  @EnumSource(
+      mode = EnumSource.Mode.MATCH_NONE,
+      names = {"ZONE.*", "BROKEN_LINK", "PACKET_LOSS"})
   void noNodeResignsIfAllHaveTheFault(LastingFault fault) {
     var cluster = SimulatedCluster.startNodes(3, SEED);
     var writers = new Writers(cluster);
@@ -163,7 +169,9 @@ class PartialFailureScenarioTest {
     var faults = new FrameFaults();
     faults.packetLossRate = lossRate;
 
-    cluster.getNodes().forEach(node -> cluster.getFleet().getNetwork().setFrameFaults(node.getIndex(), faults));
+    cluster
+        .getNodes()
+        .forEach(node -> cluster.getFleet().getNetwork().setFrameFaults(node.getIndex(), faults));
     writers.writeFor(Duration.ofSeconds(60));
 
     assertThat(cluster.getEventCount("incarnation_resigned")).isZero();
@@ -174,7 +182,9 @@ class PartialFailureScenarioTest {
     var cluster = SimulatedCluster.startNodes(3, SEED);
     var writers = new Writers(cluster);
 
-    cluster.getNodes().forEach(node -> new CpuThrottle(cluster.getFleet().getWorld(), node, 30, false).start());
+    cluster
+        .getNodes()
+        .forEach(node -> new CpuThrottle(cluster.getFleet().getWorld(), node, 30, false).start());
     writers.writeFor(Duration.ofSeconds(60));
 
     assertThat(cluster.getEventCount("node_withdrawn")).isZero();

@@ -176,18 +176,24 @@ public final class BucketGuard {
 
     @Override
     public void getBounded(String key, long maxBytes, Consumer<BoundedResult> callback) {
-      sendUnlessLost(0, callback, callback::accept, onResult -> target.getBounded(key, maxBytes, onResult));
+      sendUnlessLost(
+          0, callback, callback::accept, onResult -> target.getBounded(key, maxBytes, onResult));
     }
 
     @Override
     public void putConditionally(
         String key, @Nullable String expectedEtag, byte[] body, Consumer<PutResult> callback) {
-      sendUnlessLost(body.length, callback, callback::accept, onResult -> target.putConditionally(key, expectedEtag, body, onResult));
+      sendUnlessLost(
+          body.length,
+          callback,
+          callback::accept,
+          onResult -> target.putConditionally(key, expectedEtag, body, onResult));
     }
 
     @Override
     public void list(String prefix, String startAfter, Consumer<ListResult> callback) {
-      sendUnlessLost(0, callback, callback::accept, onResult -> target.list(prefix, startAfter, onResult));
+      sendUnlessLost(
+          0, callback, callback::accept, onResult -> target.list(prefix, startAfter, onResult));
     }
 
     @Override
@@ -197,10 +203,15 @@ public final class BucketGuard {
 
     @Override
     public void deleteEarlierVersions(String key, Consumer<DeleteResult> callback) {
-      sendUnlessLost(0, callback, callback::accept, onResult -> target.deleteEarlierVersions(key, onResult));
+      sendUnlessLost(
+          0, callback, callback::accept, onResult -> target.deleteEarlierVersions(key, onResult));
     }
 
-    private <T> void sendUnlessLost(int bodyBytes, Consumer<T> callback, Consumer<Failure> onNotSent, Consumer<Consumer<T>> request) {
+    private <T> void sendUnlessLost(
+        int bodyBytes,
+        Consumer<T> callback,
+        Consumer<Failure> onNotSent,
+        Consumer<Consumer<T>> request) {
       if (isLost) {
         loop.schedule(0, () -> onNotSent.accept(NOT_SENT));
       } else {

@@ -47,9 +47,7 @@ public final class IndirectCaller {
 
   /** Answers echoes, and forwards the calls of other nodes. */
   public void registerHandlers() {
-    messenger.registerCall(
-        Service.ECHO,
-        (_, _, reply) -> reply.accept(createEchoReply(scheduler)));
+    messenger.registerCall(Service.ECHO, (_, _, reply) -> reply.accept(createEchoReply(scheduler)));
     messenger.registerCall(
         Service.INDIRECT_CALL, (_, request, reply) -> forwardCall(request, reply));
   }

@@ -4,8 +4,8 @@ import dev.tenure.node.s3.S3Bucket;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Whether this node's requests to the bucket succeed. Reads, writes and deletions are judged apart, because a
- * store that refuses writes may still answer reads.
+ * Whether this node's requests to the bucket succeed. Reads, writes and deletions are judged apart,
+ * because a store that refuses writes may still answer reads.
  *
  * <p>Thread: any.
  */
@@ -14,7 +14,11 @@ public final class BucketHealth {
   private static final int MIN_CONSECUTIVE_FAILURE_COUNT = 3;
 
   /** Each failure is a description of the latest one, or null while such requests succeed. */
-  public record Status(String url, @Nullable String readFailure, @Nullable String writeFailure, @Nullable String deleteFailure) {}
+  public record Status(
+      String url,
+      @Nullable String readFailure,
+      @Nullable String writeFailure,
+      @Nullable String deleteFailure) {}
 
   private static final class FailureRun {
     private long failureCount;
@@ -47,6 +51,7 @@ public final class BucketHealth {
   }
 
   public Status getStatus(String url) {
-    return new Status(url, reads.describeFailure(), writes.describeFailure(), deletions.describeFailure());
+    return new Status(
+        url, reads.describeFailure(), writes.describeFailure(), deletions.describeFailure());
   }
 }

@@ -146,7 +146,8 @@ final class HealthAssessor {
     // A node without the bucket cannot be a member, but still reports to its peers.
     Impairment impairment = impairmentsByName.get(name);
     nodes.add(new NodeHealth(name, impairment == null ? state : WITHDRAWN, writeCount, null));
-    addProblem(name, impairment == null ? problem : Readiness.ofImpairment(impairment).getDescription());
+    addProblem(
+        name, impairment == null ? problem : Readiness.ofImpairment(impairment).getDescription());
     if (writeCount != null && writeCount > 0) {
       addProblem(name, "up to " + writeCount + " writes are only on disks; discard no disk");
     }

@@ -124,7 +124,8 @@ final class StatusGauges {
   private static void addClusterMetrics(Section<ClusterStatus> cluster) {
     cluster.addGauge("members", "Members that this node knows", ClusterStatus::memberCount);
     cluster.addGauge("log.copies", "Copies of logs on this disk", ClusterStatus::copyCount);
-    cluster.addFlag("isolated", "The node has withdrawn, because it cannot serve", ClusterStatus::isolated);
+    cluster.addFlag(
+        "isolated", "The node has withdrawn, because it cannot serve", ClusterStatus::isolated);
     cluster.addFlag(
         "bucket.lost", "The bucket no longer holds this cluster", ClusterStatus::bucketLost);
     cluster.addFlag("disk.failing", "The journal cannot be written", ClusterStatus::diskFailing);

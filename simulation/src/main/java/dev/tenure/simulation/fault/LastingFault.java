@@ -12,8 +12,8 @@ import java.util.List;
 import java.util.function.Consumer;
 
 /**
- * Partial faults of one node or zone that need not end: with a majority of other nodes, every object
- * must stay available through every node that reports ready.
+ * Partial faults of one node or zone that need not end: with a majority of other nodes, every
+ * object must stay available through every node that reports ready.
  */
 public enum LastingFault {
   /** No peer can open a connection to the node. */
@@ -64,7 +64,9 @@ public enum LastingFault {
       case BULK_LANE_BLOCKED -> impairFrames(fleet, node, faults -> faults.blockedLane = Lane.BULK);
       case PACKET_LOSS ->
           impairFrames(
-              fleet, node, faults -> faults.packetLossRate = world.getRandom().nextDouble(0.1, 0.5));
+              fleet,
+              node,
+              faults -> faults.packetLossRate = world.getRandom().nextDouble(0.1, 0.5));
       case ZONE_LOSES_UPLINK ->
           combineEnds(blockLinks(fleet, nodes), ZONE_LOSES_BUCKET.start(fleet, node));
       case ZONE_LOSES_BUCKET, BUCKET_HANGS ->

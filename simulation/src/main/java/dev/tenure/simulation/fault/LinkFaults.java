@@ -56,7 +56,8 @@ final class LinkFaults {
       return;
     }
     // Other faults end and pause processes, which a throttle does not expect.
-    List<LastingFault> faults = List.copyOf(EnumSet.complementOf(EnumSet.of(LastingFault.SLOW_CPU)));
+    List<LastingFault> faults =
+        List.copyOf(EnumSet.complementOf(EnumSet.of(LastingFault.SLOW_CPU)));
     schedule.runLater(300, 20_000, world.drawElement(faults).start(fleet, node));
   }
 

@@ -137,6 +137,11 @@ public final class Fleet {
     }
   }
 
+  /** Fails every node's bucket probes, so that none withdraws for a bucket fault of its own. */
+  public void failBucketProbes() {
+    nodes.forEach(node -> node.getBucketFaults().unavailablePrefix = "probe/");
+  }
+
   public DataDirectory createDataDirectory() {
     String name = "disk-" + volumeCount++;
     return new DataDirectory(

@@ -94,7 +94,7 @@ final class PeerConnection {
     }
     Reachability reachability = network.getReachability(source, target);
     if (reachability == Reachability.SILENT
- || (reachability == Reachability.REACHABLE && isNextFrameBlocked())) {
+        || (reachability == Reachability.REACHABLE && isNextFrameBlocked())) {
       startStallTimeout();
     } else if (reachability == Reachability.REFUSED || world.drawChance(network.resetRate)) {
       close(world.drawChance(0.5));

@@ -68,8 +68,9 @@ public final class SimulatedBucket implements Bucket {
     request.start(
         () -> {
           if (body.length > faults.maxBodyBytes) {
- request.fail(TIMEOUT);
- } else if (hasPrefix(key, faults.errorPagePrefix) && !hasPrefix(key, faults.conflictingPrefix)) {
+            request.fail(TIMEOUT);
+          } else if (hasPrefix(key, faults.errorPagePrefix)
+              && !hasPrefix(key, faults.conflictingPrefix)) {
             request.respond(new Failure(405, "MethodNotAllowed"));
           } else if (world.drawChance(faults.spurious409Rate)
               || hasPrefix(key, faults.conflictingPrefix)) {
@@ -120,7 +121,7 @@ public final class SimulatedBucket implements Bucket {
             } else if (faults.isBucketMissing) {
               fail(new Failure(404, "NoSuchBucket: the bucket does not exist"));
             } else if (method.equals(faults.failingMethod)) {
- fail(new Failure(403, "AccessDenied"));
+              fail(new Failure(403, "AccessDenied"));
             } else if (faults.outage == Outage.RESET) {
               fail(new Failure(0, "connection reset"));
             } else if (faults.outage == Outage.ERROR

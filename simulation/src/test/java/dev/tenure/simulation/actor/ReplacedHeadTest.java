@@ -155,10 +155,9 @@ class ReplacedHeadTest extends DamageFixture {
   /** Only the witness tells the successor's damaged head from an unanswered release. */
   @Test
   void unansweredReleaseDoesNotReplaceTheDamagedHeadOfASuccessor() {
+    objects.fleet.failBucketProbes();
     objects.post(FIRST, "put a 1");
     SimulatedNode owner = objects.findOwner(FIRST);
-    // The owner would withdraw before the release if its peers passed the bucket probe.
-    objects.fleet.getNodes().forEach(node -> node.getBucketFaults().unavailablePrefix = "probe/");
     owner.getBucketFaults().appliedThenFailedRate = 1;
     objects.waitUntil("the release is applied", () -> objects.readHead(FIRST).owner() == null);
     owner.getBucketFaults().clear();
@@ -199,6 +198,7 @@ class ReplacedHeadTest extends DamageFixture {
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void unansweredReleaseHidesNoWriteOfASuccessorAfterARollback(boolean isSuccessorReleased) {
+    objects.fleet.failBucketProbes();
     objects.post(FIRST, "put a 0");
     Map<String, byte[]> earlierHead = bucket.copyKeys(HEAD_KEY);
     SimulatedNode owner = objects.findOwner(FIRST);

@@ -9,8 +9,6 @@ import dev.tenure.simulation.port.BucketFaults;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.stream.IntStream;
-import org.jspecify.annotations.Nullable;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -75,14 +73,16 @@ class OutageScenarioTest {
 
   /** If its peers fail the bucket probe too, the node does not withdraw, and gets offers. */
   @ParameterizedTest
-  @CsvSource({",node_withdrawn", "probe/,handover_declined"})
-  void nodeWithoutTheBucketIsGivenNoObject(@Nullable String unavailablePrefix, String expectedEvent) {
+  @CsvSource({"false,node_withdrawn", "true,handover_declined"})
+  void nodeWithoutTheBucketIsGivenNoObject(boolean failsProbes, String expectedEvent) {
     NoteFleet notes = openObjects(ActivationConfig.create(Duration.ofDays(1), null, 1L << 30, 0));
     notes.fleet.runFor(Duration.ofSeconds(20));
     SimulatedNode added = notes.fleet.addNode("zone-0");
     notes.fleet.runFor(Duration.ofSeconds(3));
 
-    notes.fleet.getNodes().forEach(node -> node.getBucketFaults().unavailablePrefix = unavailablePrefix);
+    if (failsProbes) {
+      notes.fleet.failBucketProbes();
+    }
     added.getBucketFaults().outage = BucketFaults.Outage.HANG;
     notes.fleet.runFor(Duration.ofSeconds(22));
 

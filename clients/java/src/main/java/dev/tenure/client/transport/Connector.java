@@ -130,7 +130,8 @@ final class Connector implements FrameSocket.Listener, ConnectionMove.Host {
       hedge = socket;
       hedgeCount++;
     }
-    socket.connect(isHedgeControl ? primary.getAttemptNumber() : refusedHelloCount + hedgeCount, false);
+    socket.connect(
+        isHedgeControl ? primary.getAttemptNumber() : refusedHelloCount + hedgeCount, false);
   }
 
   void reconnect(long minimumDelayMillis) {

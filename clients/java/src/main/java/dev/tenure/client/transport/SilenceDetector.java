@@ -9,8 +9,8 @@ import org.jspecify.annotations.Nullable;
  * Detects that the node of one socket is paused or unreachable: it is suspected after a few round
  * trips without received bytes, and given up after the timeout.
  *
- * <p>A node that answers Pings is also suspected, as stalled, if an awaited answer is overdue and no
- * other frame arrives. That alone never ends the socket.
+ * <p>A node that answers Pings is also suspected, as stalled, if an awaited answer is overdue and
+ * no other frame arrives. That alone never ends the socket.
  *
  * <p>It counts timer ticks of about one round trip, so a stall of this process costs one tick and
  * causes no false timeout.

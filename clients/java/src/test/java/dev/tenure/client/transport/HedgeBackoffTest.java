@@ -66,7 +66,9 @@ final class HedgeBackoffTest {
         listHedgesWhileAnsweringPings(
             Duration.ofSeconds(60), hedge -> hedge.receiveFrame(new ServerFrame.Ready(false)));
 
-    assertThat(hedges).hasSizeBetween(1, 4).allMatch(hedge -> hedge.getUri().equals(primary.getUri()));
+    assertThat(hedges)
+        .hasSizeBetween(1, 4)
+        .allMatch(hedge -> hedge.getUri().equals(primary.getUri()));
     assertThat(openLinks).containsExactly(primary);
   }
 
@@ -75,7 +77,8 @@ final class HedgeBackoffTest {
     connectToNode(0);
     FakeLink primary = openLinks.getFirst();
 
-    assertThat(listHedgesWhileAnsweringPings(Duration.ofSeconds(120), _ -> {})).hasSizeBetween(2, 10);
+    assertThat(listHedgesWhileAnsweringPings(Duration.ofSeconds(120), _ -> {}))
+        .hasSizeBetween(2, 10);
     assertThat(openLinks).contains(primary);
   }
 
@@ -87,7 +90,8 @@ final class HedgeBackoffTest {
     assertThat(listHedgesWhileAnsweringPings(Duration.ofSeconds(60), _ -> {})).isEmpty();
   }
 
-  private List<FakeLink> listHedgesWhileAnsweringPings(Duration duration, Consumer<FakeLink> onHedge) {
+  private List<FakeLink> listHedgesWhileAnsweringPings(
+      Duration duration, Consumer<FakeLink> onHedge) {
     var hedges = new ArrayList<FakeLink>();
     for (int step = 0; step < duration.toMillis() / STEP_MILLIS; step++) {
       runStep();

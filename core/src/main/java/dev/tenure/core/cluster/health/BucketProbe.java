@@ -153,7 +153,8 @@ final class BucketProbe {
     memory.resizeTo(started.bodyBytes - MIN_BODY_BYTES);
     String key = "probe/" + context.localPeer().diskId() + "/" + passedCount % KEY_COUNT;
     // A key that an earlier probe has left must not pass for this write.
-    byte[] body = ByteBuffer.allocate(started.bodyBytes).putLong(context.random().nextLong()).array();
+    byte[] body =
+        ByteBuffer.allocate(started.bodyBytes).putLong(context.random().nextLong()).array();
     Runnable deleteKey = () -> bucket.delete(key, () -> completeRun(started));
     Runnable listKey = () -> bucket.listPage(key, "", _ -> deleteKey.run());
     new ConditionalWriter(bucket).write(key, null, body, _ -> bucket.get(key, _ -> listKey.run()));

@@ -79,7 +79,8 @@ final class MajorityBeacon {
       onChanged.run();
     } else if (role == Role.WRITER && !hasChanged) {
       // Any write will do, so many writers together change the key about once per interval.
-      byte[] body = RandomIds.createId(context.random()).toString().getBytes(StandardCharsets.UTF_8);
+      byte[] body =
+          RandomIds.createId(context.random()).toString().getBytes(StandardCharsets.UTF_8);
       new ConditionalWriter(context.leaseBucket())
           .writeOnce(KEY, found.isPresent() ? etag : null, body, _ -> {});
     }

@@ -19,7 +19,9 @@ final class PeerLink {
   /** A lane is late after one timeout without a reply, and stalled after this many. */
   private static final double STALL_TIMEOUT_COUNT = 2;
 
-  /** In initial timeouts. A first reply needs two handshakes, perhaps in a JVM that just started. */
+  /**
+   * In initial timeouts. A first reply needs two handshakes, perhaps in a JVM that just started.
+   */
   private static final double FIRST_REPLY_TIMEOUT_COUNT = 5;
 
   /** More than one delay can add, so that a single pause or partition leaves no trace. */
@@ -39,7 +41,10 @@ final class PeerLink {
   private int delayTicks;
   private double recentLateTicks;
 
-  /** {@code recentLateTicks} is 0, or the result of {@link #getLateTicksAtRemoval} for the same process. */
+  /**
+   * {@code recentLateTicks} is 0, or the result of {@link #getLateTicksAtRemoval} for the same
+   * process.
+   */
   PeerLink(FailureDetector detector, FailureDetector.Watch watch, double recentLateTicks) {
     this.recentLateTicks = recentLateTicks;
     this.detector = detector;
@@ -121,15 +126,15 @@ final class PeerLink {
   }
 
   void close() {
- watch.cancel();
- }
+    watch.cancel();
+  }
 
   /** Returns the recent lateness. A revocation ends a delay early, so that counts as a long one. */
   double getLateTicksAtRemoval() {
     if (watch.isRefused()) {
- return 0;
- }
+      return 0;
+    }
     boolean isCutShort = isLate && !answeredLanes.isEmpty();
- return recentLateTicks + (isCutShort ? Math.max(0, MAX_LATE_TICKS_PER_DELAY - delayTicks) : 0);
+    return recentLateTicks + (isCutShort ? Math.max(0, MAX_LATE_TICKS_PER_DELAY - delayTicks) : 0);
   }
 }

@@ -33,7 +33,6 @@ import org.jspecify.annotations.Nullable;
  */
 final class PeerProbe {
   private static final int ECHO_INTERVAL_TICKS = 5;
-  private static final int PADDED_ECHO_INTERVAL_TICKS = 10;
   private static final int REPORT_LIFETIME_TICKS = 20;
   private static final long ECHO_CALL_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(10);
 
@@ -98,10 +97,12 @@ final class PeerProbe {
     links.forEach(
         (peer, link) -> {
           link.tick(context.getNowNanos(), timeoutCount);
-          if (isUrgent || (!link.isUp() && !link.isDown()) || tickCount % ECHO_INTERVAL_TICKS == 0) {
+          if (isUrgent
+              || (!link.isUp() && !link.isDown())
+              || tickCount % ECHO_INTERVAL_TICKS == 0) {
             sendEcho(peer, link, Lane.INTERACTIVE);
           }
-          if ((link.isUp() && link.isUntried(Lane.BULK)) || tickCount % PADDED_ECHO_INTERVAL_TICKS == 0) {
+          if ((link.isUp() && link.isUntried(Lane.BULK)) || tickCount % ECHO_INTERVAL_TICKS == 0) {
             sendEcho(peer, link, Lane.BULK);
           }
         });
@@ -121,7 +122,9 @@ final class PeerProbe {
   /** A peer that was lost and then revoked counts too, because it may still run. */
   boolean hasImpairedLink() {
     return links.keySet().stream().anyMatch(this::isImpaired)
-        || formerLateTicks.streamValues().anyMatch(ticks -> ticks >= PeerLink.MAX_LATE_TICKS_PER_DELAY);
+        || formerLateTicks
+            .streamValues()
+            .anyMatch(ticks -> ticks >= PeerLink.MAX_LATE_TICKS_PER_DELAY);
   }
 
   boolean isAnyUp() {
@@ -214,7 +217,8 @@ final class PeerProbe {
 
   private boolean isServing(Peer peer) {
     HealthReport report = findReport(peer);
-    return getLink(peer).isSteady() && (report == null || (!report.isLinkImpaired() && report.impairment() == null));
+    return getLink(peer).isSteady()
+        && (report == null || (!report.isLinkImpaired() && report.impairment() == null));
   }
 
   /** A report suffices, because it also passes a link that drops large packets. */
@@ -250,12 +254,18 @@ final class PeerProbe {
     for (Peer peer : List.copyOf(links.keySet())) {
       if (!sample.contains(peer)) {
         formerLateTicks.put(peer, getLink(peer).getLateTicksAtRemoval());
- getLink(peer).close();
+        getLink(peer).close();
         links.remove(peer);
       }
     }
     for (Peer peer : sample) {
-      links.computeIfAbsent(peer, _ -> new PeerLink(detector, detector.watch(peer), Objects.requireNonNullElse(formerLateTicks.get(peer), 0.0)));
+      links.computeIfAbsent(
+          peer,
+          _ ->
+              new PeerLink(
+                  detector,
+                  detector.watch(peer),
+                  Objects.requireNonNullElse(formerLateTicks.get(peer), 0.0)));
     }
   }
 

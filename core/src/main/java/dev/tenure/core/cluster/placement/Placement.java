@@ -144,10 +144,14 @@ public final class Placement {
         || (report == null ? !mayBeCutOff(member) : report.canHost(type, schemaVersion));
   }
 
-  /** Whether {@code member} has joined after its revocation, and has sent no report since. */
+  /**
+   * Whether {@code member} has joined after its revocation, and has reported nothing since, or that
+   * it has withdrawn: it then neither accepts nor holds an object.
+   */
   public boolean mayBeCutOff(Member member) {
+    LoadReport report = balancer.getExchange().findReport(member);
     return revokedPeers.get(member.peer()) != null
-        && balancer.getExchange().findReport(member) == null;
+        && (report == null || (!report.isAccepting() && report.load() == 0));
   }
 
   private boolean isOverloaded(Member member) {

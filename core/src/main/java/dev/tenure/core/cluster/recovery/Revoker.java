@@ -185,7 +185,9 @@ final class Revoker {
                             owner,
                             cause);
                     cluster.events().recordEvent("lease_revoked");
-                    context.detector().recordRevocation(revoked.getMember());
+                    if (!hasOwnerResigned) {
+                      context.detector().recordRevocation(revoked.getMember());
+                    }
                     context.announceLease(current);
                   } else if (!closed) {
                     // The owner's last renewal may have landed first.

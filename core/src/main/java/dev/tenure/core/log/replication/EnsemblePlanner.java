@@ -77,7 +77,8 @@ final class EnsemblePlanner {
    */
   void planChange(long uploadedEnd, long appendedEnd) {
     if (ensemble.getPhase() == Ensemble.Phase.STABLE
-        && getRemotes(ensemble.getCurrent()).filter(RemoteReplica::isBrieflySilent).count() == FOLLOWER_COUNT) {
+        && getRemotes(ensemble.getCurrent()).filter(RemoteReplica::isBrieflySilent).count()
+            == FOLLOWER_COUNT) {
       // The fault is probably this node's. If it resigns, its followers fail over quickest.
       return;
     }

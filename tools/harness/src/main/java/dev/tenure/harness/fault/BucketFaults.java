@@ -61,11 +61,13 @@ final class BucketFaults {
   }
 
   static String createHangingUploads(LocalNode node, int minBodyBytes) {
-    return Outage.HANG.toRule(", \"minBodyBytes\": " + minBodyBytes + ", " + formatNodeFilter(node));
+    return Outage.HANG.toRule(
+        ", \"minBodyBytes\": " + minBodyBytes + ", " + formatNodeFilter(node));
   }
 
   static String createDenial(LocalNode node, String operation) {
-    return "{\"accessDenied\": true, \"operations\": [\"%s\"], %s}".formatted(operation, formatNodeFilter(node));
+    return "{\"accessDenied\": true, \"operations\": [\"%s\"], %s}"
+        .formatted(operation, formatNodeFilter(node));
   }
 
   static String createIgnoredPreconditions(LocalNode node) {

@@ -82,7 +82,10 @@ final class PartialScenarios {
   private static void dropPackets(FaultContext context, String match) {
     LocalNode owner = context.pickOwner();
     context.log("drop peer packets of " + owner + " with " + match);
-    forEachLink(context, List.of(owner), (source, target) -> context.firewall.dropMatching(source, target, match));
+    forEachLink(
+        context,
+        List.of(owner),
+        (source, target) -> context.firewall.dropMatching(source, target, match));
     expectWithdrawal(context, List.of(owner), "links to most peers");
   }
 
@@ -102,7 +105,11 @@ final class PartialScenarios {
     context.waitUntilHealthy();
     context.waitUntilPlacementSettles();
     context.log("block the bulk lane of " + owner);
-    forEachLink(context, List.of(owner), (source, target) -> context.firewall.dropMatching(source, target, PeerFirewall.BULK_LANE_MATCH));
+    forEachLink(
+        context,
+        List.of(owner),
+        (source, target) ->
+            context.firewall.dropMatching(source, target, PeerFirewall.BULK_LANE_MATCH));
     expectWithdrawal(context, List.of(owner), "links to most peers");
   }
 
@@ -111,7 +118,10 @@ final class PartialScenarios {
     for (int percentage : new int[] {10, 30, 50}) {
       context.log("drop " + percentage + "% of the peer packets of " + owner);
       context.firewall.heal();
-      forEachLink(context, List.of(owner), (source, target) -> context.firewall.dropPackets(source, target, percentage));
+      forEachLink(
+          context,
+          List.of(owner),
+          (source, target) -> context.firewall.dropPackets(source, target, percentage));
       context.runLoad(10);
       context.waitForProgress();
     }
@@ -129,6 +139,7 @@ final class PartialScenarios {
         "the logs are spread over the zones",
         RecordedWorkload.PROGRESS_TIMEOUT,
         () -> fetchProblems(nodes.getFirst()).equals("[]"));
+    context.getCounters().slowestWriteNanos().reset();
     List<LocalNode> zone = List.of(nodes.get(0), nodes.get(3));
     context.log("cut off " + zone);
     if (losesBucket) {
@@ -197,7 +208,8 @@ final class PartialScenarios {
       throw new UncheckedIOException(e);
     }
     CommandResult.run(
-            new ProcessBuilder("cc", "-shared", "-fPIC", "-o", library.toString(), source.toString()))
+            new ProcessBuilder(
+                "cc", "-shared", "-fPIC", "-o", library.toString(), source.toString()))
         .requireSuccess();
     return library;
   }
@@ -214,7 +226,8 @@ final class PartialScenarios {
   }
 
   /** Also ends the fault, and waits until the nodes have returned. */
-  private static void expectWithdrawal(FaultContext context, List<LocalNode> impaired, String cause) {
+  private static void expectWithdrawal(
+      FaultContext context, List<LocalNode> impaired, String cause) {
     for (LocalNode node : impaired) {
       Polling.waitUntil(
           node + " has withdrawn, and names the cause: " + cause,
@@ -223,7 +236,8 @@ final class PartialScenarios {
     }
     context.log(impaired + " withdrawn");
     expectService(context, impaired);
-    context.log("status: " + fetchProblems(context.pickNodeOtherThan(impaired.toArray(LocalNode[]::new))));
+    context.log(
+        "status: " + fetchProblems(context.pickNodeOtherThan(impaired.toArray(LocalNode[]::new))));
     context.healFaults();
     context.waitUntilHealthy();
   }
@@ -232,7 +246,9 @@ final class PartialScenarios {
     context.waitForProgress();
     context.runLoad(5);
     context.waitForProgress();
-    context.log("slowest write so far: %d ms".formatted(context.getCounters().slowestWriteNanos().get() / 1_000_000));
+    context.log(
+        "slowest write so far: %d ms"
+            .formatted(context.getCounters().slowestWriteNanos().get() / 1_000_000));
     for (LocalNode node : context.getRunningNodes()) {
       context.expect(
           impaired.contains(node) || node.sumMetric("tenure_isolated") == 0,

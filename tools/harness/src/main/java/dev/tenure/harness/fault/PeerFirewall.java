@@ -51,7 +51,8 @@ final class PeerFirewall {
 
   /** Recognizes the magic and the purpose of the preamble, behind a TCP header with timestamps. */
   void markBulkConnections() {
-    addRules("add rule TABLE outgoing tcp doff 8 @th,256,32 0x544e5250 @th,304,8 & 3 == 2 ct mark set 1");
+    addRules(
+        "add rule TABLE outgoing tcp doff 8 @th,256,32 0x544e5250 @th,304,8 & 3 == 2 ct mark set 1");
   }
 
   void heal() {
