@@ -77,8 +77,7 @@ final class HedgeBackoffTest {
     connectToNode(0);
     FakeLink primary = openLinks.getFirst();
 
-    assertThat(listHedgesWhileAnsweringPings(Duration.ofSeconds(120), _ -> {}))
-        .hasSizeBetween(2, 10);
+    assertThat(listHedgesWhileAnsweringPings(Duration.ofMinutes(2), _ -> {})).hasSizeBetween(2, 10);
     assertThat(openLinks).contains(primary);
   }
 
