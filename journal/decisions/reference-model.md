@@ -69,13 +69,14 @@ With every operation, 17 of seeds 1 to 1,000 failed. Each fix changes what a see
 | A purge committed during `salvage --apply`, which exited with 0. | It answers `not_found`. | |
 | A request joined an activation that had seen the damage before its end, or met a refusal that was cached after a failed claim. | Late waiters get a new search, and no refusal of a head is cached. | |
 
-Five failures were the checks' own:
+Six failures were the checks' own:
 
 - A flipped bit turned one object's marker into another's.
 - Two empty objects of one name gave their `onDelete` the same work id.
 - Salvage skips work that has run again, also if a restore has undone that run.
 - It skips the task result of a request that its client has repeated.
 - A repair may replace a head that is behind its witness with a shorter branch.
+- A late request brought a segment back, and the last check did not wait for the sweep that deletes it.
 
 ## Wrong guesses
 

@@ -110,7 +110,7 @@ public final class BackupCommand implements Callable<Integer> {
     var warnings = new ArrayList<>(builder.copyObjects(scan));
     Map<String, String> lossKeys = objects.copyLosses(source, scan);
     if (scan.getErrorCount() > 0) {
-      warnings.add(scan.getErrorCount() + " objects could not be copied");
+      warnings.add(scan.getFailedObjectCount() + " objects could not be copied");
     }
     Catalog catalog = builder.getCatalog();
     long copyErrorCount = scan.getErrorCount();

@@ -20,6 +20,8 @@ import dev.tenure.core.storage.history.HistoryRewriter;
 import dev.tenure.core.storage.history.HistoryStore;
 import dev.tenure.core.storage.history.Manifest;
 import dev.tenure.core.storage.history.Pins;
+import dev.tenure.core.storage.history.SalvageBlob;
+import dev.tenure.core.storage.history.SalvageStore;
 import dev.tenure.core.storage.history.StoredHead;
 import dev.tenure.node.s3.BucketOptions;
 import dev.tenure.wire.FormatVersion;
@@ -27,9 +29,11 @@ import java.time.Duration;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -69,6 +73,7 @@ public final class CollectCommand implements Callable<Integer> {
       session.checkWritable();
       var scan = new ObjectScan(session, output.getErr());
       scan.visit(objects.getIds(), "collect", key -> collect(session, key));
+      eraseLateSalvage(session, scan);
       output.print(
           new Report(cutCount.get(), blobCount.get(), byteCount.get(), scan.getErrors()),
           "cut the history of %s objects; deleted %s blobs with %s bytes"
@@ -89,6 +94,20 @@ public final class CollectCommand implements Callable<Integer> {
             stored -> session.collectGarbage(key, updateHead(session, key, stored)));
     blobCount.addAndGet(collected.blobCount());
     byteCount.addAndGet(collected.byteCount());
+  }
+
+  /** A delayed request may have stored salvaged writes again after their erasure (R11). */
+  private void eraseLateSalvage(BucketSession session, ObjectScan scan) {
+    Set<ObjectKey> named = objects.getIds().stream().map(ObjectKey::of).collect(Collectors.toSet());
+    var salvage = new SalvageStore(session.getStore());
+    scan.visitKeys(
+        session.listKeys(SalvageBlob.PREFIX).stream()
+            .flatMap(key -> SalvageBlob.parseKey(key).stream())
+            .map(SalvageBlob::objectKey)
+            .filter(key -> named.isEmpty() || named.contains(key))
+            .collect(Collectors.toSet()),
+        "collect salvage",
+        key -> session.<List<Boolean>>read(callback -> salvage.eraseWrites(key, callback)));
   }
 
   private Head updateHead(BucketSession session, ObjectKey key, StoredHead stored) {

@@ -8,12 +8,15 @@ import dev.tenure.core.storage.history.BatchStore;
 import dev.tenure.core.storage.history.CreationMark;
 import dev.tenure.core.storage.history.Head;
 import dev.tenure.core.storage.history.HeadWitness;
-import java.util.ArrayList;
+import dev.tenure.core.storage.history.HistoryKeys;
+import java.util.Collection;
 import java.util.HashSet;
-import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import org.agrona.collections.LongHashSet;
 
 /**
@@ -71,12 +74,22 @@ final class CutHeads {
         .isPresent();
   }
 
-  /** Lists the objects that have a witness, but whose heads were skipped or not listed. */
-  List<ObjectKey> listUnvisitedKeys() {
-    var keys = new ArrayList<ObjectKey>();
+  /**
+   * Lists the objects that have a witness or a blob, but whose heads were skipped or not listed.
+   */
+  Collection<ObjectKey> listUnvisitedKeys() {
+    var keys = new ConcurrentLinkedQueue<ObjectKey>();
+    Consumer<Optional<ObjectKey>> addKey =
+        key -> key.filter(this::markVisited).ifPresent(keys::add);
     session.visitEntries(
-        HeadWitness.PREFIX,
-        entry -> HeadWitness.parseKey(entry.key()).filter(this::markVisited).ifPresent(keys::add));
+        HeadWitness.PREFIX, entry -> addKey.accept(HeadWitness.parseKey(entry.key())));
+    // An object has many blobs, so they are listed in parallel, by the first digit of its hash.
+    Workers.runAll(
+        IntStream.range(0, 16).mapToObj(Integer::toHexString).toList(),
+        digit ->
+            session.visitEntries(
+                HistoryKeys.BLOB_PREFIX + digit,
+                entry -> addKey.accept(HistoryKeys.parseObjectOfBlob(entry.key()))));
     return keys;
   }
 

@@ -14,9 +14,11 @@ import java.io.PrintWriter;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiPredicate;
@@ -34,6 +36,7 @@ public final class ObjectScan {
   private final BucketSession session;
   private final PrintWriter errorOutput;
   private final List<ObjectError> errors = new ArrayList<>();
+  private final Set<String> failedObjects = new HashSet<>();
   private long errorCount;
 
   public ObjectScan(BucketSession session, PrintWriter errorOutput) {
@@ -88,6 +91,7 @@ public final class ObjectScan {
 
   public synchronized void addError(String object, String message) {
     errorCount++;
+    failedObjects.add(object);
     if (errors.size() < MAX_REPORTED_ERRORS) {
       errors.add(new ObjectError(object, message));
     }
@@ -96,6 +100,11 @@ public final class ObjectScan {
 
   public synchronized long getErrorCount() {
     return errorCount;
+  }
+
+  /** An object may have several errors. */
+  public synchronized int getFailedObjectCount() {
+    return failedObjects.size();
   }
 
   /** Returns the first errors. All of them have been printed on standard error. */

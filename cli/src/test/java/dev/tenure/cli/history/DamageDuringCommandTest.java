@@ -14,7 +14,6 @@ import dev.tenure.core.storage.history.HeadWitness;
 import dev.tenure.core.storage.history.HistoryKeys;
 import dev.tenure.core.storage.history.HistoryStore;
 import dev.tenure.core.storage.history.StoredHead;
-import dev.tenure.testing.ExpectedFailure;
 import dev.tenure.wire.FormatVersion;
 import java.io.PrintWriter;
 import java.io.Writer;
@@ -111,12 +110,12 @@ class DamageDuringCommandTest extends BackupFixtureTest {
   }
 
   @Test
-  @ExpectedFailure(message = "tenure repair")
   void reportsAnObjectWhoseHeadAndWitnessAreLost() {
     replaceHead(null);
     cluster.deleteKey(HeadWitness.PREFIX + LARGE_KEY);
 
     checkFailure(run("export"), "tenure repair");
+    checkFailure(runBackup(), "tenure repair");
   }
 
   /** A node writes a later head, which the bucket loses before the CAS of the command. */

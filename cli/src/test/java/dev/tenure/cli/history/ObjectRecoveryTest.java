@@ -60,6 +60,11 @@ class ObjectRecoveryTest extends BackupFixtureTest {
     assertThat(runBackup("--repair").exitCode()).isEqualTo(1);
 
     assertThat(readHistory("backup", "board/large")).isEqualTo(expectedHistory);
+    if (writeCount == 0) {
+      // Blobs without a head show a damaged object, which is no replacement.
+      checkFailure(runBackup("--replace", "board/large"), "tenure repair");
+      listKeys(HistoryKeys.getBlobPrefix(LARGE_KEY)).forEach(key -> deleteKey("test", key));
+    }
     checkSuccess(runBackup("--replace", "board/large"));
     checkSuccess(runBackup());
     assertThat(runOnPrefix("backup", "inspect", "board/large").output()).doesNotContain("second");

@@ -74,7 +74,6 @@ class SalvageStorageTest extends BackupFixtureTest {
   }
 
   @Test
-  @ExpectedFailure(message = "the salvage after the deletion")
   void erasesABlobThatADelayedRequestStoresAgain() {
     appendValue("first");
     storeWrites(2);

@@ -43,6 +43,14 @@ record FinalCheck(
     // Simulated nodes store no cluster.origin, which is all that this option waives.
     deployment.requireSuccess("verify --allow-incomplete");
     for (ObjectModel object : model.getObjects()) {
+      deployment.coroutines.waitUntil(
+          "the segments that late requests have brought back are deleted (R9)",
+          () ->
+              model
+                  .findErasedValue(
+                      object, deployment.fleet.getBucket(), key -> key.startsWith("logs/"))
+                  .isEmpty(),
+          Deployment.PROGRESS_TIMEOUT);
       model.checkErasure(object, deployment.fleet.getBucket(), _ -> true);
     }
     operator.checkClusterRestore();

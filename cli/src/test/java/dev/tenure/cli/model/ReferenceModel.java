@@ -18,6 +18,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Predicate;
@@ -212,6 +213,15 @@ final class ReferenceModel {
 
   /** Checks that no key that passes {@code keyFilter} holds an erased value of {@code object}. */
   void checkErasure(ObjectModel object, BucketStore bucket, Predicate<String> keyFilter) {
+    findErasedValue(object, bucket, keyFilter)
+        .ifPresent(
+            violation -> {
+              throw violation;
+            });
+  }
+
+  Optional<Violation> findErasedValue(
+      ObjectModel object, BucketStore bucket, Predicate<String> keyFilter) {
     var now = new Interval(world.getNowNanos() + 1, world.getNowNanos() + 1);
     Set<String> erasedValues =
         object.getWrites().stream()
@@ -230,11 +240,13 @@ final class ReferenceModel {
       }
       for (String value : findValues(key, bucket.getBody(key))) {
         if (erasedValues.contains(value)) {
-          throw new Violation(
-              "erased", "%s has the erased value %s of %s", key, value, object.getId());
+          return Optional.of(
+              new Violation(
+                  "erased", "%s has the erased value %s of %s", key, value, object.getId()));
         }
       }
     }
+    return Optional.empty();
   }
 
   private static List<String> findValues(String key, byte[] body) {
