@@ -65,6 +65,7 @@ With every operation, 17 of seeds 1 to 1,000 failed. Each fix changes what a see
 | Only the head has the applied work of deleted predecessors, and `repair` dropped it with "all writes". | The witness has its hash, and a mismatch needs `--accept-loss`. | A copy in the witness doubles each checkpoint's bytes. A key of its own needs an order against imports, which clear it. |
 | The CAS of `collect` succeeded on a lost head, and it deleted the blobs of the later one. | It checks the head again before it deletes. | |
 | A head that was rolled back to before a retention had the same last position, so it passed as intact without its blobs. | The witness has the start of the history, and `collect` stores it before it deletes. | The revision in the witness would make a lost release need a repair. |
+| A repair dropped the loss entries of the lost head, so a lost position before the epoch table counted as surviving. | The witness has them too. | |
 | An alarm's run was applied by position before the write that set it, or to an imported branch that had its own run. | A later run of the same epoch supersedes the set. A run of an alarm that nothing explains stays `KEPT`. | |
 | A purge committed during `salvage --apply`, which exited with 0. | It answers `not_found`. | |
 | A request joined an activation that had seen the damage before its end, or met a refusal that was cached after a failed claim. | Late waiters get a new search, and no refusal of a head is cached. | |

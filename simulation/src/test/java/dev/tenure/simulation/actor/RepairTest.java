@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.tenure.api.Position;
 import dev.tenure.core.object.lifecycle.ObjectCommand;
 import dev.tenure.core.storage.history.HeadWitness;
+import dev.tenure.core.storage.history.LossEntry;
 import dev.tenure.core.storage.history.LossReport;
 import dev.tenure.core.storage.history.ObjectImporter;
 import dev.tenure.core.storage.history.ObjectRepair;
@@ -224,6 +225,22 @@ class RepairTest extends DamageFixture {
     getBucket().replaceKeys(HEAD_KEY, head);
 
     assertThat(objects.get(FIRST, "get").body()).isEqualTo("a=1 p=0");
+  }
+
+  /** Only they show that a position before the epoch table is lost. */
+  @Test
+  void keepsTheLossEntriesOfALostHead() {
+    writeChunk("append a 1");
+    writeInNewEpoch("append a 2");
+    loseReleasedKeys(HEAD_KEY);
+    checkRepairWithLoss("a=1 p=0");
+    writeChunk("append a 3");
+    List<LossEntry> losses = objects.readHead(FIRST).claim().losses();
+    loseReleasedKeys(HEAD_KEY);
+
+    checkCompleteRepair("a=13 p=0");
+
+    assertThat(losses).isNotEmpty().isSubsetOf(objects.readHead(FIRST).claim().losses());
   }
 
   /** The second epoch has repeated sequence 2, and that record is lost with the head. */

@@ -191,6 +191,10 @@ public record Claim(
     return new Claim(owner, epoch, baseEpoch, losses, takeovers, timeMillis, appliedWork);
   }
 
+  Claim withLosses(List<LossEntry> entries) {
+    return new Claim(owner, epoch, baseEpoch, entries, takeovers, indexedWakeUpMillis, appliedWork);
+  }
+
   Claim withAppliedWork(AppliedWork work) {
     return new Claim(owner, epoch, baseEpoch, losses, takeovers, indexedWakeUpMillis, work);
   }

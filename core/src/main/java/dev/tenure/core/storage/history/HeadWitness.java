@@ -13,6 +13,7 @@ import dev.tenure.wire.ByteReader;
 import dev.tenure.wire.ByteWriter;
 import dev.tenure.wire.FormatVersion;
 import dev.tenure.wire.MalformedDataException;
+import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -28,6 +29,7 @@ import org.jspecify.annotations.Nullable;
  *     stored from {@link FormatVersion#ERASURE_LIMIT} on.
  * @param id null for a tombstone
  * @param epochs the epoch table of the history that ends at {@code lastPosition}
+ * @param losses those of the head, which judge the positions that precede {@code epochs}
  * @param startSequence that history starts after it. A retention raises it without a write.
  * @param appliedWorkDigest that of the head's {@link Claim#appliedWork}, or 0 if it is unknown
  * @param isOwnerless whether a node has found the head damaged, and no member or log with the
@@ -41,6 +43,7 @@ public record HeadWitness(
     ErasureLimit erasureLimit,
     @Nullable ObjectId id,
     EpochTable epochs,
+    List<LossEntry> losses,
     long startSequence,
     long appliedWorkDigest,
     boolean isOwnerless) {
@@ -70,6 +73,7 @@ public record HeadWitness(
         ErasureLimit.NONE,
         null,
         EpochTable.EMPTY,
+        List.of(),
         0,
         UNKNOWN_DIGEST,
         false);
@@ -84,6 +88,7 @@ public record HeadWitness(
         head.erasureLimit(),
         head.id(),
         head.manifest().epochs(),
+        head.claim().losses(),
         head.manifest().getStart().sequence(),
         head.equals(Head.ABSENT) ? UNKNOWN_DIGEST : head.claim().appliedWork().getDigest(),
         false);
@@ -161,6 +166,7 @@ public record HeadWitness(
             erasureLimit,
             objectId,
             epochs,
+            losses,
             startSequence,
             appliedWorkDigest,
             true)
@@ -172,6 +178,7 @@ public record HeadWitness(
             erasureLimit,
             objectId,
             epochs,
+            losses,
             startSequence,
             appliedWorkDigest,
             true);
@@ -190,6 +197,7 @@ public record HeadWitness(
         erasureLimit,
         id,
         startsEpoch ? epochs.addSuccessor(lastPosition, epoch) : epochs,
+        losses,
         position.epoch() == epoch ? startSequence : 0,
         appliedWorkDigest,
         false);
@@ -268,6 +276,7 @@ public record HeadWitness(
         limit,
         epoch <= limit.deletedEpoch() ? null : knownId,
         furthest.epochs.equals(EpochTable.EMPTY) && isSameEpoch ? stored.epochs : furthest.epochs,
+        isSameEpoch && stored.losses.size() > losses.size() ? stored.losses : losses,
         isSameEpoch ? Math.max(startSequence, stored.startSequence) : startSequence,
         hasOlderDigest && stored.appliedWorkDigest != UNKNOWN_DIGEST
             ? stored.appliedWorkDigest
@@ -290,6 +299,7 @@ public record HeadWitness(
       erasureLimit.write(writer.writeVarint(baseEpoch - UNKNOWN_EPOCH));
       Fields.writeOptional(writer, id, Fields::writeObjectId);
       epochs.write(writer);
+      Fields.writeList(writer, losses, LossEntry::write);
       writer.writeVarint(startSequence);
       return ENVELOPE.wrap(
           writer.writeVarint(appliedWorkDigest).writeBoolean(isOwnerless),
@@ -316,6 +326,7 @@ public record HeadWitness(
             ErasureLimit.read(reader),
             Fields.readOptional(reader, Fields::readObjectId),
             EpochTable.read(reader),
+            Fields.readList(reader, LossEntry::read),
             reader.readVarint(),
             reader.readVarint(),
             reader.readBoolean());

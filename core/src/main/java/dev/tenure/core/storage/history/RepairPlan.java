@@ -129,9 +129,10 @@ final class RepairPlan {
             .filter(epoch -> epoch > 0)
             .findFirst()
             .orElse(Long.MAX_VALUE);
-    return remains
-        .getHead()
-        .claim()
+    Claim remaining = remains.getHead().claim();
+    return (witness.isFromHead() && !witness.losses().isEmpty()
+            ? remaining.withLosses(witness.losses())
+            : remaining)
         .withBaseEpoch(Math.min(baseEpoch, firstEpoch - 1))
         .withAppliedWork(selectAppliedWork());
   }
