@@ -70,6 +70,9 @@ With every operation, 17 of seeds 1 to 1,000 failed. Each fix changes what a see
 | A purge committed during `salvage --apply`, which exited with 0. | It answers `not_found`. | |
 | A request joined an activation that had seen the damage before its end, or met a refusal that was cached after a failed claim. | Late waiters get a new search, and no refusal of a head is cached. | |
 
+One seed of the last 1,000 still failed. A second import replaced a lost head, and the first import's own records were salvaged. Their forced replay
+added a lost run of an imported alarm beside the new one, presumably because they had set the alarm again. That is not fixed.
+
 Six failures were the checks' own:
 
 - A flipped bit turned one object's marker into another's.
