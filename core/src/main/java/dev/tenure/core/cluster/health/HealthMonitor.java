@@ -234,8 +234,8 @@ public final class HealthMonitor {
           (peers.areAllSilent()
                   ? "this node cannot connect to any peer"
                   : "most peers cannot connect to this node, or their frames are lost or late")
-              + "; check --peer-listen (loopback by default), --advertise, the firewall, the MTU"
-              + " and the CPU";
+              + "; check the CPU, the MTU, --peer-listen (loopback by default), --advertise and"
+              + " the firewall";
       case BUCKET ->
           "bucket requests of %d bytes fail or stall on this node, and succeed on its peers"
               .formatted(bucket.getStalledBytes());
