@@ -92,6 +92,7 @@ const SCENARIO_RESULTS: Record<string, unknown> = {
     found: '[[11]]',
     dropped: containing('no such table'),
   },
+  rollBackStatistics: ['Error: rolled back', []],
   violateDeferredConstraint: { hasFailed: true, parents: '[]' },
   resolveIds: {
     counts: Array(8).fill(2),

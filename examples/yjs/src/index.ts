@@ -3,6 +3,7 @@ import { createDecoder, readVarUint, readVarUint8Array } from 'lib0/decoding';
 import { messageYjsSyncStep1, messageYjsSyncStep2, messageYjsUpdate } from 'y-protocols/sync';
 import * as Y from 'yjs';
 import { AwarenessRelay } from './awareness-relay.js';
+import { createDownload } from './download.js';
 import {
   AWARENESS_MESSAGE,
   encodeMessage,
@@ -39,10 +40,10 @@ export class YjsDocument extends DurableObject {
   }
 
   /** Without an upgrade, it answers with the document as one update. */
-  override fetch(request: Request): Response {
+  override fetch(request: Request): Response | Promise<Response> {
     if (request.headers.get('upgrade')?.toLowerCase() !== 'websocket') {
       return request.method === 'GET'
-        ? new Response(Y.encodeStateAsUpdate(this.#document))
+        ? createDownload(Y.encodeStateAsUpdate(this.#document), request.headers.get('range'))
         : new Response(null, { status: 405, headers: { allow: 'GET' } });
     }
     const { 0: client, 1: server } = new WebSocketPair();

@@ -49,10 +49,11 @@ export class Statement {
   readonly #pointer: number;
   readonly isReadOnly: boolean;
 
-  private constructor(database: number, pointer: number) {
+  private constructor(database: number, pointer: number, sql: string) {
     this.#database = database;
     this.#pointer = pointer;
-    this.isReadOnly = functions.sqlite3_stmt_readonly(pointer) !== 0;
+    // `PRAGMA optimize` writes through nested statements, which SQLite does not report here.
+    this.isReadOnly = functions.sqlite3_stmt_readonly(pointer) !== 0 && !/optimize/i.test(sql);
   }
 
   /** Returns the first statement of `sql`, unless it has only comments, and the remaining text. */
@@ -70,7 +71,7 @@ export class Statement {
       }
       const pointer = getHeap().readInt32LE(statementResult);
       const remainder = readCString(getHeap().readInt32LE(tailResult)).trim();
-      return [pointer === 0 ? undefined : new Statement(database, pointer), remainder];
+      return [pointer === 0 ? undefined : new Statement(database, pointer, sql), remainder];
     });
   }
 

@@ -95,6 +95,19 @@ export const reloadDatabase: Scenario = async (_ctx, env) => {
   };
 };
 
+export const rollBackStatistics: Scenario = async ({ storage }) => {
+  const { sql } = storage;
+  sql.exec('CREATE TABLE t (a UNIQUE); INSERT INTO t VALUES (1), (2)');
+  await storage.sync();
+  const error = await captureError(() =>
+    storage.transactionSync(() => {
+      sql.exec('PRAGMA optimize = 0x10002');
+      throw new Error('rolled back');
+    }),
+  );
+  return [error, sql.exec("SELECT name FROM sqlite_master WHERE name = 'sqlite_stat1'").toArray()];
+};
+
 export const violateDeferredConstraint: Scenario = async (_ctx, env) => {
   const target = createTarget(env);
   await target.runSql(`

@@ -109,6 +109,17 @@ async function waitUntilEqual(left: { doc: Y.Doc }, right: { doc: Y.Doc }): Prom
   await expect.poll(() => Y.equalSnapshots(Y.snapshot(left.doc), Y.snapshot(right.doc))).toBe(true);
 }
 
+// First, because an import reads the logs that the other tests fill.
+test('opens a document of the Java example', async () => {
+  const exportPath = join(ROOT_DIRECTORY, 'tools/e2e/src/test/resources/yjs-java-example.jsonl');
+  await cluster.runBucketCommand('import', exportPath);
+
+  const reader = await connect(cluster.urls[0], 'from-java');
+
+  expect(readText(reader)).toBe('written by the Java example');
+  expect(findFormattedSpan(reader)).toEqual({ insert: 'written', attributes: { bold: true } });
+});
+
 test('stores every kind of content, and a reconnect logs nothing again', async () => {
   const author = await connect(cluster.urls[0], 'content');
   const reader = await connect(cluster.urls[1], 'content');
@@ -500,14 +511,21 @@ test('shows the awareness of others to a client that has reconnected', async () 
   );
 });
 
-test('opens a document of the Java example', async () => {
-  const exportPath = join(ROOT_DIRECTORY, 'tools/e2e/src/test/resources/yjs-java-example.jsonl');
-  await cluster.runBucketCommand('import', exportPath);
+test('serves a document in ranges', async () => {
+  const author = await connect(cluster.urls[0], 'ranges');
+  appendText(author, 'x'.repeat(150));
+  await waitUntilEqual(author, await connect(cluster.urls[1], 'ranges'));
+  const fetchRange = (range: string) =>
+    fetch(`${cluster.urls[0] ?? ''}/objects/yjs/ranges`, { headers: { range: `bytes=${range}` } });
 
-  const reader = await connect(cluster.urls[0], 'from-java');
+  const responses = await Promise.all(['0-99', '100-199', '200-299'].map(fetchRange));
 
-  expect(readText(reader)).toBe('written by the Java example');
-  expect(findFormattedSpan(reader)).toEqual({ insert: 'written', attributes: { bold: true } });
+  expect(responses.map(({ status }) => status)).toEqual([206, 206, 416]);
+  expect(new Set(responses.map(({ headers }) => headers.get('etag'))).size).toBe(1);
+  const update = await new Blob(
+    await Promise.all(responses.map((part) => part.blob())),
+  ).arrayBuffer();
+  expect(new Uint8Array(update)).toEqual(Y.encodeStateAsUpdate(author.doc));
 });
 
 test('compacts its updates, and loads them in a new instance', async () => {
