@@ -73,8 +73,10 @@ public final class FormatGate {
 
   private void pollIfDue(long lastPollNanos) {
     long elapsedNanos = context.getNowNanos() - lastPollNanos;
-    if ((loggedObstacles.isEmpty() || elapsedNanos >= ENABLE_RETRY_NANOS)
-        && context.enabledFormat().takeRequest()) {
+    // A request is taken even while it cannot be served, so that it does not outlast an operation
+    // that is refused meanwhile. An operation that still waits repeats it.
+    if (context.enabledFormat().takeRequest()
+        && (loggedObstacles.isEmpty() || elapsedNanos >= ENABLE_RETRY_NANOS)) {
       FormatProposal.enableFormat(
           context.leaseBucket(), context.random(), MAX_FORMAT, this::handleObstacles);
     } else if (elapsedNanos
