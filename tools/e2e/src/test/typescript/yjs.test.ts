@@ -109,7 +109,6 @@ async function waitUntilEqual(left: { doc: Y.Doc }, right: { doc: Y.Doc }): Prom
   await expect.poll(() => Y.equalSnapshots(Y.snapshot(left.doc), Y.snapshot(right.doc))).toBe(true);
 }
 
-// First, because an import reads the logs that the other tests fill.
 test('opens a document of the Java example', async () => {
   const exportPath = join(ROOT_DIRECTORY, 'tools/e2e/src/test/resources/yjs-java-example.jsonl');
   await cluster.runBucketCommand('import', exportPath);

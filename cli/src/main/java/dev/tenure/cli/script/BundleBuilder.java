@@ -11,9 +11,13 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Objects;
 import java.util.stream.Stream;
 import java.util.zip.ZipEntry;
 import java.util.zip.ZipOutputStream;
+import tools.jackson.core.JacksonException;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.json.JsonMapper;
 
 /**
  * Bundles a TypeScript project with the workers' runtime. The bundler and its packages are
@@ -29,8 +33,7 @@ public final class BundleBuilder {
   /** Replaces {@code bundle} atomically. The tools' messages go to this process's own output. */
   public void buildBundle(Path project, Path bundle) throws IOException, InterruptedException {
     Path tools = installTools();
-    if (Files.exists(project.resolve("package.json"))
-        && !Files.exists(project.resolve("node_modules"))) {
+    if (lacksPackages(project)) {
       System.err.println("Installing the packages of " + project);
       runTool(project, "npm", "install", "--no-audit", "--no-fund", "--loglevel=error");
     }
@@ -43,6 +46,26 @@ public final class BundleBuilder {
     } finally {
       FileOperations.deleteRecursively(outputDirectory);
     }
+  }
+
+  /** A workspace keeps the packages of its projects in an ancestor directory. */
+  private static boolean lacksPackages(Path project) {
+    Path file = project.resolve("package.json").toAbsolutePath().normalize();
+    if (!Files.exists(file)) {
+      return false;
+    }
+    JsonNode manifest;
+    try {
+      manifest = JsonMapper.shared().readTree(file);
+    } catch (JacksonException e) {
+      throw new OperatorException("cannot read " + file + ": " + e.getOriginalMessage(), e);
+    }
+    return Stream.of("dependencies", "devDependencies")
+        .flatMap(section -> manifest.path(section).propertyNames().stream())
+        .anyMatch(
+            name ->
+                Stream.iterate(file.getParent(), Objects::nonNull, Path::getParent)
+                    .noneMatch(parent -> Files.exists(parent.resolve("node_modules", name))));
   }
 
   /** A directory appears only when it is complete, so several commands may install at once. */
