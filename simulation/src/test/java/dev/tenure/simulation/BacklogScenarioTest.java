@@ -178,6 +178,32 @@ class BacklogScenarioTest {
     checkThatAllIsShipped();
   }
 
+  @Test
+  void statusPredictsWhenTheDiskEndsTheBacklog() {
+    owner.getDirectory().getJournal().capacityBytes = 36L * FILE_BYTES;
+    Runnable writeSlowly =
+        () -> {
+          write();
+          cluster.runFor(Duration.ofMillis(100));
+        };
+    cluster.runFor(Duration.ofSeconds(2));
+    while (owner.getLogStatus().disk().spareBytes() > 10L * FILE_BYTES) {
+      writeSlowly.run();
+    }
+    Long predictedSeconds = owner.getLogStatus().disk().remainingSeconds();
+
+    Duration actual =
+        cluster.measureDuration(
+            () -> {
+              while (owner.getLogStatus().disk().spareBytes() > FILE_BYTES) {
+                writeSlowly.run();
+              }
+            });
+
+    assertThat(owner.getLogStatus().bucketFailing()).isTrue();
+    assertThat(predictedSeconds).isBetween(actual.toSeconds(), actual.toSeconds() * 3 / 2);
+  }
+
   private void writeBacklog() {
     while (owner.getLogStatus().unuploadedBytes() < BACKLOG_BYTES) {
       write();

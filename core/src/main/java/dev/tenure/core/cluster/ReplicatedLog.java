@@ -35,6 +35,9 @@ public interface ReplicatedLog {
   /** Whether the lease has expired or ended. No handler starts and no output leaves then (R3). */
   boolean isPaused();
 
+  /** Whether this node's lease writes or uploads have been getting no success for seconds. */
+  boolean isBucketFailing();
+
   /** Whether new writes may start. If not, they wait in bounded queues or are refused. */
   boolean hasCapacity();
 

@@ -86,7 +86,8 @@ final class LogIntake {
         offsets.getShardTarget(log.getCheckpointTarget()),
         log.getLease().getExpiryNanos(),
         log.hasCapacity(),
-        log.getRecordHeapBytes());
+        log.getRecordHeapBytes(),
+        log.isBucketFailing());
   }
 
   private void appendBatch(LogEntry batch) {

@@ -11,4 +11,5 @@ record LogProgress(
     long checkpointTarget,
     long leaseExpiryNanos,
     boolean hasCapacity,
-    long recordHeapBytes) {}
+    long recordHeapBytes,
+    boolean isBucketFailing) {}

@@ -96,6 +96,11 @@ final class ShardLog implements ReplicatedLog {
   }
 
   @Override
+  public boolean isBucketFailing() {
+    return progress.isBucketFailing();
+  }
+
+  @Override
   public boolean hasCapacity() {
     return progress.hasCapacity()
         && intake.getQueuedBytes() < MAX_QUEUED_BYTES

@@ -189,6 +189,7 @@ final class HealthAssessor {
 
   private List<String> listProblems() {
     var problems = new ArrayList<String>();
+    OutageSummary.describeOutage(statuses).ifPresent(problems::add);
     bucket.errors().forEach(error -> problems.add("This report is incomplete: " + error));
     ReportedLosses reports = bucket.reports();
     reports.damagedObjects().forEach(each -> problems.add(each.object() + ": " + each.message()));

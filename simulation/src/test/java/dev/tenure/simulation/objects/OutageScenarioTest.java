@@ -2,6 +2,9 @@ package dev.tenure.simulation.objects;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tenure.client.protocol.SessionListener;
+import dev.tenure.api.ObjectId;
+import java.util.List;
 import dev.tenure.core.object.ownership.ActivationConfig;
 import dev.tenure.core.session.endpoint.InvocationResult;
 import dev.tenure.simulation.fleet.SimulatedNode;
@@ -88,6 +91,53 @@ class OutageScenarioTest {
 
     assertThat(notes.getEventCount(expectedEvent)).isPositive();
     assertThat(notes.getEventCount("object_handed_over")).isZero();
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"ERROR", "HANG", "WRITES"})
+  void coldObjectsAreRefusedQuicklyAndLeaveNoLookupsBehind(BucketFaults.Outage outage) {
+    NoteFleet notes = openObjects(ActivationConfig.createDefault());
+    startOutage(notes, outage);
+    notes.fleet.runFor(Duration.ofSeconds(5));
+
+    for (int index = OBJECT_COUNT; index < OBJECT_COUNT + 300; index++) {
+      long startNanos = notes.world.getNowNanos();
+      InvocationResult.Final outcome = notes.request(NoteFleet.getId(index), "GET", "a", "", null);
+      assertThat(Duration.ofNanos(notes.world.getNowNanos() - startNanos))
+          .isLessThan(Duration.ofMillis(index < OBJECT_COUNT + 200 ? 1500 : 50));
+      assertThat(outcome.toString()).contains("unavailable", "REFUSED", "until the bucket works again");
+    }
+
+    assertThat(notes.fleet.getNodes())
+        .allMatch(node -> NoteFleet.getStatus(node).activatingCount() <= 8);
+    notes.fleet.getNodes().forEach(node -> node.getBucketFaults().clear());
+    notes.fleet.runFor(Duration.ofSeconds(12));
+    assertThat(notes.get(NoteFleet.getId(OBJECT_COUNT + 299), "a")).isEmpty();
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"ERROR", "HANG", "WRITES"})
+  void runningObjectsAreJoinedThroughAnyNodeAfterAnotherIsLost(BucketFaults.Outage outage) {
+    var notes = new NoteFleet(5);
+    // A socket makes its gateway the owner, which is often not the placement target.
+    List<ObjectId> ids = IntStream.range(0, 40).mapToObj(NoteFleet::getId).toList();
+    ids.forEach(id -> notes.subscribe(id, new SessionListener() {}));
+    notes.fleet.runFor(Duration.ofSeconds(20));
+    SimulatedNode lost = notes.findOwner(ids.getFirst());
+    List<ObjectId> survivors = ids.stream().filter(id -> notes.findOwner(id) != lost).toList();
+
+    startOutage(notes, outage);
+    lost.kill();
+    notes.fleet.runFor(Duration.ofSeconds(5));
+
+    var outcomes = new ArrayList<InvocationResult.Final>();
+    for (int round = 0; round < 10; round++) {
+      survivors.forEach(id -> notes.submit(id, "PUT", "a", "2", null, outcomes::add));
+    }
+    notes.fleet.runFor(Duration.ofSeconds(2));
+    assertThat(outcomes).hasSize(10 * survivors.size()).hasOnlyElementsOfType(InvocationResult.Answered.class);
+    assertThat(notes.request(ids.getFirst(), "GET", "a", "", null).toString())
+        .contains("until the bucket works again");
   }
 
   private static NoteFleet openObjects(ActivationConfig config) {

@@ -36,7 +36,7 @@ public final class CopyStore {
   private final UnprovenCopies unprovenCopies;
   private final Journal journal;
   private final Reservation reservation;
-  private long spareDiskBytes;
+  private final DiskForecast forecast = new DiskForecast();
 
   private CopyStore(
       ClusterContext context, Disk disk, JournalLoader.Content content, Runnable onDiskFull) {
@@ -137,7 +137,11 @@ public final class CopyStore {
 
   /** Returns how much more the logs' backlogs may take of the disk. */
   public long getSpareDiskBytes() {
-    return isDiskFailing() ? 0 : spareDiskBytes;
+    return isDiskFailing() ? 0 : forecast.getSpareBytes();
+  }
+
+  public DiskForecast.Status getDiskStatus() {
+    return forecast.getStatus();
   }
 
   /**
@@ -177,6 +181,6 @@ public final class CopyStore {
 
   private void measureDisk() {
     long reservedBytes = (long) RESERVED_FILE_COUNT * context.config().journalFileBytes();
-    spareDiskBytes = Math.max(0, disk.pollFreeBytes() - reservedBytes);
+    forecast.addSample(context.getNowNanos(), Math.max(0, disk.pollFreeBytes() - reservedBytes));
   }
 }

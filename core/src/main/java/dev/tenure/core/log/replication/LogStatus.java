@@ -1,5 +1,6 @@
 package dev.tenure.core.log.replication;
 
+import dev.tenure.core.log.journal.DiskForecast;
 import dev.tenure.core.model.IncarnationId;
 import java.util.List;
 
@@ -10,6 +11,7 @@ import java.util.List;
  * @param retainedBytes the size of the log above the floor
  * @param unuploadedBytes the size of the writes that are not yet in the bucket
  * @param unuploadedCount the number of those writes
+ * @param bucketFailing whether lease writes or uploads have been getting no success for seconds
  */
 public record LogStatus(
     IncarnationId incarnation,
@@ -22,4 +24,6 @@ public record LogStatus(
     long appendedEnd,
     long retainedBytes,
     long unuploadedBytes,
-    long unuploadedCount) {}
+    long unuploadedCount,
+    boolean bucketFailing,
+    DiskForecast.Status disk) {}

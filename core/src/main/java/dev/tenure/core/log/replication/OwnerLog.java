@@ -86,6 +86,7 @@ public final class OwnerLog implements OwnLease.Holder, SegmentUploader.Listener
   private long completedBarrier;
   private long previousTickEnd;
   private long previousTickBarrier;
+  private boolean isBucketFailing;
   private boolean wasUploadStalled;
   private boolean quorumStalled;
   private boolean barrierStalled;
@@ -223,7 +224,9 @@ public final class OwnerLog implements OwnLease.Holder, SegmentUploader.Listener
         entries.getEndOffset(),
         capacity.getRetainedBytes(),
         uploader.getUnuploadedBytes(),
-        localCopy.countRecords(uploader.getUploaded().offset()));
+        localCopy.countRecords(uploader.getUploaded().offset()),
+        isBucketFailing,
+        copies.getDiskStatus());
   }
 
   public void tick() {
@@ -234,12 +237,13 @@ public final class OwnerLog implements OwnLease.Holder, SegmentUploader.Listener
     ensemble.getRemotes().forEach(remote -> remote.tick(previousTickEnd));
     previousTickEnd = entries.getEndOffset();
     previousTickBarrier = startedBarrier;
+    isBucketFailing = lease.isWriteSlowerThan(10 * ClusterContext.TICK_NANOS) || isUploadStalled();
     capacity.updateLimits(
         ensemble.getRemotes().stream()
             .mapToLong(RemoteReplica::getMemoryBytes)
             .min()
             .orElse(Long.MAX_VALUE),
-        isBucketFailing(),
+        isBucketFailing,
         copies.getSpareDiskBytes() > 0);
     if (capacity.hasBacklog()) {
       localCopy.evictEntries(context.config().maxLogBytes() / 4);
@@ -276,8 +280,9 @@ public final class OwnerLog implements OwnLease.Holder, SegmentUploader.Listener
     ensemble.setRequiresTwoZones(membership.mayHaveOtherZone());
   }
 
-  private boolean isBucketFailing() {
-    return lease.isWriteSlowerThan(10 * ClusterContext.TICK_NANOS) || isUploadStalled();
+  /** Returns the state at the last tick, so that a commit reads no clock for it. */
+  public boolean isBucketFailing() {
+    return isBucketFailing;
   }
 
   private boolean isUploadStalled() {

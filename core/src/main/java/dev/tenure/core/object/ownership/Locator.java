@@ -18,7 +18,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Map;
+import java.util.SequencedMap;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
@@ -52,9 +52,12 @@ public final class Locator<R extends ResidentObject> implements ObjectDirectory<
   /** Far above the 99th percentile of a GET, so that peers are asked only if the bucket fails. */
   private static final long SEARCH_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(300);
 
+  /** A lookup that has waited for this long beside a failing lease shows an outage. */
+  private static final long OUTAGE_DELAY_NANOS = TimeUnit.SECONDS.toNanos(1);
+
   private final Ownership<R> ownership;
   private final HostContext<R> host;
-  private final Map<ObjectId, Lookup> lookups = new LinkedHashMap<>();
+  private final SequencedMap<ObjectId, Lookup> lookups = new LinkedHashMap<>();
 
   /** Recent answers that repeat: the error of a damaged history, or the target of a handover. */
   private final ExpiringMap<ObjectId, Location<R>> recentAnswers;
@@ -169,6 +172,14 @@ public final class Locator<R extends ResidentObject> implements ObjectDirectory<
     return new Failed<>(HostError.of(code, message));
   }
 
+  /**
+   * Whether new lookups leave the bucket alone. The oldest one keeps trying, and ends the outage for
+   * them, so lookups cannot pile up until they exclude those of running objects.
+   */
+  private boolean isInOutage() {
+    return ownership.getLog().isBucketFailing() && lookups.firstEntry().getValue().isStalled();
+  }
+
   private final class Waiter {
     final Hints hints;
     final Consumer<Location<R>> callback;
@@ -223,8 +234,11 @@ public final class Locator<R extends ResidentObject> implements ObjectDirectory<
       if (ownership.isEnded()) {
         return;
       }
+      searchTimer.cancel();
+      activation = null;
       ClaimedObject<R> stopping = ownership.findObject(id);
       if (stopping != null) {
+        scheduleSearch();
         stopping.awaitEnding(_ -> start(null));
         return;
       }
@@ -233,15 +247,25 @@ public final class Locator<R extends ResidentObject> implements ObjectDirectory<
         complete(answer);
         return;
       }
+      if (knownHead == null && isInOutage() && !equals(lookups.firstEntry().getValue())) {
+        host.recordEvent("lookup_without_bucket");
+        if (!ownership.getOwnerSearch().findOwner(id, this::completeOrRestart)) {
+          complete(refuseInOutage());
+        }
+        return;
+      }
+
       activation =
           new Activation<>(ownership, id, key, this, memory, ticket, this::handleActivation);
       scheduleSearch();
       activation.start(knownHead);
+      if (ownership.getLog().isBucketFailing()) {
+        answerWithoutBucket();
+      }
     }
 
     @Override
     public void restartActivation() {
-      searchTimer.cancel();
       releaseResources();
       start(null);
     }
@@ -262,19 +286,55 @@ public final class Locator<R extends ResidentObject> implements ObjectDirectory<
       return true;
     }
 
+    boolean isStalled() {
+      return host.scheduler().getMonotonicNanos() - startNanos >= OUTAGE_DELAY_NANOS;
+    }
+
     private void scheduleSearch() {
       searchTimer =
           host.scheduler()
               .schedule(
                   SEARCH_DELAY_NANOS,
                   () -> {
-                    if (!waiters.isEmpty() && requireNonNull(activation).isSearching()) {
-                      ownership
-                          .getOwnerSearch()
-                          .findOwner(id, owner -> answerWaiters(new Remote<>(owner, true)));
-                    }
                     scheduleSearch();
+                    answerWithoutBucket();
                   });
+    }
+
+    /** The activation or the release continues after its waiters have an answer. */
+    private void answerWithoutBucket() {
+      Consumer<Optional<Member>> answer =
+          owner -> {
+            if (owner.isPresent()) {
+              answerWaiters(new Remote<>(owner.get(), true));
+            } else if (!waiters.isEmpty() && isStalled() && ownership.getLog().isBucketFailing()) {
+              answerWaiters(refuseInOutage());
+            }
+          };
+      if (!waiters.isEmpty() && activation != null && activation.isSearching()) {
+        var _ = ownership.getOwnerSearch().findOwner(id, answer);
+      } else {
+        answer.accept(Optional.empty());
+      }
+    }
+
+    private void completeOrRestart(Optional<Member> owner) {
+      if (owner.isPresent()) {
+        complete(new Remote<>(owner.get(), true));
+      } else if (ownership.getLog().isBucketFailing()) {
+        complete(refuseInOutage());
+      } else {
+        start(null);
+      }
+    }
+
+    private Location<R> refuseInOutage() {
+      host.recordEvent("activation_refused_in_outage");
+      return new Failed<>(
+          HostError.of(
+                  ErrorCode.UNAVAILABLE,
+                  "object %s cannot be opened or moved until the bucket works again".formatted(id))
+              .withRetryAfterMillis(OUTAGE_RETRY_MILLIS));
     }
 
     private @Nullable Location<R> findAnswerWithoutHead() {
@@ -284,7 +344,8 @@ public final class Locator<R extends ResidentObject> implements ObjectDirectory<
         boolean isUseful = hints.hopCount() <= FINAL_HOP && !isUnreachable(target);
         return isUseful ? recent : null;
       }
-      if (recent != null || hints.hopCount() > 0) {
+      // Without the bucket, the placement target may have failed unnoticed, and could claim nothing.
+      if (recent != null || hints.hopCount() > 0 || ownership.getLog().isBucketFailing()) {
         return recent;
       }
       return selectPlacement(0, 0, false)

@@ -14,6 +14,9 @@ import org.jspecify.annotations.Nullable;
  * <p>Thread: the event loop.
  */
 public interface ObjectDirectory<R extends ResidentObject> {
+  /** The delay of the {@code unavailable} that a lookup gets because of a bucket outage. */
+  long OUTAGE_RETRY_MILLIS = 2000;
+
   /** Returns the object's actor if it runs on this node and is not stopping. */
   @Nullable R findResident(ObjectId objectId);
 

@@ -35,7 +35,7 @@ public final class OwnerSearch {
   private static final long TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(1);
 
   /** For the node. */
-  private static final int MAX_CALLS_PER_SECOND = 2000;
+  private static final int MAX_CALLS_PER_SECOND = 20_000;
 
   /** A peer that does not answer in this time is asked through other nodes. */
   private static final long DIRECT_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
@@ -96,27 +96,38 @@ public final class OwnerSearch {
             });
   }
 
-  /** Runs {@code onFound} for each peer that answers that it runs the object, at a bounded rate. */
-  void findOwner(ObjectId objectId, Consumer<Member> onFound) {
+  /**
+   * Reports the peer that runs the object, or empty if none has said so. Above a rate limit it only
+   * returns false.
+   */
+  boolean findOwner(ObjectId objectId, Consumer<Optional<Member>> callback) {
     long nowNanos = host.scheduler().getMonotonicNanos();
     if (nowNanos - windowStartNanos >= TimeUnit.SECONDS.toNanos(1)) {
       windowStartNanos = nowNanos;
       callCount = 0;
     }
-    if (callCount < host.node().getShardShare(MAX_CALLS_PER_SECOND)) {
-      callCount += host.cluster().getMembers().size() - 1;
-      for (Member member : listPeers(host)) {
-        askDirectly(
-            objectId,
-            member,
-            false,
-            answer -> {
-              if (answer == Answer.OWNER) {
-                onFound.accept(member);
-              }
-            });
-      }
+    if (callCount >= host.node().getShardShare(MAX_CALLS_PER_SECOND)) {
+      return false;
     }
+
+    callCount += host.cluster().getMembers().size() - 1;
+    var owner = new Pending<Optional<Member>>();
+    owner.await(callback);
+    Countdown.runAll(
+        listPeers(host),
+        (member, onReplied) ->
+            askDirectly(
+                objectId,
+                member,
+                false,
+                answer -> {
+                  if (answer == Answer.OWNER) {
+                    owner.complete(Optional.of(member));
+                  }
+                  onReplied.run();
+                }),
+        () -> owner.complete(Optional.empty()));
+    return true;
   }
 
   /**

@@ -115,6 +115,11 @@ abstract sealed class GatewaySession extends RoutedWork
   }
 
   @Override
+  final boolean waitsOutOutage() {
+    return hasBeenAttached;
+  }
+
+  @Override
   final boolean isFinished() {
     return isClosed;
   }

@@ -1,5 +1,7 @@
 package dev.tenure.core.session.routing;
 
+import dev.tenure.core.object.ownership.ObjectDirectory;
+import java.util.concurrent.TimeUnit;
 import dev.tenure.api.ObjectId;
 import dev.tenure.core.model.Member;
 import dev.tenure.core.model.ObjectKey;
@@ -59,6 +61,11 @@ abstract sealed class RoutedWork implements EndpointDirectory.Callback
 
   /** Whether this node should activate the object if it has no owner. */
   boolean prefersLocalOwner() {
+    return false;
+  }
+
+  /** Whether the work waits, instead of being refused, while its object needs a failing bucket. */
+  boolean waitsOutOutage() {
     return false;
   }
 
@@ -149,7 +156,14 @@ abstract sealed class RoutedWork implements EndpointDirectory.Callback
 
   @Override
   public void handleLookupFailure(HostError error) {
-    if (isRetriedHere(error)) {
+    boolean isOutage =
+        error.hasCode(ErrorCode.UNAVAILABLE)
+            && error.retryAfterMillis() == ObjectDirectory.OUTAGE_RETRY_MILLIS;
+    if (isOutage && waitsOutOutage()) {
+      context.owners.removeOwner(objectId);
+      long delayNanos = TimeUnit.MILLISECONDS.toNanos(error.retryAfterMillis());
+      context.scheduler.schedule(context.random.nextLong(delayNanos / 2, delayNanos), this::findOwner);
+    } else if (!isOutage && isRetriedHere(error)) {
       retry();
     } else if (!isFinished()) {
       fail(error.withOutcome(Outcome.REFUSED));
