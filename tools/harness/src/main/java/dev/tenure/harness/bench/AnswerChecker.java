@@ -141,7 +141,7 @@ final class AnswerChecker {
     };
   }
 
-  private static long hashEntry(String key, byte[] value) {
+  static long hashEntry(String key, byte[] value) {
     return Digests.hashShape(
         ShapePayloads.parseShapeId(key), Digests.computeChecksum(value, 0), value.length);
   }

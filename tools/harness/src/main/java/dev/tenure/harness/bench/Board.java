@@ -1,5 +1,6 @@
 package dev.tenure.harness.bench;
 
+import java.util.Map;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Consumer;
@@ -138,6 +139,17 @@ final class Board {
     baseDigestKnown &= !hasFailedParticipant();
     pastSentCount = getSentCount();
     participants.clear();
+  }
+
+  /** Whether {@code shapes} are the result of exactly the writes that were sent and confirmed. */
+  boolean hasConfirmedShapes(Map<String, byte[]> shapes) {
+    return baseDigestKnown
+        && !hasPendingWrites()
+        && !hasFailedParticipant()
+        && shapes.entrySet().stream()
+                .mapToLong(shape -> AnswerChecker.hashEntry(shape.getKey(), shape.getValue()))
+                .sum()
+            == getExpectedDigest();
   }
 
   private void checkState(LoadContext context, Participant reader) {

@@ -46,6 +46,10 @@ final class Generator {
     this.pace = pace;
   }
 
+  List<Board> getBoards() {
+    return workload.getBoards();
+  }
+
   LoadStatistics getStatistics() {
     return context.statistics;
   }

@@ -164,6 +164,13 @@ public final class LoadOptions {
 
   @Mixin final Surge surge = new Surge();
 
+  /** Returns options whose default profile is {@code whiteboard}. */
+  public static LoadOptions createForWhiteboard() {
+    var options = new LoadOptions();
+    options.profile = Profile.WHITEBOARD;
+    return options;
+  }
+
   public Surge getSurge() {
     return surge;
   }

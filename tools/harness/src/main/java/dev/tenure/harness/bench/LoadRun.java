@@ -1,5 +1,9 @@
 package dev.tenure.harness.bench;
 
+import java.util.stream.Stream;
+import java.util.function.Predicate;
+import java.util.TreeMap;
+import java.util.Map;
 import java.net.URI;
 import java.time.Duration;
 import java.time.Instant;
@@ -83,6 +87,15 @@ public final class LoadRun {
         duration,
         sumStatistics(profileGenerators),
         sumStatistics(hotBoardGenerators));
+  }
+
+  /** Returns, by board name, a check of its shapes against the confirmed writes of an ended run. */
+  public Map<String, Predicate<Map<String, byte[]>>> createShapeChecks() {
+    var checks = new TreeMap<String, Predicate<Map<String, byte[]>>>();
+    Stream.concat(profileGenerators.stream(), hotBoardGenerators.stream())
+        .flatMap(generator -> generator.getBoards().stream())
+        .forEach(board -> checks.put(board.getName(), board::hasConfirmedShapes));
+    return checks;
   }
 
   private void startThreads(Supplier<Instant> earliestStart) {

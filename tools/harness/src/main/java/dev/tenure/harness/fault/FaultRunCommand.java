@@ -27,7 +27,7 @@ import picocli.CommandLine.Parameters;
       "Runs fault scenarios on local processes under load, and checks the promises.",
       "Exits with 1 if one is violated."
     },
-    subcommands = FailoverBenchCommand.class)
+    subcommands = {FailoverBenchCommand.class, OutageCommand.class})
 public final class FaultRunCommand implements Callable<Integer> {
   private static final int MAX_PRINTED_VIOLATIONS = 8;
   private static final List<Scenario> SCENARIOS =

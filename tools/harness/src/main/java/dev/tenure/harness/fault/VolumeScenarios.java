@@ -155,7 +155,8 @@ final class VolumeScenarios {
           () -> {
             board.write(400, MIB);
             context.clearBucketFaults();
-            context.cluster.waitUntilUploaded();
+            Polling.waitUntil("the floors have passed the backlog", RecordedWorkload.PROGRESS_TIMEOUT,
+ () -> context.getRunningNodes().stream().allMatch(node -> node.sumMetric("tenure_log_retained_bytes") < 48 * MIB));
           });
       board.checkShapes();
     }
