@@ -42,7 +42,8 @@ final class OutageSummary {
                 spareMib,
                 diskSeconds.isEmpty()
                     ? ""
-                    : ", and the first is full in about " + formatSeconds(diskSeconds.getAsLong())));
+                    : ", and the first is full in about "
+                        + formatSeconds(diskSeconds.getAsLong())));
   }
 
   private static String formatSeconds(long seconds) {

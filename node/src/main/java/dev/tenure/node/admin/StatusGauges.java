@@ -155,7 +155,10 @@ final class StatusGauges {
         state -> (double) (state.appendedEnd() - state.committedEnd()));
     log.addGauge("log.unuploaded.bytes", "Not yet in the bucket", LogStatus::unuploadedBytes);
     log.addGauge("log.retained.bytes", "The log above its floor", LogStatus::retainedBytes);
-    log.addGauge("log.disk.spare.bytes", "Disk space that a backlog may take", state -> state.disk().spareBytes());
+    log.addGauge(
+        "log.disk.spare.bytes",
+        "Disk space that a backlog may take",
+        state -> state.disk().spareBytes());
   }
 
   private static void addObjectMetrics(Section<ObjectHost.Status> objects) {

@@ -28,9 +28,12 @@ class OutageSummaryTest {
     assertThat(OutageSummary.describeOutage(statuses.subList(2, 3))).isEmpty();
   }
 
-  private static JsonNode createStatus(boolean isFailing, long leaseMillis, DiskForecast.Status disk) {
+  private static JsonNode createStatus(
+      boolean isFailing, long leaseMillis, DiskForecast.Status disk) {
     var incarnation = new IncarnationId(new UUID(0, 0));
-    var log = new LogStatus(incarnation, false, leaseMillis, List.of(), 0, 0, 0, 0, 0, 3 << 20, 7, isFailing, disk);
+    var log =
+        new LogStatus(
+            incarnation, false, leaseMillis, List.of(), 0, 0, 0, 0, 0, 3 << 20, 7, isFailing, disk);
     return Json.MAPPER.valueToTree(Map.of("core", Map.of("cluster", Map.of("log", log))));
   }
 }

@@ -72,6 +72,9 @@ class BlockedActivationTest {
     faults.outage = BucketFaults.Outage.ERROR;
     notes.fleet.runFor(Duration.ofSeconds(20));
     faults.clear();
+    notes.waitUntil(
+        "the node no longer refuses lookups",
+        () -> !notes.fleet.getNodes().getFirst().getLogStatus().bucketFailing());
 
     assertThat(notes.put(HEALTHY_ID, "a", "1").epoch()).isEqualTo(epoch);
   }

@@ -2,15 +2,15 @@ package dev.tenure.simulation.objects;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tenure.client.protocol.SessionListener;
 import dev.tenure.api.ObjectId;
-import java.util.List;
+import dev.tenure.client.protocol.SessionListener;
 import dev.tenure.core.object.ownership.ActivationConfig;
 import dev.tenure.core.session.endpoint.InvocationResult;
 import dev.tenure.simulation.fleet.SimulatedNode;
 import dev.tenure.simulation.port.BucketFaults;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -105,7 +105,8 @@ class OutageScenarioTest {
       InvocationResult.Final outcome = notes.request(NoteFleet.getId(index), "GET", "a", "", null);
       assertThat(Duration.ofNanos(notes.world.getNowNanos() - startNanos))
           .isLessThan(Duration.ofMillis(index < OBJECT_COUNT + 200 ? 1500 : 50));
-      assertThat(outcome.toString()).contains("unavailable", "REFUSED", "until the bucket works again");
+      assertThat(outcome.toString())
+          .contains("unavailable", "REFUSED", "until the bucket works again");
     }
 
     assertThat(notes.fleet.getNodes())
@@ -135,7 +136,9 @@ class OutageScenarioTest {
       survivors.forEach(id -> notes.submit(id, "PUT", "a", "2", null, outcomes::add));
     }
     notes.fleet.runFor(Duration.ofSeconds(2));
-    assertThat(outcomes).hasSize(10 * survivors.size()).hasOnlyElementsOfType(InvocationResult.Answered.class);
+    assertThat(outcomes)
+        .hasSize(10 * survivors.size())
+        .hasOnlyElementsOfType(InvocationResult.Answered.class);
     assertThat(notes.request(ids.getFirst(), "GET", "a", "", null).toString())
         .contains("until the bucket works again");
   }

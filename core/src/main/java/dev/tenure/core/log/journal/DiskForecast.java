@@ -10,7 +10,9 @@ import org.jspecify.annotations.Nullable;
  * <p>Thread: the log's loop.
  */
 public final class DiskForecast {
-  /** Space is taken in whole journal files, so a shorter window would show no trend or a steep one. */
+  /**
+   * Space is taken in whole journal files, so a shorter window would show no trend or a steep one.
+   */
   private static final long WINDOW_NANOS = TimeUnit.MINUTES.toNanos(2);
 
   /**
@@ -26,7 +28,9 @@ public final class DiskForecast {
   /** A spare size near the maximum long stands for a disk that has not been measured. */
   void addSample(long nowNanos, long spareBytes) {
     samples.removeIf(
-        sample -> nowNanos - sample.timeNanos() > WINDOW_NANOS || sample.spareBytes() > Long.MAX_VALUE / 2);
+        sample ->
+            nowNanos - sample.timeNanos() > WINDOW_NANOS
+                || sample.spareBytes() > Long.MAX_VALUE / 2);
     samples.add(new Sample(nowNanos, spareBytes));
   }
 
@@ -41,6 +45,8 @@ public final class DiskForecast {
     double elapsedSeconds = (last.timeNanos() - first.timeNanos()) / 1e9;
     return new Status(
         last.spareBytes(),
-        usedBytes > 0 ? (long) (elapsedSeconds * (double) last.spareBytes() / (double) usedBytes) : null);
+        usedBytes > 0
+            ? (long) (elapsedSeconds * (double) last.spareBytes() / (double) usedBytes)
+            : null);
   }
 }

@@ -18,8 +18,8 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.SequencedMap;
 import java.util.Optional;
+import java.util.SequencedMap;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -173,8 +173,8 @@ public final class Locator<R extends ResidentObject> implements ObjectDirectory<
   }
 
   /**
-   * Whether new lookups leave the bucket alone. The oldest one keeps trying, and ends the outage for
-   * them, so lookups cannot pile up until they exclude those of running objects.
+   * Whether new lookups leave the bucket alone. The oldest one keeps trying, and ends the outage
+   * for them, so lookups cannot pile up until they exclude those of running objects.
    */
   private boolean isInOutage() {
     return ownership.getLog().isBucketFailing() && lookups.firstEntry().getValue().isStalled();
@@ -344,7 +344,8 @@ public final class Locator<R extends ResidentObject> implements ObjectDirectory<
         boolean isUseful = hints.hopCount() <= FINAL_HOP && !isUnreachable(target);
         return isUseful ? recent : null;
       }
-      // Without the bucket, the placement target may have failed unnoticed, and could claim nothing.
+      // Without the bucket, the placement target may have failed unnoticed, and could claim
+      // nothing.
       if (recent != null || hints.hopCount() > 0 || ownership.getLog().isBucketFailing()) {
         return recent;
       }
@@ -474,6 +475,14 @@ public final class Locator<R extends ResidentObject> implements ObjectDirectory<
           return;
         }
       }
+      // Heads are readable in an outage of writes, but a lost owner cannot be revoked.
+      if (location instanceof Remote<R>(Member owner, boolean _)
+          && isUnreachable(owner)
+          && ownership.getLog().isBucketFailing()) {
+        complete(refuseInOutage());
+        return;
+      }
+
       // A state can be larger than its head shows. This node now knows, and passes requests on.
       boolean hasOutgrownNode =
           (memory.getExceededBytes() > 0 || memory.exceedsCapacity())

@@ -1,10 +1,9 @@
 package dev.tenure.core.session.routing;
 
-import dev.tenure.core.object.ownership.ObjectDirectory;
-import java.util.concurrent.TimeUnit;
 import dev.tenure.api.ObjectId;
 import dev.tenure.core.model.Member;
 import dev.tenure.core.model.ObjectKey;
+import dev.tenure.core.object.ownership.ObjectDirectory;
 import dev.tenure.core.object.ownership.ObjectDirectory.Hints;
 import dev.tenure.core.session.endpoint.Invocation;
 import dev.tenure.core.session.endpoint.ObjectEndpoint;
@@ -12,6 +11,7 @@ import dev.tenure.wire.ErrorCode;
 import dev.tenure.wire.HostError;
 import dev.tenure.wire.Outcome;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -162,7 +162,8 @@ abstract sealed class RoutedWork implements EndpointDirectory.Callback
     if (isOutage && waitsOutOutage()) {
       context.owners.removeOwner(objectId);
       long delayNanos = TimeUnit.MILLISECONDS.toNanos(error.retryAfterMillis());
-      context.scheduler.schedule(context.random.nextLong(delayNanos / 2, delayNanos), this::findOwner);
+      context.scheduler.schedule(
+          context.random.nextLong(delayNanos / 2, delayNanos), this::findOwner);
     } else if (!isOutage && isRetriedHere(error)) {
       retry();
     } else if (!isFinished()) {

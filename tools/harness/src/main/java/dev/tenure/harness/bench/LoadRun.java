@@ -1,19 +1,19 @@
 package dev.tenure.harness.bench;
 
-import java.util.stream.Stream;
-import java.util.function.Predicate;
-import java.util.TreeMap;
-import java.util.Map;
 import java.net.URI;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.Phaser;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 
 /** One run of a load on its generator threads. Thread: any single caller. */
 public final class LoadRun {

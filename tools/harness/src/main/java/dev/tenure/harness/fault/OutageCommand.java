@@ -1,16 +1,16 @@
 package dev.tenure.harness.fault;
 
+import dev.tenure.harness.BoardMessages;
 import dev.tenure.harness.bench.LoadOptions;
 import dev.tenure.harness.bench.LoadReport;
 import dev.tenure.harness.bench.LoadRun;
+import dev.tenure.harness.cluster.BenchClusterOptions;
 import dev.tenure.harness.cluster.ClusterOptions;
 import dev.tenure.harness.cluster.CommandResult;
+import dev.tenure.harness.cluster.Directories;
 import dev.tenure.harness.cluster.LocalCluster;
 import dev.tenure.harness.cluster.LocalNode;
 import dev.tenure.harness.cluster.Polling;
-import dev.tenure.harness.cluster.Directories;
-import dev.tenure.harness.cluster.BenchClusterOptions;
-import dev.tenure.harness.BoardMessages;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -120,7 +120,9 @@ final class OutageCommand implements Callable<Integer> {
     Polling.waitUntil(
         "the backlog is in segments",
         SHIPPING_TIMEOUT,
-        () -> survivors.stream().allMatch(node -> readLog(node).path("unuploadedBytes").asLong() < 8 << 20));
+        () ->
+            survivors.stream()
+                .allMatch(node -> readLog(node).path("unuploadedBytes").asLong() < 8 << 20));
     System.out.printf(
         "the backlog is in segments after %d s%n",
         Duration.ofNanos(System.nanoTime() - endNanos).toSeconds());
@@ -151,7 +153,9 @@ final class OutageCommand implements Callable<Integer> {
       TrialFault.sleepUntil(Math.min(endNanos, System.nanoTime() + PROGRESS_INTERVAL.toNanos()));
       System.out.println(
           "MiB not in the bucket: "
-              + nodes.stream().map(node -> readLog(node).path("unuploadedBytes").asLong() >> 20).toList());
+              + nodes.stream()
+                  .map(node -> readLog(node).path("unuploadedBytes").asLong() >> 20)
+                  .toList());
     }
   }
 
@@ -176,13 +180,19 @@ final class OutageCommand implements Callable<Integer> {
   /** A board may have moved to the lost node after its first owner, so a few writes may wait. */
   private void checkSurvivor(LocalNode node, LoadReport report, Duration timeAfterLoss) {
     expect(node.isRunning(), node + " has exited");
-    for (String event : List.of("lease_expired", "incarnation_fenced", "checkpoint_fenced", "loss_declared")) {
+    for (String event :
+        List.of("lease_expired", "incarnation_fenced", "checkpoint_fenced", "loss_declared")) {
       expect(
           !node.isRunning() || node.sumMetric("tenure_events_total{event=\"" + event + "\"") == 0,
           node + " had the event " + event);
     }
     double p99Millis =
-        report.toJson().required("confirmMillisByOwner").required(node.getName()).required("p99").asDouble();
+        report
+            .toJson()
+            .required("confirmMillisByOwner")
+            .required(node.getName())
+            .required("p99")
+            .asDouble();
     System.out.printf("p99 of the boards of %s: %.1f ms%n", node, p99Millis);
     Duration stall = keepsNodes ? outage : timeAfterLoss;
     expect(p99Millis < stall.toMillis() / 4.0, "the boards of " + node + " waited for the bucket");

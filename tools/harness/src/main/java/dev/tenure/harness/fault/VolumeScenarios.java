@@ -155,8 +155,12 @@ final class VolumeScenarios {
           () -> {
             board.write(400, MIB);
             context.clearBucketFaults();
-            Polling.waitUntil("the floors have passed the backlog", RecordedWorkload.PROGRESS_TIMEOUT,
- () -> context.getRunningNodes().stream().allMatch(node -> node.sumMetric("tenure_log_retained_bytes") < 48 * MIB));
+            Polling.waitUntil(
+                "the floors have passed the backlog",
+                RecordedWorkload.PROGRESS_TIMEOUT,
+                () ->
+                    context.getRunningNodes().stream()
+                        .allMatch(node -> node.sumMetric("tenure_log_retained_bytes") < 48 * MIB));
           });
       board.checkShapes();
     }
