@@ -16,6 +16,8 @@ public final class DiskForecast {
   private static final long WINDOW_NANOS = TimeUnit.MINUTES.toNanos(2);
 
   /**
+   * The latest measurement.
+   *
    * @param remainingSeconds until {@code spareBytes} are used at the recent rate; null if the free
    *     space has not fallen
    */
