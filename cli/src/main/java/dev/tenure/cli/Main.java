@@ -1,5 +1,6 @@
 package dev.tenure.cli;
 
+import dev.tenure.cli.admin.DeployCommand;
 import dev.tenure.cli.admin.DrainCommand;
 import dev.tenure.cli.admin.EnableFormatCommand;
 import dev.tenure.cli.admin.ForgetNodeCommand;
@@ -76,7 +77,8 @@ public final class Main {
           BuildCommand.class,
           NodeCommand.class,
           StatusCommand.class,
-          DrainCommand.class,
+          DeployCommand.class,
+DrainCommand.class,
           WaitCommand.class,
           GiveUpDiskCommand.class,
           ForgetNodeCommand.class,

@@ -1,5 +1,7 @@
 package dev.tenure.node;
 
+import dev.tenure.node.script.Bundle;
+import java.nio.file.Path;
 import dev.tenure.api.ObjectId;
 import dev.tenure.core.CoreNode;
 import dev.tenure.core.Readiness;
@@ -85,16 +87,13 @@ public final class Node implements AdminBackend {
     memory = config.createMemoryBudget(HeapGuard::hasRoomFor);
     adapters = Adapters.open(config);
     try {
-      var candidate = new ScriptApplication();
-      jar =
-          ApplicationJar.load(
-              config.getApplicationJar(),
-              config.getApplicationEnvironment(),
-              candidate::readBundle);
-      script = candidate.hasBundle() ? candidate : null;
-      if (script != null) {
-        script.start(
-            config.createWorkerConfig(memory.getLimitBytes()), adapters.loops().shards(), memory);
+      Path path = config.getApplicationJar();
+      if (ApplicationJar.hasEntry(path, Bundle.MANIFEST_NAME)) {
+        script = new ScriptApplication(path, config.getApplicationEnvironment(), config.createWorkerConfig(memory.getLimitBytes()), adapters.loops().shards());
+        jar = script.start(memory);
+      } else {
+        script = null;
+        jar = ApplicationJar.load(path, config.getApplicationEnvironment());
       }
       gateway =
           Gateway.bind(
@@ -296,6 +295,20 @@ public final class Node implements AdminBackend {
   }
 
   @Override
+  public DeployResult deploy() throws IOException {
+    if (script == null) {
+      throw new OperatorException("a Java application is deployed by a restart");
+    }
+    script.deploy();
+    LOG.info("Deployed: applicationVersion={}", getApplicationVersion());
+    return new DeployResult(config.getName(), getApplicationVersion());
+  }
+
+  private String getApplicationVersion() {
+    return (script == null ? jar : script.getArchive()).getApplication().getVersion();
+  }
+
+  @Override
   public CompletableFuture<NodeStatus> fetchNodeStatus() {
     return adapters.loops().log().startOperation(this::collectStatus);
   }
@@ -413,8 +426,7 @@ public final class Node implements AdminBackend {
             ? SupportedVersions.LOCAL
             : current.core().getContext().config().getSupportedVersions(),
         current == null ? null : current.core().getContext().enabledFormat().getVersion(),
-        jar.getApplication().getVersion(),
-        readiness == Readiness.READY,
+        getApplicationVersion(), readiness == Readiness.READY,
         readiness.getDescription(),
         current == null ? 0 : current.registry().findDownNodes().size(),
         adapters.metrics().getBucketHealth().getStatus(config.getBucket().url().toString()),

@@ -14,7 +14,7 @@ import tools.jackson.databind.json.JsonMapper;
 /** Calls a node's admin port. */
 public record AdminClient(URI url, AdminTokenOption token) {
   public static final String DEFAULT_URL = "http://127.0.0.1:7012";
-  private static final int MAX_EXCERPT_LENGTH = 200;
+  private static final int MAX_EXCERPT_LENGTH = 500;
 
   /** The admin port has answered with an error status. */
   static final class RefusedException extends OperatorException {

@@ -1,5 +1,9 @@
 package dev.tenure.cli.dev;
 
+import dev.tenure.harness.cluster.LoopbackHttp;
+import dev.tenure.node.admin.AdminBackend.DeployResult;
+import java.io.UncheckedIOException;
+import java.net.URI;
 import static dev.tenure.cli.dev.DevLayout.formatAddress;
 import static dev.tenure.cli.dev.DevLayout.formatUrl;
 
@@ -110,7 +114,7 @@ final class DevCluster {
   }
 
   /** Restarts the running nodes one at a time, and gives up at the first that does not start. */
-  void restartNodes(PrintWriter output) throws IOException {
+  boolean restartNodes(PrintWriter output) throws IOException {
     for (ChildProcess node : nodes.values()) {
       if (!node.isRunning() && !node.equals(failedNode)) {
         continue;
@@ -122,13 +126,30 @@ final class DevCluster {
       } catch (OperatorException e) {
         failedNode = node;
         output.println(e.getMessage() + "\nWaiting for the next build.");
-        return;
+        return false;
       }
       writeClusterFile();
       output.println("Restarted " + node.getName());
     }
     failedNode = null;
-    output.println("The rebuilt jar is deployed.");
+    output.println("The new build is deployed.");
+    return true;
+  }
+
+  /** Makes the running nodes load their bundle again, and gives up at the first that refuses. */
+  void deployBundle(PrintWriter output) {
+    for (var node : nodes.entrySet()) {
+      if (node.getValue().isRunning()) {
+        URI url = formatUrl(node.getKey().adminPort()).resolve(DeployResult.PATH);
+        try {
+          LoopbackHttp.sendExpectingSuccess("POST", url, "");
+        } catch (IllegalStateException | UncheckedIOException e) {
+          output.println(e.getMessage() + "\nThe previous version is still running.");
+          return;
+        }
+      }
+    }
+    output.println("The new build is deployed.");
   }
 
   synchronized void stop() {

@@ -1,5 +1,8 @@
 package dev.tenure.cli.dev;
 
+import java.util.Map;
+import dev.tenure.node.script.Bundle;
+import dev.tenure.node.app.ApplicationJar;
 import dev.tenure.cli.script.BundleBuilder;
 import dev.tenure.harness.cluster.Installation;
 import dev.tenure.node.common.OperatorException;
@@ -80,23 +83,35 @@ public final class DevCommand implements Callable<Integer> {
     var builder = new BundleBuilder(installation);
     Path bundle = layout.directory().resolve("app.zip");
     var watcher = new SourceWatcher(project, layout.directory());
-    builder.buildBundle(project, bundle);
+    BundleBuilder.writeBundle(builder.buildFiles(project), bundle);
     // Each shard has a worker process.
     nodeOptions.addAll(0, List.of("--shards", "2"));
     DevCluster cluster = startCluster(layout, installation, bundle, output);
+    // Null while the nodes may differ.
+    Map<String, String> types = listTypes(bundle);
     while (true) {
       watcher.waitForChange();
       byte[] deployed = Files.readAllBytes(bundle);
       try {
-        builder.buildBundle(project, bundle);
+        BundleBuilder.writeBundle(builder.buildFiles(project), bundle);
       } catch (OperatorException e) {
         output.println(e.getMessage() + "\nThe previous version is still running.");
       }
-      if (!Arrays.equals(deployed, Files.readAllBytes(bundle))) {
-        output.println(project.getFileName() + " changed; restarting the nodes one at a time");
-        cluster.restartNodes(output);
+      if (Arrays.equals(deployed, Files.readAllBytes(bundle))) {
+        continue;
+      }
+      var newTypes = listTypes(bundle);
+      if (newTypes.equals(types)) {
+        cluster.deployBundle(output);
+      } else {
+        output.println("The object types have changed; restarting the nodes one at a time");
+        types = cluster.restartNodes(output) ? newTypes : null;
       }
     }
+  }
+
+  private static Map<String, String> listTypes(Path bundle) throws IOException {
+    return Bundle.read(ApplicationJar.readEntries(bundle)).base().accessByType();
   }
 
   private DevCluster startCluster(

@@ -1,5 +1,11 @@
 package dev.tenure.cli.script;
 
+import dev.tenure.api.Codec;
+import dev.tenure.node.script.Bundle;
+import dev.tenure.node.app.ApplicationJar;
+import java.util.TreeMap;
+import java.util.SortedMap;
+import picocli.CommandLine.ArgGroup;
 import dev.tenure.harness.cluster.Installation;
 import dev.tenure.node.common.OperatorException;
 import java.io.IOException;
@@ -26,6 +32,35 @@ public final class BuildCommand implements Callable<Integer> {
       description = "The bundle. Default: DIRECTORY/.tenure/app.zip.")
   private @Nullable Path outputFile;
 
+  @ArgGroup(exclusive = false)
+  private @Nullable Rollout rollout;
+
+  @SuppressWarnings("NullAway.Init") // picocli sets the fields.
+  private static final class Rollout {
+    @Option(names = "--base", required = true, paramLabel = "FILE", description = "An earlier bundle, which keeps the entry, the assets and the other objects.")
+    Path baseFile;
+
+    @Option(names = "--percent", required = true, paramLabel = "N", description = "The share of the objects that run the new code, from 1 to 100.")
+    int percent;
+
+    /** Returns the base without its own candidate, and with {@code candidate}. */
+    SortedMap<String, byte[]> combineFiles(SortedMap<String, byte[]> candidate) throws IOException {
+      if (percent < 1 || percent > 100) {
+        throw new OperatorException("--percent must be from 1 to 100, got " + percent);
+      }
+      var files = new TreeMap<>(ApplicationJar.readEntries(baseFile));
+      files.keySet().removeIf(name -> name.startsWith(Bundle.CANDIDATE_DIRECTORY));
+      candidate.forEach((name, content) -> files.put(Bundle.CANDIDATE_DIRECTORY + name, content));
+      files.put(Bundle.PERCENT_NAME, Codec.STRING.encode(String.valueOf(percent)));
+      try {
+        Bundle.read(files);
+      } catch (IllegalArgumentException e) {
+        throw new OperatorException("--base: " + e.getMessage(), e);
+      }
+      return files;
+    }
+  }
+
   @Override
   public Integer call() throws IOException, InterruptedException {
     Path project = directory.toAbsolutePath().normalize();
@@ -34,7 +69,8 @@ public final class BuildCommand implements Callable<Integer> {
     }
     Path bundle =
         outputFile == null ? project.resolve(".tenure/app.zip") : outputFile.toAbsolutePath();
-    new BundleBuilder(Installation.locate()).buildBundle(project, bundle);
+    SortedMap<String, byte[]> files = new BundleBuilder(Installation.locate()).buildFiles(project);
+    BundleBuilder.writeBundle(rollout == null ? files : rollout.combineFiles(files), bundle);
     System.out.println("Wrote " + bundle);
     return 0;
   }

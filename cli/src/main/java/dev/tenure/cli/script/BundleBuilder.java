@@ -1,5 +1,8 @@
 package dev.tenure.cli.script;
 
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.SortedMap;
 import dev.tenure.core.model.Sha256;
 import dev.tenure.harness.cluster.Installation;
 import dev.tenure.node.common.OperatorException;
@@ -30,8 +33,8 @@ public final class BundleBuilder {
     sourceDirectory = installation.home().resolve("typescript");
   }
 
-  /** Replaces {@code bundle} atomically. The tools' messages go to this process's own output. */
-  public void buildBundle(Path project, Path bundle) throws IOException, InterruptedException {
+  /** Returns the bundle's files by their paths. The tools write to this process's own output. */
+  public SortedMap<String, byte[]> buildFiles(Path project) throws IOException, InterruptedException {
     Path tools = installTools();
     if (lacksPackages(project)) {
       System.err.println("Installing the packages of " + project);
@@ -41,8 +44,11 @@ public final class BundleBuilder {
     try {
       String script = tools.resolve("build.mjs").toString();
       runTool(project, "node", script, project.toString(), outputDirectory.toString());
-      Files.createDirectories(bundle.getParent());
-      FileOperations.replaceFile(bundle, createArchive(outputDirectory));
+      var files = new TreeMap<String, byte[]>();
+      for (Path file : listFiles(outputDirectory)) {
+        files.put(outputDirectory.relativize(file).toString(), Files.readAllBytes(file));
+      }
+      return files;
     } finally {
       FileOperations.deleteRecursively(outputDirectory);
     }
@@ -122,18 +128,19 @@ public final class BundleBuilder {
     }
   }
 
-  /** Equal files give equal bytes. */
-  private static byte[] createArchive(Path directory) throws IOException {
+  /** Replaces {@code bundle} atomically. Equal files give equal bytes. */
+  public static void writeBundle(SortedMap<String, byte[]> files, Path bundle) throws IOException {
     var bytes = new ByteArrayOutputStream();
     try (var archive = new ZipOutputStream(bytes)) {
-      for (Path file : listFiles(directory)) {
-        var entry = new ZipEntry(directory.relativize(file).toString());
+      for (Map.Entry<String, byte[]> file : files.entrySet()) {
+        var entry = new ZipEntry(file.getKey());
         entry.setTime(0);
         archive.putNextEntry(entry);
-        Files.copy(file, archive);
+        archive.write(file.getValue());
       }
     }
-    return bytes.toByteArray();
+    Files.createDirectories(bundle.getParent());
+    FileOperations.replaceFile(bundle, bytes.toByteArray());
   }
 
   /** Returns the files below {@code directory}, in the order of their paths. */

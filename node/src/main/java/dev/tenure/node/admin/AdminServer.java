@@ -117,7 +117,8 @@ public final class AdminServer implements AutoCloseable {
                 "POST",
                 Level.OPERATOR,
                 exchange -> executeCommand(backend, exchange.getRequestURI()))),
-        // The node bounds this wait with its shutdown timeout.
+        Map.entry(AdminBackend.DeployResult.PATH, new Route("POST", Level.OPERATOR, _ -> deploy(backend))),
+// The node bounds this wait with its shutdown timeout.
         createJsonRoute("POST", "/api/drain", Level.OPERATOR, () -> backend.drain().get()));
   }
 
@@ -190,6 +191,15 @@ public final class AdminServer implements AutoCloseable {
       case ObjectCommand.Failed(HostError error) ->
           Response.createText(error.getHttpStatus(), error.code() + ": " + error.message());
     };
+  }
+
+  private static Response deploy(AdminBackend backend) {
+    try {
+      return Response.createJson(backend.deploy());
+    } catch (IOException | OperatorException e) {
+      LOG.warn("The deploy was refused: {}", e.getMessage());
+      return Response.createText(409, String.valueOf(e.getMessage()));
+    }
   }
 
   private static Response scrapeMetrics(NodeMetrics metrics, Callable<NodeStatus> status)

@@ -1,5 +1,6 @@
 package dev.tenure.node.app;
 
+import org.jspecify.annotations.Nullable;
 import dev.tenure.api.Environment;
 import dev.tenure.api.ObjectType;
 import dev.tenure.core.object.actor.Application;
@@ -44,14 +45,24 @@ public final class ApplicationJar {
 
   /** Loads {@code jarPath}. The message of the exception names the jar and the cause. */
   public static ApplicationJar load(Path jarPath, Environment environment) throws IOException {
-    return load(jarPath, environment, entries -> Optional.empty());
+    return load(jarPath, environment, null);
   }
 
-  /** {@code scriptReader} returns the types of an archive that is a bundle, from its files. */
+  /** Whether {@code path} is an archive that has {@code entryName}. */
+  public static boolean hasEntry(Path path, String entryName) {
+    try (var zip = new ZipFile(path.toFile())) {
+      return zip.getEntry(entryName) != null;
+    } catch (IOException _) {
+      // Loading it reports the cause.
+      return false;
+    }
+  }
+
+  /** {@code scriptReader} returns the types of a bundle from its files. It is null for a jar. */
   public static ApplicationJar load(
       Path jarPath,
       Environment environment,
-      Function<Map<String, byte[]>, Optional<List<ObjectDefinition>>> scriptReader)
+      @Nullable Function<Map<String, byte[]>, List<ObjectDefinition>> scriptReader)
       throws IOException {
     if (Files.isDirectory(jarPath)) {
       throw new IOException(
@@ -63,10 +74,10 @@ public final class ApplicationJar {
     try {
       Map<String, byte[]> entries = readEntries(jarPath);
       String version = computeVersion(entries);
-      Optional<List<ObjectDefinition>> scripts = scriptReader.apply(entries);
+      
       Application application =
-          scripts.isPresent()
-              ? new Application(version, environment, scripts.get())
+          scriptReader != null
+              ? new Application(version, environment, scriptReader.apply(entries))
               : Application.fromClasses(version, environment, loadObjectClasses(entries));
       entries.putIfAbsent(NODE_LIST_ENTRY, encodeNodeList(environment));
       return new ApplicationJar(entries, application);
@@ -104,7 +115,7 @@ public final class ApplicationJar {
     return JsonMapper.shared().writeValueAsBytes(urls);
   }
 
-  private static Map<String, byte[]> readEntries(Path jarPath) throws IOException {
+  public static Map<String, byte[]> readEntries(Path jarPath) throws IOException {
     var entries = new HashMap<String, byte[]>();
     try (var zip = new ZipFile(jarPath.toFile())) {
       for (ZipEntry entry : Collections.list(zip.entries())) {

@@ -1,5 +1,7 @@
 package dev.tenure.node.gateway;
 
+import dev.tenure.node.app.StaticPage;
+import java.util.Optional;
 import dev.tenure.api.ObjectId;
 import dev.tenure.core.Readiness;
 import dev.tenure.core.memory.MemoryBudget;
@@ -27,7 +29,7 @@ final class GatewayContext {
   private static final int SMALL_WRITE_BYTES = 4 << 10;
 
   final GatewayConfig config;
-  final ApplicationJar jar;
+  private final ApplicationJar jar;
   final @Nullable ScriptApplication script;
   final CoreLoop loop;
   final List<GatewayShard> shards;
@@ -69,6 +71,10 @@ final class GatewayContext {
     placement = new SocketPlacement(shards.size());
     origins = new OriginPolicy(config.allowedOrigins(), config.isLoopback());
     authorizer = new Authorizer(jar.getApplication(), config.allowsAnonymous());
+  }
+
+  Optional<StaticPage> findPage(String path) {
+    return (script == null ? jar : script.getArchive()).findPage(path);
   }
 
   /** Returns the shard for the WebSocket on {@code channel}. */

@@ -74,7 +74,7 @@ final class HttpExchange {
   private void serveNodePath(RequestTarget target) throws RequestRejectedException {
     String path = target.decodePath();
     boolean isHealthCheck = path.equals("/ready") || path.equals("/live");
-    Optional<StaticPage> page = isHealthCheck ? Optional.empty() : context.jar.findPage(path);
+    Optional<StaticPage> page = isHealthCheck ? Optional.empty() : context.findPage(path);
     boolean isRead =
         request.method().equals(HttpMethod.GET) || request.method().equals(HttpMethod.HEAD);
     ScriptApplication script = context.script;

@@ -1,5 +1,6 @@
 package dev.tenure.node.script;
 
+import java.util.function.Predicate;
 import dev.tenure.api.ObjectId;
 import dev.tenure.api.Principal;
 import dev.tenure.core.object.script.ScriptCommit;
@@ -41,6 +42,11 @@ final class ShardWorker implements ScriptHost {
   /** The states of idle instances are dropped above this part of a worker's memory. */
   private static final int STATE_MEMORY_DIVISOR = 3;
 
+  /** How long a replaced version's requests and timers may go on. */
+  private static final Duration RETIREMENT_TIMEOUT = Duration.ofSeconds(10);
+
+  private static final Loss REPLACED = new Loss("another version was deployed", false);
+
   private static final long INSTANCE_OVERHEAD_BYTES = 16 << 10;
   private static final long ENTRY_OVERHEAD_BYTES = 200;
 
@@ -67,6 +73,7 @@ final class ShardWorker implements ScriptHost {
   private List<WorkerProcess.Output> batch = new ArrayList<>();
   private volatile @Nullable WorkerProcess process;
   private boolean isReady;
+  private boolean isStopped;
   private long exitCount;
   private long lastId;
   private long stateBytes;
@@ -90,6 +97,43 @@ final class ShardWorker implements ScriptHost {
     return current == null ? 0 : current.readGrowthBytes();
   }
 
+  /** Ends the instances of {@code objects} as soon as they are not busy. Thread: any. */
+  void retireInstances(Predicate<ObjectId> objects) {
+    scheduler.execute(
+        () -> {
+          for (WorkerInstance instance : List.copyOf(instances.values())) {
+            if (objects.test(instance.objectId)) {
+              instance.retire();
+            }
+          }
+        });
+  }
+
+  /** Ends the process for good, once its instances and calls have ended. Thread: any. */
+  CompletableFuture<?> stop() {
+    var stopped = new CompletableFuture<Boolean>();
+    scheduler.execute(() -> stopWhenIdle(stopped));
+    return stopped;
+  }
+
+  /** The first delay is also for an entry's work that continues after its response. */
+  private void stopWhenIdle(CompletableFuture<Boolean> stopped) {
+    scheduler.schedule(
+        RETIREMENT_TIMEOUT.toNanos(),
+        () -> {
+          if (!instances.isEmpty() || !calls.isEmpty()) {
+            stopWhenIdle(stopped);
+            return;
+          }
+          isStopped = true;
+          WorkerProcess current = process;
+          if (current != null) {
+            current.kill("its version was replaced");
+          }
+          stopped.complete(true);
+        });
+  }
+
   /** Sends a message that has one answer. The result fails if the worker exits. Thread: any. */
   CompletableFuture<Answer> call(String type, Consumer<FrameWriter> properties) {
     var answer = new CompletableFuture<Answer>();
@@ -97,6 +141,12 @@ final class ShardWorker implements ScriptHost {
         () -> {
           long id = ++lastId;
           calls.put(id, answer);
+          // The caller may give up first.
+          var _ = answer.whenComplete((_, failure) -> {
+            if (failure != null) {
+              scheduler.execute(() -> calls.remove(id));
+            }
+          });
           send(type, "id", id, properties);
         });
     return answer;
@@ -143,6 +193,9 @@ final class ShardWorker implements ScriptHost {
   }
 
   private void startProcess() {
+    if (isStopped) {
+      return;
+    }
     var started =
         new WorkerProcess(
             config, name, this::decodeFrame, exit -> scheduler.execute(() -> handleExit(exit)));
@@ -168,7 +221,7 @@ final class ShardWorker implements ScriptHost {
   }
 
   private void handleExit(WorkerProcess.Exit exit) {
-    if (firstStart.completeExceptionally(new IllegalStateException(exit.message()))) {
+    if (isStopped || firstStart.completeExceptionally(new IllegalStateException(exit.message()))) {
       return;
     }
     WorkerInstance guilty = instances.get(exit.guiltyGeneration());
@@ -239,7 +292,7 @@ final class ShardWorker implements ScriptHost {
       }
       case "commit" -> {
         List<ScriptCommit> commits = CommitDecoder.decode(message, frame);
-        yield onInstance(message, instance -> commits.forEach(instance.listener::handleCommit));
+        yield onInstance(message, instance -> instance.handleCommits(commits));
       }
       case "abort" -> {
         var loss = new Loss(message.path("message").asString(""), !message.has("repeatsEvents"));
@@ -329,6 +382,8 @@ final class ShardWorker implements ScriptHost {
     final ObjectId objectId;
     final Listener listener;
     final long byteCount;
+    private boolean isBusy;
+    private boolean isRetiring;
 
     WorkerInstance(long generation, ObjectId objectId, Listener listener, long byteCount) {
       this.generation = generation;
@@ -361,9 +416,29 @@ final class ShardWorker implements ScriptHost {
       }
     }
 
+    void handleCommits(List<ScriptCommit> commits) {
+      commits.forEach(listener::handleCommit);
+      isBusy = commits.getLast().isBusy();
+      if (isRetiring && !isBusy) {
+        end(REPLACED);
+      }
+    }
+
+    /** Events without a commit run again in the next instance, so it need not be idle. */
+    void retire() {
+      isRetiring = true;
+      if (isBusy) {
+        scheduler.schedule(RETIREMENT_TIMEOUT.toNanos(), () -> end(REPLACED));
+      } else {
+        end(REPLACED);
+      }
+    }
+
     void end(Loss loss) {
-      discard();
-      listener.handleLoss(loss);
+      if (instances.containsKey(generation)) {
+        discard();
+        listener.handleLoss(loss);
+      }
     }
 
     private void sendIfActive(String type, Consumer<FrameWriter> properties) {

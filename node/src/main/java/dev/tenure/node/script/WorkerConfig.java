@@ -17,4 +17,8 @@ public record WorkerConfig(
     Duration timeout,
     Duration quarantineDuration,
     long maxMemoryBytes,
-    Map<String, String> variables) {}
+    Map<String, String> variables) {
+  WorkerConfig withDirectory(Path other) {
+    return new WorkerConfig(other, timeout, quarantineDuration, maxMemoryBytes, variables);
+  }
+}

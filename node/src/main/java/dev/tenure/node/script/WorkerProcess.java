@@ -149,6 +149,9 @@ final class WorkerProcess {
       builder.environment().keySet().removeIf(key -> key.matches("(AWS|TENURE)_.*"));
       Process started = builder.start();
       process = started;
+      if (killReason != null) {
+        started.destroyForcibly();
+      }
       Thread.ofPlatform().daemon().name(name + "-log").start(() -> logOutput(started, server));
       return server.accept();
     } finally {

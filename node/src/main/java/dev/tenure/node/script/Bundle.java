@@ -1,0 +1,106 @@
+package dev.tenure.node.script;
+
+import dev.tenure.api.Codec;
+import dev.tenure.api.ObjectId;
+import dev.tenure.core.model.Sha256;
+import dev.tenure.wire.ByteReader;
+import dev.tenure.wire.ByteWriter;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Map;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.json.JsonMapper;
+
+/**
+ * The code in an archive from {@code tenure build}. The file alone decides which version an object
+ * runs, so all nodes agree, also after a restart.
+ *
+ * @param base runs the entry, the access rules, and the objects that {@code candidate} does not
+ * @param candidatePercent the share of the objects that run {@code candidate}
+ */
+public record Bundle(Code base, @Nullable Code candidate, int candidatePercent) {
+  public static final String MANIFEST_NAME = "tenure-script.json";
+  public static final String CANDIDATE_DIRECTORY = "candidate/";
+  public static final String PERCENT_NAME = "candidate-percent";
+
+  private static final int PROTOCOL_VERSION = 1;
+
+  /**
+   * The files that a worker needs.
+   *
+   * @param accessByType {@code none}, {@code public} or {@code rule}
+   */
+  public record Code(
+      String digest,
+      SortedMap<String, byte[]> files,
+      SortedMap<String, String> accessByType,
+      boolean hasEntry) {}
+
+  /** Throws {@link IllegalArgumentException} if {@code entries} are no bundle for this node. */
+  public static Bundle read(Map<String, byte[]> entries) {
+    Code base = readCode(entries, "");
+    byte[] percent = entries.get(PERCENT_NAME);
+    if (percent == null) {
+      return new Bundle(base, null, 0);
+    }
+    Code candidate = readCode(entries, CANDIDATE_DIRECTORY);
+    checkSameTypes(base, candidate);
+    return new Bundle(base, candidate, Integer.parseInt(Codec.STRING.decode(percent)));
+  }
+
+  static void checkSameTypes(Code running, Code next) {
+    if (!running.accessByType().equals(next.accessByType())) {
+      throw new IllegalArgumentException(
+          "a change of the types or their access needs a restart: %s becomes %s"
+              .formatted(running.accessByType(), next.accessByType()));
+    }
+  }
+
+  List<Code> listVersions() {
+    return candidate == null ? List.of(base) : List.of(base, candidate);
+  }
+
+  /** An object that has the candidate keeps it when the share rises. */
+  Code selectCode(ObjectId objectId) {
+    if (candidate == null) {
+      return base;
+    }
+    byte[] digest = Sha256.computeDigest(Codec.STRING.encode(objectId.toString()));
+    return Math.floorMod(new ByteReader(digest).readLong(), 100) < candidatePercent
+        ? candidate
+        : base;
+  }
+
+  private static Code readCode(Map<String, byte[]> entries, String directory) {
+    var files = new TreeMap<String, byte[]>();
+    entries.forEach(
+        (path, content) -> {
+          String name = path.startsWith(directory) ? path.substring(directory.length()) : "";
+          if (!name.isEmpty() && !name.startsWith("public/") && !name.startsWith("candidate")) {
+            files.put(name, content);
+          }
+        });
+    byte[] encoded = files.get(MANIFEST_NAME);
+    if (encoded == null) {
+      throw new IllegalArgumentException("it is no bundle from tenure build");
+    }
+    JsonNode manifest = JsonMapper.shared().readTree(encoded);
+    int version = manifest.path("protocol").intValue(0);
+    if (version != PROTOCOL_VERSION) {
+      throw new IllegalArgumentException(
+          "the bundle has protocol %d, and this node needs %d; run tenure build again"
+              .formatted(version, PROTOCOL_VERSION));
+    }
+    var accessByType = new TreeMap<String, String>();
+    for (JsonNode type : manifest.path("types")) {
+      accessByType.put(type.path("type").asString(""), type.path("access").asString(""));
+    }
+    var content = new ByteWriter();
+    files.forEach((name, bytes) -> content.writeString(name).writeBytes(bytes));
+    String digest = HexFormat.of().formatHex(Sha256.computeDigest(content.toByteArray()));
+    return new Code(digest, files, accessByType, manifest.path("hasEntry").booleanValue(false));
+  }
+}

@@ -1,0 +1,72 @@
+package dev.tenure.node.script;
+
+import dev.tenure.node.common.OperatorException;
+import dev.tenure.node.disk.FileOperations;
+import dev.tenure.core.port.Scheduler;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** One version of an application's code, with a worker for each shard. Thread: any but a shard. */
+record CodeVersion(String digest, Path directory, List<ShardWorker> workers) {
+  private static final Logger LOG = LoggerFactory.getLogger(CodeVersion.class);
+
+  /** Writes the code to the directory of {@code config}, and waits until all workers have loaded it. */
+  static CodeVersion start(
+      Bundle.Code code,
+      WorkerConfig config,
+      List<? extends Scheduler> shards,
+      ShardWorker.Invoker invoker)
+      throws IOException {
+    writeFiles(code.files(), config.directory());
+    var workers = new ArrayList<ShardWorker>();
+    for (Scheduler shard : shards) {
+      workers.add(new ShardWorker(config, workers.size(), shard, invoker));
+    }
+    var version = new CodeVersion(code.digest(), config.directory(), List.copyOf(workers));
+    try {
+      workers.stream().map(ShardWorker::start).toList().forEach(CompletableFuture::join);
+    } catch (CompletionException e) {
+      version.stop(() -> {});
+      Throwable cause = e.getCause() == null ? e : e.getCause();
+      throw new OperatorException("cannot start the application: " + cause.getMessage(), e);
+    }
+    return version;
+  }
+
+  /** Ends the workers once their work has finished, and deletes the code. */
+  void stop(Runnable onStopped) {
+    var _ =
+        CompletableFuture.allOf(
+                workers.stream().map(ShardWorker::stop).toArray(CompletableFuture<?>[]::new))
+            .thenRunAsync(this::deleteFiles)
+            .thenRun(onStopped);
+  }
+
+  private void deleteFiles() {
+    try {
+      FileOperations.deleteRecursively(directory);
+    } catch (IOException e) {
+      LOG.warn("Cannot delete {}", directory, e);
+    }
+  }
+
+  private static void writeFiles(Map<String, byte[]> files, Path directory) throws IOException {
+    FileOperations.createDirectories(directory);
+    for (Map.Entry<String, byte[]> entry : files.entrySet()) {
+      Path file = directory.resolve(entry.getKey()).normalize();
+      if (!file.startsWith(directory)) {
+        throw new IOException("the bundle has a file outside its root: " + entry.getKey());
+      }
+      Files.createDirectories(file.getParent());
+      Files.write(file, entry.getValue());
+    }
+  }
+}
