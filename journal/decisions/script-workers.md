@@ -34,3 +34,16 @@ All other work runs alone, which costs it one round trip to the worker, and spar
 - **The bundle includes the worker's runtime.** A node needs no npm, and a version of an application is one file.
 - **An operator cannot apply salvaged database pages.** A page is valid only with the pages that it was written on, and a record does not name them.
   An object that is unchanged since the loss still applies them itself.
+
+## Deploys
+
+An instance can end at any moment, because its events without a commit run again. A deploy therefore needs no drain protocol: it starts the new workers,
+switches the choice for new instances, and ends each old instance when it holds no timer, I/O or request, or after 10 s.
+
+| Where the share of a new version is kept | Verdict |
+|---|---|
+| In the node's memory, set by a command | A restarted node would run the new code for all its objects. |
+| In the bucket | It needs a stored format, and a node that cannot start without reading it. |
+| **In the bundle, beside both versions** | Chosen. The file is the only state, and a rollback is the earlier file. |
+
+A client's close code travels as the socket's last message, a text that is not UTF-8. A field in the link's close would have changed the peer protocol for one kind of application.

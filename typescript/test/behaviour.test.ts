@@ -255,10 +255,10 @@ describe.each([
   test('reports the close of a client', async () => {
     const observer = await joinRoom('close?tag=observer');
 
-    (await joinRoom('close?name=ann')).socket.close(1000);
-    expect(await observer.receive()).toBe('ann 1000 ');
-    (await joinRoom('close?listener')).socket.close(1000);
-    expect(await observer.receive()).toBe('1000 ');
+    (await joinRoom('close?name=ann')).socket.close(4002, 'done');
+    expect(await observer.receive()).toBe('ann 4002 done');
+    (await joinRoom('close?listener')).socket.close(4003, 'left');
+    expect(await observer.receive()).toBe('4003 left');
 
     expect(await describeSocket(observer)).toMatchObject({ socketCount: 1 });
   });

@@ -72,6 +72,8 @@ export type AsynchronousEvent =
   | { kind: 'alarm'; time: number; retryCount: number }
   | { kind: 'attach'; socket: WireSocket; token: string }
   | { kind: 'message'; socket: number; data: Bytes | string }
+  /** How the client has ended a plain socket, whose `close` follows. */
+  | { kind: 'closeFrame'; socket: number; code: number; reason: string; wasClean: boolean }
   | {
       kind: 'close';
       socket: WireSocket;

@@ -23,7 +23,7 @@ import { bufferResponse, createRequest } from '../web/http.js';
 import { Committer } from './committer.js';
 import { Connection, copyPayload } from './connections.js';
 import { DurableObjectState, type InstanceParts } from './object-state.js';
-import { PlainSockets } from './plain-sockets.js';
+import { PlainSockets, type CloseFrame } from './plain-sockets.js';
 
 export type ObjectClass = new (state: DurableObjectState, env: unknown) => object;
 type Handler = (...parameters: unknown[]) => unknown;
@@ -53,6 +53,7 @@ export class Instance implements InstanceParts {
   readonly #state: DurableObjectState;
   #object: object = {};
   #undoActions: (() => void)[] | undefined;
+  readonly #closeFrames = new Map<number, CloseFrame>();
   #lastAlarm: Promise<unknown> = Promise.resolve();
 
   constructor(options: InstanceOptions) {
@@ -106,6 +107,7 @@ export class Instance implements InstanceParts {
         case 'alarm':
         case 'attach':
         case 'message':
+        case 'closeFrame':
         case 'close':
           this.committer.startEvent(event.id);
           {
@@ -140,6 +142,9 @@ export class Instance implements InstanceParts {
         this.plainSockets.handleMessage(event.socket, data, autoResponse);
         return;
       }
+      case 'closeFrame':
+        this.#closeFrames.set(event.socket, event);
+        return;
       case 'close': {
         this.#handleClose(event, blob);
         return;
@@ -170,7 +175,9 @@ export class Instance implements InstanceParts {
     if (!this.plainSockets.hasSocket(socket.id) && !this.connections.has(socket.id)) {
       this.#restoreSocket(socket, blob);
     }
-    this.plainSockets.handleClose(socket.id, isSilent ? undefined : event);
+    const frame = this.#closeFrames.get(socket.id) ?? event;
+    this.#closeFrames.delete(socket.id);
+    this.plainSockets.handleClose(socket.id, isSilent ? undefined : frame);
     const connection = this.#removeConnection(socket.id);
     if (connection && !isSilent && this.#object instanceof TenureObject) {
       this.#notifyHandler('onClose', connection);

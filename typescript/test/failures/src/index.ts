@@ -13,6 +13,8 @@ interface Env {
   COUNTERS: DurableObjectNamespace<Counter>;
 }
 
+/** The test of deploys replaces it. */
+const VERSION = 'version 1';
 const decoder = new TextDecoder();
 const retainedArrays: Uint8Array[] = [];
 
@@ -28,6 +30,8 @@ export class Counter extends TenureObject<Env> {
     switch (name) {
       case 'increment':
         return this.#increment();
+      case 'version':
+        return VERSION;
       case 'read':
         return String(this.#readCount());
       case 'fail':
@@ -143,7 +147,7 @@ export default {
       case 'rpc':
         return new Response(await counter().runCommand(await request.text()));
       default:
-        return new Response('first version');
+        return new Response(VERSION);
     }
   },
 } satisfies ExportedHandler<Env>;

@@ -78,7 +78,7 @@ public final class Main {
           NodeCommand.class,
           StatusCommand.class,
           DeployCommand.class,
-DrainCommand.class,
+          DrainCommand.class,
           WaitCommand.class,
           GiveUpDiskCommand.class,
           ForgetNodeCommand.class,

@@ -1,7 +1,5 @@
 package dev.tenure.node;
 
-import dev.tenure.node.script.Bundle;
-import java.nio.file.Path;
 import dev.tenure.api.ObjectId;
 import dev.tenure.core.CoreNode;
 import dev.tenure.core.Readiness;
@@ -33,12 +31,14 @@ import dev.tenure.node.config.NodeConfig;
 import dev.tenure.node.gateway.Gateway;
 import dev.tenure.node.heap.MemoryMonitor;
 import dev.tenure.node.probe.BucketOrigin;
+import dev.tenure.node.script.Bundle;
 import dev.tenure.node.script.ScriptApplication;
 import dev.tenure.node.tracing.NodeTracer;
 import dev.tenure.wire.ErrorCode;
 import dev.tenure.wire.HostError;
 import dev.tenure.wire.SupportedVersions;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -89,7 +89,12 @@ public final class Node implements AdminBackend {
     try {
       Path path = config.getApplicationJar();
       if (ApplicationJar.hasEntry(path, Bundle.MANIFEST_NAME)) {
-        script = new ScriptApplication(path, config.getApplicationEnvironment(), config.createWorkerConfig(memory.getLimitBytes()), adapters.loops().shards());
+        script =
+            new ScriptApplication(
+                path,
+                config.getApplicationEnvironment(),
+                config.createWorkerConfig(memory.getLimitBytes()),
+                adapters.loops().shards());
         jar = script.start(memory);
       } else {
         script = null;
@@ -426,7 +431,8 @@ public final class Node implements AdminBackend {
             ? SupportedVersions.LOCAL
             : current.core().getContext().config().getSupportedVersions(),
         current == null ? null : current.core().getContext().enabledFormat().getVersion(),
-        getApplicationVersion(), readiness == Readiness.READY,
+        getApplicationVersion(),
+        readiness == Readiness.READY,
         readiness.getDescription(),
         current == null ? 0 : current.registry().findDownNodes().size(),
         adapters.metrics().getBucketHealth().getStatus(config.getBucket().url().toString()),

@@ -1,17 +1,17 @@
 package dev.tenure.cli.dev;
 
-import dev.tenure.harness.cluster.LoopbackHttp;
-import dev.tenure.node.admin.AdminBackend.DeployResult;
-import java.io.UncheckedIOException;
-import java.net.URI;
 import static dev.tenure.cli.dev.DevLayout.formatAddress;
 import static dev.tenure.cli.dev.DevLayout.formatUrl;
 
+import dev.tenure.harness.cluster.LoopbackHttp;
+import dev.tenure.node.admin.AdminBackend.DeployResult;
 import dev.tenure.node.common.OperatorException;
 import dev.tenure.node.disk.DataDirectory;
 import dev.tenure.node.disk.FileOperations;
 import java.io.IOException;
 import java.io.PrintWriter;
+import java.io.UncheckedIOException;
+import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;

@@ -1,12 +1,11 @@
 package dev.tenure.cli.dev;
 
-import java.util.Map;
-import dev.tenure.node.script.Bundle;
-import dev.tenure.node.app.ApplicationJar;
 import dev.tenure.cli.script.BundleBuilder;
 import dev.tenure.harness.cluster.Installation;
+import dev.tenure.node.app.ApplicationJar;
 import dev.tenure.node.common.OperatorException;
 import dev.tenure.node.disk.DirectoryLock;
+import dev.tenure.node.script.Bundle;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Files;
@@ -14,6 +13,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;

@@ -1,18 +1,18 @@
 package dev.tenure.cli.script;
 
 import dev.tenure.api.Codec;
-import dev.tenure.node.script.Bundle;
-import dev.tenure.node.app.ApplicationJar;
-import java.util.TreeMap;
-import java.util.SortedMap;
-import picocli.CommandLine.ArgGroup;
 import dev.tenure.harness.cluster.Installation;
+import dev.tenure.node.app.ApplicationJar;
 import dev.tenure.node.common.OperatorException;
+import dev.tenure.node.script.Bundle;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
@@ -37,10 +37,18 @@ public final class BuildCommand implements Callable<Integer> {
 
   @SuppressWarnings("NullAway.Init") // picocli sets the fields.
   private static final class Rollout {
-    @Option(names = "--base", required = true, paramLabel = "FILE", description = "An earlier bundle, which keeps the entry, the assets and the other objects.")
+    @Option(
+        names = "--base",
+        required = true,
+        paramLabel = "FILE",
+        description = "An earlier bundle, which keeps the entry, the assets and the other objects.")
     Path baseFile;
 
-    @Option(names = "--percent", required = true, paramLabel = "N", description = "The share of the objects that run the new code, from 1 to 100.")
+    @Option(
+        names = "--percent",
+        required = true,
+        paramLabel = "N",
+        description = "The share of the objects that run the new code, from 1 to 100.")
     int percent;
 
     /** Returns the base without its own candidate, and with {@code candidate}. */

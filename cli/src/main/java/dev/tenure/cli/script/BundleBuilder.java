@@ -1,8 +1,5 @@
 package dev.tenure.cli.script;
 
-import java.util.Map;
-import java.util.TreeMap;
-import java.util.SortedMap;
 import dev.tenure.core.model.Sha256;
 import dev.tenure.harness.cluster.Installation;
 import dev.tenure.node.common.OperatorException;
@@ -14,7 +11,10 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.stream.Stream;
 import java.util.zip.ZipEntry;
 import java.util.zip.ZipOutputStream;
@@ -34,7 +34,8 @@ public final class BundleBuilder {
   }
 
   /** Returns the bundle's files by their paths. The tools write to this process's own output. */
-  public SortedMap<String, byte[]> buildFiles(Path project) throws IOException, InterruptedException {
+  public SortedMap<String, byte[]> buildFiles(Path project)
+      throws IOException, InterruptedException {
     Path tools = installTools();
     if (lacksPackages(project)) {
       System.err.println("Installing the packages of " + project);

@@ -1,8 +1,8 @@
 package dev.tenure.node.admin;
 
-import java.io.IOException;
 import dev.tenure.api.ObjectId;
 import dev.tenure.core.object.lifecycle.ObjectCommand;
+import java.io.IOException;
 import java.util.concurrent.CompletableFuture;
 
 /** What the admin port needs of the node. Its methods are called on any thread. */
@@ -17,7 +17,9 @@ public interface AdminBackend {
   /** Starts the clean shutdown, if it has not started, and completes when it has ended. */
   CompletableFuture<DrainResult> drain();
 
-  /** Loads a TypeScript application again, and blocks meanwhile. If it throws, nothing has changed. */
+  /**
+   * Loads a TypeScript application again, and blocks meanwhile. If it throws, nothing has changed.
+   */
   DeployResult deploy() throws IOException;
 
   /** Runs a command on the object's owner. The core bounds the wait. */

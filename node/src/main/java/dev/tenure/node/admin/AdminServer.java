@@ -117,8 +117,10 @@ public final class AdminServer implements AutoCloseable {
                 "POST",
                 Level.OPERATOR,
                 exchange -> executeCommand(backend, exchange.getRequestURI()))),
-        Map.entry(AdminBackend.DeployResult.PATH, new Route("POST", Level.OPERATOR, _ -> deploy(backend))),
-// The node bounds this wait with its shutdown timeout.
+        Map.entry(
+            AdminBackend.DeployResult.PATH,
+            new Route("POST", Level.OPERATOR, _ -> deploy(backend))),
+        // The node bounds this wait with its shutdown timeout.
         createJsonRoute("POST", "/api/drain", Level.OPERATOR, () -> backend.drain().get()));
   }
 

@@ -1,6 +1,5 @@
 package dev.tenure.node.app;
 
-import org.jspecify.annotations.Nullable;
 import dev.tenure.api.Environment;
 import dev.tenure.api.ObjectType;
 import dev.tenure.core.object.actor.Application;
@@ -22,6 +21,7 @@ import java.util.function.Function;
 import java.util.zip.CRC32C;
 import java.util.zip.ZipEntry;
 import java.util.zip.ZipFile;
+import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.json.JsonMapper;
 
 /**
@@ -74,7 +74,7 @@ public final class ApplicationJar {
     try {
       Map<String, byte[]> entries = readEntries(jarPath);
       String version = computeVersion(entries);
-      
+
       Application application =
           scriptReader != null
               ? new Application(version, environment, scriptReader.apply(entries))

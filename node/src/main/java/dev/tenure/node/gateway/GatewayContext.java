@@ -1,19 +1,19 @@
 package dev.tenure.node.gateway;
 
-import dev.tenure.node.app.StaticPage;
-import java.util.Optional;
 import dev.tenure.api.ObjectId;
 import dev.tenure.core.Readiness;
 import dev.tenure.core.memory.MemoryBudget;
 import dev.tenure.core.memory.MemoryPurpose;
 import dev.tenure.core.session.output.OutputSocket;
 import dev.tenure.node.app.ApplicationJar;
+import dev.tenure.node.app.StaticPage;
 import dev.tenure.node.loop.CoreLoop;
 import dev.tenure.node.loop.NodeLoops;
 import dev.tenure.node.script.ScriptApplication;
 import dev.tenure.node.tracing.NodeTracer;
 import io.netty.channel.Channel;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.LongAdder;

@@ -7,6 +7,7 @@ import dev.tenure.core.session.endpoint.PlainMessage;
 import dev.tenure.core.session.routing.CloseCodes;
 import dev.tenure.core.session.routing.SessionRequest;
 import dev.tenure.node.gateway.WebSocketReader.Mode;
+import dev.tenure.node.script.CloseFrames;
 import dev.tenure.wire.ByteReader;
 import dev.tenure.wire.ClientFrame;
 import dev.tenure.wire.ClientFrameCodec;
@@ -56,6 +57,7 @@ final class WebSocketHandler implements ClientConnection.Protocol, WebSocketRead
   private boolean hasForwardedCall;
   private boolean hasFailed;
   private boolean hasPinged;
+  private boolean hasCloseFrame;
   private long helloWaitMillis;
   private long closingMillis;
 
@@ -126,7 +128,8 @@ final class WebSocketHandler implements ClientConnection.Protocol, WebSocketRead
   }
 
   @Override
-  public void handleClose(int statusCode) {
+  public void handleClose(int statusCode, String reason) {
+    forwardCloseFrame(statusCode < 0 ? CloseFrames.NO_STATUS : statusCode, reason);
     writer.answerClose(statusCode < 0 ? CloseCodes.NORMAL : statusCode);
   }
 
@@ -139,6 +142,14 @@ final class WebSocketHandler implements ClientConnection.Protocol, WebSocketRead
       failProtocol("tenure.v1 messages must be binary");
     } else if (isFramed) {
       validateFrames(received.bytes());
+    }
+  }
+
+  /** Tells a script how its client has ended the socket. */
+  private void forwardCloseFrame(int statusCode, String reason) {
+    if (connection.context.script != null && !isFramed && !hasFailed && !hasCloseFrame) {
+      hasCloseFrame = true;
+      bridge.forwardPlainMessage(CloseFrames.encode(statusCode, reason));
     }
   }
 
@@ -367,6 +378,7 @@ final class WebSocketHandler implements ClientConnection.Protocol, WebSocketRead
       }
       releaseMessage();
     } while (!isFramed && !hasFailed && readFrame(input, Mode.READ_WITHOUT_CREDIT));
+    forwardCloseFrame(CloseFrames.ABNORMAL, "");
     shard.activeSockets.remove(socketKey, this);
     bridge.reportClosed();
   }

@@ -42,7 +42,7 @@ final class WebSocketReader {
     void handlePing(byte[] payload);
 
     /** {@code statusCode} is negative if the frame has none. */
-    void handleClose(int statusCode);
+    void handleClose(int statusCode, String reason);
   }
 
   /** What happens to the payloads of messages. */
@@ -197,7 +197,9 @@ final class WebSocketReader {
       listener.handlePing(payload);
     } else if (opcode == CLOSE) {
       hasEnded = true;
-      listener.handleClose(length == 0 ? -1 : readCloseStatus(Unpooled.wrappedBuffer(payload)));
+      ByteBuf content = Unpooled.wrappedBuffer(payload);
+      int statusCode = length == 0 ? -1 : readCloseStatus(content);
+      listener.handleClose(statusCode, content.toString(StandardCharsets.UTF_8));
     }
     return true;
   }

@@ -1,8 +1,8 @@
 package dev.tenure.node.script;
 
+import dev.tenure.core.port.Scheduler;
 import dev.tenure.node.common.OperatorException;
 import dev.tenure.node.disk.FileOperations;
-import dev.tenure.core.port.Scheduler;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -18,7 +18,9 @@ import org.slf4j.LoggerFactory;
 record CodeVersion(String digest, Path directory, List<ShardWorker> workers) {
   private static final Logger LOG = LoggerFactory.getLogger(CodeVersion.class);
 
-  /** Writes the code to the directory of {@code config}, and waits until all workers have loaded it. */
+  /**
+   * Writes the code to the directory of {@code config}, and waits until all workers have loaded it.
+   */
   static CodeVersion start(
       Bundle.Code code,
       WorkerConfig config,

@@ -18,7 +18,6 @@ import tools.jackson.core.JsonGenerator;
 /** Encodes the messages to an instance. Thread: a worker's writer. */
 final class EventEncoder {
   private static final int NORMAL_CLOSURE = 1000;
-  private static final int ABNORMAL_CLOSURE = 1006;
 
   private EventEncoder() {}
 
@@ -78,13 +77,17 @@ final class EventEncoder {
       case ScriptEvent.Close(var socket, SessionEnd cause) -> {
         boolean wasClean = cause == SessionEnd.CLOSED;
         json.writeString("close")
-            .writeNumberProperty("code", wasClean ? NORMAL_CLOSURE : ABNORMAL_CLOSURE)
+            .writeNumberProperty("code", wasClean ? NORMAL_CLOSURE : CloseFrames.ABNORMAL)
             .writeStringProperty("reason", "")
             .writeBooleanProperty("wasClean", wasClean)
             .writeBooleanProperty("isSilent", cause == SessionEnd.DETACHED)
             .writeName("socket");
         writeSocket(frame, socket);
       }
+      case ScriptEvent.Plain(long socketId, PlainMessage message)
+          when CloseFrames.isCloseFrame(message) ->
+          CloseFrames.writeProperties(
+              json.writeString("closeFrame").writeNumberProperty("socket", socketId), message);
       case ScriptEvent.Plain(long socketId, PlainMessage message) -> {
         json.writeString("message").writeNumberProperty("socket", socketId);
         if (message.isText()) {

@@ -102,7 +102,8 @@ public final class ScriptApplication {
               }
               return createDefinitions(bundles[0].base());
             });
-    Map<String, CodeVersion> oldVersions = previous == null ? Map.of() : previous.versionsByDigest();
+    Map<String, CodeVersion> oldVersions =
+        previous == null ? Map.of() : previous.versionsByDigest();
     var versions = new HashMap<>(oldVersions);
     try {
       var used = new HashMap<String, CodeVersion>();
@@ -163,8 +164,7 @@ public final class ScriptApplication {
   private void retireUnusedWork(CodeVersion version) {
     Deployment current = deployment;
     for (ShardWorker worker : version.workers()) {
-      worker.retireInstances(
-          objectId -> !version.equals(getDeployment().getVersion(objectId)));
+      worker.retireInstances(objectId -> !version.equals(getDeployment().getVersion(objectId)));
     }
     if (current == null || !current.versionsByDigest().containsValue(version)) {
       version.stop(() -> runningVersions.remove(version));

@@ -1,6 +1,5 @@
 package dev.tenure.node.script;
 
-import java.util.function.Predicate;
 import dev.tenure.api.ObjectId;
 import dev.tenure.api.Principal;
 import dev.tenure.core.object.script.ScriptCommit;
@@ -22,6 +21,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -142,11 +142,13 @@ final class ShardWorker implements ScriptHost {
           long id = ++lastId;
           calls.put(id, answer);
           // The caller may give up first.
-          var _ = answer.whenComplete((_, failure) -> {
-            if (failure != null) {
-              scheduler.execute(() -> calls.remove(id));
-            }
-          });
+          var _ =
+              answer.whenComplete(
+                  (_, failure) -> {
+                    if (failure != null) {
+                      scheduler.execute(() -> calls.remove(id));
+                    }
+                  });
           send(type, "id", id, properties);
         });
     return answer;

@@ -18,6 +18,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -40,6 +41,7 @@ final class WorkerProcess {
   private static final Logger LOG = LoggerFactory.getLogger(WorkerProcess.class);
   private static final Logger APPLICATION_LOG = LoggerFactory.getLogger("application");
   private static final long EXIT_TIMEOUT_SECONDS = 2;
+  private static final long NOT_READY = Long.MAX_VALUE;
 
   /** Writes messages. Thread: the writer. */
   interface Output {
@@ -57,10 +59,11 @@ final class WorkerProcess {
   private final WorkerConfig config;
   private final String name;
   private final BlockingQueue<List<Output>> batches = new LinkedBlockingQueue<>();
+  private final CompletableFuture<Boolean> outputEnd = new CompletableFuture<>();
   private volatile @Nullable Process process;
   private volatile @Nullable String killReason;
   private volatile String lastErrorLine = "";
-  private volatile long idleBytes = Long.MAX_VALUE;
+  private volatile long idleBytes = NOT_READY;
 
   /** {@code onFrame} and then {@code onExit} run on the reader. */
   WorkerProcess(WorkerConfig config, String name, Consumer<Frame> onFrame, Consumer<Exit> onExit) {
@@ -167,11 +170,12 @@ final class WorkerProcess {
         BufferedReader output = started.inputReader(StandardCharsets.UTF_8)) {
       for (String line = output.readLine(); line != null; line = output.readLine()) {
         APPLICATION_LOG.info("{}", line);
-        lastErrorLine = line.matches("\\w*Error\\b.*") ? line : lastErrorLine;
+        lastErrorLine = line.contains("Error: ") ? line : lastErrorLine;
       }
     } catch (IOException e) {
       LOG.debug("The output of {} has ended", name, e);
     }
+    outputEnd.complete(true);
   }
 
   private void write(SocketChannel channel) {
@@ -210,6 +214,7 @@ final class WorkerProcess {
             .thenCompose(running -> running.destroyForcibly().onExit())
             .join()
             .exitValue();
+    outputEnd.completeOnTimeout(false, EXIT_TIMEOUT_SECONDS, TimeUnit.SECONDS).join();
     try {
       JsonNode fault = JsonMapper.shared().readTree(Files.readAllBytes(getFaultFile()));
       return new Exit(
@@ -222,7 +227,11 @@ final class WorkerProcess {
       return new Exit(
           killReason != null
               ? "its worker was killed, because " + killReason
-              : "its worker exited with code %d %s".formatted(exitCode, lastErrorLine).strip(),
+              : "its worker exited with code "
+                  + exitCode
+                  + (idleBytes == NOT_READY && !lastErrorLine.isEmpty()
+                      ? ": " + lastErrorLine
+                      : ""),
           0);
     }
   }

@@ -176,7 +176,7 @@ class WebSocketReaderDifferentialTest {
     }
 
     @Override
-    public void handleClose(int statusCode) {
+    public void handleClose(int statusCode, String reason) {
       events.add("close " + statusCode);
     }
   }

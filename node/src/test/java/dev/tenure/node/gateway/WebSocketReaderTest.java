@@ -178,7 +178,7 @@ class WebSocketReaderTest implements WebSocketReader.Listener {
   }
 
   @Override
-  public void handleClose(int statusCode) {
+  public void handleClose(int statusCode, String reason) {
     events.add("close " + statusCode);
   }
 }

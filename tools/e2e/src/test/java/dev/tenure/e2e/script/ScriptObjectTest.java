@@ -11,17 +11,22 @@ import dev.tenure.client.Reply;
 import dev.tenure.client.TenureClient;
 import dev.tenure.client.TenureException;
 import dev.tenure.harness.cluster.ClusterOptions;
+import dev.tenure.harness.cluster.CommandResult;
 import dev.tenure.harness.cluster.LocalCluster;
 import dev.tenure.harness.cluster.LocalNode;
 import dev.tenure.harness.cluster.LoopbackHttp;
 import dev.tenure.harness.cluster.Polling;
+import java.io.IOException;
 import java.net.URI;
 import java.net.http.HttpResponse;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
@@ -37,15 +42,17 @@ import org.junit.jupiter.params.provider.CsvSource;
 class ScriptObjectTest {
   private static final Duration TIMEOUT = Duration.ofSeconds(60);
   private static final int SEND_COUNT = 1500;
+  private static final Path PROJECT =
+      Path.of(System.getProperty("tenure.root"), "typescript/test/failures");
 
   @TempDir private static Path directory;
+  private static Path bundle;
   private static LocalCluster cluster;
   private static TenureClient client;
 
   @BeforeAll
   static void startCluster() {
-    Path bundle = directory.resolve("app.zip");
-    Path project = Path.of(System.getProperty("tenure.root"), "typescript/test/failures");
+    bundle = directory.resolve("app.zip");
     cluster =
         LocalCluster.start(
             new ClusterOptions(directory)
@@ -53,7 +60,7 @@ class ScriptObjectTest {
                 .setApplicationJar(bundle)
                 .addNodeArguments("--shards=1", "--handler-timeout=3s", "--idle-timeout=2s")
                 .addNodeArguments("--worker-memory=300MiB"));
-    cluster.runCommand("build", project.toString(), "--output=" + bundle).requireSuccess();
+    cluster.runCommand("build", PROJECT.toString(), "--output=" + bundle).requireSuccess();
     IntStream.range(0, 3).forEach(_ -> cluster.createNode());
     cluster.startStoppedNodes();
     client = TenureClient.builder(cluster.getNodeUrls()).setTokenSupplier(() -> "secret").build();
@@ -219,6 +226,81 @@ class ScriptObjectTest {
     Polling.waitUntil("the object is empty", TIMEOUT, () -> readCount("restored") == 0);
   }
 
+  @Test
+  void deploysToAShareOfTheObjectsAndRollsBackWhileSocketsStay() throws Exception {
+    Path first = Files.copy(bundle, directory.resolve("first.zip"));
+    cluster.waitUntilHealthy();
+    List<String> incarnations = cluster.listIncarnations();
+    URI url = cluster.getNodeUrls().getFirst();
+    try (ObjectConnection writer = client.connect(toId("deployed"));
+        var socket = new PlainSocket(url, "/fetch/deployed")) {
+      assertThat(socket.takeEvent()).isEqualTo("welcome");
+      var isDone = new AtomicBoolean();
+      var writeCount = CompletableFuture.supplyAsync(() -> incrementUntil(writer, isDone));
+
+      buildVersion("'version 2'", "--base=" + first, "--percent=50");
+      deploy().requireSuccess();
+      assertThat(listVersions()).containsOnly("version 1", "version 2");
+      assertThat(post(url, "/", "").body()).isEqualTo("version 1");
+
+      buildVersion("'version 2'");
+      deploy().requireSuccess();
+      assertThat(listVersions()).containsOnly("version 2");
+      assertThat(post(url, "/", "").body()).isEqualTo("version 2");
+
+      buildVersion("JSON.parse('{')");
+      assertThat(deploy().errorOutput()).contains("cannot start the application", "SyntaxError");
+      assertThat(socket.exchangeText("version")).isEqualTo("version 2");
+
+      Files.copy(first, bundle, StandardCopyOption.REPLACE_EXISTING);
+      deploy().requireSuccess();
+      assertThat(socket.exchangeText("version")).isEqualTo("version 1");
+      isDone.set(true);
+      assertThat(writeCount.join()).isPositive().isEqualTo(readCount("deployed"));
+    } finally {
+      Files.copy(first, bundle, StandardCopyOption.REPLACE_EXISTING);
+    }
+    assertThat(cluster.listIncarnations()).containsExactlyInAnyOrderElementsOf(incarnations);
+    Polling.waitUntil(
+        "the replaced workers have ended",
+        TIMEOUT,
+        () -> cluster.getNodes().stream().allMatch(node -> listWorkers(node).size() == 1));
+  }
+
+  private static int incrementUntil(ObjectConnection connection, AtomicBoolean isDone) {
+    int count = 0;
+    while (!isDone.get()) {
+      assertThat(send(connection, "increment").join().getText()).isEqualTo(String.valueOf(++count));
+    }
+    return count;
+  }
+
+  /** Replaces the bundle with one whose version is {@code expression}. */
+  private static void buildVersion(String expression, String... options) throws IOException {
+    Path project = Files.createDirectories(directory.resolve("project/src")).getParent();
+    Files.copy(
+        PROJECT.resolve("wrangler.jsonc"),
+        project.resolve("wrangler.jsonc"),
+        StandardCopyOption.REPLACE_EXISTING);
+    String source = Files.readString(PROJECT.resolve("src/index.ts"));
+    Files.writeString(project.resolve("src/index.ts"), source.replace("'version 1'", expression));
+    var arguments = new ArrayList<>(List.of("build", project.toString(), "--output=" + bundle));
+    arguments.addAll(List.of(options));
+    cluster.runCommand(arguments.toArray(String[]::new)).requireSuccess();
+  }
+
+  private static CommandResult deploy() {
+    List<String> urls =
+        cluster.getNodes().stream().map(node -> node.getAdminUrl().toString()).toList();
+    return cluster.runCommand("deploy", "--admin-url=" + String.join(",", urls));
+  }
+
+  private static List<String> listVersions() {
+    return IntStream.range(0, 12)
+        .mapToObj(index -> runCommand("share" + index, "version"))
+        .toList();
+  }
+
   private static ObjectId toId(String name) {
     return new ObjectId("counter", name);
   }
@@ -255,13 +337,16 @@ class ScriptObjectTest {
             TenureException.class, error -> assertThat(error.getCode()).isEqualTo(code));
   }
 
+  private static List<ProcessHandle> listWorkers(LocalNode node) {
+    return ProcessHandle.of(node.getPid())
+        .orElseThrow()
+        .children()
+        .filter(child -> child.info().commandLine().orElse("").contains("worker.mjs"))
+        .toList();
+  }
+
   private static void killWorker(LocalNode node) {
-    List<ProcessHandle> workers =
-        ProcessHandle.of(node.getPid())
-            .orElseThrow()
-            .children()
-            .filter(child -> child.info().commandLine().orElse("").contains("worker.mjs"))
-            .toList();
+    List<ProcessHandle> workers = listWorkers(node);
     assertThat(workers).hasSize(1);
     workers.getFirst().destroyForcibly();
     workers.getFirst().onExit().join();

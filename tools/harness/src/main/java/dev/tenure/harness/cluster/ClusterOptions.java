@@ -66,7 +66,8 @@ public final class ClusterOptions {
     return addNodeArguments(certificate.toNodeArguments());
   }
 
-  public ClusterOptions setApplicationJar(Path jar) {
+  /** Null selects the whiteboard of the installation. */
+  public ClusterOptions setApplicationJar(@Nullable Path jar) {
     applicationJar = jar;
     return this;
   }

@@ -82,6 +82,9 @@ public final class FaultRunCommand implements Callable<Integer> {
   @Option(names = "--node-java-options", description = "Default: ${DEFAULT-VALUE}.")
   private String nodeJavaOptions = ClusterOptions.SMALL_JAVA_OPTIONS;
 
+  @Option(names = "--app", description = "Another board's jar or bundle. Default: the whiteboard.")
+  private @Nullable Path application;
+
   @Option(names = "--verbose", description = "Print each step.")
   private boolean verbose;
 
@@ -99,7 +102,8 @@ public final class FaultRunCommand implements Callable<Integer> {
     Path directory =
         Files.createTempDirectory(Files.createDirectories(parentDirectory), "tenure-faults-");
     var runner =
-        new ScenarioRunner(directory, seed, callsPerSecond, storeKind, nodeJavaOptions, verbose);
+        new ScenarioRunner(
+            directory, seed, callsPerSecond, storeKind, nodeJavaOptions, application, verbose);
     System.out.printf("%d scenarios, --seed %d%n", scenarios.size(), seed);
     var outcomes = new ArrayList<CompletableFuture<Boolean>>();
     try (ExecutorService executor = Executors.newFixedThreadPool(parallelism)) {

@@ -22,6 +22,7 @@ record ScenarioRunner(
     int callsPerSecond,
     ExternalStore.@Nullable Kind storeKind,
     String nodeJavaOptions,
+    @Nullable Path application,
     boolean verbose) {
 
   /** {@code directory} holds the logs and the record, and exists only if there are violations. */
@@ -38,6 +39,7 @@ record ScenarioRunner(
     ClusterOptions options =
         new ClusterOptions(directory)
             .setNodeCount(scenario.nodeCount())
+            .setApplicationJar(application)
             .setNodeJavaOptions(nodeJavaOptions)
             .addNodeJavaOptions(scenario.nodeJavaOptions())
             .setSeparateGroupIds(PrivateNamespaces.isAvailable())

@@ -77,7 +77,7 @@ class RollingUpgradeCheck {
   private static void runScenario(Path directory, Consumer<FaultContext> steps) {
     var runner =
         new ScenarioRunner(
-            directory, 1, CALLS_PER_SECOND, null, ClusterOptions.SMALL_JAVA_OPTIONS, true);
+            directory, 1, CALLS_PER_SECOND, null, ClusterOptions.SMALL_JAVA_OPTIONS, null, true);
 
     ScenarioRunner.Result result = runner.run(Scenario.create("upgrade", "", steps));
 
