@@ -3,6 +3,7 @@ package dev.tenure.simulation.check;
 import dev.tenure.api.ObjectId;
 import dev.tenure.core.model.IncarnationId;
 import dev.tenure.wire.ByteWriter;
+import java.time.Instant;
 import java.util.Arrays;
 import java.util.Map;
 import java.util.Objects;
@@ -30,6 +31,7 @@ public final class Execution {
   private final @Nullable IncarnationId logId;
   private Execution source = this;
   private long stateHash;
+  private long timeMillis = Long.MAX_VALUE;
 
   private Execution(
       int id,
@@ -100,6 +102,15 @@ public final class Execution {
 
   long getStateHash() {
     return stateHash;
+  }
+
+  /** Returns the time of its record, or {@link Long#MAX_VALUE} for a root or a restore. */
+  long getTimeMillis() {
+    return timeMillis;
+  }
+
+  public void recordTime(Instant time) {
+    timeMillis = time.toEpochMilli();
   }
 
   /** Records what the object's storage holds after this execution. */

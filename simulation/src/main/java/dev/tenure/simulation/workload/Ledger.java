@@ -183,6 +183,7 @@ public final class Ledger implements DurableObject {
     Execution execution =
         checker.recordExecution(
             context.getId(), context.getPosition(), readEntries(), command, processId);
+    execution.recordTime(context.getTime());
     writeEntries(execution);
     execution.recordState(readEntries());
     if (execution.getId() % 3 == 0) {
