@@ -7,3 +7,4 @@
 - **Options.** A later cut would remove states that the purge did not name, and the copy may not have ended yet. An earlier cut would keep records that it did name. Neither corrects a replay from inside a copy without a purge. `readWrites` would have to list the earlier pieces from the state at its start.
 - **Fix.** A page that starts inside a committed copy lists the keys of the state at its start with its first write. It skips that if the same instance has ended a page there and has not read that state, so a pager needs no memory for it. A listed key that the reader already has is harmless. The skip is wrong only if an earlier instance read the state, and another reader's page on the new instance ends at the same sequence first.
 - **Test.** `PurgeCutTest.replaysAWholeCopyAfterAPurgeInsideIt`.
+- **The remaining case.** The first read of a state inside a copy now commits the system key `copy-read/SEQUENCE` before its continuation runs, so every later owner lists the earlier keys there. Showing a committed copy's pieces in such a state would delete this code, but a reader would see half a copy. The price is one record, and repeated keys for pagers at that sequence. `PurgeCutTest.replaysFromInsideACopyAfterAChangeOfOwnerAndAnotherReader` read 2 of 4 keys before.

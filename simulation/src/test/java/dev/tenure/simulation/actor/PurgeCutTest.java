@@ -17,6 +17,9 @@ import dev.tenure.core.storage.history.HistoryPoint;
 import dev.tenure.simulation.port.BucketStore;
 import java.time.Duration;
 import java.util.Map;
+import java.util.HashSet;
+import java.util.Set;
+import dev.tenure.api.Write;
 import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
 
@@ -34,29 +37,28 @@ class PurgeCutTest {
       String[] words = toText(request.body()).split(" ", 2);
       return switch (words[0]) {
         case "copy" -> context.copyFrom(FIRST).respondWith(_ -> Response.noContent());
-        case "count-changes" -> addChangeCount(Long.parseLong(words[1]), 0);
+        case "count-changes" -> addChangedKeys(Long.parseLong(words[1]), new HashSet<>(), 0);
+        case "count-keys" -> context.getHistory().readStateAtSequence(Long.parseLong(words[1])).respondWith(state -> Response.text(200, "" + state.storage().getKeyCount()));
         case "replay" -> {
           long sequence = Long.parseLong(words[1]);
           yield context
               .getHistory()
               .readStateAtSequence(sequence)
-              .respondWith(state -> addChangeCount(sequence, state.storage().getKeyCount()));
+              .respondWith(state -> addChangedKeys(sequence, new HashSet<>(), state.storage().getKeyCount()));
         }
         default -> super.onRequest(request);
       };
     }
 
-    private Response addChangeCount(long afterSequence, long count) {
-      return context
-          .getHistory()
-          .readWrites(afterSequence, 1)
-          .respondWith(
-              page ->
-                  page.isEmpty()
-                      ? Response.text(200, "" + count)
-                      : addChangeCount(
-                          page.getFirst().position().sequence(),
-                          count + page.getFirst().changes().size()));
+    /** A key may be listed again where another replay has started. */
+    private Response addChangedKeys(long afterSequence, Set<String> keys, long initialCount) {
+      return context.getHistory().readWrites(afterSequence, 1).respondWith(page -> {
+        if (page.isEmpty()) {
+          return Response.text(200, "" + (initialCount + keys.size()));
+        }
+        page.getFirst().changes().forEach(change -> keys.add(((Write.Put) change).key()));
+        return addChangedKeys(page.getFirst().position().sequence(), keys, initialCount);
+      });
     }
   }
 
@@ -84,6 +86,21 @@ class PurgeCutTest {
     assertThat(objects.get(SECOND, "count-changes " + startSequence).body())
         .as("the keys of a replay whose state an earlier owner has read")
         .isEqualTo("" + KEY_COUNT);
+  }
+
+  @Test
+  void replaysFromInsideACopyAfterAChangeOfOwnerAndAnotherReader() {
+    ObjectFleet objects = ObjectFleet.start(Replaying::new);
+    for (int index = 0; index < KEY_COUNT; index++) {
+      objects.post(FIRST, "fill large-" + index + " 1100000");
+    }
+    objects.post(SECOND, "copy");
+    assertThat(objects.get(SECOND, "count-keys 2").body()).isEqualTo("0");
+
+    objects.restartOwner(SECOND);
+    objects.get(SECOND, "count-changes 0");
+
+    assertThat(objects.get(SECOND, "count-changes 2").body()).isEqualTo("" + KEY_COUNT);
   }
 
   @Test

@@ -46,6 +46,7 @@ record OwnHistory(ObjectRuntime runtime, VisibleRecords visibleRecords) implemen
               .formatted(afterSequence, maxCount));
     }
     long maxBytes = Math.min(MAX_PAGE_BYTES, (long) maxCount * TYPICAL_RECORD_BYTES);
+    boolean hasReadState = VisibleRecords.hasReadState(runtime.getHandlerState(), afterSequence);
     return OwnHistory.<List<WriteRecord>, List<Write>>read(
         runtime,
         (actor, callback) -> {
@@ -56,6 +57,7 @@ record OwnHistory(ObjectRuntime runtime, VisibleRecords visibleRecords) implemen
             visibleRecords.readPage(
                 actor,
                 Math.max(afterSequence, owned.getImportedSequence()),
+ hasReadState,
                 maxCount,
                 maxBytes,
                 callback);
@@ -171,7 +173,7 @@ record OwnHistory(ObjectRuntime runtime, VisibleRecords visibleRecords) implemen
                     HistoryResult.chain(
                         callback,
                         restored -> {
-                          visibleRecords.handleStateRead(restored);
+                          VisibleRecords.handleStateRead(actor, restored);
                           callback.accept(new HistoryResult.Success<>(restored));
                         })),
         restored ->

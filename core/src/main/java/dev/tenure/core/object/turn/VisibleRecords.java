@@ -11,9 +11,9 @@ import dev.tenure.core.storage.state.Operation;
 import dev.tenure.core.storage.state.StateView;
 import dev.tenure.core.storage.state.WriteRecord;
 import java.util.ArrayList;
-import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
+import java.util.Set;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.function.Consumer;
@@ -25,6 +25,7 @@ import java.util.function.Consumer;
  */
 final class VisibleRecords {
   private static final int SCAN_BYTES = 4 << 20;
+  private static final String STATE_READ_PREFIX = "copy-read/";
 
   /** How the copy that was open at {@code openSequence} has ended. */
   private record CopyEnd(long openSequence, boolean isCommitted) {}
@@ -33,10 +34,20 @@ final class VisibleRecords {
   private final NavigableMap<Long, CopyEnd> copyEnds = new TreeMap<>();
 
   /**
-   * By sequence inside a copy: true if only pages have ended there, so that a page after it
-   * continues one of them. Paging then needs no memory for a state.
+   * The sequences inside a copy at which pages have ended. A page after one continues them, unless the
+   * state there was ever read. Paging then needs no memory for a state.
    */
-  private final Map<Long, Boolean> isPageEndBySequence = new HashMap<>();
+  private final Set<Long> pageEnds = new HashSet<>();
+
+  /** Records a read of the state at {@code sequence}, because its replay may reach another owner. */
+  private record StateReadMark(long sequence) implements Work.WithoutHandler {
+    @Override
+    public void run(ObjectRuntime runtime) {
+      if (!hasReadState(runtime.getState(), sequence)) {
+        runtime.commitOperations(new Operation.SystemPut(STATE_READ_PREFIX + sequence, Bytes.EMPTY));
+      }
+    }
+  }
 
   /** {@code isOpenCopyCommitted} applies to a copy that has not ended within {@code records}. */
   static List<WriteRecord> hideUncommittedCopies(
@@ -59,15 +70,21 @@ final class VisibleRecords {
     return visible.reversed();
   }
 
-  void handleStateRead(RestoredState restored) {
+  static boolean hasReadState(StateView current, long sequence) {
+    return current.getSystemValue(STATE_READ_PREFIX + sequence) != null;
+  }
+
+  /** The continuation must be queued afterwards, so that its output follows the mark. */
+  static void handleStateRead(ActorHandle actor, RestoredState restored) {
     if (CopyMarks.hasPartialCopy(restored.state())) {
-      isPageEndBySequence.put(restored.position().sequence(), false);
+      actor.enqueue(new StateReadMark(restored.position().sequence()));
     }
   }
 
   void readPage(
       ActorHandle actor,
       long afterSequence,
+ boolean hasReadState,
       int maxCount,
       long maxBytes,
       Consumer<HistoryResult<List<WriteRecord>>> callback) {
@@ -85,14 +102,14 @@ final class VisibleRecords {
                   sequence,
                   sequence,
                   callback,
-                  () -> readPage(actor, afterSequence, maxCount, maxBytes, callback));
+                  () -> readPage(actor, afterSequence, hasReadState, maxCount, maxBytes, callback));
               return;
             }
             isCommitted = end.getValue().isCommitted();
-            isPageEndBySequence.putIfAbsent(sequence, true);
+            pageEnds.add(sequence);
           }
           List<WriteRecord> page = hideUncommittedCopies(records, isCommitted);
-          if (startsInsideCopy(page) && !isPageEndBySequence.getOrDefault(afterSequence, false)) {
+          if (startsInsideCopy(page) && (hasReadState || !pageEnds.contains(afterSequence))) {
             addEarlierPieces(actor, afterSequence, page, callback);
           } else {
             callback.accept(new HistoryResult.Success<>(page));
