@@ -5,6 +5,7 @@ import java.util.Set;
 import java.util.stream.Stream;
 import software.amazon.awssdk.awscore.exception.AwsServiceException;
 import software.amazon.awssdk.services.s3.S3Client;
+import software.amazon.awssdk.services.s3.model.BucketVersioningStatus;
 import software.amazon.awssdk.services.s3.model.ListObjectVersionsResponse;
 
 /**
@@ -42,7 +43,7 @@ record KeyVersions(S3Client client, String bucketName, String key, Attempt attem
         List<Version> earlier = versions.stream().filter(version -> !version.isLatest()).toList();
         List<Version> deletable =
             earlier.stream()
-                .filter(version -> includesLatest || !version.id().equals(NULL_VERSION_ID))
+                .filter(version -> includesLatest || !version.id().equals(NULL_VERSION_ID) || isVersioningEnabled())
                 .toList();
         deletable.forEach(this::deleteVersion);
         if (!page.isTruncated() || deletable.isEmpty()) {
@@ -55,6 +56,17 @@ record KeyVersions(S3Client client, String bucketName, String key, Attempt attem
     } catch (AwsServiceException e) {
       if (REFUSAL_STATUSES.contains(e.statusCode())) {
         return Outcome.KEPT;
+      }
+      throw e;
+    }
+  }
+
+  private boolean isVersioningEnabled() {
+    try {
+      return client.getBucketVersioning(request -> request.bucket(bucketName)).status() == BucketVersioningStatus.ENABLED;
+    } catch (AwsServiceException e) {
+      if (REFUSAL_STATUSES.contains(e.statusCode())) {
+        return false;
       }
       throw e;
     }

@@ -49,7 +49,7 @@ class VersionedBucketTest {
               directory,
               ProbeVersion1.class,
               new ClusterOptions(directory).setNodeCount(1).setUpstream(minio.getEndpoint()))) {
-        cluster.runCommand("unversioned", "put comment earlier");
+        storeValue(client, cluster, "unversioned", SECRET, HistoryKeys.HEAD_PREFIX);
         client.putBucketVersioning(
             request ->
                 request
@@ -62,6 +62,7 @@ class VersionedBucketTest {
         cluster.runCommand("purged", "put title kept");
         assertThat(findCopies(client, "logs/")).isNotEmpty();
 
+        cluster.runCommand("unversioned", "erase comment");
         cluster.runCommand("purged", "erase comment");
         cluster.runCommand("deleted", "delete-object");
 
@@ -84,11 +85,6 @@ class VersionedBucketTest {
                 node.getAdminUrl().toString())
             .requireSuccess();
         assertThat(node.sumMetric(KEPT_METRIC)).isZero();
-        cluster.runCommand("unversioned", "erase comment");
-        Polling.waitUntil(
-            "the head from before the versioning is reported",
-            ProbeCluster.TIMEOUT,
-            () -> node.sumMetric(KEPT_METRIC) > 0);
         node.terminate();
         assertThat(findCopies(client, "")).isEmpty();
         cluster.nodes.runBucketCommand("verify").requireSuccess();
