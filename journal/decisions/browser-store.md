@@ -50,3 +50,18 @@ dropped its copy. An acquisition now reads the headers in its transaction. Seed 
 
 The store was expected to shrink by a third. The old mechanisms went, but leases, generations, the permit and the expiry are new, and
 the library has more lines than before.
+
+## A discard after a freeze, and a deletion without localStorage
+
+A tab that had lost its lease kept its decided writes under a new id, and the new holder kept the same writes. A discard in one tab did not reach the other.
+The first tab now stores a tombstone with its copy, and the holder's fence drops the old one. Refusing a decision after the lease's time was rejected: under a
+full quota no lease is renewed, and only a discard frees the quota. The fault simulation checks discards of `taken_over` writes again. That alone failed none of 52 seeds, so both cases have scripted tests.
+
+A deletion that `localStorage` refuses goes to IndexedDB, and each save reads it in its own transaction. A `BroadcastChannel` was rejected, because a tab can save and end before its message arrives.
+
+**What is impossible.**
+
+- At `object_deleted`, a run with a later `restore-backup` equals one without, in which the data must go at once.
+- A node of an earlier release states no generation, so a late `object_deleted` cannot tell the deleted object's writes from its successor's.
+- A tab that ends with no record in either storage leaves what a tab leaves that was never told.
+- Without Web Locks a frozen tab equals an ended one. Its writes must be offered elsewhere, and a resend there precedes any discard after the freeze.

@@ -1,7 +1,8 @@
 // What this browser knows about deleted objects. The objects that have had one name differ in their
 // generation, which is the `deletedEpoch` of their Welcome. The record is in localStorage, because
-// it must be written before a listener of `object_deleted` can unload the page.
-import { parsePartition } from './indexed-db.js';
+// it must be written before a listener of `object_deleted` can unload the page. One that
+// localStorage refuses goes to IndexedDB.
+import { parsePartition, readValue, type Tables } from './indexed-db.js';
 import { listKeySuffixes, readItem, writeItem } from './local-storage.js';
 
 const KEY_PREFIX = 'tenure-client/deleted/';
@@ -13,10 +14,16 @@ interface Deletion {
   readonly generation: number;
   /** When a client last received `object_deleted`, as `Date.now()`. */
   readonly timeMillis: number;
+  /** Whether a later Welcome has lowered `generation`. */
+  readonly isLowered?: boolean;
 }
 
-/** The records that localStorage has refused, by key. */
-const unsavedDeletions = new Map<string, string>();
+const NO_DELETION: Deletion = { generation: -1, timeMillis: -1 };
+
+/** The records that localStorage has refused to any page, by key. */
+const refusedDeletions = new Map<string, Deletion>();
+/** The keys of those that IndexedDB lacks too. */
+const unsavedKeys = new Set<string>();
 
 export function recordDeletion(partition: string, generation = -1): void {
   writeDeletion(partition, {
@@ -36,7 +43,7 @@ export function prepareWelcome(partition: string): (generation: number | undefin
       isDeleted(partition, generation) &&
       readDeletion(partition).timeMillis === deletion.timeMillis
     ) {
-      writeDeletion(partition, { ...deletion, generation: generation - 1 });
+      writeDeletion(partition, { ...deletion, generation: generation - 1, isLowered: true });
     }
   };
 }
@@ -51,21 +58,57 @@ export function precedesDeletion(partition: string, timeMillis: number): boolean
 }
 
 export function hasDeletions(): boolean {
-  return unsavedDeletions.size + listKeySuffixes(KEY_PREFIX).length > 0;
+  return refusedDeletions.size + listKeySuffixes(KEY_PREFIX).length > 0;
+}
+
+export function hasUnsavedDeletion(partition: string): boolean {
+  return unsavedKeys.has(formatKey(partition));
+}
+
+/** Reads the record that localStorage has refused to another page. */
+export async function loadDeletion(tables: Tables, partition: string): Promise<void> {
+  const key = formatKey(partition);
+  const stored = await readValue<Deletion>(tables.queues, key);
+  if (stored !== undefined) {
+    refusedDeletions.set(key, mergeDeletions(stored, refusedDeletions.get(key)));
+  }
+}
+
+export async function saveDeletion(tables: Tables, partition: string): Promise<void> {
+  await loadDeletion(tables, partition);
+  const key = formatKey(partition);
+  const deletion = refusedDeletions.get(key);
+  tables.queues.put(deletion, key);
+  tables.queues.transaction.addEventListener(
+    'complete',
+    () => refusedDeletions.get(key) === deletion && unsavedKeys.delete(key),
+  );
 }
 
 function readDeletion(partition: string): Deletion {
   const key = formatKey(partition);
-  const text = unsavedDeletions.get(key) ?? readItem(key);
-  return text === undefined ? { generation: -1, timeMillis: -1 } : (JSON.parse(text) as Deletion);
+  const text = readItem(key);
+  const stored = text === undefined ? NO_DELETION : (JSON.parse(text) as Deletion);
+  return mergeDeletions(stored, refusedDeletions.get(key));
+}
+
+function mergeDeletions(first: Deletion, second = NO_DELETION): Deletion {
+  const [earlier, later] = [first, second].sort(
+    (left, right) =>
+      left.timeMillis - right.timeMillis ||
+      Number(left.isLowered ?? false) - Number(right.isLowered ?? false) ||
+      right.generation - left.generation,
+  ) as [Deletion, Deletion];
+  return later.isLowered
+    ? later
+    : { ...later, generation: Math.max(earlier.generation, later.generation) };
 }
 
 function writeDeletion(partition: string, deletion: Deletion): void {
-  const [key, text] = [formatKey(partition), JSON.stringify(deletion)];
-  unsavedDeletions.delete(key);
-  if (!writeItem(key, text)) {
-    writeItem(key, undefined);
-    unsavedDeletions.set(key, text);
+  const key = formatKey(partition);
+  if (!writeItem(key, JSON.stringify(deletion))) {
+    refusedDeletions.set(key, deletion);
+    unsavedKeys.add(key);
   }
 }
 

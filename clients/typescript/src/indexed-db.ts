@@ -8,7 +8,8 @@ const TRANSACTION_TIMEOUT_MILLIS = 60_000;
 export interface Tables {
   /**
    * `[partition, clientId]`. String keys are outside every range of array keys, so earlier libraries
-   * ignore them: `discarded/CLIENT_ID`, `lease/LOCK_NAME` and `permit`.
+   * ignore them: `discarded/CLIENT_ID`, `lease/LOCK_NAME`, `permit` and
+   * `tenure-client/deleted/TYPE/NAME`.
    */
   readonly queues: IDBObjectStore;
   /** `[partition, clientId, number]` */

@@ -1,4 +1,4 @@
-import { isDeleted, precedesDeletion, prepareWelcome } from './deletions.js';
+import { isDeleted, loadDeletion, precedesDeletion, prepareWelcome } from './deletions.js';
 import { Emitter } from './emitter.js';
 import { Database, formatPartition, type Partition, type Tables } from './indexed-db.js';
 import type { Mirror } from './mirror.js';
@@ -91,7 +91,9 @@ export class OfflineStore extends Emitter<OfflineStoreEvents> {
     store.#lockName = await saver.queues.reserveLock();
     try {
       await saver.prepareDatabase();
-      await saver.runTransaction((tables) => store.#hasSignedOut(tables));
+      await saver.runTransaction((tables) =>
+        Promise.all([store.#hasSignedOut(tables), loadDeletion(tables, store.#partition)]),
+      );
       if (store.#adoptsWrites) {
         store.#endedIds = await saver.loadEndedQueues();
       }

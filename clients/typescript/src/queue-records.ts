@@ -287,7 +287,7 @@ export function writeTombstones(tables: Tables, clientIds: readonly string[]): v
   clientIds.forEach((clientId) => tables.queues.put(true, formatTombstoneKey(clientId)));
 }
 
-async function hasTombstone(tables: Tables, clientId: string): Promise<boolean> {
+export async function hasTombstone(tables: Tables, clientId: string): Promise<boolean> {
   return (await awaitRequest(tables.queues.count(formatTombstoneKey(clientId)))) > 0;
 }
 

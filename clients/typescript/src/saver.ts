@@ -1,4 +1,11 @@
-import { hasDeletions, isDeleted, recordDeletion } from './deletions.js';
+import {
+  hasDeletions,
+  hasUnsavedDeletion,
+  isDeleted,
+  loadDeletion,
+  recordDeletion,
+  saveDeletion,
+} from './deletions.js';
 import { Database, type Tables } from './indexed-db.js';
 import { QueueLeases } from './queue-leases.js';
 import { WebLocks, type QueueLocks } from './queue-locks.js';
@@ -183,13 +190,22 @@ export class Saver {
         clients.filter((client) => client.adoptsWrites && client.isConnected()),
       );
       if (
-        this.#locks.canExpire
+        hasUnsavedDeletion(this.#partition) ||
+        (this.#locks.canExpire
           ? !this.queues.isEmpty
-          : this.queues.hasDiscardedQueues || this.queues.needsSave()
+          : this.queues.hasDiscardedQueues || this.queues.needsSave())
       ) {
         void this.requestSave();
       }
     });
+  }
+
+  get #hasWork(): boolean {
+    return (
+      this.#clients.size + this.#closedClients.size > 0 ||
+      !this.queues.isEmpty ||
+      hasUnsavedDeletion(this.#partition)
+    );
   }
 
   #enqueueTask<Value>(task: () => Promise<Value>): Promise<Value> {
@@ -205,7 +221,7 @@ export class Saver {
     if (performance.now() >= this.#reservedUntilMillis) {
       this.queues.releaseIdleQueues();
     }
-    if (this.#clients.size + this.#closedClients.size > 0 || !this.queues.isEmpty) {
+    if (this.#hasWork) {
       const isWaiting =
         this.queues.hasIdleQueues ||
         [...this.#clients].some((client) => this.queues.isWaiting(client));
@@ -252,23 +268,28 @@ export class Saver {
   async #eraseVoidData(): Promise<void> {
     if (this.#hasNewDeletion) {
       this.#hasNewDeletion = false;
-      await this.#database
-        .runTransaction('readwrite', (tables) =>
-          Promise.all([eraseDeletedMirrors(tables), eraseDeletedQueues(tables)]),
-        )
-        .catch((error: unknown) => {
-          this.#hasNewDeletion = true;
-          throw error;
-        });
+      await this.#database.runTransaction('readwrite', eraseDeletedData).catch((error: unknown) => {
+        this.#hasNewDeletion = true;
+        throw error;
+      });
     }
     await this.queues.eraseDiscarded();
+    if (hasUnsavedDeletion(this.#partition)) {
+      // Other pages can save the data again until this commits. A poll repeats it after a failure.
+      await this.#database
+        .runTransaction('readwrite', async (tables) => {
+          await saveDeletion(tables, this.#partition);
+          await eraseDeletedData(tables);
+        })
+        .catch(() => undefined);
+    }
   }
 
   async #save(): Promise<boolean> {
     this.#applyErasures();
     this.#queuedSave = undefined;
     const clients = [...this.#clients, ...this.#closedClients];
-    const hasWork = clients.length > 0 || !this.queues.isEmpty || this.#hasNewDeletion;
+    const hasWork = this.#hasWork || this.#hasNewDeletion;
     // The mirrors may be what exceeds the quota, so a failing store saves the writes without them.
     const includesMirrors = this.failure === undefined || this.#isRetryDue;
     this.#isRetryDue = false;
@@ -303,7 +324,11 @@ export class Saver {
           await client.saveMirrors(tables, includesMirrors && !skippedClients.includes(client));
         }
       };
-      await this.queues.save(saveMirrors);
+      const applyDeletion = async (tables: Tables) => {
+        await loadDeletion(tables, this.#partition);
+        this.#applyErasures();
+      };
+      await this.queues.save(applyDeletion, saveMirrors);
       await this.queues.eraseDiscarded();
       hasCommitted = true;
     } catch (error) {
@@ -324,6 +349,10 @@ export class Saver {
       this.#retryDelayMillis = Math.min(2 * this.#retryDelayMillis, RETRY_DELAY_MILLIS.max);
     }
   }
+}
+
+function eraseDeletedData(tables: Tables): Promise<unknown> {
+  return Promise.all([eraseDeletedMirrors(tables), eraseDeletedQueues(tables)]);
 }
 
 /** Asks the browser not to evict the origin's data. It may refuse, or ask the user. */

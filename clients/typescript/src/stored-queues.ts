@@ -4,7 +4,9 @@ import { readItem, writeItem } from './local-storage.js';
 import { QueueCopy, type QueueSender } from './queue-copy.js';
 import { createLockName, type LockLoss, type QueueLocks } from './queue-locks.js';
 import {
+  deleteQueueRecord,
   discardQueueRecords,
+  hasTombstone,
   readQueueHeaders,
   readQueueRecord,
   writeTombstones,
@@ -66,6 +68,11 @@ export class StoredQueues {
   readonly #copies = new Map<string, Copy>();
   /** The former copies whose records {@link eraseDiscarded} has yet to delete. */
   readonly #discarded = new Set<Copy>();
+  /**
+   * The lost queues whose writes this page holds under new ids. Their tombstones commit with those
+   * writes, and make the other holder drop its copies.
+   */
+  readonly #replacedIds = new Set<string>();
   /** The discard item when each copy became idle. */
   readonly #discardIds = new WeakMap<Copy, string | undefined>();
   /** The locks that have no queue and no client yet. */
@@ -85,7 +92,7 @@ export class StoredQueues {
   }
 
   get isEmpty(): boolean {
-    return this.#copies.size + this.#discarded.size === 0;
+    return this.#copies.size + this.#discarded.size + this.#replacedIds.size === 0;
   }
 
   get hasIdleQueues(): boolean {
@@ -259,16 +266,23 @@ export class StoredQueues {
 
   /**
    * Saves all queues in one transaction, so no write is stored before an earlier one of this page.
-   * `saveMore` runs in that transaction too.
+   * `prepare` starts that transaction, and `saveMore` ends it.
    */
-  async save(saveMore: (tables: Tables) => Promise<unknown>): Promise<void> {
+  async save(
+    prepare: (tables: Tables) => Promise<unknown>,
+    saveMore: (tables: Tables) => Promise<unknown>,
+  ): Promise<void> {
     this.#hasPassedFence = false;
     await this.#runSave(async (tables) => {
-      const losses = await this.#locks.findLostLocks?.(tables);
+      await prepare(tables);
+      const losses = (await this.#locks.findLostLocks?.(tables)) ?? new Map<string, LockLoss>();
+      const takenIds = await this.#findReplacedQueues(tables);
       const storedKeys = await readKeys(tables.queues, this.#partition);
-      if (losses !== undefined && losses.size > 0) {
-        this.#handleLostLocks(losses);
+      if (losses.size + takenIds.size > 0) {
+        this.#handleLostLocks(losses, takenIds);
       }
+      this.#replacedIds.forEach((id) => deleteQueueRecord(tables, this.#partition, id));
+      writeTombstones(tables, [...this.#replacedIds]);
       this.#hasPassedFence = true;
       this.#trackQueues();
       const copies = [...this.#copies.values()];
@@ -288,6 +302,7 @@ export class StoredQueues {
       }
       await saveMore(tables);
     });
+    this.#replacedIds.clear();
   }
 
   /** Lets the clients send on. A full quota aborts each transaction with a put, and no other. */
@@ -331,11 +346,20 @@ export class StoredQueues {
     }
   }
 
+  /** Returns the ids of the copies that an earlier holder has replaced. */
+  async #findReplacedQueues(tables: Tables): Promise<Set<string>> {
+    const clientIds = this.#locks.canExpire ? [...this.#copies.keys()] : [];
+    const isReplaced = await Promise.all(clientIds.map((id) => hasTombstone(tables, id)));
+    return new Set(clientIds.filter((_, index) => isReplaced[index]));
+  }
+
   /** The new holder continues the stored writes. Those that it may lack are held as `unknown`. */
-  #handleLostLocks(losses: ReadonlyMap<string, LockLoss>): void {
+  #handleLostLocks(losses: ReadonlyMap<string, LockLoss>, takenIds: ReadonlySet<string>): void {
     this.#trackQueues();
     const copies = [...this.#copies.values()];
-    const lost = copies.filter(({ origin }) => losses.has(origin.lockName));
+    const lost = copies.filter(
+      ({ origin, clientId }) => losses.has(origin.lockName) || takenIds.has(clientId),
+    );
     // The new holder has a resent write as held, and any pending queue may have it too.
     const hasResent = lost.some(({ hasUnsavedDecision }) => hasUnsavedDecision);
     const resending = copies.filter((copy) => hasResent && copy.isPending && !lost.includes(copy));
@@ -350,7 +374,12 @@ export class StoredQueues {
       }
     }
     const remainders = [...lost, ...resending].map((copy) => {
-      const isTaken = !copy.hasUnsavedDecision && losses.get(copy.origin.lockName) === 'taken';
+      const isTaken =
+        !copy.hasUnsavedDecision &&
+        (takenIds.has(copy.clientId) || losses.get(copy.origin.lockName) === 'taken');
+      if (!isTaken && lost.includes(copy)) {
+        this.#replacedIds.add(copy.clientId);
+      }
       const payloads = isTaken ? copy.listUnsavedPayloads() : copy.queue.listPayloads();
       const { queue } = WriteQueue.restore({
         ...copy.getState(),

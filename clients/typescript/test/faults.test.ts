@@ -58,7 +58,7 @@ test.each([
   ['adopts only when it opens', 'this.queues.handOverQueues(client, isWaiting)', '', /stuck/],
   [
     'ignores the loss of a lease',
-    'this.#handleLostLocks(losses)',
+    'this.#handleLostLocks(losses, takenIds)',
     '',
     /duplicate|false refusal|not discarded/,
   ],

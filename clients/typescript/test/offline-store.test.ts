@@ -1718,6 +1718,118 @@ test('a frozen tab that has lost its lease sends none of those writes after a da
   expect(describeHeldWrites(frozen.client)).toEqual(['a/unsaved=1 taken_over unknown']);
 });
 
+test('a discard just after a freeze reaches the tab that has taken over the write', async () => {
+  browser.storage.hasWebLocks = false;
+  const frozen = await openTabWithHeldWrites('a/discarded=1', 'a/kept=1');
+  const resumeTab = frozen.freezeAll();
+  const holder = await browser.openTab();
+  expect(holder.client.listHeldWrites()).toHaveLength(2);
+  resumeTab();
+
+  frozen.client.discardHeldWrites(frozen.client.listHeldWrites().slice(0, 1));
+
+  expect(await browser.waitFor(frozen.store.flush())).toBe(true);
+  await browser.waitFor(holder.store.flush());
+  expect(describeHeldWrites(holder.client)).toEqual([]);
+  [holder, frozen].forEach((tab) => tab.crash());
+  const { client } = await browser.openTab();
+  expect(describeHeldWrites(client)).toEqual(['a/kept=1 taken_over unknown']);
+});
+
+test('no tab sends a write that is discarded after a takeover and an eviction', async () => {
+  browser.storage.hasWebLocks = false;
+  const frozen = await openSyncedTab();
+  browser.network.setOnline(false);
+  await sendAndFlush(frozen, 'a/discarded=1');
+  const resumeTab = frozen.freezeAll();
+  const holder = await browser.openTab();
+  expect(holder.client.pendingWriteCount).toBe(1);
+  await browser.waitFor(holder.store.flush());
+  const resumeHolder = holder.freezeAll();
+  await browser.waitFor(
+    new Promise<void>((resolve) => browser.storage.deleteDatabase(true, resolve)),
+  );
+  resumeTab();
+  await browser.waitFor(frozen.store.flush());
+  expect(describeHeldWrites(frozen.client)).toEqual(['a/discarded=1 taken_over unknown']);
+
+  frozen.client.discardHeldWrites(frozen.client.listHeldWrites());
+  expect(await browser.waitFor(frozen.store.flush())).toBe(true);
+  resumeHolder();
+  browser.network.setOnline(true);
+
+  await browser.waitFor(holder.client.send('a/last=1'));
+  expect(listAppliedPayloads()).toEqual(['a/first=1', 'a/last=1']);
+});
+
+test('a discard after a freeze cannot undo a resend by the tab that has taken over', async () => {
+  browser.storage.hasWebLocks = false;
+  const frozen = await openTabWithHeldWrites('a/held=1');
+  const resumeTab = frozen.freezeAll();
+  browser.network.setOnline(true);
+  const { client } = await browser.openTab();
+  await browser.waitFor(Promise.all(client.resendHeldWrites(client.listHeldWrites())));
+  resumeTab();
+
+  frozen.client.discardHeldWrites(frozen.client.listHeldWrites());
+
+  await browser.waitFor(frozen.store.flush());
+  expect(listAppliedPayloads().filter((payload) => payload === 'a/held=1')).toHaveLength(1);
+  expect(await listUnsentObjects()).toEqual([]);
+});
+
+test.each(['none', 'quota'] as const)(
+  "no tab saves a deleted object's data again if localStorage is full, with the fault %s",
+  async (fault) => {
+    const disconnected = await openStaleTab();
+    const tab = await openSyncedTab();
+    browser.network.setOnline(false);
+    await sendAndFlush(disconnected, 'a/offline=1');
+    browser.storage.isLocalStorageFull = true;
+    browser.storage.fault = fault;
+    await reportDeletion(tab);
+    browser.storage.fault = 'none';
+
+    await browser.waitFor(disconnected.store.flush());
+
+    await browser.advanceTime(2000);
+    expect(await listUnsentObjects()).toEqual([]);
+    await browser.waitFor(disconnected.store.flush());
+    expect(describeHeldWrites(disconnected.client)).toEqual(['a/offline=1 object_deleted refused']);
+    expect(await listUnsentObjects()).toEqual([]);
+    expect(await countStoredEntries()).toBe(0);
+  },
+);
+
+test('keeps the data of other tabs if a tab ends before any storage has its deletion', async () => {
+  const disconnected = await openStaleTab();
+  browser.network.setOnline(false);
+  await sendAndFlush(disconnected, 'a/offline=1');
+  browser.network.setOnline(true);
+  browser.storage.isLocalStorageFull = true;
+
+  await deleteWithStatusHandler((tab) => tab.crash());
+
+  await browser.waitFor(disconnected.store.flush());
+  expect(await listUnsentObjects()).toHaveLength(1);
+});
+
+test('a recovery from a backup does not bring back the writes that object_deleted has erased', async () => {
+  const [author, connected] = [await openStaleTab(), await openSyncedTab()];
+  browser.network.setOnline(false);
+  await sendAndFlush(author, 'a/offline=1');
+  await reportDeletion(connected);
+
+  browser.object.deletedEpoch = 1;
+  browser.object.restart(0);
+  browser.network.setOnline(true);
+
+  await openSyncedTab();
+  await browser.waitUntil(() => author.client.status === 'closed');
+  expect(await listUnsentObjects()).toEqual([]);
+  expect(describeHeldWrites(author.client)).toEqual(['a/offline=1 object_deleted refused']);
+});
+
 // The file has the database and the localStorage that the library of commit 4cbd8af1 has written.
 test("opens an earlier library's mirror, and its held, saved and unsaved writes", async () => {
   browser.object.restart(0);

@@ -66,9 +66,14 @@ class LifecycleRun {
     await this.#browser.advanceTime(random.drawInteger(random.drawItem([0, 20, 300, 2000]) ?? 0));
   }
 
-  async openLastClient(): Promise<void> {
-    await this.#browser.waitFor(this.#openStore(this.#pages[0] as Page));
-    this.#createClient(this.#unusedStores.at(-1) as OpenedStore);
+  /** Only a client of its own page can send a write that no save accepts. */
+  async openLastClients(): Promise<void> {
+    for (const page of this.#pages) {
+      await this.#browser.waitFor(this.#openStore(page));
+      this.#createClient(
+        this.#unusedStores.findLast((opened) => opened.page === page) as OpenedStore,
+      );
+    }
   }
 
   async #openStore(page: Page): Promise<void> {
@@ -157,7 +162,7 @@ test.each([
     }
 
     browser.network.setOnline(true);
-    await (hasQuota ? run.openLastClient() : browser.openTab());
+    await (hasQuota ? run.openLastClients() : browser.openTab());
     const findIndex = (write: Write) =>
       browser.object.log.findIndex(({ payload }) => payload === write.payload);
     await browser.waitUntil(() =>

@@ -358,11 +358,7 @@ class FaultRun {
       } else if (decision === 'discard') {
         edit.state = 'discarded';
         client.discardHeldWrites([write]);
-        // Another tab may have such a write too.
-        void this.#flushStore(
-          tab,
-          write.error.code === 'taken_over' ? [] : [decodeText(write.payload)],
-        );
+        void this.#flushStore(tab, [decodeText(write.payload)]);
       }
     }
   }
