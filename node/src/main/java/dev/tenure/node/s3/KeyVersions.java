@@ -43,7 +43,11 @@ record KeyVersions(S3Client client, String bucketName, String key, Attempt attem
         List<Version> earlier = versions.stream().filter(version -> !version.isLatest()).toList();
         List<Version> deletable =
             earlier.stream()
-                .filter(version -> includesLatest || !version.id().equals(NULL_VERSION_ID) || isVersioningEnabled())
+                .filter(
+                    version ->
+                        includesLatest
+                            || !version.id().equals(NULL_VERSION_ID)
+                            || isVersioningEnabled())
                 .toList();
         deletable.forEach(this::deleteVersion);
         if (!page.isTruncated() || deletable.isEmpty()) {
@@ -63,7 +67,8 @@ record KeyVersions(S3Client client, String bucketName, String key, Attempt attem
 
   private boolean isVersioningEnabled() {
     try {
-      return client.getBucketVersioning(request -> request.bucket(bucketName)).status() == BucketVersioningStatus.ENABLED;
+      return client.getBucketVersioning(request -> request.bucket(bucketName)).status()
+          == BucketVersioningStatus.ENABLED;
     } catch (AwsServiceException e) {
       if (REFUSAL_STATUSES.contains(e.statusCode())) {
         return false;

@@ -260,10 +260,12 @@ public final class Checker {
   /** A purge also erases the lost writes on a disk that returns after it (R11). */
   private boolean isPurged(Execution write) {
     ErasureLimit limit = readHead(write.getObjectId()).erasureLimit();
-    return getRequestedEdits().wasPurged(write.getObjectId()) && positions
-        .findPosition(write)
-        .filter(position -> limit.isPurged(new WriteRecord.Stamp(position, write.getTimeMillis())))
-        .isPresent();
+    return getRequestedEdits().wasPurged(write.getObjectId())
+        && positions
+            .findPosition(write)
+            .filter(
+                position -> limit.isPurged(new WriteRecord.Stamp(position, write.getTimeMillis())))
+            .isPresent();
   }
 
   private void checkLostWrite(Execution write, List<Volume> intactVolumes) {

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tenure.api.Position;
+import dev.tenure.core.object.ownership.ObjectDirectory.Hints;
 import dev.tenure.core.storage.history.HeadWitness;
 import dev.tenure.core.storage.history.LossReport;
 import dev.tenure.core.storage.history.ObjectRepair;
@@ -233,6 +234,115 @@ class HeadWitnessTest extends DamageFixture {
 
     assertThat(answers.getFirst().body()).startsWith("corrupt_data");
     assertThat(bucket.listKeys(HEAD_KEY)).isEmpty();
+  }
+
+  @Test
+  void confirmsNoWriteOfAnEpochThatTheWitnessLacks() {
+    Map<String, byte[]> earlierHead = writeAndRelease();
+    SimulatedNode first = objects.fleet.getNodes().getFirst();
+    first.getBucketFaults().conflictingPrefix = HeadWitness.PREFIX;
+    activateOn(first);
+    connect(first).startSend("put b 2");
+    objects.runFor(Duration.ofMillis(200));
+    bucket.replaceKeys(HEAD_KEY, earlierHead);
+
+    activateOn(objects.fleet.getNodes().getLast());
+    connect(objects.fleet.getNodes().getLast()).startSend("put c 3");
+    objects.runFor(Duration.ofMillis(200));
+    first.getBucketFaults().conflictingPrefix = null;
+    objects.runFor(Duration.ofSeconds(10));
+
+    assertOneOwnerHasAllWrites();
+  }
+
+  /** The rollback restores the ETag that the late claim expects, whose epoch is the higher one. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void startsNoClaimThatSkipsAnEpoch(boolean crashesBeforeItsWitness) {
+    Map<String, byte[]> earlierHead = writeAndRelease();
+    SimulatedNode late = objects.fleet.getNodes().getFirst();
+    late.getLoop().setWallOffsetMillis(1000);
+    late.getBucketFaults().conflictingPrefix = HEAD_KEY;
+    activateOn(late);
+    objects.runFor(Duration.ofMillis(200));
+    late.getBucketFaults().unavailablePrefix = HEAD_KEY;
+    activateOn(objects.fleet.getNodes().getLast());
+    connect(objects.fleet.getNodes().getLast()).send("put b 2");
+    objects.runFor(Duration.ofMillis(10));
+
+    rollBackUnderClaim(late, earlierHead);
+    if (crashesBeforeItsWitness) {
+      late.kill();
+      activateOn(objects.fleet.getNodes().get(1));
+    }
+    late.getBucketFaults().clear();
+    objects.runFor(Duration.ofSeconds(10));
+
+    assertThat(objects.get(FIRST, "get").body()).startsWith("corrupt_data");
+    repairObject(true);
+    checkRepairedState("a=1 b=2");
+  }
+
+  @Test
+  void startsNoTakeoverThatOutlastsTheLossAndReturnOfItsHead() {
+    writeAndRelease();
+    SimulatedNode owner = objects.fleet.getNodes().getLast();
+    activateOn(owner);
+    connect(owner).send("put b 2");
+    objects.runFor(Duration.ofMillis(100));
+    SimulatedNode late = objects.fleet.getNodes().getFirst();
+    Map<String, byte[]> head = bucket.copyKeys(HEAD_KEY);
+    late.getBucketFaults().unavailablePrefix = HEAD_KEY;
+    activateOn(late);
+    objects.runFor(Duration.ofMillis(100));
+    killOwnerAndDrain(Map.of());
+
+    bucket.replaceKeys(HEAD_KEY, head);
+    late.getBucketFaults().clear();
+    objects.runFor(Duration.ofSeconds(10));
+
+    assertThat(objects.get(FIRST, "get").body()).startsWith("corrupt_data");
+    assertThat(objects.getEventCount("claim_unconfirmed")).isPositive();
+    checkCompleteRepair("a=1 b=2");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void hidesNoRollbackOfAReleaseWhoseWitnessLags(boolean isOwnerKilled) {
+    objects.post(FIRST, "put a 1");
+    SimulatedNode owner = objects.findOwner(FIRST);
+    Map<String, byte[]> claim = bucket.copyKeys(HEAD_KEY);
+    owner.getBucketFaults().conflictingPrefix = HeadWitness.PREFIX;
+    loseReleasedKeys();
+    bucket.replaceKeys(HEAD_KEY, claim);
+    owner.getDirectory().getImages().replaceFiles(Map.of());
+    if (isOwnerKilled) {
+      owner.kill();
+    } else {
+      activateOn(owner);
+      objects.runFor(Duration.ofMillis(200));
+    }
+
+    owner.getBucketFaults().clear();
+    objects.runFor(Duration.ofSeconds(10));
+
+    assertThat(objects.get(FIRST, "get").body()).startsWith(isOwnerKilled ? "a=1" : "corrupt_data");
+  }
+
+  /** Starts an activation that placement does not pass on. */
+  private void activateOn(SimulatedNode node) {
+    var hints = new Hints(2, List.of(), true);
+    node.getLoop(FIRST)
+        .runTask(
+            () -> node.getCore().getShard(FIRST).getObjectHost().locate(FIRST, hints, _ -> {}));
+  }
+
+  /** Returns once the claim of {@code node} has replaced {@code earlierHead}, without a witness. */
+  private void rollBackUnderClaim(SimulatedNode node, Map<String, byte[]> earlierHead) {
+    bucket.replaceKeys(HEAD_KEY, earlierHead);
+    node.getBucketFaults().clear();
+    node.getBucketFaults().conflictingPrefix = HeadWitness.PREFIX;
+    objects.waitUntil("the claim is stored", () -> objects.readHead(FIRST).owner() != null);
   }
 
   @Test

@@ -74,13 +74,13 @@ class MoveStallTest {
   }
 
   @Test
-  void drainStallsEachBusyObjectForOneBucketWrite() {
+  void drainStallsEachBusyObjectForTheWritesOfItsHeadAndWitness() {
     openObjects(400, 0);
 
     List<Integer> stalls = measureDrain(20, 200);
 
-    assertThat(stalls.get(stalls.size() / 2)).as("p50").isLessThan(65);
-    assertThat(stalls.get(stalls.size() * 99 / 100)).as("p99").isLessThan(250);
+    assertThat(stalls.get(stalls.size() / 2)).as("p50").isLessThan(160);
+    assertThat(stalls.get(stalls.size() * 99 / 100)).as("p99").isLessThan(350);
     assertThat(stalls.getLast()).isLessThan(1000);
   }
 
@@ -90,7 +90,7 @@ class MoveStallTest {
 
     List<Integer> stalls = measureDrain(4, 4000);
 
-    assertThat(stalls.get(stalls.size() / 2)).as("p50").isLessThan(65);
+    assertThat(stalls.get(stalls.size() / 2)).as("p50").isLessThan(160);
     assertThat(stalls.getLast()).isLessThan(250);
   }
 

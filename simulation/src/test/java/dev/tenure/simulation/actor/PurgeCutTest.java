@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tenure.api.ObjectContext;
 import dev.tenure.api.Request;
 import dev.tenure.api.Response;
+import dev.tenure.api.Write;
 import dev.tenure.core.object.lifecycle.ObjectCommand;
 import dev.tenure.core.object.model.ActorConfig;
 import dev.tenure.core.object.model.ObjectDefinition;
@@ -16,10 +17,9 @@ import dev.tenure.core.storage.history.HistoryKeys;
 import dev.tenure.core.storage.history.HistoryPoint;
 import dev.tenure.simulation.port.BucketStore;
 import java.time.Duration;
-import java.util.Map;
 import java.util.HashSet;
+import java.util.Map;
 import java.util.Set;
-import dev.tenure.api.Write;
 import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
 
@@ -38,13 +38,19 @@ class PurgeCutTest {
       return switch (words[0]) {
         case "copy" -> context.copyFrom(FIRST).respondWith(_ -> Response.noContent());
         case "count-changes" -> addChangedKeys(Long.parseLong(words[1]), new HashSet<>(), 0);
-        case "count-keys" -> context.getHistory().readStateAtSequence(Long.parseLong(words[1])).respondWith(state -> Response.text(200, "" + state.storage().getKeyCount()));
+        case "count-keys" ->
+            context
+                .getHistory()
+                .readStateAtSequence(Long.parseLong(words[1]))
+                .respondWith(state -> Response.text(200, "" + state.storage().getKeyCount()));
         case "replay" -> {
           long sequence = Long.parseLong(words[1]);
           yield context
               .getHistory()
               .readStateAtSequence(sequence)
-              .respondWith(state -> addChangedKeys(sequence, new HashSet<>(), state.storage().getKeyCount()));
+              .respondWith(
+                  state ->
+                      addChangedKeys(sequence, new HashSet<>(), state.storage().getKeyCount()));
         }
         default -> super.onRequest(request);
       };
@@ -52,13 +58,17 @@ class PurgeCutTest {
 
     /** A key may be listed again where another replay has started. */
     private Response addChangedKeys(long afterSequence, Set<String> keys, long initialCount) {
-      return context.getHistory().readWrites(afterSequence, 1).respondWith(page -> {
-        if (page.isEmpty()) {
-          return Response.text(200, "" + (initialCount + keys.size()));
-        }
-        page.getFirst().changes().forEach(change -> keys.add(((Write.Put) change).key()));
-        return addChangedKeys(page.getFirst().position().sequence(), keys, initialCount);
-      });
+      return context
+          .getHistory()
+          .readWrites(afterSequence, 1)
+          .respondWith(
+              page -> {
+                if (page.isEmpty()) {
+                  return Response.text(200, "" + (initialCount + keys.size()));
+                }
+                page.getFirst().changes().forEach(change -> keys.add(((Write.Put) change).key()));
+                return addChangedKeys(page.getFirst().position().sequence(), keys, initialCount);
+              });
     }
   }
 

@@ -98,6 +98,9 @@ public final class LogDrainer {
         case Success<HeadStatus>(HeadStatus.Damaged damaged)
             when damaged.isUnreadable() && retryCount < UNREADABLE_RETRY_COUNT ->
             retryLater(damaged.reason());
+        case Success<HeadStatus>(HeadStatus.Intact intact)
+            when intact.witness().lacksEpochOf(intact.stored().head()) ->
+            host.witnesses().confirmClaim(objectKey, intact.stored().head(), this::checkHead);
         case Success<HeadStatus>(HeadStatus status) when needsTail(status) ->
             host.cluster()
                 .resolveIncarnation(
@@ -164,8 +167,8 @@ public final class LogDrainer {
     private void handleWrite(HistoryStore.WriteResult result) {
       if (result instanceof HistoryStore.Written(StoredHead written)) {
         host.recordEvent("object_drained");
-        host.witnesses().recordHead(objectKey, written.head());
-        salvageMissingRecords(written);
+        host.witnesses()
+            .recordHead(objectKey, written.head(), () -> salvageMissingRecords(written));
       } else {
         checkHead();
       }

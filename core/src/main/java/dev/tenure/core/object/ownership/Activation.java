@@ -13,6 +13,7 @@ import dev.tenure.core.object.ownership.ObjectDirectory.Failed;
 import dev.tenure.core.object.ownership.ObjectDirectory.Local;
 import dev.tenure.core.object.ownership.ObjectDirectory.Location;
 import dev.tenure.core.object.ownership.ObjectDirectory.Remote;
+import dev.tenure.core.port.Bucket;
 import dev.tenure.core.port.Cancellable;
 import dev.tenure.core.storage.history.BatchRecord;
 import dev.tenure.core.storage.history.Head;
@@ -40,11 +41,13 @@ import org.slf4j.LoggerFactory;
 /**
  * One attempt to find an object's owner or to become it (R12).
  *
- * <p>The sequential bucket requests are the head's GET and then the claim's CAS. The state loads
- * beside the CAS, and in a failover already while the old owner's log is being recovered.
+ * <p>The sequential bucket requests are the head's GET, the claim's CAS and the witness's CAS. The
+ * state loads beside the last two, and in a failover already while the old owner's log is being
+ * recovered.
  *
  * <p>Invariant: an incarnation has one activation per object at a time, and none while it holds the
- * object. A claim that succeeds ends in a resident object or in a release.
+ * object. A claim that succeeds ends in a resident object or in a release, unless its witness
+ * refuses it.
  *
  * <p>Thread: the event loop.
  */
@@ -306,8 +309,12 @@ public final class Activation<R extends ResidentObject> {
   private void startTransferred(StoredHead stored) {
     isClaiming = true;
     host.recordEvent("object_transferred");
-    host.witnesses().recordHead(key, stored.head());
-    loadState(new History(key, stored.head().manifest())).await(state -> finish(stored, state));
+    Pending<HistoryResult<StateSnapshot>> loaded =
+        loadState(new History(key, stored.head().manifest()));
+    confirmHead(
+        stored.head(),
+        host.witnesses().prefetchWitness(key, witness),
+        () -> loaded.await(state -> finish(stored, state)));
   }
 
   /** Ends the accepted offer of the object, if any, and keeps its state for the next load. */
@@ -478,6 +485,7 @@ public final class Activation<R extends ResidentObject> {
     }
     isClaiming = true;
     Pending<HistoryResult<StateSnapshot>> loaded = loadState(history);
+    Pending<Optional<Bucket.Found>> prefetched = host.witnesses().prefetchWitness(key, witness);
     Consumer<HistoryStore.WriteResult> onResult =
         result -> {
           switch (result) {
@@ -486,10 +494,8 @@ public final class Activation<R extends ResidentObject> {
                   history.getLast().position().equals(stored.head().getLastPosition())
                       ? "object_claimed"
                       : "object_claimed_with_tail");
-              recordClaim(
-                  stored.head(),
-                  claimed.head(),
-                  () -> loaded.await(state -> finish(claimed, state)));
+              confirmHead(
+                  claimed.head(), prefetched, () -> loaded.await(state -> finish(claimed, state)));
             }
             case HistoryStore.Replaced(HistoryResult<StoredHead> current) -> {
               host.recordEvent("claim_replaced");
@@ -499,13 +505,16 @@ public final class Activation<R extends ResidentObject> {
           }
         };
     long firstEpoch = host.node().identity().firstEpoch();
-    prepareHead.accept(
-        head ->
-            writeClaim(
-                stored,
-                head.skipEpochsBelow(firstEpoch)
-                    .withNewEpoch(id, incarnation, host.scheduler().getWallMillis()),
-                onResult));
+    confirmPreviousEpoch(
+        stored.head(),
+        () ->
+            prepareHead.accept(
+                head ->
+                    writeClaim(
+                        stored,
+                        head.skipEpochsBelow(firstEpoch)
+                            .withNewEpoch(id, incarnation, host.scheduler().getWallMillis()),
+                        onResult)));
   }
 
   /** An image has only committed writes, so it is evidence against a current head (R18). */
@@ -538,18 +547,36 @@ public final class Activation<R extends ResidentObject> {
   }
 
   /**
-   * The witness may lag, unless the loss of this head would then hide that it has an owner (R18).
+   * A claim over a claim that the witness would refuse could pass as its successor. A head that
+   * names this incarnation may be a rollback, which only its pending witness shows (R18).
    */
-  private void recordClaim(Head previous, Head claim, Runnable onStartAllowed) {
-    if (witness != null
-        && (witness.equals(HeadWitness.ABSENT)
-            || witness.excludesOwner()
-            || previous.isTombstone())) {
-      host.witnesses().recordClaim(key, claim, witness, onStartAllowed);
+  private void confirmPreviousEpoch(Head previous, Runnable onConfirmed) {
+    if (witness != null && witness.lacksEpochOf(previous)) {
+      confirmHead(previous, host.witnesses().prefetchWitness(key, witness), onConfirmed);
+    } else if (ownership.getLog().getIncarnation().equals(previous.owner())) {
+      host.witnesses().waitForWitness(key, onConfirmed);
     } else {
-      host.witnesses().recordHead(key, claim);
-      onStartAllowed.run();
+      onConfirmed.run();
     }
+  }
+
+  /** An epoch starts only after its witness, so no rollback of the head hides it (R18). */
+  private void confirmHead(
+      Head head, Pending<Optional<Bucket.Found>> prefetched, Runnable onConfirmed) {
+    host.witnesses()
+        .confirmHead(
+            key,
+            prefetched,
+            head,
+            isConfirmed -> {
+              if (isConfirmed) {
+                onConfirmed.run();
+              } else {
+                host.recordEvent("claim_unconfirmed");
+                isClaiming = false;
+                searchHead();
+              }
+            });
   }
 
   /** Loads the latest state of {@code history} from the previous load, and replaces that one. */
@@ -595,7 +622,7 @@ public final class Activation<R extends ResidentObject> {
               head.advance(head.manifest(), 0).withoutOwner(),
               result -> {
                 if (result instanceof HistoryStore.Written(StoredHead released)) {
-                  host.witnesses().recordHead(key, released.head());
+                  host.witnesses().recordHead(key, released.head(), () -> {});
                 }
                 reportFailure(failure);
               });

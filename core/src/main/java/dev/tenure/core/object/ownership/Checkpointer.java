@@ -342,7 +342,10 @@ final class Checkpointer {
           headWrite = null;
           Manifest before = stored.head().manifest();
           stored = written;
-          ownership.getHost().witnesses().recordHead(objectKey, head);
+          ownership
+              .getHost()
+              .witnesses()
+              .recordHead(objectKey, head, ownership.holdFloor(getFirstUncheckpointedOffset()));
           retention.handleHeadWritten();
           uploadingRuns = List.of();
           uploadingHeapBytes = 0;

@@ -5,12 +5,16 @@ import dev.tenure.api.Position;
 import dev.tenure.core.cluster.NodeContext;
 import dev.tenure.core.model.IncarnationId;
 import dev.tenure.core.model.ObjectKey;
+import dev.tenure.core.model.Pending;
 import dev.tenure.core.model.TaskLimiter;
+import dev.tenure.core.port.Bucket;
 import dev.tenure.core.storage.history.Head;
 import dev.tenure.core.storage.history.HeadWitness;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,38 +29,86 @@ public final class WitnessWriter {
 
   private final NodeContext node;
   private final TaskLimiter limiter;
-  private final Map<ObjectKey, HeadWitness> queuedWitnesses = new HashMap<>();
-  private int pendingCount;
+  private final Map<ObjectKey, QueuedWitness> queuedWitnesses = new HashMap<>();
+
+  /** The latest write of each object, while it is queued or running. */
+  private final Map<ObjectKey, Pending<Boolean>> pendingWrites = new HashMap<>();
+
+  private record QueuedWitness(HeadWitness witness, Pending<Boolean> isStored) {}
 
   WitnessWriter(NodeContext node) {
     this.node = node;
     limiter = new TaskLimiter(node.getShardShare(MAX_CONCURRENT_WRITES));
   }
 
-  public void recordHead(ObjectKey objectKey, Head head) {
-    if (queuedWitnesses.put(objectKey, HeadWitness.of(head)) != null) {
+  /** A log may give up the records of {@code head} only after {@code onStored} (R18). */
+  public void recordHead(ObjectKey objectKey, Head head, Runnable onStored) {
+    QueuedWitness queued = queuedWitnesses.get(objectKey);
+    Pending<Boolean> isStored = queued == null ? new Pending<>() : queued.isStored();
+    isStored.await(_ -> onStored.run());
+    queuedWitnesses.put(objectKey, new QueuedWitness(HeadWitness.of(head), isStored));
+    if (queued != null) {
       return;
     }
-    pendingCount++;
+    pendingWrites.put(objectKey, isStored);
     limiter.submit(
         onEnded ->
             storeWitness(
                 objectKey,
-                Objects.requireNonNull(queuedWitnesses.remove(objectKey)),
+                Objects.requireNonNull(queuedWitnesses.remove(objectKey)).witness(),
                 () -> {
-                  pendingCount--;
+                  pendingWrites.remove(objectKey, isStored);
+                  isStored.complete(true);
                   onEnded.run();
                 }));
   }
 
-  /** Stores the witness of a claim at once, because its clients wait. */
-  void recordClaim(ObjectKey objectKey, Head head, HeadWitness previous, Runnable onStored) {
-    int format = node.enabledFormat().getVersion();
-    if (previous.equals(HeadWitness.ABSENT)) {
-      HeadWitness.of(head).create(node.objectBucket(), objectKey, format, onStored);
+  /** Runs {@code onStored} once the bucket has the latest witness that was recorded here. */
+  void waitForWitness(ObjectKey objectKey, Runnable onStored) {
+    Pending<Boolean> isStored = pendingWrites.get(objectKey);
+    if (isStored == null) {
+      onStored.run();
     } else {
-      HeadWitness.of(head).store(node.objectBucket(), objectKey, format, onStored);
+      isStored.await(_ -> onStored.run());
     }
+  }
+
+  /** Like {@link #confirmHead}, for a head that another node has claimed. */
+  public void confirmClaim(ObjectKey objectKey, Head head, Runnable onDone) {
+    confirmHead(objectKey, prefetchWitness(objectKey, null), head, _ -> onDone.run());
+  }
+
+  /**
+   * Reads the witness beside the CAS of a claim, so that {@link #confirmHead} adds one round trip.
+   *
+   * @param known the result of an earlier read, if any
+   */
+  Pending<Optional<Bucket.Found>> prefetchWitness(
+      ObjectKey objectKey, @Nullable HeadWitness known) {
+    var found = new Pending<Optional<Bucket.Found>>();
+    if (HeadWitness.ABSENT.equals(known)) {
+      found.complete(Optional.empty());
+    } else {
+      node.objectBucket().get(HeadWitness.PREFIX + objectKey, found::complete);
+    }
+    return found;
+  }
+
+  /** Runs {@link HeadWitness#confirmHead} at once, because clients wait. */
+  void confirmHead(
+      ObjectKey objectKey,
+      Pending<Optional<Bucket.Found>> prefetched,
+      Head head,
+      Consumer<Boolean> callback) {
+    prefetched.await(
+        found ->
+            HeadWitness.confirmHead(
+                node.objectBucket(),
+                objectKey,
+                node.enabledFormat().getVersion(),
+                found,
+                head,
+                callback));
   }
 
   /** Tells the commands that no member runs the damaged object of {@code witness}. */
@@ -78,6 +130,6 @@ public final class WitnessWriter {
   }
 
   public boolean isBusy() {
-    return pendingCount > 0;
+    return !pendingWrites.isEmpty();
   }
 }

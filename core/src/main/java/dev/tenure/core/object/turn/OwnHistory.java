@@ -57,7 +57,7 @@ record OwnHistory(ObjectRuntime runtime, VisibleRecords visibleRecords) implemen
             visibleRecords.readPage(
                 actor,
                 Math.max(afterSequence, owned.getImportedSequence()),
- hasReadState,
+                hasReadState,
                 maxCount,
                 maxBytes,
                 callback);

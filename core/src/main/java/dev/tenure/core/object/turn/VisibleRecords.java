@@ -13,8 +13,8 @@ import dev.tenure.core.storage.state.WriteRecord;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Set;
 import java.util.NavigableMap;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 
@@ -34,17 +34,20 @@ final class VisibleRecords {
   private final NavigableMap<Long, CopyEnd> copyEnds = new TreeMap<>();
 
   /**
-   * The sequences inside a copy at which pages have ended. A page after one continues them, unless the
-   * state there was ever read. Paging then needs no memory for a state.
+   * The sequences inside a copy at which pages have ended. A page after one continues them, unless
+   * the state there was ever read. Paging then needs no memory for a state.
    */
   private final Set<Long> pageEnds = new HashSet<>();
 
-  /** Records a read of the state at {@code sequence}, because its replay may reach another owner. */
+  /**
+   * Records a read of the state at {@code sequence}, because its replay may reach another owner.
+   */
   private record StateReadMark(long sequence) implements Work.WithoutHandler {
     @Override
     public void run(ObjectRuntime runtime) {
       if (!hasReadState(runtime.getState(), sequence)) {
-        runtime.commitOperations(new Operation.SystemPut(STATE_READ_PREFIX + sequence, Bytes.EMPTY));
+        runtime.commitOperations(
+            new Operation.SystemPut(STATE_READ_PREFIX + sequence, Bytes.EMPTY));
       }
     }
   }
@@ -84,7 +87,7 @@ final class VisibleRecords {
   void readPage(
       ActorHandle actor,
       long afterSequence,
- boolean hasReadState,
+      boolean hasReadState,
       int maxCount,
       long maxBytes,
       Consumer<HistoryResult<List<WriteRecord>>> callback) {

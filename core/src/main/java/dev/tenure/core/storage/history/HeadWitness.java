@@ -34,6 +34,7 @@ import org.jspecify.annotations.Nullable;
  * @param appliedWorkDigest that of the head's {@link Claim#appliedWork}, or 0 if it is unknown
  * @param isOwnerless whether a node has found the head damaged, and no member or log with the
  *     object
+ * @param firstRevision the revision of the first head that was recorded in {@code epoch}, or 0
  */
 public record HeadWitness(
     long epoch,
@@ -46,7 +47,8 @@ public record HeadWitness(
     List<LossEntry> losses,
     long startSequence,
     long appliedWorkDigest,
-    boolean isOwnerless) {
+    boolean isOwnerless,
+    long firstRevision) {
   public static final String PREFIX = "witnesses/";
   public static final HeadWitness ABSENT = of(Head.ABSENT);
 
@@ -76,7 +78,8 @@ public record HeadWitness(
         List.of(),
         0,
         UNKNOWN_DIGEST,
-        false);
+        false,
+        0);
   }
 
   public static HeadWitness of(Head head) {
@@ -91,7 +94,8 @@ public record HeadWitness(
         head.claim().losses(),
         head.manifest().getStart().sequence(),
         head.equals(Head.ABSENT) ? UNKNOWN_DIGEST : head.claim().appliedWork().getDigest(),
-        false);
+        false,
+        head.revision());
   }
 
   /** Returns the object of a witness's key; empty for a key that Tenure did not write. */
@@ -131,7 +135,21 @@ public record HeadWitness(
         || (epoch == head.epoch()
             && head.isLive()
             && startSequence > head.manifest().getStart().sequence())
-        || !head.erasureLimit().includes(erasureLimit);
+        || !head.erasureLimit().includes(erasureLimit)
+        || isSkippedByClaim(head);
+  }
+
+  /**
+   * Whether {@code head} is a claim of an earlier head than this witness's. A rollback restores an
+   * ETag too, so the CAS of such a claim can succeed.
+   */
+  private boolean isSkippedByClaim(Head head) {
+    if (head.owner() == null || epoch > head.epoch()) {
+      return false;
+    }
+    return epoch == head.epoch()
+        ? owner != null && !owner.equals(head.owner())
+        : firstRevision >= head.revision() || head.findUnexplainedLoss(lastPosition) != null;
   }
 
   /** Whether the latest head is known to have had other applied work than {@code work}. */
@@ -147,6 +165,11 @@ public record HeadWitness(
   /** Whether it shows how far the heads have come, unlike one that has replaced a lost witness. */
   public boolean isFromHead() {
     return epoch > DAMAGED.epoch && baseEpoch != UNKNOWN_EPOCH;
+  }
+
+  /** Whether it has yet to confirm the claim of {@code head}. */
+  public boolean lacksEpochOf(Head head) {
+    return isFromHead() && epoch < head.epoch();
   }
 
   /** Whether no node runs a later epoch, because it would have stored its witness first. */
@@ -169,7 +192,8 @@ public record HeadWitness(
             losses,
             startSequence,
             appliedWorkDigest,
-            true)
+            true,
+            firstRevision)
         : new HeadWitness(
             epoch,
             lastPosition,
@@ -181,7 +205,8 @@ public record HeadWitness(
             losses,
             startSequence,
             appliedWorkDigest,
-            true);
+            true,
+            firstRevision);
   }
 
   /**
@@ -200,7 +225,8 @@ public record HeadWitness(
         losses,
         position.epoch() == epoch ? startSequence : 0,
         appliedWorkDigest,
-        false);
+        false,
+        position.epoch() == epoch ? firstRevision : 0);
   }
 
   /**
@@ -210,7 +236,23 @@ public record HeadWitness(
    */
   public void store(BucketClient bucket, ObjectKey objectKey, int enabledFormat, Runnable onDone) {
     String key = PREFIX + objectKey;
-    bucket.get(key, found -> replace(bucket, key, enabledFormat, found, onDone));
+    bucket.get(key, found -> replace(bucket, key, enabledFormat, found, null, _ -> onDone.run()));
+  }
+
+  /**
+   * Stores the witness of {@code head}, unless the bucket's is ahead of that head.
+   *
+   * @param expected an earlier read of the witness, which may be stale
+   * @param callback gets whether the witness confirms {@code head}
+   */
+  public static void confirmHead(
+      BucketClient bucket,
+      ObjectKey objectKey,
+      int enabledFormat,
+      Optional<Bucket.Found> expected,
+      Head head,
+      Consumer<Boolean> callback) {
+    of(head).replace(bucket, PREFIX + objectKey, enabledFormat, expected, head, callback);
   }
 
   /** Like {@link #store}, without the read, for an object that probably has no witness. */
@@ -219,7 +261,7 @@ public record HeadWitness(
   }
 
   public void create(BucketClient bucket, ObjectKey objectKey, int enabledFormat, Runnable onDone) {
-    replace(bucket, PREFIX + objectKey, enabledFormat, Optional.empty(), onDone);
+    replace(bucket, PREFIX + objectKey, enabledFormat, Optional.empty(), null, _ -> onDone.run());
   }
 
   private void replace(
@@ -227,15 +269,20 @@ public record HeadWitness(
       String key,
       int enabledFormat,
       Optional<Bucket.Found> found,
-      Runnable onDone) {
+      @Nullable Head checkedHead,
+      Consumer<Boolean> callback) {
     HeadWitness stored = decode(found);
+    if (checkedHead != null && stored.isAheadOf(checkedHead)) {
+      callback.accept(false);
+      return;
+    }
     HeadWitness merged = mergeWith(stored);
     // A stored witness of the later format shows that it is enabled, before this node knows that.
     if (enabledFormat < FormatVersion.ERASURE_LIMIT && stored.hasBaselineFormat()) {
       merged = merged.toBaselineFormat();
     }
     if (merged.equals(stored)) {
-      onDone.run();
+      callback.accept(true);
       return;
     }
     new ConditionalWriter(bucket)
@@ -246,9 +293,9 @@ public record HeadWitness(
             () -> {},
             outcome -> {
               if (outcome instanceof ConditionalWriter.Superseded(Bucket.Found current)) {
-                replace(bucket, key, enabledFormat, Optional.of(current), onDone);
+                replace(bucket, key, enabledFormat, Optional.of(current), checkedHead, callback);
               } else {
-                onDone.run();
+                callback.accept(true);
               }
             });
   }
@@ -281,7 +328,8 @@ public record HeadWitness(
         hasOlderDigest && stored.appliedWorkDigest != UNKNOWN_DIGEST
             ? stored.appliedWorkDigest
             : appliedWorkDigest,
-        isOwnerless || (isSameEpoch && stored.isOwnerless));
+        isOwnerless || (isSameEpoch && stored.isOwnerless),
+        isSameEpoch && stored.firstRevision > 0 ? stored.firstRevision : firstRevision);
   }
 
   private HeadWitness toBaselineFormat() {
@@ -302,7 +350,10 @@ public record HeadWitness(
       Fields.writeList(writer, losses, LossEntry::write);
       writer.writeVarint(startSequence);
       return ENVELOPE.wrap(
-          writer.writeVarint(appliedWorkDigest).writeBoolean(isOwnerless),
+          writer
+              .writeVarint(appliedWorkDigest)
+              .writeBoolean(isOwnerless)
+              .writeVarint(firstRevision),
           FormatVersion.ERASURE_LIMIT);
     }
     if (owner != null) {
@@ -329,7 +380,8 @@ public record HeadWitness(
             Fields.readList(reader, LossEntry::read),
             reader.readVarint(),
             reader.readVarint(),
-            reader.readBoolean());
+            reader.readBoolean(),
+            reader.readVarint());
       }
       return new HeadWitness(
           reader.readVarint(),
