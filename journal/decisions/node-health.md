@@ -32,6 +32,9 @@ In the simulation, with clients on every node and S3's latencies:
   that have been steady, not only unimpaired.
 - In a fleet of 12, a node returned while its new links had not yet carried a large echo. Both lanes must now have answered.
 
+On real processes, three nodes on two cores of a machine with a load average of 150 on 32 cores: at 2,500 writes/s (p99 6.5 s) no node withdrew, but at an
+offered 20,000 one did, and had not returned 80 s later. The echo's timeout was then the heartbeats', at most 3 s. It is now the square of that, up to 9 s.
+
 ## Two zones in a bucket outage
 
 With one node in the second zone, an owner cannot tell its failure from the loss of its own uplink, so this changes nothing for

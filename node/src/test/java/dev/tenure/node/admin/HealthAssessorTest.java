@@ -2,8 +2,12 @@ package dev.tenure.node.admin;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tenure.core.Readiness;
+import dev.tenure.core.cluster.health.HealthMonitor.WithdrawnPeer;
+import dev.tenure.core.cluster.health.Impairment;
 import dev.tenure.core.cluster.recovery.RecoveryStatus;
 import dev.tenure.core.model.IncarnationId;
+import dev.tenure.core.model.Peer;
 import dev.tenure.node.gateway.Gateway;
 import java.util.List;
 import java.util.Map;
@@ -24,6 +28,35 @@ class HealthAssessorTest {
 
     assertThat(health.problems())
         .containsExactly("a: refuses connections, because the node is full; add nodes");
+  }
+
+  @Test
+  void reportsFailingDeletions() {
+    var requests = new BucketHealth.Status("s3://b/p", null, null, "HTTP status 403");
+    JsonNode status =
+        JsonMapper.shared().valueToTree(Map.of("name", "a", "ready", true, "bucket", requests));
+    var bucket = new BucketStatus(List.of(), List.of(), List.of(), List.of());
+
+    FleetHealth health = HealthAssessor.assessFleet(bucket, List.of(status), List.of(), List.of());
+
+    assertThat(health.problems())
+        .containsExactly("a: deletions in the bucket s3://b/p fail (HTTP status 403)");
+  }
+
+  @Test
+  void namesTheCauseThatAWithdrawnNodeHasReportedToAPeer() {
+    var withdrawn = new WithdrawnPeer("b", Impairment.BUCKET);
+    Map<String, ?> core = Map.of("cluster", Map.of("withdrawnPeers", List.of(withdrawn)));
+    JsonNode status =
+        JsonMapper.shared().valueToTree(Map.of("name", "a", "ready", true, "core", core));
+    var bucket = new BucketStatus(List.of(), List.of(), List.of(), List.of());
+    var peer = new Peer(new UUID(1, 1), new UUID(2, 2), "b", "", "127.0.0.1:1", "0".repeat(64));
+
+    FleetHealth health =
+        HealthAssessor.assessFleet(bucket, List.of(status), List.of(peer), List.of());
+
+    assertThat(health.problems())
+        .containsExactly("b: " + Readiness.BUCKET_IMPAIRED.getDescription());
   }
 
   @Test

@@ -138,6 +138,16 @@ final class StoreProbeTest {
   }
 
   @Test
+  void refusesStartupWithoutThePermissionToDelete() {
+    store.setFaults("{'accessDenied': true, 'operations': ['DELETE']}");
+    try (var probe = StartupProbe.start(store.getStore(), directory, true)) {
+      assertThatExceptionOfType(OperatorException.class)
+          .isThrownBy(probe::waitUntilPassed)
+          .withMessageContaining("DELETE is refused: HTTP 403");
+    }
+  }
+
+  @Test
   void checksADiskAndLeavesNoFile() throws IOException {
     Path dataDirectory = Files.createDirectory(directory.resolve("data"));
     assertThat(DiskProbe.check(dataDirectory, 3, true).isAcceptable()).isTrue();

@@ -34,7 +34,7 @@ import org.jspecify.annotations.Nullable;
 final class PeerProbe {
   private static final int ECHO_INTERVAL_TICKS = 5;
   private static final int REPORT_LIFETIME_TICKS = 20;
-  private static final long ECHO_CALL_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(10);
+  private static final long ECHO_CALL_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(30);
 
   /** Fills a jumbo frame. Only the bulk lane carries it, so reports pass if it does not. */
   private static final byte[] PADDING = new byte[9000];
@@ -88,12 +88,14 @@ final class PeerProbe {
     reports.values().removeIf(each -> tickCount - each.tickCount() > REPORT_LIFETIME_TICKS);
     updateLinks();
     // The best link shows what this machine's load explains. A lossy link raises its own timeout.
-    double timeoutCount =
+    double heartbeatCount =
         links.values().stream()
             .filter(PeerLink::isUp)
             .mapToDouble(PeerLink::getTimeoutCount)
             .min()
             .orElse(1);
+    // An echo also waits for two loops, which an overload delays far more than the heartbeats.
+    double timeoutCount = heartbeatCount * Math.max(1, heartbeatCount);
     links.forEach(
         (peer, link) -> {
           link.tick(context.getNowNanos(), timeoutCount);
