@@ -37,6 +37,9 @@ export class Counter extends TenureObject<Env> {
       case 'fail':
         this.#increment();
         throw new RefusedError('failed_on_purpose', 'the increment is rolled back');
+      case 'overflow':
+        this.ctx.storage.kv.put('large', new Uint8Array(5 << 20));
+        return this.#increment();
       case 'crash':
         this.#increment();
         throw new Error('the increment is rolled back');

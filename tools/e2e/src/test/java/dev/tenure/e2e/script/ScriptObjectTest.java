@@ -59,7 +59,7 @@ class ScriptObjectTest {
                 .setNodeCount(0)
                 .setApplicationJar(bundle)
                 .addNodeArguments("--shards=1", "--handler-timeout=3s", "--idle-timeout=2s")
-                .addNodeArguments("--worker-memory=300MiB"));
+                .addNodeArguments("--worker-memory=300MiB", "--max-object-state=4MiB"));
     cluster.runCommand("build", PROJECT.toString(), "--output=" + bundle).requireSuccess();
     IntStream.range(0, 3).forEach(_ -> cluster.createNode());
     cluster.startStoppedNodes();
@@ -106,6 +106,23 @@ class ScriptObjectTest {
       assertThat(send(connection, "increment").join().getText()).isEqualTo("2");
       assertFailsWith(refused, "failed_on_purpose");
       assertFailsWith(crashed, "handler_failed");
+    }
+  }
+
+  @Test
+  void discardsTheInstanceWhoseTransactionTheHostRefuses() {
+    try (ObjectConnection connection = client.connect(toId("overflow"))) {
+      assertThat(send(connection, "increment").join().getText()).isEqualTo("1");
+      var refused = send(connection, "overflow");
+      var later = List.of(send(connection, "increment"), send(connection, "increment"));
+      assertFailsWith(refused, "limit_exceeded");
+      assertThat(later.stream().map(reply -> reply.join().getText())).containsExactly("2", "3");
+    }
+    for (String header : List.of("x-other", "x-delay")) {
+      assertThat(
+              cluster.sendRequest("POST", toId("overflow"), "/", "overflow", header, "20").body())
+          .contains("limit_exceeded");
+      assertThat(runCommand("overflow", "read")).isEqualTo("3");
     }
   }
 
