@@ -9,9 +9,11 @@ import dev.tenure.core.model.ObjectKey;
 import dev.tenure.core.storage.history.HistoryResult.Success;
 import dev.tenure.core.storage.state.WriteRecord;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 
@@ -62,6 +64,11 @@ final class HistoryRemains {
   private final List<Range> ranges = new ArrayList<>();
   private final List<SnapshotRef> snapshots = new ArrayList<>();
   private final NavigableMap<Long, Position> predecessors = new TreeMap<>();
+
+  /**
+   * Each has only the records of an import, some of them under the principals of stored answers.
+   */
+  private final Set<Long> importEpochs = new HashSet<>();
 
   HistoryRemains(HistoryStore store, ObjectKey objectKey, HeadStatus status) {
     this.store = store;
@@ -240,9 +247,12 @@ final class HistoryRemains {
           position.equals(expected)
               ? ranges.removeLast()
               : new Range(position, position, 0, isSalvaged, source);
+      if (record.principal().equals(ObjectImporter.PRINCIPAL)
+          || ImportedEpochs.find(record).isPresent()) {
+        importEpochs.add(position.epoch());
+      }
       boolean isPartial =
-          RestoreMarks.leavesPartialRestore(record)
-              || record.principal().equals(ObjectImporter.PRINCIPAL);
+          RestoreMarks.leavesPartialRestore(record) || importEpochs.contains(position.epoch());
       long wholeSequence = isPartial ? earlier.wholeSequence() : position.sequence();
       ranges.add(new Range(earlier.first(), position, wholeSequence, isSalvaged, source));
       expected = new Position(position.epoch(), position.sequence() + 1);
