@@ -4,6 +4,8 @@
 #   COPY target/app.jar /app/app.jar
 FROM eclipse-temurin:25-jre
 
+# Only a TypeScript application starts it.
+COPY --from=node:22-slim /usr/local/bin/node /usr/local/bin/node
 COPY bin /opt/tenure/bin
 COPY lib /opt/tenure/lib
 COPY app /opt/tenure/app
