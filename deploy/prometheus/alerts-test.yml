@@ -38,6 +38,7 @@ tests:
     interval: 1m
     input_series:
       - { series: 'tenure_events_total{instance="a",event="client_position_unknown"}', values: 0 1+0x19 }
+      - { series: 'up{job="tenure",instance="a"}', values: 1+0x20 }
     promql_expr_test:
       - expr: count by (alertname) (ALERTS)
         eval_time: 15m
