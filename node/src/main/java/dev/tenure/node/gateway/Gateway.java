@@ -69,6 +69,7 @@ public final class Gateway implements AutoCloseable {
   private final Map<EventExecutor, IoWorker> workers = new HashMap<>();
   private final SocketBufferGuard bufferGuard;
   private final ConnectionRefusals refusals = new ConnectionRefusals(System::nanoTime);
+  private final CpuMonitor cpuMonitor = new CpuMonitor();
   private final Channel listener;
 
   private Gateway(
@@ -155,6 +156,8 @@ public final class Gateway implements AutoCloseable {
     for (int index = 0; index < routers.size(); index++) {
       context.shards.get(index).setRouter(routers.get(index));
     }
+    cpuMonitor.start(
+        utilization -> context.shards.forEach(shard -> shard.reportCpuUtilization(utilization)));
     context.setReadiness(readiness);
   }
 
@@ -213,6 +216,7 @@ public final class Gateway implements AutoCloseable {
   }
 
   private void stopThreads() {
+    cpuMonitor.close();
     bufferGuard.close();
     context.authorizer.close();
     group.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly();

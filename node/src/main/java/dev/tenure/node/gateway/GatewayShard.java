@@ -36,6 +36,11 @@ final class GatewayShard {
     this.router = router;
   }
 
+  /** Any thread may call it, after {@link #setRouter}. */
+  void reportCpuUtilization(double utilization) {
+    loop.execute(() -> getRouter().setCpuUtilization(utilization));
+  }
+
   boolean hasRouter() {
     return router != null;
   }

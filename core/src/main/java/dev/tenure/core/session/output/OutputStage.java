@@ -1,7 +1,6 @@
 package dev.tenure.core.session.output;
 
 import dev.tenure.core.port.Scheduler;
-import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.Map;
@@ -26,20 +25,10 @@ public final class OutputStage {
   /** For answers, and again for other output. Each takes about 0.2 ms. */
   static final int ITERATION_COST_BYTES = 16 * SEND_COST_BYTES;
 
-  /** One frame of a 60 Hz display. */
-  private static final int MIN_FRAME_TICKS = 16;
-
-  private static final int MAX_FRAME_TICKS = 200;
-
-  /** Longer than a period of 30 Hz, so that cursors travel with the Changes of a stroke. */
-  private static final int EPHEMERAL_EXTRA_TICKS = 22;
-
-  private static final int DELAY_WINDOW_TICKS = 100;
-
   /** How soon output has to leave, in rising order. */
   public enum Urgency {
     NONE,
-    /** It waits for other output to share a packet with, for at most a few frames. */
+    /** It waits for other output to share a packet with, and longer while the CPUs are busy. */
     EPHEMERAL,
     /** It shows other people's work, and leaves a frame after the previous output. */
     NEXT_FRAME,
@@ -61,7 +50,7 @@ public final class OutputStage {
     private final Owner owner;
     private final Producer producer;
     private Urgency requested = Urgency.NONE;
-    private long lastTick = getNowTick() - 2L * MAX_FRAME_TICKS;
+    private long lastTick = getNowTick() - 2L * FramePacer.MAX_FRAME_TICKS;
     private long dueTick;
     private boolean isClosed;
 
@@ -163,19 +152,16 @@ public final class OutputStage {
   private final RoundRobin answers = new RoundRobin(Urgency.ANSWER);
   private final RoundRobin others = new RoundRobin(Urgency.BULK);
   private final TimingWheel<Handle> delayedHandles;
+  private final FramePacer pacer;
   private final Runnable iterationTask = this::runIteration;
   private boolean isIterationDeferred;
   private long iterationTick;
 
-  private long delayWindowEndTick;
-  private long windowMinDelayTicks;
-  private long standingDelayTicks;
-  private long overloadFrameTicks;
 
   public OutputStage(Scheduler scheduler) {
     this.scheduler = scheduler;
     delayedHandles = new TimingWheel<>(scheduler, OutputStage::releaseHandle);
-    delayWindowEndTick = getNowTick();
+    pacer = new FramePacer(getNowTick());
   }
 
   /** Producers with an equal {@code ownerKey} share one turn. */
@@ -185,35 +171,16 @@ public final class OutputStage {
     return new Handle(owner, producer);
   }
 
-  /**
-   * Reports how long a write waited for its commit. A delay that even the fastest writes have means
-   * that a CPU, a disk or the network is saturated, and frames then grow to twice its length.
-   */
-  public void recordCommitDelay(long delayNanos, long nowNanos) {
-    long nowTick = TimingWheel.toTicks(nowNanos);
-    if (nowTick >= delayWindowEndTick) {
-      boolean isContinuous = nowTick < delayWindowEndTick + DELAY_WINDOW_TICKS;
-      standingDelayTicks = isContinuous ? windowMinDelayTicks : 0;
-      delayWindowEndTick = nowTick + DELAY_WINDOW_TICKS;
-      windowMinDelayTicks = Long.MAX_VALUE;
-    }
-    windowMinDelayTicks = Math.min(windowMinDelayTicks, TimingWheel.toTicks(delayNanos));
-    standingDelayTicks = Math.min(standingDelayTicks, windowMinDelayTicks);
-  }
-
-  /** Makes frames at least this long, within their bounds. */
-  public void setMinFrame(Duration frame) {
-    overloadFrameTicks = TimingWheel.toTicks(frame.toNanos());
+  public FramePacer getPacer() {
+    return pacer;
   }
 
   private void delayRun(Handle handle) {
     long nowTick = getNowTick();
-    long delayTicks = nowTick < delayWindowEndTick + DELAY_WINDOW_TICKS ? standingDelayTicks : 0;
     handle.dueTick =
-        handle.lastTick
-            + Math.clamp(
-                Math.max(2 * delayTicks, overloadFrameTicks), MIN_FRAME_TICKS, MAX_FRAME_TICKS)
-            + (handle.requested == Urgency.EPHEMERAL ? EPHEMERAL_EXTRA_TICKS : 0);
+        handle.requested == Urgency.EPHEMERAL
+            ? pacer.computeEphemeralTick(handle.lastTick, nowTick, handle.owner.handleCount)
+            : pacer.computeFrameTick(handle.lastTick, nowTick, handle.owner.handleCount);
     if (handle.dueTick <= nowTick) {
       handle.requestRun(Urgency.BULK);
     } else {

@@ -170,6 +170,6 @@ final class OverloadDetector {
 
   private void setInterval(int millis) {
     intervalMillis = millis;
-    stage.setMinFrame(Duration.ofMillis(2L * millis));
+    stage.getPacer().setMinFrame(Duration.ofMillis(2L * millis));
   }
 }

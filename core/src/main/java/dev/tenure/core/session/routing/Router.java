@@ -143,6 +143,11 @@ public final class Router {
             context.directory.findResident(request.objectId()) != null);
   }
 
+  /** {@code utilization} is the busy share, from 0 to 1, of the CPUs that the node can use. */
+  public void setCpuUtilization(double utilization) {
+    context.output.stage().getPacer().setCpuUtilization(utilization);
+  }
+
   public Status getStatus() {
     return new Status(
         context.sessions.size(),

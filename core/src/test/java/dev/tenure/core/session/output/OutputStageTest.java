@@ -93,6 +93,40 @@ class OutputStageTest {
         .isBetween(expectedRunCount - 1, expectedRunCount + 1);
   }
 
+  @ParameterizedTest
+  @CsvSource({
+    "NEXT_FRAME, 0.7, 40, 60",
+    "NEXT_FRAME, 0.775, 40, 34",
+    "NEXT_FRAME, 1, 40, 24",
+    "NEXT_FRAME, 1, 2, 40",
+    "NEXT_FRAME, 1, 1, 60",
+    "EPHEMERAL, 0.25, 40, 25",
+    "EPHEMERAL, 0.5, 40, 10",
+    "EPHEMERAL, 1, 40, 5",
+    "EPHEMERAL, 1, 2, 15"
+  })
+  void stretchesFramesWithCpuUtilizationAndSocketCount(
+      Urgency urgency, double utilization, int socketCount, int expectedRunCount) {
+    stage.getPacer().setCpuUtilization(utilization);
+    requestRuns("object", socketCount - 1, Urgency.NONE);
+    requestRuns("object", 1, urgency).getFirst().nextUrgency = urgency;
+    assertThat(countRunsInASecond(1, 1)).isBetween(expectedRunCount - 1, expectedRunCount + 1);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"ANSWER", "NEXT_FRAME"})
+  void sendsAHeldEphemeralFrameWithOtherOutputAtOnce(Urgency otherUrgency) {
+    stage.getPacer().setCpuUtilization(1);
+    Sender sender = requestRuns("object", 40, Urgency.EPHEMERAL).getFirst();
+    scheduler.runFor(Duration.ofMillis(100));
+    assertThat(runs).isEmpty();
+    sender.handle.requestRun(otherUrgency);
+    scheduler.runIteration();
+    assertThat(runs).containsExactly(sender);
+    scheduler.runFor(Duration.ofMillis(101));
+    assertThat(runs).hasSize(40).doesNotHaveDuplicates();
+  }
+
   @Test
   void keepsShortFramesWhileAnyCommitIsFastAndAfterCommitsEnd() {
     requestRuns("object", 1, Urgency.NEXT_FRAME).getFirst().nextUrgency = Urgency.NEXT_FRAME;
@@ -152,7 +186,7 @@ class OutputStageTest {
     runs.clear();
     for (int index = 0; index < 100; index++) {
       Duration delay = Duration.ofMillis(index % 2 == 0 ? firstMillis : secondMillis);
-      stage.recordCommitDelay(delay.toNanos(), scheduler.getMonotonicNanos());
+      stage.getPacer().recordCommitDelay(delay.toNanos(), scheduler.getMonotonicNanos());
       scheduler.runFor(Duration.ofMillis(10));
     }
     return runs.size();

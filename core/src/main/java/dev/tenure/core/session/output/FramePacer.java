@@ -1,0 +1,102 @@
+package dev.tenure.core.session.output;
+
+import java.time.Duration;
+
+/**
+ * Computes how long output that no client waits for is held, so that it shares a packet. Cursors
+ * yield first and frames later, both before the CPUs saturate. See
+ * journal/decisions/frame-pacing.md.
+ *
+ * <p>Invariant: a due tick is less than one revolution of the {@link TimingWheel} ahead.
+ *
+ * <p>Thread: the shard.
+ */
+public final class FramePacer {
+  /** One frame of a 60 Hz display. */
+  private static final int MIN_FRAME_TICKS = 16;
+
+  static final int MAX_FRAME_TICKS = 200;
+
+  /** Longer than a period of 30 Hz, so that cursors travel with the Changes of a stroke. */
+  private static final int EPHEMERAL_EXTRA_TICKS = 22;
+
+  private static final int DELAY_WINDOW_TICKS = 100;
+
+  /** The hold of an ephemeral frame that has no other output to travel with. */
+  private static final Ramp EPHEMERAL_HOLD = new Ramp(0.25, 0.75, 190);
+
+  /** Added to {@link #MIN_FRAME_TICKS}. */
+  private static final Ramp FRAME_EXTENSION = new Ramp(0.70, 0.85, 24);
+
+  /** A delay saves few packets on an object with fewer sockets, which gets a part of it. */
+  private static final int FULL_DELAY_SOCKET_COUNT = 4;
+
+  /** Rises linearly from 0 to {@code maxTicks} between two CPU utilizations. */
+  private record Ramp(double startUtilization, double endUtilization, int maxTicks) {
+    int computeTicks(double utilization) {
+      double share = (utilization - startUtilization) / (endUtilization - startUtilization);
+      return (int) Math.round(maxTicks * Math.clamp(share, 0, 1));
+    }
+  }
+
+  private long delayWindowEndTick;
+  private long windowMinDelayTicks;
+  private long standingDelayTicks;
+  private long overloadFrameTicks;
+  private int ephemeralHoldTicks;
+  private int frameExtensionTicks;
+
+  FramePacer(long nowTick) {
+    delayWindowEndTick = nowTick;
+  }
+
+  /** {@code utilization} is the busy share, from 0 to 1, of the CPUs that the node can use. */
+  public void setCpuUtilization(double utilization) {
+    ephemeralHoldTicks = EPHEMERAL_HOLD.computeTicks(utilization);
+    frameExtensionTicks = FRAME_EXTENSION.computeTicks(utilization);
+  }
+
+  /**
+   * Reports how long a write waited for its commit. A delay that even the fastest writes have means
+   * that a CPU, a disk or the network is saturated, and frames then grow to twice its length.
+   */
+  public void recordCommitDelay(long delayNanos, long nowNanos) {
+    long nowTick = TimingWheel.toTicks(nowNanos);
+    if (nowTick >= delayWindowEndTick) {
+      boolean isContinuous = nowTick < delayWindowEndTick + DELAY_WINDOW_TICKS;
+      standingDelayTicks = isContinuous ? windowMinDelayTicks : 0;
+      delayWindowEndTick = nowTick + DELAY_WINDOW_TICKS;
+      windowMinDelayTicks = Long.MAX_VALUE;
+    }
+    windowMinDelayTicks = Math.min(windowMinDelayTicks, TimingWheel.toTicks(delayNanos));
+    standingDelayTicks = Math.min(standingDelayTicks, windowMinDelayTicks);
+  }
+
+  /** Makes frames at least this long, within their bounds. */
+  public void setMinFrame(Duration frame) {
+    overloadFrameTicks = TimingWheel.toTicks(frame.toNanos());
+  }
+
+  /** Returns when a Change leaves a socket whose previous output left at {@code lastTick}. */
+  long computeFrameTick(long lastTick, long nowTick, int socketCount) {
+    long delayTicks = nowTick < delayWindowEndTick + DELAY_WINDOW_TICKS ? standingDelayTicks : 0;
+    return lastTick
+        + Math.clamp(
+            Math.max(2 * delayTicks, overloadFrameTicks),
+            MIN_FRAME_TICKS + scaleTicks(frameExtensionTicks, socketCount),
+            MAX_FRAME_TICKS);
+  }
+
+  /** The same for an ephemeral frame that has arrived at {@code nowTick}. */
+  long computeEphemeralTick(long lastTick, long nowTick, int socketCount) {
+    return Math.max(
+        computeFrameTick(lastTick, nowTick, socketCount) + EPHEMERAL_EXTRA_TICKS,
+        nowTick + scaleTicks(ephemeralHoldTicks, socketCount));
+  }
+
+  private static int scaleTicks(int ticks, int socketCount) {
+    return ticks
+        * (Math.min(socketCount, FULL_DELAY_SOCKET_COUNT) - 1)
+        / (FULL_DELAY_SOCKET_COUNT - 1);
+  }
+}
