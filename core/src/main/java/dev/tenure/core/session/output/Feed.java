@@ -25,6 +25,9 @@ final class Feed {
 
   private static final int ENTRY_WEIGHT = 32;
 
+  /** Before every tick, and far enough from an overflow. */
+  private static final long NO_TICK = Long.MIN_VALUE / 8;
+
   /** What a feed needs from a socket. */
   interface Consumer {
     long getConnectionId();
@@ -141,6 +144,11 @@ final class Feed {
 
   private long uncheckedBytes;
 
+  /** When the last two entries that are not ephemeral arrived. */
+  private long lastEntryTick = NO_TICK;
+
+  private long secondLastEntryTick = NO_TICK;
+
   /** {@code onUnused} runs when the last reader has closed. */
   Feed(OutputContext context, Runnable onUnused) {
     this.context = context;
@@ -180,8 +188,6 @@ final class Feed {
     uncheckedBytes += ENTRY_WEIGHT + frame.getLength();
     if (frame.isEphemeral()) {
       replaceEphemeral(frame, entry);
-    }
-    if (frame.isEphemeral()) {
       wakeForEphemeral(excludedId);
     } else {
       wakeForOther();
@@ -207,10 +213,14 @@ final class Feed {
   }
 
   private void wakeForOther() {
+    long nowTick = context.stage().getNowTick();
+    boolean isBusy = context.stage().getPacer().shouldAwaitNextEntry(secondLastEntryTick, nowTick);
+    secondLastEntryTick = lastEntryTick;
+    lastEntryTick = nowTick;
     for (int index = 0; index < awaitingOther.size(); index++) {
       Reader reader = awaitingOther.get(index);
       reader.awaitsOther = false;
-      reader.consumer.requestRun(Urgency.NEXT_FRAME);
+      reader.consumer.requestRun(isBusy ? Urgency.BUSY_FEED : Urgency.NEXT_FRAME);
     }
     awaitingOther.clear();
   }

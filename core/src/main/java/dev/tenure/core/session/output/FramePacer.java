@@ -1,5 +1,6 @@
 package dev.tenure.core.session.output;
 
+import dev.tenure.core.session.output.OutputStage.Urgency;
 import java.time.Duration;
 
 /**
@@ -23,19 +24,22 @@ public final class FramePacer {
   private static final int DELAY_WINDOW_TICKS = 100;
 
   /** The hold of an ephemeral frame that has no other output to travel with. */
-  private static final Ramp EPHEMERAL_HOLD = new Ramp(0.25, 0.75, 190);
+  private static final Ramp EPHEMERAL_HOLD = new Ramp(0.25, 0.85, 190);
 
-  /** Added to {@link #MIN_FRAME_TICKS}. */
-  private static final Ramp FRAME_EXTENSION = new Ramp(0.70, 0.85, 24);
+  /** Added to {@link #MIN_FRAME_TICKS}. The sum covers two writes of a stroke at 30 Hz. */
+  private static final Ramp FRAME_EXTENSION = new Ramp(0.70, 0.85, 20);
+
+  /** The percentage of a frame for which a Change of a busy feed waits for the next one. */
+  private static final Ramp BUSY_FEED_HOLD_PERCENT = new Ramp(0.25, 0.45, 100);
 
   /** A delay saves few packets on an object with fewer sockets, which gets a part of it. */
   private static final int FULL_DELAY_SOCKET_COUNT = 4;
 
-  /** Rises linearly from 0 to {@code maxTicks} between two CPU utilizations. */
-  private record Ramp(double startUtilization, double endUtilization, int maxTicks) {
-    int computeTicks(double utilization) {
+  /** Rises linearly from 0 to {@code maxValue} between two CPU utilizations. */
+  private record Ramp(double startUtilization, double endUtilization, int maxValue) {
+    int computeValue(double utilization) {
       double share = (utilization - startUtilization) / (endUtilization - startUtilization);
-      return (int) Math.round(maxTicks * Math.clamp(share, 0, 1));
+      return (int) Math.round(maxValue * Math.clamp(share, 0, 1));
     }
   }
 
@@ -45,6 +49,7 @@ public final class FramePacer {
   private long overloadFrameTicks;
   private int ephemeralHoldTicks;
   private int frameExtensionTicks;
+  private int busyFeedHoldPercent;
 
   FramePacer(long nowTick) {
     delayWindowEndTick = nowTick;
@@ -52,8 +57,9 @@ public final class FramePacer {
 
   /** {@code utilization} is the busy share, from 0 to 1, of the CPUs that the node can use. */
   public void setCpuUtilization(double utilization) {
-    ephemeralHoldTicks = EPHEMERAL_HOLD.computeTicks(utilization);
-    frameExtensionTicks = FRAME_EXTENSION.computeTicks(utilization);
+    ephemeralHoldTicks = EPHEMERAL_HOLD.computeValue(utilization);
+    frameExtensionTicks = FRAME_EXTENSION.computeValue(utilization);
+    busyFeedHoldPercent = BUSY_FEED_HOLD_PERCENT.computeValue(utilization);
   }
 
   /**
@@ -77,21 +83,37 @@ public final class FramePacer {
     overloadFrameTicks = TimingWheel.toTicks(frame.toNanos());
   }
 
-  /** Returns when a Change leaves a socket whose previous output left at {@code lastTick}. */
-  long computeFrameTick(long lastTick, long nowTick, int socketCount) {
-    long delayTicks = nowTick < delayWindowEndTick + DELAY_WINDOW_TICKS ? standingDelayTicks : 0;
-    return lastTick
-        + Math.clamp(
-            Math.max(2 * delayTicks, overloadFrameTicks),
-            MIN_FRAME_TICKS + scaleTicks(frameExtensionTicks, socketCount),
-            MAX_FRAME_TICKS);
+  /**
+   * Whether an entry should wait for its feed's next one, which is likely within a frame because
+   * the last three have arrived between {@code firstTick} and {@code nowTick}.
+   */
+  boolean shouldAwaitNextEntry(long firstTick, long nowTick) {
+    return busyFeedHoldPercent > 0 && 4 * (nowTick - firstTick) < 9 * computeFrameTicks(nowTick, FULL_DELAY_SOCKET_COUNT);
   }
 
-  /** The same for an ephemeral frame that has arrived at {@code nowTick}. */
-  long computeEphemeralTick(long lastTick, long nowTick, int socketCount) {
-    return Math.max(
-        computeFrameTick(lastTick, nowTick, socketCount) + EPHEMERAL_EXTRA_TICKS,
-        nowTick + scaleTicks(ephemeralHoldTicks, socketCount));
+  /**
+   * Returns when output that arrives at {@code nowTick} leaves a socket whose previous output left
+   * at {@code lastTick}. {@code socketCount} is that of its object on this shard.
+   */
+  long computeDueTick(Urgency urgency, long lastTick, long nowTick, int socketCount) {
+    long frameTicks = computeFrameTicks(nowTick, socketCount);
+    return switch (urgency) {
+      case EPHEMERAL ->
+          Math.max(
+              lastTick + frameTicks + EPHEMERAL_EXTRA_TICKS,
+              nowTick + scaleTicks(ephemeralHoldTicks, socketCount));
+      case BUSY_FEED ->
+          Math.max(lastTick + frameTicks, nowTick + frameTicks * busyFeedHoldPercent / 100);
+      default -> lastTick + frameTicks;
+    };
+  }
+
+  private long computeFrameTicks(long nowTick, int socketCount) {
+    long delayTicks = nowTick < delayWindowEndTick + DELAY_WINDOW_TICKS ? standingDelayTicks : 0;
+    return Math.clamp(
+        Math.max(2 * delayTicks, overloadFrameTicks),
+        MIN_FRAME_TICKS + scaleTicks(frameExtensionTicks, socketCount),
+        MAX_FRAME_TICKS);
   }
 
   private static int scaleTicks(int ticks, int socketCount) {

@@ -30,6 +30,8 @@ public final class OutputStage {
     NONE,
     /** It waits for other output to share a packet with, and longer while the CPUs are busy. */
     EPHEMERAL,
+    /** Like {@link #NEXT_FRAME}, but more is about to follow, for which it may wait a frame. */
+    BUSY_FEED,
     /** It shows other people's work, and leaves a frame after the previous output. */
     NEXT_FRAME,
     /** It leaves after the answers. */
@@ -178,9 +180,7 @@ public final class OutputStage {
   private void delayRun(Handle handle) {
     long nowTick = getNowTick();
     handle.dueTick =
-        handle.requested == Urgency.EPHEMERAL
-            ? pacer.computeEphemeralTick(handle.lastTick, nowTick, handle.owner.handleCount)
-            : pacer.computeFrameTick(handle.lastTick, nowTick, handle.owner.handleCount);
+        pacer.computeDueTick(handle.requested, handle.lastTick, nowTick, handle.owner.handleCount);
     if (handle.dueTick <= nowTick) {
       handle.requestRun(Urgency.BULK);
     } else {
@@ -211,7 +211,7 @@ public final class OutputStage {
     }
   }
 
-  private long getNowTick() {
+  long getNowTick() {
     return delayedHandles.getNowTick();
   }
 }

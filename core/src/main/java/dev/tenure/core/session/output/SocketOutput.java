@@ -184,7 +184,8 @@ public final class SocketOutput implements OutputStage.Producer, Feed.Consumer {
   @Override
   public void requestRun(Urgency urgency) {
     // A plain protocol may answer its sender with a broadcast.
-    handle.requestRun(isPlain && urgency == Urgency.NEXT_FRAME ? Urgency.BULK : urgency);
+    boolean isPaced = urgency == Urgency.NEXT_FRAME || urgency == Urgency.BUSY_FEED;
+    handle.requestRun(isPlain && isPaced ? Urgency.BULK : urgency);
   }
 
   @Override

@@ -96,12 +96,12 @@ class OutputStageTest {
   @ParameterizedTest
   @CsvSource({
     "NEXT_FRAME, 0.7, 40, 60",
-    "NEXT_FRAME, 0.775, 40, 34",
-    "NEXT_FRAME, 1, 40, 24",
-    "NEXT_FRAME, 1, 2, 40",
+    "NEXT_FRAME, 0.775, 40, 37",
+    "NEXT_FRAME, 1, 40, 26",
+    "NEXT_FRAME, 1, 2, 43",
     "NEXT_FRAME, 1, 1, 60",
     "EPHEMERAL, 0.25, 40, 25",
-    "EPHEMERAL, 0.5, 40, 10",
+    "EPHEMERAL, 0.55, 40, 10",
     "EPHEMERAL, 1, 40, 5",
     "EPHEMERAL, 1, 2, 15"
   })
@@ -164,7 +164,7 @@ class OutputStageTest {
             assertThat(runs).isSubsetOf(pending).doesNotHaveDuplicates();
           }
           default -> {
-            sender.handle.requestRun(List.of(Urgency.values()).get(random.nextInt(1, 5)));
+            sender.handle.requestRun(List.of(Urgency.values()).get(random.nextInt(1, Urgency.values().length)));
             sender.isPending = true;
           }
         }

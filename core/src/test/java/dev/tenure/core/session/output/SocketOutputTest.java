@@ -1,5 +1,8 @@
 package dev.tenure.core.session.output;
 
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.ParameterizedTest;
+import java.util.stream.Stream;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tenure.api.ObjectId;
@@ -165,6 +168,30 @@ class SocketOutputTest {
 
     assertThat(socket.frames).containsExactly("EphemeralFrom 0", "Change 1");
     assertThat(socket.packetCount).isOne();
+  }
+
+  /** Each drawer writes every 33 ms, and the second one 10 ms after the first. */
+  @ParameterizedTest
+  @CsvSource({"0, 2, 60, 17", "0.5, 2, 30, 17", "0.5, 1, 30, 0", "1, 1, 15, 38", "1, 2, 20, 38"})
+  void mergesChangesUnderLoadWithinOneFrame(
+      double utilization, int drawerCount, int expectedPacketCount, int maxDelayMillis) {
+    context.stage().getPacer().setCpuUtilization(utilization);
+    Socket viewer = Stream.generate(() -> new Socket("a/")).limit(4).toList().getLast();
+    scheduler.runFor(Duration.ofSeconds(1));
+    var publishedMillis = new ArrayList<Integer>();
+
+    for (int millis = 0; millis < 1_100; millis++) {
+      if (millis < 30 * 33 && (millis % 33 == 0 || (drawerCount == 2 && millis % 33 == 10))) {
+        publishedMillis.add(millis);
+        publishChange(publishedMillis.size(), List.of("a/"));
+      }
+      scheduler.runFor(Duration.ofMillis(1));
+      if (viewer.frames.size() < publishedMillis.size()) {
+        assertThat(millis - publishedMillis.get(viewer.frames.size())).isLessThan(maxDelayMillis);
+      }
+    }
+
+    assertThat(viewer.packetCount).isBetween(expectedPacketCount - 1, expectedPacketCount + 2);
   }
 
   @Test
