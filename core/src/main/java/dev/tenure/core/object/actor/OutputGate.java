@@ -66,7 +66,10 @@ final class OutputGate {
     void open(long nowNanos) {
       if (turnEndNanos != NO_TURN) {
         actor.getMeter().recordStage(Stage.COMMIT, nowNanos - turnEndNanos, nowNanos);
-        host.getSessionContext().stage().getPacer().recordCommitDelay(nowNanos - turnEndNanos, nowNanos);
+        host.getSessionContext()
+            .stage()
+            .getPacer()
+            .recordCommitDelay(nowNanos - turnEndNanos, nowNanos);
       }
       isOpen = true;
       releaseOpenBatches();

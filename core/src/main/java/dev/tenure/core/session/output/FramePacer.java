@@ -88,7 +88,8 @@ public final class FramePacer {
    * the last three have arrived between {@code firstTick} and {@code nowTick}.
    */
   boolean shouldAwaitNextEntry(long firstTick, long nowTick) {
-    return busyFeedHoldPercent > 0 && 4 * (nowTick - firstTick) < 9 * computeFrameTicks(nowTick, FULL_DELAY_SOCKET_COUNT);
+    return busyFeedHoldPercent > 0
+        && 4 * (nowTick - firstTick) < 9 * computeFrameTicks(nowTick, FULL_DELAY_SOCKET_COUNT);
   }
 
   /**

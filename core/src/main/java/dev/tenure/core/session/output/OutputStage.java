@@ -159,7 +159,6 @@ public final class OutputStage {
   private boolean isIterationDeferred;
   private long iterationTick;
 
-
   public OutputStage(Scheduler scheduler) {
     this.scheduler = scheduler;
     delayedHandles = new TimingWheel<>(scheduler, OutputStage::releaseHandle);

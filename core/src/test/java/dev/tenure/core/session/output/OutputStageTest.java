@@ -164,7 +164,8 @@ class OutputStageTest {
             assertThat(runs).isSubsetOf(pending).doesNotHaveDuplicates();
           }
           default -> {
-            sender.handle.requestRun(List.of(Urgency.values()).get(random.nextInt(1, Urgency.values().length)));
+            sender.handle.requestRun(
+                List.of(Urgency.values()).get(random.nextInt(1, Urgency.values().length)));
             sender.isPending = true;
           }
         }
