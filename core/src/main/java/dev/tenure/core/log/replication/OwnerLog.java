@@ -92,8 +92,8 @@ public final class OwnerLog implements OwnLease.Holder, SegmentUploader.Listener
   private boolean barrierStalled;
   private boolean readingLease;
   private boolean flushDeferred;
-  private boolean lacksThirdDisk;
-  private boolean isWaitingForThirdDisk;
+  private boolean wasThirdDiskLate;
+  private boolean isTimingThirdDisk;
   private boolean reportedPaused;
   private Phase phase = Phase.OPEN;
 
@@ -232,7 +232,6 @@ public final class OwnerLog implements OwnLease.Holder, SegmentUploader.Listener
   public void tick() {
     updateZoneRequirement();
     quorumStalled = Math.min(ensemble.getQuorumEnd(), ensemble.getProvenEnd()) < previousTickEnd;
-    lacksThirdDisk = !ensemble.isOnThreeDisks(previousTickEnd);
     barrierStalled = ensemble.getQuorumBarrier() < previousTickBarrier;
     ensemble.getRemotes().forEach(remote -> remote.tick(previousTickEnd));
     previousTickEnd = entries.getEndOffset();
@@ -442,24 +441,29 @@ public final class OwnerLog implements OwnLease.Holder, SegmentUploader.Listener
     return Math.max(uploader.getUploaded().offset(), ensemble.getProvenEnd());
   }
 
-  /** Waits for the third disk only if there is one, and it was not behind at the last tick. */
+  /**
+   * Waits for the third disk only if it met its last timeout. The timer runs in both cases, so that
+   * a disk that is fast again saves the extra syncs.
+   */
   private void planCommitMarkSync(long commitMark) {
-    if (lacksThirdDisk) {
-      requestCommitMarkSync(commitMark);
-    } else if (!isWaitingForThirdDisk && commitMark > requestedCommitMark) {
-      isWaitingForThirdDisk = true;
+    if (!isTimingThirdDisk && commitMark > requestedCommitMark) {
+      isTimingThirdDisk = true;
       context
           .scheduler()
-          .schedule(
-              THIRD_DISK_TIMEOUT_NANOS,
-              () -> {
-                isWaitingForThirdDisk = false;
-                if (getProvenEnd() < commitMark) {
-                  requestCommitMarkSync(commitMark);
-                }
-                updateProgress();
-              });
+          .schedule(THIRD_DISK_TIMEOUT_NANOS, () -> handleThirdDiskTimeout(commitMark));
     }
+    if (wasThirdDiskLate) {
+      requestCommitMarkSync(commitMark);
+    }
+  }
+
+  private void handleThirdDiskTimeout(long commitMark) {
+    isTimingThirdDisk = false;
+    wasThirdDiskLate = !ensemble.isOnThreeDisks(commitMark);
+    if (getProvenEnd() < commitMark) {
+      requestCommitMarkSync(commitMark);
+    }
+    updateProgress();
   }
 
   private void requestCommitMarkSync(long commitMark) {
