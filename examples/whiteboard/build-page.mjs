@@ -1,5 +1,5 @@
 // Bundles the drawing page into the directory given as the first argument. Maven runs it.
-import { mkdirSync, writeFileSync } from 'node:fs';
+import { existsSync, mkdirSync, readFileSync, writeFileSync } from 'node:fs';
 import { join } from 'node:path';
 import '../../tools/install-packages.mjs';
 
