@@ -12,7 +12,7 @@ import java.time.Duration;
  *     is less, is revoked (R5)
  * @param suspicionTimeout the silence after which a peer counts as lost (R5), until its heartbeats
  *     are measured
- * @param targetLogBytes objects checkpoint so that the log above the floor stays below this
+ * @param targetLogBytes objects checkpoint so that the log above the floor stays below 1.5 times this
  * @param targetLogAge the same for the age of the oldest record above the floor
  * @param maxLogBytes writes stop while the log above the floor exceeds this, apart from the backlog
  *     of a bucket outage
@@ -63,7 +63,7 @@ public record ClusterConfig(
         Duration.ofSeconds(1),
         Duration.ofSeconds(1),
         MAX_SEGMENT_BYTES,
-        Math.min(256L << 20, maxLogBytes / 4),
+        maxLogBytes / 2,
         Duration.ofMinutes(10),
         maxLogBytes,
         32 << 20,

@@ -1,5 +1,6 @@
 package dev.tenure.core.object.host;
 
+import dev.tenure.core.cluster.ReplicatedLog;
 import dev.tenure.core.memory.MemoryBudget;
 import dev.tenure.core.memory.MemoryPurpose;
 import dev.tenure.core.object.ownership.ClaimedObject;
@@ -16,6 +17,9 @@ import dev.tenure.core.object.ownership.ResidentObject;
 final class Maintenance<R extends ResidentObject> {
   private static final double HIGH_MEMORY_SHARE = 0.8;
   private static final double LOW_MEMORY_SHARE = 0.7;
+
+  /** A tail is long from this part of {@code checkpointBytes} on: 512 KiB by default. */
+  private static final int LONG_TAIL_DIVISOR = 16;
 
   private final Ownership<R> ownership;
   private final HostContext<R> host;
@@ -41,8 +45,7 @@ final class Maintenance<R extends ResidentObject> {
     }
     if (mayRelease && isIdle(object)) {
       object.requestRelease(_ -> isIdle(object) && isIdleReleaseAllowed());
-    } else if (isBehindTarget(object, ownership.getLog().getCheckpointTarget())
-        || object.getBufferedBytes() >= host.config().checkpointBytes()) {
+    } else if (isCheckpointDue(object)) {
       object.requestCheckpoint();
     }
   }
@@ -76,11 +79,24 @@ final class Maintenance<R extends ResidentObject> {
    * therefore lags the target by its own fraction, up to a half, of the log above the target. A
    * full log does not grow, so its target does not move, and no object may lag it.
    */
-  private boolean isBehindTarget(ClaimedObject<R> object, long checkpointTarget) {
-    double fraction = (object.getKey().low() & 0xffff) / (double) 0x20000;
-    long lag = (long) (fraction * (ownership.getLog().getAppendedEnd() - checkpointTarget));
-    return object.getFirstUncheckpointedOffset()
-        < checkpointTarget - (ownership.getLog().hasCapacity() ? lag : 0);
+  private boolean isCheckpointDue(ClaimedObject<R> object) {
+    ReplicatedLog log = ownership.getLog();
+    long checkpointBytes = host.config().checkpointBytes();
+    double maxAge = log.getAppendedEnd() - log.getCheckpointTarget();
+    if (log.hasCapacity()) {
+      maxAge *= 1 + getKeyFraction(object) / 2;
+    }
+    // A takeover transfers the tail, so a long one waits only half as long.
+    if (object.getBufferedBytes() >= checkpointBytes / LONG_TAIL_DIVISOR) {
+      maxAge /= 2;
+    }
+    return object.getFirstUncheckpointedOffset() < log.getAppendedEnd() - (long) maxAge
+        || object.getBufferedBytes() >= checkpointBytes;
+  }
+
+  /** Returns a number from 0 to 1 that is uniform over the objects. */
+  private static double getKeyFraction(ClaimedObject<?> object) {
+    return (object.getKey().low() & 0xffff) / (double) 0x10000;
   }
 
   /**
