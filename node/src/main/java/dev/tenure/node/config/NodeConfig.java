@@ -139,7 +139,8 @@ public final class NodeConfig {
         NAME_RULE);
     requireAtLeast("--lease-duration", options.leaseDuration, 1000);
     requireAtLeast("--recovery-grace", options.recoveryGrace, 1000);
-    requireAtLeast("--idle-timeout", options.idleTimeout, 100);
+    requireAtLeast("--idle-timeout", getIdleTimeout(options), 100);
+    requireAtLeast("--claim-timeout", getClaimTimeout(options), getIdleTimeout(options).toMillis());
     requireAtLeast("--handler-timeout", options.handlerTimeout, 100);
     requireAtLeast("--shutdown-timeout", options.shutdownTimeout, 1000);
     requireAtLeast("--request-read-timeout", options.requestReadTimeout, 100);
@@ -215,6 +216,15 @@ public final class NodeConfig {
     return Objects.requireNonNullElse(options.maxFormat, SupportedVersions.LOCAL.maxFormat());
   }
 
+  private static Duration getIdleTimeout(NodeOptions options) {
+    return Objects.requireNonNullElse(options.idleTimeout, Duration.ofSeconds(60));
+  }
+
+  private static Duration getClaimTimeout(NodeOptions options) {
+    return Objects.requireNonNullElse(
+        options.claimTimeout, Objects.requireNonNullElse(options.idleTimeout, Duration.ofHours(1)));
+  }
+
   public CoreConfig createCoreConfig(String applicationVersion, long diskBytes) {
     long heapBytes = Runtime.getRuntime().maxMemory();
     return new CoreConfig(
@@ -227,12 +237,12 @@ public final class NodeConfig {
                 Math.min(MAX_LOG_BYTES, heapBytes / 16))
             .withMaxFormat(getMaxFormat()),
         ActivationConfig.create(
-            options.idleTimeout,
+ getIdleTimeout(options),
             options.retention,
             options.memoryLimit != null ? options.memoryLimit.bytes() : heapBytes,
             options.imageCapacity != null
                 ? options.imageCapacity.bytes()
-                : Math.min(MAX_DEFAULT_IMAGE_BYTES, diskBytes / 4)),
+                : Math.min(MAX_DEFAULT_IMAGE_BYTES, diskBytes / 4)).withClaimTimeout(getClaimTimeout(options)),
         ActorConfig.create(options.maxObjectSize.bytes(), options.handlerTimeout)
             .withQueueLimits(options.queueDelayTarget, heapBytes / 16),
         RoutingConfig.createDefault()

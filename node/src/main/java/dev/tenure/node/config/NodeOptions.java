@@ -199,11 +199,16 @@ public final class NodeOptions {
 
   @Option(
       names = "--idle-timeout",
-      defaultValue = "60s",
-      showDefaultValue = ALWAYS,
       paramLabel = "DURATION",
-      description = "How long an unused object stays in memory.")
-  Duration idleTimeout;
+      description = "How long an unused object stays in memory. Default: 60s.")
+  @Nullable Duration idleTimeout;
+
+  @Option(
+      names = "--claim-timeout",
+      paramLabel = "DURATION",
+      description =
+          "How long an unused object stays on its node, and reopens without the bucket. Default: --idle-timeout if that is set, otherwise 1h.")
+  @Nullable Duration claimTimeout;
 
   /**
    * Bounds the bucket's growth. Unset by default, because it deletes data for good; set it if old

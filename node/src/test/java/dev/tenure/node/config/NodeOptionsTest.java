@@ -82,6 +82,7 @@ class NodeOptionsTest {
       value = {
         "--lease-duration 30        | --lease-duration | such as 30s",
         "--lease-duration 5ms       | --lease-duration | at least 1000ms",
+        "--claim-timeout 59s        | --claim-timeout  | at least 60000ms",
         "--idle-timeout 99999999d   | --idle-timeout   | maximum",
         "--listen 7010              | --listen         | HOST:PORT",
         "--max-object-state 1MB     | --max-object-state | MiB",

@@ -88,8 +88,11 @@ public final class SimulationConfigs {
   private static ActivationConfig drawActivationConfig(World world) {
     // Inline records stay in memory when an object hibernates, so they are small with that limit.
     boolean isMemoryShort = world.drawChance(0.15);
+    int idleMillis = drawOneOf(world, 300, 1500, 4000);
     return new ActivationConfig(
-        Duration.ofMillis(drawOneOf(world, 300, 1500, 4000)),
+        Duration.ofMillis(idleMillis),
+        // The shorter timeouts keep the claim of an idle object until the longest one.
+        Duration.ofMillis(drawOneOf(world, idleMillis, 4000)),
         Duration.ofSeconds(drawOneOf(world, 2, 10)),
         Duration.ofMillis(250),
         Duration.ofMillis(drawOneOf(world, 0, 300, 2000)),

@@ -123,6 +123,7 @@ class SalvagedTaskResultTest {
     HistoryConfig history = defaults.history();
     return new ActivationConfig(
         defaults.idleTimeout(),
+ defaults.claimTimeout(),
         defaults.locateTimeout(),
         defaults.maintenanceInterval(),
         defaults.drainDelay(),

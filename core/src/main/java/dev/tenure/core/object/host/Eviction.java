@@ -13,7 +13,7 @@ import java.util.stream.Stream;
 
 /**
  * One pass that frees memory, longest idle object first. An object with connections keeps its
- * claim. So does one with undelivered messages, whose target may not fit beside its state.
+ * claim. So does one with undelivered messages, whose target may not fit beside its state. Kept claims go last, because each frees little.
  *
  * <p>Thread: the shard.
  */
@@ -58,7 +58,8 @@ final class Eviction<R extends ResidentObject> {
     if (!object.isRunning()) {
       excessBytes -= object.getMemoryBytes();
     } else if (isIdle(object)) {
-      candidates.add(new Candidate<>(object, object.getResident().getStateIdleNanos()));
+      long idleNanos = object.isKeptClaim() ? 0 : object.getResident().getStateIdleNanos();
+      candidates.add(new Candidate<>(object, idleNanos));
     }
   }
 

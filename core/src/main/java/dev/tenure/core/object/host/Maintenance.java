@@ -9,7 +9,7 @@ import dev.tenure.core.object.ownership.Ownership;
 import dev.tenure.core.object.ownership.ResidentObject;
 
 /**
- * The periodic decisions about one incarnation's objects: checkpoints, idle releases, memory
+ * The periodic decisions about one incarnation's objects: checkpoints, idle objects, memory
  * pressure and the floor.
  *
  * <p>Thread: the event loop.
@@ -18,23 +18,41 @@ final class Maintenance<R extends ResidentObject> {
   private static final double HIGH_MEMORY_SHARE = 0.8;
   private static final double LOW_MEMORY_SHARE = 0.7;
 
+  /** For the node. A drain must release them all. */
+  private static final int MAX_KEPT_CLAIMS = 4096;
+
+  /** A kept claim holds up to 36 KiB, so they take about a 16th of the memory at most. */
+  private static final int BYTES_PER_KEPT_CLAIM = 512 << 10;
+
   /** A tail is long from this part of {@code checkpointBytes} on: 512 KiB by default. */
   private static final int LONG_TAIL_DIVISOR = 16;
 
   private final Ownership<R> ownership;
   private final HostContext<R> host;
   private final ObjectMover<R> mover;
+  private final int maxKeptClaimCount;
   private long lastOutageNanos;
+
+  /** Those of the previous pass, and those that the current one has added. */
+  private int keptClaimCount;
+
+  private int visitedClaimCount;
 
   Maintenance(Ownership<R> ownership, ObjectMover<R> mover) {
     this.mover = mover;
     this.ownership = ownership;
     this.host = ownership.getHost();
+    long limitBytes =
+        Math.min(host.config().memoryLimitBytes(), host.node().memory().getBudget().getLimitBytes());
+    this.maxKeptClaimCount =
+        host.node().getShardShare((int) Math.min(MAX_KEPT_CLAIMS, limitBytes / BYTES_PER_KEPT_CLAIM));
     this.lastOutageNanos = host.scheduler().getMonotonicNanos();
   }
 
   void maintainObjects(Runnable onDone) {
     boolean mayRelease = isIdleReleaseAllowed();
+    keptClaimCount = visitedClaimCount;
+    visitedClaimCount = 0;
     ownership.measureObjects(
         object -> maintainObject(object, mayRelease), () -> relieveMemoryPressure(onDone));
   }
@@ -43,11 +61,29 @@ final class Maintenance<R extends ResidentObject> {
     if (!object.isRunning()) {
       return;
     }
-    if (mayRelease && isIdle(object)) {
-      object.requestRelease(_ -> isIdle(object) && isIdleReleaseAllowed());
-    } else if (isCheckpointDue(object)) {
+    boolean isIdle = mayRelease && object.isIdle();
+    if (isIdle && !mayKeepClaim(object)) {
+      object.requestRelease(_ -> object.isIdle() && isIdleReleaseAllowed());
+    } else if (isCheckpointDue(object) || (isIdle && object.getBufferedBytes() > 0)) {
+      // A checkpoint can store a snapshot only while the state is in memory.
       object.requestCheckpoint();
+    } else if (isIdle && object.tryHibernate()) {
+      keptClaimCount++;
     }
+    visitedClaimCount += object.isKeptClaim() ? 1 : 0;
+  }
+
+  /**
+   * Each object shortens the timeout by its own fraction, so that objects which became idle together
+   * are not released together. One without writes must not delay an import or a recovery.
+   */
+  private boolean mayKeepClaim(ClaimedObject<R> object) {
+    long claimNanos = host.config().claimTimeout().toNanos();
+    long keptNanos = claimNanos - host.config().idleTimeout().toNanos();
+    return keptNanos > 0
+        && object.getResident().getIdleNanos() < claimNanos - getKeyFraction(object) * keptNanos / 4
+        && object.getLastPosition().sequence() > 0
+        && (object.isHibernating() || keptClaimCount < maxKeptClaimCount);
   }
 
   private void relieveMemoryPressure(Runnable onDone) {
@@ -112,10 +148,5 @@ final class Maintenance<R extends ResidentObject> {
         && host.node().backgroundBucket().getConsecutiveFailureCount() == 0;
   }
 
-  private boolean isIdle(ClaimedObject<R> object) {
-    R resident = object.getResident();
-    return resident.getConnectionCount() == 0
-        && !object.hasRunningCommand()
-        && resident.getIdleNanos() >= host.config().idleTimeout().toNanos();
-  }
+  
 }

@@ -93,6 +93,9 @@ final class ObjectMover<R extends ResidentObject> {
     ownership.visitObjects(
         object -> {
           object.measureLoad(host.scheduler().getMonotonicNanos());
+          if (object.isKeptClaim()) {
+ return;
+ }
           ObjectLoad load = object.getLoad();
           var placed = new PlacedObject(load, host.placement().getSockets(load.id()));
           measured.add(placed);
@@ -200,7 +203,10 @@ final class ObjectMover<R extends ResidentObject> {
     drainLimiter.raiseConcurrency(addedCount);
     visitOnce(
         object -> {
-          if (object.isRunning() && movingObjects.add(object)) {
+          if (object.isKeptClaim() && !movingObjects.contains(object)) {
+            // They are many, and would delay the moves of the objects that are in use.
+            object.requestRelease(_ -> object.isKeptClaim());
+          } else if (object.isRunning() && movingObjects.add(object)) {
             drainLimiter.submit(onEnded -> startDrain(object, onEnded));
           }
         },

@@ -8,7 +8,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Tunes the life cycle of objects.
  *
- * @param idleTimeout an object without connections is released after this long without a request
+ * @param idleTimeout an object without connections leaves memory after this long without a request
+ * @param claimTimeout the same for its release, if it is longer
  * @param locateTimeout how long a request waits for an activation
  * @param maintenanceInterval how often checkpoints, releases and the floor are considered
  * @param drainDelay the head start that waiting clients get over the drain of a closed log
@@ -20,6 +21,7 @@ import org.jspecify.annotations.Nullable;
  */
 public record ActivationConfig(
     Duration idleTimeout,
+    Duration claimTimeout,
     Duration locateTimeout,
     Duration maintenanceInterval,
     Duration drainDelay,
@@ -34,13 +36,14 @@ public record ActivationConfig(
     return create(Duration.ofSeconds(60), null, 4L << 30, 16L << 30);
   }
 
-  /** Returns the defaults with the settings that an operator chooses. */
+  /** Returns the defaults with the settings that an operator chooses, and no kept claims. */
   public static ActivationConfig create(
       Duration idleTimeout,
       @Nullable Duration retention,
       long memoryLimitBytes,
       long imageCapacityBytes) {
     return new ActivationConfig(
+        idleTimeout,
         idleTimeout,
         Duration.ofSeconds(10),
         Duration.ofMillis(250),
@@ -51,5 +54,9 @@ public record ActivationConfig(
         imageCapacityBytes,
         HistoryConfig.createDefault(),
         PlacementConfig.createDefault());
+  }
+
+  public ActivationConfig withClaimTimeout(Duration newClaimTimeout) {
+    return new ActivationConfig(idleTimeout, newClaimTimeout, locateTimeout, maintenanceInterval, drainDelay, retention, checkpointBytes, memoryLimitBytes, imageCapacityBytes, history, placement);
   }
 }

@@ -574,6 +574,18 @@ public final class ClaimedObject<R extends ResidentObject> implements OwnedObjec
     return () -> commandDeadlines.remove(deadline);
   }
 
+  /** Whether the object has had no connection and no work for the idle timeout. */
+  public boolean isIdle() {
+    return getResident().getConnectionCount() == 0
+        && !hasRunningCommand()
+        && getResident().getIdleNanos() >= host.config().idleTimeout().toNanos();
+  }
+
+  /** Whether only the claim of an idle object is left. */
+  public boolean isKeptClaim() {
+    return isHibernating() && isRunning && isIdle();
+  }
+
   public boolean hasRunningCommand() {
     for (long deadlineNanos : commandDeadlines) {
       if (deadlineNanos - host.scheduler().getMonotonicNanos() > 0) {
