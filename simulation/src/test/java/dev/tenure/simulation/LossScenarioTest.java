@@ -59,7 +59,7 @@ class LossScenarioTest {
         startNodes(
             new ActivationConfig(
                 defaults.idleTimeout(),
- defaults.claimTimeout(),
+                defaults.claimTimeout(),
                 defaults.locateTimeout(),
                 defaults.maintenanceInterval(),
                 defaults.drainDelay(),

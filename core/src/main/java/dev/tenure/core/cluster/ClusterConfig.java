@@ -12,7 +12,8 @@ import java.time.Duration;
  *     is less, is revoked (R5)
  * @param suspicionTimeout the silence after which a peer counts as lost (R5), until its heartbeats
  *     are measured
- * @param targetLogBytes objects checkpoint so that the log above the floor stays below 1.5 times this
+ * @param targetLogBytes objects checkpoint so that the log above the floor stays below 1.5 times
+ *     this
  * @param targetLogAge the same for the age of the oldest record above the floor
  * @param maxLogBytes writes stop while the log above the floor exceeds this, apart from the backlog
  *     of a bucket outage

@@ -237,12 +237,13 @@ public final class NodeConfig {
                 Math.min(MAX_LOG_BYTES, heapBytes / 16))
             .withMaxFormat(getMaxFormat()),
         ActivationConfig.create(
- getIdleTimeout(options),
-            options.retention,
-            options.memoryLimit != null ? options.memoryLimit.bytes() : heapBytes,
-            options.imageCapacity != null
-                ? options.imageCapacity.bytes()
-                : Math.min(MAX_DEFAULT_IMAGE_BYTES, diskBytes / 4)).withClaimTimeout(getClaimTimeout(options)),
+                getIdleTimeout(options),
+                options.retention,
+                options.memoryLimit != null ? options.memoryLimit.bytes() : heapBytes,
+                options.imageCapacity != null
+                    ? options.imageCapacity.bytes()
+                    : Math.min(MAX_DEFAULT_IMAGE_BYTES, diskBytes / 4))
+            .withClaimTimeout(getClaimTimeout(options)),
         ActorConfig.create(options.maxObjectSize.bytes(), options.handlerTimeout)
             .withQueueLimits(options.queueDelayTarget, heapBytes / 16),
         RoutingConfig.createDefault()

@@ -123,7 +123,7 @@ class SalvagedTaskResultTest {
     HistoryConfig history = defaults.history();
     return new ActivationConfig(
         defaults.idleTimeout(),
- defaults.claimTimeout(),
+        defaults.claimTimeout(),
         defaults.locateTimeout(),
         defaults.maintenanceInterval(),
         defaults.drainDelay(),

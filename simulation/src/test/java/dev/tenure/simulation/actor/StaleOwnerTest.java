@@ -106,7 +106,7 @@ class StaleOwnerTest {
         new HistoryConfig(32 << 10, 2 << 20, 4 << 20, 2 << 20, 1 << 20, 8, 64, MAX_EPOCH_COUNT);
     return new ActivationConfig(
         base.idleTimeout(),
- base.claimTimeout(),
+        base.claimTimeout(),
         base.locateTimeout(),
         base.maintenanceInterval(),
         base.drainDelay(),

@@ -13,7 +13,8 @@ import java.util.stream.Stream;
 
 /**
  * One pass that frees memory, longest idle object first. An object with connections keeps its
- * claim. So does one with undelivered messages, whose target may not fit beside its state. Kept claims go last, because each frees little.
+ * claim. So does one with undelivered messages, whose target may not fit beside its state. Kept
+ * claims go last, because each frees little.
  *
  * <p>Thread: the shard.
  */

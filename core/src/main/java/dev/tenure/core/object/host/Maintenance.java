@@ -43,9 +43,11 @@ final class Maintenance<R extends ResidentObject> {
     this.ownership = ownership;
     this.host = ownership.getHost();
     long limitBytes =
-        Math.min(host.config().memoryLimitBytes(), host.node().memory().getBudget().getLimitBytes());
+        Math.min(
+            host.config().memoryLimitBytes(), host.node().memory().getBudget().getLimitBytes());
     this.maxKeptClaimCount =
-        host.node().getShardShare((int) Math.min(MAX_KEPT_CLAIMS, limitBytes / BYTES_PER_KEPT_CLAIM));
+        host.node()
+            .getShardShare((int) Math.min(MAX_KEPT_CLAIMS, limitBytes / BYTES_PER_KEPT_CLAIM));
     this.lastOutageNanos = host.scheduler().getMonotonicNanos();
   }
 
@@ -74,8 +76,8 @@ final class Maintenance<R extends ResidentObject> {
   }
 
   /**
-   * Each object shortens the timeout by its own fraction, so that objects which became idle together
-   * are not released together. One without writes must not delay an import or a recovery.
+   * Each object shortens the timeout by its own fraction, so that objects which became idle
+   * together are not released together. One without writes must not delay an import or a recovery.
    */
   private boolean mayKeepClaim(ClaimedObject<R> object) {
     long claimNanos = host.config().claimTimeout().toNanos();
@@ -147,6 +149,4 @@ final class Maintenance<R extends ResidentObject> {
     return nowNanos - lastOutageNanos >= host.config().idleTimeout().toNanos()
         && host.node().backgroundBucket().getConsecutiveFailureCount() == 0;
   }
-
-  
 }

@@ -94,8 +94,8 @@ final class ObjectMover<R extends ResidentObject> {
         object -> {
           object.measureLoad(host.scheduler().getMonotonicNanos());
           if (object.isKeptClaim()) {
- return;
- }
+            return;
+          }
           ObjectLoad load = object.getLoad();
           var placed = new PlacedObject(load, host.placement().getSockets(load.id()));
           measured.add(placed);

@@ -57,6 +57,17 @@ public record ActivationConfig(
   }
 
   public ActivationConfig withClaimTimeout(Duration newClaimTimeout) {
-    return new ActivationConfig(idleTimeout, newClaimTimeout, locateTimeout, maintenanceInterval, drainDelay, retention, checkpointBytes, memoryLimitBytes, imageCapacityBytes, history, placement);
+    return new ActivationConfig(
+        idleTimeout,
+        newClaimTimeout,
+        locateTimeout,
+        maintenanceInterval,
+        drainDelay,
+        retention,
+        checkpointBytes,
+        memoryLimitBytes,
+        imageCapacityBytes,
+        history,
+        placement);
   }
 }

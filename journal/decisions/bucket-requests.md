@@ -1,0 +1,34 @@
+# Fewer bucket requests
+
+## Problem
+
+`whiteboard` at 75,000 writes/s made 12.4 PUTs and LISTs for 1,000 writes, against a goal of 2.5. The counts below are from the same traffic at a
+sixteenth: 4,700 writes/s, 1,250 boards, and heaps of 1 GiB, which scale the log's limit alike. Leases, segments and listings do not scale, and are
+about 1.1 at that size and 0.2 at the full one. The machine was busy, so nothing here was timed.
+
+| PUTs and LISTs for 1,000 writes | Heads | History | Witnesses | Total |
+|---|---|---|---|---|
+| Before, two runs | 4.35; 4.17 | 2.55; 2.49 | 4.00; 3.83 | 12.04; 11.66 |
+| Checkpoints half as often, one run | 2.28 | 1.81 | not counted | not counted |
+
+That run was starved of CPU: writes waited for 15 s, and 24 objects changed their epoch. Its build also deferred witnesses, which changes neither heads nor history.
+
+## Checkpoints: half as often
+
+The target was a quarter of the log's limit, and the rest was room for an outage. That backlog is now on disk, so the target is a half, and the objects' lags take the log
+to three quarters. The limit stays, and with it the worst-case heap.
+
+An object with 512 KiB of tail waits half as long, so it checkpoints as before, and its takeover transfers what it did. A smaller tail doubles, to 512 KiB at most.
+A dead node's tails together are up to twice as large, and so are the journal that a restart reads and the heap of the logs: about 2.6 GiB of 16. These are estimates.
+
+| Rejected | Why |
+|---|---|
+| A fixed cap of 1 MiB on a tail | The busiest boards would write small chunks, of which eight force a snapshot of the whole state. |
+| A limit of 4 GiB | It would about reach the goal. But followers answer a failover from their heap, and the fallback scans segments. It needs tails that are read from the journal. |
+
+## Idle objects keep their claim
+
+Hibernation already kept a claim and wrote an image, for objects with sockets on a full node. Idle objects now use it after their checkpoint, which may need the state for a snapshot.
+
+The bound of 4,096 claims a node follows from the drain: each takes two PUTs, 64 at a time, which is an estimated 6 s. At the bound new idle objects are released, not the oldest claims.
+That needs no ordering, and the releases come at the pace of the arrivals. Boards of `whiteboard` have sockets, so this changes its count little.
