@@ -20,12 +20,12 @@ Delays are in ms, and are those of the output stage alone.
 | Utilization | Packets a write, rules 1 and 3 | With rule 2 | Change p50; p99 | Cursor p50; p99 |
 |---|---|---|---|---|
 | Up to 25%, and before | 6.52 | 6.52 | 0.9; 16.5 | 5; 37 |
-| 35% | 6.17 | 5.92 | 3.5; 16.6 | 10; 37 |
-| 45% | 5.84 | 5.06 | 2.5; 17.0 | 15; 66 |
-| 55% | 5.64 | 4.87 | 2.5; 17.0 | 15; 100 |
-| 70% | 5.46 | 4.69 | 2.5; 17.0 | 15; 150 |
-| 77.5% | 4.75 | 4.49 | 9.7; 27.4 | 19; 174 |
-| From 85% | 4.14 | 3.36 | 22; 37.9 | 25; 199 |
+| 35% | 6.17 | 5.96 | 3.5; 16.6 | 10; 37 |
+| 45% | 5.84 | 5.19 | 2.3; 16.6 | 13; 66 |
+| 55% | 5.64 | 4.99 | 2.3; 16.6 | 13; 100 |
+| 70% | 5.46 | 4.81 | 2.3; 16.6 | 13; 150 |
+| 77.5% | 4.75 | 4.50 | 8.3; 25.4 | 19; 174 |
+| From 85% | 4.14 | 3.38 | 20; 36.5 | 24; 199 |
 
 A cursor that moves continuously, on a board where nobody draws, is therefore updated 10 times a second at 55%, and 5 times from 85%.
 
@@ -41,6 +41,9 @@ Rules 1 and 3 were timed at 75,000 writes/s on 32 cores, with a cursor hold that
 
 The last run had 13 disconnects, and the three before the change had 0 to 2.
 
+With rule 2 and a hold of a whole frame, the second placement gave 153 µs, 4.93 packets and a seen p99 of 23.6 ms in 12 s, and 164 µs, 4.84 and 25.4 ms in 50 s, which include checkpoints.
+That build also had other changes, and no paired run. The goal for seen p99 is 25 ms, so the hold is now 2 ms shorter than a frame. That costs 0.12 packets in the count above, and was not timed.
+
 ## Options not taken
 
 - *The busy share of the shard as the signal.* Six nodes on one machine saturate it while each of their shards is mostly idle.
@@ -52,4 +55,4 @@ The last run had 13 disconnects, and the three before the change had 0 to 2.
 
 ## Wrong guess
 
-I expected only longer frames to merge Changes. Rule 2 saves 0.8 packets without them, about as much as rule 1.
+I expected only longer frames to merge Changes. Rule 2 saves 0.65 packets without them, about as much as rule 1.

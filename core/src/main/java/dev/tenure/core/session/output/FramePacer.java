@@ -32,6 +32,9 @@ public final class FramePacer {
   /** The percentage of a frame for which a Change of a busy feed waits for the next one. */
   private static final Ramp BUSY_FEED_HOLD_PERCENT = new Ramp(0.25, 0.45, 100);
 
+  /** Far more Changes wait the whole hold than a whole frame, so the hold is this much shorter. */
+  private static final int BUSY_FEED_MARGIN_TICKS = 2;
+
   /** A delay saves few packets on an object with fewer sockets, which gets a part of it. */
   private static final int FULL_DELAY_SOCKET_COUNT = 4;
 
@@ -104,7 +107,9 @@ public final class FramePacer {
               lastTick + frameTicks + EPHEMERAL_EXTRA_TICKS,
               nowTick + scaleTicks(ephemeralHoldTicks, socketCount));
       case BUSY_FEED ->
-          Math.max(lastTick + frameTicks, nowTick + frameTicks * busyFeedHoldPercent / 100);
+          Math.max(
+              lastTick + frameTicks,
+              nowTick + (frameTicks - BUSY_FEED_MARGIN_TICKS) * busyFeedHoldPercent / 100);
       default -> lastTick + frameTicks;
     };
   }

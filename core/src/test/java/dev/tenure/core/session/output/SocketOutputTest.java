@@ -172,7 +172,7 @@ class SocketOutputTest {
 
   /** Each drawer writes every 33 ms, and the second one 10 ms after the first. */
   @ParameterizedTest
-  @CsvSource({"0, 2, 60, 17", "0.5, 2, 30, 17", "0.5, 1, 30, 0", "1, 1, 15, 38", "1, 2, 20, 38"})
+  @CsvSource({"0, 2, 60, 17", "0.5, 2, 30, 15", "0.5, 1, 30, 0", "1, 1, 15, 38", "1, 2, 20, 38"})
   void mergesChangesUnderLoadWithinOneFrame(
       double utilization, int drawerCount, int expectedPacketCount, int maxDelayMillis) {
     context.stage().getPacer().setCpuUtilization(utilization);
