@@ -125,6 +125,25 @@ class PartialFailureScenarioTest {
     fleet.runUntilSettled(Duration.ofSeconds(30));
   }
 
+  @Test
+  void nodeWithoutTheBucketWithdrawsOnlyOnceOthersHaveJoined() {
+    var cluster = SimulatedCluster.startNodes(1, SEED);
+    Fleet fleet = cluster.getFleet();
+    SimulatedNode node = cluster.getNodes().getFirst();
+    Runnable endFault = LastingFault.BUCKET_HANGS.start(fleet, node);
+    cluster.runFor(Duration.ofSeconds(8));
+    assertThat(node.isReady()).isTrue();
+
+    fleet.addNode("zone-0");
+    fleet.addNode("zone-0");
+    cluster.runFor(Duration.ofSeconds(8));
+
+    assertThat(node.isReady()).isFalse();
+    assertThat(cluster.getNodesExcept(node)).allMatch(SimulatedNode::isReady);
+    endFault.run();
+    fleet.runUntilSettled(Duration.ofSeconds(30));
+  }
+
   @ParameterizedTest
   @CsvSource({
     "LARGE_FRAMES_LOST,PEERS",

@@ -35,6 +35,7 @@ final class PeerProbe {
   private static final int ECHO_INTERVAL_TICKS = 5;
   private static final int REPORT_LIFETIME_TICKS = 20;
   private static final long ECHO_CALL_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(30);
+  private static final Duration AUTHORIZATION_TIMEOUT = Duration.ofSeconds(2);
 
   /** Fills a jumbo frame. Only the bulk lane carries it, so reports pass if it does not. */
   private static final byte[] PADDING = new byte[9000];
@@ -164,6 +165,10 @@ final class PeerProbe {
    * confirm a write with it (R1). It does not wait for the first timeout of new links.
    */
   boolean isDisconnected() {
+    if (links.isEmpty()) {
+      // Peers that joined after the last listing cannot be admitted without the bucket.
+      return membership.isAuthorizationOlderThan(AUTHORIZATION_TIMEOUT);
+    }
     long downCount = links.values().stream().filter(PeerLink::isDown).count();
     if (downCount == 0 || downCount < Math.min(SUSPICIOUS_LINK_COUNT, links.size())) {
       return false;

@@ -11,6 +11,8 @@ import dev.tenure.core.model.Peer;
 import dev.tenure.core.port.Bucket;
 import dev.tenure.core.port.Cancellable;
 import dev.tenure.wire.MalformedDataException;
+import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -43,6 +45,7 @@ public final class Membership {
   private final ClusterContext context;
   private final LeaseDirectory leases;
   private final Runnable onChanged;
+  private final ArrayDeque<Long> authorizationStartNanos = new ArrayDeque<>();
   private Map<String, Member> membersByKey = Map.of();
   private List<Member> listedOldestFirst = List.of();
   private List<Member> listedMembers = List.of();
@@ -131,8 +134,19 @@ public final class Membership {
     if (listedPeers.contains(peer) || nextListingCallbacks.size() >= MAX_WAITING_PEERS) {
       onDecision.accept(listedPeers.contains(peer));
     } else {
-      refresh(() -> onDecision.accept(listedPeers.contains(peer)));
+      authorizationStartNanos.add(context.getNowNanos());
+      refresh(
+          () -> {
+            authorizationStartNanos.removeFirst();
+            onDecision.accept(listedPeers.contains(peer));
+          });
     }
+  }
+
+  /** Whether an unknown process has waited for longer than {@code duration} for its listing. */
+  public boolean isAuthorizationOlderThan(Duration duration) {
+    return !authorizationStartNanos.isEmpty()
+        && context.getNowNanos() - authorizationStartNanos.getFirst() > duration.toNanos();
   }
 
   /** Lists again unless the last listing started less than {@code maxAgeNanos} ago. */
