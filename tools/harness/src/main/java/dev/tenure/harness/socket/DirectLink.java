@@ -8,6 +8,7 @@ import io.netty.channel.ChannelException;
 import io.netty.channel.IoEvent;
 import io.netty.channel.IoEventLoop;
 import io.netty.channel.IoRegistration;
+import io.netty.channel.epoll.EpollIoEvent;
 import io.netty.channel.epoll.EpollIoHandle;
 import io.netty.channel.epoll.EpollIoOps;
 import io.netty.channel.unix.Socket;
@@ -30,6 +31,10 @@ final class DirectLink implements Link, EpollIoHandle {
       Pattern.compile("HTTP/1\\.1 (\\d{3}).*?\r\n\r\n", Pattern.DOTALL);
   private static final int SWITCHING_PROTOCOLS = 101;
 
+  /** Edge-triggered, or each poll would report all sockets that are queued for a read again. */
+  private static final EpollIoOps INPUT_EVENTS =
+      EpollIoOps.EPOLLIN.with(EpollIoOps.EPOLLRDHUP).with(EpollIoOps.EPOLLET);
+
   final Handler handler;
   boolean isQueued;
   long earliestArrivalNanos;
@@ -42,6 +47,7 @@ final class DirectLink implements Link, EpollIoHandle {
   private @Nullable ByteBuf unsentOutput;
   private boolean opened;
   private boolean closed;
+  private boolean isPeerClosed;
 
   DirectLink(DirectSockets shared, Handler handler) {
     this.shared = shared;
@@ -112,13 +118,14 @@ final class DirectLink implements Link, EpollIoHandle {
 
   @Override
   public void handle(IoRegistration source, IoEvent event) {
+    isPeerClosed |= ((EpollIoEvent) event).ops().contains(EpollIoOps.EPOLLRDHUP);
     shared.markReady(this);
   }
 
   void transferBytes() {
     if (!closed && unsentOutput != null && sendBytes(unsentOutput)) {
       unsentOutput = null;
-      Objects.requireNonNull(registration).submit(EpollIoOps.EPOLLIN);
+      Objects.requireNonNull(registration).submit(INPUT_EVENTS);
       if (opened) {
         handler.onWritable();
       }
@@ -130,6 +137,10 @@ final class DirectLink implements Link, EpollIoHandle {
       } else if (length > 0) {
         handler.onBytesReceived();
         consumeInput(shared.receivedBytes.setIndex(0, length));
+        // No further event reports the rest of the input, or its end.
+        if (length == DirectSockets.BUFFER_BYTES || isPeerClosed) {
+          shared.markReady(this);
+        }
       }
     } catch (IOException e) {
       reportLoss(e.toString(), NO_STATUS);
@@ -206,15 +217,19 @@ final class DirectLink implements Link, EpollIoHandle {
 
   private void retainOutput(ByteBuf output) {
     unsentOutput = copyToHeap(output);
-    Objects.requireNonNull(registration).submit(EpollIoOps.EPOLLIN.with(EpollIoOps.EPOLLOUT));
+    Objects.requireNonNull(registration).submit(INPUT_EVENTS.with(EpollIoOps.EPOLLOUT));
   }
 
-  /** Sends at most one buffer of {@code output}, and returns whether nothing remains. */
+  /** Sends {@code output} until the socket is full, and returns whether nothing remains. */
   private boolean sendBytes(ByteBuf output) {
-    int length = Math.min(output.readableBytes(), shared.sendBuffer.capacity());
-    output.getBytes(output.readerIndex(), shared.sendBuffer.clear().limit(length));
     try {
-      output.skipBytes(fd().send(shared.sendBuffer, 0, length));
+      int sentBytes;
+      do {
+        int length = Math.min(output.readableBytes(), shared.sendBuffer.capacity());
+        output.getBytes(output.readerIndex(), shared.sendBuffer.clear().limit(length));
+        sentBytes = fd().send(shared.sendBuffer, 0, length);
+        output.skipBytes(sentBytes);
+      } while (sentBytes > 0 && output.isReadable());
     } catch (IOException e) {
       // The next read reports the loss, outside of the handler's own call.
       return false;

@@ -50,7 +50,6 @@ public final class DirectSockets implements Link.Factory {
     return hasReadySockets();
   }
 
-  /** Each poll reports a link again until it is served. */
   void markReady(DirectLink link) {
     if (!link.isQueued) {
       link.isQueued = true;
