@@ -122,7 +122,8 @@ final class DirectLink implements Link, EpollIoHandle {
     shared.markReady(this);
   }
 
-  void transferBytes() {
+  /** Returns the number of bytes read. */
+  int transferBytes() {
     if (!closed && unsentOutput != null && sendBytes(unsentOutput)) {
       unsentOutput = null;
       Objects.requireNonNull(registration).submit(INPUT_EVENTS);
@@ -142,8 +143,10 @@ final class DirectLink implements Link, EpollIoHandle {
           shared.markReady(this);
         }
       }
+      return Math.max(0, length);
     } catch (IOException e) {
       reportLoss(e.toString(), NO_STATUS);
+      return 0;
     }
   }
 

@@ -20,6 +20,9 @@ import java.util.ArrayDeque;
 public final class DirectSockets implements Link.Factory {
   static final int BUFFER_BYTES = 64 * 1024;
 
+  /** So many bytes take about as long as one small read, and count as one. */
+  private static final int BYTES_PER_READ_COST = 4096;
+
   final ByteBuffer receiveBuffer = ByteBuffer.allocateDirect(BUFFER_BYTES);
   final ByteBuf receivedBytes = Unpooled.wrappedBuffer(receiveBuffer);
   final ByteBuffer sendBuffer = ByteBuffer.allocateDirect(BUFFER_BYTES);
@@ -63,7 +66,7 @@ public final class DirectSockets implements Link.Factory {
       DirectLink link = links.remove();
       link.isQueued = false;
       clock.beginRead(link.earliestArrivalNanos);
-      link.transferBytes();
+      count += link.transferBytes() / BYTES_PER_READ_COST;
     }
   }
 }
