@@ -244,13 +244,17 @@ public final class LoadOptions {
 
   /** Returns the threads of the profile in all processes. */
   int getThreadCount() {
-    int writesPerThread = profile == Profile.SIMPLE ? 25_000 : usesDirectSockets ? 5000 : 2500;
+    int writesPerThread = profile == Profile.SIMPLE ? 25_000 : usesDirectSockets ? 6250 : 2500;
     int neededCount =
         isClosedLoop()
             ? Math.min(8, PROCESSOR_COUNT / 4)
             : Math.min(Math.ceilDiv(rate * surge.factor, writesPerThread), PROCESSOR_COUNT);
     int defaultCount = Math.max(neededCount, getNeededProcessCount());
     return Math.min(threadCount != null ? threadCount : defaultCount, getBoardCount());
+  }
+
+  public int getTotalThreadCount() {
+    return getThreadCount() + Math.min(hotThreadCount, hotEditorCount);
   }
 
   /** Returns the processes that the profile's sockets need. */

@@ -17,6 +17,8 @@ import java.util.stream.Stream;
 
 /** One run of a load on its generator threads. Thread: any single caller. */
 public final class LoadRun {
+  public static final String THREAD_NAME_PREFIX = "generator-";
+
   private final LoadOptions options;
   private final Duration duration;
   private final BoardSource boardSource;
@@ -115,7 +117,7 @@ public final class LoadRun {
           }
         };
     for (Generator generator : generators) {
-      Thread.Builder builder = Thread.ofPlatform().name("generator-" + threads.size()).daemon();
+      Thread.Builder builder = Thread.ofPlatform().name(THREAD_NAME_PREFIX + threads.size()).daemon();
       threads.add(
           CompletableFuture.runAsync(() -> generator.run(phaser, schedule), builder::start));
     }

@@ -74,6 +74,11 @@ public final class LocalBenchCommand implements Callable<Integer> {
       description = "Report the live heap that each board adds, with its sockets.")
   private boolean measuresHeap;
 
+  @Option(
+      names = "--partition-cpus",
+      description = "Give each server and each generator thread CPUs of its own. Linux only.")
+  private boolean partitionsCpus;
+
   @Mixin private final Timeline timeline = new Timeline();
 
   @Mixin private final LoadOptions load = new LoadOptions();
@@ -90,6 +95,9 @@ public final class LocalBenchCommand implements Callable<Integer> {
       if (!serverCommand.isEmpty()) {
         throw new IllegalArgumentException("--tls excludes --server-command");
       }
+    }
+    if (partitionsCpus && (rates != null || !serverCommand.isEmpty())) {
+      throw new IllegalArgumentException("--partition-cpus excludes --rates and --server-command");
     }
     if (p99Bound == null) {
       return measureLoads(rates == null ? List.of(load.getRate()) : rates) ? 0 : 1;
@@ -112,6 +120,7 @@ public final class LocalBenchCommand implements Callable<Integer> {
    */
   private boolean measureLoads(List<Integer> loadRates) {
     try {
+      load.setRate(loadRates.getFirst());
       Path directory = clusterOptions.createRunDirectory();
       boolean withinBound = true;
       try (Deployment deployment = startDeployment(directory)) {
@@ -160,12 +169,20 @@ public final class LocalBenchCommand implements Callable<Integer> {
     }
     var options = new ClusterOptions(directory);
     timeline.configureNodes(options);
+    if (partitionsCpus) {
+      options.addNodeJavaOptions(divideCpus().createJavaOption());
+    }
     if (usesTls) {
       LoopbackCertificate certificate = LoopbackCertificate.generateFiles(directory);
       options.setCertificate(certificate);
       load.setTrustedCertificate(certificate.certificateFile());
     }
     return new Deployment.Cluster(clusterOptions.startCluster(options));
+  }
+
+  private CpuPartition divideCpus() throws IOException {
+    return CpuPartition.divideCpus(
+        CpuPartition.readAllowedCpus(), clusterOptions.getNodeCount(), load.getTotalThreadCount());
   }
 
   private ObjectNode measureLoad(Deployment deployment, Path directory)
@@ -180,6 +197,9 @@ public final class LocalBenchCommand implements Callable<Integer> {
           duration,
           directory);
       long startNanos = generators.startLoad();
+      if (partitionsCpus) {
+        divideCpus().confineProcesses(deployment.listPids());
+      }
       long endNanos = startNanos + duration.toNanos();
       TimeUnit.NANOSECONDS.sleep(startNanos - System.nanoTime());
       long loadedHeapBytes = measuresHeap ? LiveHeap.sumBytes(deployment.listPids()) : 0;
