@@ -16,6 +16,11 @@ final class IterationPacer {
 
   static final long INTERVAL_NANOS = TimeUnit.MICROSECONDS.toNanos(200);
 
+  /** The threads of one pool together wake once in this time, up to the longest interval. */
+  private static final long POOL_INTERVAL_NANOS = TimeUnit.MICROSECONDS.toNanos(100);
+
+  private static final long MAX_INTERVAL_NANOS = TimeUnit.MICROSECONDS.toNanos(600);
+
   private static final int SMOOTHING_FACTOR = 32;
 
   private long lastStartNanos;
@@ -29,9 +34,11 @@ final class IterationPacer {
   }
 
   /** Returns how long a thread without work of its own sleeps before it polls. */
-  long getSleepNanos(long nowNanos) {
+  long getSleepNanos(long nowNanos, int poolThreadCount) {
+    long intervalNanos =
+        Math.clamp(poolThreadCount * POOL_INTERVAL_NANOS, INTERVAL_NANOS, MAX_INTERVAL_NANOS);
     return meanWaitNanos < INTERVAL_NANOS / 2
-        ? Math.max(0, lastStartNanos + INTERVAL_NANOS - nowNanos)
+        ? Math.max(0, lastStartNanos + intervalNanos - nowNanos)
         : 0;
   }
 }

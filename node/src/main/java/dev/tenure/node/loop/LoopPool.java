@@ -1,6 +1,7 @@
 package dev.tenure.node.loop;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
@@ -18,7 +19,8 @@ import java.util.stream.Stream;
 /**
  * Assigns a set of loops to as few threads as keep their queueing delay low. A thread's loops are
  * split as soon as it is behind, and two threads are merged when their measured loads have allowed
- * that for a while. See journal/loop-threads.md.
+ * that for a while. Only CPU time counts: a thread that waits for a CPU is not split, because the
+ * added thread would wait too. See journal/loop-threads.md.
  *
  * <p>Invariant: each loop is assigned to exactly one worker. A worker without loops is blocked.
  *
@@ -32,6 +34,7 @@ final class LoopPool implements LoopWorker.Listener {
   private static final double MERGED_LOAD = 0.73;
 
   private static final long LONG_ROUND_NANOS = TimeUnit.MILLISECONDS.toNanos(3);
+  private static final long STALLED_CPU_NANOS = TurnMonitor.SAMPLE_INTERVAL_NANOS * 3 / 4;
   private static final long SAMPLE_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
 
   /** After a split for load. A split for one long round is undone at the next sample. */
@@ -50,14 +53,18 @@ final class LoopPool implements LoopWorker.Listener {
   /** All exist from the start, because a node may have no descriptor left when its load rises. */
   private final List<LoopWorker> workers;
 
-  /** The share of the time that each loop runs. */
+  /** Each loop's CPU time, as a share of its thread's CPU time and idle time. */
   private final double[] loads;
 
   private final long[] sampledBusyNanos;
+  private final long[] sampledCpuNanos;
 
   /** Owned by the watchdog. */
   private final long[] watchedRoundStates;
 
+  private final long[] watchedCpuNanos;
+
+  private volatile int activeThreadCount = 1;
   private volatile long sampleNanos = System.nanoTime();
   private long nextMergeNanos = sampleNanos;
 
@@ -87,6 +94,8 @@ final class LoopPool implements LoopWorker.Listener {
     liveLoopCount = new AtomicInteger(loops.size());
     loads = new double[loops.size()];
     sampledBusyNanos = new long[loops.size()];
+    sampledCpuNanos = new long[loops.size()];
+    watchedCpuNanos = new long[loops.size()];
     watchedRoundStates = new long[loops.size()];
   }
 
@@ -95,14 +104,22 @@ final class LoopPool implements LoopWorker.Listener {
   }
 
   /**
-   * Takes the waiting loops from a thread that was in its current round at the previous call too.
+   * Takes the waiting loops from a thread that was in its current round at the previous call too,
+   * and has blocked or computed since.
    */
   void splitStalledWorkers() {
     for (int index = 0; index < workers.size(); index++) {
       LoopWorker worker = workers.get(index);
       long state = worker.getRoundState();
-      if (state % 2 == 1 && state == watchedRoundStates[index] && canSplit(worker)) {
-        runLocked(() -> splitWorker(worker, loop -> worker.equals(loop.getRunner())));
+      if (state % 2 == 1 && canSplit(worker)) {
+        Thread thread = worker.getThread();
+        long cpuNanos = CpuClock.getThreadNanos(thread);
+        if (state != watchedRoundStates[index]) {
+          watchedCpuNanos[index] = cpuNanos;
+        } else if (thread.getState() != Thread.State.RUNNABLE
+            || cpuNanos - watchedCpuNanos[index] >= STALLED_CPU_NANOS) {
+          runLocked(() -> splitWorker(worker, loop -> worker.equals(loop.getRunner())));
+        }
       }
       watchedRoundStates[index] = state;
     }
@@ -122,8 +139,8 @@ final class LoopPool implements LoopWorker.Listener {
   }
 
   @Override
-  public void handleRoundEnded(LoopWorker worker, long durationNanos, long nowNanos) {
-    if (durationNanos > LONG_ROUND_NANOS && canSplit(worker)) {
+  public void handleRoundEnded(LoopWorker worker, long cpuNanos, long nowNanos) {
+    if (cpuNanos > LONG_ROUND_NANOS && canSplit(worker)) {
       runLocked(() -> splitByLoad(worker));
     } else if (nowNanos - sampleNanos >= SAMPLE_NANOS && workers.size() > 1) {
       runLocked(this::balanceLoads);
@@ -142,6 +159,11 @@ final class LoopPool implements LoopWorker.Listener {
     return liveLoopCount.get() > 0;
   }
 
+  @Override
+  public int getActiveThreadCount() {
+    return activeThreadCount;
+  }
+
   private boolean canSplit(LoopWorker worker) {
     return workers.size() > 1 && worker.getLoops().size() > 1;
   }
@@ -150,6 +172,7 @@ final class LoopPool implements LoopWorker.Listener {
     if (lock.tryLock()) {
       try {
         action.run();
+        activeThreadCount = (int) workers.stream().filter(worker -> !worker.getLoops().isEmpty()).count();
       } finally {
         lock.unlock();
       }
@@ -159,12 +182,7 @@ final class LoopPool implements LoopWorker.Listener {
   private void balanceLoads() {
     long nowNanos = System.nanoTime();
     long elapsedNanos = Math.max(1, nowNanos - sampleNanos);
-    for (int index = 0; index < loads.length; index++) {
-      long busyNanos = loops.get(index).getBusyNanosTotal();
-      double load = Math.min(1, (double) (busyNanos - sampledBusyNanos[index]) / elapsedNanos);
-      loads[index] += (load - loads[index]) / SMOOTHING_FACTOR;
-      sampledBusyNanos[index] = busyNanos;
-    }
+    workers.forEach(worker -> sampleLoads(worker.getLoops(), elapsedNanos));
     sampleNanos = nowNanos;
     for (LoopWorker worker : workers) {
       if (canSplit(worker) && sumLoads(worker.getLoops()) > MAX_LOAD) {
@@ -174,6 +192,26 @@ final class LoopPool implements LoopWorker.Listener {
     }
     if (nowNanos - nextMergeNanos >= 0) {
       mergeLightestWorker();
+    }
+  }
+
+  /** Updates the loads of one thread's loops. Time in which it waited for a CPU is left out. */
+  private void sampleLoads(List<PooledLoop> group, long elapsedNanos) {
+    long[] cpuNanos = new long[group.size()];
+    long idleNanos = elapsedNanos;
+    for (int position = 0; position < group.size(); position++) {
+      PooledLoop loop = group.get(position);
+      int index = loops.indexOf(loop);
+      long busyNanos = loop.getBusyNanosTotal() - sampledBusyNanos[index];
+      sampledBusyNanos[index] += busyNanos;
+      idleNanos -= busyNanos;
+      cpuNanos[position] = loop.getCpuNanosTotal() - sampledCpuNanos[index];
+      sampledCpuNanos[index] += cpuNanos[position];
+    }
+    double usableNanos = Math.max(1, Math.max(0, idleNanos) + Arrays.stream(cpuNanos).sum());
+    for (int position = 0; position < group.size(); position++) {
+      int index = loops.indexOf(group.get(position));
+      loads[index] += (cpuNanos[position] / usableNanos - loads[index]) / SMOOTHING_FACTOR;
     }
   }
 

@@ -2,11 +2,13 @@ package dev.tenure.node.loop;
 
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One thread of a {@link LoopPool}. In each round it polls the loops that are assigned to it with
@@ -21,11 +23,13 @@ final class LoopWorker {
   interface Listener {
     void handleRoundStarted(LoopWorker worker);
 
-    void handleRoundEnded(LoopWorker worker, long durationNanos, long nowNanos);
+    void handleRoundEnded(LoopWorker worker, long cpuNanos, long nowNanos);
 
     void handleLoopTerminated();
 
     boolean hasLiveLoops();
+
+    int getActiveThreadCount();
   }
 
   private final Listener listener;
@@ -36,6 +40,7 @@ final class LoopWorker {
   private final AtomicBoolean isBlocked = new AtomicBoolean();
   private volatile List<PooledLoop> loops = List.of();
   private boolean hasStarted;
+  private volatile @Nullable Thread thread;
 
   /** Incremented at the start and at the end of each round: odd during one. */
   private final AtomicLong roundState = new AtomicLong();
@@ -74,6 +79,11 @@ final class LoopWorker {
     return roundState.get();
   }
 
+  /** Any thread may call it, once the first round has started. */
+  Thread getThread() {
+    return Objects.requireNonNull(thread);
+  }
+
   /** Any thread may call it. */
   void wakeUp() {
     if (isBlocked.get() && isBlocked.compareAndSet(true, false)) {
@@ -82,12 +92,15 @@ final class LoopWorker {
   }
 
   private void runRounds() {
+    thread = Thread.currentThread();
     // A thread that replaces another starts inside that one's round.
     roundState.addAndGet(roundState.get() % 2);
     boolean hasWork = true;
+    long nowNanos = System.nanoTime();
+    long cpuNanos = CpuClock.getCurrentThreadNanos();
     while (listener.hasLiveLoops()) {
       if (!hasWork) {
-        LockSupport.parkNanos(pacer.getSleepNanos(System.nanoTime()));
+        LockSupport.parkNanos(pacer.getSleepNanos(System.nanoTime(), listener.getActiveThreadCount()));
       }
       // Set before the loops are read, so that a change is either seen or followed by a wake-up.
       isBlocked.set(!hasWork);
@@ -100,29 +113,33 @@ final class LoopWorker {
       pacer.recordStart(waitStartNanos, startNanos);
       roundState.incrementAndGet();
       listener.handleRoundStarted(this);
+      // A poll that cannot wait is part of the next iteration.
+      nowNanos = hasWork ? nowNanos : startNanos;
       hasWork = false;
-      long nowNanos = startNanos;
+      long roundStartCpuNanos = cpuNanos;
       for (int index = 0; index < polled.size(); index++) {
         PooledLoop loop = polled.get(index);
         boolean isReadable = (readableMask & (1 << index)) != 0;
-        if ((isReadable || loop.getIdleNanos(nowNanos) <= 0) && loop.tryClaim(this)) {
+        if ((isReadable || loop.getIdleNanos(Math.max(nowNanos, startNanos)) <= 0) && loop.tryClaim(this)) {
           PooledLoop.Result result = loop.runIteration(isReadable);
           if (result == PooledLoop.Result.THREAD_LOST) {
             return;
           }
           long iterationStartNanos = nowNanos;
+          long iterationStartCpuNanos = cpuNanos;
           nowNanos = System.nanoTime();
+          cpuNanos = CpuClock.getCurrentThreadNanos();
           hasWork |= result == PooledLoop.Result.HAS_WORK;
           if (result == PooledLoop.Result.TERMINATED) {
             // It stays claimed, so no thread polls it again.
             listener.handleLoopTerminated();
           } else {
-            loop.releaseClaim(this, nowNanos - iterationStartNanos);
+            loop.releaseClaim(this, nowNanos - iterationStartNanos, cpuNanos - iterationStartCpuNanos);
           }
         }
       }
       roundState.incrementAndGet();
-      listener.handleRoundEnded(this, nowNanos - startNanos, nowNanos);
+      listener.handleRoundEnded(this, cpuNanos - roundStartCpuNanos, nowNanos);
     }
   }
 

@@ -24,6 +24,7 @@ abstract class PooledLoop {
   private final AtomicReference<@Nullable LoopWorker> runner = new AtomicReference<>();
   private volatile @Nullable LoopWorker worker;
   private volatile long busyNanosTotal;
+  private volatile long cpuNanosTotal;
 
   /** Returns the descriptor that is readable while a socket has input, or -1 if there is none. */
   abstract int getPollDescriptor();
@@ -51,9 +52,11 @@ abstract class PooledLoop {
     return runner.compareAndSet(null, claimant);
   }
 
-  final void releaseClaim(LoopWorker claimant, long busyNanos) {
+  final void releaseClaim(LoopWorker claimant, long busyNanos, long cpuNanos) {
     long previousTotal = busyNanosTotal;
     busyNanosTotal = previousTotal + busyNanos;
+    long previousCpuTotal = cpuNanosTotal;
+    cpuNanosTotal = previousCpuTotal + cpuNanos;
     runner.set(null);
     if (!claimant.equals(worker)) {
       wakeUp();
@@ -66,6 +69,10 @@ abstract class PooledLoop {
 
   final void setWorker(LoopWorker newWorker) {
     worker = newWorker;
+  }
+
+  final long getCpuNanosTotal() {
+    return cpuNanosTotal;
   }
 
   final long getBusyNanosTotal() {

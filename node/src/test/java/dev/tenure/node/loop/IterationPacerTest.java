@@ -12,11 +12,20 @@ class IterationPacerTest {
   @Test
   void sleepsOnlyWhileInputIsFrequent() {
     receiveInput(INTERVAL_NANOS / 20);
-    assertThat(pacer.getSleepNanos(nowNanos + 1000)).isEqualTo(INTERVAL_NANOS - 1000);
-    assertThat(pacer.getSleepNanos(nowNanos + 2 * INTERVAL_NANOS)).isZero();
+    assertThat(pacer.getSleepNanos(nowNanos + 1000, 1)).isEqualTo(INTERVAL_NANOS - 1000);
+    assertThat(pacer.getSleepNanos(nowNanos + 2 * INTERVAL_NANOS, 1)).isZero();
 
     receiveInput(INTERVAL_NANOS);
-    assertThat(pacer.getSleepNanos(nowNanos)).isZero();
+    assertThat(pacer.getSleepNanos(nowNanos, 1)).isZero();
+  }
+
+  @Test
+  void sleepsLongerInAPoolWithMoreThreads() {
+    receiveInput(INTERVAL_NANOS / 20);
+
+    assertThat(pacer.getSleepNanos(nowNanos, 2)).isEqualTo(200_000);
+    assertThat(pacer.getSleepNanos(nowNanos, 4)).isEqualTo(400_000);
+    assertThat(pacer.getSleepNanos(nowNanos, 8)).isEqualTo(600_000);
   }
 
   private void receiveInput(long waitNanos) {
