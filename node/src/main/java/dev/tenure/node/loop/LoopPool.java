@@ -172,7 +172,8 @@ final class LoopPool implements LoopWorker.Listener {
     if (lock.tryLock()) {
       try {
         action.run();
-        activeThreadCount = (int) workers.stream().filter(worker -> !worker.getLoops().isEmpty()).count();
+        activeThreadCount =
+            (int) workers.stream().filter(worker -> !worker.getLoops().isEmpty()).count();
       } finally {
         lock.unlock();
       }

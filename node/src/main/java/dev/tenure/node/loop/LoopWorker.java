@@ -100,7 +100,8 @@ final class LoopWorker {
     long cpuNanos = CpuClock.getCurrentThreadNanos();
     while (listener.hasLiveLoops()) {
       if (!hasWork) {
-        LockSupport.parkNanos(pacer.getSleepNanos(System.nanoTime(), listener.getActiveThreadCount()));
+        LockSupport.parkNanos(
+            pacer.getSleepNanos(System.nanoTime(), listener.getActiveThreadCount()));
       }
       // Set before the loops are read, so that a change is either seen or followed by a wake-up.
       isBlocked.set(!hasWork);
@@ -120,7 +121,8 @@ final class LoopWorker {
       for (int index = 0; index < polled.size(); index++) {
         PooledLoop loop = polled.get(index);
         boolean isReadable = (readableMask & (1 << index)) != 0;
-        if ((isReadable || loop.getIdleNanos(Math.max(nowNanos, startNanos)) <= 0) && loop.tryClaim(this)) {
+        if ((isReadable || loop.getIdleNanos(Math.max(nowNanos, startNanos)) <= 0)
+            && loop.tryClaim(this)) {
           PooledLoop.Result result = loop.runIteration(isReadable);
           if (result == PooledLoop.Result.THREAD_LOST) {
             return;
@@ -134,7 +136,8 @@ final class LoopWorker {
             // It stays claimed, so no thread polls it again.
             listener.handleLoopTerminated();
           } else {
-            loop.releaseClaim(this, nowNanos - iterationStartNanos, cpuNanos - iterationStartCpuNanos);
+            loop.releaseClaim(
+                this, nowNanos - iterationStartNanos, cpuNanos - iterationStartCpuNanos);
           }
         }
       }

@@ -2,6 +2,9 @@ package dev.tenure.node.loop;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.Pipe;
 import java.time.Duration;
 import java.util.List;
 import java.util.Random;
@@ -56,6 +59,32 @@ class LoopPoolTest {
       assertThat(findThread(loop).getName()).startsWith("test-shard");
     }
     release.complete(true);
+  }
+
+  /** A thread in a native read is runnable for Java and gains no CPU time, like a preempted one. */
+  @Test
+  void keepsTheLoopsOfARunnableThreadThatGainsNoCpuTime() throws IOException {
+    Pipe pipe = Pipe.open();
+    var reader = new CompletableFuture<Thread>();
+    try (Pipe.SourceChannel source = pipe.source();
+        Pipe.SinkChannel _ = pipe.sink()) {
+      var pool =
+          new LoopPool(
+              "test-waiting",
+              List.of(new ReadingLoop(source, reader), new ReadingLoop(source, reader)),
+              2,
+              () -> {},
+              fatalError::complete);
+      pool.start();
+      while (!reader.join().getStackTrace()[0].getMethodName().equals("read0")) {
+        LockSupport.parkNanos(1_000_000);
+      }
+
+      pool.splitStalledWorkers();
+      pool.splitStalledWorkers();
+
+      assertThat(pool.getActiveThreadCount()).isOne();
+    }
   }
 
   @Test
@@ -127,6 +156,37 @@ class LoopPoolTest {
     new LoopPool("test-failing", List.of(loop), 1, () -> {}, reported::complete).start();
 
     assertThat(reported).succeedsWithin(Duration.ofSeconds(50)).isSameAs(error);
+  }
+
+  /** Reads until {@code source} ends, and terminates. */
+  private static final class ReadingLoop extends PooledLoop {
+    private final Pipe.SourceChannel source;
+    private final CompletableFuture<Thread> reader;
+
+    ReadingLoop(Pipe.SourceChannel source, CompletableFuture<Thread> reader) {
+      this.source = source;
+      this.reader = reader;
+    }
+
+    @Override
+    int getPollDescriptor() {
+      return -1;
+    }
+
+    @Override
+    long getIdleNanos(long nowNanos) {
+      return 0;
+    }
+
+    @Override
+    Result runIteration(boolean readsSockets) {
+      reader.complete(Thread.currentThread());
+      try {
+        return source.read(ByteBuffer.allocate(1)) < 0 ? Result.TERMINATED : Result.IDLE;
+      } catch (IOException e) {
+        return Result.TERMINATED;
+      }
+    }
   }
 
   private void waitForThreadCount(int expectedCount) {

@@ -117,7 +117,8 @@ public final class LoadRun {
           }
         };
     for (Generator generator : generators) {
-      Thread.Builder builder = Thread.ofPlatform().name(THREAD_NAME_PREFIX + threads.size()).daemon();
+      Thread.Builder builder =
+          Thread.ofPlatform().name(THREAD_NAME_PREFIX + threads.size()).daemon();
       threads.add(
           CompletableFuture.runAsync(() -> generator.run(phaser, schedule), builder::start));
     }
