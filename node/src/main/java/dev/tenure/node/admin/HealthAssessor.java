@@ -39,13 +39,7 @@ final class HealthAssessor {
     for (int index = 0; index < statuses.size(); index++) {
       assessor.addAnsweringNode(index);
     }
-    for (Peer peer : unreachablePeers) {
-      assessor.addSilentNode(
-          peer.name(),
-          peer.diskId(),
-          "no answer",
-          "no answer at the peer address " + peer.address());
-    }
+    unreachablePeers.forEach(assessor::addUnreachablePeer);
     for (Peer peer : bucket.findUndecidedPeers()) {
       assessor.addSilentNode(peer.name(), peer.diskId(), "unknown", BucketStatus.UNDECIDED_REASON);
     }
@@ -138,6 +132,15 @@ final class HealthAssessor {
           name,
           "%s the bucket %s fail (%s)"
               .formatted(requests, health.path("url").asString(""), health.path(field).asString()));
+    }
+  }
+
+  private void addUnreachablePeer(Peer peer) {
+    String problem = "no answer at the peer address " + peer.address();
+    addSilentNode(peer.name(), peer.diskId(), "no answer", problem);
+    // A wrong address can be the cause of this impairment, whose description names no address.
+    if (impairmentsByName.get(peer.name()) == Impairment.PEERS) {
+      addProblem(peer.name(), problem);
     }
   }
 

@@ -45,18 +45,27 @@ class HealthAssessorTest {
 
   @Test
   void namesTheCauseThatAWithdrawnNodeHasReportedToAPeer() {
-    var withdrawn = new WithdrawnPeer("b", Impairment.BUCKET);
+    assertThat(assessUnreachablePeer(Impairment.BUCKET).problems())
+        .containsExactly("b: " + Readiness.BUCKET_IMPAIRED.getDescription());
+  }
+
+  @Test
+  void namesTheAddressOfAnUnreachablePeerThatWithdrewForImpairedLinks() {
+    assertThat(assessUnreachablePeer(Impairment.PEERS).problems())
+        .containsExactly(
+            "b: " + Readiness.ISOLATED.getDescription(),
+            "b: no answer at the peer address 127.0.0.1:1");
+  }
+
+  private static FleetHealth assessUnreachablePeer(Impairment reportedImpairment) {
+    var withdrawn = new WithdrawnPeer("b", reportedImpairment);
     Map<String, ?> core = Map.of("cluster", Map.of("withdrawnPeers", List.of(withdrawn)));
     JsonNode status =
         JsonMapper.shared().valueToTree(Map.of("name", "a", "ready", true, "core", core));
     var bucket = new BucketStatus(List.of(), List.of(), List.of(), List.of());
     var peer = new Peer(new UUID(1, 1), new UUID(2, 2), "b", "", "127.0.0.1:1", "0".repeat(64));
 
-    FleetHealth health =
-        HealthAssessor.assessFleet(bucket, List.of(status), List.of(peer), List.of());
-
-    assertThat(health.problems())
-        .containsExactly("b: " + Readiness.BUCKET_IMPAIRED.getDescription());
+    return HealthAssessor.assessFleet(bucket, List.of(status), List.of(peer), List.of());
   }
 
   @Test
