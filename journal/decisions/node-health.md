@@ -35,6 +35,22 @@ In the simulation, with clients on every node and S3's latencies:
 On real processes, three nodes on two cores of a machine with a load average of 150 on 32 cores: at 2,500 writes/s (p99 6.5 s) no node withdrew, but at an
 offered 20,000 one did, and had not returned 80 s later. The echo's timeout was then the heartbeats', at most 3 s. It is now the square of that, up to 9 s.
 
+## Random bucket failures on all nodes
+
+The first tests of a shared fault failed every request. With a random share, one node's probe stalled by chance while its peers' probes passed
+by retrying. A peer's probe now counts only without a retry, and the probe's listing and deletion are hedged like its other requests.
+The figures are one simulated run each, of five minutes on three nodes.
+
+| Fault of every node | Resignations before | After | Longest write before | After |
+|---|---|---|---|---|
+| 50% of requests get a 503 | 7 | 0 | 2,979 ms | 18 ms |
+| 70% | 5 | 0 | 6,942 ms | 23 ms |
+| 10% of writes time out | 5 | 0 | 496 ms | 17 ms |
+| 35% | 7 | 5 | 2,524 ms | 3,886 ms |
+
+On five nodes, 4 still resigned with 10% of timeouts, and 1 with 20% of 503s. Two hung attempts stall a probe until their timeout, and a peer's hedge
+hides its own hung attempt. Not built: a new attempt every few ticks, and counting a hedge that wins as a retry.
+
 ## Two zones in a bucket outage
 
 With one node in the second zone, an owner cannot tell its failure from the loss of its own uplink, so this changes nothing for

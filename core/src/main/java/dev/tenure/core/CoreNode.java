@@ -72,7 +72,7 @@ public final class CoreNode {
             createClient(ports, logBucket, 2, Urgency.BACKGROUND),
             createClient(ports, logBucket, 28, Urgency.HEDGED),
             createClient(ports, logBucket, 8, Urgency.BACKGROUND),
-            createClient(ports, leaseBucket, 3, Urgency.HEDGED),
+            createClient(ports, leaseBucket, 8, Urgency.HEDGED),
             guard,
             new MemoryAccount(memory, ports.scheduler()));
     shardSet = new ShardSet(ports.scheduler());

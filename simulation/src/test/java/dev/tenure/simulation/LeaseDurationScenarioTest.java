@@ -76,12 +76,13 @@ class LeaseDurationScenarioTest {
     SimulatedNode owner = cluster.activateObject(OBJECT_ID);
     cluster.writeAndWaitForAck(OBJECT_ID);
 
+    cluster.getFleet().failBucketProbes();
     owner.getBucketFaults().outage = BucketFaults.Outage.ERROR;
     Duration duration =
         cluster.measureDuration(
             () -> cluster.waitUntil("a revocation", () -> cluster.getEventCount("log_closed") > 0));
 
-    assertThat(duration).isLessThan(ClusterConfig.MAX_REVOCATION_TIMEOUT.plusSeconds(5));
+    assertThat(duration).isCloseTo(ClusterConfig.MAX_REVOCATION_TIMEOUT, Duration.ofSeconds(5));
     cluster.endBucketOutage();
     cluster.writeAndWaitForAck(OBJECT_ID);
     cluster.checkFinalState();

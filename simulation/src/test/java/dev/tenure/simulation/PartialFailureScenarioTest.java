@@ -13,6 +13,7 @@ import dev.tenure.simulation.port.BucketFaults;
 import dev.tenure.simulation.port.FrameFaults;
 import dev.tenure.simulation.workload.Ledger;
 import dev.tenure.simulation.workload.SocketClient;
+import dev.tenure.testing.ExpectedFailure;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -194,6 +195,31 @@ class PartialFailureScenarioTest {
     writers.writeFor(Duration.ofSeconds(60));
 
     assertThat(cluster.getEventCount("incarnation_resigned")).isZero();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0.5,0", "0.7,0", "0,0.03"})
+  void noNodeResignsIfTheBucketFailsAShareOfAllRequests(double slowDownRate, double timeoutRate) {
+    assertThat(countResignations(slowDownRate, timeoutRate)).isZero();
+  }
+
+  @Test
+  @ExpectedFailure(message = "resignations")
+  void noNodeResignsIfAThirdOfAllBucketWritesTimeOut() {
+    assertThat(countResignations(0, 0.35)).as("resignations").isZero();
+  }
+
+  private static long countResignations(double slowDownRate, double timeoutRate) {
+    var cluster = SimulatedCluster.startNodes(3, SEED);
+    var writers = new Writers(cluster);
+    for (SimulatedNode node : cluster.getNodes()) {
+      node.getBucketFaults().slowDownRate = slowDownRate;
+      node.getBucketFaults().delayedApplyRate = timeoutRate;
+    }
+
+    writers.writeFor(Duration.ofSeconds(10));
+    cluster.runFor(Duration.ofMinutes(10));
+    return cluster.getEventCount("incarnation_resigned");
   }
 
   @Test

@@ -76,6 +76,7 @@ public final class BucketClient {
   private final Urgency urgency;
   private final int shareCount;
   private int consecutiveFailureCount;
+  private long retryCount;
   private boolean hasRetriedSinceSuccess;
   private @Nullable Failure lastFailure;
   private long lastLogNanos;
@@ -160,9 +161,15 @@ public final class BucketClient {
   }
 
   public Cancellable listPage(String prefix, String startAfter, Consumer<Page> callback) {
+    return listPage(prefix, startAfter, NO_HEDGE, callback);
+  }
+
+  /** Starts a second attempt if the first takes {@code hedgeNanos}. */
+  public Cancellable listPage(
+      String prefix, String startAfter, long hedgeNanos, Consumer<Page> callback) {
     return run(
         prefix,
-        NO_HEDGE,
+        hedgeNanos,
         (target, listener) ->
             target.list(
                 prefix,
@@ -184,9 +191,14 @@ public final class BucketClient {
   }
 
   public Cancellable delete(String key, Runnable onDeleted) {
+    return delete(key, NO_HEDGE, onDeleted);
+  }
+
+  /** Starts a second attempt if the first takes {@code hedgeNanos}. Either may land late. */
+  public Cancellable delete(String key, long hedgeNanos, Runnable onDeleted) {
     return this.<Bucket.Deleted>run(
         key,
-        NO_HEDGE,
+        hedgeNanos,
         (target, listener) -> target.delete(key, result -> completeDelete(result, listener)),
         _ -> onDeleted.run());
   }
@@ -215,6 +227,11 @@ public final class BucketClient {
   /** Returns the number of attempts that failed since the last one that was answered. */
   public int getConsecutiveFailureCount() {
     return consecutiveFailureCount;
+  }
+
+  /** Returns the total number of attempts that have failed or settled nothing. */
+  public long getRetryCount() {
+    return retryCount;
   }
 
   /** Whether the latest attempt has settled nothing, also if the bucket has answered it. */
@@ -347,6 +364,7 @@ public final class BucketClient {
     @Override
     public void retry() {
       hasRetriedSinceSuccess = true;
+      retryCount++;
       inFlightCount--;
       if (consecutiveFailureCount >= OUTAGE_FAILURE_COUNT / shareCount) {
         scheduler.schedule(OUTAGE_SLOT_NANOS * shareCount, limiter::release);

@@ -177,6 +177,7 @@ class ReplacedHeadTest extends DamageFixture {
 
   @Test
   void ownerRecognizesItsAppliedWriteAfterRejectionsBesideAnErrorPage() {
+    objects.fleet.failBucketProbes();
     Position checkpointed = objects.post(FIRST, "put a 0").position();
     BucketFaults faults = objects.findOwner(FIRST).getBucketFaults();
     faults.appliedThenFailedRate = 1;

@@ -28,6 +28,9 @@ final class BucketProbe {
   /** Stores limit the writes of one key, and a bounded set of keys bounds what a crash leaves. */
   private static final int KEY_COUNT = 8;
 
+  /** One request that hangs must not stall a probe. */
+  private static final long HEDGE_NANOS = 2 * ClusterContext.TICK_NANOS;
+
   private static final int INTERVAL_TICKS = 10;
   private static final int STALL_TICKS = 3;
   private static final int REQUIRED_PEER_PASS_COUNT = 4;
@@ -61,6 +64,7 @@ final class BucketProbe {
   private final Reservation memory;
   private @Nullable Run run;
   private long idleTickCount = INTERVAL_TICKS;
+  private long completedCount;
   private long passedCount;
   private int passedBytes;
   private long passedTickCount;
@@ -135,6 +139,7 @@ final class BucketProbe {
     return Math.max(passedTickCount, getRunningTicks());
   }
 
+  /** Returns the number of probes that have passed without a retry. */
   long getPassedCount() {
     return passedCount;
   }
@@ -151,20 +156,28 @@ final class BucketProbe {
     var started = new Run((int) Math.max(MIN_BODY_BYTES, Math.min(requiredBytes, maxBytes)));
     run = started;
     memory.resizeTo(started.bodyBytes - MIN_BODY_BYTES);
-    String key = "probe/" + context.localPeer().diskId() + "/" + passedCount % KEY_COUNT;
+    String key = "probe/" + context.localPeer().diskId() + "/" + completedCount % KEY_COUNT;
     // A key that an earlier probe has left must not pass for this write.
     byte[] body =
         ByteBuffer.allocate(started.bodyBytes).putLong(context.random().nextLong()).array();
-    Runnable deleteKey = () -> bucket.delete(key, () -> completeRun(started));
-    Runnable listKey = () -> bucket.listPage(key, "", _ -> deleteKey.run());
+    long initialRetryCount = bucket.getRetryCount();
+    Runnable deleteKey =
+        () -> {
+          // A store may throttle the deletion, because it is the second write of the key.
+          boolean hasRetried = bucket.getRetryCount() > initialRetryCount;
+          bucket.delete(key, HEDGE_NANOS, () -> completeRun(started, hasRetried));
+        };
+    Runnable listKey = () -> bucket.listPage(key, "", HEDGE_NANOS, _ -> deleteKey.run());
     new ConditionalWriter(bucket).write(key, null, body, _ -> bucket.get(key, _ -> listKey.run()));
   }
 
-  private void completeRun(Run passed) {
+  /** A probe that needed a retry does not show that this node does better than a stalled one. */
+  private void completeRun(Run passed, boolean hasRetried) {
     run = null;
     memory.release();
     idleTickCount = 0;
-    passedCount++;
+    completedCount++;
+    passedCount += hasRetried ? 0 : 1;
     passedBytes = passed.bodyBytes;
     passedTickCount = passed.tickCount;
   }

@@ -14,8 +14,8 @@ import org.jspecify.annotations.Nullable;
  * @param impairment null unless the sender has withdrawn
  * @param resigned an incarnation that the sender has ended, and that the receiver should revoke
  * @param requestedProbeBytes the body size of the sender's stalled {@link BucketProbe}, or 0
- * @param passedProbeCount the number of bucket probes that the sender has completed
- * @param passedProbeBytes the body size of the last of them
+ * @param passedProbeCount the number of bucket probes that the sender has completed without a retry
+ * @param passedProbeBytes the body size of the last probe that it has completed
  */
 record HealthReport(
     long sequence,
