@@ -23,4 +23,10 @@ That would cost no round trip. A design without a witness for each checkpoint ne
 **Spin.** `witness.pml` now lets the fault strike during any activation, and the head return at any time. Two claims with two writes take 1.1 million states, and three with one 1.8 million.
 `DRAIN_READS_ONCE` no longer breaks safety, because the claim's witness covers it, and was removed. `IGNORES_SEQUENCE` and `IGNORES_REVISION` are new.
 
+**A gap in the drain.** An independent check, by a model, compared the rule with the code. A drain that found every record in the head ended without looking at the witness,
+so an owner that failed between a checkpoint and its witness left that witness behind for good. A rollback then lost confirmed writes silently, as
+`hidesNoRollbackOfAHeadWhoseOwnerFailedBeforeItsWitness` showed. Spin had missed it, because its fault struck only when the witness had the head's last write. The drain now stores the witness,
+the fault may also follow a drain, and `DRAIN_SKIPS_WITNESS` fails. The model still has no floor, so only the simulation checks that half of the rule.
+`WitnessOutageTest` found nothing else: moves, failovers and a full log all continue after failed witness writes.
+
 **Wrong guess.** The slow claim was expected to win. It usually has the lower epoch, and the running owner replaces it. The test needs a clock that is ahead.

@@ -1,8 +1,9 @@
 /*
  * One object whose head the bucket loses or rolls back once, and its repair (R18). Run it with bin/model-check.
  *
- * The fault strikes when the witness has the head's last write, also during activations that have read the head that is
- * left. A peer that does not answer is a step that is not taken. The clock stands still, except after a fault that hides
+ * The fault strikes when the witness has the head's last write or the log of the head's epoch is drained, also during
+ * activations that have read the head that is left. No log has a floor.
+ * A peer that does not answer is a step that is not taken. The clock stands still, except after a fault that hides
  * an epoch from such an activation or from the witness. Only claims count as revisions.
  */
 #define NODE_COUNT 2
@@ -28,6 +29,7 @@
 #define EPOCH_IGNORES_WITNESS 12  /* a repair continues the epochs of the head that is left */
 #define CLAIM_RECREATES_HEAD 13   /* a claim whose CAS finds no head creates it */
 #define IGNORES_REVISION 14       /* starts a claim of a rolled-back head that has skipped an epoch */
+#define DRAIN_SKIPS_WITNESS 15    /* ends a drain although the witness lacks the last checkpoint */
 #define MUTATED(name) (MUTATION == name)
 #ifndef MUTATION
 #define MUTATION 0
@@ -164,6 +166,8 @@ proctype Incarnation(byte node) {
        if
        :: HAS_RECORDS(SELF) ->
           head.owner = NOBODY; head.sequence = SELF.sequence; mergeIntoWitness(NOBODY, head.epoch, head.sequence, head.revision)
+       :: !HAS_RECORDS(SELF) && !IS_DAMAGED(witness, head) && !MUTATED(DRAIN_SKIPS_WITNESS) ->
+          mergeIntoWitness(head.owner, head.epoch, head.sequence, head.revision)
        :: else
        fi;
        SELF.phase = DRAINED
@@ -198,7 +202,8 @@ init {
   atomic { run Incarnation(0); run Incarnation(1); run Repair() }
   d_step { COPY(earlierHead, head) }
   d_step {
-    IS_AHEAD(head, earlierHead) && witness.sequence == head.sequence ->
+    IS_AHEAD(head, earlierHead) &&
+      (witness.sequence == head.sequence || (nodes[0].phase == DRAINED && head.epoch == nodes[0].written.epoch)) ->
     clock = (witness.epoch < head.epoch || IS_READ(earlierHead) -> head.epoch : 0);
     COPY(lostHead, head); COPY(head, earlierHead); CLEAR(earlierHead); isHeadLost = true
   }

@@ -329,6 +329,29 @@ class HeadWitnessTest extends DamageFixture {
     assertThat(objects.get(FIRST, "get").body()).startsWith(isOwnerKilled ? "a=1" : "corrupt_data");
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void hidesNoRollbackOfAHeadWhoseOwnerFailedBeforeItsWitness(boolean isReleased) {
+    objects = startFleet(1, Duration.ofHours(1));
+    objects.post(FIRST, "put a 1");
+    SimulatedNode owner = objects.findOwner(FIRST);
+    Map<String, byte[]> claim = getBucket().copyKeys(HEAD_KEY);
+    owner.getBucketFaults().conflictingPrefix = HeadWitness.PREFIX;
+    if (isReleased) {
+      objects.fleet.getNodes().stream().filter(node -> node != owner).forEach(node -> node.getBucketFaults().unavailablePrefix = HEAD_KEY);
+      owner.shutDown(() -> {});
+    }
+    objects.waitUntil(
+        "the head has the write", () -> objects.readHead(FIRST).getLastPosition().sequence() > 0);
+    owner.kill();
+    objects.fleet.getNodes().forEach(node -> node.getBucketFaults().clear());
+    waitForDrain();
+
+    getBucket().replaceKeys(HEAD_KEY, claim);
+
+    assertThat(objects.get(FIRST, "get").body()).startsWith("corrupt_data");
+  }
+
   /** Starts an activation that placement does not pass on. */
   private void activateOn(SimulatedNode node) {
     var hints = new Hints(2, List.of(), true);

@@ -14,6 +14,7 @@ import dev.tenure.core.port.Bucket;
 import dev.tenure.core.storage.history.Head;
 import dev.tenure.core.storage.history.HeadCheck;
 import dev.tenure.core.storage.history.HeadStatus;
+import dev.tenure.core.storage.history.HeadWitness;
 import dev.tenure.core.storage.history.History;
 import dev.tenure.core.storage.history.HistoryKeys;
 import dev.tenure.core.storage.history.HistoryResult;
@@ -99,7 +100,7 @@ public final class LogDrainer {
             when damaged.isUnreadable() && retryCount < UNREADABLE_RETRY_COUNT ->
             retryLater(damaged.reason());
         case Success<HeadStatus>(HeadStatus.Intact intact)
-            when intact.witness().lacksEpochOf(intact.stored().head()) ->
+            when isWitnessLagging(intact.witness(), intact.stored().head()) ->
             host.witnesses().confirmClaim(objectKey, intact.stored().head(), this::checkHead);
         case Success<HeadStatus>(HeadStatus status) when needsTail(status) ->
             host.cluster()
@@ -113,6 +114,14 @@ public final class LogDrainer {
                     });
         case Success<HeadStatus>(HeadStatus status) -> salvageMissingRecords(status.stored());
       }
+    }
+
+    /** The owner may have failed between a head with this log's records and its witness. */
+    private boolean isWitnessLagging(HeadWitness witness, Head head) {
+      return witness.lacksEpochOf(head)
+          || (witness.isFromHead()
+              && head.epoch() == epochEnds.getLast().epoch()
+              && witness.lastPosition().sequence() < head.getLastPosition().sequence());
     }
 
     /** This drain's own change of the witness does not count against a head that was put back. */

@@ -73,7 +73,7 @@ public final class WitnessWriter {
     }
   }
 
-  /** Like {@link #confirmHead}, for a head that another node has claimed. */
+  /** Like {@link #confirmHead}, for a head that another node has written. */
   public void confirmClaim(ObjectKey objectKey, Head head, Runnable onDone) {
     confirmHead(objectKey, prefetchWitness(objectKey, null), head, _ -> onDone.run());
   }
