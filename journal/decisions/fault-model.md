@@ -14,10 +14,18 @@ Cost is no proof. Accepting the whole list was rejected, because most arguments 
 | Writes are confirmed just after the prefix is deleted | Until a read returns, the node has seen what it sees at the start of an outage, in which it must confirm. | A read for each confirmation stops writes in an outage, and the deletion can still follow it. More frequent reads only shorten the interval. |
 | Erased writes are salvaged after head and witness are lost | The remaining log is the same whether the gap held a deletion or writes. Dropping it loses confirmed writes in the second run. | A third key with the erasure limit can be lost with the other two. |
 | Work applies again if its record was destroyed, or an earlier release's tombstone has none | The stored bytes are the same whether or not the id was applied. | Refusing every unknown id disables the name for good. A second copy can be destroyed too. |
-| An expired `Idempotency-Key` without a time counts as new | A bounded state is the same for two sets of used keys. | [A header with the time, which is built, and blobs](../expired-key-counts-as-new.md). |
-| Many principals that may write fill the deduplication state | A bounded state must refuse someone, and nothing tells the last writer from the earlier ones. | Principals that only get refusals are told apart: answers without a write no longer get the end of the reserve. Such an answer is replaced by `overloaded`, because a repeat of one that was not stored could apply. |
 | A lack of memory drops continuations | Two handlers look the same until one exceeds any finite reserve. It has changed fields by then, so it can only wait or end with its instance. | A handler that has lost its allowance now [waits for it](turn-allowance.md). A wait without a timeout deadlocks once the waiters hold all threads. Including state growth in the allowance only delays the refusal, because a state keeps its bytes. |
+| A write is salvaged after an import of format 4 | That import stored the exported sequence, and neither the exported epoch nor the records. Take two exports of one sequence and equal state, of which only one has the write: the imported objects are equal. | It was listed as `KEPT`, and is now `UNKNOWN` up to that sequence. The guess that the manifest's start has the exported position was wrong: it has the import's own epoch. After a retention and 128 epochs the exported sequence is gone too, so an object that lost its first writes then gets `UNKNOWN` as well. |
+| Erased values stay in a damaged salvage segment of format 4 | Records are compressed together, so damage can change whose they appear to be. The same bytes can come from a segment with the erased object's values, and from one with the only copy of another object's confirmed writes. The first must be deleted, and the second kept. | Decoding despite the checksum is right for some damage, but nothing shows for which. Emptying the key destroys writes that an operator could still extract, or an intact segment after errors in transit. The answer could be fixed: the erasure had exited with 0, and now fails if the segment's index lists its object, as in format 4. |
 | An offline mirror is shown after a revocation | The client receives nothing in either run. | The token's expiry bounds it, and `loadsMirrors` gives up offline reads. |
+
+## A cost or a policy, and no proof
+
+| Issue | Why it is not impossible | Where it is listed |
+|---|---|---|
+| An expired `Idempotency-Key` without a time counts as new | The argument assumed a bounded state, which [blobs](../expired-key-counts-as-new.md) would lift. | A known issue, because the repeat applies without an error |
+| Many principals that may write fill the deduplication state | The same. Principals that only get refusals are told apart: an answer without a write does not get the end of the reserve. It is replaced by `overloaded`, because a repeat of one that was not stored could apply. | A limit, because each refused client gets `overloaded` |
+| A handler waits over 10 s for its allowance | The timeout prevents a deadlock, but a longer wait often succeeds, and a deadlock could be detected. | A known issue, because a continuation can be dropped without an error |
 
 ## The argument fails, at least in part
 

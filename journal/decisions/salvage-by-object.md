@@ -35,7 +35,7 @@ disk bring the write back. So a discard stores an empty marker key, which writer
 Old segments are read in place, because a cluster in format 4 must still roll back. Each erasure, which needs format 5, first divides the
 segments that it finds. A flag for "migration done" was rejected: a restored backup, or a key that is put back, brings segments again.
 
-A damaged old segment names no objects. Failing every erasure was the bug, so it is skipped, and `verify` and `salvage` exit with 1. The cost
+A damaged old segment names no objects. Failing every erasure was the bug, so it fails only those of the objects in its index, and `verify` and `salvage` exit with 1. The cost
 is that its unreadable bytes outlast a deletion until the operator deletes the key.
 
 The deleted epoch of a format 4 witness is no limit: a recovery of that release left kept writes below it. `SalvageMigrationTest` has such an

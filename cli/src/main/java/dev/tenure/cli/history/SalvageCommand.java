@@ -228,13 +228,11 @@ public final class SalvageCommand implements Callable<Integer> {
       if (!PurgeMarks.isPurged(state, record)) {
         boolean isApplied =
             !lostPositions.contains(record.position()) || SalvageMarks.isApplied(state, record);
-        Status unapplied =
-            SalvageMarks.isPossiblyImported(state, record) ? Status.UNKNOWN : Status.KEPT;
-        items.add(
-            new Item(
-                String.valueOf(object.head().id()),
-                isApplied ? Status.APPLIED : unapplied,
-                WriteView.create(record)));
+        Status status =
+            isApplied
+                ? Status.APPLIED
+                : lost.isPossiblyImported(state, record) ? Status.UNKNOWN : Status.KEPT;
+        items.add(new Item(String.valueOf(object.head().id()), status, WriteView.create(record)));
       }
     }
     if (!discardsWrites && items.stream().anyMatch(item -> item.status == Status.UNKNOWN)) {

@@ -1,6 +1,7 @@
 package dev.tenure.cli.history;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tenure.api.ObjectId;
 import dev.tenure.api.Position;
@@ -10,7 +11,6 @@ import dev.tenure.core.model.ObjectKey;
 import dev.tenure.core.storage.history.SalvageBlob;
 import dev.tenure.core.storage.history.SalvageStore;
 import dev.tenure.core.storage.state.WriteRecord;
-import dev.tenure.testing.ExpectedFailure;
 import dev.tenure.wire.FormatVersion;
 import java.io.IOException;
 import java.util.List;
@@ -80,7 +80,7 @@ class SalvageMigrationTest extends BackupFixtureTest {
     }
     deleteObject(FIRST_KEY);
 
-    migrateSegments();
+    assertThatThrownBy(this::migrateSegments).hasMessageContaining("put the key back or delete it");
 
     assertThat(listSegmentKeys()).containsExactlyElementsOf(segments.keySet());
     checkFailure(run("salvage"), "put the key back or delete it");
@@ -93,8 +93,7 @@ class SalvageMigrationTest extends BackupFixtureTest {
   }
 
   @Test
-  @ExpectedFailure(message = "the segments with erased values")
-  void erasesADeletedObjectFromASegmentWithAWrongChecksum()
+  void failsAnErasureOnlyIfTheIndexOfADamagedSegmentListsItsObject()
       throws IOException, InterruptedException {
     for (Map.Entry<String, byte[]> segment : segments.entrySet()) {
       byte[] body = segment.getValue().clone();
@@ -103,9 +102,16 @@ class SalvageMigrationTest extends BackupFixtureTest {
     }
     deleteObject(FIRST_KEY);
 
+    assertThatThrownBy(this::migrateSegments).hasMessageContaining("/salvage-2-6");
+    eraseWrites(ObjectKey.of(new ObjectId("test", "unrelated")));
+    try (BucketSession session = openSession("test")) {
+      listKeys("salvage-indexes/").toList().forEach(session::deleteKey);
+    }
     migrateSegments();
 
-    assertThat(listSegmentKeys()).as("the segments with erased values").isEmpty();
+    assertThat(listSegmentKeys()).containsExactlyElementsOf(segments.keySet());
+    checkFailure(run("salvage"), "put the key back or delete it");
+    checkFailure(run("verify"), "put the key back or delete it");
   }
 
   @Test
@@ -167,10 +173,14 @@ class SalvageMigrationTest extends BackupFixtureTest {
 
   /** Does what each deletion and purge of {@code first} does. */
   private void migrateSegments() {
+    eraseWrites(FIRST_KEY);
+  }
+
+  private void eraseWrites(ObjectKey key) {
     try (BucketSession session = openSession("test")) {
       session.requireFormat(FormatVersion.ERASURE_LIMIT);
       session.<List<Boolean>>read(
-          callback -> new SalvageStore(session.getStore()).eraseWrites(FIRST_KEY, callback));
+          callback -> new SalvageStore(session.getStore()).eraseWrites(key, callback));
     }
   }
 

@@ -12,7 +12,6 @@ import dev.tenure.core.storage.history.SalvageBlob;
 import dev.tenure.core.storage.history.SalvageStore;
 import dev.tenure.core.storage.state.Operation;
 import dev.tenure.core.storage.state.WriteRecord;
-import dev.tenure.testing.ExpectedFailure;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.util.List;
@@ -23,6 +22,8 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The keys under {@code salvage/} beside erasures and imports. */
 class SalvageStorageTest extends BackupFixtureTest {
@@ -89,10 +90,11 @@ class SalvageStorageTest extends BackupFixtureTest {
     assertThat(listKeys(SalvageBlob.PREFIX)).as("the salvage after the deletion").isEmpty();
   }
 
-  /** An import of format 4 did not store the epochs of its export. */
-  @Test
-  @ExpectedFailure(message = "KEPT")
-  void recognizesAWriteThatAnEarlierReleaseHasImported() throws IOException {
+  /** An import of format 4 stored the sequence of its export, and none of its epochs. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void listsAWriteThatAnEarlierReleaseMayHaveImportedAsUnknown(boolean isHistoryCut)
+      throws IOException {
     String line = "{\"position\":\"1.2\"," + createLine("large", "new").substring(1);
     checkSuccess(
         run("import", Files.writeString(directory.resolve("large.jsonl"), line).toString()));
@@ -101,9 +103,19 @@ class SalvageStorageTest extends BackupFixtureTest {
     List<Operation> removal = List.of(new Operation.SystemDelete(ImportedEpochs.KEY));
     appendRecords(cluster, LARGE, List.of(new WriteRecord(position, 1, "user", 1, removal)));
 
-    storeWrites(2);
+    if (isHistoryCut) {
+      checkSuccess(run("collect", "--retention", "1ms"));
+      assertThat(cluster.readHead(LARGE_KEY).head().manifest().startsAtImport()).isFalse();
+    }
+    storeWrites(2, 3);
 
-    assertThat(run("salvage").output()).startsWith("APPLIED");
+    Result result = run("salvage");
+
+    assertThat(result.output().lines())
+        .map(item -> item.split(" ", 2)[0])
+        .containsExactly("UNKNOWN", "KEPT");
+    assertThat(result.exitCode()).isOne();
+    assertThat(result.errorOutput()).contains("does not say whether it has the UNKNOWN writes");
   }
 
   private static Bucket.Page truncatePage(Bucket.Page page) {

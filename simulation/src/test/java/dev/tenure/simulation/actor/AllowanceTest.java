@@ -13,6 +13,7 @@ import dev.tenure.api.Response;
 import dev.tenure.core.memory.MemoryBudget;
 import dev.tenure.core.memory.MemoryPurpose;
 import dev.tenure.simulation.port.SimulatedProcess;
+import dev.tenure.testing.ExpectedFailure;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -142,7 +143,20 @@ class AllowanceTest {
   @ParameterizedTest
   @CsvSource({"9900, 2", "10100, 1"})
   void waitsOnItsThreadForTheAllowanceThatABlockedHandlerHasLost(long holdMillis, String count) {
-    reserveHoldTime = Duration.ofMillis(holdMillis);
+    assertThat(countAfterBlockedWrite(Duration.ofMillis(holdMillis))).isEqualTo(count);
+    assertThat(fleet.getEventCount("handler_timed_out")).isZero();
+  }
+
+  @Test
+  @ExpectedFailure(message = "the count of the instance with the continuation")
+  void keepsTheContinuationsOfAHandlerThatWaitsOver10SecondsForItsAllowance() {
+    assertThat(countAfterBlockedWrite(Duration.ofSeconds(12)))
+        .as("the count of the instance with the continuation")
+        .isEqualTo("2");
+  }
+
+  private String countAfterBlockedWrite(Duration holdTime) {
+    reserveHoldTime = holdTime;
     fleet.post(FIRST, "count-in-field");
     fleet.post(FIRST, "poll");
     SimulatedProcess loop = fleet.findOwner(FIRST).getLoop();
@@ -153,9 +167,7 @@ class AllowanceTest {
     fleet.runFor(Duration.ofSeconds(15));
     addHandlerBytes(-ownerBudget.getLimitBytes());
     loop.setSlowTurnRate(0);
-
-    assertThat(fleet.post(FIRST, "count-in-field").body()).isEqualTo(count);
-    assertThat(fleet.getEventCount("handler_timed_out")).isZero();
+    return fleet.post(FIRST, "count-in-field").body();
   }
 
   @Test

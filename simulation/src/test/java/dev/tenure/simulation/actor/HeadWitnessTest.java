@@ -338,7 +338,9 @@ class HeadWitnessTest extends DamageFixture {
     Map<String, byte[]> claim = getBucket().copyKeys(HEAD_KEY);
     owner.getBucketFaults().conflictingPrefix = HeadWitness.PREFIX;
     if (isReleased) {
-      objects.fleet.getNodes().stream().filter(node -> node != owner).forEach(node -> node.getBucketFaults().unavailablePrefix = HEAD_KEY);
+      objects.fleet.getNodes().stream()
+          .filter(node -> node != owner)
+          .forEach(node -> node.getBucketFaults().unavailablePrefix = HEAD_KEY);
       owner.shutDown(() -> {});
     }
     objects.waitUntil(

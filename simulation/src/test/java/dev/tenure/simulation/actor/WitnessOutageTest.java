@@ -74,7 +74,8 @@ class WitnessOutageTest extends DamageFixture {
     objects =
         new ObjectFleet(
             1,
-            SimulationConfigs.createDefaultConfig(Duration.ofMinutes(10), 200_000, 800_000).cluster(),
+            SimulationConfigs.createDefaultConfig(Duration.ofMinutes(10), 200_000, 800_000)
+                .cluster(),
             ActivationConfig.createDefault(),
             ActorConfig.createDefault(),
             ObjectDefinition.of("test", ScriptedObject::new));

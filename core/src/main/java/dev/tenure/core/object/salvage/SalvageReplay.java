@@ -75,7 +75,7 @@ public record SalvageReplay(
   private boolean hasObstacle(Obstacle obstacle) {
     return switch (obstacle) {
       case VALUE_LIMIT -> exceedsValueLimit();
-      case POSSIBLY_IMPORTED -> SalvageMarks.isPossiblyImported(state, record);
+      case POSSIBLY_IMPORTED -> changes.getLostWrites().isPossiblyImported(state, record);
       case FORGOTTEN_MESSAGE -> hasForgottenMessage();
       case EXPIRED_ALARM_RUN -> changes.mayRepeatExpiredRun(record);
       case UNKNOWN_ALARM_RUN -> changes.isRunOfUnknownAlarm(state, record);

@@ -1,15 +1,18 @@
 package dev.tenure.core.storage.history;
 
 import dev.tenure.core.bucket.BucketClient;
+import dev.tenure.core.bucket.Envelope;
 import dev.tenure.core.cluster.recovery.LossRecord;
 import dev.tenure.core.model.Countdown;
 import dev.tenure.core.model.ObjectKey;
 import dev.tenure.core.model.TaskLimiter;
 import dev.tenure.core.port.Bucket;
-import java.util.ArrayList;
+import dev.tenure.wire.ByteReader;
+import dev.tenure.wire.MalformedDataException;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.slf4j.Logger;
@@ -25,6 +28,7 @@ import org.slf4j.LoggerFactory;
 public final class LegacySalvage {
   private static final Logger LOGGER = LoggerFactory.getLogger(LegacySalvage.class);
   private static final String INDEX_PREFIX = "salvage-indexes/";
+  private static final Envelope INDEX_ENVELOPE = new Envelope("salvage index", "TNSI", 64 << 20);
   private static final int MAX_CONCURRENT_OBJECTS = 16;
 
   /** The encoded records of the segment with {@code key}. */
@@ -53,7 +57,13 @@ public final class LegacySalvage {
   /** Visits the intact segments, and reports the errors of the others. */
   public void visitSegments(
       BiConsumer<Content, Runnable> visitor, Consumer<List<String>> callback) {
-    var errors = new ArrayList<String>();
+    readSegments(visitor, errors -> callback.accept(List.copyOf(errors.values())));
+  }
+
+  /** Reports the errors by the key of their segment. */
+  private void readSegments(
+      BiConsumer<Content, Runnable> visitor, Consumer<Map<String, String>> callback) {
+    var errors = new TreeMap<String, String>();
     bucket.listAll(
         LossRecord.PREFIX,
         entries ->
@@ -77,9 +87,13 @@ public final class LegacySalvage {
                 () -> callback.accept(errors)));
   }
 
-  /** Any number of migrations may run at once. */
-  void migrateSegments(Target target, Runnable onDone) {
-    visitSegments(
+  /**
+   * Fails if the index of a damaged segment lists {@code objectKey}. Any number of migrations may
+   * run at once.
+   */
+  void migrateSegments(
+      Target target, ObjectKey objectKey, Consumer<HistoryResult<List<Boolean>>> callback) {
+    readSegments(
         (segment, onMigrated) ->
             Countdown.runAll(
                 segment.recordsByObject.entrySet(),
@@ -87,16 +101,51 @@ public final class LegacySalvage {
                 (part, onStored) -> target.storeRecords(part.getKey(), part.getValue(), onStored),
                 () ->
                     bucket.delete(
-                        segment.key.replaceFirst(LossRecord.PREFIX, INDEX_PREFIX),
-                        () -> bucket.delete(segment.key, onMigrated))),
+                        getIndexKey(segment.key), () -> bucket.delete(segment.key, onMigrated))),
         errors -> {
-          errors.forEach(error -> LOGGER.error("a damaged salvage segment is kept: {}", error));
-          onDone.run();
+          errors
+              .values()
+              .forEach(error -> LOGGER.error("a damaged salvage segment is kept: {}", error));
+          Parallel.<Map.Entry<String, String>, Boolean>map(
+              List.copyOf(errors.entrySet()),
+              1,
+              (error, onChecked) ->
+                  bucket.get(
+                      getIndexKey(error.getKey()),
+                      index ->
+                          onChecked.accept(
+                              index.isPresent() && listsObject(index.get().body(), objectKey)
+                                  ? new HistoryResult.Failure<>(
+                                      HistoryResult.Cause.DAMAGED, error.getValue())
+                                  : new HistoryResult.Success<>(true))),
+              callback);
         });
   }
 
+  private static String getIndexKey(String segmentKey) {
+    return segmentKey.replaceFirst(LossRecord.PREFIX, INDEX_PREFIX);
+  }
+
+  /** An index has the {@link ObjectKey#high} of each object. A damaged one lists none. */
+  private static boolean listsObject(byte[] index, ObjectKey objectKey) {
+    try {
+      for (ByteReader reader = INDEX_ENVELOPE.unwrap(INDEX_PREFIX, index);
+          reader.hasRemaining(); ) {
+        if (reader.readLong() == objectKey.high()) {
+          return true;
+        }
+      }
+      return false;
+    } catch (MalformedDataException _) {
+      return false;
+    }
+  }
+
   private void visitSegment(
-      String key, BiConsumer<Content, Runnable> visitor, List<String> errors, Runnable onDone) {
+      String key,
+      BiConsumer<Content, Runnable> visitor,
+      Map<String, String> errors,
+      Runnable onDone) {
     Content cached = cache.get(key);
     if (cached != null) {
       visitor.accept(cached, onDone);
@@ -112,7 +161,8 @@ public final class LegacySalvage {
               visitor.accept(content, onDone);
             }
             case HistoryResult.Failure<Content> failure -> {
-              errors.add(
+              errors.put(
+                  key,
                   failure.message()
                       + "; it may hold salvaged writes of any object, so put the key back or delete it");
               onDone.run();

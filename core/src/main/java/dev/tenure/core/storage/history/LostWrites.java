@@ -24,8 +24,9 @@ public record LostWrites(List<WriteRecord> records, Map<Long, Fork> forksByEpoch
    *
    * @param surviving the last write in the history that is not after the epoch's lost writes
    * @param firstSequence that of the epoch's first lost write
+   * @param importedSequence an import may have brought the epoch's writes through it; 0 if none has
    */
-  public record Fork(Position surviving, long firstSequence) {}
+  public record Fork(Position surviving, long firstSequence, long importedSequence) {}
 
   /** Selects from {@code salvaged}, which is in the order of its writes. Thread: the event loop. */
   public static void select(
@@ -51,7 +52,7 @@ public record LostWrites(List<WriteRecord> records, Map<Long, Fork> forksByEpoch
                 HistoryResult.chain(
                     onDone,
                     surviving -> {
-                      lost.addEpoch(records, surviving);
+                      lost.addEpoch(history.manifest(), records, surviving);
                       onDone.accept(new Success<>(surviving));
                     })),
         HistoryResult.chain(callback, _ -> callback.accept(new Success<>(lost))));
@@ -76,12 +77,28 @@ public record LostWrites(List<WriteRecord> records, Map<Long, Fork> forksByEpoch
         : 0;
   }
 
-  private void addEpoch(List<WriteRecord> salvaged, Position surviving) {
+  /** Whether an import may have applied the lost {@code record}, and {@code state} does not say. */
+  public boolean isPossiblyImported(StateView state, WriteRecord record) {
+    Fork fork = Objects.requireNonNull(forksByEpoch.get(record.position().epoch()));
+    return SalvageMarks.isPossiblyImported(state, record, fork.importedSequence);
+  }
+
+  /** An import continues the exported sequence, so its history and epoch table start after it. */
+  private static long findImportedSequence(Manifest manifest) {
+    return manifest.epochs().firstPositions().stream()
+        .mapToLong(first -> Math.min(first.sequence() - 1, manifest.getStart().sequence()))
+        .findFirst()
+        .orElse(0);
+  }
+
+  private void addEpoch(Manifest manifest, List<WriteRecord> salvaged, Position surviving) {
+    long importedSequence = surviving.sequence() == 0 ? findImportedSequence(manifest) : 0;
     for (WriteRecord record : salvaged) {
       Position position = record.position();
       if (SalvageStore.WRITE_ORDER.compare(position, surviving) > 0) {
         records.add(record);
-        forksByEpoch.putIfAbsent(position.epoch(), new Fork(surviving, position.sequence()));
+        forksByEpoch.putIfAbsent(
+            position.epoch(), new Fork(surviving, position.sequence(), importedSequence));
       }
     }
   }

@@ -58,12 +58,18 @@ public final class SalvageMarks {
 
   /**
    * Whether an import may have applied {@code record}, and its export did not say so. An import of
-   * format 4 stored that for each epoch.
+   * format 4 stored marks only for the epochs that had salvage at that time.
+   *
+   * @param importedSequence the bound for an epoch of which the import has stored nothing
    */
-  public static boolean isPossiblyImported(StateView state, WriteRecord record) {
+  static boolean isPossiblyImported(StateView state, WriteRecord record, long importedSequence) {
     Position position = record.position();
+    boolean isUnmarked =
+        state.getSystemValue(ImportedEpochs.KEY) == null
+            && !new SalvageMarks(state, position.epoch()).isRangeApplied(1, 1);
     long unknownSequence = getSequence(state, PREFIX + position.epoch() + UNKNOWN_SUFFIX, 0);
     return (position.sequence() <= unknownSequence
+            || (isUnmarked && position.sequence() <= importedSequence)
             || ImportedEpochs.read(state).isUnknown(position))
         && !isApplied(state, record);
   }

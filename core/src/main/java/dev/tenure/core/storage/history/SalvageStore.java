@@ -115,18 +115,27 @@ public final class SalvageStore {
   }
 
   /**
-   * Removes the writes that the erasure limit covers. It follows the write that raised the limit.
+   * Removes the writes that the erasure limit covers. It follows the write that raised the limit,
+   * and then fails if a damaged key is known to hold writes of the object.
    */
   public void eraseWrites(ObjectKey objectKey, Consumer<HistoryResult<List<Boolean>>> callback) {
-    eraseWrites(objectKey, _ -> false, callback);
+    segments.migrateSegments(
+        this::storeRecords,
+        objectKey,
+        migrated ->
+            eraseBlobs(objectKey, _ -> false, chain(callback, _ -> callback.accept(migrated))));
   }
 
-  /** Also removes the writes that are {@code isObsolete}, which any thread may test. */
+  /**
+   * Also removes the writes that are {@code isObsolete}, which any thread may test. A damaged
+   * segment of format 4 is no failure, so it blocks no repair or recovery.
+   */
   public void eraseWrites(
       ObjectKey objectKey,
       Predicate<Stamp> isObsolete,
       Consumer<HistoryResult<List<Boolean>>> callback) {
-    segments.migrateSegments(this::storeRecords, () -> eraseBlobs(objectKey, isObsolete, callback));
+    segments.migrateSegments(
+        this::storeRecords, objectKey, _ -> eraseBlobs(objectKey, isObsolete, callback));
   }
 
   /** Removes the writes at {@code positions} for good, also if a disk returns with them later. */

@@ -33,7 +33,7 @@ class SalvageEditTest {
     state.apply(surviving);
     var lostWrites =
         new LostWrites(
-            List.of(lost), Map.of(epoch, new LostWrites.Fork(surviving.position(), sequence)));
+            List.of(lost), Map.of(epoch, new LostWrites.Fork(surviving.position(), sequence, 0)));
 
     new SalvageEdit(
             new SalvagedCopies.Merged(lostWrites, Map.of()),
@@ -52,7 +52,7 @@ class SalvageEditTest {
     var state = new ObjectState();
     WriteRecord lost = createRecord(new Position(1, 1), new Operation.Put("key", new byte[1]));
     var lostWrites =
-        new LostWrites(List.of(lost), Map.of(1L, new LostWrites.Fork(Position.START, 1)));
+        new LostWrites(List.of(lost), Map.of(1L, new LostWrites.Fork(Position.START, 1, 0)));
     var edit =
         new SalvageEdit(
             new SalvagedCopies.Merged(lostWrites, Map.of()),
@@ -84,7 +84,7 @@ class SalvageEditTest {
             1,
             List.of(new Operation.DeleteAlarm("charge"), new Operation.Put("run", new byte[1])));
     var lostWrites =
-        new LostWrites(List.of(run), Map.of(2L, new LostWrites.Fork(state.getPosition(), 2)));
+        new LostWrites(List.of(run), Map.of(2L, new LostWrites.Fork(state.getPosition(), 2, 0)));
 
     new SalvageEdit(
             new SalvagedCopies.Merged(lostWrites, Map.of()),
@@ -107,7 +107,7 @@ class SalvageEditTest {
     var state = new ObjectState();
     state.apply(surviving);
     var lostWrites =
-        new LostWrites(List.of(lost), Map.of(1L, new LostWrites.Fork(surviving.position(), 2)));
+        new LostWrites(List.of(lost), Map.of(1L, new LostWrites.Fork(surviving.position(), 2, 0)));
     var edit =
         new SalvageEdit(
             new SalvagedCopies.Merged(lostWrites, Map.of()),
