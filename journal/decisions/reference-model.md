@@ -92,3 +92,11 @@ Six failures were the checks' own:
 
 `BucketInvariant` runs under `ObjectFleet`, `NoteFleet`, `SimulatedCluster` and the model. It found no product bug in about 880 existing
 tests. Two had forged damage through the store's own API, and now bypass the observers.
+
+## Two open failures
+
+An independent run of seeds 5001 to 5300 failed twice. Both replay only on that run's build, and neither is fixed.
+
+- **A shutdown that does not end.** A disk returned with salvage for an object of an uncommitted import batch. `SalvageDelivery` retried, and the node had not stopped after 5 minutes.
+- **A claim of a head without its snapshot.** A head write added a snapshot and no record, and the superseded snapshot was deleted. The bucket then rolled that write back.
+  The witness has no snapshot, so the earlier head passed as intact, and its claim broke the check that a head reaches no deleted blob. The run ended there. By reading, the load fails with `corrupt_data`.
