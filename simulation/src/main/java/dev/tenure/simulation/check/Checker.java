@@ -17,6 +17,8 @@ import dev.tenure.wire.ErrorCode;
 import dev.tenure.wire.HostError;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
@@ -263,9 +265,18 @@ public final class Checker {
     return getRequestedEdits().wasPurged(write.getObjectId())
         && positions
             .findPosition(write)
+            .or(() -> inferPosition(write))
             .filter(
                 position -> limit.isPurged(new WriteRecord.Stamp(position, write.getTimeMillis())))
             .isPresent();
+  }
+
+  /** A lower bound, for a write that only a caller saw: the reply to a call has no position. */
+  private Optional<Position> inferPosition(Execution write) {
+    return positions
+        .findPosition(write.getParent())
+        .filter(_ -> Objects.equals(write.getLogId(), write.getParent().getLogId()))
+        .map(parent -> new Position(parent.epoch(), parent.sequence() + 1));
   }
 
   private void checkLostWrite(Execution write, List<Volume> intactVolumes) {
