@@ -27,6 +27,8 @@ export type ClientFrame =
       acceptsErasedReplies?: boolean;
       /** Identifies this socket, or the one whose Refresh this standby carries. */
       socketId?: number;
+      /** Whether the client reads `isPresenceRetained` of a Welcome. */
+      acceptsPresenceDeltas?: boolean;
     }
   | {
       type: 'send';
@@ -72,11 +74,14 @@ export function writeClientFrame(writer: ByteWriter, frame: ClientFrame): void {
       }
       body.writeString(frame.previousClientId ?? '').writeByte(frame.isStandby ? 1 : 0);
       body.writeByte(frame.isMovable ? 1 : 0).writeVarint(frame.moveTicket ?? 0);
-      if (frame.acceptsErasedReplies || frame.socketId) {
+      if (frame.acceptsErasedReplies || frame.socketId || frame.acceptsPresenceDeltas) {
         body.writeByte(frame.acceptsErasedReplies ? 1 : 0);
       }
-      if (frame.socketId) {
-        body.writeVarint(frame.socketId);
+      if (frame.socketId || frame.acceptsPresenceDeltas) {
+        body.writeVarint(frame.socketId ?? 0);
+      }
+      if (frame.acceptsPresenceDeltas) {
+        body.writeByte(1);
       }
       break;
     case 'activate':

@@ -545,7 +545,9 @@ export class TenureClient extends Emitter<ClientEvents> {
     this.#welcome = frame;
     this.#hasHadWelcome = true;
     this.#mirrors.forEach((mirror) => mirror.markUnsynced());
-    this.#participants.awaitAnnouncements();
+    if (!frame.isPresenceRetained) {
+      this.#participants.awaitAnnouncements();
+    }
     this.#writes.current.generation = this.#writes.ownQueue.generation = frame.deletedEpoch;
     this.#store?.handleWelcome();
     this.#recordTokenExpiry();

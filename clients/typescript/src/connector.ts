@@ -225,6 +225,7 @@ export class Connector {
       isMovable: this.#options.moveToOwner !== true,
       moveTicket,
       acceptsErasedReplies: true,
+      acceptsPresenceDeltas: true,
       socketId: attempt.socketId,
     });
     if (this.#listener.hasPendingRequests()) {

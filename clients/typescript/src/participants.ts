@@ -37,7 +37,7 @@ export class Participants {
     this.#onChange(participant, joined);
   }
 
-  /** Takes a Welcome, after which everyone is announced again. */
+  /** Takes a Welcome without `isPresenceRetained`, after which everyone is announced again. */
   awaitAnnouncements(): void {
     for (const [connectionId, participant] of this.byConnectionId) {
       if (!this.#removalTimers.has(connectionId)) {

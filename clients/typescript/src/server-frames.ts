@@ -22,6 +22,7 @@ const BODY_READERS = {
     principal: body.hasRemaining() ? body.readString() : '',
     /** The epoch of the name's last deletion, or 0. Undefined from a node that does not state it. */
     deletedEpoch: body.hasRemaining() ? body.readVarint() : undefined,
+    ...(body.hasRemaining() && body.readBoolean() ? { isPresenceRetained: true } : {}),
   }),
   66: (body: ByteReader) => ({
     type: 'confirm' as const,

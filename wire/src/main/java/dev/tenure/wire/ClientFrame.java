@@ -34,6 +34,8 @@ public sealed interface ClientFrame {
    * @param acceptsErasedReplies whether the client reads {@link ServerFrame.Confirm#isReplyErased}
    * @param socketId distinguishes the sockets of one client, or 0. A standby that carries another
    *     socket's {@link Refresh} has that socket's id.
+   * @param acceptsPresenceDeltas whether the client reads {@link
+   *     ServerFrame.Welcome#isPresenceRetained}
    */
   record Hello(
       String clientId,
@@ -47,9 +49,10 @@ public sealed interface ClientFrame {
       boolean isMovable,
       long moveTicket,
       boolean acceptsErasedReplies,
-      long socketId)
+      long socketId,
+      boolean acceptsPresenceDeltas)
       implements ClientFrame {
-    /** Creates a Hello without a {@code socketId}. */
+    /** Creates a Hello without a {@code socketId}, which accepts no presence deltas. */
     public Hello(
         String clientId,
         String token,
@@ -74,7 +77,8 @@ public sealed interface ClientFrame {
           isMovable,
           moveTicket,
           acceptsErasedReplies,
-          0);
+          0,
+          false);
     }
 
     /** Creates a Hello of a client that does not accept erased replies. */

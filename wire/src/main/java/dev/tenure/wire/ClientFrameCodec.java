@@ -123,7 +123,8 @@ public final class ClientFrameCodec {
     for (Mirror mirror : hello.mirrors()) {
       writer.writeString(mirror.prefix()).writePosition(mirror.position());
     }
-    boolean hasErasureField = hello.acceptsErasedReplies() || hello.socketId() != 0;
+    boolean hasSocketId = hello.socketId() != 0 || hello.acceptsPresenceDeltas();
+    boolean hasErasureField = hello.acceptsErasedReplies() || hasSocketId;
     boolean hasMoveFields = hello.isMovable() || hello.moveTicket() != 0 || hasErasureField;
     if (hello.isStandby() || !hello.previousClientId().isEmpty() || hasMoveFields) {
       writer.writeString(hello.previousClientId()).writeBoolean(hello.isStandby());
@@ -134,8 +135,11 @@ public final class ClientFrameCodec {
     if (hasErasureField) {
       writer.writeBoolean(hello.acceptsErasedReplies());
     }
-    if (hello.socketId() != 0) {
+    if (hasSocketId) {
       writer.writeVarint(hello.socketId());
+    }
+    if (hello.acceptsPresenceDeltas()) {
+      writer.writeBoolean(true);
     }
   }
 
@@ -170,6 +174,7 @@ public final class ClientFrameCodec {
         isMovable,
         moveTicket,
         body.hasRemaining() && body.readBoolean(),
-        body.hasRemaining() ? body.readVarint() : 0);
+        body.hasRemaining() ? body.readVarint() : 0,
+        body.hasRemaining() && body.readBoolean());
   }
 }

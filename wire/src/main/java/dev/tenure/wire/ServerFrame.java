@@ -11,6 +11,8 @@ public sealed interface ServerFrame {
    * @param principal the name under which the connection's writes run; empty if not stated
    * @param deletedEpoch the epoch of the name's last deletion, which tells the object from earlier
    *     ones of that name; {@link #UNSTATED_EPOCH} if not stated
+   * @param isPresenceRetained whether this socket's earlier Presence frames stay valid, so that
+   *     only changes follow. It requires a stated {@code deletedEpoch}.
    */
   record Welcome(
       long connectionId,
@@ -18,12 +20,21 @@ public sealed interface ServerFrame {
       String ownerName,
       String ownerUrl,
       String principal,
-      long deletedEpoch)
+      long deletedEpoch,
+      boolean isPresenceRetained)
       implements ServerFrame {
     public static final long UNSTATED_EPOCH = -1;
 
     public Welcome(long connectionId, Position position, String ownerName, String ownerUrl) {
       this(connectionId, position, ownerName, ownerUrl, "", UNSTATED_EPOCH);
+    }
+
+    public Welcome(long connectionId, Position position, String ownerName, String ownerUrl, String principal, long deletedEpoch) {
+      this(connectionId, position, ownerName, ownerUrl, principal, deletedEpoch, false);
+    }
+
+    public Welcome withPresenceRetained() {
+      return new Welcome(connectionId, position, ownerName, ownerUrl, principal, deletedEpoch, true);
     }
   }
 

@@ -116,7 +116,8 @@ public final class ServerFrameCodec {
               body.readString(),
               body.readString(),
               body.hasRemaining() ? body.readString() : "",
-              body.hasRemaining() ? body.readVarint() : Welcome.UNSTATED_EPOCH);
+              body.hasRemaining() ? body.readVarint() : Welcome.UNSTATED_EPOCH,
+ body.hasRemaining() && body.readBoolean());
       case REJECT ->
           new Reject(body.readVarint(), body.readPosition(), body.readString(), body.readString());
       case RETRY -> new Retry(body.readVarint(), body.readVarint(), body.readString());
@@ -172,11 +173,15 @@ public final class ServerFrameCodec {
               String ownerName,
               String ownerUrl,
               String principal,
-              long deletedEpoch) -> {
+              long deletedEpoch,
+ boolean isPresenceRetained) -> {
         writer.writeVarint(connectionId).writePosition(position);
         writer.writeString(ownerName).writeString(ownerUrl).writeString(principal);
         if (deletedEpoch != Welcome.UNSTATED_EPOCH) {
           writer.writeVarint(deletedEpoch);
+ if (isPresenceRetained) {
+ writer.writeBoolean(true);
+}
         }
         yield WELCOME;
       }

@@ -168,7 +168,8 @@ public final class ClientSession {
         isMovable,
         moveTicket,
         true,
-        socketId);
+        socketId,
+        false);
   }
 
   /** Like {@link #handleConnected}, for a socket on which the transport has sent the Hello. */

@@ -35,7 +35,7 @@ public final class SocketOutput implements OutputStage.Producer, Feed.Consumer {
 
   /** The session of the socket. A call may end the attachment, or close this output. */
   public interface Listener {
-    /** Queues a frame of this socket's own in the socket. */
+    /** Queues a frame of this socket's own, or a Presence of its feed, in the socket. */
     void deliverFrame(EncodedFrame frame);
 
     /** Changes through {@code position} were queued in the socket. */
@@ -275,7 +275,11 @@ public final class SocketOutput implements OutputStage.Producer, Feed.Consumer {
       pulledBytes += STEP_COST_BYTES + entry.estimateFilterCost(prefixes);
       EncodedFrame frame = isPlain ? entry.selectPlainMessage() : entry.selectFrame(prefixes);
       if (frame != null && entry.excludedId != connectionId) {
-        socket.queueFrame(frame);
+        if (frame.getType() == ServerFrameCodec.PRESENCE) {
+          listener.deliverFrame(frame);
+        } else {
+          socket.queueFrame(frame);
+        }
         changeStartNanos = Math.min(changeStartNanos, entry.sampleStartNanos);
         pulledBytes += frame.getLength();
         lastChange = frame.getType() == ServerFrameCodec.CHANGE ? frame.getPosition() : lastChange;

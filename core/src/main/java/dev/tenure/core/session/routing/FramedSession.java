@@ -51,6 +51,7 @@ final class FramedSession extends GatewaySession {
   private final String clientId;
   private final boolean acceptsErasedReplies;
   private final MirrorTracker mirrors;
+  private final boolean acceptsPresenceDeltas;
   private final SocketMobility mobility;
   private Position lastPosition;
   private long confirmedThrough;
@@ -88,6 +89,9 @@ final class FramedSession extends GatewaySession {
 
   private @Nullable Cancellable idleReattachment;
 
+  /** Null until a client that accepts presence deltas gets a Presence. */
+  private @Nullable PresenceFilter presenceFilter;
+
   FramedSession(
       RoutingContext context,
       LinkTable links,
@@ -97,6 +101,7 @@ final class FramedSession extends GatewaySession {
     super(context, links, request, socket);
     clientId = hello.clientId();
     acceptsErasedReplies = hello.acceptsErasedReplies();
+    acceptsPresenceDeltas = hello.acceptsPresenceDeltas();
     previousClientId = hello.previousClientId();
     isStandby = hello.isStandby();
     mobility = new SocketMobility(context.socketMover, objectId, hello, this::sendGatewayFrame);
@@ -266,7 +271,14 @@ final class FramedSession extends GatewaySession {
       fail(HostError.of(ErrorCode.OUTCOME_UNKNOWN, "the owner was lost during the handshake"));
       return;
     }
-    super.deliverFrame(frame);
+    if (frame.getType() == ServerFrameCodec.PRESENCE && acceptsPresenceDeltas && !isFinished()) {
+      deliverPresence(frame);
+      return;
+    }
+    super.deliverFrame(
+        frame.getType() == ServerFrameCodec.WELCOME && presenceFilter != null
+            ? presenceFilter.handleWelcome(frame)
+            : frame);
     advancePosition(frame.getPosition());
     switch (frame.getType()) {
       case ServerFrameCodec.CHANGE -> mirrors.handleChange(frame.getPosition());
@@ -295,6 +307,16 @@ final class FramedSession extends GatewaySession {
       case ServerFrameCodec.DIVERGED ->
           close(CloseCodes.NORMAL, ErrorCode.HISTORY_DIVERGED.getCode());
       default -> {}
+    }
+  }
+
+  private void deliverPresence(EncodedFrame frames) {
+    if (presenceFilter == null) {
+      presenceFilter = new PresenceFilter(context, objectId, this::sendGatewayFrame);
+    }
+    EncodedFrame changed = presenceFilter.selectChanges(frames);
+    if (changed != null) {
+      super.deliverFrame(changed);
     }
   }
 
@@ -462,6 +484,10 @@ final class FramedSession extends GatewaySession {
   @Override
   void handleEnded() {
     mobility.handleEnded();
+    if (presenceFilter != null) {
+      presenceFilter.close();
+      presenceFilter = null;
+    }
     sends.close();
     queries.close();
     deferredQueries = null;

@@ -1,5 +1,6 @@
 package dev.tenure.core.session.routing;
 
+import dev.tenure.api.ObjectId;
 import dev.tenure.core.cluster.Cluster;
 import dev.tenure.core.cluster.NodeContext;
 import dev.tenure.core.cluster.ReplicatedLog;
@@ -14,8 +15,10 @@ import dev.tenure.core.session.output.OutputContext;
 import dev.tenure.core.session.output.OutputStage;
 import dev.tenure.wire.ErrorCode;
 import dev.tenure.wire.HostError;
+import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
@@ -44,6 +47,7 @@ final class RoutingContext {
   final OwnerCache owners;
 
   final Set<ClientSession> sessions = new LinkedHashSet<>();
+  final Map<ObjectId, AnnouncementTable> announcementTables = new HashMap<>();
 
   /** By the index of the shard. */
   private List<EndpointDirectory> shardDirectories;
