@@ -345,18 +345,21 @@ test('coalesces ephemeral messages, and forgets participants when disconnected',
   await waitUntil(() => client.participants.size === 0);
 });
 
-test.each([0, 1])('forgets participants after a Welcome unless it retains them: %d', async (flag) => {
-  const { server, client } = await startClient({ livenessTimeoutMillis: 3_600_000 });
-  const connection = await welcomeClient(server);
-  connection.sendFrame(PRESENCE, 8, 1, 'editor', 'info');
-  connection.sendFrame(WELCOME, 7, createPosition(0), 'node-2', '', 'user', 0, flag);
-  connection.sendFrame(PRESENCE, 9, 1, 'viewer', 'info');
-  await waitUntil(() => client.participants.has(9));
+test.each([0, 1])(
+  'forgets participants after a Welcome unless it retains them: %d',
+  async (flag) => {
+    const { server, client } = await startClient({ livenessTimeoutMillis: 3_600_000 });
+    const connection = await welcomeClient(server);
+    connection.sendFrame(PRESENCE, 8, 1, 'editor', 'info');
+    connection.sendFrame(WELCOME, 7, createPosition(0), 'node-2', '', 'user', 0, flag);
+    connection.sendFrame(PRESENCE, 9, 1, 'viewer', 'info');
+    await waitUntil(() => client.participants.has(9));
 
-  vi.advanceTimersByTime(4000);
+    vi.advanceTimersByTime(4000);
 
-  expect([...client.participants.keys()]).toEqual(flag === 1 ? [8, 9] : [9]);
-});
+    expect([...client.participants.keys()]).toEqual(flag === 1 ? [8, 9] : [9]);
+  },
+);
 
 test('sends a cursor in the message of a write of the same tick', async () => {
   const { server, client } = await startClient();

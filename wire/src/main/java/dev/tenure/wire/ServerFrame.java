@@ -29,12 +29,19 @@ public sealed interface ServerFrame {
       this(connectionId, position, ownerName, ownerUrl, "", UNSTATED_EPOCH);
     }
 
-    public Welcome(long connectionId, Position position, String ownerName, String ownerUrl, String principal, long deletedEpoch) {
+    public Welcome(
+        long connectionId,
+        Position position,
+        String ownerName,
+        String ownerUrl,
+        String principal,
+        long deletedEpoch) {
       this(connectionId, position, ownerName, ownerUrl, principal, deletedEpoch, false);
     }
 
     public Welcome withPresenceRetained() {
-      return new Welcome(connectionId, position, ownerName, ownerUrl, principal, deletedEpoch, true);
+      return new Welcome(
+          connectionId, position, ownerName, ownerUrl, principal, deletedEpoch, true);
     }
   }
 

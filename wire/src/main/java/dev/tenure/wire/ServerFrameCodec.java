@@ -117,7 +117,7 @@ public final class ServerFrameCodec {
               body.readString(),
               body.hasRemaining() ? body.readString() : "",
               body.hasRemaining() ? body.readVarint() : Welcome.UNSTATED_EPOCH,
- body.hasRemaining() && body.readBoolean());
+              body.hasRemaining() && body.readBoolean());
       case REJECT ->
           new Reject(body.readVarint(), body.readPosition(), body.readString(), body.readString());
       case RETRY -> new Retry(body.readVarint(), body.readVarint(), body.readString());
@@ -174,14 +174,14 @@ public final class ServerFrameCodec {
               String ownerUrl,
               String principal,
               long deletedEpoch,
- boolean isPresenceRetained) -> {
+              boolean isPresenceRetained) -> {
         writer.writeVarint(connectionId).writePosition(position);
         writer.writeString(ownerName).writeString(ownerUrl).writeString(principal);
         if (deletedEpoch != Welcome.UNSTATED_EPOCH) {
           writer.writeVarint(deletedEpoch);
- if (isPresenceRetained) {
- writer.writeBoolean(true);
-}
+          if (isPresenceRetained) {
+            writer.writeBoolean(true);
+          }
         }
         yield WELCOME;
       }

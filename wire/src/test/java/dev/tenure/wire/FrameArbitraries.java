@@ -39,7 +39,8 @@ final class FrameArbitraries {
               random.nextBoolean(),
               random.nextBoolean() ? 0 : drawNumber(),
               random.nextBoolean(),
-              random.nextBoolean() ? 0 : drawNumber(), random.nextBoolean());
+              random.nextBoolean() ? 0 : drawNumber(),
+              random.nextBoolean());
       case 1 -> new ClientFrame.Send(drawNumber(), drawNumber(), drawBytes());
       case 2 -> new ClientFrame.Query(drawNumber(), drawBytes());
       case 3 -> new ClientFrame.Ephemeral(drawText(), drawBytes());
@@ -53,7 +54,13 @@ final class FrameArbitraries {
     return switch (random.nextInt(18)) {
       case 0 ->
           new ServerFrame.Welcome(
-              drawNumber(), drawPosition(), drawText(), drawText(), drawText(), drawNumber(), random.nextBoolean());
+              drawNumber(),
+              drawPosition(),
+              drawText(),
+              drawText(),
+              drawText(),
+              drawNumber(),
+              random.nextBoolean());
       case 1 -> new ServerFrame.Confirm(drawNumber(), drawPosition(), drawBytes());
       case 2 -> new ServerFrame.Reject(drawNumber(), drawPosition(), drawText(), drawText());
       case 3 -> new ServerFrame.Retry(drawNumber(), drawNumber(), drawText());

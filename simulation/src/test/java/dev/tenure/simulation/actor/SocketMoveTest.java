@@ -173,6 +173,27 @@ class SocketMoveTest {
   }
 
   @Test
+  @ExpectedFailure(message = "the moves in a scale-out")
+  void makesFewerMovesThanThereAreSocketsBehindARandomBalancer() {
+    // About half of the schedules fail.
+    for (int index = 1; index <= 12; index++) {
+      new SocketMoveTest().checkMovesBehindARandomBalancer(Duration.ofMillis(37L * index));
+    }
+  }
+
+  private void checkMovesBehindARandomBalancer(Duration startDelay) {
+    objects.runFor(startDelay);
+    connectUsers(Entry.RANDOM_BALANCER);
+    objects.fleet.addNode("zone-0");
+    waitForShares();
+    objects.runFor(Duration.ofSeconds(20));
+
+    assertThat(objects.getEventCount("socket_moved"))
+        .as("the moves in a scale-out")
+        .isLessThan(users.size());
+  }
+
+  @Test
   @ExpectedFailure(message = "the forwarded sockets after the scale-out")
   void movesForwardedSocketsToTheirOwnersInAScaleOut() {
     // Only some schedules fail.

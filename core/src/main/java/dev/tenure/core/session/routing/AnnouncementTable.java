@@ -113,7 +113,8 @@ final class AnnouncementTable {
   /** Half of the pool stays for the states of connections, which cannot do without it. */
   private boolean hasRoom() {
     MemoryBudget budget = memory.getBudget();
-    return budget.getUsedBytes(MemoryPurpose.CONNECTION) < budget.getCapacityBytes(MemoryPurpose.CONNECTION) / 2;
+    return budget.getUsedBytes(MemoryPurpose.CONNECTION)
+        < budget.getCapacityBytes(MemoryPurpose.CONNECTION) / 2;
   }
 
   private static long getHeapBytes(Announcement announcement) {

@@ -281,7 +281,19 @@ final class AccessTest {
   private static ClientFrame.Hello createHello(
       String clientId, long socketId, String token, boolean isStandby) {
     return new ClientFrame.Hello(
-        clientId, token, Position.START, 0, 0, List.of(), "", isStandby, false, 0, false, socketId, false);
+        clientId,
+        token,
+        Position.START,
+        0,
+        0,
+        List.of(),
+        "",
+        isStandby,
+        false,
+        0,
+        false,
+        socketId,
+        false);
   }
 
   private RawConnection openActiveSocket(String clientId, String token) throws IOException {
