@@ -9,11 +9,15 @@ about 1.1 at that size and 0.2 at the full one. The machine was busy, so nothing
 | PUTs and LISTs for 1,000 writes | Heads | History | Witnesses | Total |
 |---|---|---|---|---|
 | Before, two runs | 4.35; 4.17 | 2.55; 2.49 | 4.00; 3.83 | 12.04; 11.66 |
-| Checkpoints half as often, one run | 2.28 | 1.81 | not counted | not counted |
+| Checkpoints half as often, two runs | 2.28; 2.41 | 1.81; 1.84 | not counted | not counted |
 
-That run was starved of CPU: writes waited for 15 s, and 24 objects changed their epoch. Its build also deferred witnesses, which changes neither heads nor history.
+Both runs were short of CPU, and objects changed their epoch in them. Their build also deferred witnesses, which changes neither heads nor history.
 
-## Checkpoints: half as often
+## Checkpoints half as often: withdrawn
+
+One run at the full 75,000 writes/s stalled for 4 s at second 98, which is when the log would reach 1 GiB if its floor had not moved. The cause is a guess, and that host was disturbed:
+an object's lag counts batches, not bytes, and the batches of a warm-up are larger. The lag can then exceed the remaining quarter, and all objects checkpoint at once while writes wait.
+The scaled runs were too noisy to show it. The target is back at a quarter until the lag is measured in bytes. What follows describes the withdrawn change.
 
 The target was a quarter of the log's limit, and the rest was room for an outage. That backlog is now on disk, so the target is a half, and the objects' lags take the log
 to three quarters. The limit stays, and with it the worst-case heap.

@@ -64,7 +64,7 @@ public record ClusterConfig(
         Duration.ofSeconds(1),
         Duration.ofSeconds(1),
         MAX_SEGMENT_BYTES,
-        maxLogBytes / 2,
+        Math.min(256L << 20, maxLogBytes / 4),
         Duration.ofMinutes(10),
         maxLogBytes,
         32 << 20,

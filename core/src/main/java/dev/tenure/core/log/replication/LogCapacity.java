@@ -51,9 +51,9 @@ final class LogCapacity {
     return uploader.getAppendedBytes() - publishedFloorBytes;
   }
 
-  /** Returns by how much the log exceeds 7/8 of its fixed limit. Checkpoints keep it near 3/4. */
+  /** Returns by how much the log exceeds half of its fixed limit. */
   long getExcessBytes() {
-    return Math.max(0, getRetainedBytes() - maxLogBytes / 8 * 7);
+    return Math.max(0, getRetainedBytes() - maxLogBytes / 2);
   }
 
   long getFollowerBytes() {

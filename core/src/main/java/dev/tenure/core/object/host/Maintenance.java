@@ -24,9 +24,6 @@ final class Maintenance<R extends ResidentObject> {
   /** A kept claim holds up to 36 KiB, so they take about a 16th of the memory at most. */
   private static final int BYTES_PER_KEPT_CLAIM = 512 << 10;
 
-  /** A tail is long from this part of {@code checkpointBytes} on: 512 KiB by default. */
-  private static final int LONG_TAIL_DIVISOR = 16;
-
   private final Ownership<R> ownership;
   private final HostContext<R> host;
   private final ObjectMover<R> mover;
@@ -123,10 +120,6 @@ final class Maintenance<R extends ResidentObject> {
     double maxAge = log.getAppendedEnd() - log.getCheckpointTarget();
     if (log.hasCapacity()) {
       maxAge *= 1 + getKeyFraction(object) / 2;
-    }
-    // A takeover transfers the tail, so a long one waits only half as long.
-    if (object.getBufferedBytes() >= checkpointBytes / LONG_TAIL_DIVISOR) {
-      maxAge /= 2;
     }
     return object.getFirstUncheckpointedOffset() < log.getAppendedEnd() - (long) maxAge
         || object.getBufferedBytes() >= checkpointBytes;
