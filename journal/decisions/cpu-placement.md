@@ -38,6 +38,15 @@ The generator now polls edge-triggered, since each poll reported its whole backl
 - **A pool wakes about 10,000 times a second:** the interval is 100 µs for each thread, from 200 to 600. Partitioned, the shards' wake-ups fell from 29,000 to 19,000/s, the CPU from 171 to
   153 µs and p99 from 8.7 to 7.9 ms. The median rose from 2.6 to 2.8 ms.
 
+Both changes together, unpinned, in three alternating pairs of 10 s with the read-back:
+
+| Pool | p50, ms | p99, ms | CPU a write, µs | Shards' wake-ups/s | Disconnects | Steal |
+|---|---|---|---|---|---|---|
+| Before | 9.6; 3.9; 3.5 | 68; 20; 27 | 188; 193; 191 | 33,000; 51,000; 50,000 | 0; 1; 6 | 3.7; 0.2; 0 |
+| After | 4.0; 4.6; 3.7 | 23; 27; 12 | 186; 190; 180 | 31,000; 29,000; 31,000 | 0; 0; 0 | 0.1; 0.2; 0 |
+
+The wake-ups fall by 40%. The differences in p99 and CPU are within the noise.
+
 I expected CPU time to bring the thread count down. It stayed at 24: each of eight shards takes half a core, so no two fit on one thread.
 
 ## Background work
