@@ -41,13 +41,13 @@ final class NextRelease {
                   .formatted(PEER_PROTOCOL - 1, PEER_PROTOCOL, FORMAT)),
           new Patch(CORE + "peer/Service.java", "\\n}", ", NEXT_MESSAGE }"),
           new Patch(
-              CORE + "cluster/recovery/PeerContact.java",
-              "private void handleEcho\\(\\) \\{",
+              CORE + "cluster/health/PeerProbe.java",
+              "link\\.recordReply\\(lane\\);",
               """
               $0
-              var messenger = cluster.messenger();
-              messenger.register(Service.NEXT_MESSAGE, (_, _) -> cluster.events().recordEvent("%s"));
-              var target = dev.tenure.core.model.Address.ofLog(member.peer());
+              var messenger = context.messenger();
+              messenger.register(Service.NEXT_MESSAGE, (_, _) -> context.events().recordEvent("%s"));
+              var target = dev.tenure.core.model.Address.ofLog(peer);
               if (messenger.getProtocolVersion(target, Lane.INTERACTIVE) >= %d) {
                 messenger.send(target, Lane.INTERACTIVE, Service.NEXT_MESSAGE, new ByteWriter(0));
               }
