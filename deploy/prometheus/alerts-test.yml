@@ -175,6 +175,17 @@ tests:
         exp_samples:
           - { labels: '{alertname="TenureHandlersSlow",instance="a"}', value: 1 }
           - { labels: '{alertname="TenureBackgroundWorkFailing",instance="a"}', value: 1 }
+  - name: a node drops its first continuation
+    interval: 1m
+    input_series:
+      - { series: 'tenure_events_total{instance="a",event="continuation_dropped"}', values: _x5 1x70 }
+    promql_expr_test:
+      - expr: count(ALERTS{alertname="TenureContinuationsDropped",alertstate="firing"})
+        eval_time: 6m
+        exp_samples: [{ labels: '{}', value: 1 }]
+      - expr: count(ALERTS{alertname="TenureContinuationsDropped",alertstate="firing"})
+        eval_time: 70m
+        exp_samples: []
   - name: a schema rollback leaves objects refused
     interval: 1m
     input_series:

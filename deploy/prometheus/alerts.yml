@@ -146,6 +146,15 @@ groups:
         annotations:
           summary: Messages between objects, or tasks, keep being retried.
           runbook: Slow object
+      - alert: TenureContinuationsDropped
+        expr: >
+          increase(tenure_events_total{event="continuation_dropped"}[1h]) > 0
+          or tenure_events_total{event="continuation_dropped"} > 0
+          unless tenure_events_total{event="continuation_dropped"} offset 1h
+        labels: { severity: ticket }
+        annotations:
+          summary: A handler failed or lacked memory while continuations waited, so they did not run. The node's log names the object.
+          runbook: Slow object
       - alert: TenureCommitsSlow
         expr: histogram_quantile(0.99, rate(tenure_commit_seconds_bucket[5m])) > 0.05
         for: 10m

@@ -93,10 +93,22 @@ Six failures were the checks' own:
 `BucketInvariant` runs under `ObjectFleet`, `NoteFleet`, `SimulatedCluster` and the model. It found no product bug in about 880 existing
 tests. Two had forged damage through the store's own API, and now bypass the observers.
 
-## Two open failures
+## Two later failures
 
-An independent run of seeds 5001 to 5300 failed twice. Both replay only on that run's build, and neither is fixed.
+An independent run of seeds 5001 to 5300 failed twice. Both replay only on that run's build, so each has a scripted test.
 
-- **A shutdown that does not end.** A disk returned with salvage for an object of an uncommitted import batch. `SalvageDelivery` retried, and the node had not stopped after 5 minutes.
-- **A claim of a head without its snapshot.** A head write added a snapshot and no record, and the superseded snapshot was deleted. The bucket then rolled that write back.
-  The witness has no snapshot, so the earlier head passed as intact, and its claim broke the check that a head reaches no deleted blob. The run ended there. By reading, the load fails with `corrupt_data`.
+**A claim of a head without its snapshot.** A head write added a snapshot and no record, the superseded snapshot was deleted, and the bucket rolled that write back.
+The earlier head passed as intact. It was the retention's bug again, which the start of the history in the witness had fixed for retentions alone.
+
+| Option | Result |
+|---|---|
+| The snapshot's sequence in the witness | One more special case, and a purge lowers it. |
+| A witness without an owner beside a head with one counts as damage | Covers only releases, and makes each lost release need a repair. |
+| A load falls back to the permanent snapshot | No repair, but backup, export, `verify` and `collect` would each need the fallback. |
+| The revision of the last head that dropped blobs, stored before they are deleted | Chosen. It replaces the start of the history, and the collector stores it for all callers. The model now also rolls a head back while the witness lacks a retention. |
+
+A superseded snapshot now stays for two more round trips, and until `collect` if its owner crashes in between. `repair` restores such an object without a loss.
+
+**A shutdown that does not end.** A disk returned with salvage for an object of an uncommitted import, and `SalvageDelivery` retried without a bound.
+Skipping staged heads would fix that case alone, and would give up the delivery to an import that is resumed. A node that shuts down now ends any
+delivery that has made no progress for 10 s. The records are in the bucket by then.

@@ -35,3 +35,10 @@ The test's result therefore depended on one random delay. The checks now go on u
 **Waiting on the thread.** A turn that had blocked, or whose wait had timed out, ran without an allowance, and its first large write on a full node dropped the continuations. It now joins the queue
 for the allowance at that write, and blocks. Unlike the attempt that was undone, this is bounded, and occurs only for the bytes that an allowance covers. Refusing such a turn before it starts was rejected:
 it does not help a handler that blocks, and refuses the many handlers that need no memory.
+
+**After that wait.** It needs its timeout, because the allowance's holder may wait for the thread. So continuations can still be dropped, and each one is now counted, logged and alerted on.
+
+| Rejected | Why |
+|---|---|
+| Run the failure continuations | They belong to an instance whose handler ended halfway, so they could store or send fields that were rolled back. |
+| A handler on the new instance that is told of them | A failover drops continuations too, and cannot call it. `onActivate` covers both, and the result of a dropped call already starts it. |

@@ -10,7 +10,6 @@ import dev.tenure.core.cluster.lease.Lease;
 import dev.tenure.core.model.IncarnationId;
 import dev.tenure.core.model.ObjectKey;
 import dev.tenure.core.storage.history.Head;
-import dev.tenure.core.storage.history.HeadWitness;
 import dev.tenure.core.storage.history.HeldHeads;
 import dev.tenure.core.storage.history.History;
 import dev.tenure.core.storage.history.HistoryCollector;
@@ -24,7 +23,6 @@ import dev.tenure.core.storage.history.SalvageBlob;
 import dev.tenure.core.storage.history.SalvageStore;
 import dev.tenure.core.storage.history.StoredHead;
 import dev.tenure.node.s3.BucketOptions;
-import dev.tenure.wire.FormatVersion;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.List;
@@ -164,13 +162,7 @@ public final class CollectCommand implements Callable<Integer> {
     }
     cutCount.incrementAndGet();
     // The CAS also succeeds if the bucket has lost a later head, whose blobs must stay (R18).
-    Head latest = session.readIntactHead(key).head();
-    // Once its blobs are deleted, the previous head must count as damaged if it returns.
-    HeadWitness witness = HeadWitness.of(latest);
-    session.runOperation(
-        onStored ->
-            witness.store(session.getBucketClient(), key, FormatVersion.BASELINE, onStored));
-    return latest;
+    return session.readIntactHead(key).head();
   }
 
   private static Manifest rewriteHistory(

@@ -209,9 +209,7 @@ final class Faults {
     }
     Head head = Head.decode(key, body);
     HeadWitness witness = new BucketInspector(fleet.getBucket()).readWitness(key);
-    return witness.epoch() == head.epoch()
-        && witness.lastPosition().equals(head.getLastPosition())
-        && (head.isTombstone() || witness.startSequence() == head.manifest().getStart().sequence());
+    return witness.epoch() == head.epoch() && witness.lastPosition().equals(head.getLastPosition());
   }
 
   private void damageHead(Consumer<String> damage) {

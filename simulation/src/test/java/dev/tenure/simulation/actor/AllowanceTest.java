@@ -13,7 +13,6 @@ import dev.tenure.api.Response;
 import dev.tenure.core.memory.MemoryBudget;
 import dev.tenure.core.memory.MemoryPurpose;
 import dev.tenure.simulation.port.SimulatedProcess;
-import dev.tenure.testing.ExpectedFailure;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -33,11 +32,13 @@ class AllowanceTest {
           .map(node -> node.getCore().getContext().memory().getBudget())
           .toList();
   private long peakWriteBytes;
+  private int callerInstanceCount;
   private Duration reserveHoldTime = Duration.ZERO;
 
   private final class Caller extends ScriptedObject {
     Caller(ObjectContext context) {
       super(context);
+      callerInstanceCount += context.getId().equals(FIRST) ? 1 : 0;
     }
 
     @Override
@@ -145,14 +146,25 @@ class AllowanceTest {
   void waitsOnItsThreadForTheAllowanceThatABlockedHandlerHasLost(long holdMillis, String count) {
     assertThat(countAfterBlockedWrite(Duration.ofMillis(holdMillis))).isEqualTo(count);
     assertThat(fleet.getEventCount("handler_timed_out")).isZero();
+    assertThat(fleet.getEventCount("continuation_dropped")).isEqualTo(count.equals("1") ? 1 : 0);
   }
 
   @Test
-  @ExpectedFailure(message = "the count of the instance with the continuation")
-  void keepsTheContinuationsOfAHandlerThatWaitsOver10SecondsForItsAllowance() {
-    assertThat(countAfterBlockedWrite(Duration.ofSeconds(12)))
-        .as("the count of the instance with the continuation")
-        .isEqualTo("2");
+  void reportsTheContinuationOfAHandlerThatWaitsOver10SecondsForItsAllowance() {
+    assertThat(countAfterBlockedWrite(Duration.ofSeconds(12))).isEqualTo("1");
+    assertThat(fleet.getEventCount("continuation_dropped")).isOne();
+  }
+
+  @Test
+  void activatesANewInstanceInPlaceOfADroppedContinuation() {
+    fleet.post(FIRST, "poll");
+    ownerBudget.addBytes(MemoryPurpose.STATE, ownerBudget.getCapacityBytes(MemoryPurpose.STATE));
+
+    fleet.submit(FIRST, "POST", LARGE_WRITE, null, null);
+    fleet.runFor(Duration.ofSeconds(1));
+
+    assertThat(fleet.getEventCount("continuation_dropped")).isOne();
+    assertThat(callerInstanceCount).isEqualTo(2);
   }
 
   private String countAfterBlockedWrite(Duration holdTime) {

@@ -7,7 +7,9 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.tenure.api.Position;
 import dev.tenure.core.object.ownership.ObjectDirectory.Hints;
 import dev.tenure.core.storage.history.HeadWitness;
+import dev.tenure.core.storage.history.HistoryConfig;
 import dev.tenure.core.storage.history.LossReport;
+import dev.tenure.core.storage.history.Manifest;
 import dev.tenure.core.storage.history.ObjectRepair;
 import dev.tenure.core.storage.history.WakeUpEntry;
 import dev.tenure.simulation.fleet.SimulatedNode;
@@ -17,6 +19,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -352,6 +355,59 @@ class HeadWitnessTest extends DamageFixture {
     getBucket().replaceKeys(HEAD_KEY, claim);
 
     assertThat(objects.get(FIRST, "get").body()).startsWith("corrupt_data");
+  }
+
+  @Test
+  void refusesAHeadThatIsRolledBackToBeforeItsSnapshot() {
+    checkpointUntilSnapshotIsDue();
+    Map<String, byte[]> earlierHead = bucket.copyKeys(HEAD_KEY);
+    Position last = objects.readHead(FIRST).getLastPosition();
+    List<String> supersededKeys = listSnapshotKeys();
+    waitForRelease();
+    assertThat(objects.readHead(FIRST).getLastPosition()).isEqualTo(last);
+    assertThat(listBlobKeys()).doesNotContainAnyElementsOf(supersededKeys);
+
+    bucket.replaceKeys(HEAD_KEY, earlierHead);
+
+    checkRefusal();
+    checkCompleteRepair("a=1 p=0");
+  }
+
+  @Test
+  void deletesASupersededSnapshotOnlyAfterTheWitness() {
+    checkpointUntilSnapshotIsDue();
+    List<String> supersededKeys = listSnapshotKeys();
+    SimulatedNode owner = objects.findOwner(FIRST);
+    owner.getBucketFaults().conflictingPrefix = HeadWitness.PREFIX;
+
+    waitForRelease();
+    assertThat(listBlobKeys()).containsAll(supersededKeys);
+    owner.getBucketFaults().clear();
+
+    objects.waitUntil(
+        "the snapshot is deleted",
+        () -> supersededKeys.stream().noneMatch(listBlobKeys()::contains));
+  }
+
+  /** Writes until the next head will replace a temporary snapshot, and add no write. */
+  private void checkpointUntilSnapshotIsDue() {
+    for (int count = 0; count < 50; count++) {
+      Position last = writeInNewEpoch("fill p 40000;put p 0;put a 1");
+      objects.waitUntil(
+          "the head has the write", () -> objects.readHead(FIRST).getLastPosition().equals(last));
+      Manifest manifest = objects.readHead(FIRST).manifest();
+      if (manifest.isSnapshotDue(0, HistoryConfig.createDefault())
+          && !Objects.equals(manifest.snapshot(), manifest.permanentSnapshot())) {
+        return;
+      }
+    }
+    throw new IllegalStateException("no snapshot is due after 50 chunks");
+  }
+
+  private List<String> listSnapshotKeys() {
+    List<String> keys = listBlobKeys().stream().filter(key -> key.contains(".snapshot.")).toList();
+    assertThat(keys).isNotEmpty();
+    return keys;
   }
 
   /** Starts an activation that placement does not pass on. */

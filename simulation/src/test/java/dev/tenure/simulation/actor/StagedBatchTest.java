@@ -17,9 +17,12 @@ import dev.tenure.core.storage.history.ObjectImporter.Source;
 import dev.tenure.core.storage.state.AppliedWork;
 import dev.tenure.core.storage.state.Operation;
 import dev.tenure.core.storage.state.OperationBatch;
+import dev.tenure.simulation.fleet.DataDirectory;
+import dev.tenure.simulation.fleet.SimulatedNode;
 import dev.tenure.simulation.objects.BucketAccess;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.UUID;
 import org.junit.jupiter.api.BeforeEach;
@@ -80,6 +83,38 @@ class StagedBatchTest {
         access.read(callback -> new BatchStore(access.store).readBatch(id, callback));
     assertThat(batch.orElseThrow().state()).isEqualTo(BatchRecord.State.ABORTED);
     assertThat(objects.get(FIRST, "get").body()).isEqualTo("other=2");
+  }
+
+  @Test
+  void shutsDownANodeWhoseDiskHasSalvageForAStagedObject() {
+    objects.executeCommand(FIRST, new ObjectCommand.Delete());
+    objects.post(FIRST, "put kept 1");
+    objects.runFor(Duration.ofSeconds(3));
+    objects.setUnavailablePrefix("");
+    objects.runFor(Duration.ofSeconds(1));
+    Position lost = objects.post(FIRST, "put lost 1").position();
+    DataDirectory disk = objects.findOwner(FIRST).getDirectory();
+    for (SimulatedNode node : objects.fleet.getNodes()) {
+      node.kill();
+      node.setDirectory(objects.fleet.createDataDirectory());
+    }
+    objects.setUnavailablePrefix(null);
+    objects.fleet.getNodes().forEach(SimulatedNode::start);
+    objects.waitUntil("the logs are drained", () -> objects.getEventCount("log_drained") >= 3);
+    objects.fleet.getBucket().replaceKeys(DamageFixture.HEAD_KEY, Map.of());
+    assertThat(objects.get(FIRST, "get").body()).startsWith("corrupt_data");
+    assertThat(objects.importObjects(true, sender, target)).hasSize(1);
+    checkSenderIsUnavailable();
+    SimulatedNode late = objects.fleet.addNode("zone-0");
+    late.kill();
+    late.setDirectory(disk);
+    late.start();
+    objects.waitUntil("the write is salvaged", () -> objects.getEventCount("salvage_uploaded") > 0);
+
+    late.shutDown(() -> {});
+    objects.waitUntil("the node has stopped", () -> !late.isRunning());
+
+    assertThat(SalvageSegments.listStoredPositions(objects.fleet.getBucket())).contains(lost);
   }
 
   private void checkSenderIsUnavailable() {

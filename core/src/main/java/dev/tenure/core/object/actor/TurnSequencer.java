@@ -196,6 +196,9 @@ final class TurnSequencer implements ObjectTurn.Listener {
     }
     host.getCounters().turnTotal++;
     host.getCounters().handlerFailureTotal += output.getHandlerFailureCount();
+    for (int count = output.getDroppedContinuationCount(); count > 0; count--) {
+      host.recordEvent("continuation_dropped");
+    }
     if (output.hasScheduleChanged()) {
       actor.getWakeUpTimer().refresh(actor.getOwned().getState());
     }

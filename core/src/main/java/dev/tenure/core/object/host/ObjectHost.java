@@ -311,7 +311,7 @@ public final class ObjectHost<R extends ResidentObject>
 
   @Override
   public void deliverSalvage(ObjectKey objectKey, List<byte[]> records, Runnable onDone) {
-    new SalvageDelivery(host, commands, objectKey, records, onDone).start();
+    new SalvageDelivery(host, commands, objectKey, records, () -> isDraining, onDone).start();
   }
 
   private @Nullable ClaimedObject<R> findObject(ObjectId objectId) {

@@ -14,13 +14,15 @@ import dev.tenure.wire.ErrorCode;
 import dev.tenure.wire.HostError;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * Delivers one object's salvaged records to its owner, batch by batch, until every batch is
  * confirmed or the object turns out to be deleted or damaged (R11). The records are in the bucket
- * already, so a damaged object keeps them for the operator.
+ * already, so a damaged object keeps them for the operator. So does one that stays unavailable
+ * while this node shuts down, as the object of an uncommitted batch may for any time.
  *
  * <p>Thread: the event loop.
  */
@@ -28,10 +30,15 @@ public final class SalvageDelivery {
   private static final Logger LOGGER = LoggerFactory.getLogger(SalvageDelivery.class);
   private static final long RETRY_NANOS = TimeUnit.SECONDS.toNanos(1);
 
+  /** Enough for a handover or a failover of the object. */
+  private static final long SHUTDOWN_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(10);
+
   private final HostContext<?> host;
   private final ObjectCommands<?> commands;
   private final ObjectKey objectKey;
+  private final BooleanSupplier isDraining;
   private final Runnable onDone;
+  private long progressNanos;
   private List<byte[]> remainingRecords;
 
   public SalvageDelivery(
@@ -39,12 +46,15 @@ public final class SalvageDelivery {
       ObjectCommands<?> commands,
       ObjectKey objectKey,
       List<byte[]> records,
+      BooleanSupplier isDraining,
       Runnable onDone) {
     this.host = host;
     this.commands = commands;
     this.objectKey = objectKey;
     this.remainingRecords = records;
+    this.isDraining = isDraining;
     this.onDone = onDone;
+    this.progressNanos = host.scheduler().getMonotonicNanos();
   }
 
   public void start() {
@@ -106,6 +116,7 @@ public final class SalvageDelivery {
           switch (result) {
             case ObjectCommand.Done _ -> {
               remainingRecords = remainingRecords.subList(count, remainingRecords.size());
+              progressNanos = host.scheduler().getMonotonicNanos();
               deliverBatch(id);
             }
             case ObjectCommand.Failed(HostError error) when error.hasCode(ErrorCode.CORRUPT_DATA) ->
@@ -116,6 +127,15 @@ public final class SalvageDelivery {
   }
 
   private void retryLater(String reason) {
+    if (isDraining.getAsBoolean()
+        && host.scheduler().getMonotonicNanos() - progressNanos > SHUTDOWN_TIMEOUT_NANOS) {
+      LOGGER.error(
+          "salvage is kept for 'tenure salvage', because this node shuts down: objectKey={}, reason={}",
+          objectKey,
+          reason);
+      onDone.run();
+      return;
+    }
     LOGGER.info("salvage is not delivered yet: objectKey={}, reason={}", objectKey, reason);
     host.scheduler().schedule(RETRY_NANOS, this::start);
   }

@@ -11,6 +11,7 @@ import dev.tenure.core.object.model.PurgeRequest;
 import dev.tenure.core.storage.history.EditUploader;
 import dev.tenure.core.storage.history.ErasureLimit;
 import dev.tenure.core.storage.history.Head;
+import dev.tenure.core.storage.history.HeadWitness;
 import dev.tenure.core.storage.history.History;
 import dev.tenure.core.storage.history.HistoryCollector;
 import dev.tenure.core.storage.history.HistoryConfig;
@@ -342,15 +343,11 @@ final class Checkpointer {
           headWrite = null;
           Manifest before = stored.head().manifest();
           stored = written;
-          ownership
-              .getHost()
-              .witnesses()
-              .recordHead(objectKey, head, ownership.holdFloor(getFirstUncheckpointedOffset()));
+          storeWitness(before, head);
           retention.handleHeadWritten();
           uploadingRuns = List.of();
           uploadingHeapBytes = 0;
           firstUploadingOffset = NO_OFFSET;
-          deleteDroppedBlobs(before, head);
           outcome.complete(true);
         },
         current -> {
@@ -365,13 +362,37 @@ final class Checkpointer {
         });
   }
 
-  private void deleteDroppedBlobs(Manifest before, Head head) {
-    if (head.isTombstone()) {
+  /** A rollback to {@code before} must show before the blobs that it reaches are deleted (R18). */
+  private void storeWitness(Manifest before, Head head) {
+    Runnable releaseFloor = ownership.holdFloor(getFirstUncheckpointedOffset());
+    WitnessWriter witnesses = ownership.getHost().witnesses();
+    if (!mayDropBlobs(before, head)) {
+      witnesses.recordHead(objectKey, head, releaseFloor);
       return;
     }
+    witnesses.recordWitness(
+        objectKey,
+        HeadWitness.createForCollection(head),
+        () -> {
+          deleteDroppedBlobs(before, head);
+          releaseFloor.run();
+        });
+  }
+
+  private static boolean mayDropBlobs(Manifest before, Head head) {
+    return !head.isTombstone()
+        && (isCut(before, head.manifest())
+            || (before.snapshot() != null
+                && !before.snapshot().equals(head.manifest().snapshot())));
+  }
+
+  private static boolean isCut(Manifest before, Manifest after) {
+    return !Objects.equals(before.cut(), after.cut()) || !before.pinned().equals(after.pinned());
+  }
+
+  private void deleteDroppedBlobs(Manifest before, Head head) {
     var collector = new HistoryCollector(ownership.getHost().backgroundStore());
-    if (Objects.equals(before.cut(), head.manifest().cut())
-        && before.pinned().equals(head.manifest().pinned())) {
+    if (!isCut(before, head.manifest())) {
       collector.deleteSupersededSnapshot(objectKey, before, head.manifest());
       return;
     }

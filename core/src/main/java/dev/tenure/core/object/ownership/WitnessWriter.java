@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Makes all of a node's writes of witnesses (R18). Those of confirmed heads are stored in the
- * background, and of those that wait for one object, only the latest.
+ * background, and of those that wait for one object, only their merge.
  *
  * <p>Thread: the event loop.
  */
@@ -43,10 +43,15 @@ public final class WitnessWriter {
 
   /** A log may give up the records of {@code head} only after {@code onStored} (R18). */
   public void recordHead(ObjectKey objectKey, Head head, Runnable onStored) {
+    recordWitness(objectKey, HeadWitness.of(head), onStored);
+  }
+
+  void recordWitness(ObjectKey objectKey, HeadWitness witness, Runnable onStored) {
     QueuedWitness queued = queuedWitnesses.get(objectKey);
     Pending<Boolean> isStored = queued == null ? new Pending<>() : queued.isStored();
     isStored.await(_ -> onStored.run());
-    queuedWitnesses.put(objectKey, new QueuedWitness(HeadWitness.of(head), isStored));
+    HeadWitness merged = queued == null ? witness : witness.mergeWith(queued.witness());
+    queuedWitnesses.put(objectKey, new QueuedWitness(merged, isStored));
     if (queued != null) {
       return;
     }

@@ -57,10 +57,13 @@ final class InstanceHolder {
     return instance;
   }
 
-  void discard() {
+  /** Returns how many continuations end with the instance. */
+  int discard() {
+    int droppedCount = generation.continuationCount;
     instance = null;
     generation = new Generation();
     isActivated = false;
+    return droppedCount;
   }
 
   /** Runs the next transaction of the activation, and returns why it failed, if it did. */

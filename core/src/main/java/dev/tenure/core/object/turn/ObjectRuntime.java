@@ -73,6 +73,7 @@ public final class ObjectRuntime {
   private @Nullable Refusal standingRefusal;
   private long lastKeyWriteSequence;
   private long lastLogMillis;
+  private long lastDropLogMillis;
   private long quarantineEndMillis;
   private boolean isBlocked;
   private boolean failsOnShortage;
@@ -291,7 +292,7 @@ public final class ObjectRuntime {
     if (hasFailed) {
       current.reset();
       if (!isInstanceIntact || isTimedOut) {
-        instanceHolder.discard();
+        discardInstance(name + (shortage == null ? " failed" : " lacked memory"));
       }
     } else if (!fenceOperations.isEmpty()) {
       fenceOperations.forEach(current::applyUnchecked);
@@ -300,6 +301,24 @@ public final class ObjectRuntime {
       throw shortage;
     }
     return shortage == null ? refusal : memory.createRefusal(shortage);
+  }
+
+  void discardInstance(String cause) {
+    reportDroppedContinuations(instanceHolder.discard(), cause);
+  }
+
+  /** Counts and logs continuations that will never commit, because no client may wait for them. */
+  void reportDroppedContinuations(int droppedCount, String cause) {
+    output.recordDroppedContinuations(droppedCount);
+    if (droppedCount > 0
+        && Math.abs(output.getTimeMillis() - lastDropLogMillis) >= LOG_INTERVAL_MILLIS) {
+      lastDropLogMillis = output.getTimeMillis();
+      LOGGER.error(
+          "continuations are dropped: object={}, count={}, cause={}",
+          objectId,
+          droppedCount,
+          cause);
+    }
   }
 
   /** Runs a handler whose result nobody waits for, as a transaction of its own. */

@@ -181,12 +181,13 @@ final class PendingResult<T> implements Pending<T> {
       request.refuse(current, refusal.withUnknownOutcome());
     } else if (admission != null) {
       admission.refuse(current, createAdmissionRefusal(refusal.error()));
-    } else if (failure != null
-        && refusal.error().hasCode(ErrorCode.OVERLOADED)
-        && !hasStarted
-        && !isOrphaned(current)) {
-      setWaiting(onFailure != null);
-      current.getOutput().setFollowUp(createFailure(failure));
+    } else if (onSuccess != null && !hasStarted && !isOrphaned(current)) {
+      if (failure != null && refusal.error().hasCode(ErrorCode.OVERLOADED)) {
+        setWaiting(onFailure != null);
+        current.getOutput().setFollowUp(createFailure(failure));
+      } else {
+        current.reportDroppedContinuations(1, refusal.error().message());
+      }
     }
   }
 

@@ -230,7 +230,7 @@ public record SalvageWork(Check check, NewerChanges changes) implements Work {
       changes.addReplay(record.position(), state.getPosition().sequence());
       runtime.getOutput().addBytes(record.encode().length);
       // The instance may cache keys that have just changed under it.
-      runtime.getInstanceHolder().discard();
+      runtime.discardInstance("a salvaged write was applied");
       if (index + 1 < records.size()) {
         runtime.getOutput().setFollowUp(new Reapply(changes, records, index + 1, next));
       } else {

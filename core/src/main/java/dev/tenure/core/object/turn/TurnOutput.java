@@ -25,6 +25,7 @@ public final class TurnOutput {
   private boolean isEnded;
   private boolean hasScheduleChanged;
   private int handlerFailureCount;
+  private int droppedContinuationCount;
   private int connectionEventCount;
 
   TurnOutput(long timeMillis) {
@@ -125,6 +126,14 @@ public final class TurnOutput {
 
   void recordHandlerFailure() {
     handlerFailureCount++;
+  }
+
+  void recordDroppedContinuations(int count) {
+    droppedContinuationCount += count;
+  }
+
+  public int getDroppedContinuationCount() {
+    return droppedContinuationCount;
   }
 
   public int getHandlerFailureCount() {

@@ -30,7 +30,8 @@ import org.jspecify.annotations.Nullable;
  * @param id null for a tombstone
  * @param epochs the epoch table of the history that ends at {@code lastPosition}
  * @param losses those of the head, which judge the positions that precede {@code epochs}
- * @param startSequence that history starts after it. A retention raises it without a write.
+ * @param minRevision the heads of {@code epoch} below it may reach deleted blobs. A snapshot or a
+ *     retention raises it without a write.
  * @param appliedWorkDigest that of the head's {@link Claim#appliedWork}, or 0 if it is unknown
  * @param isOwnerless whether a node has found the head damaged, and no member or log with the
  *     object
@@ -45,7 +46,7 @@ public record HeadWitness(
     @Nullable ObjectId id,
     EpochTable epochs,
     List<LossEntry> losses,
-    long startSequence,
+    long minRevision,
     long appliedWorkDigest,
     boolean isOwnerless,
     long firstRevision) {
@@ -83,6 +84,15 @@ public record HeadWitness(
   }
 
   public static HeadWitness of(Head head) {
+    return of(head, 0);
+  }
+
+  /** Returns the witness that is stored before blobs that {@code head} has dropped are deleted. */
+  public static HeadWitness createForCollection(Head head) {
+    return of(head, head.revision());
+  }
+
+  private static HeadWitness of(Head head, long minRevision) {
     return new HeadWitness(
         head.epoch(),
         head.getLastPosition(),
@@ -92,7 +102,7 @@ public record HeadWitness(
         head.id(),
         head.manifest().epochs(),
         head.claim().losses(),
-        head.manifest().getStart().sequence(),
+        minRevision,
         head.equals(Head.ABSENT) ? UNKNOWN_DIGEST : head.claim().appliedWork().getDigest(),
         false,
         head.revision());
@@ -132,9 +142,7 @@ public record HeadWitness(
   public boolean isAheadOf(Head head) {
     return epoch > head.epoch()
         || (epoch == head.epoch() && head.findUnexplainedLoss(lastPosition) != null)
-        || (epoch == head.epoch()
-            && head.isLive()
-            && startSequence > head.manifest().getStart().sequence())
+        || (epoch == head.epoch() && minRevision > head.revision())
         || !head.erasureLimit().includes(erasureLimit)
         || isSkippedByClaim(head);
   }
@@ -149,7 +157,8 @@ public record HeadWitness(
     }
     return epoch == head.epoch()
         ? owner != null && !owner.equals(head.owner())
-        : firstRevision >= head.revision() || head.findUnexplainedLoss(lastPosition) != null;
+        : Math.max(firstRevision, minRevision) >= head.revision()
+            || head.findUnexplainedLoss(lastPosition) != null;
   }
 
   /** Whether the latest head is known to have had other applied work than {@code work}. */
@@ -190,7 +199,7 @@ public record HeadWitness(
             objectId,
             epochs,
             losses,
-            startSequence,
+            minRevision,
             appliedWorkDigest,
             true,
             firstRevision)
@@ -203,7 +212,7 @@ public record HeadWitness(
             objectId,
             epochs,
             losses,
-            startSequence,
+            minRevision,
             appliedWorkDigest,
             true,
             firstRevision);
@@ -223,7 +232,7 @@ public record HeadWitness(
         id,
         startsEpoch ? epochs.addSuccessor(lastPosition, epoch) : epochs,
         losses,
-        position.epoch() == epoch ? startSequence : 0,
+        position.epoch() == epoch ? minRevision : 0,
         appliedWorkDigest,
         false,
         position.epoch() == epoch ? firstRevision : 0);
@@ -253,6 +262,20 @@ public record HeadWitness(
       Head head,
       Consumer<Boolean> callback) {
     of(head).replace(bucket, PREFIX + objectKey, enabledFormat, expected, head, callback);
+  }
+
+  /**
+   * Makes the heads before {@code head} count as damaged, if the bucket's witness has format 5. A
+   * witness that is ahead of {@code head} does so already.
+   */
+  static void excludeEarlierHeads(
+      BucketClient bucket, ObjectKey objectKey, Head head, Runnable onDone) {
+    String key = PREFIX + objectKey;
+    HeadWitness witness = createForCollection(head);
+    bucket.get(
+        key,
+        found ->
+            witness.replace(bucket, key, FormatVersion.BASELINE, found, head, _ -> onDone.run()));
   }
 
   /** Like {@link #store}, without the read, for an object that probably has no witness. */
@@ -301,7 +324,7 @@ public record HeadWitness(
   }
 
   /** Within an epoch, the sequence only rises, and a release or a deletion is final. */
-  private HeadWitness mergeWith(HeadWitness stored) {
+  public HeadWitness mergeWith(HeadWitness stored) {
     if (epoch < stored.epoch) {
       return stored.mergeWith(this);
     }
@@ -324,7 +347,7 @@ public record HeadWitness(
         epoch <= limit.deletedEpoch() ? null : knownId,
         furthest.epochs.equals(EpochTable.EMPTY) && isSameEpoch ? stored.epochs : furthest.epochs,
         isSameEpoch && stored.losses.size() > losses.size() ? stored.losses : losses,
-        isSameEpoch ? Math.max(startSequence, stored.startSequence) : startSequence,
+        isSameEpoch ? Math.max(minRevision, stored.minRevision) : minRevision,
         hasOlderDigest && stored.appliedWorkDigest != UNKNOWN_DIGEST
             ? stored.appliedWorkDigest
             : appliedWorkDigest,
@@ -348,7 +371,7 @@ public record HeadWitness(
       Fields.writeOptional(writer, id, Fields::writeObjectId);
       epochs.write(writer);
       Fields.writeList(writer, losses, LossEntry::write);
-      writer.writeVarint(startSequence);
+      writer.writeVarint(minRevision);
       return ENVELOPE.wrap(
           writer
               .writeVarint(appliedWorkDigest)

@@ -17,6 +17,8 @@ import java.util.function.Consumer;
  * Deletes blobs that no head will ever refer to again. It depends on no clock and on no ownership:
  * see the invariant of {@link BlobId}.
  *
+ * <p>Invariant (R18): a blob is deleted only after the witness excludes the heads that reach it.
+ *
  * <p>Thread: the event loop.
  */
 public final class HistoryCollector {
@@ -51,7 +53,7 @@ public final class HistoryCollector {
         callback,
         (reachable, entries) ->
             deleteUnlessHeld(
-                objectKey, selectGarbage(entries, head, reachable.getKeys()), callback));
+                objectKey, head, selectGarbage(entries, head, reachable.getKeys()), callback));
   }
 
   /**
@@ -77,7 +79,10 @@ public final class HistoryCollector {
         });
   }
 
-  /** Deletes the snapshots that a confirmed CAS from {@code before} to {@code after} dropped. */
+  /**
+   * Deletes the snapshots that a confirmed CAS from {@code before} to {@code after} dropped. The
+   * caller has stored {@link HeadWitness#createForCollection} of that head.
+   */
   public void deleteSupersededSnapshot(ObjectKey objectKey, Manifest before, Manifest after) {
     List<SnapshotRef> retained =
         after.snapshot() == null ? List.of() : after.snapshot().listLayers();
@@ -128,6 +133,7 @@ public final class HistoryCollector {
 
   private void deleteUnlessHeld(
       ObjectKey objectKey,
+      Head head,
       List<Bucket.Entry> garbage,
       Consumer<HistoryResult<Collected>> callback) {
     if (garbage.isEmpty()) {
@@ -143,18 +149,26 @@ public final class HistoryCollector {
                             held.stream().noneMatch(blobs -> blobs.getKeys().contains(entry.key())))
                     .toList(),
                 callback);
-    new HeldHeads(store)
-        .readHeads(
-            objectKey,
-            chain(
-                callback,
-                heads ->
-                    Parallel.<Head, ReachableBlobs>map(
-                        heads,
-                        1,
-                        (head, next) ->
-                            ReachableBlobs.findBlobs(store, objectKey, head.manifest(), next),
-                        chain(callback, deleteOthers))));
+    Runnable readHeldHeads =
+        () ->
+            new HeldHeads(store)
+                .readHeads(
+                    objectKey,
+                    chain(
+                        callback,
+                        heads ->
+                            Parallel.<Head, ReachableBlobs>map(
+                                heads,
+                                1,
+                                (held, next) ->
+                                    ReachableBlobs.findBlobs(
+                                        store, objectKey, held.manifest(), next),
+                                chain(callback, deleteOthers))));
+    if (head.isLive()) {
+      HeadWitness.excludeEarlierHeads(store.getBucket(), objectKey, head, readHeldHeads);
+    } else {
+      readHeldHeads.run();
+    }
   }
 
   private void deleteBlobs(
