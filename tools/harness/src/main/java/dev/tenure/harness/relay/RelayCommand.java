@@ -15,7 +15,6 @@ import io.netty.handler.codec.http.websocketx.WebSocketServerProtocolConfig;
 import io.netty.handler.codec.http.websocketx.WebSocketServerProtocolHandler;
 import java.io.IOException;
 import java.io.OutputStream;
-import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.URI;
 import java.util.HashMap;
@@ -48,6 +47,12 @@ public final class RelayCommand implements Callable<Integer> {
   @Option(names = "--threads", description = "Event loops, each with a port. Default: 4.")
   private int threadCount = 4;
 
+  @Option(names = "--host", description = "The address to listen on. Default: 127.0.0.1.")
+  private String host = "127.0.0.1";
+
+  @Option(names = "--first-port", description = "The first loop's port. Default: any free ports.")
+  private int firstPort;
+
   /** Serves until standard input is closed. */
   @Override
   public Integer call() throws IOException {
@@ -57,16 +62,21 @@ public final class RelayCommand implements Callable<Integer> {
       var boards = new HashMap<String, RelaySession.Board>();
       ServerBootstrap bootstrap =
           new ServerBootstrap().group(group.next()).channel(EpollServerSocketChannel.class);
-      urls.add(bindListener(bootstrap, channel -> new RelaySession(channel, boards)).toString());
+      var address = new InetSocketAddress(host, firstPort == 0 ? 0 : firstPort + index);
+      urls.add(
+          bindListener(bootstrap, address, channel -> new RelaySession(channel, boards))
+              .toString());
     }
     System.out.println(urls);
     System.in.transferTo(OutputStream.nullOutputStream());
     return 0;
   }
 
-  /** Accepts tenure.v1 WebSockets on a free loopback port, and returns its URL. */
+  /** Accepts tenure.v1 WebSockets on {@code address}, and returns its URL. */
   public static URI bindListener(
-      ServerBootstrap bootstrap, Function<Channel, ChannelHandler> sessionFactory) {
+      ServerBootstrap bootstrap,
+      InetSocketAddress address,
+      Function<Channel, ChannelHandler> sessionFactory) {
     var initializer =
         new ChannelInitializer<>() {
           @Override
@@ -83,10 +93,12 @@ public final class RelayCommand implements Callable<Integer> {
     Channel listener =
         bootstrap
             .childHandler(initializer)
-            .bind(InetAddress.getLoopbackAddress(), 0)
+            .bind(address)
             .syncUninterruptibly()
             .channel();
     return URI.create(
-        "http://127.0.0.1:" + ((InetSocketAddress) listener.localAddress()).getPort());
+        "http://%s:%d"
+            .formatted(
+                address.getHostString(), ((InetSocketAddress) listener.localAddress()).getPort()));
   }
 }
