@@ -43,7 +43,9 @@ public final class FakeBoardServer implements AutoCloseable {
     this.group = new MultiThreadIoEventLoopGroup(threadCount, NioIoHandler.newFactory());
     this.url =
         RelayCommand.bindListener(
-            new ServerBootstrap().group(group).channel(NioServerSocketChannel.class), new InetSocketAddress("127.0.0.1", 0), Session::new);
+            new ServerBootstrap().group(group).channel(NioServerSocketChannel.class),
+            new InetSocketAddress("127.0.0.1", 0),
+            Session::new);
   }
 
   public URI getUrl() {

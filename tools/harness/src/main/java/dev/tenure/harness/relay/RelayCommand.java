@@ -91,11 +91,7 @@ public final class RelayCommand implements Callable<Integer> {
           }
         };
     Channel listener =
-        bootstrap
-            .childHandler(initializer)
-            .bind(address)
-            .syncUninterruptibly()
-            .channel();
+        bootstrap.childHandler(initializer).bind(address).syncUninterruptibly().channel();
     return URI.create(
         "http://%s:%d"
             .formatted(
