@@ -10,6 +10,11 @@
 |---|---|
 | Keep every fingerprint in the state | One keyed write a second adds 250 MB a year, until the object refuses all new keys for good. |
 | Move fingerprints to blobs, behind a Bloom filter | The filter grows with the keys too, or its false positives do. A new key then needs the bucket, and is refused in an outage. It would move the bound far out, at the cost of a blob kind in collection, backup and export. Not built. |
+| Keep 16 times as many fingerprints | It only moves the bound. Expiry is part of the replay, so histories of earlier formats would need the earlier bound. |
 | Read the time from a key that is a UUID of version 7 | It needs no header, but refuses programs that use an old row's id as the key. |
 
+- **Why it is in the fault model.** An exact answer for any number of opaque keys needs storage that grows with them. In the state, that ends in a limit
+  at which a program that follows the docs is refused for good. In the bucket, a new key's write needs a GET of 25 ms, and fails in an outage, which a resident object is promised to outlast.
+  So a node must forget, refuse, or depend on the bucket. It forgets, and only a key that is over 24 hours old and whose sender did not state a time.
+  This is a choice between promises, and not a lack of evidence like the other rows.
 - **Tests.** `IdempotencyTimeTest`, and `ExpiredRequestsTest` for what remains.
