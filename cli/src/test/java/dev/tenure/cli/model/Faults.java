@@ -200,8 +200,8 @@ final class Faults {
     shutDown(node);
   }
 
-  /** A head that is lost together with its witness, or ahead of it, is outside the fault model. */
-  private boolean isWitnessed(ObjectModel object) {
+  /** A head that is lost together with its witness, or ahead of it, is outside the fault model. With {@code mayBeDeferred}, the log of a running owner may stand in for the witness. */
+  private boolean isWitnessed(ObjectModel object, boolean mayBeDeferred) {
     var key = ObjectKey.of(object.getId());
     byte[] body = fleet.getBucket().findBody(HistoryKeys.getHeadKey(key));
     if (body == null || object.mayBeDamaged(new Interval(world.getNowNanos()))) {
@@ -209,7 +209,9 @@ final class Faults {
     }
     Head head = Head.decode(key, body);
     HeadWitness witness = new BucketInspector(fleet.getBucket()).readWitness(key);
-    return witness.epoch() == head.epoch() && witness.lastPosition().equals(head.getLastPosition());
+    boolean isLoggedInstead = mayBeDeferred && HeadWitness.of(head).differsOnlyInWrites(witness);
+    return witness.epoch() == head.epoch()
+        && (witness.lastPosition().equals(head.getLastPosition()) || isLoggedInstead);
   }
 
   private void damageHead(Consumer<String> damage) {
@@ -218,7 +220,7 @@ final class Faults {
       clients.sendWrite(object);
       coroutines.sleepBetween(50, 1000);
     }
-    if (isWitnessed(object)) {
+    if (isWitnessed(object, true)) {
       log.print("the head of %s is damaged", object.getId());
       log.countPath("head_damaged");
       object.recordDamage(world.getNowNanos());
@@ -240,7 +242,7 @@ final class Faults {
 
   private void loseWitness() {
     ObjectModel object = world.drawElement(model.getObjects());
-    if (isWitnessed(object)) {
+    if (isWitnessed(object, false)) {
       log.print("the witness of %s is lost", object.getId());
       fleet.getBucket().replaceKeys("witnesses/" + ObjectKey.of(object.getId()), Map.of());
     }

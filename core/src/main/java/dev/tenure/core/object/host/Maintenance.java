@@ -121,7 +121,7 @@ final class Maintenance<R extends ResidentObject> {
     if (log.hasCapacity()) {
       maxAge *= 1 + getKeyFraction(object) / 2;
     }
-    return object.getFirstUncheckpointedOffset() < log.getAppendedEnd() - (long) maxAge
+    return object.getFirstRequiredOffset() < log.getAppendedEnd() - (long) maxAge
         || object.getBufferedBytes() >= checkpointBytes;
   }
 

@@ -1,5 +1,6 @@
 package dev.tenure.core.object.ownership;
 
+import dev.tenure.core.storage.history.HeadWitness;
 import dev.tenure.api.ObjectId;
 import dev.tenure.api.Position;
 import dev.tenure.core.memory.MemoryBudget;
@@ -83,7 +84,12 @@ final class Checkpointer {
   private List<RunSource> uploadingRuns = List.of();
   private long uploadingHeapBytes;
   private long firstUploadingOffset = NO_OFFSET;
+  private long lastUploadingOffset;
   private long lastOffset = -1;
+
+  /** The offset of the head's last record while its witness is deferred (R18). */
+  private long unwitnessedOffset = NO_OFFSET;
+
   private int schemaVersion;
   private ErasureLimit purgeLimit = ErasureLimit.NONE;
   private MemoryPurpose historyPurpose = MemoryPurpose.HISTORY;
@@ -207,9 +213,36 @@ final class Checkpointer {
     return runs;
   }
 
-  /** Returns the offset of the first record that no confirmed head holds, or the maximum long. */
-  long getFirstUncheckpointedOffset() {
-    return Math.min(firstUploadingOffset, firstBufferedOffset);
+  /**
+   * Returns the lowest offset that the log must keep, or the maximum long: that of the first record
+   * that no confirmed head holds. Until such a record is committed, a head whose witness is deferred
+   * also needs its last record, which shows a rollback in place of the witness (R18).
+   */
+  long getFirstRequiredOffset() {
+    long uncheckpointedOffset = Math.min(firstUploadingOffset, firstBufferedOffset);
+    return uncheckpointedOffset < ownership.getLog().getCommittedEnd()
+        ? uncheckpointedOffset
+        : Math.min(uncheckpointedOffset, unwitnessedOffset);
+  }
+
+  /** Lets the floor pass the head's last record. */
+  void storeDeferredWitness() {
+    if (unwitnessedOffset != NO_OFFSET) {
+      storeWitness(HeadWitness.of(stored.head()), () -> {});
+    }
+  }
+
+  private void storeWitness(HeadWitness witness, Runnable onStored) {
+    Runnable releaseFloor = ownership.holdFloor(getFirstRequiredOffset());
+    unwitnessedOffset = NO_OFFSET;
+    ownership.getHost().witnesses().recordWitness(objectKey, witness, () -> { onStored.run(); releaseFloor.run(); });
+  }
+
+  /** A drain of an earlier release would not store a deferred witness. */
+  private boolean mayDeferWitness(Head previous, Head head) {
+    return isUploading()
+        && ownership.getHost().node().enabledFormat().isLatest()
+        && HeadWitness.of(head).differsOnlyInWrites(HeadWitness.of(previous));
   }
 
   boolean isUploading() {
@@ -235,6 +268,7 @@ final class Checkpointer {
     uploadingHeapBytes =
         heapRuns.stream().mapToLong(run -> MemoryBudget.getArrayBytes(run.length())).sum();
     firstUploadingOffset = firstBufferedOffset;
+    lastUploadingOffset = lastOffset;
     spilledRuns = List.of();
     spilledBytes = 0;
     firstBufferedOffset = NO_OFFSET;
@@ -341,9 +375,9 @@ final class Checkpointer {
         head,
         written -> {
           headWrite = null;
-          Manifest before = stored.head().manifest();
+          Head previous = stored.head();
           stored = written;
-          storeWitness(before, head);
+          storeOrDeferWitness(previous, head);
           retention.handleHeadWritten();
           uploadingRuns = List.of();
           uploadingHeapBytes = 0;
@@ -357,26 +391,21 @@ final class Checkpointer {
               current,
               !ownership.getLog().getIncarnation().equals(head.owner()),
               lastOffset,
-              ownership.holdFloor(getFirstUncheckpointedOffset()));
+              ownership.holdFloor(getFirstRequiredOffset()));
           outcome.complete(false);
         });
   }
 
-  /** A rollback to {@code before} must show before the blobs that it reaches are deleted (R18). */
-  private void storeWitness(Manifest before, Head head) {
-    Runnable releaseFloor = ownership.holdFloor(getFirstUncheckpointedOffset());
-    WitnessWriter witnesses = ownership.getHost().witnesses();
-    if (!mayDropBlobs(before, head)) {
-      witnesses.recordHead(objectKey, head, releaseFloor);
-      return;
+  /** A rollback to {@code previous} must show before the blobs that it reaches are deleted (R18). */
+  private void storeOrDeferWitness(Head previous, Head head) {
+    Manifest before = previous.manifest();
+    if (mayDropBlobs(before, head)) {
+      storeWitness(HeadWitness.createForCollection(head), () -> deleteDroppedBlobs(before, head));
+    } else if (mayDeferWitness(previous, head)) {
+      unwitnessedOffset = lastUploadingOffset;
+    } else {
+      storeWitness(HeadWitness.of(head), () -> {});
     }
-    witnesses.recordWitness(
-        objectKey,
-        HeadWitness.createForCollection(head),
-        () -> {
-          deleteDroppedBlobs(before, head);
-          releaseFloor.run();
-        });
   }
 
   private static boolean mayDropBlobs(Manifest before, Head head) {

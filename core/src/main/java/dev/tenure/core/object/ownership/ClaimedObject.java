@@ -630,8 +630,8 @@ public final class ClaimedObject<R extends ResidentObject> implements OwnedObjec
     return checkpointer.getBufferedBytes();
   }
 
-  public long getFirstUncheckpointedOffset() {
-    return checkpointer.getFirstUncheckpointedOffset();
+  public long getFirstRequiredOffset() {
+    return checkpointer.getFirstRequiredOffset();
   }
 
   ObjectMemory getMemory() {

@@ -305,6 +305,7 @@ final class HeadUpdates {
         && snapshot.isEmpty()
         && !wakeUp.writesEntry()
         && wakeUp.indexedMillis() == object.getClaim().indexedWakeUpMillis()) {
+      checkpointer.storeDeferredWitness();
       callback.accept(true);
       return;
     }

@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
  * The objects of one incarnation, and what they share. Everything here ends with the incarnation.
  *
  * <p>Invariant (R14): an object stays in {@code objects} until its release is resolved, so the
- * floor never passes a record that no confirmed head holds.
+ * floor never passes a record that no confirmed head holds, or that stands in for a witness (R18).
  *
  * <p>Thread: the event loop.
  */
@@ -239,7 +239,7 @@ public final class Ownership<R extends ResidentObject> {
     long maxRecordBytes = spill.getObjectShareBytes(objects.getCount());
     visitObjects(
         object -> {
-          floor[0] = Math.min(floor[0], object.getFirstUncheckpointedOffset());
+          floor[0] = Math.min(floor[0], object.getFirstRequiredOffset());
           object.spillRecords(spill, maxRecordBytes);
           object.measureMemory();
           visitor.accept(object);

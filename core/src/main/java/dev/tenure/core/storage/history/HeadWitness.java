@@ -161,6 +161,17 @@ public record HeadWitness(
             || head.findUnexplainedLoss(lastPosition) != null;
   }
 
+  /** Whether the writes of a running epoch are all that this witness adds to {@code previous}. */
+  public boolean differsOnlyInWrites(HeadWitness previous) {
+    return owner != null
+        && owner.equals(previous.owner)
+        && epoch == previous.epoch
+        && baseEpoch == previous.baseEpoch
+        && erasureLimit.equals(previous.erasureLimit)
+        && losses.equals(previous.losses)
+        && appliedWorkDigest == previous.appliedWorkDigest;
+  }
+
   /** Whether the latest head is known to have had other applied work than {@code work}. */
   boolean contradictsAppliedWork(AppliedWork work) {
     return appliedWorkDigest != UNKNOWN_DIGEST && appliedWorkDigest != work.getDigest();

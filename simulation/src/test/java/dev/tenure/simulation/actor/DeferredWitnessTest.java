@@ -1,0 +1,100 @@
+package dev.tenure.simulation.actor;
+
+import static dev.tenure.simulation.actor.ObjectFleet.FIRST;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tenure.api.Position;
+import dev.tenure.core.object.model.ActorConfig;
+import dev.tenure.core.object.model.ObjectDefinition;
+import dev.tenure.core.object.ownership.ActivationConfig;
+import dev.tenure.core.storage.history.HeadStatus;
+import dev.tenure.core.storage.history.HeadWitness;
+import dev.tenure.simulation.fleet.SimulationConfigs;
+import java.time.Duration;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** R18: within an epoch, the owner's log shows a rolled-back head in place of its witness. */
+class DeferredWitnessTest extends DamageFixture {
+  private static final int TARGET_LOG_BYTES = 32 << 10;
+
+  private final Map<String, byte[]> claimHead;
+
+  DeferredWitnessTest() {
+    objects =
+        new ObjectFleet(
+            1,
+            SimulationConfigs.createDefaultConfig(Duration.ofMinutes(10), TARGET_LOG_BYTES, 1 << 20)
+                .cluster(),
+            ActivationConfig.create(Duration.ofDays(1), null, 4L << 30, 0),
+            ActorConfig.createDefault(),
+            ObjectDefinition.of("test", ScriptedObject::new));
+    objects.post(FIRST, "put a 1");
+    claimHead = getBucket().copyKeys(HEAD_KEY);
+  }
+
+  @Test
+  void storesNoWitnessWhileTheObjectKeepsWriting() {
+    String witnessEtag = getBucket().getEtag(HeadWitness.PREFIX + KEY);
+
+    for (int index = 0; index < 100; index++) {
+      objects.post(FIRST, "fill p 4000");
+      objects.runFor(Duration.ofMillis(500));
+    }
+
+    assertThat(objects.readHead(FIRST).revision()).isGreaterThan(5);
+    assertThat(getBucket().getEtag(HeadWitness.PREFIX + KEY)).isEqualTo(witnessEtag);
+  }
+
+  @Test
+  void storesTheWitnessOfAQuietObjectWhenTheLogMovesOn() {
+    Position last = checkpointWithoutWitness();
+
+    objects.runFor(Duration.ofMinutes(11));
+
+    assertThat(classifyHead().witness().lastPosition()).isEqualTo(last);
+    assertThat(objects.findOwner(FIRST).getLogStatus().retainedBytes()).isZero();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void refusesARolledBackHeadAfterTheOwnerHasFailed(boolean hasLaterWrite) {
+    checkpointWithoutWitness();
+    if (hasLaterWrite) {
+      objects.post(FIRST, "put c 3");
+      objects.runFor(Duration.ofSeconds(10));
+    }
+
+    objects.findOwner(FIRST).kill();
+    getBucket().replaceKeys(HEAD_KEY, claimHead);
+
+    checkRefusal();
+    waitForDrain();
+    checkRefusal();
+    assertThat(objects.readLossReports()).hasSize(1);
+  }
+
+  @Test
+  void drainStoresTheWitnessOfAHeadWithoutATail() {
+    checkpointWithoutWitness();
+    objects.findOwner(FIRST).kill();
+    waitForDrain();
+
+    getBucket().replaceKeys(HEAD_KEY, claimHead);
+
+    assertThat(classifyHead()).isInstanceOf(HeadStatus.Damaged.class);
+    checkRefusal();
+  }
+
+  /** Returns the head's last position, once the floor has passed every earlier record. */
+  private Position checkpointWithoutWitness() {
+    objects.runFor(Duration.ofMinutes(9));
+    Position last = objects.post(FIRST, "put b 2").position();
+    objects.runFor(Duration.ofMinutes(2));
+    assertThat(objects.readHead(FIRST).getLastPosition()).isEqualTo(last);
+    assertThat(classifyHead().witness().lastPosition()).isEqualTo(Position.START);
+    return last;
+  }
+}
