@@ -23,6 +23,9 @@ public interface ReplicatedLog {
   /** Every offset below the result is committed (R1). */
   long getCommittedEnd();
 
+  /** Every offset below the result is in a segment. It may lag by a span of batches. */
+  long getUploadedEnd();
+
   /** Every offset below the result has been given out by {@link #append}. */
   long getAppendedEnd();
 

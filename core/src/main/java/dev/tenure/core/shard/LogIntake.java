@@ -83,6 +83,7 @@ final class LogIntake {
     return new LogProgress(
         committedEnd,
         completedBarrier,
+        offsets.getShardUploadedEnd(log.getUploadedEnd()),
         offsets.getShardTarget(log.getCheckpointTarget()),
         log.getLease().getExpiryNanos(),
         log.hasCapacity(),

@@ -8,6 +8,7 @@ package dev.tenure.core.shard;
 record LogProgress(
     long committedEnd,
     long completedBarrier,
+    long uploadedEnd,
     long checkpointTarget,
     long leaseExpiryNanos,
     boolean hasCapacity,

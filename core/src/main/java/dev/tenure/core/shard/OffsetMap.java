@@ -5,7 +5,7 @@ import java.util.concurrent.TimeUnit;
 
 /**
  * Translates between one shard's offsets and the log's. It keeps one pair for each span of batches,
- * so a translation is rounded: the floor down, which is safe, and the checkpoint target up, so that
+ * so a translation is rounded: the floor and the uploaded end down, which is safe, and the checkpoint target up, so that
  * reaching it moves the floor.
  */
 final class OffsetMap {
@@ -16,9 +16,11 @@ final class OffsetMap {
 
   private final ArrayDeque<Span> aboveFloor = new ArrayDeque<>();
   private final ArrayDeque<Span> aboveTarget = new ArrayDeque<>();
+  private final ArrayDeque<Span> aboveUploaded = new ArrayDeque<>();
   private Span floorSpan = new Span(0, 0);
   private long shardFloor;
   private long shardEnd;
+  private long shardUploadedEnd;
   private long spanStartNanos;
 
   /** Records that the shard's next batch has {@code logOffset}. */
@@ -28,6 +30,7 @@ final class OffsetMap {
       var span = new Span(shardEnd, logOffset);
       aboveFloor.add(span);
       aboveTarget.add(span);
+      aboveUploaded.add(span);
     }
     shardEnd++;
   }
@@ -42,6 +45,14 @@ final class OffsetMap {
       floorSpan = aboveFloor.remove();
     }
     return shardFloor == shardEnd ? Long.MAX_VALUE : floorSpan.logOffset();
+  }
+
+  /** Returns a shard offset below which all batches are below {@code logUploadedEnd}. */
+  long getShardUploadedEnd(long logUploadedEnd) {
+    while (!aboveUploaded.isEmpty() && aboveUploaded.element().logOffset() < logUploadedEnd) {
+      shardUploadedEnd = aboveUploaded.remove().shardOffset() + 1;
+    }
+    return shardUploadedEnd;
   }
 
   /** Returns a shard offset above all batches below {@code logTarget}, which never decreases. */

@@ -127,6 +127,11 @@ final class ShardLog implements ReplicatedLog {
   }
 
   @Override
+  public long getUploadedEnd() {
+    return progress.uploadedEnd();
+  }
+
+  @Override
   public long getCheckpointTarget() {
     return progress.checkpointTarget();
   }

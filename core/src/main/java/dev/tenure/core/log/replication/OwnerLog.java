@@ -187,6 +187,10 @@ public final class OwnerLog implements OwnLease.Holder, SegmentUploader.Listener
     }
   }
 
+  public long getUploadedEnd() {
+    return uploader.getUploaded().offset();
+  }
+
   public long getCheckpointTarget() {
     return checkpointTarget;
   }

@@ -1,5 +1,6 @@
 package dev.tenure.core.object.ownership;
 
+import dev.tenure.core.storage.history.Tail;
 import dev.tenure.core.storage.history.HeadWitness;
 import dev.tenure.api.ObjectId;
 import dev.tenure.api.Position;
@@ -81,6 +82,10 @@ final class Checkpointer {
   private long spilledBytes;
   private RecordBuffer buffer;
   private long firstBufferedOffset = NO_OFFSET;
+
+  /** The offset of the first buffered record for which a takeover writes a wake-up entry. */
+  private long firstWakeUpOffset = NO_OFFSET;
+
   private List<RunSource> uploadingRuns = List.of();
   private long uploadingHeapBytes;
   private long firstUploadingOffset = NO_OFFSET;
@@ -128,7 +133,19 @@ final class Checkpointer {
     lastOffset = ownership.getLog().append(objectKey, encoded);
     encoded.truncateAndShrink(0);
     firstBufferedOffset = Math.min(firstBufferedOffset, lastOffset);
+    if (firstWakeUpOffset == NO_OFFSET && Tail.needsWakeUp(record)) {
+      firstWakeUpOffset = lastOffset;
+    }
     return lastOffset;
+  }
+
+  /**
+   * Whether any takeover before the next checkpoint writes a wake-up entry, also after a declared
+   * loss. The takeover of an earlier release would leave the head's indexed time as it is.
+   */
+  boolean isWakeUpInTail() {
+    return firstWakeUpOffset < ownership.getLog().getUploadedEnd()
+        && ownership.getHost().node().enabledFormat().isLatest();
   }
 
   /** The next checkpoint stores the limit, if its format is enabled. */
@@ -272,6 +289,7 @@ final class Checkpointer {
     spilledRuns = List.of();
     spilledBytes = 0;
     firstBufferedOffset = NO_OFFSET;
+    firstWakeUpOffset = NO_OFFSET;
     int loggedSchemaVersion = schemaVersion;
     ErasureLimit loggedLimit = getStorableLimit();
     ObjIntConsumer<Manifest> writeHead =

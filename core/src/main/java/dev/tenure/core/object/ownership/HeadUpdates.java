@@ -47,6 +47,9 @@ final class HeadUpdates {
   private final TaskLimiter queue = new TaskLimiter(1);
   private long requestedWakeUpMillis = ResidentObject.NO_WAKE_UP;
 
+  /** Whether the entry that the head names has fired without a checkpoint. */
+  private boolean hasIndexedEntryFired;
+
   HeadUpdates(ClaimedObject<?> object, Checkpointer checkpointer, HostContext<?> host) {
     this.object = object;
     this.checkpointer = checkpointer;
@@ -57,7 +60,7 @@ final class HeadUpdates {
    * Queues a checkpoint. The result is false if the object stops first.
    *
    * @param firedMillis the time of a wake-up entry that is about to be deleted, or {@link
-   *     ResidentObject#NO_WAKE_UP}
+   *     ResidentObject#NO_WAKE_UP}. No head is written for an entry that the log makes redundant.
    */
   void runCheckpoint(long firedMillis, Consumer<Boolean> callback) {
     queueCheckpoint(firedMillis, false, callback);
@@ -80,7 +83,11 @@ final class HeadUpdates {
                 onEnded.run();
                 callback.accept(isWritten);
               };
-          if (checkpointer.isSnapshotDue()) {
+          if (firedMillis != ResidentObject.NO_WAKE_UP && object.isRunning() && checkpointer.isWakeUpInTail()) {
+            hasIndexedEntryFired |= firedMillis == object.getClaim().indexedWakeUpMillis();
+            host.recordEvent("wake_up_left_to_log");
+            finish.accept(true);
+          } else if (checkpointer.isSnapshotDue()) {
             object.captureSnapshot(
                 snapshot -> {
                   Runnable release = object.getMemory().retainSnapshot(snapshot);
@@ -345,9 +352,13 @@ final class HeadUpdates {
     requestedWakeUpMillis = timeMillis;
   }
 
+  /** Returns the plan of the head write that follows. */
   private WakeUpPlan planWakeUp(long firedMillis) {
+    long indexedMillis =
+        hasIndexedEntryFired ? ResidentObject.NO_WAKE_UP : object.getClaim().indexedWakeUpMillis();
+    hasIndexedEntryFired = false;
     return WakeUpPlan.create(
-        object.getClaim().indexedWakeUpMillis(),
+        indexedMillis,
         firedMillis,
         Math.min(requestedWakeUpMillis, object.getResident().getNextWakeUpMillis()));
   }

@@ -193,6 +193,11 @@ public final class Takeover {
 
   private void uploadTail(Verdict verdict, int inlineBytes, Consumer<Head> callback) {
     long nowMillis = host.scheduler().getWallMillis();
+    // The owner may have let the head's entry fire without a checkpoint, for a record of the tail.
+    long indexedMillis = storedHead.claim().indexedWakeUpMillis();
+    boolean writesWakeUp =
+        needsWakeUp
+            || (verdict == Verdict.POSSIBLE_LOSS && indexedMillis != ResidentObject.NO_WAKE_UP);
     var nextHead = new Pending<Head>();
     appendRuns(
         inlineBytes,
@@ -200,11 +205,12 @@ public final class Takeover {
             nextHead.complete(
                 storedHead
                     .advance(extended, schemaVersion)
-                    .withoutClosedOwner(verdict, nowMillis)));
+                    .withoutClosedOwner(verdict, nowMillis)
+                    .withIndexedWakeUp(writesWakeUp ? nowMillis : indexedMillis)));
     if (verdict == Verdict.POSSIBLE_LOSS) {
       host.recordEvent("loss_entry_prepared");
     }
-    if (needsWakeUp) {
+    if (writesWakeUp) {
       host.factory()
           .writeWakeUp(requireNonNull(storedHead.id()), nowMillis, () -> nextHead.await(callback));
     } else {

@@ -5,7 +5,8 @@ package dev.tenure.core.object.ownership;
  *
  * <p>Invariant: the head names the time of one entry that exists, and that is not later than any
  * pending work that the head covers. Only that entry is replaced when it fires, so an alarm that is
- * postponed with every write still has one entry.
+ * postponed with every write still has one entry. The entry may be gone while the owner's log has a
+ * record for which a takeover writes another.
  *
  * @param indexedMillis the time that the next head names
  * @param writesEntry whether an entry with that time is written first

@@ -34,14 +34,21 @@ public record Tail(List<RecordRun> runs, int schemaVersion, boolean needsWakeUp)
                 .formatted(head.owner(), head.id(), expected, record.position()));
       }
       buffer.add(record, encoded);
-      for (Operation operation : record.operations()) {
-        needsWakeUp |=
-            operation instanceof SetAlarm
-                || operation instanceof AddOutboxEntry
-                || LifecycleMarks.isErasureRequest(operation)
-                || ConnectionMarks.isAddition(operation);
-      }
+      needsWakeUp |= needsWakeUp(record);
     }
     return new Tail(buffer.getRuns(), buffer.getSchemaVersion(), needsWakeUp);
+  }
+
+  /** Whether the takeover of a tail with {@code record} writes a wake-up entry. */
+  public static boolean needsWakeUp(WriteRecord record) {
+    for (Operation operation : record.operations()) {
+      if (operation instanceof SetAlarm
+          || operation instanceof AddOutboxEntry
+          || LifecycleMarks.isErasureRequest(operation)
+          || ConnectionMarks.isAddition(operation)) {
+        return true;
+      }
+    }
+    return false;
   }
 }

@@ -1,0 +1,57 @@
+package dev.tenure.simulation.actor;
+
+import static dev.tenure.simulation.actor.ObjectFleet.FIRST;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tenure.core.storage.history.WakeUpEntry;
+import java.time.Duration;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** An object that keeps setting short alarms needs neither entries nor checkpoints for them. */
+class WakeUpEntryTest {
+  private final ObjectFleet objects = ObjectFleet.start(ScriptedObject::new);
+
+  /** The takeover writes an entry, as a move in a deployment does. */
+  WakeUpEntryTest() {
+    objects.post(FIRST, "alarm distant 3000;alarm debounce 2");
+    objects.restartOwner(FIRST);
+    for (int index = 0; index < 60; index++) {
+      setShortAlarm();
+    }
+  }
+
+  @Test
+  void writesNothingForEachAlarm() {
+    long revision = objects.readHead(FIRST).revision();
+
+    for (int index = 0; index < 120; index++) {
+      setShortAlarm();
+      assertThat(objects.fleet.getBucket().listKeys(WakeUpEntry.PREFIX)).isEmpty();
+    }
+
+    assertThat(objects.readHead(FIRST).revision()).isEqualTo(revision);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void firesADistantAlarmWhoseEntryWasLeftToTheLog(boolean isOwnerKilled) {
+    assertThat(objects.fleet.getBucket().listKeys(WakeUpEntry.PREFIX)).isEmpty();
+    if (isOwnerKilled) {
+      objects.findOwner(FIRST).kill();
+    }
+    objects.runFor(Duration.ofSeconds(2000));
+    assertThat(objects.findResidentOwner(FIRST)).isEmpty();
+    long sequence = objects.readHead(FIRST).getLastPosition().sequence();
+
+    objects.runFor(Duration.ofSeconds(1100));
+
+    assertThat(objects.readHead(FIRST).getLastPosition().sequence()).isEqualTo(sequence + 1);
+  }
+
+  private void setShortAlarm() {
+    objects.post(FIRST, "alarm debounce 2");
+    objects.runFor(Duration.ofMillis(500));
+  }
+}
