@@ -36,3 +36,31 @@ Hibernation already kept a claim and wrote an image, for objects with sockets on
 
 The bound of 4,096 claims a node follows from the drain: each takes two PUTs, 64 at a time, which is an estimated 6 s. At the bound new idle objects are released, not the oldest claims.
 That needs no ordering, and the releases come at the pace of the arrivals. Boards of `whiteboard` have sockets, so this changes its count little.
+
+## The witness: the log is the evidence
+
+| Option | Result |
+|---|---|
+| No witness within an epoch | A rollback of a checkpoint, after the floor has passed it, is a silent loss once the owner crashes. |
+| One record for many objects, for each log | Every reader of a witness needs a second lookup, and the records need their own collection. |
+| Keep a record of the object in the log | Chosen. A takeover already refuses a tail with a gap, and a drain already reports it. No format changes. |
+
+After a checkpoint that only adds writes, the floor stays below its last record. A later committed record takes over that role, and the next checkpoint moves it on.
+Only when the target reaches an object's last record is its witness stored. The log grows no longer for it.
+
+Two details come from `deferral.pml`'s mutations: the later record must be committed before it replaces the held one, and a drain must store the witness of a
+head that has no tail. The drain did not do that before, for a witness that was merely late either.
+
+The cost: while the owner runs, a lookup by another node no longer notices a rollback within the epoch, so the owner repairs it only at its next checkpoint.
+The reference model now also damages heads whose witness is deferred.
+
+## Short alarms
+
+A wake-up entry that fired forced a checkpoint. That checkpoint found the next debounce alarm pending, and wrote another entry, so one entry, as a takeover leaves it,
+started a cycle of an entry, a head and a witness in each scan.
+
+A takeover writes an entry if the tail sets an alarm. So while the tail has such a record, the fired entry is deleted without a checkpoint. The record must be uploaded,
+because a declared loss could otherwise take it, and with it the only wake-up of a distant alarm. The head then names an entry that is gone, so a takeover stores the time of its own entry.
+One case stays open by reading: if the repair of a damaged segment gives up all of an object's records, no drain visits it, and its alarms wait for its next request.
+
+Indexing a running object's alarms minutes late was simpler, but would delay them by as much after a crash.
