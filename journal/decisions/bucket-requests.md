@@ -61,6 +61,7 @@ started a cycle of an entry, a head and a witness in each scan.
 
 A takeover writes an entry if the tail sets an alarm. So while the tail has such a record, the fired entry is deleted without a checkpoint. The record must be uploaded,
 because a declared loss could otherwise take it, and with it the only wake-up of a distant alarm. The head then names an entry that is gone, so a takeover stores the time of its own entry.
-One case stays open by reading: if the repair of a damaged segment gives up all of an object's records, no drain visits it, and its alarms wait for its next request.
+If the repair of a damaged segment gives up all of an object's records, no drain visits it. Only its head still names it, so the repair reads all heads after it has
+closed the log, and writes the entries. A late entry for every such object, as a backstop, would have cost PUTs all the time and still have delayed the alarms.
 
 Indexing a running object's alarms minutes late was simpler, but would delay them by as much after a crash.

@@ -200,7 +200,10 @@ final class Faults {
     shutDown(node);
   }
 
-  /** A head that is lost together with its witness, or ahead of it, is outside the fault model. With {@code mayBeDeferred}, the log of a running owner may stand in for the witness. */
+  /**
+   * A head that is lost together with its witness, or ahead of it, is outside the fault model. With
+   * {@code mayBeDeferred}, the log of a running owner may stand in for the witness.
+   */
   private boolean isWitnessed(ObjectModel object, boolean mayBeDeferred) {
     var key = ObjectKey.of(object.getId());
     byte[] body = fleet.getBucket().findBody(HistoryKeys.getHeadKey(key));

@@ -5,8 +5,8 @@ import java.util.concurrent.TimeUnit;
 
 /**
  * Translates between one shard's offsets and the log's. It keeps one pair for each span of batches,
- * so a translation is rounded: the floor and the uploaded end down, which is safe, and the checkpoint target up, so that
- * reaching it moves the floor.
+ * so a translation is rounded: the floor and the uploaded end down, which is safe, and the
+ * checkpoint target up, so that reaching it moves the floor.
  */
 final class OffsetMap {
   private static final long SPAN_NANOS = TimeUnit.MILLISECONDS.toNanos(100);

@@ -3,7 +3,13 @@ package dev.tenure.simulation.actor;
 import static dev.tenure.simulation.actor.ObjectFleet.FIRST;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tenure.core.log.segment.Segment;
+import dev.tenure.core.model.IncarnationId;
+import dev.tenure.core.object.salvage.LogRepair;
 import dev.tenure.core.storage.history.WakeUpEntry;
+import dev.tenure.simulation.fleet.SimulatedNode;
+import dev.tenure.simulation.objects.BucketAccess;
+import dev.tenure.simulation.port.BucketStore;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -48,6 +54,28 @@ class WakeUpEntryTest {
     objects.runFor(Duration.ofSeconds(1100));
 
     assertThat(objects.readHead(FIRST).getLastPosition().sequence()).isEqualTo(sequence + 1);
+  }
+
+  @Test
+  void firesAlarmsAfterARepairHasGivenUpAllRecordsOfTheObject() {
+    BucketStore bucket = objects.fleet.getBucket();
+    IncarnationId log = objects.findOwner(FIRST).getLogStatus().incarnation();
+    long epoch = objects.readHead(FIRST).epoch();
+    objects.fleet.getNodes().forEach(SimulatedNode::kill);
+    bucket.listKeys(Segment.getPrefix(log)).forEach(bucket::corruptBody);
+    objects
+        .fleet
+        .getNodes()
+        .forEach(node -> node.setDirectory(objects.fleet.createDataDirectory()));
+    objects.fleet.getNodes().forEach(SimulatedNode::start);
+    objects.runFor(Duration.ofMinutes(12));
+    assertThat(bucket.listKeys(WakeUpEntry.PREFIX)).isEmpty();
+
+    assertThat(new BucketAccess(bucket).repairLog(log)).isInstanceOf(LogRepair.Damage.class);
+    objects.runFor(Duration.ofMinutes(2));
+
+    assertThat(objects.readHead(FIRST).epoch()).isGreaterThan(epoch);
+    assertThat(bucket.listKeys(WakeUpEntry.PREFIX)).as("the distant alarm's entry").hasSize(1);
   }
 
   private void setShortAlarm() {

@@ -1,7 +1,5 @@
 package dev.tenure.core.object.ownership;
 
-import dev.tenure.core.storage.history.Tail;
-import dev.tenure.core.storage.history.HeadWitness;
 import dev.tenure.api.ObjectId;
 import dev.tenure.api.Position;
 import dev.tenure.core.memory.MemoryBudget;
@@ -26,6 +24,7 @@ import dev.tenure.core.storage.history.RecordBuffer;
 import dev.tenure.core.storage.history.RecordRun;
 import dev.tenure.core.storage.history.RunSource;
 import dev.tenure.core.storage.history.StoredHead;
+import dev.tenure.core.storage.history.Tail;
 import dev.tenure.core.storage.state.StateSnapshot;
 import dev.tenure.core.storage.state.WriteRecord;
 import dev.tenure.wire.ByteWriter;
@@ -232,8 +231,8 @@ final class Checkpointer {
 
   /**
    * Returns the lowest offset that the log must keep, or the maximum long: that of the first record
-   * that no confirmed head holds. Until such a record is committed, a head whose witness is deferred
-   * also needs its last record, which shows a rollback in place of the witness (R18).
+   * that no confirmed head holds. Until such a record is committed, a head whose witness is
+   * deferred also needs its last record, which shows a rollback in place of the witness (R18).
    */
   long getFirstRequiredOffset() {
     long uncheckpointedOffset = Math.min(firstUploadingOffset, firstBufferedOffset);
@@ -252,7 +251,16 @@ final class Checkpointer {
   private void storeWitness(HeadWitness witness, Runnable onStored) {
     Runnable releaseFloor = ownership.holdFloor(getFirstRequiredOffset());
     unwitnessedOffset = NO_OFFSET;
-    ownership.getHost().witnesses().recordWitness(objectKey, witness, () -> { onStored.run(); releaseFloor.run(); });
+    ownership
+        .getHost()
+        .witnesses()
+        .recordWitness(
+            objectKey,
+            witness,
+            () -> {
+              onStored.run();
+              releaseFloor.run();
+            });
   }
 
   /** A drain of an earlier release would not store a deferred witness. */
@@ -414,7 +422,9 @@ final class Checkpointer {
         });
   }
 
-  /** A rollback to {@code previous} must show before the blobs that it reaches are deleted (R18). */
+  /**
+   * A rollback to {@code previous} must show before the blobs that it reaches are deleted (R18).
+   */
   private void storeOrDeferWitness(Head previous, Head head) {
     Manifest before = previous.manifest();
     if (mayDropBlobs(before, head)) {

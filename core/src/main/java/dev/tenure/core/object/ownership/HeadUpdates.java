@@ -83,7 +83,9 @@ final class HeadUpdates {
                 onEnded.run();
                 callback.accept(isWritten);
               };
-          if (firedMillis != ResidentObject.NO_WAKE_UP && object.isRunning() && checkpointer.isWakeUpInTail()) {
+          if (firedMillis != ResidentObject.NO_WAKE_UP
+              && object.isRunning()
+              && checkpointer.isWakeUpInTail()) {
             hasIndexedEntryFired |= firedMillis == object.getClaim().indexedWakeUpMillis();
             host.recordEvent("wake_up_left_to_log");
             finish.accept(true);

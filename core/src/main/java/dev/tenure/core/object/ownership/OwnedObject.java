@@ -118,9 +118,9 @@ public interface OwnedObject {
   void readState(HistoryPoint point, Consumer<HistoryResult<RestoredState>> callback);
 
   /**
-   * Checkpoints every appended record, unless the log can replace the entry. When {@code onDone} runs, a wake-up entry with the time
-   * {@code firedMillis} that was listed before this call may be deleted. It never runs if the
-   * object stops first.
+   * Checkpoints every appended record, unless the log can replace the entry. When {@code onDone}
+   * runs, a wake-up entry with the time {@code firedMillis} that was listed before this call may be
+   * deleted. It never runs if the object stops first.
    */
   void checkpoint(long firedMillis, Runnable onDone);
 

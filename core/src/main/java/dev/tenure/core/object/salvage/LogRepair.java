@@ -93,8 +93,27 @@ public final class LogRepair {
         });
   }
 
-  /** Reports the damage at which the log now ends. */
+  /**
+   * Reports the damage at which the log now ends. The wake-up entries follow the new end, so that
+   * the objects do not wait for them, and a repetition writes them again.
+   */
   public void declareLoss(Consumer<Outcome> callback) {
+    endLogAtDamage(
+        outcome ->
+            readLease(
+                callback,
+                stored -> {
+                  Lease.Closure closure = stored.lease().closure();
+                  if (closure != null && closure.verdict() == Verdict.POSSIBLE_LOSS) {
+                    new WakeUpRestorer(bucket, store, incarnation)
+                        .restoreEntries(() -> callback.accept(outcome));
+                  } else {
+                    callback.accept(outcome);
+                  }
+                }));
+  }
+
+  private void endLogAtDamage(Consumer<Outcome> callback) {
     findDamage(
         outcome -> {
           if (outcome instanceof Damage damage) {
@@ -297,7 +316,7 @@ public final class LogRepair {
           if (current.equals(damage.stored)) {
             loss.store(bucket, writeLease);
           } else {
-            declareLoss(callback);
+            endLogAtDamage(callback);
           }
         });
   }
@@ -317,7 +336,7 @@ public final class LogRepair {
               if (outcome instanceof ConditionalWriter.Applied) {
                 onWritten.run();
               } else {
-                declareLoss(callback);
+                endLogAtDamage(callback);
               }
             });
   }

@@ -6,8 +6,8 @@ import dev.tenure.core.session.endpoint.InvocationResult;
 import dev.tenure.core.storage.history.RestoreNotices;
 
 /**
- * The call that a due entry of the wake-up index causes. It is answered once another entry
- * covers whatever is still pending, or a takeover would write one.
+ * The call that a due entry of the wake-up index causes. It is answered once another entry covers
+ * whatever is still pending, or a takeover would write one.
  */
 public record WakeUpWork(Exchange exchange, long entryMillis) implements CallHandler {
   public static final String OPERATION = Invocation.Call.WAKE_UP_OPERATION;

@@ -21,7 +21,8 @@ import org.jspecify.annotations.Nullable;
  *     before an import or before the cluster's first. It judges positions, and erases nothing; see
  *     {@link ErasureLimit}.
  * @param losses all since the last deletion, because an evicted one would look undeclared
- * @param indexedWakeUpMillis the time of a wake-up entry that exists, or {@link Long#MAX_VALUE}
+ * @param indexedWakeUpMillis the time of a wake-up entry that exists unless the owner's log
+ *     replaces it, or {@link Long#MAX_VALUE}
  * @param appliedWork what the deleted objects of this name have applied
  */
 public record Claim(
