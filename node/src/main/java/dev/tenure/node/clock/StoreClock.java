@@ -2,16 +2,13 @@ package dev.tenure.node.clock;
 
 import io.netty.handler.codec.DateFormatter;
 import java.util.ArrayDeque;
+import java.util.Date;
 import java.util.OptionalLong;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import software.amazon.awssdk.core.interceptor.Context;
-import software.amazon.awssdk.core.interceptor.ExecutionAttribute;
-import software.amazon.awssdk.core.interceptor.ExecutionAttributes;
-import software.amazon.awssdk.core.interceptor.ExecutionInterceptor;
 
 /**
  * The machine's wall clock, unless the {@code Date} headers of all recent responses show that it is
@@ -19,13 +16,11 @@ import software.amazon.awssdk.core.interceptor.ExecutionInterceptor;
  *
  * <p>Thread: any.
  */
-public final class StoreClock implements ExecutionInterceptor {
+public final class StoreClock {
   private static final Logger LOGGER = LoggerFactory.getLogger(StoreClock.class);
   public static final long TOLERANCE_MILLIS = 60_000;
   private static final long DATE_RESOLUTION_MILLIS = 1000;
   private static final int SAMPLE_COUNT = 16;
-  private static final ExecutionAttribute<Long> SEND_MILLIS =
-      new ExecutionAttribute<>("TenureSendMillis");
 
   /** Bounds and an estimate of the store's time minus the monotonic time. */
   private record Offset(long minMillis, long maxMillis, long estimateMillis) {
@@ -71,21 +66,16 @@ public final class StoreClock implements ExecutionInterceptor {
     return known == null ? OptionalLong.empty() : OptionalLong.of(known.estimateMillis());
   }
 
-  @Override
-  public void beforeTransmission(
-      Context.BeforeTransmission context, ExecutionAttributes attributes) {
-    attributes.putAttribute(SEND_MILLIS, monotonicMillis.getAsLong());
+  public long getMonotonicMillis() {
+    return monotonicMillis.getAsLong();
   }
 
-  @Override
-  public void afterTransmission(Context.AfterTransmission context, ExecutionAttributes attributes) {
-    context
-        .httpResponse()
-        .firstMatchingHeader("Date")
-        .map(DateFormatter::parseHttpDate)
-        .ifPresent(
-            date ->
-                addSample(date.toInstant().toEpochMilli(), attributes.getAttribute(SEND_MILLIS)));
+  /** Takes the {@code Date} header of a response to a request of the time {@code sendMillis}. */
+  public void recordDate(@Nullable String header, long sendMillis) {
+    Date date = header == null ? null : DateFormatter.parseHttpDate(header);
+    if (date != null) {
+      addSample(date.toInstant().toEpochMilli(), sendMillis);
+    }
   }
 
   /** The store read {@code dateMillis} between the monotonic time {@code sendMillis} and now. */

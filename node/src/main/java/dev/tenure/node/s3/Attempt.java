@@ -4,14 +4,13 @@ import dev.tenure.core.port.Bucket.Failure;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
-import software.amazon.awssdk.http.Abortable;
 
 /**
  * The deadline of one bucket call, which every transferred byte extends.
  *
- * <p>Invariant: exactly one of the worker and the watchdog completes the call.
+ * <p>Invariant: exactly one of the response and the watchdog completes the call.
  *
- * <p>Thread: a worker reports progress while the watchdog calls {@link #expireIfOverdue}.
+ * <p>Thread: the pool's loop reports progress while the watchdog calls {@link #expireIfOverdue}.
  */
 final class Attempt {
   /** Bounds what precedes the HTTP request: queueing, class loading and fetching credentials. */
@@ -38,7 +37,7 @@ final class Attempt {
   private State state = State.RUNNING;
   private long lastProgressNanos = System.nanoTime();
   private long maxSilenceNanos;
-  private @Nullable Abortable request;
+  private @Nullable Runnable abortRequest;
 
   Attempt(AdaptiveTimeout timeout, String key, int uploadBytes, Consumer<Failure> onTimeout) {
     this.timeout = timeout;
@@ -48,12 +47,14 @@ final class Attempt {
     this.onTimeout = onTimeout;
   }
 
-  /** Makes a timeout close the connection of {@code httpRequest}. */
-  synchronized void attachRequest(Abortable httpRequest) {
-    request = httpRequest;
+  /**
+   * Makes a timeout run {@code abortAction}, which closes the connection of the current request.
+   */
+  synchronized void attachRequest(Runnable abortAction) {
+    abortRequest = abortAction;
     lastProgressNanos = System.nanoTime();
     if (state == State.ENDED) {
-      httpRequest.abort();
+      abortAction.run();
     }
   }
 
@@ -63,7 +64,7 @@ final class Attempt {
     lastProgressNanos = nowNanos;
   }
 
-  /** Returns whether the worker delivers its result, because the call has not failed yet. */
+  /** Returns whether the result is to be delivered, because the call has not failed yet. */
   synchronized boolean complete(boolean isAnswered) {
     if (isAnswered) {
       recordProgress();
@@ -78,7 +79,7 @@ final class Attempt {
 
   synchronized void expireIfOverdue(long nowNanos) {
     long silenceNanos = nowNanos - lastProgressNanos;
-    if (request == null) {
+    if (abortRequest == null) {
       if (silenceNanos > PREPARATION_NANOS) {
         abort(describeTimeout("the request was not sent within", PREPARATION_NANOS));
       }
@@ -109,8 +110,8 @@ final class Attempt {
     if (moveToEnded()) {
       onTimeout.accept(new Failure(0, reason));
     }
-    if (request != null) {
-      request.abort();
+    if (abortRequest != null) {
+      abortRequest.run();
     }
   }
 

@@ -1,12 +1,14 @@
 package dev.tenure.node.s3;
 
+import static dev.tenure.node.s3.S3Documents.findText;
+import static dev.tenure.node.s3.S3Documents.getText;
+
+import io.netty.handler.codec.http.HttpMethod;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.stream.Stream;
-import software.amazon.awssdk.awscore.exception.AwsServiceException;
-import software.amazon.awssdk.services.s3.S3Client;
-import software.amazon.awssdk.services.s3.model.BucketVersioningStatus;
-import software.amazon.awssdk.services.s3.model.ListObjectVersionsResponse;
+import software.amazon.awssdk.protocols.query.unmarshall.XmlElement;
 
 /**
  * Deletes the versions of one key of a versioned bucket.
@@ -15,14 +17,14 @@ import software.amazon.awssdk.services.s3.model.ListObjectVersionsResponse;
  *
  * @param key includes the cluster's prefix
  */
-record KeyVersions(S3Client client, String bucketName, String key, Attempt attempt) {
+record KeyVersions(S3Client client, String key, Attempt attempt) {
   /** The answers for a missing permission, a locked version, and a store without the operation. */
   private static final Set<Integer> REFUSAL_STATUSES = Set.of(400, 403, 405, 501);
 
   /** A write reuses this id while versioning is suspended, so it may become the latest version. */
   static final String NULL_VERSION_ID = "null";
 
-  private record Version(String key, String id, boolean isLatest) {}
+  private record Version(String id, boolean isLatest) {}
 
   enum Outcome {
     DELETED,
@@ -34,8 +36,7 @@ record KeyVersions(S3Client client, String bucketName, String key, Attempt attem
   Outcome deleteVersions(boolean includesLatest) {
     try {
       while (true) {
-        ListObjectVersionsResponse page =
-            client.listObjectVersions(request -> request.bucket(bucketName).prefix(key));
+        XmlElement page = readDocument(Map.of("versions", "", "prefix", key));
         List<Version> versions = selectVersions(page);
         if (versions.isEmpty()) {
           return Outcome.NOT_FOUND;
@@ -50,15 +51,16 @@ record KeyVersions(S3Client client, String bucketName, String key, Attempt attem
                             || isVersioningEnabled())
                 .toList();
         deletable.forEach(this::deleteVersion);
-        if (!page.isTruncated() || deletable.isEmpty()) {
+        if (!Boolean.parseBoolean(findText(page, "IsTruncated").orElse(""))
+            || deletable.isEmpty()) {
           versions.stream()
               .filter(version -> includesLatest && version.isLatest())
               .forEach(this::deleteVersion);
           return deletable.size() == earlier.size() ? Outcome.DELETED : Outcome.KEPT;
         }
       }
-    } catch (AwsServiceException e) {
-      if (REFUSAL_STATUSES.contains(e.statusCode())) {
+    } catch (S3Exception e) {
+      if (REFUSAL_STATUSES.contains(e.toFailure().status())) {
         return Outcome.KEPT;
       }
       throw e;
@@ -67,28 +69,34 @@ record KeyVersions(S3Client client, String bucketName, String key, Attempt attem
 
   private boolean isVersioningEnabled() {
     try {
-      return client.getBucketVersioning(request -> request.bucket(bucketName)).status()
-          == BucketVersioningStatus.ENABLED;
-    } catch (AwsServiceException e) {
-      if (REFUSAL_STATUSES.contains(e.statusCode())) {
+      return findText(readDocument(Map.of("versioning", "")), "Status")
+          .orElse("")
+          .equals("Enabled");
+    } catch (S3Exception e) {
+      if (REFUSAL_STATUSES.contains(e.toFailure().status())) {
         return false;
       }
       throw e;
     }
   }
 
-  private List<Version> selectVersions(ListObjectVersionsResponse page) {
-    return Stream.concat(
-            page.versions().stream()
-                .map(each -> new Version(each.key(), each.versionId(), each.isLatest())),
-            page.deleteMarkers().stream()
-                .map(each -> new Version(each.key(), each.versionId(), each.isLatest())))
-        .filter(version -> version.key().equals(key))
+  private XmlElement readDocument(Map<String, String> query) {
+    return S3Documents.parse(client.sendAndWait(HttpMethod.GET, "", query, attempt));
+  }
+
+  private List<Version> selectVersions(XmlElement page) {
+    return Stream.of("Version", "DeleteMarker")
+        .flatMap(name -> page.getElementsByName(name).stream())
+        .filter(element -> getText(element, "Key").equals(key))
+        .map(
+            element ->
+                new Version(
+                    getText(element, "VersionId"),
+                    Boolean.parseBoolean(getText(element, "IsLatest"))))
         .toList();
   }
 
   private void deleteVersion(Version version) {
-    attempt.recordProgress();
-    client.deleteObject(request -> request.bucket(bucketName).key(key).versionId(version.id()));
+    client.sendAndWait(HttpMethod.DELETE, key, Map.of("versionId", version.id()), attempt);
   }
 }

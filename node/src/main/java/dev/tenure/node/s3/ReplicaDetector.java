@@ -1,14 +1,9 @@
 package dev.tenure.node.s3;
 
-import software.amazon.awssdk.core.interceptor.Context;
-import software.amazon.awssdk.core.interceptor.ExecutionAttributes;
-import software.amazon.awssdk.core.interceptor.ExecutionInterceptor;
-import software.amazon.awssdk.services.s3.model.GetObjectRequest;
-import software.amazon.awssdk.services.s3.model.GetObjectResponse;
-import software.amazon.awssdk.services.s3.model.ReplicationStatus;
+import io.netty.handler.codec.http.HttpHeaders;
 
 /** Notes whether the store's replication has written a prefix's origin marker. Thread: any. */
-public final class ReplicaDetector implements ExecutionInterceptor {
+public final class ReplicaDetector {
   public static final String ORIGIN_KEY = "cluster.origin";
 
   private volatile boolean isReplica;
@@ -18,13 +13,9 @@ public final class ReplicaDetector implements ExecutionInterceptor {
     return isReplica;
   }
 
-  @Override
-  public void afterUnmarshalling(
-      Context.AfterUnmarshalling context, ExecutionAttributes attributes) {
-    if (context.request() instanceof GetObjectRequest request
-        && request.key().endsWith(ORIGIN_KEY)
-        && context.response() instanceof GetObjectResponse response) {
-      isReplica = response.replicationStatus() == ReplicationStatus.REPLICA;
+  void recordRead(String key, HttpHeaders headers) {
+    if (key.endsWith(ORIGIN_KEY)) {
+      isReplica = "REPLICA".equals(headers.get("x-amz-replication-status"));
     }
   }
 }

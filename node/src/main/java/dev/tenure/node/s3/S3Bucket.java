@@ -2,7 +2,6 @@ package dev.tenure.node.s3;
 
 import dev.tenure.core.port.Bucket;
 import dev.tenure.node.loop.ThreadClass;
-import java.io.IOException;
 import java.time.Duration;
 import java.util.Map;
 import java.util.Set;
@@ -10,24 +9,22 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
-import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.Executors;
 import java.util.concurrent.RejectedExecutionException;
-import java.util.concurrent.SynchronousQueue;
-import java.util.concurrent.ThreadFactory;
-import java.util.concurrent.ThreadPoolExecutor;
-import java.util.concurrent.TimeUnit;
+import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The bucket port on one connection pool with its own worker threads.
+ * The bucket port on one connection pool with its own threads.
  *
  * <p>Invariant: each call makes at most one attempt and runs its callback exactly once, through the
  * callback executor. A call never blocks; beyond the pool's size it fails.
  *
- * <p>Thread: any thread may call. Signing, I/O and parsing run on the workers.
+ * <p>Thread: any thread may call. A small read or write is signed by one of two threads and then
+ * holds none, since a failover makes hundreds at once. Any other call has a background worker.
  */
 public final class S3Bucket implements Bucket {
   /**
@@ -41,24 +38,25 @@ public final class S3Bucket implements Bucket {
       String operation, int status, boolean isFailure, long durationNanos, long byteCount) {}
 
   private interface Call<R> {
-    R execute(S3Requests requests, Attempt attempt) throws IOException;
+    CompletableFuture<R> start(S3Requests requests, Attempt attempt);
   }
 
   /** Each of the four operations may keep one request open as its {@link AdaptiveTimeout} probe. */
   static final int PROBE_CONNECTION_COUNT = 4;
 
-  private static final int MAX_DIRECT_POOL_CONNECTIONS = 64;
-  private static final Duration WORKER_IDLE_TIMEOUT = Duration.ofSeconds(60);
+  /** The checksums of a larger body would delay the small calls behind it. */
+  private static final int MAX_SMALL_UPLOAD_BYTES = 64 << 10;
 
+  /** One goes on while the other refreshes credentials. */
+  private static final int SIGNER_COUNT = 2;
+
+  /** They are no virtual threads, whose carriers application code can occupy. */
   private final ExecutorService workers;
 
-  /**
-   * Hands the calls of a large pool to the workers: starting a thread blocks the caller until that
-   * thread has run, and a failover makes hundreds of calls at once. The workers are no virtual
-   * threads, whose carriers application code can occupy.
-   */
-  private final Executor dispatcher;
+  /** They also start the workers, which blocks the caller until the new thread has run. */
+  private final ExecutorService signers;
 
+  private final int maxCallCount;
   private final CompletableFuture<S3Requests> requests;
   private final Executor callbackExecutor;
   private final long progressTimeoutNanos;
@@ -69,35 +67,19 @@ public final class S3Bucket implements Bucket {
   S3Bucket(
       String poolName,
       int maxConnections,
-      Supplier<S3Requests> requestsFactory,
+      Function<Executor, S3Requests> requestsFactory,
       Duration progressTimeout,
       Executor callbackExecutor) {
-    workers = createWorkers(maxConnections, ThreadClass.BACKGROUND.createFactory("s3-" + poolName));
-    dispatcher =
-        maxConnections <= MAX_DIRECT_POOL_CONNECTIONS
-            ? Runnable::run
-            : new ThreadPoolExecutor(
-                0,
-                1,
-                WORKER_IDLE_TIMEOUT.toNanos(),
-                TimeUnit.NANOSECONDS,
-                new LinkedBlockingQueue<>(),
-                Thread.ofPlatform().daemon().name("s3-dispatcher-" + poolName).factory());
-    requests = CompletableFuture.supplyAsync(requestsFactory, workers);
+    // A call delivers its result before it ends, so a caller that keeps maxConnections calls in
+    // flight exceeds that number.
+    maxCallCount = 2 * (maxConnections + PROBE_CONNECTION_COUNT);
+    workers = Executors.newCachedThreadPool(ThreadClass.BACKGROUND.createFactory("s3-" + poolName));
+    signers =
+        Executors.newFixedThreadPool(
+            SIGNER_COUNT, Thread.ofPlatform().daemon().name("s3-sign-" + poolName).factory());
+    requests = CompletableFuture.supplyAsync(() -> requestsFactory.apply(workers), signers);
     this.callbackExecutor = callbackExecutor;
     this.progressTimeoutNanos = progressTimeout.toNanos();
-  }
-
-  private static ExecutorService createWorkers(int maxConnections, ThreadFactory threadFactory) {
-    // A worker delivers its result before it is idle again, so a caller that keeps maxConnections
-    // calls in flight needs more workers than connections.
-    return new ThreadPoolExecutor(
-        0,
-        2 * (maxConnections + PROBE_CONNECTION_COUNT),
-        WORKER_IDLE_TIMEOUT.toNanos(),
-        TimeUnit.NANOSECONDS,
-        new SynchronousQueue<>(),
-        threadFactory);
   }
 
   /** Reports every completed call to {@code listener}, from any thread. */
@@ -124,24 +106,38 @@ public final class S3Bucket implements Bucket {
   @Override
   public void putConditionally(
       String key, @Nullable String expectedEtag, byte[] body, Consumer<PutResult> callback) {
+    Call<PutResult> call = (s3, attempt) -> s3.put(key, expectedEtag, body, attempt);
     submit(
         "put",
         key,
         body.length,
-        (s3, attempt) -> s3.put(key, expectedEtag, body, attempt),
+        body.length <= MAX_SMALL_UPLOAD_BYTES
+            ? call
+            : (s3, attempt) -> startOn(workers, () -> call.start(s3, attempt)),
         failure -> failure,
         callback);
   }
 
   @Override
   public void list(String prefix, String startAfter, Consumer<ListResult> callback) {
-    submit("list", prefix, 0, (s3, _) -> s3.list(prefix, startAfter), failure -> failure, callback);
+    submit(
+        "list",
+        prefix,
+        0,
+        moveToWorker((s3, attempt) -> s3.list(prefix, startAfter, attempt)),
+        failure -> failure,
+        callback);
   }
 
   @Override
   public void delete(String key, Consumer<DeleteResult> callback) {
     submit(
-        "delete", key, 0, (s3, attempt) -> s3.delete(key, attempt), failure -> failure, callback);
+        "delete",
+        key,
+        0,
+        moveToWorker((s3, attempt) -> s3.delete(key, attempt)),
+        failure -> failure,
+        callback);
   }
 
   @Override
@@ -150,9 +146,14 @@ public final class S3Bucket implements Bucket {
         "delete",
         key,
         0,
-        (s3, attempt) -> s3.deleteEarlierVersions(key, attempt),
+        moveToWorker((s3, attempt) -> s3.deleteEarlierVersions(key, attempt)),
         failure -> failure,
         callback);
+  }
+
+  private <R> Call<R> moveToWorker(BiFunction<S3Requests, Attempt, R> operation) {
+    return (s3, attempt) ->
+        CompletableFuture.supplyAsync(() -> operation.apply(s3, attempt), workers);
   }
 
   private <R> void submit(
@@ -174,39 +175,33 @@ public final class S3Bucket implements Bucket {
     var attempt =
         new Attempt(timeout, key, uploadBytes, failure -> deliver.accept(asResult.apply(failure)));
     attempts.add(attempt);
-    dispatcher.execute(() -> startWorker(call, attempt, asResult, deliver));
+    var _ =
+        startCall(call, attempt)
+            .exceptionally(error -> asResult.apply(S3Requests.toFailure(error)))
+            .thenAccept(
+                result -> {
+                  attempts.remove(attempt);
+                  if (attempt.complete(!(result instanceof Failure))) {
+                    deliver.accept(result);
+                  }
+                });
   }
 
-  private <R> void startWorker(
-      Call<R> call, Attempt attempt, Function<Failure, R> asResult, Consumer<R> deliver) {
+  private <R> CompletableFuture<R> startCall(Call<R> call, Attempt attempt) {
     try {
-      workers.execute(
-          () -> {
-            try {
-              R result = execute(call, attempt, asResult);
-              if (attempt.complete(!(result instanceof Failure))) {
-                deliver.accept(result);
-              }
-            } finally {
-              // After an Error the attempt stays registered, so that the watchdog completes it.
-              if (attempt.isEnded()) {
-                attempts.remove(attempt);
-              }
-            }
-          });
+      if (attempts.size() > maxCallCount) {
+        throw new RejectedExecutionException();
+      }
+      return startOn(signers, () -> call.start(requests.join(), attempt));
     } catch (RejectedExecutionException e) {
-      attempts.remove(attempt);
-      attempt.abort("not sent: the connection pool is exhausted or closed");
+      return CompletableFuture.failedFuture(
+          new IllegalStateException("not sent: the connection pool is exhausted or closed", e));
     }
   }
 
-  private <R> R execute(Call<R> call, Attempt attempt, Function<Failure, R> asResult) {
-    try {
-      return ScopedValue.where(AbortingHttpClient.CURRENT_ATTEMPT, attempt)
-          .call(() -> call.execute(requests.join(), attempt));
-    } catch (IOException | RuntimeException e) {
-      return asResult.apply(S3Requests.toFailure(e));
-    }
+  private static <R> CompletableFuture<R> startOn(
+      Executor executor, Supplier<CompletableFuture<R>> start) {
+    return CompletableFuture.completedFuture(start).thenComposeAsync(Supplier::get, executor);
   }
 
   private static Sample createSample(
@@ -232,9 +227,9 @@ public final class S3Bucket implements Bucket {
   }
 
   void close() {
+    signers.shutdown();
     workers.shutdownNow();
-
     attempts.forEach(attempt -> attempt.abort("the store was closed"));
-    var _ = requests.thenAccept(s3 -> s3.client().close());
+    var _ = requests.thenAccept(s3 -> s3.client().pool().close());
   }
 }

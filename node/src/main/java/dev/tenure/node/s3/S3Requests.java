@@ -1,5 +1,8 @@
 package dev.tenure.node.s3;
 
+import static dev.tenure.node.s3.S3Documents.getText;
+import static dev.tenure.node.s3.S3Documents.isNoSuchKey;
+
 import dev.tenure.core.port.Bucket.Absent;
 import dev.tenure.core.port.Bucket.BoundedResult;
 import dev.tenure.core.port.Bucket.DeleteResult;
@@ -14,173 +17,156 @@ import dev.tenure.core.port.Bucket.PutResult;
 import dev.tenure.core.port.Bucket.Rejected;
 import dev.tenure.core.port.Bucket.Stored;
 import dev.tenure.core.port.Bucket.TooLarge;
+import dev.tenure.node.s3.HttpConnection.Response;
 import dev.tenure.node.s3.KeyVersions.Outcome;
-import java.io.ByteArrayInputStream;
-import java.io.IOException;
-import java.io.InputStream;
+import dev.tenure.node.s3.S3Client.Call;
+import io.netty.handler.codec.DecoderException;
+import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpHeaders;
+import io.netty.handler.codec.http.HttpMethod;
+import java.io.UncheckedIOException;
+import java.time.Instant;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
-import software.amazon.awssdk.awscore.exception.AwsServiceException;
-import software.amazon.awssdk.core.ResponseInputStream;
-import software.amazon.awssdk.core.sync.RequestBody;
-import software.amazon.awssdk.services.s3.S3Client;
-import software.amazon.awssdk.services.s3.model.DeleteObjectResponse;
-import software.amazon.awssdk.services.s3.model.GetObjectRequest;
-import software.amazon.awssdk.services.s3.model.GetObjectResponse;
-import software.amazon.awssdk.services.s3.model.ListObjectsV2Request;
-import software.amazon.awssdk.services.s3.model.ListObjectsV2Response;
-import software.amazon.awssdk.services.s3.model.PutObjectRequest;
-import software.amazon.awssdk.services.s3.model.PutObjectResponse;
-import software.amazon.awssdk.services.s3.model.S3Object;
-import software.amazon.awssdk.services.s3.model.S3Response;
+import software.amazon.awssdk.protocols.query.unmarshall.XmlElement;
 import software.amazon.awssdk.utils.Md5Utils;
 
 /**
- * Translates between the bucket port and blocking SDK calls. A response that is not an expected
- * result throws, and {@link #toFailure} describes it.
+ * Translates between the bucket port and S3's HTTP interface. An operation that gets no usable
+ * response may throw, and {@link #toFailure} describes that.
  *
- * <p>Thread: any worker of an {@link S3Bucket}.
+ * <p>Thread: any that may block. Listings and deletions wait for their responses.
  *
  * @param isVersioned set once a response has shown that the bucket keeps versions
  */
-record S3Requests(S3Client client, BucketUrl url, AtomicBoolean isVersioned) {
+record S3Requests(
+    S3Client client, S3Config config, ReplicaDetector replicaDetector, AtomicBoolean isVersioned) {
   private static final int MAX_BODY_BYTES = Integer.MAX_VALUE - 8;
   private static final int MAX_EMPTY_PAGES = 1000;
   private static final Failure WEB_PAGE = new Failure(200, "response is an HTML page");
 
-  GetResult get(String key, Attempt attempt) throws IOException {
-    return (GetResult) get(key, Long.MAX_VALUE, attempt);
+  CompletableFuture<GetResult> get(String key, Attempt attempt) {
+    return get(key, Long.MAX_VALUE, attempt).thenApply(GetResult.class::cast);
   }
 
-  BoundedResult get(String key, long maxBytes, Attempt attempt) throws IOException {
-    GetObjectRequest request =
-        GetObjectRequest.builder().bucket(url.bucketName()).key(url.keyPrefix() + key).build();
-    try (ResponseInputStream<GetObjectResponse> stream = client.getObject(request)) {
-      GetObjectResponse response = stream.response();
-      recordVersionId(response.versionId());
-      Long length = response.contentLength();
-      if (length == null || length > MAX_BODY_BYTES || response.eTag() == null) {
-        stream.abort();
-        return new Failure(
-            200, "unusable response: Content-Length=" + length + ", ETag=" + response.eTag());
-      }
-      if (length > maxBytes) {
-        stream.abort();
-        return new TooLarge(length);
-      }
-      return new Found(readFully(stream, length.intValue(), attempt), response.eTag());
-    } catch (AwsServiceException e) {
-      if (isNoSuchKey(e)) {
-        return new Absent();
-      }
-      throw e;
+  CompletableFuture<BoundedResult> get(String key, long maxBytes, Attempt attempt) {
+    int maxResponseBytes = Math.clamp(maxBytes, 0, MAX_BODY_BYTES);
+    var call =
+        new Call(
+            HttpMethod.GET, addPrefix(key), Map.of(), Map.of(), S3Client.NO_BODY, maxResponseBytes);
+    return client.send(call, attempt).thenApply(response -> toGetResult(key, response));
+  }
+
+  private BoundedResult toGetResult(String key, Response response) {
+    if (!response.isSuccessful()) {
+      Failure failure = S3Documents.parseError(response);
+      return isNoSuchKey(failure) ? new Absent() : failure;
     }
-  }
-
-  private static byte[] readFully(InputStream stream, int length, Attempt attempt)
-      throws IOException {
-    byte[] body = new byte[length];
-    for (int index = 0; index < length; ) {
-      attempt.recordProgress();
-      int byteCount = stream.read(body, index, length - index);
-      if (byteCount < 0) {
-        throw new IOException("response body ended after " + index + " of " + length + " bytes");
-      }
-      index += byteCount;
+    HttpHeaders headers = response.headers();
+    recordVersionId(headers);
+    replicaDetector.recordRead(key, headers);
+    String length = headers.get(HttpHeaderNames.CONTENT_LENGTH);
+    String etag = headers.get(HttpHeaderNames.ETAG);
+    if (length == null || Long.parseLong(length) > MAX_BODY_BYTES || etag == null) {
+      return new Failure(200, "unusable response: Content-Length=" + length + ", ETag=" + etag);
     }
-    return body;
+    return response.isTooLarge()
+        ? new TooLarge(Long.parseLong(length))
+        : new Found(response.body(), etag);
   }
 
-  PutResult put(String key, @Nullable String expectedEtag, byte[] body, Attempt attempt) {
-    PutObjectRequest request =
-        PutObjectRequest.builder()
-            .bucket(url.bucketName())
-            .key(url.keyPrefix() + key)
-            .contentMD5(Md5Utils.md5AsBase64(body))
-            .ifMatch(expectedEtag)
-            .ifNoneMatch(expectedEtag == null ? "*" : null)
-            .build();
-    RequestBody content =
-        RequestBody.fromContentProvider(
-            () -> openUpload(body, attempt), body.length, "application/octet-stream");
-    try {
-      PutObjectResponse response = client.putObject(request, content);
-      if (isWebPage(response)) {
-        return WEB_PAGE;
-      }
-      recordVersionId(response.versionId());
-      String etag = response.eTag();
-      return etag == null ? new Failure(200, "response has no ETag") : new Stored(etag);
-    } catch (AwsServiceException e) {
-      if (e.statusCode() == 409 || e.statusCode() == 412 || isNoSuchKey(e)) {
-        return new Rejected(e.statusCode());
-      }
-      throw e;
+  /** Object Lock needs a checksum, and several stores refuse the newer kinds. */
+  CompletableFuture<PutResult> put(
+      String key, @Nullable String expectedEtag, byte[] body, Attempt attempt) {
+    var headers = new HashMap<String, String>();
+    headers.put("content-length", Integer.toString(body.length));
+    headers.put("content-md5", Md5Utils.md5AsBase64(body));
+    headers.put("content-type", "application/octet-stream");
+    if (expectedEtag == null) {
+      headers.put("if-none-match", "*");
+    } else {
+      headers.put(
+          "if-match", config.unquotedEtags() ? expectedEtag.replace("\"", "") : expectedEtag);
     }
+    var call =
+        new Call(
+            HttpMethod.PUT, addPrefix(key), Map.of(), headers, body, S3Client.MAX_DOCUMENT_BYTES);
+    return client.send(call, attempt).thenApply(this::toPutResult);
   }
 
-  private static InputStream openUpload(byte[] body, Attempt attempt) {
-    return new ByteArrayInputStream(body) {
-      @Override
-      public synchronized int read(byte[] target, int offset, int length) {
-        attempt.recordProgress();
-        return super.read(target, offset, length);
-      }
-    };
+  private PutResult toPutResult(Response response) {
+    if (response.status() == 409 || response.status() == 412) {
+      return new Rejected(response.status());
+    }
+    if (!response.isSuccessful()) {
+      Failure failure = S3Documents.parseError(response);
+      return isNoSuchKey(failure) ? new Rejected(response.status()) : failure;
+    }
+    if (isWebPage(response)) {
+      return WEB_PAGE;
+    }
+    recordVersionId(response.headers());
+    String etag = response.headers().get(HttpHeaderNames.ETAG);
+    return etag == null ? new Failure(200, "response has no ETag") : new Stored(etag);
   }
 
-  ListResult list(String prefix, String startAfter) {
-    String fullPrefix = url.keyPrefix() + prefix;
-    String previousKey = startAfter.isEmpty() ? "" : url.keyPrefix() + startAfter;
-    ListObjectsV2Request.Builder request =
-        ListObjectsV2Request.builder()
-            .bucket(url.bucketName())
-            .prefix(fullPrefix)
-            .startAfter(previousKey.isEmpty() ? null : previousKey);
+  ListResult list(String prefix, String startAfter, Attempt attempt) {
+    String fullPrefix = addPrefix(prefix);
+    String previousKey = startAfter.isEmpty() ? "" : addPrefix(startAfter);
+    var query = new HashMap<>(Map.of("list-type", "2", "prefix", fullPrefix));
+    if (!previousKey.isEmpty()) {
+      query.put("start-after", previousKey);
+    }
     // S3 may return a truncated page without keys; only its token continues after it.
     for (int pageCount = 0; pageCount < MAX_EMPTY_PAGES; pageCount++) {
-      ListObjectsV2Response response = client.listObjectsV2(request.build());
-      if (response.isTruncated() == null) {
-        return new Failure(200, "listing has no IsTruncated element");
+      XmlElement page = S3Documents.parse(client.sendAndWait(HttpMethod.GET, "", query, attempt));
+      boolean isTruncated = Boolean.parseBoolean(getText(page, "IsTruncated"));
+      List<XmlElement> objects = page.getElementsByName("Contents");
+      if (!isTruncated || !objects.isEmpty()) {
+        return toPage(objects, isTruncated, fullPrefix, previousKey);
       }
-      if (!response.isTruncated() || !response.contents().isEmpty()) {
-        return toPage(response, fullPrefix, previousKey);
-      }
-      request.continuationToken(response.nextContinuationToken());
+      query.put("continuation-token", getText(page, "NextContinuationToken"));
     }
     return new Failure(200, "listing returned " + MAX_EMPTY_PAGES + " empty pages in a row");
   }
 
-  private ListResult toPage(ListObjectsV2Response response, String fullPrefix, String startAfter) {
-    List<Entry> entries = new ArrayList<>(response.contents().size());
+  private ListResult toPage(
+      List<XmlElement> objects, boolean isTruncated, String fullPrefix, String startAfter) {
+    List<Entry> entries = new ArrayList<>(objects.size());
     String previousKey = startAfter;
-    for (S3Object object : response.contents()) {
+    for (XmlElement object : objects) {
+      String key = getText(object, "Key");
       // Paging by the last key would skip or repeat keys of an unordered listing.
-      if (!object.key().startsWith(fullPrefix) || object.key().compareTo(previousKey) <= 0) {
+      if (!key.startsWith(fullPrefix) || key.compareTo(previousKey) <= 0) {
         return new Failure(
             200,
             "listing of '%s' is not in key order: '%s' follows '%s'"
-                .formatted(fullPrefix, object.key(), previousKey));
+                .formatted(fullPrefix, key, previousKey));
       }
-      previousKey = object.key();
+      previousKey = key;
       entries.add(
           new Entry(
-              object.key().substring(url.keyPrefix().length()),
-              object.size(),
-              object.lastModified().toEpochMilli(),
-              object.eTag()));
+              key.substring(config.url().keyPrefix().length()),
+              Long.parseLong(getText(object, "Size")),
+              Instant.parse(getText(object, "LastModified")).toEpochMilli(),
+              S3Documents.findText(object, "ETag").orElse("")));
     }
-    return new Page(entries, response.isTruncated());
+    return new Page(entries, isTruncated);
   }
 
   /** Leaves only a delete marker if the store refuses to delete the key's versions. */
   DeleteResult delete(String key, Attempt attempt) {
     KeyVersions versions = selectVersions(key, attempt);
     Outcome outcome = isVersioned.get() ? versions.deleteVersions(true) : Outcome.NOT_FOUND;
-    DeleteResult result = outcome == Outcome.DELETED ? new Deleted() : deleteCurrentVersion(key);
+    DeleteResult result =
+        outcome == Outcome.DELETED ? new Deleted() : deleteCurrentVersion(key, attempt);
     if (outcome == Outcome.NOT_FOUND && result.equals(new Deleted(true))) {
       isVersioned.set(true);
       return new Deleted(versions.deleteVersions(true) != Outcome.DELETED);
@@ -194,54 +180,45 @@ record S3Requests(S3Client client, BucketUrl url, AtomicBoolean isVersioned) {
   }
 
   private KeyVersions selectVersions(String key, Attempt attempt) {
-    return new KeyVersions(client, url.bucketName(), url.keyPrefix() + key, attempt);
+    return new KeyVersions(client, addPrefix(key), attempt);
   }
 
   /** Some stores give every key of an unversioned bucket the id "null". */
-  private void recordVersionId(@Nullable String versionId) {
+  private void recordVersionId(HttpHeaders headers) {
+    String versionId = headers.get("x-amz-version-id");
     if (versionId != null && !versionId.equals(KeyVersions.NULL_VERSION_ID)) {
       isVersioned.set(true);
     }
   }
 
-  private DeleteResult deleteCurrentVersion(String key) {
+  private DeleteResult deleteCurrentVersion(String key, Attempt attempt) {
     try {
-      DeleteObjectResponse response =
-          client.deleteObject(
-              request -> request.bucket(url.bucketName()).key(url.keyPrefix() + key));
+      Response response = client.sendAndWait(HttpMethod.DELETE, addPrefix(key), Map.of(), attempt);
       return isWebPage(response)
           ? WEB_PAGE
-          : new Deleted(Boolean.TRUE.equals(response.deleteMarker()));
-    } catch (AwsServiceException e) {
-      if (!isNoSuchKey(e)) {
-        throw e;
-      }
+          : new Deleted(Boolean.parseBoolean(response.headers().get("x-amz-delete-marker")));
+    } catch (S3Exception e) {
+      return isNoSuchKey(e.toFailure()) ? new Deleted() : e.toFailure();
     }
-    return new Deleted();
+  }
+
+  private String addPrefix(String key) {
+    return config.url().keyPrefix() + key;
   }
 
   /** A store confirms a write without a body. A page is the answer of a front end. */
-  private static boolean isWebPage(S3Response response) {
-    var http = response.sdkHttpResponse();
-    return http.statusCode() != 204
-        && http.firstMatchingHeader("Content-Type").orElse("").startsWith("text/html")
-        && !http.firstMatchingHeader("Content-Length").orElse("").equals("0");
+  private static boolean isWebPage(Response response) {
+    return (response.body().length > 0 || response.isTooLarge())
+        && response.headers().get(HttpHeaderNames.CONTENT_TYPE, "").startsWith("text/html");
   }
 
-  private static boolean isNoSuchKey(AwsServiceException e) {
-    return e.statusCode() == 404
-        && e.awsErrorDetails() != null
-        && "NoSuchKey".equals(e.awsErrorDetails().errorCode());
-  }
-
-  static Failure toFailure(Exception exception) {
-    if (exception instanceof AwsServiceException e && e.awsErrorDetails() != null) {
-      return new Failure(
-          e.statusCode(),
-          Objects.toString(e.awsErrorDetails().errorCode(), "HTTP " + e.statusCode())
-              + ": "
-              + Objects.toString(e.awsErrorDetails().errorMessage(), "no message"));
-    }
-    return new Failure(0, Objects.toString(exception.getMessage(), exception.toString()));
+  static Failure toFailure(Throwable error) {
+    Throwable cause = error.getCause();
+    return switch (error) {
+      case S3Exception e -> e.toFailure();
+      case CompletionException _, UncheckedIOException _, DecoderException _ when cause != null ->
+          toFailure(cause);
+      default -> new Failure(0, Objects.toString(error.getMessage(), error.toString()));
+    };
   }
 }
