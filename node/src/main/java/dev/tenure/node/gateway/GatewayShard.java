@@ -22,7 +22,7 @@ final class GatewayShard {
 
   final CoreLoop loop;
   final IoWorker worker;
-  final ChunkSender sender = new ChunkSender();
+  final ChunkSender sender;
   final MemoryAccount outputMemory;
   private volatile @Nullable Router router;
 
@@ -30,6 +30,7 @@ final class GatewayShard {
     this.loop = loop;
     worker = new IoWorker(context, loop.getEventLoop());
     outputMemory = new MemoryAccount(context.memory, loop);
+    sender = new ChunkSender(outputMemory);
   }
 
   void setRouter(Router router) {

@@ -42,8 +42,8 @@ final class MessageQueue {
     this.memory = memory;
   }
 
-  void enableSplitFrames() {
-    maxMessageBytes = SPLIT_MESSAGE_BYTES;
+  void setSplitFrames(boolean splitsFrames) {
+    maxMessageBytes = splitsFrames ? SPLIT_MESSAGE_BYTES : Integer.MAX_VALUE;
   }
 
   void add(EncodedFrame frame) {

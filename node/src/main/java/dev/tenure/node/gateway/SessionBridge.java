@@ -1,7 +1,6 @@
 package dev.tenure.node.gateway;
 
 import dev.tenure.api.Principal;
-import dev.tenure.core.session.endpoint.EncodedFrame;
 import dev.tenure.core.session.endpoint.PlainMessage;
 import dev.tenure.core.session.routing.ClientSession;
 import dev.tenure.core.session.routing.ClientSocket;
@@ -43,7 +42,8 @@ final class SessionBridge implements ClientSocket {
             connection, shard, () -> callSession((target, _) -> target.handleWritable(), this));
   }
 
-  WebSocketWriter getWriter() {
+  @Override
+  public WebSocketWriter getOutput() {
     return writer;
   }
 
@@ -102,26 +102,6 @@ final class SessionBridge implements ClientSocket {
     } catch (Throwable e) {
       loop.fail(e);
     }
-  }
-
-  @Override
-  public void queueFrame(EncodedFrame frame) {
-    writer.queueFrame(frame);
-  }
-
-  @Override
-  public int getQueuedBytes() {
-    return writer.getQueuedBytes();
-  }
-
-  @Override
-  public boolean isWritable() {
-    return writer.isWritable();
-  }
-
-  @Override
-  public int writeChunk() {
-    return writer.writeChunk();
   }
 
   @Override

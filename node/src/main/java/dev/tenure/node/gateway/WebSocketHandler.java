@@ -73,7 +73,7 @@ final class WebSocketHandler implements ClientConnection.Protocol, WebSocketRead
     isAuthorizing = !isFramed;
     reader = new WebSocketReader(connection.message, maxMessageBytes, this);
     bridge = new SessionBridge(connection, shard, connection::resumeInput);
-    writer = bridge.getWriter();
+    writer = bridge.getOutput();
     authorization = new SocketAuthorization(connection, request, this::fail, this::resumeFirstCall);
   }
 

@@ -1,5 +1,7 @@
 package dev.tenure.node.gateway;
 
+import io.netty.handler.ssl.SslHandler;
+import io.netty.channel.ChannelHandlerContext;
 import dev.tenure.core.memory.MemoryAccount;
 import dev.tenure.core.memory.MemoryPurpose;
 import dev.tenure.core.session.endpoint.EncodedFrame;
@@ -45,13 +47,16 @@ final class WebSocketWriter implements OutputSocket {
 
   private final ClientConnection connection;
   private final ChunkSender sender;
-  private final @Nullable Socket plainSocket;
+  private final @Nullable Socket socket;
+  private final @Nullable ChannelHandlerContext tls;
   private final MemoryAccount memory;
   private final Runnable onWritable;
-  private final MessageQueue messages;
+
+  /** Null while nothing is queued. */
+  private @Nullable MessageQueue messages;
 
   /** They wait for the end of the message that is being written. */
-  private final ArrayDeque<WebSocketFrame> controlFrames = new ArrayDeque<>(0);
+  private @Nullable ArrayDeque<WebSocketFrame> controlFrames;
 
   private @Nullable CloseWebSocketFrame closeFrame;
 
@@ -66,15 +71,16 @@ final class WebSocketWriter implements OutputSocket {
 
   private boolean isChunkInChannel;
   private boolean isClosing;
+  private boolean splitsFrames;
 
   /** {@code onWritable} runs when a chunk that the kernel did not take at once has left. */
   WebSocketWriter(ClientConnection connection, GatewayShard shard, Runnable onWritable) {
     this.connection = connection;
     this.onWritable = onWritable;
     memory = shard.outputMemory;
-    messages = new MessageQueue(memory);
     sender = shard.sender;
-    plainSocket = ChunkSender.findPlainSocket(connection.channel);
+    socket = ChunkSender.findSocket(connection.channel);
+    tls = connection.channel.pipeline().context(SslHandler.class);
     var _ =
         connection
             .channel
@@ -82,7 +88,10 @@ final class WebSocketWriter implements OutputSocket {
             .addListener(
                 _ -> {
                   isClosing = true;
-                  messages.clear();
+                  if (messages != null) {
+ messages.clear();
+ messages = null;
+ }
                   countHeldMemory();
                 });
   }
@@ -92,7 +101,7 @@ final class WebSocketWriter implements OutputSocket {
   }
 
   void enableSplitFrames() {
-    messages.enableSplitFrames();
+    splitsFrames = true;
   }
 
   /** Sends a frame at once, before a session exists. */
@@ -106,6 +115,10 @@ final class WebSocketWriter implements OutputSocket {
     if (isClosing) {
       return;
     }
+    if (messages == null) {
+ messages = sender.acquireQueue();
+ messages.setSplitFrames(splitsFrames);
+ }
     messages.add(frame);
     connection.addUnwrittenBytes(frame.getLength());
     if (isChunkInChannel) {
@@ -119,7 +132,7 @@ final class WebSocketWriter implements OutputSocket {
 
   @Override
   public int getQueuedBytes() {
-    return messages.isEmpty() ? 0 : Math.max(1, messages.getPayloadBytes());
+    return messages == null ? 0 : Math.max(1, messages.getPayloadBytes());
   }
 
   @Override
@@ -184,23 +197,20 @@ final class WebSocketWriter implements OutputSocket {
 
   @Override
   public int writeChunk() {
-    if (messages.isEmpty() || isChunkInChannel) {
+    if (messages == null || isChunkInChannel) {
       return 0;
     }
     connection.context.socketWriteTotal.increment();
     ByteBuffer buffer = sender.beginChunk();
     int payloadBytes =
         messages.writeChunk(buffer, connection.context.selectWriteBytes(getQueuedBytes()));
+    if (messages.isEmpty()) {
+ sender.releaseQueue(messages);
+ messages = null;
+ }
     int chunkBytes = buffer.flip().remaining();
     try {
-      if (plainSocket != null
-          && plainSocket.isOpen()
-          && otherWriteCount == 0
-          && sender.trySend(plainSocket)) {
-        connection.markWritten(payloadBytes);
-      } else {
-        writeThroughChannel(payloadBytes);
-      }
+      sendChunk(payloadBytes);
     } catch (IOException | OutOfMemoryError e) {
       // The error means that direct memory is exhausted. Thrown on, it would stop the loop.
       isClosing = true;
@@ -212,9 +222,9 @@ final class WebSocketWriter implements OutputSocket {
     return chunkBytes;
   }
 
-  private void writeThroughChannel(int payloadBytes) {
-    ChannelFuture write = sender.writeRemainder(connection.channel);
-    if (write.isSuccess()) {
+  private void sendChunk(int payloadBytes) throws IOException {
+    ChannelFuture write = sender.sendChunk(connection.channel, otherWriteCount == 0 ? socket : null, tls);
+    if (write == null || write.isSuccess()) {
       connection.markWritten(payloadBytes);
     } else {
       isChunkInChannel = true;
@@ -237,7 +247,7 @@ final class WebSocketWriter implements OutputSocket {
   private void countHeldMemory() {
     long heldBytes =
         isChunkInChannel && connection.channel.isActive()
-            ? channelBytes + messages.getUnchargedBytes()
+            ? channelBytes + (messages == null ? 0 : messages.getUnchargedBytes())
             : 0;
     if (heldBytes != countedBytes) {
       memory.addBytes(MemoryPurpose.SOCKET, heldBytes - countedBytes);
@@ -264,12 +274,15 @@ final class WebSocketWriter implements OutputSocket {
 
   private void sendControlFrame(WebSocketFrame frame) {
     connection.addUnwrittenBytes(getWireBytes(frame));
+    if (controlFrames == null) {
+ controlFrames = new ArrayDeque<>(1);
+ }
     controlFrames.add(frame);
     writeControlFrames();
   }
 
   private void writeControlFrames() {
-    while (messages.isAtBoundary() && !controlFrames.isEmpty()) {
+    while (controlFrames != null && isAtBoundary() && !controlFrames.isEmpty()) {
       int wireBytes = getWireBytes(controlFrames.element());
       otherWriteCount++;
       var _ =
@@ -288,10 +301,10 @@ final class WebSocketWriter implements OutputSocket {
     }
     CloseWebSocketFrame last = closeFrame;
     byte[] pong = delayedPong;
-    if (pong != null && otherWriteCount == 0 && messages.isAtBoundary()) {
+    if (pong != null && otherWriteCount == 0 && isAtBoundary()) {
       delayedPong = null;
       sendControlFrame(new PongWebSocketFrame(Unpooled.wrappedBuffer(pong)));
-    } else if (last != null && messages.isEmpty()) {
+    } else if (last != null && messages == null) {
       closeFrame = null;
       sendControlFrame(last);
     } else if (closesConnection && last == null) {
@@ -302,6 +315,10 @@ final class WebSocketWriter implements OutputSocket {
               .writeAndFlush(Unpooled.EMPTY_BUFFER)
               .addListener(ChannelFutureListener.CLOSE);
     }
+  }
+
+  private boolean isAtBoundary() {
+    return messages == null || messages.isAtBoundary();
   }
 
   private static int getWireBytes(WebSocketFrame frame) {

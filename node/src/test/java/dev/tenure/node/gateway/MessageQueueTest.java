@@ -56,9 +56,7 @@ class MessageQueueTest {
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void writesFramesInOrderAndReportsOnlyTheirBoundaries(boolean splitsFrames) {
-    if (splitsFrames) {
-      queue.enableSplitFrames();
-    }
+    queue.setSplitFrames(splitsFrames);
     var expected = new ByteArrayOutputStream();
     var frameEnds = new HashSet<Integer>();
     for (int step = 0; step < 2000 || !queue.isEmpty(); step++) {

@@ -1,5 +1,6 @@
 package dev.tenure.simulation.fleet;
 
+import dev.tenure.core.session.output.OutputSocket;
 import dev.tenure.api.ObjectId;
 import dev.tenure.core.port.Cancellable;
 import dev.tenure.core.session.endpoint.EncodedFrame;
@@ -24,7 +25,7 @@ import org.jspecify.annotations.Nullable;
  * A WebSocket between a client and one process, with a constant latency. Some writes block it for a
  * round trip.
  */
-public final class SimulatedSocket implements ClientSocket {
+public final class SimulatedSocket implements ClientSocket, OutputSocket {
   /** The client's end. */
   public interface Listener {
     void handleFrame(ServerFrame frame);
@@ -82,6 +83,11 @@ public final class SimulatedSocket implements ClientSocket {
             session.handleClosed();
           }
         });
+  }
+
+  @Override
+  public OutputSocket getOutput() {
+    return this;
   }
 
   @Override

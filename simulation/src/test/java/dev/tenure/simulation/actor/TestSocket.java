@@ -1,5 +1,6 @@
 package dev.tenure.simulation.actor;
 
+import dev.tenure.core.session.output.OutputSocket;
 import dev.tenure.api.ObjectId;
 import dev.tenure.api.Principal;
 import dev.tenure.core.session.endpoint.EncodedFrame;
@@ -20,7 +21,7 @@ import java.util.Set;
 import java.util.function.Predicate;
 
 /** A WebSocket without a client library, which records every frame that it receives. */
-final class TestSocket implements ClientSocket {
+final class TestSocket implements ClientSocket, OutputSocket {
   /** What the network holds for a client that does not read. */
   private static final int BUFFER_BYTES = 256 << 10;
 
@@ -136,6 +137,11 @@ final class TestSocket implements ClientSocket {
 
   void disconnect() {
     loop.runTask(() -> session.handleClosed());
+  }
+
+  @Override
+  public OutputSocket getOutput() {
+    return this;
   }
 
   @Override

@@ -1,5 +1,6 @@
 package dev.tenure.core.session.output;
 
+import org.jspecify.annotations.Nullable;
 import dev.tenure.core.port.Scheduler;
 import java.util.ArrayDeque;
 import java.util.HashMap;
@@ -68,8 +69,8 @@ public final class OutputStage {
       }
       requested = urgency;
       switch (urgency) {
-        case ANSWER -> answers.addHandle(owner.answers, this);
-        case BULK -> others.addHandle(owner.others, this);
+        case ANSWER -> owner.answers = answers.addHandle(owner.answers, this);
+        case BULK -> owner.others = others.addHandle(owner.others, this);
         default -> delayRun(this);
       }
     }
@@ -93,19 +94,19 @@ public final class OutputStage {
   /** The producers that share one turn, such as the sockets of an object. */
   private static final class Owner {
     final Object key;
-    final HandleQueue answers = new HandleQueue();
-    final HandleQueue others = new HandleQueue();
     int handleCount;
+
+    /** Null unless the queue is in its {@link RoundRobin}: a new one costs no cache miss. */
+    @Nullable HandleQueue answers;
+
+    @Nullable HandleQueue others;
 
     Owner(Object key) {
       this.key = key;
     }
   }
 
-  private static final class HandleQueue {
-    final ArrayDeque<Handle> handles = new ArrayDeque<>(1);
-    boolean isListed;
-  }
+  private record HandleQueue(Owner owner, ArrayDeque<Handle> handles) {}
 
   /** The queues that have handles of one urgency. A handle whose request has changed is skipped. */
   private final class RoundRobin {
@@ -116,13 +117,16 @@ public final class OutputStage {
       this.urgency = urgency;
     }
 
-    void addHandle(HandleQueue queue, Handle handle) {
-      queue.handles.add(handle);
-      if (!queue.isListed) {
-        queue.isListed = true;
+    /** Returns the queue of the handle's owner, which is {@code listed} unless that is null. */
+    HandleQueue addHandle(@Nullable HandleQueue listed, Handle handle) {
+      HandleQueue queue = listed;
+      if (queue == null) {
+        queue = new HandleQueue(handle.owner, new ArrayDeque<>(1));
         queues.add(queue);
         deferIteration();
       }
+      queue.handles.add(handle);
+      return queue;
     }
 
     void runSlices() {
@@ -141,9 +145,12 @@ public final class OutputStage {
           costBytes += handle.producer.produceOutput();
         }
       }
-      queue.isListed = !queue.handles.isEmpty();
-      if (queue.isListed) {
+      if (!queue.handles.isEmpty()) {
         queues.add(queue);
+      } else if (urgency == Urgency.ANSWER) {
+        queue.owner.answers = null;
+      } else {
+        queue.owner.others = null;
       }
       return costBytes;
     }

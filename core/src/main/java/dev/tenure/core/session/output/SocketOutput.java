@@ -238,11 +238,16 @@ public final class SocketOutput implements OutputStage.Producer, Feed.Consumer {
   }
 
   private boolean hasReadyOutput() {
-    return events.isEmpty() ? reader != null && !reader.isAtEnd() : !isWaitingForPiece();
+    return hasEvents() ? !isWaitingForPiece() : reader != null && !reader.isAtEnd();
+  }
+
+  /** Most runs have no event, and then need not load the queue from memory. */
+  private boolean hasEvents() {
+    return eventBytes > 0 && !events.isEmpty();
   }
 
   private boolean isWaitingForPiece() {
-    return !events.isEmpty()
+    return hasEvents()
         && events.getFirst().event() instanceof SessionEvent.TransferStarted
         && transferEvents.isEmpty();
   }
@@ -251,7 +256,7 @@ public final class SocketOutput implements OutputStage.Producer, Feed.Consumer {
   private long pullFrames(long maxBytes) {
     long pulledBytes = 0;
     while (pulledBytes < maxBytes && !isClosed) {
-      QueuedEvent next = events.isEmpty() ? null : events.getFirst();
+      QueuedEvent next = hasEvents() ? events.getFirst() : null;
       pulledBytes +=
           pullFeed(next == null ? Long.MAX_VALUE : next.feedOffset(), maxBytes - pulledBytes);
       if (next == null || pulledBytes >= maxBytes || isWaitingForPiece()) {

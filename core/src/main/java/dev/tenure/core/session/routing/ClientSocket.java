@@ -8,7 +8,10 @@ import dev.tenure.core.session.output.OutputSocket;
  *
  * <p>Thread: the socket's shard.
  */
-public interface ClientSocket extends OutputSocket {
+public interface ClientSocket  {
+  /** Returns the same sending half for each call. */
+  OutputSocket getOutput();
+
   /** Asks the socket to stop or to resume reading. Input that is already on its way is accepted. */
   void setReading(boolean isReading);
 

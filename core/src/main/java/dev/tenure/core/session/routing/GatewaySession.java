@@ -90,7 +90,7 @@ abstract sealed class GatewaySession extends RoutedWork
     query = request.query();
     output =
         new SocketOutput(
-            context.output, socket, this, objectId, connectionId, request.hello() == null);
+            context.output, socket.getOutput(), this, objectId, connectionId, request.hello() == null);
   }
 
   /** Returns the Hello for the next attachment, or null for a plain socket. */
@@ -181,7 +181,7 @@ abstract sealed class GatewaySession extends RoutedWork
 
   @Override
   public void deliverFrame(EncodedFrame frame) {
-    socket.queueFrame(frame);
+    socket.getOutput().queueFrame(frame);
   }
 
   @Override

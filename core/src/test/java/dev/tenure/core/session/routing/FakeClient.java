@@ -1,5 +1,6 @@
 package dev.tenure.core.session.routing;
 
+import dev.tenure.core.session.output.OutputSocket;
 import dev.tenure.api.ObjectId;
 import dev.tenure.api.Position;
 import dev.tenure.api.Principal;
@@ -11,7 +12,7 @@ import java.util.ArrayList;
 import java.util.List;
 
 /** A socket at one gateway, which records what it is sent. */
-final class FakeClient implements ClientSocket {
+final class FakeClient implements ClientSocket, OutputSocket {
   final List<ServerFrame> frames = new ArrayList<>();
   final ClientSession session;
   boolean isReading = true;
@@ -56,6 +57,11 @@ final class FakeClient implements ClientSocket {
 
   List<Long> getConfirmedNumbers() {
     return getFrames(ServerFrame.Confirm.class).stream().map(ServerFrame.Confirm::number).toList();
+  }
+
+  @Override
+  public OutputSocket getOutput() {
+    return this;
   }
 
   @Override
