@@ -1,0 +1,34 @@
+# The Java code around a send
+
+## Problem
+
+Half of a write's CPU is outside the kernel, and I expected Netty's pipeline and the ten copies of a stroke to be much of it. async-profiler sampled three nodes of one shard each,
+at 6,000 whiteboard writes/s without TLS. The machine was saturated by other work, so only shares count.
+
+| Part of the shards' samples | % |
+|---|---|
+| The send call | 38 |
+| The output stage around it | 12 |
+| Turns, with the handler and the state | 9 |
+| Receive, `epoll_wait` and `ppoll` | 9 |
+| Releasing committed output | 5 |
+| Cursors, from the session to the feed | 4 |
+| Netty's read path | 4 |
+| Decoding WebSocket and `tenure.v1` frames | 2 |
+| `arraycopy`, for all copies | 1 |
+
+The samples of the Java code lie in trivial methods that first touch an object of one socket, such as `Handle.requestRun` and `ArrayDeque.addLast`. I read that as cache misses; there were no hardware counters.
+
+## Changes
+
+- **A socket borrows its shard's `MessageQueue`**, and keeps it only while output is left. The output stage gets the writer without the bridge, and an object has a queue there only while it has output.
+  A send touches about nine objects fewer.
+- **A chunk of up to 16 KiB is encrypted into the shard's buffer and sent on the descriptor**, as a chunk without TLS already was.
+
+With client TLS at 3,000 writes/s, one run each, the output stage's samples outside the send call and the cipher fell from 0.66 of the send call's to 0.25. That was not timed.
+
+## Options not taken
+
+- *Reading without Netty.* It can save at most 4% of a shard, and would repeat TLS, half-closure and backpressure.
+- *Fewer copies.* They are 1% of a shard, and several of them isolate the application's arrays from the host's.
+- *Cursors outside the sessions.* At most 4%, part of which is the feed's work that any design has.
