@@ -1,5 +1,6 @@
 package dev.tenure.core.session;
 
+import org.jspecify.annotations.Nullable;
 import dev.tenure.core.memory.ChargedQueue;
 import dev.tenure.core.memory.MemoryAccount;
 import dev.tenure.core.memory.MemoryPurpose;
@@ -17,34 +18,52 @@ final class EphemeralSender {
   static final int MAX_CHANNEL_COUNT = 16;
 
   private final List<String> channels = new ArrayList<>(1);
-  private final ChargedQueue<ClientFrame.Ephemeral> heldFrames;
+  private final MemoryAccount memory;
+
+  /** Interned, so that the sessions of a shard compare with one string in the CPU's cache. */
+  private @Nullable String lastChannel;
+
+  private @Nullable ChargedQueue<ClientFrame.Ephemeral> heldFrames;
 
   EphemeralSender(MemoryAccount memory) {
-    heldFrames = new ChargedQueue<>(memory, MemoryPurpose.FEED, frame -> frame.payload().length);
+    this.memory = memory;
   }
 
   /** Returns false if {@code channel} is one too many. */
   boolean tryUseChannel(String channel) {
-    return channels.contains(channel)
-        || (channels.size() < MAX_CHANNEL_COUNT && channels.add(channel));
+    if (channel.equals(lastChannel) || channels.contains(channel)) {
+      return true;
+    }
+    if (channels.size() == MAX_CHANNEL_COUNT) {
+      return false;
+    }
+    lastChannel = channel.intern();
+    return channels.add(lastChannel);
   }
 
   void holdFrame(ClientFrame.Ephemeral frame) {
     dropHeldFrame(frame.channel());
+    if (heldFrames == null) {
+      heldFrames = new ChargedQueue<>(memory, MemoryPurpose.FEED, held -> held.payload().length);
+    }
     if (heldFrames.hasRoomFor(frame)) {
       heldFrames.addLast(frame);
     }
   }
 
   void dropHeldFrame(String channel) {
-    if (!heldFrames.isEmpty()) {
+    if (heldFrames != null) {
       heldFrames.removeFirstMatch(frame -> frame.channel().equals(channel));
     }
   }
 
   List<ClientFrame.Ephemeral> takeHeldFrames() {
+    if (heldFrames == null) {
+      return List.of();
+    }
     List<ClientFrame.Ephemeral> taken = heldFrames.toList();
     heldFrames.clear();
+    heldFrames = null;
     return taken;
   }
 }

@@ -29,6 +29,9 @@ final class FeedPublisher {
   private final List<Target> targets = new ArrayList<>(1);
   private int readerCount;
 
+  /** The relay of the only target, which most objects have, or else null. */
+  private @Nullable Relay soleRelay;
+
   /** No other object of this process has {@code feedId}. */
   FeedPublisher(long feedId) {
     this.feedId = feedId;
@@ -39,6 +42,7 @@ final class FeedPublisher {
     if (target == null) {
       target = new Target(relay);
       targets.add(target);
+ updateSoleRelay();
     }
     target.readerCount++;
     readerCount++;
@@ -50,6 +54,7 @@ final class FeedPublisher {
     readerCount--;
     if (--target.readerCount == 0) {
       targets.remove(target);
+ updateSoleRelay();
     }
   }
 
@@ -58,9 +63,17 @@ final class FeedPublisher {
   }
 
   void publishFrame(EncodedFrame frame, long excludedId) {
+    if (soleRelay != null) {
+      soleRelay.publishFrame(feedId, frame, excludedId);
+      return;
+    }
     for (int index = 0; index < targets.size(); index++) {
       targets.get(index).relay.publishFrame(feedId, frame, excludedId);
     }
+  }
+
+  private void updateSoleRelay() {
+    soleRelay = targets.size() == 1 ? targets.getFirst().relay : null;
   }
 
   private @Nullable Target findTarget(Relay relay) {

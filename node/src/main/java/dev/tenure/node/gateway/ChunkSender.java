@@ -1,5 +1,6 @@
 package dev.tenure.node.gateway;
 
+import java.lang.foreign.MemorySegment;
 import dev.tenure.core.memory.MemoryAccount;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
@@ -26,6 +27,8 @@ final class ChunkSender {
 
   private final ByteBuffer buffer = ByteBuffer.allocateDirect(MessageQueue.MAX_CHUNK_BYTES);
   private final ByteBuffer ciphertext = ByteBuffer.allocateDirect(2 * MAX_RECORD_PLAINTEXT_BYTES);
+  private final long bufferAddress = MemorySegment.ofBuffer(buffer).address();
+  private final long ciphertextAddress = MemorySegment.ofBuffer(ciphertext).address();
   private final MemoryAccount memory;
   private @Nullable MessageQueue spareQueue;
 
@@ -68,10 +71,10 @@ final class ChunkSender {
     ChannelFuture write = null;
     if (socket != null && socket.isOpen()) {
       if (tls == null) {
-        sendBytes(socket, buffer);
+        buffer.position(socket.sendAddress(bufferAddress, 0, buffer.limit()));
       } else if (buffer.remaining() <= MAX_RECORD_PLAINTEXT_BYTES && !hasPendingRecords(channel)) {
         ((SslHandler) tls.handler()).engine().wrap(buffer, ciphertext.clear());
-        sendBytes(socket, ciphertext.flip());
+        ciphertext.position(socket.sendAddress(ciphertextAddress, 0, ciphertext.flip().limit()));
         if (ciphertext.hasRemaining()) {
           // A write on a handler's context starts after that handler.
           write = tls.writeAndFlush(copyRemainder(channel, ciphertext));
@@ -87,9 +90,7 @@ final class ChunkSender {
     return output == null || output.totalPendingWriteBytes() > 0;
   }
 
-  private static void sendBytes(Socket socket, ByteBuffer bytes) throws IOException {
-    bytes.position(socket.send(bytes, 0, bytes.limit()));
-  }
+  
 
   private static ByteBuf copyRemainder(Channel channel, ByteBuffer bytes) {
     return channel.alloc().ioBuffer(bytes.remaining()).writeBytes(bytes);

@@ -33,7 +33,7 @@ import org.slf4j.LoggerFactory;
  *
  * <p>Thread: an HTTP thread, and from a WebSocket upgrade on the object's shard.
  */
-final class ClientConnection extends ChannelInboundHandlerAdapter {
+final class ClientConnection extends ChannelInboundHandlerAdapter implements ChunkReceiver.Listener {
   private static final Logger LOG = LoggerFactory.getLogger(ClientConnection.class);
 
   /** The time without progress after which a connection yields memory that others wait for. */
@@ -151,12 +151,19 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
 
   @Override
   public void channelRead(ChannelHandlerContext handlerContext, Object received) {
-    idleMillis = 0;
     try {
-      decodeInput((ByteBuf) received);
+      if (channel.isActive()) {
+        handleInput((ByteBuf) received);
+      }
     } finally {
       ((ByteBuf) received).release();
     }
+  }
+
+  @Override
+  public void handleInput(ByteBuf received) {
+    idleMillis = 0;
+    decodeInput(received);
     if (hasIncompleteInput()) {
       reportLivenessDuringUpload();
     }
@@ -166,7 +173,7 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
    * Continues after the protocol was blocked. Inside {@link Protocol#readInput} it does nothing.
    */
   void resumeInput() {
-    if (!isDecoding) {
+    if (!isDecoding && channel.isActive()) {
       try {
         decodeInput(Unpooled.EMPTY_BUFFER);
         closeIfFinished();
@@ -177,9 +184,6 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
   }
 
   private void decodeInput(ByteBuf received) {
-    if (!channel.isActive()) {
-      return;
-    }
     isDecoding = true;
     try {
       input.decodeInput(received, getProtocol()::readInput);
@@ -433,7 +437,8 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
             });
   }
 
-  void closeAfterException(Throwable cause) {
+  @Override
+  public void closeAfterException(Throwable cause) {
     // Resets and failed TLS handshakes are the client's business.
     if (cause instanceof IOException || cause instanceof DecoderException) {
       LOG.debug("Closing {}: {}", channel.remoteAddress(), cause.toString());

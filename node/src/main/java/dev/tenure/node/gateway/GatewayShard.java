@@ -23,6 +23,7 @@ final class GatewayShard {
   final CoreLoop loop;
   final IoWorker worker;
   final ChunkSender sender;
+  final ChunkReceiver receiver = new ChunkReceiver();
   final MemoryAccount outputMemory;
   private volatile @Nullable Router router;
 

@@ -237,7 +237,8 @@ final class HttpExchange {
     headMemory.retainUntilClosed(connection.channel);
     if (connection.channel.isActive()) {
       GatewayShard shard = context.placeSocket(objectRequest, connection.channel);
-      connection.moveToWorker(shard.worker, () -> upgrade.complete(shard, principal));
+      shard.receiver.addChannel(connection.channel, connection);
+ connection.moveToWorker(shard.worker, () -> upgrade.complete(shard, principal));
     }
   }
 

@@ -1,5 +1,6 @@
 package dev.tenure.node.gateway;
 
+import io.netty.channel.Channel;
 import io.netty.handler.ssl.SslHandler;
 import io.netty.channel.ChannelHandlerContext;
 import dev.tenure.core.memory.MemoryAccount;
@@ -46,7 +47,9 @@ final class WebSocketWriter implements OutputSocket {
   private static final int MAX_UNCHARGED_BYTES = 16 << 20;
 
   private final ClientConnection connection;
-  private final ChunkSender sender;
+  private final Channel channel;
+  private final GatewayContext context;
+ private final ChunkSender sender;
   private final @Nullable Socket socket;
   private final @Nullable ChannelHandlerContext tls;
   private final MemoryAccount memory;
@@ -64,6 +67,10 @@ final class WebSocketWriter implements OutputSocket {
   private int remainingPongQuota = PONGS_PER_QUOTA;
   private boolean closesConnection;
   private long countedBytes;
+
+  /** The output that the kernel has not taken at the first attempt, as the connection knows it. */
+  private long backlogBytes;
+
   private int channelBytes;
 
   /** Writes in the channel that a chunk must not overtake: the handshake, and control frames. */
@@ -77,13 +84,14 @@ final class WebSocketWriter implements OutputSocket {
   WebSocketWriter(ClientConnection connection, GatewayShard shard, Runnable onWritable) {
     this.connection = connection;
     this.onWritable = onWritable;
-    memory = shard.outputMemory;
+    context = connection.context;
+ channel = connection.channel;
+ memory = shard.outputMemory;
     sender = shard.sender;
-    socket = ChunkSender.findSocket(connection.channel);
-    tls = connection.channel.pipeline().context(SslHandler.class);
+    socket = ChunkSender.findSocket(channel);
+    tls = channel.pipeline().context(SslHandler.class);
     var _ =
-        connection
-            .channel
+        channel
             .closeFuture()
             .addListener(
                 _ -> {
@@ -92,9 +100,9 @@ final class WebSocketWriter implements OutputSocket {
  messages.clear();
  messages = null;
  }
-                  countHeldMemory();
-                });
-  }
+                  countBacklog();
+});
+}
 
   void handleHandshakeWritten() {
     otherWriteCount--;
@@ -120,10 +128,7 @@ final class WebSocketWriter implements OutputSocket {
  messages.setSplitFrames(splitsFrames);
  }
     messages.add(frame);
-    connection.addUnwrittenBytes(frame.getLength());
-    if (isChunkInChannel) {
-      countHeldMemory();
-    }
+    countBacklog();
     if (countedBytes > MAX_UNCHARGED_BYTES) {
       isClosing = true;
       connection.dropSlowReader();
@@ -200,10 +205,10 @@ final class WebSocketWriter implements OutputSocket {
     if (messages == null || isChunkInChannel) {
       return 0;
     }
-    connection.context.socketWriteTotal.increment();
+    context.socketWriteTotal.increment();
     ByteBuffer buffer = sender.beginChunk();
     int payloadBytes =
-        messages.writeChunk(buffer, connection.context.selectWriteBytes(getQueuedBytes()));
+        messages.writeChunk(buffer, context.selectWriteBytes(getQueuedBytes()));
     if (messages.isEmpty()) {
  sender.releaseQueue(messages);
  messages = null;
@@ -217,19 +222,19 @@ final class WebSocketWriter implements OutputSocket {
       connection.closeAfterException(e);
       return 0;
     }
-    countHeldMemory();
-    writeControlFrames();
+    countBacklog();
+ writeControlFrames();
     return chunkBytes;
   }
 
   private void sendChunk(int payloadBytes) throws IOException {
-    ChannelFuture write = sender.sendChunk(connection.channel, otherWriteCount == 0 ? socket : null, tls);
+    ChannelFuture write = sender.sendChunk(channel, otherWriteCount == 0 ? socket : null, tls);
     if (write == null || write.isSuccess()) {
-      connection.markWritten(payloadBytes);
+      markWritten(payloadBytes);
     } else {
       isChunkInChannel = true;
       channelBytes = payloadBytes;
-      connection.context.countChannelBytes(payloadBytes, 1);
+      context.countChannelBytes(payloadBytes, 1);
       var _ = write.addListener(_ -> handleWritten(write.isSuccess(), payloadBytes));
     }
   }
@@ -243,10 +248,27 @@ final class WebSocketWriter implements OutputSocket {
     writeControlFrames();
   }
 
-  /** Charges the output that waits for a slow client, with the copy in its channel. */
-  private void countHeldMemory() {
+  private void markWritten(int payloadBytes) {
+    if (backlogBytes > 0) {
+      backlogBytes -= payloadBytes;
+      connection.markWritten(payloadBytes);
+    }
+  }
+
+  /**
+   * Reports and charges the output that waits for a slow client, with the copy in its channel. A
+   * client that keeps up has none, so its sends touch neither the connection nor the budget.
+   */
+  private void countBacklog() {
+    if (!isChunkInChannel && backlogBytes == 0 && countedBytes == 0) {
+      return;
+    }
+    long unwrittenBytes =
+        (isChunkInChannel ? channelBytes : 0) + (messages == null ? 0L : messages.getPayloadBytes());
+    connection.addUnwrittenBytes(unwrittenBytes - backlogBytes);
+    backlogBytes = unwrittenBytes;
     long heldBytes =
-        isChunkInChannel && connection.channel.isActive()
+        isChunkInChannel && channel.isActive()
             ? channelBytes + (messages == null ? 0 : messages.getUnchargedBytes())
             : 0;
     if (heldBytes != countedBytes) {
@@ -256,15 +278,15 @@ final class WebSocketWriter implements OutputSocket {
   }
 
   private void handleWritten(boolean isSuccess, int payloadBytes) {
-    connection.context.countChannelBytes(payloadBytes, -1);
+    context.countChannelBytes(payloadBytes, -1);
     if (!isSuccess) {
       isClosing = true;
       connection.close();
       return;
     }
     isChunkInChannel = false;
-    connection.markWritten(payloadBytes);
-    countHeldMemory();
+    markWritten(payloadBytes);
+ countBacklog();
     if (isClosing) {
       writeRemainingOutput();
     } else {
@@ -286,8 +308,7 @@ final class WebSocketWriter implements OutputSocket {
       int wireBytes = getWireBytes(controlFrames.element());
       otherWriteCount++;
       var _ =
-          connection
-              .channel
+          channel
               .writeAndFlush(controlFrames.remove())
               .addListener(ChannelFutureListener.CLOSE_ON_FAILURE)
               .addListener(
@@ -310,8 +331,7 @@ final class WebSocketWriter implements OutputSocket {
     } else if (closesConnection && last == null) {
       closesConnection = false;
       var _ =
-          connection
-              .channel
+          channel
               .writeAndFlush(Unpooled.EMPTY_BUFFER)
               .addListener(ChannelFutureListener.CLOSE);
     }

@@ -1,5 +1,9 @@
 package dev.tenure.node.loop;
 
+import java.util.Objects;
+import io.netty.util.AttributeKey;
+import io.netty.channel.IoHandle;
+import io.netty.channel.Channel;
 import dev.tenure.node.common.OperatorException;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.ChannelFuture;
@@ -22,7 +26,21 @@ import java.net.InetSocketAddress;
 
 /** Selects Netty's transport: epoll where it is available, and NIO elsewhere. */
 public final class SocketTransport {
+  private static final AttributeKey<IoHandle> IO_HANDLE = AttributeKey.valueOf("tenure.ioHandle");
+
   private SocketTransport() {}
+
+  /** Makes {@code handle} get the events of {@code channel}, once a {@link CoreLoop} registers it. */
+  public static void setIoHandle(Channel channel, IoHandle handle) {
+    channel.attr(IO_HANDLE).set(handle);
+  }
+
+  /** Returns the handle that gets the events for which {@code handle} registers. */
+  static IoHandle selectIoHandle(IoHandle handle) {
+    return handle instanceof Channel.Unsafe unsafe
+        ? Objects.requireNonNullElse(unsafe.voidPromise().channel().attr(IO_HANDLE).get(), handle)
+        : handle;
+  }
 
   static IoHandlerFactory createIoHandlerFactory() {
     return Epoll.isAvailable() ? EpollIoHandler.newFactory() : NioIoHandler.newFactory();

@@ -132,7 +132,7 @@ final class TransferableEventLoop extends AbstractScheduledEventExecutor impleme
     Runnable registration =
         () -> {
           try {
-            promise.setSuccess(ioHandler.register(handle));
+            promise.setSuccess(ioHandler.register(SocketTransport.selectIoHandle(handle)));
           } catch (Exception e) {
             promise.setFailure(e);
           }
