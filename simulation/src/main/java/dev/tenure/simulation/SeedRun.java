@@ -1,5 +1,6 @@
 package dev.tenure.simulation;
 
+import java.util.SplittableRandom;
 import dev.tenure.core.CoreConfig;
 import dev.tenure.simulation.check.Checker;
 import dev.tenure.simulation.fault.FaultInjector;
@@ -55,8 +56,8 @@ public final class SeedRun {
     var world = new World(seed, traceOutput);
     Throwable failure = null;
     try {
-      runPhases(world);
-    } catch (AssertionError | RuntimeException e) {
+      runPhases(world, drawCpuUtilization(seed));
+ } catch (AssertionError | RuntimeException e) {
       failure = e;
     }
     return new Result(
@@ -68,7 +69,12 @@ public final class SeedRun {
         world.getEventCounts());
   }
 
-  private static void runPhases(World world) {
+  /** Half of the seeds pace their frames as busy nodes do. The world's own draws do not change. */
+  private static double drawCpuUtilization(long seed) {
+    return Math.max(0, new SplittableRandom(~seed).nextDouble(-0.5, 1));
+  }
+
+  private static void runPhases(World world, double cpuUtilization) {
     boolean isBeyondBudget = world.drawChance(BEYOND_BUDGET_SHARE);
     CoreConfig config =
         SimulationConfigs.drawConfig(world, isBeyondBudget ? SHORT_GRACE : LONG_GRACE);
@@ -80,6 +86,7 @@ public final class SeedRun {
       checker.getBudget().allowLoss();
     }
     fleet.setShardCounts(SHARD_COUNTS);
+    fleet.setCpuUtilization(cpuUtilization);
     fleet.setMemoryBudgetBytes(world.drawElement(List.of(512L << 10, 2L << 20, 1L << 30)));
     addNodes(fleet);
     var workload = new Workload(fleet, checker);

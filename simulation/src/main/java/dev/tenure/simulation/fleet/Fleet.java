@@ -24,6 +24,7 @@ public final class Fleet {
   private Function<UUID, Application> applicationFactory;
   private Volume.SyncObserver journalObserver = (_, _) -> {};
   private List<Integer> shardCounts = List.of(2);
+  private double cpuUtilization;
   private long memoryBudgetBytes = 16L << 30;
   private int volumeCount;
 
@@ -43,6 +44,16 @@ public final class Fleet {
   /** Sets the application of the processes that start from now on. */
   public void setApplicationFactory(Function<UUID, Application> factory) {
     applicationFactory = factory;
+  }
+
+  
+  double getCpuUtilization() {
+    return cpuUtilization;
+  }
+
+  /** Applies to the processes that start later. Simulated work takes no time whatever the value. */
+  public void setCpuUtilization(double utilization) {
+    cpuUtilization = utilization;
   }
 
   /** Sets the memory budget of the processes that start from now on. */
