@@ -1,5 +1,9 @@
 package dev.tenure.node.gateway;
 
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.FutureTask;
+import java.time.Duration;
+import io.netty.channel.Channel;
 import dev.tenure.api.AccessRequest;
 import dev.tenure.api.AccessRule;
 import dev.tenure.api.Principal;
@@ -10,7 +14,7 @@ import dev.tenure.core.object.turn.AccessErrors;
 import dev.tenure.core.object.turn.ApplicationException;
 import dev.tenure.wire.ErrorCode;
 import dev.tenure.wire.HostError;
-import io.netty.util.concurrent.EventExecutor;
+
 import io.netty.util.concurrent.Promise;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
@@ -31,16 +35,28 @@ import org.slf4j.LoggerFactory;
  * activates no object. A rule that may block runs on threads of its own type, with a bounded queue
  * and a timeout, and therefore delays no other type and no established socket.
  *
+ * <p>Invariant: a check that starts has the whole timeout. One that has waited too long, or whose
+ * client has left, does not start, so a backlog wastes none of the threads' time.
+ *
  * <p>Thread: any I/O thread.
  */
 final class Authorizer implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(Authorizer.class);
   private static final int THREADS_PER_TYPE = 32;
   private static final int MAX_QUEUED_PER_TYPE = 10_000;
-  private static final long TIMEOUT_SECONDS = 10;
+  private static final Duration TIMEOUT = Duration.ofSeconds(10);
+  private static final Duration MAX_WAIT = Duration.ofSeconds(5);
   private static final long THREAD_IDLE_SECONDS = 60;
   private static final long LOG_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(10);
   private static final Result ANONYMOUS = new Admitted(Principal.ANONYMOUS);
+
+  /** What a check is for. */
+  enum Purpose {
+    HTTP_REQUEST,
+    NEW_SOCKET,
+    /** Its refusal would close a socket, so it outlasts the new clients ahead of it. */
+    REFRESH
+  }
 
   sealed interface Result {}
 
@@ -69,14 +85,13 @@ final class Authorizer implements AutoCloseable {
   }
 
   /**
-   * Reports one result on {@code executor}, or inside this call if no rule has to be waited for.
+   * Reports one result on the thread of {@code channel}, or inside this call if no rule has to be waited for.
    */
   void authorize(
       ObjectRequest request,
       String frameToken,
-      boolean isWebSocket,
-      EventExecutor executor,
-      Consumer<Result> callback) {
+      Purpose purpose, Channel channel, Consumer<Result> callback) {
+ boolean isWebSocket = purpose != Purpose.HTTP_REQUEST;
     String type = request.objectId().type();
     ObjectDefinition definition = application.findDefinition(type).orElse(null);
     AccessRule rule = definition == null ? null : definition.accessRule();
@@ -88,7 +103,8 @@ final class Authorizer implements AutoCloseable {
     } else if (rule instanceof AccessRule.Public) {
       callback.accept(ANONYMOUS);
     } else if (rule.mayBlock()) {
-      runOnPool(type, () -> runRule(rule, request, frameToken, isWebSocket), executor, callback);
+      new PooledCheck(type, () -> runRule(rule, request, frameToken, isWebSocket), channel)
+          .submit(purpose == Purpose.REFRESH ? MAX_WAIT.plus(TIMEOUT) : MAX_WAIT, callback);
     } else {
       callback.accept(runRule(rule, request, frameToken, isWebSocket));
     }
@@ -104,30 +120,61 @@ final class Authorizer implements AutoCloseable {
         : reject(ErrorCode.UNKNOWN_TYPE, "the application has no object type " + type);
   }
 
-  private void runOnPool(
-      String type, Supplier<Result> check, EventExecutor executor, Consumer<Result> callback) {
-    Promise<Result> result = executor.newPromise();
-    try {
-      var task =
-          pools
-              .computeIfAbsent(type, Authorizer::createPool)
-              .submit(() -> result.trySuccess(check.get()));
-      Runnable expire =
-          () -> {
-            result.trySuccess(
-                reject(
-                    ErrorCode.UNAVAILABLE,
-                    "the access rule of type %s did not decide within %d s"
-                        .formatted(type, TIMEOUT_SECONDS)));
-            task.cancel(true);
-          };
-      var timeout = executor.schedule(expire, TIMEOUT_SECONDS, TimeUnit.SECONDS);
-      var _ = result.addListener(_ -> timeout.cancel(false));
-    } catch (RejectedExecutionException _) {
-      result.trySuccess(
-          reject(ErrorCode.OVERLOADED, "too many requests wait for the access rule of " + type));
+  /** A check on the threads of its type. */
+  private final class PooledCheck {
+    private final String type;
+    private final Supplier<Result> check;
+    private final Channel channel;
+    private final Promise<Result> result;
+    private final FutureTask<Boolean> task = new FutureTask<>(this::runCheck, true);
+    private final AtomicBoolean isWaiting = new AtomicBoolean(true);
+
+    PooledCheck(String type, Supplier<Result> check, Channel channel) {
+      this.type = type;
+      this.check = check;
+      this.channel = channel;
+      result = channel.eventLoop().newPromise();
     }
-    var _ = result.addListener(_ -> callback.accept(result.getNow()));
+
+    void submit(Duration maxWait, Consumer<Result> callback) {
+      scheduleUnlessDecided(maxWait, this::refuseIfWaiting);
+      try {
+        pools.computeIfAbsent(type, Authorizer::createPool).execute(task);
+      } catch (RejectedExecutionException _) {
+        refuseIfWaiting();
+      }
+      var _ = result.addListener(_ -> callback.accept(result.getNow()));
+    }
+
+    private void runCheck() {
+      if (!channel.isActive()) {
+        refuseIfWaiting();
+      } else if (isWaiting.getAndSet(false)) {
+        scheduleUnlessDecided(TIMEOUT, this::interruptCheck);
+        result.trySuccess(check.get());
+      }
+    }
+
+    private void refuseIfWaiting() {
+      if (isWaiting.getAndSet(false)) {
+        result.trySuccess(
+            reject(ErrorCode.OVERLOADED, "too many requests wait for the access rule of " + type));
+      }
+    }
+
+    private void interruptCheck() {
+      result.trySuccess(
+          reject(
+              ErrorCode.UNAVAILABLE,
+              "the access rule of type %s did not decide within %d s"
+                  .formatted(type, TIMEOUT.toSeconds())));
+      task.cancel(true);
+    }
+
+    private void scheduleUnlessDecided(Duration delay, Runnable action) {
+      var timer = channel.eventLoop().schedule(action, delay.toNanos(), TimeUnit.NANOSECONDS);
+      var _ = result.addListener(_ -> timer.cancel(false));
+    }
   }
 
   private static ExecutorService createPool(String type) {

@@ -207,8 +207,8 @@ final class HttpExchange {
     context.authorizer.authorize(
         objectRequest,
         "",
-        isWebSocket,
-        connection.channel.eventLoop(),
+        isWebSocket ? Authorizer.Purpose.NEW_SOCKET : Authorizer.Purpose.HTTP_REQUEST,
+ connection.channel,
         result -> {
           switch (result) {
             case Authorizer.Admitted(Principal principal) -> reserveClaims(principal, onAdmitted);

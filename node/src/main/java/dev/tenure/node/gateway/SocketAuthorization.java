@@ -47,13 +47,12 @@ final class SocketAuthorization {
     return isChecking;
   }
 
-  void authorize(String token, Consumer<Principal> onAdmitted) {
+  void authorize(String token, Authorizer.Purpose purpose, Consumer<Principal> onAdmitted) {
     isChecking = true;
     connection.context.authorizer.authorize(
         request,
         token,
-        true,
-        connection.channel.eventLoop(),
+        purpose, connection.channel,
         result -> {
           isChecking = false;
           switch (result) {
@@ -91,9 +90,7 @@ final class SocketAuthorization {
       waitingToken = token;
       return;
     }
-    authorize(
-        token,
-        principal -> {
+    authorize(token, Authorizer.Purpose.REFRESH, principal -> {
           // The name scopes deduplication, so it cannot change under unconfirmed Sends.
           if (!principal.name().equals(principalName)) {
             onFailure.accept(
