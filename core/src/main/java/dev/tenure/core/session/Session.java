@@ -1,5 +1,6 @@
 package dev.tenure.core.session;
 
+
 import dev.tenure.api.Position;
 import dev.tenure.api.Principal;
 import dev.tenure.api.Request;
@@ -60,6 +61,7 @@ public final class Session implements SessionInput {
   private volatile Principal principal;
   private volatile long connectionId;
   private @Nullable LongConsumer activationCallback;
+  private @Nullable Runnable endListener;
   private ConnectionState state = ConnectionState.INITIAL;
   private List<ClientFrame.Mirror> mirrors = List.of();
   private @Nullable ChargedQueue<ClientFrame> heldInput;
@@ -146,6 +148,11 @@ public final class Session implements SessionInput {
 
   public boolean isAwaitingActivation() {
     return activationCallback != null;
+  }
+
+  /** Replaces the task that runs when this session ends. */
+  public void setEndListener(Runnable listener) {
+    endListener = listener;
   }
 
   /** Queues the open with {@code offerOpen}, and then the frames that were held. */
@@ -308,6 +315,8 @@ public final class Session implements SessionInput {
     this.connectionId = connectionId;
   }
 
+  
+
   public String getClientId() {
     return Objects.requireNonNull(clientId, "a plain socket has no client id");
   }
@@ -431,6 +440,9 @@ public final class Session implements SessionInput {
     publishHeldEphemerals();
     removeFromCensus.run();
     table.remove(this);
+    if (endListener != null) {
+      table.context.scheduler().defer(endListener);
+    }
     if (heldInput == null) {
       handler.handleEnded(this, cause);
     } else {

@@ -1,5 +1,6 @@
 package dev.tenure.core.session;
 
+
 import dev.tenure.api.ObjectId;
 import dev.tenure.core.session.endpoint.EncodedFrame;
 import dev.tenure.core.session.endpoint.PlainMessage;
@@ -111,9 +112,26 @@ public final class SessionTable {
     publisher.publishFrame(EncodedFrame.encode(Roster.createFrame(subject, info)), NO_CONNECTION);
   }
 
+  /** Returns the socket that the client of {@code standby} uses, if another gateway serves it. */
+  public @Nullable Session findPredecessor(Session standby) {
+    return sessions.values().stream()
+        .filter(
+            session ->
+                !session.isPlain()
+                    && session.getClientId().equals(standby.getClientId())
+                    && session.getPrincipal().name().equals(standby.getPrincipal().name())
+                    && !session.isAwaitingActivation())
+        .reduce((_, newer) -> newer)
+        .filter(session -> session.relay.isResponsive())
+.filter(session -> !session.relay.getProcessId().equals(standby.relay.getProcessId()))
+        .orElse(null);
+  }
+
   public Subscriptions getSubscriptions() {
     return subscriptions;
   }
+
+  
 
   public int getCount() {
     return sessions.size();

@@ -68,6 +68,44 @@ class ClientIdentityTest {
   }
 
   @Test
+  void probesTheFirstSocketBeforeItsHedgeIsReady() {
+    TestSocket local = openSocketAtOwner();
+ TestSocket hedge = openHedge();
+
+    local.waitFor(ServerFrame.Pong.class);
+    fleet.runFor(Duration.ofMillis(250));
+
+    assertThat(hedge.frames).isEmpty();
+    hedge.waitFor(ServerFrame.Ready.class);
+  }
+
+  @Test
+  void sendsReadyAtOnceWhenTheFirstSocketCloses() {
+    TestSocket local = openSocketAtOwner();
+ TestSocket hedge = openHedge();
+    local.waitFor(ServerFrame.Pong.class);
+
+    local.disconnect();
+    fleet.runFor(Duration.ofMillis(100));
+
+    assertThat(hedge.getFrames(ServerFrame.Ready.class)).hasSize(1);
+  }
+
+  @Test
+  void sendsReadyAtOnceWhenTheFirstSocketsGatewayIsSilent() {
+    SimulatedNode owner = fleet.findOwner(FIRST);
+    SimulatedNode gateway = findOtherNode(owner);
+    new TestSocket(fleet, gateway, FIRST, createHello("client", "", false)).waitFor(ServerFrame.Welcome.class);
+    var _ = gateway.suspend(false);
+    fleet.runFor(Duration.ofMillis(450));
+
+    var hedge = new TestSocket(fleet, owner, FIRST, createHedgeHello());
+    fleet.runFor(Duration.ofMillis(100));
+
+    assertThat(hedge.getFrames(ServerFrame.Ready.class)).hasSize(1);
+  }
+
+  @Test
   void opensTheNextConnectionAfterOnCloseHasThrown() {
     fleet.post(FIRST, "put failing 1");
     TestSocket second = fleet.connect(FIRST, createHello("client", "", false));
@@ -277,5 +315,23 @@ class ClientIdentityTest {
     ServerFrame.Close close = socket.waitFor(ServerFrame.Close.class);
     assertThat(close.error().code()).isEqualTo("connection_replaced");
     assertThat(close.error().isRetryable()).isTrue();
+  }
+
+  private TestSocket openSocketAtOwner() {
+    var socket = new TestSocket(fleet, fleet.findOwner(FIRST), FIRST, createHello("client", "", false));
+    socket.waitFor(ServerFrame.Welcome.class);
+    return socket;
+  }
+
+  private TestSocket openHedge() {
+    return new TestSocket(fleet, findOtherNode(fleet.findOwner(FIRST)), FIRST, createHedgeHello());
+  }
+
+  private SimulatedNode findOtherNode(SimulatedNode excluded) {
+    return fleet.fleet.getNodes().stream().filter(node -> !node.equals(excluded)).findFirst().orElseThrow();
+  }
+
+  private static ClientFrame.Hello createHedgeHello() {
+    return new ClientFrame.Hello("client", "", Position.START, 0, 0, List.of(), "", true, true, 0, true, 2, false);
   }
 }

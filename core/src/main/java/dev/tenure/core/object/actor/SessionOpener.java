@@ -1,5 +1,8 @@
 package dev.tenure.core.object.actor;
 
+import java.util.concurrent.atomic.AtomicBoolean;
+import dev.tenure.core.object.turn.HostWork;
+
 import dev.tenure.api.Position;
 import dev.tenure.core.object.turn.Effect;
 import dev.tenure.core.object.turn.OpenWork;
@@ -30,6 +33,9 @@ import java.util.function.LongConsumer;
  */
 final class SessionOpener {
   private static final Duration STANDBY_TIMEOUT = Duration.ofSeconds(30);
+
+  /** The time for a frame to reach a client, with one retransmission. */
+  private static final Duration HEDGE_DELAY = Duration.ofMillis(300);
 
   private final Actor actor;
   private final Session session;
@@ -70,7 +76,7 @@ final class SessionOpener {
           new SessionOpener(actor, session, work).checkLastPosition(hello);
         };
     if (hello.isStandby()) {
-      awaitActivation(actor, session, hello.lastPosition(), start);
+      awaitActivation(actor, session, hello, start);
     } else {
       start.accept(SessionTable.NO_CONNECTION);
     }
@@ -78,7 +84,7 @@ final class SessionOpener {
 
   /** Ready passes the gate, so that an owner that cannot commit attracts no client. */
   private static void awaitActivation(
-      Actor actor, Session session, Position lastPosition, LongConsumer start) {
+      Actor actor, Session session, ClientFrame.Hello hello, LongConsumer start) {
     String message =
         "no Activate followed the standby Hello within %d s".formatted(STANDBY_TIMEOUT.toSeconds());
     Cancellable timeout =
@@ -97,13 +103,48 @@ final class SessionOpener {
     findSurvivingPosition(
         actor,
         session,
-        lastPosition,
+        hello.lastPosition(),
         surviving -> {
-          if (session.isAwaitingActivation()) {
-            var ready = new ServerFrame.Ready(!surviving.equals(lastPosition));
-            actor.submitOutput(new Effect.Frame(session, ready, 0));
+          var ready = new ServerFrame.Ready(!surviving.equals(hello.lastPosition()));
+          Runnable sendReady =
+              () -> {
+                if (session.isAwaitingActivation() && !session.isEnded() && !actor.isStopping()) {
+                  actor.submitOutput(new Effect.Frame(session, ready, 0));
+                }
+              };
+          // A gateway of an earlier release forwards neither field.
+          boolean isHedge = hello.moveTicket() == 0 && hello.socketId() != 0;
+          Session predecessor = isHedge ? actor.getSessions().findPredecessor(session) : null;
+          if (predecessor == null) {
+            sendReady.run();
+          } else {
+            probePredecessor(actor, predecessor, sendReady);
           }
         });
+  }
+
+  /**
+   * Keeps a hedge from replacing a socket that is merely slow. That socket first gets the answers
+   * to its queued calls and a Pong, on which its client discards the hedge. {@code sendReady} runs
+   * once those have had time to arrive, or when the socket's session ends.
+   */
+  private static void probePredecessor(Actor actor, Session predecessor, Runnable sendReady) {
+    
+    
+    var isSent = new AtomicBoolean();
+    Runnable sendOnce =
+        () -> {
+          if (!isSent.getAndSet(true)) {
+            sendReady.run();
+          }
+        };
+    predecessor.setEndListener(sendOnce);
+    actor.enqueue(
+        new HostWork.Marker(
+            _ -> {
+              predecessor.sendFrame(new ServerFrame.Pong(0), 0);
+              actor.getScheduler().schedule(HEDGE_DELAY.toNanos(), sendOnce);
+            }));
   }
 
   private void checkLastPosition(ClientFrame.Hello hello) {

@@ -12,6 +12,11 @@ public interface Relay {
   /** Identifies the process that holds the sockets. */
   UUID getProcessId();
 
+  /** Whether that process has shown within the last few link ticks that it runs. */
+  default boolean isResponsive() {
+    return true;
+  }
+
   /** Appends {@code frame} to a feed, for every reader but the connection {@code excludedId}. */
   void publishFrame(long feedId, EncodedFrame frame, long excludedId);
 }

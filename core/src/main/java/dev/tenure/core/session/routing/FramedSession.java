@@ -77,6 +77,8 @@ final class FramedSession extends GatewaySession {
   private final String previousClientId;
 
   private final boolean isStandby;
+  private final long moveTicket;
+  private final long socketId;
   private ClientFrame.@Nullable Activate activation;
 
   /** Null until the client pipelines many Sends, is refused, or meets an overloaded shard. */
@@ -104,6 +106,8 @@ final class FramedSession extends GatewaySession {
     acceptsPresenceDeltas = hello.acceptsPresenceDeltas();
     previousClientId = hello.previousClientId();
     isStandby = hello.isStandby();
+ moveTicket = hello.moveTicket();
+ socketId = hello.socketId();
     mobility = new SocketMobility(context.socketMover, objectId, hello, this::sendGatewayFrame);
     mirrors = new MirrorTracker(hello.mirrors());
     lastPosition = hello.lastPosition();
@@ -412,10 +416,7 @@ final class FramedSession extends GatewaySession {
         resendAgeMillis,
         mirrors.suspendMirrors(),
         isWelcomed ? "" : previousClientId,
-        isStandby && !isWelcomed,
-        false,
-        0,
-        acceptsErasedReplies);
+        isStandby && !isWelcomed, false, moveTicket, acceptsErasedReplies, socketId, false);
   }
 
   @Override

@@ -41,6 +41,9 @@ import org.jspecify.annotations.Nullable;
  * <p>Thread: the shard.
  */
 final class InboundLink implements Relay {
+  /** Fewer than pass before a client suspects its silent gateway. */
+  private static final int RESPONSIVE_TICKS = 3;
+
   private static final GatewayMessage[] MESSAGES = GatewayMessage.values();
 
   /** The heap of an idle session at its owner, and of the objects around one header. */
@@ -251,6 +254,11 @@ final class InboundLink implements Relay {
       context.scheduler.defer(() -> Objects.requireNonNull(input).handleClosed(mayResume));
       sendEvent(end);
     }
+  }
+
+  @Override
+  public boolean isResponsive() {
+    return silentTicks < RESPONSIVE_TICKS;
   }
 
   @Override
