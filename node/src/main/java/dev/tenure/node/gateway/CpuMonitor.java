@@ -8,8 +8,8 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.DoubleConsumer;
 
 /**
- * Reports the utilization of the container's CPUs, or the machine's, smoothed over about 2 s. Other
- * processes count, because the loops compete with them.
+ * Reports the utilization of the container's quota or of the CPUs that the process may use,
+ * whichever is higher, smoothed over about 2 s. Other processes and virtual machines count, because the loops compete with them.
  *
  * <p>Thread: one of its own.
  */
@@ -23,7 +23,8 @@ final class CpuMonitor implements AutoCloseable {
   private final ScheduledExecutorService executor =
       Executors.newSingleThreadScheduledExecutor(
           Thread.ofPlatform().name("cpu-monitor").daemon().factory());
-  private double utilization;
+  private CpuTimes times = CpuTimes.read();
+ private double utilization;
   private double reportedUtilization;
 
   /** {@code listener} gets a value from 0 to 1. */
@@ -37,7 +38,12 @@ final class CpuMonitor implements AutoCloseable {
   }
 
   private void sampleUtilization(DoubleConsumer listener) {
-    double sample = ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getCpuLoad();
+    CpuTimes earlierTimes = times;
+    times = CpuTimes.read();
+    double sample =
+        Math.max(
+            ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getCpuLoad(),
+            times.computeUtilizationSince(earlierTimes));
     // An unavailable sample is negative.
     if (sample >= 0) {
       utilization += (sample - utilization) / SMOOTHING_FACTOR;
